@@ -86,30 +86,24 @@ def value_rates(values: Floats, rate: int, least: float = 0.4) -> Floats:
 def beats(values: Floats, rate: int, least: float = 0.4) -> tuple[Floats, Floats]:
     """[signal]: as `value_rates`, and the time of a corner in seconds."""
     rates, corners_s = np.full(len(values), float(rate)), np.zeros(len(values))
-    changes = np.diff(values[:, -10 * rate :])
-    bends = abs(np.diff(changes))
-    least_bends = np.where(bends > FINEST, bends, np.inf).min(1, keepdims=True)
-    rests = bends <= np.maximum(_tolerance(least_bends), BLURRED * bends.max(1, keepdims=True))
-    rests |= abs(changes[:, 1:]) < SAME
-    if not len(rows := np.flatnonzero(np.count_nonzero(rests, axis=1) > 0.45 * rests.shape[1])):
+    if not len(rows := np.flatnonzero(_often_rests(values[:, -10 * rate - 2 :], rate))):
         return rates, corners_s
     own: NDArray[Any] = (values[rows] - values[rows, -1:]).astype(np.float32)
     steps: NDArray[Any] = steps_of(values[rows]).astype(np.float32)[:, None]
     # A held value shows in the changes. A corner may need several rows to outgrow the rounding.
-    views: list[tuple[Floats, float, float]] = [
-        (abs(np.diff(own)), 0.5, rate / 2),
-        (abs(_bends(own, 1)), 1, rate / 2),
-    ]
+    views: list[tuple[Floats, float, float]] = [(abs(np.diff(own)), 0.5, rate / 2)]
+    views.append((abs(_bends(own, 1)), 1, rate / 2))
     for lag in sorted({1, rate // 14, rate // 7, rate // 4} - {0}):
         if (most := rate / (3 * lag)) > least:
             views.append((np.maximum(abs(_bends(own, lag)) - steps, 0), lag, most))
     is_pulsed = np.zeros(len(rows), np.bool_)
     for view, (sizes, first, most) in enumerate(views):
-        for row, beat, corner in _beats(sizes, steps, least / rate, most / rate, rate):
+        stride = max(int(first) // 2, 1)
+        for row, beat, corner in _beats(sizes[:, ::stride], steps, least, most, rate / stride):
             if not beat:
                 is_pulsed[row] |= view < 2
-            elif beat * rate < 0.9 * rates[rows[row]]:
-                rates[rows[row]], corners_s[rows[row]] = beat * rate, (first + corner) / rate
+            elif beat < 0.9 * rates[rows[row]]:
+                rates[rows[row]], corners_s[rows[row]] = beat, first / rate + corner
     rates[rows[is_pulsed]] = rate
     for row, jumps in zip(rows.tolist(), views[0][0], strict=True):
         at = np.flatnonzero(jumps > SAME)  # too few for a beat, but a coarse signal's are all alike
@@ -119,19 +113,29 @@ def beats(values: Floats, rate: int, least: float = 0.4) -> tuple[Floats, Floats
     return rates, corners_s
 
 
+def _often_rests(values: Floats, rate: int) -> Flags:
+    """[signal]: whether about half of its rows are level or straight, as a filled one's are."""
+    changes = np.diff(values[:, (values.shape[1] - 2) % rate :])
+    bends = abs(np.diff(changes)).reshape(len(values), -1, rate)
+    steps = np.where(bends > FINEST, bends, np.inf).min((1, 2), keepdims=True, initial=np.inf)
+    rests = bends <= np.maximum(_tolerance(steps), BLURRED * bends.max(2, keepdims=True))
+    rests = rests.reshape(len(values), -1) | (abs(changes[:, 1:]) < SAME)
+    return np.asarray(np.count_nonzero(rests, axis=1) > 0.45 * rests.shape[1])
+
+
 def _beats(
-    sizes: Floats, steps: Floats, least: float, most: float, rate: int
+    sizes: Floats, steps: Floats, least: float, most: float, rate: float
 ) -> list[tuple[int, float, float]]:
-    """Each signal that has a beat, its slowest one in turns a row, and the row of a corner.
+    """Each signal that has a beat, its slowest one in Hz, and the time of a corner.
 
     The beat is 0 for a pulse.
     """
     count, found = sizes.shape[1], []
     # Every corner counts alike, in a ringdown as in a calm.
-    even = sizes / (uniform_filter1d(sizes, min(3 * rate, count)) + FINEST / 10)
+    even = sizes / (uniform_filter1d(sizes, min(round(3 * rate), count)) + FINEST / 10)
     points = fft.next_fast_len(3 * count, real=True)
-    first = int(least * points)
-    sums = fft.rfft(even, points)[:, first : int(most * points) + 2]
+    first = int(least / rate * points)
+    sums = fft.rfft(even, points)[:, first : int(most / rate * points) + 2]
     depths = abs(sums) / (even.sum(1, keepdims=True) + SAME)
     for row in np.flatnonzero(depths.max(1, initial=0) > BEAT_DEPTH).tolist():
         own = depths[row]
@@ -147,7 +151,7 @@ def _beats(
             noise = 10 * np.quantile(sizes[row], 0.7) + 2 * steps[row, 0]
             is_pulsed = np.median(abs(np.diff(peaks))) < min(UNLIKE * np.median(peaks), noise)
             if is_pulsed or evidence * (np.median(peaks) > FINEST) > BEAT_EVIDENCE:
-                found.append((row, 0 if is_pulsed else turns, corner))
+                found.append((row, 0 if is_pulsed else turns * rate, corner / rate))
                 break
     return found
 
@@ -218,12 +222,9 @@ def _ruled(values: Floats, starts: Ints, step: float, rate: int) -> Flags:
     for start, last in zip(starts[lasts].tolist(), lasts.tolist(), strict=True):
         rise, length = abs(values[last] - values[start]), last - start
         is_abrupt = not start or ages[start : start + length // 2].min() < CORNER_SHARE * length
-        is_ramp = (
-            rise >= max(LINE_STEPS * step, LEAST_RISE * (length < at[-1]))
-            and step <= COARSE
-            and is_abrupt
-        )
+        least_rise = max(LINE_STEPS * step, LEAST_RISE if length < at[-1] else 0)
         is_long = length >= rate * (LINE_S if step < FINE / 10 else STALL_S)
-        if (is_ramp and is_long) or (rise > SAME and _is_unlikely(ends, start, length, rate)):
+        is_ramp = is_abrupt and is_long and rise >= least_rise and step <= COARSE
+        if rise > SAME and (is_ramp or _is_unlikely(ends, start, length, rate)):
             ruled[start + 1 : last + (last == at[-1])] = True
     return ruled

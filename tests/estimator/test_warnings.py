@@ -1,14 +1,18 @@
 """When an area's swing becomes a warning, and how long that stands."""
 
 import math
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from bench.detection.signals import ambient_mhz, level_mhz, rung_by_noise_mhz, watch
 from swingwatch.arrays import RATE_HZ
-from swingwatch.estimator.area.detection.envelope import UNKNOWN, EnvelopeTrend, SwingEnvelope
+from swingwatch.estimator.area.detection.envelope import (
+    UNKNOWN,
+    EnvelopeTrend,
+    SeenSwing,
+    SwingEnvelope,
+)
 from swingwatch.estimator.area.detection.kinds import Classifier
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.model import SWING_KINDS, LocalFit, no_modes
@@ -18,7 +22,7 @@ STEADY, DECAYING = EnvelopeTrend(0.0, 0.01, 8.0), EnvelopeTrend(-0.5, 0.01, 8.0)
 
 def swing(mhz, trend=STEADY):
     sizes = {"mhz": mhz, "mw": math.nan, "mvar": math.nan, "over_ambient": mhz}
-    return SimpleNamespace(hz=1.2, width_hz=0.05, trend=trend, **sizes)
+    return SeenSwing(hz=1.2, width_hz=0.05, voltage_pct=math.nan, trend=trend, **sizes)
 
 
 def kinds(areas, swings, modes=None, state="ringdown"):

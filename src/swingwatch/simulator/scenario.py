@@ -34,6 +34,8 @@ class GridSettings(Settings, kw_only=True):
     ambient_mhz: Annotated[float, Meta(ge=0.001, le=100)] = 1.0
     noise_mhz: Millihertz = 0.5
     sensors_per_area: Annotated[int, Meta(ge=1, le=100)] = 30
+    frames_per_s: Literal[30, 60] = 30
+    voltage_noise_pct: Annotated[float, Meta(ge=0, le=5)] = 0.0
 
     def __post_init__(self) -> None:
         if self.damping_range_pct and self.damping_range_pct[0] > self.damping_range_pct[1]:
@@ -103,6 +105,19 @@ class DampingChange(Lasting, kw_only=True, tag="damping"):
     damping_pct: Annotated[float, Meta(ge=-10, le=50)]
     ramp_s: Seconds = 0.0
     mode: Index | None = None  # None: the mode that most areas take part in
+
+
+class Converter(Lasting, kw_only=True, tag="converter"):
+    """A swing at an area's first few sensors. Sizes are from zero to peak, at the first."""
+
+    area: Index
+    frequency_hz: Annotated[float, Meta(ge=0.02, le=120)]
+    size_mhz: Millihertz = 0.0
+    size_mw: Strength = 0.0
+    size_mvar: Strength = 0.0
+    voltage_pct: Annotated[float, Meta(ge=0, le=50)] = 0.0
+    sensors: Annotated[int, Meta(ge=1)] = 4
+    ramp_s: Annotated[float, Meta(ge=0.01, le=FOREVER_S)] = 1.0
 
 
 Injecting = ShortCircuit | Trip | Forced | LimitCycle
@@ -180,6 +195,7 @@ class Scenario(Settings, kw_only=True):
     description: str = ""
     grid: GridSettings = msgspec.field(default_factory=GridSettings)
     events: list[Injecting | DampingChange] = msgspec.field(default_factory=list)
+    converters: list[Converter] = msgspec.field(default_factory=list)
     sensor_faults: list[SensorFault] = msgspec.field(default_factory=list)
     link_faults: list[LinkFault] = msgspec.field(default_factory=list)
     forgeries: list[Forgery] = msgspec.field(default_factory=list)

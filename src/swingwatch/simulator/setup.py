@@ -15,8 +15,11 @@ from swingwatch.errors import UserError
 from swingwatch.files import make_private, write_durably
 from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import STAT_INVALID, Layout
-from swingwatch.simulator.dynamics import BLOCK, block_times_s, first_sample
+from swingwatch.simulator.chance import generator
+from swingwatch.simulator.converters import add_swings, at_rate
+from swingwatch.simulator.dynamics import BLOCK, BLOCK_S, first_sample
 from swingwatch.simulator.grid import Grid
+from swingwatch.simulator.metering import BlockPhasors
 from swingwatch.simulator.playback import Playback, unpack
 from swingwatch.simulator.scenario import Scenario
 from swingwatch.simulator.world import World
@@ -48,6 +51,14 @@ class Simulation:
         self.liars = source.liars if isinstance(source, World) else []
         self.ends_s = self.origin_s + source.duration_s if isinstance(source, Playback) else None
         self.layout = lru_cache(maxsize=plan.areas)(self._make_layout)
+        self.rate = RATE_HZ if plan.replay else plan.scenario.grid.frames_per_s
+        self._converters = [] if plan.replay else plan.scenario.converters
+
+    @classmethod
+    def of(cls, scenario: Scenario, areas: int, seed: int, origin_s: int) -> "Simulation":
+        """One that is saved in no folder."""
+        plan = _Plan(SIMULATION_FORMAT, scenario, areas, seed, origin_s, replay=False)
+        return cls(plan, World(scenario, areas, seed))
 
     @property
     def world(self) -> World:
@@ -73,29 +84,41 @@ class Simulation:
         return b"".join(wanted)
 
     def block_frames(self, area: int, block: int) -> list[bytes]:
-        layout, hz = self.layout(area), self.source.reported_hz(area, block)
-        volts, angle_rad, power_mva = self.source.phasors(area, block)
-        own = layout.terminal_stations
+        """For each sample of the block, its frame and any that come before the next sample."""
+        layout, rate, own = self.layout(area), self.rate, self.layout(area).terminal_stations
+        hz = at_rate(self.source.reported_hz(area, block), rate)
+        if rate > RATE_HZ:  # a sensor that moves has its own noise in the further frames too
+            noise = generator(self.seed, "further noise", area, block).standard_normal(
+                hz[:, ::2].shape
+            )
+            hz[:, 1::2] += self.scenario.grid.noise_mhz / 1000 * noise * (hz[:, 1::2] != hz[:, ::2])
+        phasors = BlockPhasors(*(at_rate(each, rate) for each in self.source.phasors(area, block)))
+        times_s = np.arange(block * BLOCK_S * rate, (block + 1) * BLOCK_S * rate) / rate
+        add_swings([c for c in self._converters if c.area == area], times_s, hz, phasors, own)
+        volts, angle_rad, power_mva = phasors
+        if noise_pct := self.scenario.grid.voltage_noise_pct:
+            noise = generator(self.seed, "voltage noise", area, block).standard_normal(volts.shape)
+            volts *= 1 + noise_pct / 100 * noise
         # A sensor that knows of its fault says so. Forged and replayed NaNs keep a good status.
         knows = isinstance(self.source, World) and area not in self.source.forgers
         with np.errstate(invalid="ignore"):
             content = layout.encode(
-                self.origin_s + block_times_s(block),
+                self.origin_s + times_s,
                 hz,
                 angle_rad,
                 volts,
                 status=np.isnan(hz) * (STAT_INVALID if knows else 0),
-                rocof_hz_s=np.gradient(hz, 1 / RATE_HZ, axis=1),
+                rocof_hz_s=np.gradient(hz, 1 / rate, axis=1),
                 currents=(
                     np.abs(power_mva) * 1e6 / (3 * volts[own]),
                     angle_rad[own] - np.angle(power_mva),
                 ),
             )
-        size = layout.frame_bytes
+        size = layout.frame_bytes * rate // RATE_HZ
         return [content[at : at + size] for at in range(0, len(content), size)]
 
     def _make_layout(self, area: int) -> Layout:
-        return Layout(Configuration(area + 1, self.source.stations(area), RATE_HZ))
+        return Layout(Configuration(area + 1, self.source.stations(area), self.rate))
 
 
 def has_simulation(root: Path) -> bool:

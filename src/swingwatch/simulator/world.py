@@ -12,6 +12,7 @@ from scipy.interpolate import CubicSpline
 
 from swingwatch.arrays import RATE_HZ, WINDOW_S, Complexes, Floats, Terminals
 from swingwatch.config import EstimatorSettings, Line, default_hostile_budget
+from swingwatch.errors import UserError
 from swingwatch.phasor.codec.configuration import Configuration, Phasor, Station
 from swingwatch.phasor.codec.data import Layout
 from swingwatch.simulator.casting import Liar, active, cast_attacks, cast_faults
@@ -50,6 +51,10 @@ class World:
     ) -> None:
         """`grid` saves building it again, if the caller has the one for these arguments."""
         self.scenario, self.areas, self.seed = scenario, areas, seed
+        if beyond := [own.area for own in scenario.converters if own.area >= areas]:
+            raise UserError(
+                f"a converter is in area {beyond[0]}, but the areas are 0 to {areas - 1}"
+            )
         self.grid = grid or build_grid(scenario.grid, areas, seed)
         self.events = Events(scenario, self.grid, seed)
         self.dynamics = Dynamics(self.grid, self.events, scenario.grid.ambient_mhz, seed, cache_mib)

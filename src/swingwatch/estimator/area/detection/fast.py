@@ -154,8 +154,9 @@ class _Stream:
             left = powers[row].copy()
             for swing, rate in found:
                 left[_band(hz, folded_hz(swing.hz, rate))] = 0
-            if len(found) <= MOST_SWINGS and (each := self._swing(row, hz, powers, left)):
+            while len(found) <= MOST_SWINGS and (each := self._swing(row, hz, powers, left)):
                 found.append(each)
+                left[_band(hz, folded_hz(each[0].hz, each[1]))] = 0
         return found
 
     def _swing(

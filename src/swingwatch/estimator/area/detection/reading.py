@@ -99,6 +99,7 @@ class BankReading:
         signals, ambient = self.signals, self._ambient[FAST][:, _WATCH_FILTERS].max(1)
         flickers = (signals.steps_mhz * (FLICKER_STEPS / SWING_OVER_AMBIENT)) ** 2
         ambient[: signals.sensors] = np.maximum(ambient[: signals.sensors], flickers)
+        is_live = self._seen[FAST] & (self._ratios[FAST].max(1) > 1e-9)
         mw_end = (signals.sensors + signals.first_voltage) // 2
         sizes = []
         for rows in (
@@ -106,7 +107,7 @@ class BankReading:
             np.s_[signals.sensors : mw_end],
             np.s_[signals.first_voltage :],
         ):
-            seen = np.sort(ambient[rows][self._seen[FAST, rows]])
+            seen = np.sort(ambient[rows][is_live[rows]])
             sizes.append(
                 SWING_OVER_AMBIENT * math.sqrt(seen[len(seen) // 2]) if len(seen) else math.nan
             )

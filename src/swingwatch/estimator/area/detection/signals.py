@@ -24,7 +24,7 @@ from swingwatch.arrays import (
     hann,
 )
 from swingwatch.estimator.area.algebra import lower_median
-from swingwatch.estimator.area.detection.voltage import Voltages
+from swingwatch.estimator.area.detection.voltage import Voltages, drop_switching
 from swingwatch.estimator.area.mending import Mended
 from swingwatch.estimator.tuning.detection import (
     COARSEST_MHZ,
@@ -32,6 +32,7 @@ from swingwatch.estimator.tuning.detection import (
     FINE_STEP_MHZ,
     FLICKER_SHARE,
     LAG_COST,
+    LEAST_AMBIENT_MW,
     LEAST_AMPLITUDE_S,
     LEAST_COVERAGE,
     NOISE_MARGIN,
@@ -199,6 +200,7 @@ def _fill_fast_view(
         if not metered.all():
             power = bridged(power, metered)
         changes[rows, 1:] = power[:, 1:] - power[:, :-1]
+        drop_switching(changes[rows][len(power) // 2 :], LEAST_AMBIENT_MW)
     if not known.all():  # a line across a sample or two is as good as a measurement
         known[:, 1:-2] |= known[:, :-3] & known[:, 3:]
         known[:, 1:-1] |= known[:, :-2] & known[:, 2:]

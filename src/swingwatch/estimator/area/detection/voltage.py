@@ -1,9 +1,10 @@
 """Each station's voltage magnitude, as a signal in which slow swings are sought."""
 
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 from scipy.ndimage import maximum_filter1d
 
 from swingwatch.arrays import RATE_HZ, Flags, Floats, Readings, bridged
@@ -37,17 +38,18 @@ def voltages_of(readings: Sequence[Readings]) -> Voltages | None:
         kv = bridged(kv, known)
     changes = np.diff(kv, prepend=kv[:, :1])
     changes *= 100 / (kv.mean(1, keepdims=True) + 1e-9)
-    _drop_switching(changes)
+    drop_switching(changes, LEAST_AMBIENT_VOLTAGE_PCT)
     return Voltages(tuple(names[:MAX_VOLTAGES]), changes, known)
 
 
-def _drop_switching(changes: Floats) -> None:
-    """Taps, capacitors and faults make jumps, and a few in a row would pass for a slow swing."""
+def drop_switching(changes: NDArray[Any], least_ambient: float) -> None:
+    """Taps, capacitors and faults make the voltage and Mvar jump, and a few jumps in a row would
+    pass for a slow swing."""
     sizes = abs(changes)
     for row in np.flatnonzero(sizes.max(1) > SWITCHING_STEPS * sizes.mean(1)):
         # A jump dwarfs the changes of the second before it, and of the one after it.
         usual = np.median(sizes[row].reshape(-1, RATE_HZ), axis=1)
-        usual = np.maximum(maximum_filter1d(usual, 3), LEAST_AMBIENT_VOLTAGE_PCT / RATE_HZ)
+        usual = np.maximum(maximum_filter1d(usual, 3), least_ambient / RATE_HZ)
         is_jump = maximum_filter1d(sizes[row] > SWITCHING_STEPS * usual.repeat(RATE_HZ), JUMP_ROWS)
         firsts = np.flatnonzero(np.diff(is_jump.astype(np.int8), prepend=0) > 0)
         jumps = np.add.reduceat(changes[row] * is_jump, firsts) if len(firsts) else firsts

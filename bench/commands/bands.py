@@ -1,0 +1,100 @@
+"""How soon one area names a swing in each band and quantity, what it reports on ordinary days with
+tap changes and switching, and what watching fast swings and voltages costs."""
+
+import argparse
+import time
+from concurrent.futures import ProcessPoolExecutor
+from itertools import product
+from typing import Literal
+
+import numpy as np
+
+from bench.detection.bands import LEAST, Day
+from swingwatch.arrays import LEAD_S, STEP_S, WINDOW_S
+from swingwatch.estimator.area.monitor import Monitor
+from swingwatch.phasor.buffer import SampleBuffer
+from swingwatch.phasor.codec.configuration import encode_configuration
+from swingwatch.phasor.raw import RawRun
+from swingwatch.simulator.scenario import GridSettings, Scenario
+from swingwatch.simulator.setup import Simulation
+
+BANDS_HZ = {"0.1 to 5 Hz": (0.1, 5.0), "over 5 Hz": (5.0, 120.0)}
+RATES = (10, 25, 30, 50, 60, 120, 240)
+SIMULATED_RATES: tuple[Literal[30, 60], ...] = 30, 60
+SHAPES = ("steady", "growing", "noisy", "wandering", "beating")
+LEARNT_S, DAY_S, TIMES_AMBIENT = 120, 900, 5
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--seed", type=int, default=1000, help="seeds under 1000 were tuned on")
+    parser.add_argument("--trials", type=int, default=100, help="of each band and quantity")
+    parser.add_argument("--hours", type=int, default=24, help="of ordinary days, in many areas")
+    parser.add_argument("--jobs", type=int, default=4)
+
+
+def first_word(band: str, quantity: str, seed: int) -> tuple[bool, bool, bool, float]:
+    """Whether it is named ever, and within two cycles and 4 s; whether a window is quiet after the
+    first 4 s or two cycles; and the seconds until its warning."""
+    rng = np.random.default_rng([seed, list(LEAST).index(quantity), list(BANDS_HZ).index(band)])
+    low_hz, high_hz = BANDS_HZ[band]
+    rate = int(rng.choice([each for each in RATES if each > 3 * low_hz]))
+    hz = low_hz * (min(high_hz, 0.46 * rate) / low_hz) ** rng.random()
+    start_s = LEARNT_S + rng.uniform(0, STEP_S)
+    day = Day.draw(LEARNT_S + round(6 / hz) + 20, rate, rng, switching=False)
+    day.add(quantity, TIMES_AMBIENT * day.level(quantity, hz), hz, start_s, rng.choice(SHAPES))
+    named_s, quiet_s, warned_s = [np.inf], [0.0], [np.inf]
+    for end, fit in day.watch():
+        near = fit.swings[abs(fit.swings["hz"] - hz) < max(0.05, 0.05 * hz)]
+        if end > start_s:
+            named_s += [end - start_s] * len(near)
+            warned_s += [end - start_s] * int(near["kind"].any())
+            quiet_s += [end - start_s] * (not len(fit.swings) and not fit.stirred)
+    first_s = min(named_s)
+    return first_s < np.inf, first_s <= 2 / hz + 4, max(quiet_s) > max(4, 2 / hz), min(warned_s)
+
+
+def ordinary_day(seed: int) -> tuple[int, int, int]:
+    """Windows, those with a swing, and those with a warning."""
+    rng = np.random.default_rng([seed, DAY_S])
+    day = Day.draw(DAY_S, int(rng.choice(RATES[1:5])), rng, switching=True)
+    kinds = [fit.swings["kind"] for _, fit in day.watch()]
+    return len(kinds), sum(len(own) > 0 for own in kinds), sum(bool(own.any()) for own in kinds)
+
+
+def quiet_window_ms(rate: Literal[30, 60], is_watched: bool) -> float:
+    """The median, from the buffer to the report and what is learnt, for 30 sensors."""
+    grid = GridSettings(frames_per_s=rate, voltage_noise_pct=0.01)
+    simulation = Simulation.of(Scenario(grid=grid), areas=12, seed=0, origin_s=0)
+    area = int(abs(simulation.world.sensor_counts - 30).argmin())
+    layout, buffer, monitor, took_s = simulation.layout(area), SampleBuffer(60), Monitor(), []
+    configuration = encode_configuration(layout.configuration)
+    for end in range(STEP_S, 400, STEP_S):
+        frames = simulation.frames(area, end - STEP_S, end)
+        buffer.add(RawRun("a", configuration, end, frames, layout.stamps_s(frames)))
+        span, began_s = (end - WINDOW_S - LEAD_S, end), time.perf_counter()
+        samples, terminals = buffer.samples(*span), buffer.terminals(*span)
+        monitor.observe(
+            end, samples, terminals, readings=buffer.readings(*span) if is_watched else ()
+        )
+        monitor.detector.learn()
+        took_s.append(time.perf_counter() - began_s)
+    return 1000 * float(np.median(took_s[50:]))
+
+
+def run(options: argparse.Namespace) -> None:
+    seeds = range(options.seed, options.seed + options.trials)
+    with ProcessPoolExecutor(options.jobs) as pool:
+        print("| Band | Quantity | Named | In 2 cycles + 4 s | Quiet at times | Warning, median |")
+        print("|---|---|---|---|---|---|")
+        for band, quantity in product(BANDS_HZ, LEAST) if seeds else ():
+            *counts, warned_s = np.array(
+                list(pool.map(first_word, *zip(*product([band], [quantity], seeds), strict=True)))
+            ).T
+            cells = " | ".join(f"{int(each.sum())} of {len(seeds)}" for each in counts)
+            print(f"| {band} | {quantity} | {cells} | {np.median(warned_s):.1f} s |", flush=True)
+        days = range(options.seed, options.seed + options.hours * 3600 // DAY_S)
+        windows, swings, warnings = np.sum([(0, 0, 0), *pool.map(ordinary_day, days)], axis=0)
+    print(f"\nOf {windows} ordinary windows, {swings} had a swing and {warnings} a warning.")
+    for rate in SIMULATED_RATES:
+        before, after = (min(quiet_window_ms(rate, own) for _ in range(3)) for own in (False, True))
+        print(f"A quiet window at {rate} frames a second takes {after:.2f} ms, for {before:.2f}.")

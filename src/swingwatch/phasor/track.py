@@ -116,7 +116,9 @@ class Track:
         values: NDArray[Any] = self._held(self._values, start_s, end_s)
         power = self._held(self._power, start_s, end_s, layout.power_stations)
         mw, mvar, *_ = with_spares(power, layout.spared)
-        return Readings(self.rate, names, layout.terminal_names, values[0], values[1], values[2], mw, mvar)
+        return Readings(
+            self.rate, names, layout.terminal_names, values[0], values[1], values[2], mw, mvar
+        )
 
     def unread_since(self, time_s: float) -> Flags:
         """The terminals whose current has come without a voltage to read it with."""

@@ -88,6 +88,7 @@ REPORT = np.dtype(
     ]
 )
 _OLD_SIZE, _ADDED_AT = (REPORT.fields[name][1] for name in ("unwatched_mark", "added_mark"))  # type: ignore[index]
+_UNKNOWN = b"\xff"  # NaN in every field
 MAX_WATCHED = 6e4
 MAX_UNWATCHED = 0xFFFF
 MAX_REPORT_BYTES = _ADDED_AT + 3000  # as in release 0.6.0
@@ -148,16 +149,22 @@ def has_swing(report: bytes) -> bool:
     return is_whole and bool(np.frombuffer(_current(report), REPORT, 1)["swings"]["hz"].any())
 
 
+def shortened(report: bytes) -> bytes:
+    """It ends with its last swing, so that an area can send minutes of them in one message."""
+    whole = _current(report)
+    count = int(np.flatnonzero(np.frombuffer(whole, REPORT, 1)["swings"]["hz"]).max(initial=0)) + 1
+    return whole[: _ADDED_AT + 1 + count * REPORT["added"].base.itemsize]
+
+
 def _current(report: bytes) -> bytes:
     """One from release 0.6.0 gets the fields that it lacks. One that is too short is blank."""
     if len(report) < _OLD_SIZE:
         return bytes(REPORT.itemsize)
     if len(report) < _ADDED_AT or report[_OLD_SIZE] != _MARK:
         report = report[:_OLD_SIZE] + bytes([_MARK, 0, 0]) + report[_OLD_SIZE:]
-    elif len(report) >= REPORT.itemsize and report[_ADDED_AT] == _MARK:
-        return report
-    unknown = b"\xff" * (REPORT.itemsize - _ADDED_AT)  # NaN in every field
-    return report[:_ADDED_AT] + unknown + report[_ADDED_AT:]
+    elif len(report) > _ADDED_AT and report[_ADDED_AT] == _MARK:
+        return report.ljust(REPORT.itemsize, _UNKNOWN)
+    return report[:_ADDED_AT].ljust(REPORT.itemsize, _UNKNOWN) + report[_ADDED_AT:]
 
 
 def is_foreign(report: bytes) -> bool:

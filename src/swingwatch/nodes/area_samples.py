@@ -203,7 +203,8 @@ class AreaSamples:
         self, end: int, fit: Callable[[int, Floats, Conditioned], LocalFit]
     ) -> LocalFit | None:
         samples, terminals = self._samples_until(end), self._buffer.terminals(end - FIT_SPAN_S, end)
-        return self._monitor.observe(end, samples, terminals, partial(fit, end, samples))
+        readings = self._buffer.readings(end - FIT_SPAN_S, end)
+        return self._monitor.observe(end, samples, terminals, partial(fit, end, samples), readings)
 
     def _refit(self, end: int, _: Floats, conditioned: Conditioned) -> LocalFit:
         """It votes as its window did, so that versions differ only by the samples that came."""

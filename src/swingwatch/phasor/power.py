@@ -7,12 +7,13 @@ from numpy.typing import NDArray
 
 from swingwatch.arrays import RATE_HZ, Flags, Floats, Ints
 from swingwatch.phasor.frequency import held
-from swingwatch.phasor.resample import resample
+from swingwatch.resampling import resample
 
 ROUNDING = 2e-6  # of a current that is worked out again from 32-bit power and voltage
 SPIKE_STEPS = 6  # in mean steps between samples. A sine's largest is 1.6, and noise's about 4.5
 SPIKE_SAMPLES = 3  # what lasts longer is the grid's doing
 _AROUND = np.arange(-SPIKE_SAMPLES, SPIKE_SAMPLES + 1)
+_NEARBY = np.arange(-10, 10)
 
 
 def power_of(volts: Floats, voltage_rad: Floats, amperes: Floats, current_rad: Floats) -> Floats:
@@ -91,12 +92,20 @@ def mend_spikes(values: NDArray[Any]) -> Flags:
         rough, limits = values[rows], SPIKE_STEPS * usual
         row, at = np.nonzero(_may_be_spikes(rough, limits))
         last = values.shape[1] - 1
-        around = abs(last - abs(last - abs(at[:, None] + _AROUND)))  # mirrored at the ends
-        median = np.sort(rough[row[:, None], around.clip(0, last)])[:, SPIKE_SAMPLES]
-        found = np.abs(rough[row, at] - median) > limits[row, 0]
+        median = np.sort(rough[row[:, None], _mirrored(at[:, None] + _AROUND, last)])[
+            :, SPIKE_SAMPLES
+        ]
+        # A fast swing that has just begun stands out too, but so do the steps all around it.
+        nearby = steps[rows[row, None], _mirrored(at[:, None] + _NEARBY, last - 1)]
+        least = np.maximum(limits[row, 0], SPIKE_STEPS / 2 * np.sort(nearby)[:, len(_NEARBY) // 2])
+        found = np.abs(rough[row, at] - median) > least
         spikes[rows[row], at] = found
         values[spikes] = median[found]
     return spikes
+
+
+def _mirrored(places: Ints, last: int) -> Ints:
+    return np.asarray(abs(last - abs(last - abs(places))).clip(0, last))
 
 
 def _may_be_spikes(values: NDArray[Any], limits: Floats) -> Flags:

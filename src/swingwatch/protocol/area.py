@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from swingwatch.arrays import RATE_HZ, STEP_S
 from swingwatch.estimator.consensus.participant import Respondent, answer
-from swingwatch.estimator.report import REPORT, has_swing
+from swingwatch.estimator.report import has_swing, shortened
 from swingwatch.phasor.clock import EARLY_S
 from swingwatch.protocol.clock import AreaClock
 from swingwatch.protocol.messages import (
@@ -17,7 +17,6 @@ from swingwatch.protocol.messages import (
     Ask,
     ClusterTime,
     FromArea,
-    HandedOver,
     Health,
     Receipt,
     Reply,
@@ -26,6 +25,7 @@ from swingwatch.protocol.messages import (
     Target,
     ToArea,
     WindowClosed,
+    handed_over,
 )
 from swingwatch.protocol.owed import Owed
 from swingwatch.protocol.timing import BEHIND_S, latest_end
@@ -130,7 +130,7 @@ class Area:
             if (since_s := message.hand_over_since_s) is None:
                 return None
             self._newest_epoch = 0  # the link is new, and a recovered ledger's epoch may be lower
-            return HandedOver([kept for kept in self._with_swings if kept[0] >= since_s])
+            return handed_over([kept for kept in self._with_swings if kept[0] >= since_s])
         if isinstance(message, Receipt):
             self._owed.settle(message)
             return None
@@ -178,7 +178,7 @@ class Area:
     def _keep(self, end: int, is_first: bool, report: bytes) -> None:
         """No coordinator may have got it, and a swing must reach the record all the same."""
         if has_swing(report):
-            self._with_swings.append((end, is_first, report[: REPORT.itemsize]))
+            self._with_swings.append((end, is_first, shortened(report)))
             self._owed.add(*self._with_swings[-1])
 
     def _stopwatch(self, so_far_s: float) -> Callable[[], float]:

@@ -5,6 +5,7 @@ Tags and the order of fields are the wire format. A new field goes last, and has
 
 from typing import Annotated
 
+import msgspec
 from msgspec import Meta, Struct
 
 from swingwatch.archive.backlog import Backlog
@@ -17,7 +18,8 @@ End = Annotated[int, Meta(ge=0, le=10**11)]
 Figure = Annotated[float, Meta(ge=0, le=1e6)]
 MAX_PROBLEMS, MAX_PROBLEM_CHARS = 8, 200
 MAX_LATE_REPORTS = 6
-MAX_KEPT_REPORTS = 150  # without their flows, these fit in one message. Release 0.6.0 sends 180
+MAX_KEPT_REPORTS = 180  # with one swing each and no flows, these fit in one message
+MAX_MESSAGE_BYTES = 1 << 16  # from an area
 MAX_AILING, MAX_NAME_CHARS = 32, 32
 MAX_STREAMS = 32
 Name = Annotated[str, Meta(max_length=MAX_NAME_CHARS)]
@@ -89,7 +91,14 @@ class HandedOver(Message):
     """An area's earlier reports that had a swing, for a coordinator that may have missed them."""
 
     # The window's end, whether it is the report that closed the window, and the report.
-    reports: Annotated[list[tuple[int, bool, bytes]], Meta(max_length=180)]
+    reports: Annotated[list[tuple[int, bool, bytes]], Meta(max_length=MAX_KEPT_REPORTS)]
+
+
+def handed_over(reports: list[tuple[int, bool, bytes]]) -> HandedOver:
+    """The newest that fit. The others reach the record as old swings."""
+    while len(msgspec.msgpack.encode(message := HandedOver(reports))) > MAX_MESSAGE_BYTES:
+        reports = reports[1:]
+    return message
 
 
 class Ask(Message):

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import numpy as np
 
-from swingwatch.arrays import Flags, Floats, Ints
+from swingwatch.arrays import Flags, Floats, Ints, Readings
 from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import Layout, layout_of
 from swingwatch.phasor.codec.framing import (
@@ -230,21 +230,30 @@ class _FrameSource(SensorSource):
                     f"; flagged: {SampleFault(fault).name.lower().replace('_', ' ')} ({count})"
                 )
         self._read = lru_cache(maxsize=4)(self._read_span)  # its stations may be many areas
+        self._track = lru_cache(maxsize=2)(self._track_of)
+        self._readings = lru_cache(maxsize=2)(lambda *span: self._track(*span).readings(*span))
 
     def samples(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
         return self._read(Track.samples, start_s, end_s).take(rows, axis=0)
+
+    def readings(self, rows: Sequence[int], start_s: float, end_s: float) -> Readings:
+        wanted = [terminal for row in rows for terminal in self._terminals_of[row]]
+        return self._readings(start_s, end_s).of(rows, wanted)
 
     def terminals(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
         wanted = [terminal for row in rows for terminal in self._terminals_of[row]]
         return self._read(Track.terminals, start_s, end_s).take(wanted, axis=1)
 
-    def _read_span(
-        self, read: Callable[[Track, float, float], Floats], start_s: float, end_s: float
-    ) -> Floats:
+    def _track_of(self, start_s: float, end_s: float) -> Track:
         track = Track(self._stored.layout, keep_s=end_s - start_s + 1)
         if frames := self._stored.between(start_s - 0.1, end_s + 0.1):
             track.add(frames)
-        found = read(track, start_s, end_s)
+        return track
+
+    def _read_span(
+        self, read: Callable[[Track, float, float], Floats], start_s: float, end_s: float
+    ) -> Floats:
+        found = read(track := self._track(start_s, end_s), start_s, end_s)
         if read is Track.terminals and (new := track.unread_since(-math.inf) & ~self._named).any():
             self._name_problems(new)
         return found

@@ -23,8 +23,8 @@ def entry(area=7, first=9000, last=9030, kind="sustained", hz=1.13, mhz=200.0):
     return EarlierSwing(area=area, first_end=first, last_end=last, **figures)
 
 
-def listing(shift, *entries, swings=()):
-    return shift.windows(1, *swings, earlier_swings=list(entries), hostile_budget=1)
+def listing(shift, *entries, swings=(), hostile=1):
+    return shift.windows(1, *swings, earlier_swings=list(entries), hostile_budget=hostile)
 
 
 def present(hz=1.13, mhz=200, areas=(7,)):
@@ -101,19 +101,74 @@ def test_al39_further_swings_are_told_every_two_minutes_and_none_is_left_out():
 
 def test_al39_a_liar_does_not_use_up_another_areas_turn():
     shift = Shift()
-    listing(shift, entry(), entry(area=1, mhz=300))
-    assert listing(shift, entry(area=1, first=8000, last=8030)) == [ESCALATED]
-    assert listing(shift, entry(first=9200, last=9230)) == [ESCALATED]
+    listing(shift, entry(), entry(area=1, mhz=300), hostile=2)
+    assert listing(shift, entry(area=1, first=8000, last=8030), hostile=2) == [ESCALATED]
+    assert listing(shift, entry(first=9200, last=9230), hostile=2) == [ESCALATED]
     assert shift.book.active()[0].earlier_ends == (8000, 9230)
 
 
-def test_areas_share_an_alarm_which_is_never_confirmed():
+def test_areas_share_an_alarm():
     shift = Shift()
-    assert listing(shift, *map(entry, range(20))) == [ALERT]
+    assert listing(shift, *map(entry, range(20)), hostile=40) == [ALERT]
     shift.acknowledge()
-    assert listing(shift, *map(entry, range(20, 40))) == ["escalated unconfirmed alert"]
+    assert listing(shift, *map(entry, range(20, 40)), hostile=40) == [ESCALATED]
     (alarm,) = shift.book.active()
     assert sorted(alarm.areas) == list(range(40)) and alarm.acknowledged_at is None
+
+
+def test_pc7_more_areas_than_may_lie_confirm_it_in_the_same_alarm():
+    shift = Shift()
+    assert listing(shift, entry(1, mhz=90), entry(2, 9004, 9040, mhz=60), hostile=2) == [ALERT]
+    assert listing(shift, entry(3, 9002, 9028, mhz=50), hostile=2) == [
+        "escalated sustained emergency"
+    ]
+    assert listing(shift, *(entry(area, mhz=80) for area in range(4, 24)), hostile=2) == []
+    (alarm,) = shift.book.active()
+    assert alarm.text.endswith(
+        "Earlier, and confirmed by area 1, area 2, area 3. Sustained oscillation in area 1, area 2,"
+        " area 3 between 9004 s and 9028 s: 1.13 Hz, at least 50.0 mHz."
+    )
+    assert shift.windows(100) == ["cleared sustained emergency"]
+
+
+@pytest.mark.parametrize("is_first_on_time", [False, True])
+def test_pc7_its_witnesses_may_come_hours_apart(is_first_on_time):
+    shift = Shift()
+    shift.windows(10, *[present()] * is_first_on_time, hostile_budget=1)
+    span = {"first": shift.end - 18, "last": shift.end}
+    listing(shift, *[entry(**span)] * (not is_first_on_time))
+    shift.windows(100)
+    shift.end += 3 * 3600
+    assert listing(shift, entry(8, **span)) == ["raised sustained emergency"]
+
+
+@pytest.mark.parametrize(
+    "honest", [entry(first=5000, last=5030), entry(hz=0.5), entry(mhz=1), entry(last=9002)], ids=str
+)
+def test_liars_confirm_no_earlier_swing_that_an_honest_area_does_not_back(honest):
+    shift = Shift()
+    listing(shift, honest, *(entry(area, kind="growing") for area in range(3)), hostile=3)
+    assert not any(alarm.confirmed for alarm in shift.book.active())
+
+
+@pytest.mark.parametrize(("honest_mhz", "lie_mhz"), [(8, 900), (200, 6)])
+def test_liars_neither_inflate_an_earlier_swing_nor_hide_it_by_an_echo(honest_mhz, lie_mhz):
+    shift, lies = Shift(), [entry(area, 0, 9900, "growing", mhz=lie_mhz) for area in range(3)]
+    listing(shift, entry(mhz=honest_mhz), *lies, hostile=3)
+    sure, claimed = shift.book.active()
+    told = sure.kind, sure.amplitude_mhz, sure.earlier_ends
+    assert sure.level == ("alert" if honest_mhz == 8 else "emergency")
+    assert told == ("sustained", min(honest_mhz, lie_mhz), (9000, 9030))
+    assert (claimed.level, claimed.amplitude_mhz) == ("alert", max(honest_mhz, lie_mhz))
+
+
+def test_a_confirmed_earlier_swing_does_not_stand_for_a_present_one():
+    shift = Shift()
+    listing(shift, entry(1), entry(2))
+    shift.acknowledge()
+    assert shift.windows(9, present(areas=[1, 2]), hostile_budget=1) == [
+        "raised sustained emergency"
+    ]
 
 
 def test_a_third_swing_of_an_area_waits_for_room():
@@ -154,7 +209,7 @@ def test_liars_fill_neither_the_list_nor_the_log_and_hide_no_other_area(seed):
         return entry(area, first, shift.end, kind, hz, rng.choice([8, 25, 1e6]))
 
     for window in range(300):
-        said += listing(shift, *map(lie, liars), *[entry(hz=1.0)] * (window == 200))
+        said += listing(shift, *map(lie, liars), *[entry(hz=1.0)] * (window == 200), hostile=4)
         up = shift.book.active()
         assert len(up) <= 4 * len(liars) + 1 and not any(each.confirmed for each in up)
         assert any(7 in each.areas for each in up) or not 200 <= window < 260
@@ -181,7 +236,7 @@ async def test_two_gateways_tell_it_once_across_restarts_and_not_as_a_present_sw
     await rig.start(0, 1)
     await one_by_one(rig, 3)
     await rig.stop(0, 1)
-    await one_by_one(rig, 1, earlier_swings=[entry(area=1)])
+    await one_by_one(rig, 1, earlier_swings=[entry(area=1)], hostile_budget=1)
     await one_by_one(rig, 3)
     await rig.start(0, 1)
     await until(lambda: receiver.taken)

@@ -586,6 +586,14 @@ def test_a_few_good_readings_do_not_make_a_faint_peak_a_main_mode(shift):
     assert shift.ambient(30, loud, fallen(0.6, 0.7)) == []
 
 
+@pytest.mark.parametrize(("backed", "level"), [((1, 7), "alert"), ((0.4, 2.8), "emergency")])
+def test_lt21_dy2_a_fall_alarms_at_once_however_faint_and_clears_on_recovery(shift, backed, level):
+    loud, fell = mode(0.16, 7, amplitude=1.2), withheld(0.6, 0.05, backed, fell_from_pct=8.0)
+    assert shift.ambient(1, loud, fell) == [f"raised low_damping {level}"]
+    assert shift.ambient(10, loud, withheld(0.6, 0.05, (2, 9))) == []
+    assert shift.ambient(3, loud, withheld(0.6, 0.05, (3, 12))) == [f"cleared low_damping {level}"]
+
+
 def test_a_named_mode_is_watched_however_faint_and_by_its_own_thresholds():
     local = NamedMode(name="Plant", from_hz=0.7, to_hz=0.9, alert_below_pct=2.5)
     shift, main = Shift(modes=[local]), mode(0.16, 7, amplitude=1.2)

@@ -140,7 +140,8 @@ class Book(Struct):
             self.seen_by_shelving = [each for each in self.seen_by_shelving if each != alarm.id]
         if alarm.ended_at is not None and is_seen:
             del self.alarms[alarm.id]
-        if change.event == "cleared" and alarm.confirmed and alarm.frequency_hz is not None:
+        is_present_swing = alarm.frequency_hz is not None and not alarm.earlier_ends
+        if change.event == "cleared" and alarm.confirmed and is_present_swing:
             self.lately_cleared = [*self.lately_cleared, alarm][-MOST_LATELY_CLEARED:]
         ended = [alarm for alarm in self.alarms.values() if alarm.ended_at is not None]
         if len(ended) > MOST_ENDED:

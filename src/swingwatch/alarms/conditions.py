@@ -45,6 +45,7 @@ from swingwatch.record import Series
 from swingwatch.swing import FAST_ABOVE_HZ, same_swing
 
 WINDOWS_TO_WORD, WINDOWS_TO_RENAME = 3, 2  # that give an alarm's text, and that must agree
+STEADY = "sustained", "forced", "growing"
 UNRESOLVED = "withheld", "poorly_damped", "sustained"
 TESTS_OF_AREAS = HOLD_S // STEP_S
 RINGDOWN_S = 3 * WINDOW_S  # over which the readings of one ringdown are compared
@@ -149,16 +150,19 @@ class Conditions:
         said = next(said for said in bearing if kind in {each.kind for each in said})
         swings = (self._evidence.account(f.swing) for own in windows for f in own if f.swing)
         tone = next((swing.totals for swing in swings if swing.totals.is_tone(end)), None)
-        # Few areas may know its kind, while many confirm a far larger size.
-        largest = max((each.sighting for each in said), key=present_size)
         if tone and kind != "growing":
-            kind, said, seen = "forced", bearing[0], tone.as_tone()
-            seen = replace(seen, end=end, frequency_hz=tone.tone_hz(end) or largest.frequency_hz)
+            rough_hz = max((each.sighting for each in said), key=present_size).frequency_hz
+            kind, said = "forced", bearing[0]
+            seen = replace(tone.as_tone(), end=end, frequency_hz=tone.tone_hz(end) or rough_hz)
         else:
-            said = [each for each in said if each.kind == kind]
+            listed, said = [f.sighting for f in said], [each for each in said if each.kind == kind]
             seen = max((each.sighting for each in said), key=present_size)
-            sizes = {"size": largest.size, "loudest": largest.loudest} if kind == "growing" else {}
-            seen = replace(seen, areas=largest.areas, **sizes)
+            if kind == "growing":  # few areas may see it grow, while many find it steady
+                seen = replace(
+                    max((s for s in listed if s.kind in STEADY), key=present_size, default=seen),
+                    frequency_hz=seen.frequency_hz,
+                )
+            seen = replace(seen, areas=max(listed, key=present_size).areas)
         is_certified = any(each.sighting.listed_as == "mode" for each in said)
         is_rough = kind in UNRESOLVED or (kind == "forced" and not is_certified)
         witnesses = [area for own in counting for each in own for area in each.sighting.areas]
@@ -202,7 +206,7 @@ class Conditions:
         """Ambient records share nearly all their samples, so their number proves nothing. A low
         damping needs other evidence: the mode's amplitude has changed too, or time has passed."""
         level, hz = reading.raises, reading.sighting.frequency_hz
-        if reading.sighting.has_changed:
+        if reading.sighting.has_changed or reading.sighting.has_fallen:
             return level
         for look in self._evidence.ambient_readings():
             own = (f.raises for f in look.findings if same_swing(f.sighting.frequency_hz, hz))

@@ -1,12 +1,15 @@
 """Alarms for the swings that records list in `earlier_swings`.
 
 They follow the rules of the other unconfirmed alarms, with each entry as a claim of the record that
-lists it. But they are kept apart from the present ones, and neither stands for the other."""
+lists it, until more areas have reported the swing than may lie. They are kept apart from the
+present ones, and neither stands for the other."""
 
 from collections.abc import Iterator, Sequence
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
-from swingwatch.alarms.alarm import Alarm, AlarmEvent, Statement, ended, restated
+from msgspec.structs import replace
+
+from swingwatch.alarms.alarm import Alarm, AlarmEvent, Statement, ended, raised, restated
 from swingwatch.alarms.book import Book
 from swingwatch.alarms.claims import Claims
 from swingwatch.alarms.evidence import Evidence
@@ -18,12 +21,13 @@ from swingwatch.alarms.minority import (
     has_room,
     hz_of,
 )
-from swingwatch.alarms.rules import ROOM_OF_AN_AREA, UNCONFIRMED_HOLD_S, Finding
+from swingwatch.alarms.rules import ROOM_OF_AN_AREA, UNCONFIRMED_HOLD_S, Finding, Kind, exceeds
 from swingwatch.alarms.shelf import Shelf
+from swingwatch.alarms.witnesses import Confirmed, Ends, Witnesses, is_near
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.config import GatewaySettings
 from swingwatch.estimator.report import SWING_LIMITS
-from swingwatch.events.sightings import STANDS_OUT
+from swingwatch.events.sightings import DISPUTED_FACTOR, STANDS_OUT, Sighting
 from swingwatch.events.size import Size, largest
 from swingwatch.events.words import KIND_WORDS, Names, area_names, moment, size_words
 from swingwatch.record import Claim, EarlierSwing, Notice, Record
@@ -44,6 +48,7 @@ class Earlier(Minority):
     def __init__(self, evidence: Evidence, settings: GatewaySettings, names: Names) -> None:
         super().__init__(evidence, settings, names)
         self._entries: dict[int, list[Entry]] = {}  # by area, the oldest first
+        self._witnesses, self._confirmed = Witnesses(), list[Confirmed]()
 
     def see(self, record: Record) -> None:
         """An entry counts for as long as a claim would, so its alarm is up for all of that time."""
@@ -53,9 +58,12 @@ class Earlier(Minority):
             for area, entries in self._entries.items()
             if (recent := [each for each in entries if each.claim.sighting.end > since])
         }
+        self._confirmed = [each for each in self._confirmed if each.sighting.end > since]
+        assert self._evidence.last_added is not None, "the record has been added"
+        self._witnesses.add_unconfirmed(record, self._evidence.last_added.claims)
         if record.version > 1 or record.window.end <= since:  # a revision lists them again
             return
-        claims = Claims(record, self._settings)
+        claims, added = Claims(record, self._settings), []
         for swing in record.earlier_swings:
             is_warning = swing.kind not in ("oscillating", "split")
             if not (is_warning and LOWEST_HZ <= swing.frequency_hz <= HIGHEST_HZ):
@@ -66,9 +74,23 @@ class Earlier(Minority):
                 alike = self._alike(swing.area, swing.frequency_hz)
                 swings = [swing, *(each.swing for each in alike)]
                 has_lasted = _windows_around(swing.last_end, swings) >= claim.windows
-                goes_on = any(e.has_lasted and _is_near(swing, _ends_of(e.swing)) for e in alike)
+                goes_on = any(
+                    e.has_lasted and is_near(_ends_of(swing), _ends_of(e.swing)) for e in alike
+                )
                 entry = Entry(swing, claim, has_lasted, has_lasted and not goes_on)
                 self._entries.setdefault(swing.area, []).append(entry)
+                self._witnesses.add(_ends_of(swing), claim)
+                added.append((_ends_of(swing), claim))
+        for ends, claim in added:
+            if sure := self._witnesses.confirming(ends, claim, record.hostile_budget):
+                self._keep(sure)
+
+    def _keep(self, sure: Confirmed) -> None:
+        """One for each swing: the gravest that any of its entries has given."""
+        own = [k for k in self._confirmed if _is_same(k, sure.ends, sure.sighting.frequency_hz)]
+        best = max([sure, *own], key=lambda each: (each.level, each.sighting.size.scale))
+        best = best._replace(sighting=replace(best.sighting, end=sure.sighting.end))
+        self._confirmed = [*(each for each in self._confirmed if each not in own), best]
 
     def changes(self, book: Book, shelf: Shelf, confirmed: list[Alarm]) -> Iterator[AlarmEvent]:
         """No confirmed alarm stands for one, as that tells of another time."""
@@ -76,10 +98,12 @@ class Earlier(Minority):
         up = [alarm for alarm in book.active() if alarm.earlier_ends]
         if not (up or self._entries):
             return
+        sure, up = [a for a in up if a.confirmed], [a for a in up if not a.confirmed]
+        yield from self._confirmed_changes(sure, up, book)
         taken = by_area([alarm for alarm in book.active() if not alarm.confirmed])
         told = by_area(up)
         unheard = (
-            self._untold(area, told[area], len(taken[area]) < ALL_ROOM, book)
+            self._untold(area, told[area], sure, len(taken[area]) < ALL_ROOM, book)
             for area in self._entries
             if area not in shelf.areas
         )
@@ -95,12 +119,52 @@ class Earlier(Minority):
             if change := self._follow(alarm, areas) or self._widened(alarm, areas, book):
                 yield change
 
-    def _untold(self, area: int, own: list[Alarm], may_add: bool, book: Book) -> Finding | None:
+    def _confirmed_changes(
+        self, sure: list[Alarm], doubted: list[Alarm], book: Book
+    ) -> Iterator[AlarmEvent]:
+        now, unsupported = self._evidence.now, list(sure)
+        for each in self._confirmed:
+            seen, hz = each.sighting, each.sighting.frequency_hz
+            shelves = (Shelf(book, self._evidence, self._settings, end) for end in each.ends)
+            if all(shelf.silences_claim(hz, seen.size) for shelf in shelves):
+                continue
+            said = self._told(seen.kind, seen, seen.areas, each.ends)
+            own = [
+                a
+                for a in sure
+                if a.earlier_ends and _is_same(each, a.earlier_ends, a.frequency_hz or 0)
+            ]
+            unsupported = [alarm for alarm in unsupported if alarm not in own]
+            if own:
+                if each.level > own[0].rank or exceeds(
+                    seen.size, own[0].size, DISPUTED_FACTOR, self._settings
+                ):
+                    yield restated("escalated", own[0], said, max(each.level, own[0].rank), now)
+            elif early := next((a for a in doubted if self._is_all_told(a, said)), None):
+                yield restated("escalated", early, said, each.level, now)
+            else:
+                yield raised(said, each.level, now, book.alarms)
+        yield from (ended("cleared", alarm, now) for alarm in unsupported)
+
+    def _is_all_told(self, alarm: Alarm, sure: Statement) -> bool:
+        entries = [e for area in alarm.areas for e in self._alike(area, hz_of(area, alarm) or 0.0)]
+        return bool(entries) and all(self._tells(sure, each.swing) for each in entries)
+
+    def _tells(self, sure: Statement, swing: EarlierSwing) -> bool:
+        """A faint echo, which liars can help to confirm, does not stand for an area's swing."""
+        is_own = same_swing(sure.frequency_hz or 0, swing.frequency_hz)
+        is_echo = exceeds(Size.of(swing), sure.size, DISPUTED_FACTOR, self._settings)
+        return is_own and not is_echo and is_near(_ends_of(swing), sure.earlier_ends or (0, 0))
+
+    def _untold(
+        self, area: int, own: list[Alarm], sure: list[Alarm], may_add: bool, book: Book
+    ) -> Finding | None:
         """The newest of the gravest, which holds its room longest, so liars cannot fill the log."""
         lasting = (each for each in reversed(self._entries[area]) if each.has_lasted)
         for swing, claim, *_ in sorted(lasting, key=lambda each: -each.claim.raises):
             fits = has_room(claim, claim.raises, own) and (may_add or alarm_for(claim, own))
-            if fits and not self._was_silenced(swing, book):
+            is_told = any(self._tells(each, swing) for each in sure)
+            if fits and not (is_told or self._was_silenced(swing, book)):
                 return claim
         return None
 
@@ -118,7 +182,7 @@ class Earlier(Minority):
             for area in areas
             if now - alarm.area_grew_at.get(area, 0) >= UNCONFIRMED_HOLD_S
             for each in self._alike(area, hz_of(area, alarm) or 0.0)
-            if each.is_first and not _is_near(each.swing, told)
+            if each.is_first and not is_near(_ends_of(each.swing), told)
             if not self._was_silenced(each.swing, book)
         ]
         if not further:
@@ -163,21 +227,29 @@ class Earlier(Minority):
         if told and told.earlier_ends:
             ends, sizes = [*ends, *told.earlier_ends], [*sizes, told.size]
             hz = told.frequency_hz or hz
-        first, last, size = min(ends), max(ends), largest(sizes)
+        seen = replace(claim.sighting, frequency_hz=hz, size=largest(sizes), areas=[*seen_in])
+        return self._told("unconfirmed", seen, areas, (min(ends), max(ends)))
+
+    def _told(self, kind: str, seen: Sighting, areas: Sequence[int], ends: Ends) -> Statement:
+        doubt, bound = (
+            ("unconfirmed, from", "up to")
+            if kind == "unconfirmed"
+            else ("confirmed by", "at least")
+        )
         text = (
-            f"Earlier, and unconfirmed, from {area_names(areas, self._names)}."
-            f" {KIND_WORDS[claim.sighting.kind]} in {area_names(seen_in, self._names)}"
-            f" between {moment(first)} and {moment(last)}: {hz:.2f} Hz,"
-            f" up to {size_words(size)}."
+            f"Earlier, and {doubt} {area_names(areas, self._names)}."
+            f" {KIND_WORDS[seen.kind]} in {area_names(seen.areas, self._names)}"
+            f" between {moment(ends[0])} and {moment(ends[1])}: {seen.frequency_hz:.2f} Hz,"
+            f" {bound} {size_words(seen.size)}."
         )
         return Statement(
-            kind="unconfirmed",
+            kind=cast(Kind, kind),
             text=text,
-            seen_at=last,
-            earlier_ends=(first, last),
-            frequency_hz=hz,
-            **size.fields(),
+            seen_at=ends[1],
+            earlier_ends=ends,
+            frequency_hz=seen.frequency_hz,
             areas=list(areas),
+            **seen.size.fields(),
         )
 
 
@@ -185,8 +257,8 @@ def _ends_of(swing: EarlierSwing) -> tuple[int, int]:
     return swing.first_end, swing.last_end
 
 
-def _is_near(swing: EarlierSwing, ends: tuple[int, int]) -> bool:
-    return swing.first_end <= ends[1] + WINDOW_S and swing.last_end >= ends[0] - WINDOW_S
+def _is_same(sure: Confirmed, ends: Ends, hz: float) -> bool:
+    return is_near(sure.ends, ends) and same_swing(sure.sighting.frequency_hz, hz)
 
 
 def _claim_of(swing: EarlierSwing) -> Claim:

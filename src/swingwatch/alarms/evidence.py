@@ -217,7 +217,8 @@ class Evidence:
             if (found := judge(each, settings)) and each.listed_as == "notice" and is_window:
                 found = self._as_witnessed(found, look)
             if found:
-                if found.raises and not (is_window or band or self._is_main_mode(each, record)):
+                is_watched = is_window or band or each.has_fallen
+                if found.raises and not (is_watched or self._is_main_mode(each, record)):
                     found = found._replace(raises=Level.NONE)
                 name = band.name if band else ""
                 yield found._replace(swing=self.tracker.swing_of(each), mode_name=name)

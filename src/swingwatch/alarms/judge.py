@@ -30,6 +30,7 @@ from swingwatch.alarms.rules import (
     RECORDS_TO_CLEAR,
     RULES,
     SWING_KINDS,
+    UNRECORDED_KINDS,
     Finding,
     Kind,
     Level,
@@ -151,7 +152,7 @@ class Judge:
         hz, end = said.frequency_hz, said.seen_at or now
         if not condition.is_placed_roughly or alarm.rank < condition.raises:
             return False
-        if not is_beside(alarm, hz) or self.evidence.last_added is None:
+        if alarm.earlier_ends or not is_beside(alarm, hz) or self.evidence.last_added is None:
             return False
         cover = Cover(alarm, self.evidence)
         untold = sum(
@@ -164,7 +165,8 @@ class Judge:
         if self._current is None or self._current[0] != shelf.bands:
             current = sorted(self._conditions.current(shelf), key=_pressure, reverse=True)
             self._current = shelf.bands, current
-        alarms = [a for a in book.active() if a.confirmed and a.kind != "no_records"]
+        present = (alarm for alarm in book.active() if not alarm.earlier_ends)
+        alarms = [a for a in present if a.confirmed and a.kind not in UNRECORDED_KINDS]
         own: dict[str, list[Condition]] = {alarm.id: [] for alarm in alarms}
         others = []
         for each in self._current[1]:

@@ -14,7 +14,7 @@
 
 from collections.abc import Iterable
 from enum import IntEnum
-from math import inf
+from math import inf, sqrt
 from typing import Literal, NamedTuple, cast, get_args
 
 from msgspec.structs import asdict, replace
@@ -30,11 +30,13 @@ from swingwatch.swing import FAST_ABOVE_HZ
 
 # A swing has one alarm, whose kind follows what is known of it. From the mildest to the gravest.
 SwingKind = Literal["withheld", "poorly_damped", "low_damping", "sustained", "forced", "growing"]
-MonitorKind = Literal["areas_excluded", "unseen", "overloaded", "blind", "no_records"]
+StatusKind = Literal["samples_dropped", "stream_lost"]  # by an area's own word
+MonitorKind = Literal["areas_excluded", "unseen", "overloaded", "blind", "no_records", StatusKind]
 Kind = Literal[SwingKind, "split", "unconfirmed", MonitorKind]
 LevelName = Literal["advisory", "alert", "emergency"]
 SWING_KINDS: tuple[Kind, ...] = get_args(SwingKind)
 MONITOR_KINDS: tuple[Kind, ...] = get_args(MonitorKind)
+UNRECORDED_KINDS: tuple[Kind, ...] = "no_records", *get_args(StatusKind)  # no record shows these
 
 HOLD_S = 30
 UNCONFIRMED_HOLD_S = 120  # long, so that a liar who comes and goes cannot fill the log
@@ -162,8 +164,21 @@ RULES: dict[Kind, Rule] = {
     "no_records": Rule(
         "No records", 5, ALWAYS, "Open another gateway. If all say so, the monitor is down."
     ),
+    "samples_dropped": Rule(
+        "Samples were dropped",
+        1,
+        ALWAYS,
+        "Swings are still detected. Have the administrator check the stores and that area's link,"
+        " and save those seconds from its concentrator if it keeps them.",
+    ),
+    "stream_lost": Rule(
+        "A stream is lost",
+        1,
+        ALWAYS,
+        "Open Areas to see which. Call telecoms or the concentrator's owner before another fails.",
+    ),
 }
-# Its kind is `unconfirmed`, as release 0.5.0 can read no new one.
+# For a swing of any kind that was too late for its own records.
 EARLIER = RULES["unconfirmed"]._replace(
     title="Earlier swing",
     advice="This says nothing of the grid now. Replay those areas' samples of that time, and ask"
@@ -362,10 +377,11 @@ def finding_in_ambient(seen: Sighting, settings: GatewaySettings) -> Finding | N
         return None
     low_pct, high_pct = seen.damping_range_pct
     raises = level_by_damping(high_pct, settings)
-    held_pct = low_pct if seen.damping_pct is None else seen.damping_pct - MARGIN_PCT
-    holds = level_by_damping(held_pct, settings)
-    if seen.may_be_poorly_damped:
-        raises = max(raises, min(holds, ALERT))
+    middle_pct = sqrt(max(low_pct, 0) * high_pct) if high_pct > 0 else high_pct
+    figure_pct = middle_pct if seen.damping_pct is None else seen.damping_pct
+    holds = level_by_damping(figure_pct - MARGIN_PCT, settings)
+    if (seen.may_be_poorly_damped or seen.has_fallen) and low_pct < settings.alert_below_pct:
+        raises, holds = max(raises, ALERT), max(holds, ALERT)
     if holds and not raises and seen.damping_pct is None:
         return None
     return Finding(seen, "low_damping", raises, holds, RULES["low_damping"].windows)

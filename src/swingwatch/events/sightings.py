@@ -48,6 +48,7 @@ class Sighting(Struct, kw_only=True, omit_defaults=True):
     reported_damping_pct: float | None = None  # a notice's, which nothing certifies
     falling_from_pct: float | None = None  # it would be certified at this, but for a fall
     may_be_poorly_damped: bool = False
+    has_fallen: bool = False  # an ambient mode that was well damped, and very probably is not now
     has_changed: bool = False  # an ambient mode that has lately become louder or quieter
     offset_mhz: float | None = None
     image_hz: float | None = None  # another frequency, which the samples cannot tell from its own
@@ -92,7 +93,8 @@ def sightings_in(record: Record) -> list[Sighting]:
         return _with_harmonics(modes + [_of_notice(each, record) for each in record.notices])
     for each in modes:
         is_low = each.damping_range_pct is not None and each.damping_range_pct[1] < WELL_DAMPED_PCT
-        each.kind = "poorly_damped" if is_low or each.may_be_poorly_damped else "oscillating"
+        is_low = is_low or each.may_be_poorly_damped or each.has_fallen
+        each.kind = "poorly_damped" if is_low else "oscillating"
     return modes
 
 
@@ -175,6 +177,7 @@ def _of_mode(mode: Mode, end: int) -> Sighting:
         damping_pct=mode.damping_pct if natural else None,
         damping_range_pct=mode.damping_interval_pct if natural else None,
         describes_until=(mode.describes_until or end) if natural else None,
+        has_fallen=mode.fell_from_pct is not None,
         source_areas=mode.source_areas,
         source=mode.source,
     )
@@ -204,6 +207,7 @@ def _of_withheld(mode: Withheld, record: Record) -> Sighting:
         falling_from_pct=mode.falling_from_pct,
         may_be_poorly_damped=mode.may_be_poorly_damped and bool(mode.span_s),  # 0.2.0 had no span
         has_changed=mode.reason == "changing",
+        has_fallen=mode.fell_from_pct is not None,
         source_areas=mode.source_areas,
         source=mode.source,
     )

@@ -29,6 +29,7 @@ from swingwatch.gateway.alarms.grid import Grid, grid_of
 from swingwatch.gateway.alarms.log import AlarmLog, Notes, Proposal
 from swingwatch.gateway.alarms.peers import Peers
 from swingwatch.gateway.alarms.silence import SilenceAlarm
+from swingwatch.gateway.alarms.statuses import StatusAlarms
 from swingwatch.gateway.alarms.thresholds import settings_of, thresholds_of
 from swingwatch.gateway.alarms.webhook import Webhook
 from swingwatch.gateway.coordinators import Coordinators
@@ -67,6 +68,9 @@ class AlarmService:
         self._thresholds = thresholds_of(self._settings)
         self.is_failing = False  # the rules failed on the newest record
         self._names = {node.number: node.label for node in context.config.with_role("area")}
+        self._statuses = StatusAlarms(
+            self.log, coordinators, self._names, lambda: feed.clock.now_s()
+        )
         self._judge = Judge(self._settings, self._names)
         self._statements: dict[str, Statement] | None = None  # until the next record
 
@@ -77,6 +81,7 @@ class AlarmService:
             tasks.create_task(self._keep_noting_progress())
             tasks.create_task(self.silence.run())
             tasks.create_task(self._peers.run())
+            tasks.create_task(self._statuses.run())
             tasks.create_task(self._read_records())
             if self.webhook:
                 tasks.create_task(self.webhook.run())

@@ -1,0 +1,87 @@
+"""Alarms for what areas say of themselves, which is in the coordinators' status and in no record.
+
+It is each area's own word, so shelving the area silences it. Such an alarm changes seldom, so that
+neither a liar nor two gateways that have heard different things can fill the log."""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+
+from swingwatch.alarms.alarm import AlarmEvent, Statement, ended, raised, restated
+from swingwatch.alarms.book import Book
+from swingwatch.alarms.rules import RULES, UNCONFIRMED_HOLD_S, Level, StatusKind
+from swingwatch.archive.backlog import spans_text
+from swingwatch.events.words import Names, area_names
+from swingwatch.gateway.alarms.log import AlarmLog
+from swingwatch.gateway.coordinators import Coordinators
+from swingwatch.ledger.client import Unavailable
+from swingwatch.protocol.status import AreaStatus
+
+LOOK_EVERY_S = 2.0
+LOST_BELOW_PCT = 50  # of a stream's frames in the last minute
+LOST_SHARE = 1 / 3  # of an area's sensors. One dead PMU among many is an ordinary day's business
+
+
+def _dropped(area: AreaStatus) -> str | None:
+    spans = area.backlog.dropped
+    return f"No store will get its samples of {spans_text(sorted(spans)[-2:])}." if spans else None
+
+
+def _stream_lost(area: AreaStatus) -> str | None:
+    lost = [each.name for each in area.streams if each.good_pct < LOST_BELOW_PCT]
+    is_large = area.sensors - area.usable_sensors >= LOST_SHARE * area.sensors
+    is_lost = lost and is_large and area.usable_sensors and len(lost) < len(area.streams)
+    return f"It goes on without its stream {lost[0]}." if is_lost else None
+
+
+# What is wrong with an area, in a sentence. A new condition is a row here, and one in `RULES`.
+CONDITIONS: dict[StatusKind, Callable[[AreaStatus], str | None]] = {
+    "samples_dropped": _dropped,
+    "stream_lost": _stream_lost,
+}
+
+
+class StatusAlarms:
+    def __init__(
+        self, log: AlarmLog, coordinators: Coordinators, names: Names, now_s: Callable[[], float]
+    ) -> None:
+        self._log, self._coordinators, self._names, self._now_s = log, coordinators, names, now_s
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(LOOK_EVERY_S)
+            with suppress(Unavailable):
+                if self._next_change(self._log.book):
+                    await self._log.commit(self._next_change)
+
+    def _next_change(self, book: Book) -> AlarmEvent | None:
+        return next(filter(None, (self._change(kind, book) for kind in CONDITIONS)), None)
+
+    def _change(self, kind: StatusKind, book: Book) -> AlarmEvent | None:
+        now, areas = round(self._now_s()), self._coordinators.areas()
+        alarm = next((each for each in book.active() if each.kind == kind), None)
+        shelved = book.shelved_at(now)
+        said = {n: own for n in areas if n not in shelved and (own := CONDITIONS[kind](areas[n]))}
+        known = {area for area in alarm.areas if area not in shelved} if alarm else set()
+        # An area that is not heard has not said that all is well again.
+        named = [
+            *said,
+            *(n for n in known - said.keys() if not (n in areas and areas[n].is_reporting)),
+        ]
+        if set(named) == set(alarm.areas if alarm else ()):
+            return None
+        logged = (each.alarm for each in reversed(self._log.history) if each.alarm.kind == kind)
+        if (last := alarm or next(logged, None)) and now - last.changed_at < UNCONFIRMED_HOLD_S:
+            return None
+        if alarm and not named:
+            return ended("cleared", alarm, now)
+        named.sort(key=lambda area: (area in known, area))
+        first = (
+            f" {area_names(named[:1], self._names)}: {said[named[0]]}" if named[0] in said else ""
+        )
+        text = f"{RULES[kind].title}, in {area_names(named, self._names)}.{first}"
+        statement = Statement(kind=kind, text=text, areas=named)
+        if alarm is None:
+            return raised(statement, Level.ALERT, now, book.alarms)
+        is_news = not known.issuperset(named)
+        return restated("escalated" if is_news else "updated", alarm, statement, Level.ALERT, now)

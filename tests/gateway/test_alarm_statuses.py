@@ -1,0 +1,64 @@
+"""An area that drops samples, or loses one of its streams, raises an alarm."""
+
+import asyncio
+
+import pytest
+from support.alarms import book, happenings
+from support.gateway import until
+
+from swingwatch.archive.backlog import Backlog
+from swingwatch.gateway.alarms import statuses
+from swingwatch.protocol.status import AreaStatus, Delivery
+
+DROPPED = Backlog(dropped=((1_799_100_000, 1_799_100_170),))
+
+
+def streams(*good_pct):
+    return [Delivery(name=f"pdc-{n}", good_pct=pct, latency_ms=5) for n, pct in enumerate(good_pct)]
+
+
+@pytest.fixture
+async def heard(rig, monkeypatch):
+    """The areas' statuses, as both gateways have them."""
+    monkeypatch.setattr(statuses, "LOOK_EVERY_S", 0.01)
+    areas = {n: AreaStatus(n, True, sensors=96, usable_sensors=96) for n in range(4)}
+    rig.publish()
+    await rig.start(0, 1)
+    for gateway in rig.gateways.values():
+        gateway.coordinators.areas = lambda: areas
+    return areas
+
+
+async def test_dropped_samples_raise_one_alarm_that_each_further_area_renews(rig, heard):
+    heard[3].backlog = DROPPED
+    (alarm,) = await until(lambda: book(rig).active())
+    assert alarm.text == (
+        "Samples were dropped, in area 3. area 3: No store will get its samples of"
+        " 2027-01-04 22:00:00 UTC for 170.0 s."
+    )
+    heard[1].backlog = DROPPED
+    rig.publish(count=61)
+    await until(lambda: book(rig).active()[0].areas == [1, 3])
+    heard[1].backlog, heard[3].backlog, heard[3].connected = Backlog(), Backlog(), False
+    rig.publish(count=61)
+    await until(lambda: book(rig).active()[0].areas == [3])
+    heard[3].connected = True
+    rig.publish(count=61)
+    await until(lambda: not book(rig).active())
+    told = [event for event, _ in await happenings(rig)]
+    assert told == ["raised", "escalated", "updated", "cleared"]
+
+
+async def test_a_liar_that_comes_and_goes_cannot_fill_the_log(rig, heard):
+    for backlog in [DROPPED, Backlog()] * 5:
+        heard[0].backlog = backlog
+        rig.publish()
+        await asyncio.sleep(0.05)
+    assert await happenings(rig) == [("raised", "samples_dropped")]
+
+
+async def test_the_loss_of_one_of_two_concentrators_raises_an_alarm(rig, heard):
+    heard[1].streams, heard[1].usable_sensors = streams(0, *[100] * 95), 95  # one PMU of many
+    heard[2].streams, heard[2].usable_sensors = streams(0, 100), 48
+    (alarm,) = await until(lambda: book(rig).active())
+    assert (alarm.kind, alarm.areas) == ("stream_lost", [2]) and "pdc-0" in alarm.text

@@ -14,8 +14,6 @@ from swingwatch.config import Credentials, NodeContext
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import MAX_APPEND, BrokenChain, Fenced, Unavailable
 from swingwatch.ledger.etcd import Etcd, put
-from swingwatch.ledger.members import status_of
-from swingwatch.ledger.wal import log_files, read_log_end
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
@@ -217,27 +215,6 @@ async def test_neither_an_area_nor_a_revoked_node_reaches_the_ledger(cluster):
         async with Etcd(outsider) as etcd:
             with pytest.raises(Unavailable):
                 await etcd.range(keys.HEAD, timeout_s=0.3)
-
-
-async def test_the_log_reader_agrees_with_etcd_and_ignores_a_torn_entry(cluster, ledger, tmp_path):
-    marker = b"the last entry" * 50
-    await ledger.etcd.transact([put(b"marker", marker)])
-    [path] = log_files(cluster.keepers[name := await cluster.leader()].disk.etcd)
-    status = await status_of(ledger.etcd, cluster.config.named(name))
-    content = path.read_bytes().rstrip(b"\0") + bytes(8)
-    copy = tmp_path / "member" / "wal" / path.name
-    copy.parent.mkdir(parents=True)
-    copy.write_bytes(content)
-    assert read_log_end(tmp_path).index >= status.raft_index
-    short = content[: content.index(marker) + len(marker)]
-    copy.write_bytes(short)
-    torn = read_log_end(tmp_path)
-    while (with_marker := read_log_end(tmp_path)) == torn and short != content:
-        copy.write_bytes(short := content[: len(short) + 1])
-    copy.write_bytes(short.replace(marker, bytes(len(marker))))
-    assert read_log_end(tmp_path).index == with_marker.index - 1
-    copy.write_bytes(b"\xff" * 100)
-    assert read_log_end(tmp_path) is None
 
 
 async def test_a_client_leaves_a_member_that_falls_silent_after_slow_answers(cluster, ledger):

@@ -8,7 +8,7 @@ from support.ledger import PATIENCE_S, append_refusals
 
 from swingwatch.ledger import members, wal
 from swingwatch.ledger.gate import Report, decide, lenders_to
-from swingwatch.ledger.wal import LogEnd, protobuf
+from swingwatch.ledger.wal import Log, LogEnd, protobuf
 
 
 def entry(term, index):
@@ -18,7 +18,9 @@ def entry(term, index):
 def log_of(folder, *entries):
     (path := folder / "member" / "wal" / "0.wal").parent.mkdir(parents=True)
     path.touch()
-    start = [(wal.METADATA, protobuf(1, 7)), (wal.STATE, protobuf(2, 1, 1))]
+    before = entries[0][1] - 1
+    start = [(wal.METADATA, protobuf(1, 7)), (wal.SNAPSHOT, protobuf(before, 1))]
+    start.append((wal.STATE, protobuf(2, 1, max(1, before))))
     frames = start + [(wal.ENTRY, entry(*each)) for each in entries]
     wal._append(path, wal._Frame(0, 0, memoryview(b""), 0), frames)
     return folder
@@ -27,31 +29,36 @@ def log_of(folder, *entries):
 def test_a_log_takes_the_entries_that_continue_it_and_commits_none(tmp_path):
     ahead = log_of(tmp_path / "a", (2, 1), (2, 2), (2, 3), (2, 4), (2, 5), (3, 3), (3, 4))
     behind = log_of(tmp_path / "b", (2, 1), (2, 2))
-    entries = wal.read_entries_after(ahead, wal.read_log_end(behind))
+    entries = Log(ahead).entries_after(Log(behind).end)
     assert entries == [entry(3, 3), entry(3, 4)]
-    wal.append_entries(behind, entries)
+    Log(behind).append(entries)
     assert wal.read_log_end(behind) == wal.read_log_end(ahead)
-    assert wal.read_membership(behind).committed == 1
+    assert Log(behind).membership().committed == 1
 
 
 @pytest.mark.parametrize(("term", "index"), [(2, 6), (2, 3), (3, 7), (3, 9)])
 def test_nothing_is_lent_to_a_log_that_it_does_not_continue(tmp_path, term, index):
     ahead = log_of(tmp_path, (2, 5), (2, 6), (3, 6), (3, 7))
-    assert wal.read_entries_after(ahead, LogEnd(term, index, 7)) == []
+    assert Log(ahead).entries_after(LogEnd(term, index, 7)) == []
 
 
 def test_nothing_is_lent_across_a_snapshot_or_damage(tmp_path):
-    assert not wal.read_entries_after(log_of(tmp_path / "a", (2, 1), (2, 9)), LogEnd(2, 1, 7))
+    assert wal.read_log_end(log_of(tmp_path / "a", (2, 1), (2, 9))) is None
     replaced = log_of(tmp_path / "c", (2, 1), (2, 2))
     [path] = wal.log_files(replaced)
-    later = [(wal.SNAPSHOT, protobuf(2, 3)), (wal.ENTRY, entry(3, 3))]
-    wal._append(path, wal._frames(path)[-1], later)
-    assert not wal.read_entries_after(replaced, LogEnd(2, 1, 7))
+    later = [
+        (wal.SNAPSHOT, protobuf(2, 3)),
+        (wal.STATE, protobuf(3, 0, 2)),
+        (wal.ENTRY, entry(3, 3)),
+    ]
+    wal._append(path, list(wal._frames([path]))[-1], later)
+    assert not Log(replaced).entries_after(LogEnd(2, 1, 7))
     long = log_of(tmp_path / "b", *((2, index) for index in range(1, 100)))
-    assert len(wal.read_entries_after(long, LogEnd(2, 1, 7))) == 98
+    assert len(Log(long).entries_after(LogEnd(2, 1, 7))) == 98
     [path] = wal.log_files(long)
     path.write_bytes(path.read_bytes().replace(entry(2, 5), entry(2, 5).replace(b"pay", b"day")))
-    assert not wal.read_entries_after(long, LogEnd(2, 1, 7))
+    with pytest.raises(wal.DamagedLog):
+        Log(long)
 
 
 def waiting(index, **more):

@@ -26,7 +26,7 @@ from swingwatch.ledger.etcd import insist
 from swingwatch.ledger.gate import Report, decide, small_quorums
 from swingwatch.ledger.keeper import Keeper
 from swingwatch.ledger.process import EtcdProcess
-from swingwatch.ledger.wal import LogEnd, Membership, Voters, read_membership
+from swingwatch.ledger.wal import Log, LogEnd, Membership, Voters
 
 A, B, C, D, E = (f"ledger-{number}" for number in range(5))
 ALL = Voters(frozenset(range(1, 6)))
@@ -74,7 +74,7 @@ async def test_a_log_shows_the_voters_that_etcd_has(tmp_path, monkeypatch, has_s
         await append_refusals(ledger, 10, batch=1)
         listed = await members.list_members(ledger.etcd, cluster.config.named(A))
         for member in listed:
-            read = read_membership(Disk(cluster.context(member.name)).etcd)
+            read = Log(Disk(cluster.context(member.name)).etcd).membership()
             assert read.own_id == member.id
             assert read.voters[-1] == Voters(frozenset(each.id for each in listed))
             sizes = [len(each.ids) for each in read.voters]

@@ -37,12 +37,14 @@ class Disk:
         self._left = folder / "left"  # the log's end when this member gave up its vote
         self._proved = self.etcd / "proved"  # marks a learner's copy that may have been promoted
         self._draft = folder / ".restoring"
+        self._approved = folder / "approved"  # a verified draft, about to take the copy's place
         self.trial = folder / ".trial"  # for an empty etcd, which shows whether any can start here
         self.restored = self.etcd / "restored"  # marks a disk made from a backup, until it starts
-        self.recovering = self.etcd / "recovering"  # marks a disk until its head shows the loss
+        self.recovering = self.etcd / "recovering"  # left by a recovery of 0.6.0 that was cut short
         self.alone = self.etcd / "alone"  # marks the only voter, from then or from a recovery on
         # It is outside the data, so that it outlasts a volume that is lost or not mounted.
         self.founded = context.root / "founded" / context.name
+        self._synced_ns = 0
 
     def inspect(self) -> tuple[LogEnd | None, bool]:
         """The end of a voter's log, and whether the disk shows that there has been a leader."""
@@ -152,7 +154,17 @@ class Disk:
             self.etcd.rename(self._set_aside)
         self.clear()
 
+    def sync_renames(self) -> None:
+        """etcd before 3.5.37 renames its database after a defragmentation or a received copy, and
+        leaves that unsynced. A power cut could then bring the old file back."""
+        folder = self.etcd / "member" / "snap"
+        with suppress(FileNotFoundError):
+            if (changed_ns := folder.stat().st_mtime_ns) != self._synced_ns:
+                sync_folder(folder)
+                self._synced_ns = changed_ns
+
     def note_proved(self) -> None:
+        self.sync_renames()
         write_durably(self._proved, b"")
 
     def is_proved(self) -> bool:
@@ -184,6 +196,30 @@ class Disk:
             self._joining.unlink(missing_ok=True)
             self._set_aside.rename(self.etcd)
             sync_folder(self.folder)
+
+    def has_room_for_draft(self) -> bool:
+        return self.has_room(sum(path.stat().st_size for path in self.etcd.rglob("*")))
+
+    def begin_draft(self) -> Path:
+        """A copy to start alone from. It has none of the marks of work that is to be done."""
+        _remove(self._draft)
+        unwanted = shutil.ignore_patterns("*.tmp", self.restored.name, self.recovering.name)
+        return shutil.copytree(self.etcd, self._draft, ignore=unwanted)
+
+    def approve_draft(self) -> None:
+        (self._draft / self.alone.name).touch()
+        for path in (*self._draft.rglob("*"), self._draft):
+            sync_folder(path)
+        self._draft.rename(self._approved)
+        sync_folder(self.folder)
+
+    def settle_draft(self) -> None:
+        """Puts an approved one in place, and drops any other. It can be cut short and repeated."""
+        if self._approved.exists():
+            self.clear()
+            self._approved.rename(self.etcd)
+            sync_folder(self.folder)
+        shutil.rmtree(self._draft, ignore_errors=True)
 
     def is_only_restored(self) -> bool:
         """True if `restore` wrote all that is here, and so may write it again."""

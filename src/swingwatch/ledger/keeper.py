@@ -20,7 +20,6 @@ from msgspec.structs import replace
 
 from swingwatch.config import Node, NodeContext
 from swingwatch.errors import UserError
-from swingwatch.files import sync_folder, write_durably
 from swingwatch.ledger import members
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.client import Ledger
@@ -40,20 +39,12 @@ from swingwatch.ledger.leadership import Leadership
 from swingwatch.ledger.learner import catch_up
 from swingwatch.ledger.legacy import UNWATCHED_S, Legacy
 from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
-from swingwatch.ledger.recovery import hold_writes, mark_loss, starts_when_empty
+from swingwatch.ledger.recovery import make_only_voter, starts_when_empty
 from swingwatch.ledger.replacement import Replacement
 from swingwatch.ledger.reports import Order, ask_keeper, ask_keepers, serve_reports
 from swingwatch.ledger.scrub import Scrub
 from swingwatch.ledger.upkeep import Upkeep
-from swingwatch.ledger.wal import (
-    LogEnd,
-    append_entries,
-    commit_whole_log,
-    read_entries_after,
-    read_log_end,
-    read_member_id,
-    read_membership,
-)
+from swingwatch.ledger.wal import Log, LogEnd, read_log_end
 from swingwatch.ledger.witness import Witness, leave_digest, may_resume, witness_of
 
 log = logging.getLogger(__name__)
@@ -106,6 +97,7 @@ class Keeper:
             await self.process.wait_for_ports()
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._upkeep.run())
+                tasks.create_task(self._sync_renames())
                 tasks.create_task(self.leadership.run())
                 while True:
                     await self._admit_and_supervise()
@@ -124,6 +116,12 @@ class Keeper:
                     self._legacy.note_not_voting()  # of two proofs, one would outlast its use
                     await leave_digest(self.context, self.disk, witness)
 
+    async def _sync_renames(self) -> None:
+        while True:
+            await asyncio.sleep(POLL_S)
+            with suppress(OSError):  # etcd fails on such a disk too
+                await asyncio.to_thread(self.disk.sync_renames)
+
     def _own_report(self) -> Report:
         damage = self._scrub.damage and f"its copy is damaged: {self._scrub.damage}"
         problem = "; ".join(filter(None, [self.report.problem, damage, self._upkeep.problem]))
@@ -140,7 +138,7 @@ class Keeper:
         try:
             await self.admit()
             self._turn_ends_s = 0.0
-            while await self._supervise() and not self._is_starting_alone():
+            while await self._supervise():
                 log.warning(
                     "%s: etcd has stopped; starting it again on the same log", self.node.name
                 )
@@ -164,6 +162,7 @@ class Keeper:
             log.info("%s: the supervisor confirms that this disk is as it was left", self.node.name)
             self.report = Report(phase="running")
             return self.start_in_place()
+        self.disk.settle_draft()
         fingerprint = self.disk.fingerprint()
         holdings = await asyncio.to_thread(self.disk.holdings)
         self.report = await self._report_at_gate(holdings)
@@ -174,7 +173,7 @@ class Keeper:
             plan = await self._plan(reports)
             if self.disk.fingerprint() != fingerprint:
                 raise OSError(f"{self.disk.etcd} changed while etcd was stopped")
-            if isinstance(plan, StartPlan) and self._is_started_by(plan):
+            if isinstance(plan, StartPlan) and self.node.name in plan.starters:
                 return await self._start_under(plan)
             if sponsor := await self._sponsor():
                 if await self._may_join(sponsor, holdings, reports):
@@ -217,7 +216,9 @@ class Keeper:
             if await self._is_the_copy_at_fault():  # or it is not the one bad disk, and still ranks
                 log_end = None
                 left_at = await asyncio.to_thread(self.disk.left_at, is_refused=True)
-        membership = await asyncio.to_thread(read_membership, self.disk.etcd) if log_end else None
+        membership = (
+            (await asyncio.to_thread(Log, self.disk.etcd)).membership() if log_end else None
+        )
         return replace(
             self.report,
             phase="waiting",
@@ -242,11 +243,6 @@ class Keeper:
             self.context, self._binary, self.disk.trial
         )
 
-    def _is_started_by(self, plan: StartPlan) -> bool:
-        """A keeper of 0.5.0 counts on any log, even one that etcd cannot start on."""
-        is_unfit = self.report.is_failing and plan.kind == "restart"
-        return self.node.name in plan.starters and not is_unfit
-
     def _needs_a_witness(self, reports: Mapping[str, Report]) -> bool:
         can_start = self.report.log is not None and not self.report.is_failing
         return can_start and len(reports) < len(self.others)
@@ -267,16 +263,17 @@ class Keeper:
         answer = await ask_keeper(self.context, self.context.config.named(lender), order)
         if answer and answer.entries and self.disk.fingerprint() == fingerprint:
             self.report = Report()  # no plan may count on its stay any more
-            append_entries(self.disk.etcd, answer.entries)
+            Log(self.disk.etcd).append(answer.entries)
             raise Unavailable(f"took over the last {len(answer.entries)} entries of {lender}")
 
     def _lend(self, end: LogEnd, member_id: int) -> list[bytes]:
         """Not to a member that those entries remove, as it could never start on them."""
         is_sound = self.report.log if self.report.is_failing else self.disk.is_proved()
-        with suppress(OSError, IndexError):
+        with suppress(OSError):
             if self.report.phase == "waiting" and is_sound:
-                voters = read_membership(self.disk.etcd).voters[-1].ids
-                return read_entries_after(self.disk.etcd, end) if member_id in voters else []
+                own = Log(self.disk.etcd)
+                is_voter = member_id in own.membership().voters[-1].ids
+                return own.entries_after(end) if is_voter else []
         return []
 
     def _all_wait(self, reports: Mapping[str, Report]) -> bool:
@@ -330,13 +327,8 @@ class Keeper:
         self._stands_first = self.node.name == next(iter(plan.starters))
         if plan.kind == "recover":
             log.warning("%s: starting a cluster from this disk alone", self.node.name)
-            self.disk.undo_join()
-            await self._prepare_to_be_alone()
-            end = await asyncio.to_thread(read_log_end, self.disk.etcd)
-            self._term_at_start = end.term if end else 1
-            self.disk.restored.unlink(missing_ok=True)
-            commit_whole_log(self.disk.etcd)
-            return self.process.start({"force-new-cluster": "true"})
+            await self._become_only_voter()
+            return self.start_in_place()
         if plan.kind == "restart":
             log.info("%s: restarting with %s", self.node.name, ", ".join(plan.starters))
             return self.start_in_place()
@@ -346,18 +338,14 @@ class Keeper:
         peers = {node.name: peer_url(node) for node in self.etcd.members}
         return self.process.start(joining_flags(peers, token=token))
 
-    async def _prepare_to_be_alone(self) -> None:
+    async def _become_only_voter(self) -> None:
         disk = self.disk
+        disk.undo_join()
+        if not disk.has_room_for_draft():
+            raise Unavailable(f"{disk.lack_of_room()}: a start alone needs room for a second copy")
+        has_lost = self._order.recover or disk.restored.exists() or disk.recovering.exists()
         try:
-            if self._order.recover or disk.restored.exists() or disk.recovering.exists():
-                write_durably(disk.recovering, b"")
-                await mark_loss(self.context, self._binary, disk.etcd)
-                write_durably(disk.alone, b"")
-                disk.recovering.unlink()
-                sync_folder(disk.etcd)
-            else:  # the others' logs could start without this one, and with no mark of a loss
-                write_durably(disk.alone, b"")
-                await hold_writes(self.context, self._binary, disk.etcd)
+            await make_only_voter(self.context, self._binary, has_lost=has_lost)
         except (Unavailable, OSError) as error:
             self._note_failed_start(str(error))
             raise
@@ -515,7 +503,9 @@ class Keeper:
         with suppress(OSError, IndexError):  # the log has gone, which `_supervise` notices
             end = await asyncio.to_thread(read_log_end, self.disk.etcd)
             if end and end.term <= self._term_at_start:  # or etcd has elected one by itself
-                own = Header(cluster_id=end.cluster, member_id=read_member_id(self.disk.etcd))
+                own = Header(
+                    cluster_id=end.cluster, member_id=Log(self.disk.etcd).membership().own_id
+                )
                 await members.stand(self.etcd, self.node, own, end.term + UNLOGGED_TERMS)
 
     async def _should_give_way(self, leaderless_s: float) -> bool:
@@ -530,7 +520,6 @@ class Keeper:
         return (is_stuck and not self._is_starting_alone()) or leaderless_s > DEADLOCK_S
 
     def _is_starting_alone(self) -> bool:
-        """Until it has led, etcd may not have saved that it is alone. Only a plan can tell it."""
         plan = self.report.plan
         return plan is not None and plan.kind == "recover" and not self._seen_index
 

@@ -4,7 +4,7 @@ import asyncio
 import shutil
 import time
 from collections.abc import AsyncIterator, Mapping
-from contextlib import AbstractAsyncContextManager, asynccontextmanager
+from contextlib import asynccontextmanager
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -13,11 +13,12 @@ from swingwatch.arrays import STEP_S
 from swingwatch.config import NodeContext
 from swingwatch.ledger import keys, members
 from swingwatch.ledger.chain import BrokenChain, Unavailable
+from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.etcd import Etcd, Json, put
 from swingwatch.ledger.process import EtcdProcess, hard_quota_bytes, joining_flags, peer_url
 from swingwatch.ledger.scrub import Copy
 from swingwatch.ledger.stored import head_writes
-from swingwatch.ledger.wal import GENERATION_TERMS, LogEnd, commit_whole_log, read_log_end
+from swingwatch.ledger.wal import GENERATION_TERMS, Log
 from swingwatch.net.addresses import free_port
 
 PATIENCE_S = 30.0
@@ -36,7 +37,8 @@ async def run_apart(
     apart = replace(context.node, host="127.0.0.1", port=free_port(), peer_port=free_port())
     alone = NodeContext(context.root, replace(context.config, nodes=[apart]), context.name)
     process = EtcdProcess(alone, binary, folder)
-    process.start({**flags, "initial-advertise-peer-urls": peer_url(context.node)})
+    timers = {"heartbeat-interval": 20, "election-timeout": 100}  # it waits for no other member
+    process.start({**flags, **timers, "initial-advertise-peer-urls": peer_url(context.node)})
     try:
         async with Etcd(alone) as etcd:
             give_up_s = asyncio.get_running_loop().time() + PATIENCE_S
@@ -53,7 +55,6 @@ async def starts_when_empty(context: NodeContext, binary: Path, folder: Path) ->
     """Whether etcd can run on this machine and volume at all. It uses `folder`, and removes it."""
     shutil.rmtree(folder, ignore_errors=True)
     flags = joining_flags({context.name: peer_url(context.node)}, token="trial")
-    flags["election-timeout"] = 5 * context.config.ledger.heartbeat_ms  # the least that it accepts
     try:
         async with run_apart(context, binary, folder, flags):
             return True
@@ -63,49 +64,53 @@ async def starts_when_empty(context: NodeContext, binary: Path, folder: Path) ->
         shutil.rmtree(folder, ignore_errors=True)
 
 
-def _log_end(folder: Path) -> LogEnd:
-    if (end := read_log_end(folder)) is None:
-        raise Unavailable(f"{folder} has no log")
-    return end
+async def make_only_voter(context: NodeContext, binary: Path, *, has_lost: bool) -> None:
+    """Every member must be stopped. It works on a copy, which takes the disk's place only once
+    etcd has started on it in the ordinary way. Raises Unavailable or OSError."""
+    disk, pause = Disk(context), asyncio.create_task(asyncio.sleep(PAUSE_S * has_lost))
+    try:
+        folder = await asyncio.to_thread(disk.begin_draft)
+        log = await asyncio.to_thread(Log, folder)
+        # The time also orders it after recoveries that this disk has never heard of.
+        generation = max(log.end.generation + 1, min(int(time.time()), LATEST_S))
+        log.commit_all(generation * GENERATION_TERMS if has_lost else log.end.term + UNHEARD_TERMS)
+        size_bytes = (folder / "member" / "snap" / "db").stat().st_size
+        quota_bytes = max(size_bytes, hard_quota_bytes(context.config.ledger)) + SPARE_BYTES
+        flags = {"quota-backend-bytes": quota_bytes}
+        async with run_apart(context, binary, folder, flags | {"force-new-cluster": 1}) as etcd:
+            await (_mark_loss if has_lost else _hold_writes)(etcd)
+        newest = (await asyncio.to_thread(disk.holdings)).newest
+        async with run_apart(context, binary, folder, flags) as etcd:
+            [node] = etcd.members
+            head, voters = await Copy(etcd, node).head(), await members.list_members(etcd, node)
+        if len(voters) != 1 or (newest and head.sequence < newest.sequence):
+            raise BrokenChain(f"its copy has {len(voters)} members and {head.sequence} records")
+        await pause
+        await asyncio.to_thread(disk.approve_draft)
+    except BrokenChain as error:
+        raise Unavailable(f"{disk.etcd} cannot be recovered from: {error}") from None
+    finally:
+        pause.cancel()
+        disk.settle_draft()
 
 
-def _run_as_only_voter(
-    context: NodeContext, binary: Path, folder: Path, term: int
-) -> AbstractAsyncContextManager[Etcd]:
-    commit_whole_log(folder, term)
-    size_bytes = (folder / "member" / "snap" / "db").stat().st_size
-    quota_bytes = max(size_bytes, hard_quota_bytes(context.config.ledger)) + SPARE_BYTES
-    flags = {"force-new-cluster": "true", "quota-backend-bytes": quota_bytes}
-    return run_apart(context, binary, folder, flags)
-
-
-async def hold_writes(context: NodeContext, binary: Path, folder: Path) -> None:
+async def _hold_writes(etcd: Etcd) -> None:
     """So that a lone voter acknowledges no record, and shows none, until another member votes."""
-    term = _log_end(folder).term + UNHEARD_TERMS
-    async with _run_as_only_voter(context, binary, folder, term) as etcd:
-        [node] = etcd.members
-        if (status := await members.status_of(etcd, node)) is None:
-            raise Unavailable(f"etcd does not answer on {folder}")
-        await members.allow_writes(etcd, node)
-        await etcd.ask(node, "kv/txn", {"success": [put(keys.ALONE, b"")]}, Json, PATIENCE_S)
-        await members.refuse_writes(etcd, node, status)
+    [node] = etcd.members
+    if (status := await members.status_of(etcd, node)) is None:
+        raise Unavailable("etcd does not answer on a copy of this disk")
+    await members.allow_writes(etcd, node)
+    await etcd.ask(node, "kv/txn", {"success": [put(keys.ALONE, b"")]}, Json, PATIENCE_S)
+    await members.refuse_writes(etcd, node, status)
 
 
-async def mark_loss(context: NodeContext, binary: Path, folder: Path) -> None:
+async def _mark_loss(etcd: Etcd) -> None:
     """Notes in the head that later records may have been lost, so that no writer uses their
-    windows and versions again. Every member must be stopped."""
-    pause = asyncio.create_task(asyncio.sleep(PAUSE_S))
-    # The time also orders it after recoveries that this disk has never heard of.
-    generation = max(_log_end(folder).generation + 1, min(int(time.time()), LATEST_S))
-    async with _run_as_only_voter(context, binary, folder, generation * GENERATION_TERMS) as etcd:
-        [node] = etcd.members
-        try:
-            head = await Copy(etcd, node).head()
-        except BrokenChain as error:
-            raise Unavailable(f"{folder} cannot be recovered from: {error}") from None
-        await members.allow_reads(etcd, node)
-        if head.sequence:
-            await members.allow_writes(etcd, node)
-            steps = head_writes(replace(head, lost_after=head.last_window_end))
-            await etcd.ask(node, "kv/txn", {"success": steps}, Json, PATIENCE_S)
-    await pause
+    windows and versions again."""
+    [node] = etcd.members
+    head = await Copy(etcd, node).head()
+    await members.allow_reads(etcd, node)
+    if head.sequence:
+        await members.allow_writes(etcd, node)
+        steps = head_writes(replace(head, lost_after=head.last_window_end))
+        await etcd.ask(node, "kv/txn", {"success": steps}, Json, PATIENCE_S)

@@ -27,13 +27,17 @@ from swingwatch.errors import UserError
 OLDEST, NEXT_SERIES = (3, 5, 28), (3, 6, 0)
 DEBIAN_PACKAGE, DEBIAN_SUITES = "etcd-server", ("forky", "sid")
 DEBIAN_KEYRING = "/usr/share/keyrings/debian-archive-keyring.gpg"
-VERSION = "3.5.30"
+VERSION = "3.5.37"
 UPSTREAM = f"https://github.com/etcd-io/etcd/releases/download/v{VERSION}"
 UPSTREAM_SHA256 = {
-    "amd64": "a495115162845640be08c6cda069ff961260dbced53207c5a83b1b006ff2ea8e",
-    "arm64": "4d19473d2567a58e1dbf556e0813b91d506666e58d23bfd5370660c67639eb5e",
+    "amd64": "0efac60d0d5546b1745a52856fd7d3317b1485a2b5f4abbed0f45a2d39cd8974",
+    "arm64": "36cb9db788a32623dcdd2695d2f69eed46ea308907e00d37fe057710bf841aa0",
 }
-DEBIAN_SHA256 = "11a4f7e350c5020b83edff5160a6063d4e56ac9cd014d21ce8916378bf96de79"  # 3.5.30-2
+EARLIER_SHA256 = (  # of 3.5.30: etcd's own two archives, and Debian's
+    "a495115162845640be08c6cda069ff961260dbced53207c5a83b1b006ff2ea8e",
+    "4d19473d2567a58e1dbf556e0813b91d506666e58d23bfd5370660c67639eb5e",
+    "11a4f7e350c5020b83edff5160a6063d4e56ac9cd014d21ce8916378bf96de79",
+)
 PROCESSORS = {"x86_64": "amd64", "aarch64": "arm64"}
 DEB_MAGIC = b"!<arch>\n"
 MOST_ARCHIVE_BYTES = 64 << 20
@@ -61,7 +65,7 @@ def download(processor: str, use: Callable[[bytes], Used], *, upstream_first: bo
 
 
 def check_hash(archive: bytes, expected: str | None) -> None:
-    known = [expected.lower()] if expected else [*UPSTREAM_SHA256.values(), DEBIAN_SHA256]
+    known = [expected.lower()] if expected else [*UPSTREAM_SHA256.values(), *EARLIER_SHA256]
     if hashlib.sha256(archive).hexdigest() not in known:
         what = "the one given" if expected else f"that of etcd {VERSION}, and no other was given"
         raise UserError(f"the archive's SHA-256 is not {what}")

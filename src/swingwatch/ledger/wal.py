@@ -1,7 +1,7 @@
-"""How far a stopped member's Raft log goes, read from etcd's write-ahead log files.
+"""A stopped member's Raft log, read from the write-ahead log files by etcd's own rules.
 
 A file is a run of frames: an 8-byte length, a protobuf record (1 kind, 2 CRC-32C so far, 3 data),
-and padding. The rest of the last file is zeros.
+and padding. The rest of the last file is zeros. journal/last-disk.md lists the rules.
 """
 
 import os
@@ -11,24 +11,27 @@ from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
-from dpkt import crc32c
+import google_crc32c
 from msgspec import DecodeError, Struct
 
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import MAX_APPEND_BYTES, Entry, Mark
 
-METADATA, ENTRY, STATE, SNAPSHOT = 1, 2, 3, 5
+METADATA, ENTRY, STATE, CRC, SNAPSHOT = 1, 2, 3, 4, 5
 ENTRY_DATA, TRANSACTION, SUCCESS, PUT, KEY, VALUE = 4, 6, 2, 2, 1, 2  # fields, from the outside in
 CHANGE = 1  # the type of an entry that changes the members
 ADD_VOTER, REMOVE, ADD_LEARNER = 0, 1, 3
 VOTERS, LEARNERS = 1, 2  # fields of a snapshot's members
 LENGTH_BYTES = 8
 PADDING_SHIFT = 56
-HEAD_BYTES = 256
-CHECKED_FRAMES = 64  # a power cut tears only the tail, and this CRC is slow
-CHECKED_BYTES = 256 << 10
+SECTOR_BYTES = 512
 MOST_LENT_BYTES = 2 * MAX_APPEND_BYTES
 GENERATION_TERMS = 1 << 30  # far more than a ledger uses
+SPARE_ENTRIES = 10_000  # more than etcd applies to its database before it has synced them
+
+
+class DamagedLog(OSError):
+    """etcd would refuse to start on it."""
 
 
 class LogEnd(Struct, frozen=True, order=True):
@@ -69,41 +72,101 @@ class _Frame(NamedTuple):
     end_offset: int
 
 
+class _Entry(NamedTuple):
+    term: int
+    change: memoryview | None  # to the members
+    whole: memoryview
+
+
 def log_files(folder: Path) -> list[Path]:
     return sorted((folder / "member" / "wal").glob("*.wal"))
 
 
+class Log:
+    """What etcd would start from. Raises OSError, which may be DamagedLog."""
+
+    def __init__(self, folder: Path) -> None:
+        self._files = log_files(folder)
+        frames = [(frame, _parse(frame.data)) for frame in _frames(self._files)]
+        numbers = {frame.kind: said.numbers for frame, said in frames}  # the last of each kind
+        if METADATA not in numbers:
+            raise DamagedLog(f"{folder} has no log")
+        _, self._own_id, cluster, *_ = numbers[METADATA]
+        _, self._term, _, self._committed, _ = numbers.get(STATE, [0] * 5)
+        self._last_frame = frames[-1][0]
+        # A snapshot beyond the saved commit index is one that etcd had not finished taking in.
+        snapshots = [said for frame, said in frames if frame.kind == SNAPSHOT]
+        self._start, term, self._members = max(
+            ((n[1], n[2], bytes(members)) for n, members in snapshots if n[1] <= self._committed),
+            default=(0, 0, b""),
+        )
+        self._entries: dict[int, _Entry] = {}
+        last = self._start
+        for frame, ((_, kind, entry_term, index, _), data) in frames:
+            if frame.kind == ENTRY:  # it replaces any earlier entries from its index on
+                if index > last + 1:
+                    raise DamagedLog(f"{folder} lacks entry {last + 1}")
+                last = index if index > self._start else last
+                change = data if kind == CHANGE else None
+                self._entries[index] = _Entry(entry_term, change, frame.data)
+        # The entries before a snapshot are still this log's, unless a leader's copy replaced them.
+        is_own = self._start in self._entries and self._entries[self._start].term == term
+        first = 0 if is_own else self._start + 1
+        self._entries = {at: each for at, each in self._entries.items() if first <= at <= last}
+        self.end = LogEnd(self._entries[last].term if last > self._start else term, last, cluster)
+
+    def membership(self) -> Membership:
+        later = ((at, self._entries[at]) for at in range(self._start + 1, self.end.index + 1))
+        changes = [(at, entry.change) for at, entry in later if entry.change is not None]
+        voters = list(_voters(memoryview(self._members), changes))
+        return Membership(self._own_id, self._committed, voters)
+
+    def entries_after(self, end: LogEnd) -> list[bytes]:
+        """What this log has beyond another. Empty unless it continues that one."""
+        shared = [self._entries.get(at) for at in range(end.index, self.end.index + 1)]
+        if not (shared and all(shared) and self._entries[end.index].term == end.term):
+            return []
+        entries = [bytes(entry.whole) for entry in shared[1:] if entry]
+        return entries if sum(map(len, entries)) <= MOST_LENT_BYTES else []
+
+    def append(self, entries: list[bytes]) -> None:
+        """As etcd would take them from a leader. They must continue this log."""
+        term = _parse(memoryview(entries[-1])).numbers[2]
+        raised = [(STATE, protobuf(term, 0, self._committed))] if term > self._term else []
+        _append(self._files[-1], self._last_frame, raised + [(ENTRY, each) for each in entries])
+
+    def commit_all(self, least_term: int) -> None:
+        """For a copy that is to start alone. etcd would drop the entries past the saved commit
+        index, which trails the acknowledged ones. It also needs the log to reach its database,
+        which a crash can leave ahead, so empty entries are added."""
+        term, last = max(least_term, self._term, self.end.term), self.end.index + SPARE_ENTRIES
+        empty = [(ENTRY, protobuf(0, term, at)) for at in range(self.end.index + 1, last + 1)]
+        _append(self._files[-1], self._last_frame, [*empty, (STATE, protobuf(term, 0, last))])
+
+
 def read_log_end(folder: Path) -> LogEnd | None:
-    """None if `folder` holds no readable log."""
-    cluster, term, index = None, 0, 0
-    for path in log_files(folder)[-2:]:  # the last may have no entry yet
-        with suppress(IndexError):
-            for frame in _frames(path):
-                if frame.kind not in (METADATA, ENTRY, SNAPSHOT):
-                    continue
-                numbers = _parse(frame.data).numbers
-                if frame.kind == METADATA:
-                    cluster = numbers[2]
-                elif frame.kind == ENTRY:  # replaces any earlier entries from its index on
-                    term, index = numbers[2], numbers[3]
-                elif numbers[1] > index:
-                    term, index = numbers[2], numbers[1]
-    return None if cluster is None else LogEnd(term, index, cluster)
+    """None if `folder` holds no log that etcd can read."""
+    try:
+        return Log(folder).end
+    except DamagedLog:
+        return None
 
 
 def read_newest(folder: Path) -> Mark | None:
-    """The newest record that the log shows to be committed.
+    """The newest record that the log shows to be committed, up to any damage.
 
     An append in the log may have been fenced. One that a later append builds on was not.
     """
-    built_on = set()
-    for path in reversed(log_files(folder)[-2:]):
-        for frame in reversed(list(_unchecked_frames(memoryview(path.read_bytes())))):
-            with suppress(IndexError, DecodeError, UnicodeDecodeError):
-                if frame.kind == ENTRY and (records := _appended(frame.data)):
-                    if records[-1].hash in built_on:
-                        return records[-1].mark
-                    built_on.add(records[0].previous_hash)
+    frames, built_on = [], set()
+    with suppress(DamagedLog):
+        for frame in _frames(log_files(folder)):
+            frames.append(frame)
+    for frame in reversed(frames):
+        with suppress(IndexError, DecodeError, UnicodeDecodeError):
+            if frame.kind == ENTRY and (records := _appended(frame.data)):
+                if records[-1].hash in built_on:
+                    return records[-1].mark
+                built_on.add(records[0].previous_hash)
     return None
 
 
@@ -118,38 +181,6 @@ def _appended(entry: memoryview) -> list[Entry]:
 def _field(message: memoryview, number: int, *inner: int) -> list[memoryview]:
     found = [each for at, each in _fields(message) if at == number and not isinstance(each, int)]
     return [part for each in found for part in _field(each, *inner)] if inner else found
-
-
-def read_member_id(folder: Path) -> int:
-    """From the start of the newest file, or 0."""
-    with log_files(folder)[-1].open("rb") as file:
-        frames = _unchecked_frames(memoryview(file.read(HEAD_BYTES)))
-    return next((_parse(f.data).numbers[1] for f in frames if f.kind == METADATA), 0)
-
-
-def read_membership(folder: Path) -> Membership:
-    """Raises OSError."""
-    committed, snapshots, changes = 0, [], list[tuple[int, memoryview]]()
-    for path in log_files(folder):
-        with suppress(IndexError):
-            for frame in _frames(path):
-                if frame.kind not in (ENTRY, STATE, SNAPSHOT):
-                    continue
-                numbers, data = _parse(frame.data)
-                if frame.kind == STATE:
-                    committed = numbers[3]
-                elif frame.kind == SNAPSHOT:
-                    snapshots.append((numbers[1], bytes(data)))
-                else:
-                    while changes and changes[-1][0] >= numbers[3]:
-                        changes.pop()
-                    if numbers[1] == CHANGE:
-                        changes.append((numbers[3], data))
-    voters = [Voters(frozenset())]
-    with suppress(IndexError, ValueError):
-        start, members = max(each for each in snapshots if each[0] <= committed)
-        voters = list(_voters(memoryview(members), [each for each in changes if each[0] > start]))
-    return Membership(read_member_id(folder), committed, voters)
 
 
 def _voters(members: memoryview, changes: list[tuple[int, memoryview]]) -> Iterator[Voters]:
@@ -174,61 +205,10 @@ def _voters(members: memoryview, changes: list[tuple[int, memoryview]]) -> Itera
     yield Voters(frozenset(voters))
 
 
-def commit_whole_log(folder: Path, least_term: int = 0) -> None:
-    """Marks every entry as committed, for a cluster that is to start from this disk alone.
-
-    etcd would drop the entries past the saved commit index, which trails the acknowledged ones.
-    """
-    end, path = read_log_end(folder), log_files(folder)[-1]
-    assert end is not None
-    frames = _frames(path)
-    terms = [_parse(frame.data).numbers[1] for frame in frames if frame.kind == STATE]
-    _append(
-        path, frames[-1], [(STATE, protobuf(max([least_term, end.term, *terms]), 0, end.index))]
-    )
-
-
-def read_entries_after(folder: Path, end: LogEnd) -> list[bytes]:
-    """What this log has beyond another. Empty unless it continues that one, whole and sound."""
-    entries: dict[int, tuple[int, _Frame, _Frame]] = {}  # by index: term, frame before, own frame
-    with suppress(IndexError):
-        for path in log_files(folder)[-2:]:
-            for before, frame in pairwise(_frames(path)):
-                if frame.kind == ENTRY:
-                    _, _, term, index, _ = _parse(frame.data).numbers
-                    while entries and next(reversed(entries)) >= index:
-                        entries.popitem()
-                    entries[index] = term, before, frame
-                elif frame.kind == SNAPSHOT:
-                    _, index, term, _, _ = _parse(frame.data).numbers
-                    if index in entries and entries[index][0] != term:
-                        entries.clear()  # a leader's copy took their place
-        shared = [each for index, each in entries.items() if index >= end.index]
-        if (
-            end.index in entries
-            and entries[end.index][0] == end.term
-            and len(shared) == max(entries) + 1 - end.index
-            and sum(len(frame.data) for _, _, frame in shared[1:]) <= MOST_LENT_BYTES
-            and all(_crc(before.crc, bytes(frame.data)) == frame.crc for _, before, frame in shared)
-        ):
-            return [bytes(frame.data) for _, _, frame in shared[1:]]
-    return []
-
-
-def append_entries(folder: Path, entries: list[bytes]) -> None:
-    """As etcd would take them from a leader. They must continue this log."""
-    frames = _frames(path := log_files(folder)[-1])
-    states = [_parse(frame.data).numbers for frame in frames if frame.kind == STATE]
-    _, own_term, _, committed, _ = states[-1] if states else [0] * 5
-    term = _parse(memoryview(entries[-1])).numbers[2]
-    raised = [(STATE, protobuf(term, 0, committed))] if term > own_term else []
-    _append(path, frames[-1], raised + [(ENTRY, entry) for entry in entries])
-
-
 def _append(path: Path, last: _Frame, contents: list[tuple[int, bytes]]) -> None:
-    crc, written = last.crc, b""
+    crc, written = last.crc, bytearray()
     for kind, data in contents:
-        crc = _crc(crc, data)
+        crc = google_crc32c.extend(crc, data)
         record = protobuf(kind, crc) + b"\x1a" + _varint_of(len(data)) + data
         padding = -len(record) % LENGTH_BYTES
         header = len(record) | ((0x80 | padding) << PADDING_SHIFT if padding else 0)
@@ -241,34 +221,33 @@ def _append(path: Path, last: _Frame, contents: list[tuple[int, bytes]]) -> None
         os.fsync(file.fileno())
 
 
-def _frames(path: Path) -> list[_Frame]:
-    """Up to the first torn one."""
-    frames = list(_unchecked_frames(memoryview(path.read_bytes())))
-    whole, checked_bytes = len(frames), 0
-    for at in range(len(frames) - 1, max(0, len(frames) - CHECKED_FRAMES), -1):
-        if _crc(frames[at - 1].crc, bytes(frames[at].data)) != frames[at].crc:
-            whole = at
-        checked_bytes += len(frames[at].data)
-        if checked_bytes > CHECKED_BYTES:
-            break
-    return frames[:whole]
-
-
-def _unchecked_frames(content: memoryview) -> Iterator[_Frame]:
-    at = 0
-    with suppress(IndexError):
+def _frames(files: list[Path]) -> Iterator[_Frame]:
+    """Up to a write that a power cut tore, where etcd cuts the log. Raises DamagedLog."""
+    crc = 0
+    for path in files:
+        content, at = memoryview(path.read_bytes()), 0
         while header := int.from_bytes(content[at : at + LENGTH_BYTES], "little"):
             padding, size = divmod(header, 1 << PADDING_SHIFT)
             start = at + LENGTH_BYTES
             at = start + size + padding % LENGTH_BYTES
-            if at > len(content):
-                return
-            record = _parse(content[start : start + size])
-            yield _Frame(record.numbers[1], record.numbers[2], record.data, at)
+            frame = None
+            with suppress(IndexError):
+                (_, kind, said, *_), data = _parse(content[start : start + size])
+                crc = (crc or said) if kind == CRC else google_crc32c.extend(crc, bytes(data))
+                frame = _Frame(kind, crc, data, at) if crc == said and kind else None
+            if frame is None or at > len(content):
+                if path == files[-1] and _is_torn(content, start, at):
+                    return
+                raise DamagedLog(f"{path} is damaged at byte {start}")
+            yield frame
 
 
-def _crc(before: int, data: bytes) -> int:
-    return int(crc32c.add(before ^ 0xFFFFFFFF, data)) ^ 0xFFFFFFFF
+def _is_torn(content: memoryview, start: int, end: int) -> bool:
+    """The frame runs past the file's end, or its part of some sector was never written."""
+    if end > len(content):
+        return True
+    edges = [start, *range(start - start % SECTOR_BYTES + SECTOR_BYTES, end, SECTOR_BYTES), end]
+    return not all(any(content[a:b]) for a, b in pairwise(edges))
 
 
 def _parse(message: memoryview) -> _Message:

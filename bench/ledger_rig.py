@@ -22,7 +22,7 @@ from swingwatch.drill import sandbox
 from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.chain import Head
 from swingwatch.ledger.client import Ledger
-from swingwatch.ledger.members import has_quorum
+from swingwatch.ledger.members import has_quorum, status_of
 from swingwatch.ledger.reports import ask_keeper
 from swingwatch.record import Mode, Record, Window
 
@@ -65,6 +65,11 @@ def next_records(head: Head, count: int = 1, areas: int = 400, modes: int = 4) -
 def spread(seconds: Sequence[float]) -> str:
     median, p99, worst = np.percentile(seconds, [50, 99, 100]) * 1000
     return f"median {median:.1f} ms, p99 {p99:.1f} ms, worst {worst:.1f} ms (n={len(seconds)})"
+
+
+async def highest_term(ledger: Ledger) -> int:
+    statuses = [await status_of(ledger.etcd, member) for member in ledger.etcd.members]
+    return max(status.raft_term for status in statuses if status)
 
 
 def _be_node(context: NodeContext, in_namespace: bool) -> None:

@@ -15,16 +15,19 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Sequence
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from statistics import mean, median
 
 import uvloop
 
-from bench.ledger_rig import STATE, LedgerRig, next_records
+from bench.commands.slow_disks import slow_syncs
+from bench.ledger_rig import STATE, LedgerRig, highest_term, next_records
 from swingwatch.cluster.certificates import certify_all
 from swingwatch.cluster.local import lay_out
 from swingwatch.drill import sandbox
+from swingwatch.gateway.overdue import OVERDUE_AFTER_S
 from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.etcd import insist
@@ -32,11 +35,12 @@ from swingwatch.ledger.members import leading_member
 from swingwatch.linux import die_with
 
 CUTS = ("deaf", "mute", "isolated")
-KINDS = (*CUTS, "paused", "killed", "stopped")
+KINDS = (*CUTS, "paused", "killed", "stopped", "delayed")
 SITES = 3
-WRITE_EVERY_S, FAULT_S = 0.05, 2.0
-SETTLING_S = 3.5  # for the tie-breaker to give the lead back
-MENDING_S = 2.0  # after a cut, TCP's back-off keeps some of etcd's streams stalled
+WRITE_EVERY_S, FAULT_S = 0.05, 5.0
+DELAYED_S = 0.5  # the round trip of all links between sites, in that fault
+SETTLING_S = 1.0
+MENDING_S = 4.0  # after a cut, TCP's back-off keeps some of etcd's streams stalled
 _TUNSETIFF, _TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
 
 
@@ -45,7 +49,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--each", type=int, default=10, help="faults of each kind")
     add("--kinds", nargs="+", choices=KINDS, default=KINDS)
     add("--round-trips-ms", type=float, nargs=SITES, default=[20, 40, 60], help="0-1, 0-2, 1-2")
-    add("--election-ms", type=int, help="the least; default: the usual")
+    add("--election-ms", type=int, help="default: the usual, which is also the least")
+    add("--sync-s", type=float, help="slows every disk during each fault; needs strace")
     add("--dir", type=Path, help="keeps the logs")
     add("--seed", type=int, default=0)
 
@@ -73,6 +78,7 @@ class Network:
     def __init__(self, round_trips_ms: Sequence[float]) -> None:
         self._round_trips_ms = round_trips_ms
         self.deaf, self.mute, self.client_site = (multiprocessing.Value("i", -1) for _ in range(3))
+        self.is_delayed = multiprocessing.Value("i", 0)
         self._tunnels = [_tunnel(site) for site in range(SITES + 1)]
         router = multiprocessing.get_context("fork").Process(target=self._route, daemon=True)
         router.start()
@@ -91,6 +97,8 @@ class Network:
             return
         a, b = (max(0, self.client_site.value) if s == SITES else s for s in (source, target))
         delay_s = 0 if a == b else self._round_trips_ms[a + b - 1] / 2000
+        if delay_s and self.is_delayed.value:
+            delay_s = DELAYED_S / 2
         loop.call_later(delay_s, os.write, self._tunnels[target], packet)
 
 
@@ -127,6 +135,7 @@ async def _measure(rig: LedgerRig, network: Network, options: argparse.Namespace
         writer = group.create_task(write(ledger))
         for kind in options.kinds:
             longest_s, usual_s = [], []
+            term = await highest_term(ledger)
             for _ in range(options.each):
                 await rig.all_vote()
                 await asyncio.sleep(SETTLING_S)
@@ -137,14 +146,20 @@ async def _measure(rig: LedgerRig, network: Network, options: argparse.Namespace
                 usual_s += waits_s[-5:]
                 waits_s.clear()
                 failed_at_s = time.time()
-                await _fail(kind, rig, network, site)
+                with ExitStack() as disks:
+                    for name in rig.members if options.sync_s else ():
+                        disks.enter_context(slow_syncs(rig.etcd_pid(name), options.sync_s))
+                    await _fail(kind, rig, network, site)
+                await asyncio.sleep(WRITE_EVERY_S)
+                await rig.all_vote()
                 longest_s.append(max(waits_s, default=FAULT_S))
                 with (rig.root / "faults.log").open("a") as faults:
                     print(f"{failed_at_s:.3f} {kind} {leader} {longest_s[-1]:.3f}", file=faults)
             print(
                 f"{kind}: longest append, median {median(longest_s):.2f} s, "
                 f"mean {mean(longest_s):.2f} s, worst {max(longest_s):.2f} s; "
-                f"usually {median(usual_s):.2f} s",
+                f"usually {median(usual_s):.2f} s; {await highest_term(ledger) - term} terms; "
+                f"{sum(each > OVERDUE_AFTER_S for each in longest_s)} long enough to miss a window",
                 flush=True,
             )
         writer.cancel()
@@ -159,12 +174,15 @@ async def _fail(kind: str, rig: LedgerRig, network: Network, site: int) -> None:
         os.kill(pid, signal.SIGSTOP if kind == "paused" else signal.SIGKILL)
     elif kind == "stopped":
         rig.processes[name].terminate()
+    network.is_delayed.value = kind == "delayed"
     await asyncio.sleep(FAULT_S)
+    network.is_delayed.value = False
     network.deaf.value = network.mute.value = -1
     if kind in CUTS:
         await asyncio.sleep(MENDING_S)
     elif kind == "paused":
-        os.kill(pid, signal.SIGCONT)
+        with suppress(ProcessLookupError):  # its keeper has started another
+            os.kill(pid, signal.SIGCONT)
     elif kind == "stopped":
         rig.kill(name)
         rig.start(name, in_namespaces=True)

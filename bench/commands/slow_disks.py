@@ -17,11 +17,12 @@ from pathlib import Path
 import aiohttp
 import numpy as np
 
+from bench.ledger_rig import highest_term
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.drill.live import LiveCluster
 from swingwatch.errors import UserError
 from swingwatch.ledger.client import Ledger
-from swingwatch.ledger.members import leading_member, status_of
+from swingwatch.ledger.members import leading_member
 
 SYNCS = "fsync,fdatasync"
 
@@ -81,8 +82,7 @@ async def _measure(cluster: LiveCluster, options: argparse.Namespace) -> None:
 
 
 async def _term_and_epoch(ledger: Ledger) -> tuple[int, int]:
-    statuses = [await status_of(ledger.etcd, member) for member in ledger.etcd.members]
-    return max(s.raft_term for s in statuses if s), (await ledger.peek_head()).epoch
+    return await highest_term(ledger), (await ledger.peek_head()).epoch
 
 
 async def _follow(url: str, duration_s: float) -> tuple[Counter[str], list[float]]:

@@ -145,7 +145,7 @@ class SimulatedArea(Process):
         return ready.poll_at_s
 
     def received(self, coordinator: str, message: ToArea) -> None:
-        if answer := self.machine.received(message, self.steady_s, self.wall_s):
+        if answer := self.machine.received(coordinator, message, self.steady_s, self.wall_s):
             self._send(coordinator, answer)
 
     def complete_until(self, end: int, now_s: float) -> bool:

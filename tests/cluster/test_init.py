@@ -316,7 +316,7 @@ def test_a_trial_keeps_its_grid_when_init_runs_again(init, root):
             "gateway.modes.large_swing_mw cannot be nan",
         ),
         ("estimator.sample_wait_s = -1", "sample_wait_s must be at least 0"),
-        ("ledger.heartbeat_ms = 1000", "heartbeat_ms must be at most 600"),
+        ("ledger.heartbeat_ms = 10001", "heartbeat_ms must be at most 10000"),
         ("ledger.quota_mib = 0", "quota_mib must be at least 1"),
     ],
 )

@@ -25,26 +25,26 @@ def machine(monkeypatch):
 def test_a_wrong_clock_is_outvoted(machine, errors_s):
     cluster = clock.ClusterClock()
     for source, error_s in enumerate(errors_s):
-        cluster.report(str(source), TRUE_S + error_s)
+        cluster.report(str(source), TRUE_S + error_s, TRUE_S + error_s)
     machine.uptime_s += 900
     assert cluster.now_s() == TRUE_S + 900
 
 
 def test_reports_that_queued_during_a_pause_do_not_turn_time_back(machine):
     cluster = clock.ClusterClock()
-    cluster.report("a", TRUE_S)
+    cluster.report("a", TRUE_S, TRUE_S)
     machine.uptime_s += 60
     for half_seconds in range(100):
-        cluster.report("a", TRUE_S + half_seconds / 2)
+        cluster.report("a", TRUE_S + half_seconds / 2, TRUE_S)
         assert cluster.now_s() == TRUE_S + 60
 
 
 def test_a_source_that_corrects_itself_is_followed(machine):
     cluster = clock.ClusterClock()
-    cluster.report("a", TRUE_S + 100)
+    cluster.report("a", TRUE_S + 100, TRUE_S + 100)
     for _ in range(10):
         machine.uptime_s += 0.5
-        cluster.report("a", TRUE_S + machine.uptime_s)
+        cluster.report("a", TRUE_S + machine.uptime_s, TRUE_S)
     assert cluster.now_s() == TRUE_S + 5
 
 

@@ -1,6 +1,7 @@
 """Nothing old is served as current: after a revision, a restart, a pause or a slow link."""
 
 import asyncio
+import math
 import socket
 import struct
 import time
@@ -14,7 +15,7 @@ from support.records import mode, notice, record
 from support.streams import collected, subscribed
 
 from swingwatch.config import C37Output
-from swingwatch.gateway import feed, stream_time
+from swingwatch.gateway import clock, feed
 from swingwatch.gateway.c37.frames import ResultFrames, Snapshot
 from swingwatch.gateway.c37.server import ResultServer
 from swingwatch.gateway.events import heartbeat, record_event
@@ -182,35 +183,34 @@ async def test_follow_does_not_take_its_time_from_heartbeats_that_lag():
 def test_a_slow_first_heartbeat_never_makes_the_time_too_early(monkeypatch, wall_ahead_s):
     """It was asked for at 996.9, sent at 997 and heard at 1000."""
     clocks = SimpleNamespace(monotonic=lambda: 50.0, time=lambda: 1000.0 + wall_ahead_s)
-    monkeypatch.setattr(stream_time, "time", clocks)
-    known = stream_time.StreamTime()
-    known.measured(997.0, asked_s=46.9)
-    assert known.now_s() == pytest.approx(1000.1)
-    assert known.heard(995.0)
-    known.measured(900.0, asked_s=50.0)  # the gateway's own clock has been corrected
+    monkeypatch.setattr(clock, "time", clocks)
+    known = clock.ClusterClock()
+    known.report("a", 997.0, 997.0 - 46.9)
+    assert (known.now_s(), known.doubt_s) == pytest.approx((1000.1, 3.1))
+    known.report("a", 900.0, 900.0 - 50.0)  # the gateway's own clock has been corrected
     assert known.now_s() == pytest.approx(900)
 
 
 def test_a_slow_round_trip_does_not_undo_a_quick_one(monkeypatch):
     """This machine's clock is 3 s slow, which the slow round trip cannot rule out."""
     clocks = SimpleNamespace(monotonic=lambda: 50.0, time=lambda: 997.0)
-    monkeypatch.setattr(stream_time, "time", clocks)
-    known = stream_time.StreamTime()
-    known.measured(1000.0, asked_s=49.9)
-    known.measured(994.0, asked_s=44.0)
+    monkeypatch.setattr(clock, "time", clocks)
+    known = clock.ClusterClock()
+    known.report("a", 1000.0, 1000.0 - 49.9)
+    known.report("a", 994.0, 994.0 - 44.0)
     assert known.now_s() == pytest.approx(1000)
 
 
 def test_the_time_does_not_sink_on_a_link_that_lags_for_hours(monkeypatch):
     elapsed_s = 0.0
     clocks = SimpleNamespace(monotonic=lambda: elapsed_s, time=lambda: 1000 + elapsed_s)
-    monkeypatch.setattr(stream_time, "time", clocks)
-    known = stream_time.StreamTime()
-    known.measured(1000.0, asked_s=0.0)
+    monkeypatch.setattr(clock, "time", clocks)
+    known = clock.ClusterClock()
+    known.report("a", 1000.0, 1000.0)
     for elapsed_s in range(10, 20_000, 10):
-        known.heard(994.0 + elapsed_s)
-        known.measured(994.0 + elapsed_s, asked_s=elapsed_s - 6.01)
-    assert known.now_s() == pytest.approx(1000 + elapsed_s, abs=0.01)
+        known.report("a", 994.0 + elapsed_s, math.inf)
+        known.report("a", 994.0 + elapsed_s, 1000.01)
+    assert known.now_s() == pytest.approx(1000 + elapsed_s, abs=0.02)
 
 
 async def test_follow_gets_what_it_called_overdue_while_its_first_request_was_held_up(
@@ -285,7 +285,7 @@ async def test_follow_begins_with_its_first_window_if_no_gateway_answered_at_fir
     await rig.settled()
     rig.now_s, steady_s = rig.end + 1.0, time.monotonic()
     clocks = SimpleNamespace(monotonic=lambda: steady_s, time=lambda: rig.now_s + clock_ahead_s)
-    for module in ("follow", "clock", "stream_time"):
+    for module in ("follow", "clock"):
         monkeypatch.setattr(f"swingwatch.gateway.{module}.time", clocks)
     released = asyncio.Event()
 

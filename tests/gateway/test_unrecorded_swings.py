@@ -18,7 +18,7 @@ async def test_a_swing_that_cannot_be_recorded_escalates_the_alarm_for_no_record
         )
         status = CoordinatorStatus("coordinator-0", False, 0, rig.now_s, 1, areas=[])
         status.is_time_confirmed, status.unrecorded = False, [notice]
-        link = SimpleNamespace(peer=status.name)
+        link = SimpleNamespace(peer=status.name, send=bool)
         gateway.coordinators.received(link, msgspec.msgpack.encode(status))
 
     for name in ("RAISE_AFTER_S", "CLEAR_AFTER_S", "TICK_S"):

@@ -49,7 +49,10 @@ async def started(rig):
 
 def hear(gateway, name="coordinator-0", time_s=None, **fields):
     status = CoordinatorStatus(name, True, 1, time_s or time.time(), 10, **fields)
-    gateway.coordinators.received(SimpleNamespace(peer=name), msgspec.msgpack.encode(status))
+    status.most_offset_s = status.cluster_time_s - time.monotonic() + fields.get("most_offset_s", 0)
+    gateway.coordinators.received(
+        SimpleNamespace(peer=name, send=bool), msgspec.msgpack.encode(status)
+    )
 
 
 async def why_it_is_blind(rig, gateway):
@@ -78,7 +81,7 @@ def test_a_step_of_its_own_clock_changes_nothing_and_other_machines_outvote_it(
 ):
     told, guessing = clock.ClusterClock(), clock.ClusterClock()
     for source in "ab":
-        told.report(source, time.time())
+        told.report(source, time.time(), time.time() - time.monotonic())
         guessing.guess(source, time.time())
     set_clock(monkeypatch, error_s)
     assert [told.now_s(), guessing.now_s()] == pytest.approx([time.time()] * 2, abs=2)
@@ -145,7 +148,7 @@ def test_a_record_from_a_time_that_has_stepped_back_does_not_hold_the_clock(monk
     cluster = clock.ClusterClock()
     cluster.at_least(1000 + HOUR_S)
     for machine.uptime_s in range(8):
-        cluster.report("a", 1000 + machine.uptime_s)
+        cluster.report("a", 1000 + machine.uptime_s, 1000)
     assert cluster.now_s() == 1007
 
 
@@ -197,14 +200,14 @@ def test_a_jump_stays_in_doubt_until_a_coordinator_is_heard(monkeypatch, slept_s
     monkeypatch.setattr(clock, "time", machine)
     cluster = clock.ClusterClock()
     for source in "abc":
-        cluster.report(source, 1000)
+        cluster.report(source, 1000, 1000)
     assert not cluster.may_be_behind()
     machine.boot_s += 40
     assert cluster.may_be_behind()
-    cluster.report("a", 1000)  # it waited in the socket
+    cluster.report("a", 1000, 1000)  # it waited in the socket
     machine.uptime_s = 3
     assert cluster.may_be_behind()
-    cluster.report("a", 1003 + slept_s)
+    cluster.report("a", 1003 + slept_s, 1000 + slept_s)
     assert not cluster.may_be_behind() and cluster.now_s() == 1003 + slept_s
 
 
@@ -287,25 +290,29 @@ def test_pc36_links_that_begin_to_lag_leave_its_time_right(monkeypatch, tmp_path
     assert errors_s == pytest.approx([0] * 80, abs=0.01)
 
 
-@pytest.mark.parametrize(
-    ("lags_s", "error_s", "ahead_s"),
-    [((5, 0), 0, 0), ((5, 0), -2, 0), ((5, 0), 40, 0), ((0, 3), 0, 0), ((3, 1), -2, 1)],
-)
+@pytest.mark.parametrize("error_s", [0, -2, -3, -5, 40])
+@pytest.mark.parametrize("lags_s", [(5, 0), (3, 0), (0, 3), (3, 1), (1, 1)])
 def test_pc36_one_that_starts_behind_lagging_links_is_never_slow(
-    monkeypatch, tmp_path, lags_s, error_s, ahead_s
+    monkeypatch, tmp_path, lags_s, error_s
 ):
-    errors_s = set(errors_behind_a_lag_s(monkeypatch, tmp_path, lags_s, 0, error_s))
-    assert errors_s == {ahead_s}
+    errors_s = list(errors_behind_a_lag_s(monkeypatch, tmp_path, lags_s, 0, error_s))
+    assert errors_s and errors_s == pytest.approx([lags_s[1]] * len(errors_s), abs=0.01)
+
+
+async def test_pc50_one_that_may_be_ahead_says_so_and_serves_what_is_surely_current(rig):
+    rig.shared.append(record(latest_end(time.time() + 2), mode()))
+    async with started(rig) as gateway:
+        hear(gateway, most_offset_s=1.2)
+        assert (await rig.get("/v1/windows/latest")).status == 200
+        assert any("up to 1.2 s earlier" in problem for problem in gateway.problems())
+        hear(gateway, time_s=time.time() + 2, most_offset_s=8)
+        latest = (await rig.get("/v1/windows/latest")).json
+        assert latest["reason"] == "time_in_doubt" and "8.0 s earlier" in latest["problem"]
+        hear(gateway, time_s=time.time() + 2)
+        assert not any("earlier" in problem for problem in gateway.problems())
 
 
 @pytest.mark.parametrize("lags_s", [(0, 4), (2, 4)])
 def test_pc50_a_lag_lets_no_fast_machine_change_a_known_time(monkeypatch, tmp_path, lags_s):
     errors_s = list(errors_behind_a_lag_s(monkeypatch, tmp_path, lags_s, 5, 3))
     assert errors_s == pytest.approx([0] * 80, abs=0.01)
-
-
-def test_a_coordinator_of_0_5_0_is_sent_nothing():
-    sent, gateway = [], coordinators.Coordinators(None, clock.ClusterClock())
-    status = msgspec.msgpack.encode(CoordinatorStatus("a", True, 1, 1000.0, 4))
-    gateway.received(SimpleNamespace(peer="a", send=sent.append), status)
-    assert not sent

@@ -6,53 +6,14 @@ import sys
 from pathlib import Path
 
 import pytest
-from msgspec.structs import replace
-from support.ledger import append_refusals, eventually, live_ledger, operate
+from support.ledger import eventually, live_ledger, operate
 
+from swingwatch.cluster.local import create_local
+from swingwatch.config import NodeContext
 from swingwatch.drill import sandbox
-from swingwatch.ledger import members
-from swingwatch.ledger.leadership import STALL_S, TICK_S
-from swingwatch.ledger.process import Activity
-
-
-class TwoSurvivors:
-    """Raft's terms, for two members of which only `longer` has the log to win."""
-
-    def __init__(self, statuses, longer):
-        self.statuses = {name: replace(status, leader=0) for name, status in statuses.items()}
-        self.terms = {name: status.raft_term for name, status in statuses.items()}
-        self.longer, self.is_cut, self.calls, self.has_leader = longer, True, [], False
-
-    async def status_of(self, _, node):
-        return self.statuses[node.name]
-
-    async def stand(self, _, node, own, term):
-        self.calls.append(node.name)
-        if term >= self.terms[node.name]:
-            self.terms[node.name] = term + 1
-            if not self.is_cut:
-                self.has_leader |= node.name == self.longer and term + 1 > min(self.terms.values())
-                self.terms = dict.fromkeys(self.terms, max(self.terms.values()))
-
-
-async def test_two_keepers_that_fell_out_of_step_elect_the_longer_log(tmp_path, monkeypatch):
-    async with live_ledger(tmp_path) as cluster, cluster.client() as ledger:
-        await append_refusals(ledger, 1)
-        lost = await cluster.leader()
-        shorter, longer = sorted(set(cluster.names) - {lost})
-        nodes = map(cluster.config.named, (shorter, longer))
-        raft = TwoSurvivors(
-            {n.name: await members.status_of(ledger.etcd, n) for n in nodes}, longer
-        )
-        monkeypatch.setattr(members, "status_of", raft.status_of)
-        monkeypatch.setattr(members, "stand", raft.stand)
-        with monkeypatch.context() as patch:  # the reports that it needs for its turn come late
-            patch.setattr(cluster.keepers[longer].leadership, "_is_election_due", lambda: False)
-            await cluster.stop(lost)
-            await eventually(lambda: asyncio.sleep(0, len(raft.calls) >= 5))
-        raft.is_cut = False
-        await eventually(lambda: asyncio.sleep(0, raft.has_leader or len(raft.calls) > 12))
-        assert raft.has_leader
+from swingwatch.ledger import leadership, members
+from swingwatch.ledger.etcd import Etcd
+from swingwatch.ledger.gate import Report
 
 
 async def test_status_fails_while_one_member_has_no_quorum(tmp_path, monkeypatch):
@@ -68,42 +29,50 @@ async def test_status_fails_while_one_member_has_no_quorum(tmp_path, monkeypatch
         assert await operate(cluster, "status") == 1
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize("busy", [None, "ledger-0", "ledger-1"])
-async def test_an_etcd_is_restarted_later_while_a_member_wants_the_processor(
-    tmp_path, monkeypatch, busy
+@pytest.mark.parametrize(
+    ("phases", "restarts"),
+    [
+        ([None, "running"], True),
+        ([None, "waiting", "running"], False),
+        (["running", None], False),
+    ],
+    ids=["a cut heals", "the others restart", "it is cut off"],
+)
+async def test_an_etcd_with_no_quorum_is_restarted_early_only_after_a_cut(
+    tmp_path, monkeypatch, phases, restarts
 ):
-    async def no_quorum(*_):
-        return False
+    async def ask_keepers(_, nodes):
+        phase = phases.pop(0) if phases[1:] else phases[0]
+        return {node.name: Report(phase=phase) for node in nodes if phase}
 
-    async with live_ledger(tmp_path) as cluster:
-        for name, keeper in cluster.keepers.items():
-            activity = Activity(waits_for_disk=False, wants_processor=name == busy)
-            monkeypatch.setattr(keeper.process, "activity", lambda activity=activity: activity)
-            monkeypatch.setattr(keeper.leadership, "_whom_to_ask", lambda: cluster.names)
-        monkeypatch.setattr(members, "has_quorum", no_quorum)
-        judge = cluster.keepers["ledger-0"].leadership
-        first_tick = judge._tick
-        await eventually(judge._stays_without_quorum)
-        waited_s = (judge._tick - first_tick) * TICK_S
-        assert (waited_s > 3 * STALL_S) == (busy is not None)
+    context = NodeContext(tmp_path, create_local(tmp_path, 4, 1), "ledger-0")
+    monkeypatch.setattr(leadership, "ask_keepers", ask_keepers)
+    monkeypatch.setattr(leadership, "PROBE_S", 0.01)
+    monkeypatch.setattr(leadership, "AFTER_A_CUT", 0.05)
+    async with Etcd(context) as etcd:
+        stall = asyncio.create_task(leadership.Leadership(context, etcd).until_stalled(bool))
+        done, _ = await asyncio.wait([stall], timeout=20 if restarts else 0.5)
+        stall.cancel()
+    assert bool(done) == restarts
 
 
 def storm(*arguments):
+    bench("ledger_storm", "--each", "1", *arguments)
+
+
+@pytest.mark.slow
+def test_lg54_a_sudden_round_trip_of_half_a_second_starts_no_election():
+    options = "--kinds", "delayed", "--each", "2", "--round-trips-ms", "1", "1", "1"
+    assert "; 0 terms" in bench("ledger_elections", *options)
+
+
+def bench(*arguments):
     if reason := sandbox.why_unavailable():
         pytest.skip(reason)
-    command = [
-        sys.executable,
-        "-m",
-        "swingwatch",
-        "bench",
-        "ledger_storm",
-        "--each",
-        "1",
-        *arguments,
-    ]
+    command = [sys.executable, "-m", "swingwatch", "bench", *arguments]
     done = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout
 
 
 @pytest.mark.slow

@@ -17,11 +17,10 @@ from swingwatch.cluster.description import Simulated, configure
 from swingwatch.cluster.local import describe_local, private_loopback_subnet
 from swingwatch.drill.planted import ungated
 from swingwatch.errors import UserError
-from swingwatch.ledger import disk, keeper, members
+from swingwatch.ledger import disk, keeper, leadership, members
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.members import list_members
 from swingwatch.ledger.reports import ask_keeper
-from swingwatch.net.links import Link
 
 A, B, C, D, E = (f"ledger-{number}" for number in range(5))
 
@@ -94,7 +93,7 @@ async def test_a_killed_or_hung_etcd_restarts_in_place_but_not_on_a_swapped_disk
     head, before = await append_refusals(ledger, 10), await identities(cluster, ledger)
     assert await restarted(B, lambda: cluster.signal(B, signal.SIGKILL)) == before
     with monkeypatch.context() as patch:
-        patch.setattr(keeper, "HUNG_S", 0)
+        patch.setattr(leadership, "WHILE_RUNNING", 2)
         assert await restarted(B, lambda: cluster.signal(B, signal.SIGSTOP)) == before
     assert (await restarted(B, roll_back))[B] != before[B]
     assert await ledger.verify_chain() == head
@@ -167,52 +166,28 @@ async def until_replaced(cluster, old):
     return await eventually(another)
 
 
-def was_told_to_stand(cluster, name):
-    return "received MsgTimeoutNow" in cluster.keepers[name].process.log_file.read_text()
-
-
-async def test_the_keepers_replace_a_paused_leader_without_waiting_for_etcd(cluster, ledger):
+async def test_a_paused_leader_is_replaced(cluster, ledger):
     old = await cluster.leader()
     await append_refusals(ledger, 1)
     cluster.signal(old, signal.SIGSTOP)
-    assert was_told_to_stand(cluster, await until_replaced(cluster, old))
+    await until_replaced(cluster, old)
     assert (await append_refusals(ledger, 1)).sequence == 2
 
 
-async def test_a_leader_that_hears_nobody_is_replaced_though_its_heartbeats_go_on(
-    cluster, ledger, monkeypatch
-):
-    old = await cluster.leader()
+async def test_lg55_a_restart_of_all_members_takes_one_election(cluster, ledger):
     await append_refusals(ledger, 1)
-    for name in {A, B, C} - {old}:  # their questions no longer reach its keeper
-        links = cluster.keepers[name].leadership._links
-        monkeypatch.setattr(links, "ask", lambda names, ask=links.ask: ask(set(names) - {old}))
-    assert was_told_to_stand(cluster, await until_replaced(cluster, old))
-    assert (await append_refusals(ledger, 1)).sequence == 2
-
-
-async def test_one_keeper_that_misses_the_leader_calls_no_election(cluster, ledger, monkeypatch):
-    cluster.config.ledger.election_ms = 1000  # for a busy machine
-    before = await reign(cluster, ledger)
-    lone = cluster.keepers[min({A, B, C} - {before[0]})].leadership
-    heard = lone._heard
-    monkeypatch.setattr(lone._links, "_heard", lambda n, o: n == before[0] or heard(n, o))
-    await eventually(lambda: asyncio.sleep(0, lone.outlook() and lone.outlook().misses_leader))
-    await asyncio.sleep(1)
-    assert await reign(cluster, ledger) == before
-
-
-async def test_a_keeper_that_is_late_to_call_the_first_election_deposes_nobody(cluster, ledger):
-    await append_refusals(ledger, 1)
-    before = await reign(cluster, ledger)
-    await cluster.keepers[before[0]]._call_first_election()
-    await append_refusals(ledger, 1)
-    assert await reign(cluster, ledger) == before
+    await cluster.stop(A, B, C)
+    for name in cluster.names:
+        cluster.keepers[name].process.log_file.unlink()
+    cluster.start(A, B, C)
+    await cluster.voting()
+    await asyncio.sleep(2)
+    said = "".join(each.process.log_file.read_text() for each in cluster.keepers.values())
+    assert said.count("became leader") == 1
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="strace makes the disks slow")
 async def test_slow_disks_keep_their_leader_and_can_still_elect_one(cluster, ledger):
-    cluster.config.ledger.election_ms = 400  # for a busy machine, and still less than a sync
     before = await reign(cluster, ledger)
     with ExitStack() as disks:
         for name in cluster.names:
@@ -234,22 +209,6 @@ async def test_a_leader_whose_disk_alone_is_slow_is_replaced(cluster, ledger):
             return await cluster.leader() != old
 
         await eventually(is_replaced)
-
-
-async def test_elections_wait_longer_when_round_trips_grow(cluster, monkeypatch):
-    leadership = cluster.keepers[A].leadership
-    assert leadership._patience_s() == cluster.config.ledger.election_ms / 1000
-    monkeypatch.setattr(Link, "round_trip_s", lambda _: 0.25)
-    await eventually(lambda: asyncio.sleep(0, leadership._patience_s() == 0.75))
-
-
-async def test_a_distant_lead_avoids_the_leading_coordinator(cluster, monkeypatch):
-    monkeypatch.setattr(Link, "round_trip_s", lambda _: 0.02)
-    for _ in range(2):
-        old = await cluster.leader()
-        async with cluster.client(old.replace("ledger", "coordinator")) as ledger:
-            await append_refusals(ledger, 1)
-        await until_replaced(cluster, old)
 
 
 async def test_a_record_that_is_damaged_on_one_disk_is_read_from_another(cluster, ledger, caplog):

@@ -188,7 +188,8 @@ async def test_os11_a_database_that_etcd_has_renamed_is_synced(cluster, ledger, 
         disk, "sync_folder", lambda path: synced.put_nowait((path, (path / "db").stat().st_ino))
     )
     await ledger.etcd.ask(cluster.config.named(A), "maintenance/defragment", {}, dict)
-    assert (new := (folder / "db").stat().st_ino) != old
+    new = (folder / "db").stat().st_ino
+    assert new != old
     async with asyncio.timeout(30):
         while await synced.get() != (folder, new):
             pass

@@ -319,34 +319,3 @@ async def test_a_learner_that_dies_of_the_leaders_copy_gets_another(tmp_path, mo
         await eventually(has_moved)
         fatal.unlink()
         await cluster.voting()
-
-
-async def test_a_leader_whose_answers_are_late_is_replaced_only_once_in_a_rejoin(
-    tmp_path, monkeypatch
-):
-    async def silence(wait, name):
-        """As when a learner's copy fills its link."""
-        with monkeypatch.context() as patch:
-            for other in set(cluster.names) - {name}:
-                links = cluster.keepers[other].leadership._links
-                patch.setattr(links, "ask", lambda names, ask=links.ask: ask(set(names) - {name}))
-            await wait
-
-    async def has_moved():
-        return await cluster.leader() != first
-
-    async with live_ledger(tmp_path, five_members(tmp_path)) as cluster:
-        first = await cluster.leader()
-        monkeypatch.setattr("swingwatch.ledger.keeper.catch_up", lambda *_: asyncio.Event().wait())
-        joiner = cluster.keepers[min(set(cluster.names) - {first})]
-        joiner.disk.etcd.rename(tmp_path / "replaced")
-        await eventually(lambda: asyncio.sleep(0, (joiner.disk.folder / "joining").exists()))
-        await silence(eventually(has_moved), first)
-        await asyncio.sleep(2)
-        second = await cluster.leader()
-        await silence(asyncio.sleep(0.8), second)
-        await asyncio.sleep(1)
-        assert await cluster.leader() == second
-        await cluster.stop(second)  # one that has failed is still replaced
-        async with cluster.client() as ledger:
-            await append_refusals(ledger, 1)

@@ -7,7 +7,6 @@ from contextlib import suppress
 from functools import partial
 
 import pytest
-from msgspec.structs import replace
 from support.ledger import (
     append_refusals,
     complains,
@@ -58,8 +57,7 @@ def test_one_of_three_that_is_behind_starts_unless_it_is_its_own_quorum():
     pair, lone = Voters(frozenset({1, 2})), Voters(frozenset({2}))
     best = waiting(1, 30, pair, size=3)
     assert plan_of(best, waiting(2, 10, pair, size=3), size=3) == ("restart", "ab")
-    assert plan_of(best, old := waiting(2, 10, lone, size=3), size=3) == ("recover", "a")
-    assert plan_of(replace(best, membership=None), old, size=3) == ("restart", "ab")
+    assert plan_of(best, waiting(2, 10, lone, size=3), size=3) == ("recover", "a")
 
 
 @pytest.mark.slow
@@ -90,7 +88,6 @@ async def restart_with_an_old_disk(cluster, monkeypatch, old, best):
             keeper.report = Report(phase="running", plan=plan)
             is_planned.set()
             await may_start.wait()
-            keeper.report.log = keeper.disk.inspect()[0]
         await start_under(keeper, plan)
 
     monkeypatch.setattr(Keeper, "_start_under", start_late)

@@ -18,11 +18,6 @@ A, B, C = (f"ledger-{number}" for number in range(3))
 
 async def stop_in_order(cluster, name):
     keeper = cluster.keepers[name]
-    links = keeper.leadership._links
-    for link in [link for link in links._open if link.peer == C]:
-        link.close()  # a keeper that is stopped inside the test's process still answers on those
-    links.running_at_s.pop(C, None)
-    await eventually(lambda: asyncio.sleep(0, keeper.leadership.likeliest_to_stay() in (A, B)))
     await cluster.stop(name)
     await keeper.leave_word()
 
@@ -47,7 +42,7 @@ async def test_a_node_that_is_told_to_stop_leaves_its_digest(cluster):
 
         async def votes():
             report = await ask_keeper(cluster.context("operator"), cluster.config.named(B))
-            return report and report.outlook and not report.outlook.misses_leader
+            return report and report.votes
 
         await eventually(votes)
         await asyncio.sleep(1)

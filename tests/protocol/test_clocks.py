@@ -16,7 +16,7 @@ from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import GROWING
 from swingwatch.phasor.clock import RUNNING_S
 from swingwatch.protocol.area import Fitted
-from swingwatch.protocol.clock import AreaClock
+from swingwatch.protocol.follower import AreaClock, Bounds
 from swingwatch.protocol.messages import ClusterTime
 
 HOUR_S, DAY_S = 3600, 24 * 3600
@@ -210,7 +210,7 @@ def test_liars_cannot_pass_for_areas_that_kept_the_time():
     site.restart(site.nodes, 5)
     site.wait(1)
     liar = site.areas[0]
-    liar.machine.received(ClusterTime(liar.wall_s, None, True), liar.steady_s, liar.wall_s)
+    liar.machine.received("", ClusterTime(liar.wall_s, None, True), liar.steady_s, liar.wall_s)
     assert not site.records_of_the_next(30)
 
 
@@ -418,9 +418,9 @@ def test_a_coordinator_with_no_confirmed_time_passes_warnings_on():
 def test_pc35_times_that_waited_through_a_pause_leave_an_areas_clock_right(pause_s):
     clock, woke_s = AreaClock(), pause_s + 29
     for told_s in [-30, 0] * 3:
-        clock.told(1000 + told_s, told_s, 1000 + told_s)
+        clock.told("a", Bounds(1000, 1000), told_s, 1000 + told_s)
     for told_s in [*range(30, woke_s, 30)] * 3:
-        clock.told(1000 + told_s, woke_s, 1000 + woke_s)
+        clock.told("a", Bounds(1000 + told_s - woke_s, 1000), woke_s, 1000 + woke_s)
     assert clock.now(woke_s, 1000 + woke_s) == 1000 + woke_s
 
 
@@ -447,10 +447,9 @@ def test_pc37_links_that_begin_to_lag_leave_an_areas_clock_right(lags_s, error_s
     assert max(map(abs, errors_s(site, area, 70))) < 0.1
 
 
-@pytest.mark.parametrize(
-    ("lags_s", "error_s"), [((3, 0), 0), ((3, 0), 40), ((3, 0), -40), ((0, 3), 0), ((1, 1), 0)]
-)
-def test_pc37_an_area_that_starts_behind_lagging_links_soon_has_the_time(lags_s, error_s):
+@pytest.mark.parametrize("error_s", [0, -2, 1, 40, -60])
+@pytest.mark.parametrize("lags_s", [(3, 0), (0, 1.6), (0, 3), (1, 1)])
+def test_pc37_pc52_an_area_that_starts_behind_lagging_links_soon_has_the_time(lags_s, error_s):
     site = Site(SEVERAL)
     area = site.areas[3]
     site.set_clocks([area], error_s)
@@ -458,6 +457,19 @@ def test_pc37_an_area_that_starts_behind_lagging_links_soon_has_the_time(lags_s,
     site.restart([area], 1)
     site.wait(9)
     assert max(map(abs, errors_s(site, area, 40))) < 0.1
+    problems = site.cluster.leader().machine._roster.linked[3].health.problems
+    assert f"its time is in doubt by {sum(lags_s):.1f} s, as its links lag" in problems
+
+
+@pytest.mark.parametrize("stamps_error_s", [None, -20, 20])
+def test_an_areas_stamps_never_take_its_time_beyond_what_it_was_told(stamps_error_s):
+    site = Site(SEVERAL)
+    area = site.areas[3]
+    area.stamps_error_s = stamps_error_s
+    lag(site, area, 1, 1)
+    site.restart([area], 1)
+    site.wait(9)
+    assert max(map(abs, errors_s(site, area, 10))) < 1.1
 
 
 def test_pc37_the_swing_of_an_area_whose_inward_links_lag_is_recorded():
@@ -483,7 +495,8 @@ def test_pc51_a_lag_lets_no_fast_machine_change_an_areas_known_time(links):
 
 def test_an_area_that_was_suspended_behind_lagging_links_finds_the_time_again():
     clock = AreaClock()
-    clock.told(997, 0, 1000, most_offset_s=1000)
-    clock.told(1039, 2, 1042, most_offset_s=1000)  # by a report from before its 40 s of sleep
-    clock.told(1041, 4, 1044, most_offset_s=1040)
+    clock.told("a", Bounds(997, 1000), 0, 1000)
+    clock.told("a", Bounds(1037, 1000), 2, 1042)  # by a report from before its 40 s of sleep
+    clock.told("a", Bounds(1037, 1040), 4, 1044)
+    clock.stamps.add(1040)
     assert clock.now(4, 1044) == 1044

@@ -178,7 +178,7 @@ class Rig:
             context = NodeContext(self.root, self.config, self.nodes[number].name)
             gateway = Gateway(context, self.links[number], self.stores)
             gateway.clock.now_s = lambda: self.now_s
-            gateway.clock.report("coordinator-0", self.now_s)
+            gateway.clock.report("coordinator-0", self.now_s, self.now_s - time.monotonic())
             self.gateways[number] = gateway
             self._tasks[number] = task = asyncio.create_task(serve(gateway))
             await until(lambda: task.done() or is_listening(gateway.context.node.port))  # noqa: B023

@@ -114,8 +114,6 @@ class LiveLedger:
                 if self._tasks[name].done():
                     self._tasks[name].result()
                 is_running = name in self.keepers and self.keepers[name].report.phase == "running"
-                # Its keeper may yet call the first election, and move the lead under the test.
-                is_running = is_running and not self.keepers[name]._stands_first
                 return is_running and await has_quorum(ledger.etcd, self.config.named(name))
 
             for name in names or self.names:

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import math
 import time
 from collections.abc import Callable
 
@@ -60,18 +59,15 @@ class Coordinators:
             return
         if not status.is_time_confirmed:
             self._clock.guess(link.peer, status.cluster_time_s)
-        elif status.most_offset_s != math.inf:  # the next one will say how old it can be
+        else:
             self._clock.report(link.peer, status.cluster_time_s, status.most_offset_s)
         self._statuses[link.peer] = (time.monotonic(), status)
         self._note_dispute()
         if status.areas is not None:
             self._areas = (time.monotonic(), status.areas)
             self._unrecorded[link.peer] = (time.monotonic(), status.unrecorded)
-        if status.alarm_copies is not None:
-            copies = self.answer_copies(status.alarm_copies)
-            if copies.keep or copies.drop or status.most_offset_s is not None:
-                answer = GatewayAnswer(copies.keep, copies.drop, time.monotonic())
-                link.send(msgspec.msgpack.encode(answer))
+        copies = self.answer_copies(status.alarm_copies)
+        link.send(msgspec.msgpack.encode(GatewayAnswer(copies.keep, copies.drop, time.monotonic())))
 
     def _note_dispute(self) -> None:
         """One coordinator that hears only a few areas cannot blind the monitor."""

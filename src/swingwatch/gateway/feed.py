@@ -28,6 +28,7 @@ from swingwatch.gateway.overdue import (
     has_deadline,
     is_window_estimate,
     overdue,
+    overdue_by,
     tick,
 )
 from swingwatch.gateway.shared_read import SharedRead
@@ -119,12 +120,12 @@ class Feed:
         now_s = self.clock.now_s()
         for due_end in self._deadlines.newly_overdue(now_s) if self._has_looked else ():
             self.overdue_count += 1
-            self.subscribers.announce(overdue_event(overdue(due_end)))
+            self.subscribers.announce(overdue_event(overdue_by(self.clock, due_end)))
         if problem := self.doubt():
             self._deadlines.called_overdue(in_doubt := latest_end(now_s - OVERDUE_AFTER_S))
             return replace(overdue(in_doubt, "time_in_doubt"), problem=problem)
         end = self._deadlines.overdue_end(now_s)
-        return None if end is None else overdue(end)
+        return None if end is None else overdue_by(self.clock, end)
 
     def is_late(self, record: Record) -> bool:
         """Whether it would be late for a stream's client that got it now."""

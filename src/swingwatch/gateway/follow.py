@@ -6,6 +6,7 @@ dies, hangs or loses the ledger costs no time at all.
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from contextlib import aclosing, suppress
@@ -29,9 +30,9 @@ from swingwatch.gateway.overdue import (
     OverdueReason,
     can_be_late,
     overdue,
+    overdue_by,
     tick,
 )
-from swingwatch.gateway.stream_time import StreamTime
 from swingwatch.ledger.chain import Entry
 from swingwatch.net.tls import gateway_trust
 from swingwatch.protocol.timing import EARLY_S, latest_end
@@ -40,6 +41,7 @@ from swingwatch.record import Record
 log = logging.getLogger(__name__)
 
 SILENCE_S = 5.0  # a gateway sends a heartbeat every 2 s
+LEAST_LAG_S, MOST_LAG_S = 0.1, 0.5  # of a heartbeat, beyond which the time is measured again
 RECONNECT_S = 0.25
 LONGEST_LINE_BYTES = 1 << 20
 UNREAD_LIMIT = 256
@@ -145,8 +147,8 @@ class _Merger:
         self._sequence = after_sequence
         self._hash: str | None = None  # of the last record
         self._owed_end: int | None = None  # the first window that a stream with no position owes
-        self._times = {url: StreamTime() for url in self.urls}
         self._lags = {url: asyncio.Event() for url in self.urls}
+        self._usual_lags_s = dict.fromkeys(self.urls, LEAST_LAG_S)
         self._clock = ClusterClock()
         self._deadlines = Deadlines()
         self._started_s = time.monotonic()
@@ -165,7 +167,7 @@ class _Merger:
                 self._refusing.add(url)
             except UserError as error:
                 trouble = str(error)
-                if not (isinstance(error, NotAGateway) and self._times[url].is_known):
+                if not (isinstance(error, NotAGateway) and url in self._clock.sources):
                     self._refusing.add(url)  # an address that has given a stream is not wrong
             except _FAILURES as error:
                 trouble = f"no stream from {url}: {str(error) or type(error).__name__}"
@@ -179,7 +181,7 @@ class _Merger:
     async def _read(self, session: aiohttp.ClientSession, url: str) -> None:
         """Returns if the stream began past our position or a window that we are owed, and
         must be asked for the gap."""
-        if not self._times[url].is_known:
+        if url not in self._clock.sources:
             await _connect(session, url)
         asked_s: float | None = time.monotonic()
         first_end = self._owed_end
@@ -210,14 +212,15 @@ class _Merger:
                 asked_s = time.monotonic()
                 async with aclosing(read_stream(session, url)) as events:
                     self._note_time(url, float((await anext(events)).data), asked_s)
+                self._usual_lags_s[url] = min(MOST_LAG_S, LEAST_LAG_S + time.monotonic() - asked_s)
             self._lags[url].clear()
 
     def _note_time(self, url: str, time_s: float, asked_s: float | None) -> None:
-        if asked_s is not None:
-            self._times[url].measured(time_s, asked_s)
-        elif self._times[url].heard(time_s):
+        """A heartbeat waits in the same queue as the records. Only a round trip bounds its age."""
+        self._clock.report(url, time_s, math.inf if asked_s is None else time_s - asked_s)
+        heard_s, bounds = self._clock.sources[url]
+        if asked_s is None and heard_s + bounds.most_s - time_s > self._usual_lags_s[url]:
             self._lags[url].set()
-        self._clock.replace(url, self._times[url].now_s())
 
     def _accept(self, sequence: int, body: bytes, url: str, *, is_late: bool) -> None:
         received_s, now_s = time.time(), self._clock.now_s()
@@ -254,8 +257,9 @@ class _Merger:
             await self._room()
             now_s = self._clock.now_s()
             for end in self._deadlines.newly_overdue(now_s, self._first_end(now_s)):
+                missing = overdue_by(self._clock, end)
                 self.unread.put_nowait(
-                    overdue(end, "not_recorded" if self._connected else "no_word_from_gateways")
+                    missing if self._connected else overdue(end, "no_word_from_gateways")
                 )
 
     async def _room(self) -> None:

@@ -4,8 +4,10 @@ import asyncio
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from swingwatch.arrays import DEADLINE_S, STEP_S, WINDOW_S
+from swingwatch.events.words import moment
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.protocol.timing import latest_end
 from swingwatch.record import Record, Series, Window
@@ -35,6 +37,20 @@ class Overdue(Struct, kw_only=True):
 
 def overdue(end: int, reason: OverdueReason = "not_recorded") -> Overdue:
     return Overdue(window=Window(end - WINDOW_S, end), reason=reason, recorded=reason == "late")
+
+
+def overdue_by(clock: ClusterClock, end: int) -> Overdue:
+    """By the latest possible time. If that is far from the earliest, it may not be due yet."""
+    if problem := lag_problem(clock):
+        return replace(overdue(end, "time_in_doubt"), problem=problem)
+    return overdue(end)
+
+
+def lag_problem(clock: ClusterClock) -> str | None:
+    if clock.doubt_s is None:
+        return None
+    latest = moment(clock.now_s())
+    return f"The links lag, so the time may be {latest} or up to {clock.doubt_s:.1f} s earlier."
 
 
 def has_deadline(record: Record) -> bool:

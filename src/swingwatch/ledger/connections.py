@@ -79,10 +79,8 @@ class Connections:
             attempt.task.cancel()
         await self._session.close()
 
-    def send(
-        self, member: Node, path: str, payload: bytes, timeout_s: float, headers: Any = None
-    ) -> Attempt:
-        request = partial(self._request, member, path, payload, headers=headers)
+    def send(self, member: Node, path: str, payload: bytes, timeout_s: float) -> Attempt:
+        request = partial(self._request, member, path, payload)
         attempt = Attempt(member, request, timeout_s)
         self._dialling[attempt.task] = member.name
         attempt.task.add_done_callback(lambda done: self._dialling.pop(done, None))

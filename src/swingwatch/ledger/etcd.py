@@ -12,7 +12,6 @@ from typing import Any, Self, TypeVar
 import aiohttp
 import msgspec
 from msgspec import Struct, field
-from msgspec.structs import replace
 
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import Node, NodeContext
@@ -145,11 +144,6 @@ class Etcd:
     ) -> Reply:
         answer = await self._send(member, f"v3/{path}", msgspec.json.encode(body), timeout_s)
         return msgspec.json.decode(answer, type=reply, strict=False)
-
-    async def tell_raft(self, member: Node, message: bytes, headers: dict[str, str]) -> None:
-        """Gives the member a message as another member would."""
-        as_peer = replace(member, port=member.peer_port)
-        await self._send(as_peer, "raft", message, TIMEOUT_S, headers)
 
     async def ask_any(
         self, path: str, body: Json, reply: type[Reply], timeout_s: float = TIMEOUT_S
@@ -319,10 +313,8 @@ class Etcd:
     def _pass_over(self) -> None:
         self._preferred = (self._preferred + 1) % len(self.members)
 
-    async def _send(
-        self, member: Node, path: str, payload: bytes, timeout_s: float, headers: Json | None = None
-    ) -> bytes:
-        attempt = self._connections.send(member, path, payload, timeout_s, headers)
+    async def _send(self, member: Node, path: str, payload: bytes, timeout_s: float) -> bytes:
+        attempt = self._connections.send(member, path, payload, timeout_s)
         try:
             wait_s = timeout_s
             while not await _first_done([attempt], wait_s):

@@ -24,15 +24,12 @@ class StartPlan(Struct, frozen=True):
 
 
 class Outlook(Struct, frozen=True):
-    """What a voter's keeper sees, for the others to decide whether to hold an election."""
+    """What a voter's keeper sees."""
 
     member_id: int
     misses_leader: bool
-    disk_wait_s: float  # how long its etcd has now been waiting for the disk
-    is_damaged: bool = False
-    called_term: int = 0  # in which it last stood for election
-    log: LogEnd | None = None  # known only from a restart after a cut until etcd serves again
-    wants_processor: bool = False  # its etcd is running, or waits for its turn to
+    is_damaged: bool
+    disk_wait_s: float = 0.0  # a keeper of 0.6.0 reads no report without it
 
 
 class Report(Struct, kw_only=True):
@@ -41,7 +38,7 @@ class Report(Struct, kw_only=True):
     phase: Literal["starting", "waiting", "joining", "running"] = "starting"
     stay: str = ""  # random, and new each time that it comes to the gate with etcd stopped
     log: LogEnd | None = None  # as of this stay; None if empty, damaged or half-way through a join
-    membership: Membership | None = None  # by that log, as `small_quorums` cuts it. Not from 0.5.0
+    membership: Membership | None = None  # by that log, as `small_quorums` cuts it
     set_aside: LogEnd | None = None  # of the copy that last voted, if it is half-way through a join
     left_at: LogEnd | None = None  # once it has begun to rejoin: it has voted for no later entry
     # The disk has a copy, but that cannot be read or etcd cannot start. If it gives a log even so,
@@ -60,7 +57,14 @@ class Report(Struct, kw_only=True):
     witness_of: list[str] = []  # the members that stopped in order, and left it their logs' digests
     may_resume: bool = False  # in answer to one of those
     entries: list[bytes] = []  # in answer to a keeper that asks for the end of its log
-    instance: str = ""  # random, and new each time that the keeper starts
+
+    @property
+    def votes(self) -> bool:
+        return self.outlook is not None and not self.outlook.misses_leader
+
+    @property
+    def is_damaged(self) -> bool:
+        return self.outlook is not None and self.outlook.is_damaged
 
 
 def decide(
@@ -162,9 +166,9 @@ def _first_must_start_alone(starters: Sequence[Report], everyone: Sequence[Repor
     if any(each.is_recovering or each.is_alone for each in starters):
         return True  # its preparations may have been cut short
     known = [each.membership for each in starters if each.membership]
-    if len(known) < len(starters):  # a keeper of 0.5.0 would start all the same
-        return False
-    return _laggards_are_a_quorum(starters, known) or _lack_one_voter(known, everyone)
+    return _laggards_are_a_quorum(starters, known) or (
+        bool(known) and _lack_one_voter(known, everyone)
+    )
 
 
 def _lack_one_voter(starters: Sequence[Membership], everyone: Sequence[Report]) -> bool:

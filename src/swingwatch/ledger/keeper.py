@@ -24,9 +24,9 @@ from swingwatch.ledger import members
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.disk import FOUNDING_TERM, Disk, Holdings
-from swingwatch.ledger.etcd import Header
 from swingwatch.ledger.gate import (
     SIZES,
+    Outlook,
     Report,
     StartPlan,
     decide,
@@ -41,10 +41,10 @@ from swingwatch.ledger.legacy import UNWATCHED_S, Legacy
 from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
 from swingwatch.ledger.recovery import make_only_voter, starts_when_empty
 from swingwatch.ledger.replacement import Replacement
-from swingwatch.ledger.reports import Order, ask_keeper, ask_keepers, serve_reports
+from swingwatch.ledger.reports import Order, ask_keeper, ask_keepers, first_keeper, serve_reports
 from swingwatch.ledger.scrub import Scrub
 from swingwatch.ledger.upkeep import Upkeep
-from swingwatch.ledger.wal import Log, LogEnd, read_log_end
+from swingwatch.ledger.wal import Log, LogEnd
 from swingwatch.ledger.witness import Witness, leave_digest, may_resume, witness_of
 
 log = logging.getLogger(__name__)
@@ -52,13 +52,11 @@ log = logging.getLogger(__name__)
 POLL_S = 0.1
 PROBE_S = 0.5
 SETTLE_S = 0.3  # between etcd's exit and its restart; the log must not change meanwhile
-HUNG_S = 10.0  # of silence, before a running etcd is killed and started again
 DEADLOCK_S = 60.0  # without a quorum, before giving way to a waiting keeper whoever else runs
 FAILED_STARTS = 3  # in a row, before a disk counts as damaged
 RETRY_S = 3.0  # with every keeper at the gate and no plan, before such a disk is tried again
 STORES_S = 1.0  # for the stores to say that they hold sealed records, before a ledger is founded
 ELECTING_S = 1.2  # without a leader, before anything is suspected
-UNLOGGED_TERMS = 100  # elections that were lost leave no entry, but raise the members' terms
 TURN_KEPT_S = 30.0  # once a rejoin is interrupted. One that always fails must not keep others out
 STEADY_S = 30.0  # an etcd that ran this long did not fail to start
 
@@ -77,14 +75,14 @@ class Keeper:
         self.report = Report()
         self._archive, self._scrub = ledger.archive, Scrub(self.etcd, self.node)
         self._replacement = Replacement(context, ledger, self.disk)
-        self.leadership = Leadership(context, ledger, self.process, self._scrub)
+        self.leadership = Leadership(context, self.etcd)
         self._upkeep = Upkeep(context, ledger)
-        self._order, self._instance = Order(), secrets.token_hex(8)
+        self._order = Order()
         self._failed_starts = 0
         self._was_unwritable = False  # at one of those
         self._last_words = ""  # of etcd, at the last of those
         self._turn_ends_s = 0.0  # 0 unless a rejoin was interrupted since this member last voted
-        self._stands_first, self._term_at_start = False, 1
+        self._status: members.Status | None = None  # of the voter that runs now, if it answers
         self._seen_index = 0  # the last that this etcd called committed
         self._witness, self._legacy = Witness(), legacy or Legacy(context)
         self._watched: int | None = None  # the identity of the log that a voter was stopped on
@@ -98,7 +96,6 @@ class Keeper:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._upkeep.run())
                 tasks.create_task(self._sync_renames())
-                tasks.create_task(self.leadership.run())
                 while True:
                     await self._admit_and_supervise()
         except* Exception as errors:
@@ -110,11 +107,15 @@ class Keeper:
     async def leave_word(self) -> None:
         """For an orderly stop, once `run` has ended."""
         with suppress(OSError):
-            if self._watched and (witness := self.leadership.likeliest_to_stay()):
+            if not self._watched:
+                return
+            if found := await first_keeper(
+                self.context, self.others, lambda r: r.phase == "running"
+            ):
                 end, _ = await asyncio.to_thread(self.disk.inspect)
                 if end and end.index >= self._seen_index and self.disk.identity() == self._watched:
                     self._legacy.note_not_voting()  # of two proofs, one would outlast its use
-                    await leave_digest(self.context, self.disk, witness)
+                    await leave_digest(self.context, self.disk, found[0])
 
     async def _sync_renames(self) -> None:
         while True:
@@ -125,11 +126,11 @@ class Keeper:
     def _own_report(self) -> Report:
         damage = self._scrub.damage and f"its copy is damaged: {self._scrub.damage}"
         problem = "; ".join(filter(None, [self.report.problem, damage, self._upkeep.problem]))
+        own = self._status
         return replace(
             self.report,
-            outlook=self.leadership.outlook(),
+            outlook=own and Outlook(own.header.member_id, not own.leader, bool(damage)),
             problem=problem,
-            instance=self._instance,
             witness_of=list(self._witness.digests),
             keeps_turn=time.monotonic() < self._turn_ends_s,
         )
@@ -155,7 +156,6 @@ class Keeper:
     async def admit(self) -> None:
         """The start gate. Returns with etcd started as a voter."""
         self.report = Report(problem=self.report.problem)
-        self.leadership.note_stopped()
         self._witness.digests.clear()  # a plan may start those members
         self._legacy.note_not_voting()
         if await self._may_go_on_after_a_crash():
@@ -321,10 +321,7 @@ class Keeper:
         return [node for node in self.others if node.name not in self._order.lost.split()]
 
     async def _start_under(self, plan: StartPlan) -> None:
-        end = self.report.log or self.report.set_aside
-        self._term_at_start = end.term if end else 1
         self.report = Report(phase="running", plan=plan)
-        self._stands_first = self.node.name == next(iter(plan.starters))
         if plan.kind == "recover":
             log.warning("%s: starting a cluster from this disk alone", self.node.name)
             await self._become_only_voter()
@@ -391,7 +388,9 @@ class Keeper:
         started_s = alive_at_s = time.monotonic()
         identity = self.disk.identity()
         health = asyncio.create_task(self._until_it_must_stop())
-        stall = asyncio.create_task(self.leadership.until_stalled())
+        stall = asyncio.create_task(
+            self.leadership.until_stalled(lambda: self._upkeep.is_defragmenting)
+        )
         scrub = asyncio.create_task(self._scrub.run())
         try:
             while self.process.is_alive() and not health.done() and not stall.done():
@@ -404,8 +403,9 @@ class Keeper:
                 if identity and not self._scrub.damage:
                     self._legacy.note_voting(identity, self._seen_index)
                 await asyncio.sleep(POLL_S / 2)
-            must_stop = health.done() and not health.result()
-            if must_stop or time.monotonic() - alive_at_s > UNWATCHED_S:
+            if health.done():
+                health.result()
+            if health.done() or time.monotonic() - alive_at_s > UNWATCHED_S:
                 return False
         except asyncio.CancelledError:
             is_watched = self.process.is_alive() and time.monotonic() - alive_at_s < UNWATCHED_S
@@ -414,7 +414,7 @@ class Keeper:
         finally:
             for task in (health, stall, scrub):
                 task.cancel()
-            self.leadership.note_stopped()
+            self._status = None
             failed = self.process.failed_by_itself() and time.monotonic() - started_s < STEADY_S
             self.process.stop()
         if failed:
@@ -426,7 +426,6 @@ class Keeper:
     async def _log_stays_intact(self, identity: int | None) -> bool:
         fingerprint = self.disk.fingerprint()
         log_end, _ = await asyncio.to_thread(self.disk.inspect)
-        self.leadership.log_at_restart = log_end
         await asyncio.sleep(SETTLE_S)
         return (
             self.disk.has_room()
@@ -435,26 +434,17 @@ class Keeper:
             and (self.disk.identity(), self.disk.fingerprint()) == (identity, fingerprint)
         )
 
-    async def _until_it_must_stop(self) -> bool:
-        """True if etcd needs a restart. False if it must stop, to rejoin or for a new plan."""
-        heard_at_s = quorum_at_s = time.monotonic()
-        has_answered = False  # etcd answers nothing until it has seen a quorum
-        has_address = False
+    async def _until_it_must_stop(self) -> None:
+        """To rejoin, or for a new plan."""
+        quorum_at_s, has_address = time.monotonic(), False
         while True:
             await asyncio.sleep(PROBE_S)
-            if self._stands_first:
-                await self._call_first_election()
-                self._stands_first = False
-            status = await self.leadership.look()
-            now_s = time.monotonic()
-            has_answered |= status is not None
-            is_excused = self._upkeep.is_defragmenting or not has_answered
-            if status or (is_excused and not self.process.is_paused()):
-                heard_at_s = now_s
-            elif now_s - heard_at_s > HUNG_S:
-                log.warning("%s: etcd has not answered for %d s", self.node.name, HUNG_S)
-                return True
+            before, status = self._status, await members.status_of(self.etcd, self.node)
+            self._status, now_s = status, time.monotonic()
             if status and status.leader:
+                if not before or before.leader != status.leader:
+                    leader = "this member" if status.is_leader else f"member {status.leader:x}"
+                    log.info("%s: %s leads", self.node.name, leader)
                 self._seen_index, quorum_at_s = status.raft_index, now_s
                 self._order, self.report = Order(), Report(phase="running", plan=self.report.plan)
                 if status.raft_term > FOUNDING_TERM:
@@ -465,14 +455,16 @@ class Keeper:
                     )
                 if self.disk.alone.exists():
                     await self._note_company()
-                if self._scrub.damage and not status.is_leader and await self._can_be_spared():
+                if self._scrub.damage and status.is_leader:
+                    await self.leadership.hand_over("this copy is damaged")
+                elif self._scrub.damage and await self._can_be_spared():
                     log.warning("%s: rejoining, to replace the damaged copy", self.node.name)
-                    return False
+                    return
             elif now_s - quorum_at_s < ELECTING_S:
                 continue  # asking a keeper that is down would hold up the news of a leader
             elif await self._should_give_way(now_s - quorum_at_s):
                 log.warning("%s: no quorum can form; stopping to compare disks", self.node.name)
-                return False
+                return
 
     def _note_founded(self) -> None:
         try:
@@ -489,24 +481,10 @@ class Keeper:
     async def _can_be_spared(self) -> bool:
         """The others must be a quorum with a sound copy. Damaged members go in turn, by name."""
         reports = await ask_keepers(self.context, self.others)
-        voters = {
-            name: report.outlook
-            for name, report in reports.items()
-            if report.phase == "running" and report.outlook and not report.outlook.misses_leader
-        }
-        damaged = [name for name, outlook in voters.items() if outlook.is_damaged]
+        voters = [name for name, report in reports.items() if report.votes]
+        damaged = [name for name in voters if reports[name].is_damaged]
         is_first = all(name > self.node.name for name in damaged)
         return is_first and len(voters) > max(self._size // 2, len(damaged))
-
-    async def _call_first_election(self) -> None:
-        """etcd gives no status before its first leader, and its own timer would take seconds."""
-        with suppress(OSError, IndexError):  # the log has gone, which `_supervise` notices
-            end = await asyncio.to_thread(read_log_end, self.disk.etcd)
-            if end and end.term <= self._term_at_start:  # or etcd has elected one by itself
-                own = Header(
-                    cluster_id=end.cluster, member_id=Log(self.disk.etcd).membership().own_id
-                )
-                await members.stand(self.etcd, self.node, own, end.term + UNLOGGED_TERMS)
 
     async def _should_give_way(self, leaderless_s: float) -> bool:
         self.report.stay = self.report.stay or secrets.token_hex(8)

@@ -53,7 +53,6 @@ async def catch_up(
 
 async def _is_stuck(process: EtcdProcess, goal_index: int) -> bool:
     """etcd serves once it has applied its own announcement. If that came inside the copy, it does
-    not notice, and announces itself again only after 11 s or a restart."""
+    not notice, and announces itself again only after 7 s or a restart."""
     end = await asyncio.to_thread(read_log_end, process.folder)
-    is_idle = process.is_running() and not process.activity().waits_for_disk
-    return end is not None and end.index > goal_index and is_idle
+    return end is not None and end.index > goal_index and not process.is_paused()

@@ -8,16 +8,14 @@ from urllib.parse import urlsplit
 from msgspec import Struct, field
 
 from swingwatch.config import Node, NodeContext
-from swingwatch.ledger import keys, release
+from swingwatch.ledger import keys
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.etcd import Etcd, Header, Json
 from swingwatch.ledger.process import peer_url
-from swingwatch.ledger.wal import protobuf
 
 PROBE_TIMEOUT_S = 2.0  # a read can wait for four syncs
 HAND_OVER_S = 0.5
 ALARM = "maintenance/alarm"
-TIMEOUT_NOW = 14  # the type of Raft's message that makes a follower stand at once
 
 
 class Status(Struct, rename="camel"):
@@ -78,17 +76,6 @@ async def has_quorum(etcd: Etcd, node: Node, timeout_s: float = PROBE_TIMEOUT_S)
     except Unavailable:
         return False
     return True
-
-
-async def stand(etcd: Etcd, node: Node, own: Header, term: int) -> None:
-    """Has `node` call an election, if it answers and its own term is not above `term`.
-
-    A candidate would ignore the message, but a higher term first makes it a follower again.
-    """
-    message = protobuf(TIMEOUT_NOW, own.member_id, own.member_id, term)
-    headers = {"X-Etcd-Cluster-ID": f"{own.cluster_id:x}", "X-Server-Version": release.VERSION}
-    with suppress(Unavailable):
-        await etcd.tell_raft(node, message, headers)
 
 
 async def transfer_lead(etcd: Etcd, leader: Node, member_id: int) -> None:

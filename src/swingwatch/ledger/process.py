@@ -9,10 +9,10 @@ from collections.abc import Mapping
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple
 from urllib.parse import quote
 
 import msgspec
+import psutil
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec
@@ -28,8 +28,7 @@ from swingwatch.net.certificates import revocation_list
 
 PORT_TRIES = 60
 PORT_RETRY_S = 0.05
-OWN_ELECTION_MS = 3000  # longer than a slow sync. The keepers call elections sooner
-MOST_ELECTION_MS = 50_000  # that etcd accepts
+LEAST_ELECTION_MS = 1000  # outlasts a slow sync or a long round trip: journal/ledger-elections.md
 RESERVE = 1 / 4  # of the quota, for the records that come while a full ledger is being sealed
 MAPPED_RATIO = 1.1  # of etcd's map of its database, to its quota
 RUNTIME_BYTES = 2 << 30  # of address space, that etcd takes beside that map
@@ -39,6 +38,11 @@ SNAPSHOT_ENTRIES = 1000  # etcd holds the log in memory back to 5,000 entries be
 def hard_quota_bytes(settings: LedgerSettings) -> int:
     """etcd's own. The keepers stop the writes at `quota_mib`, unless records are being sealed."""
     return int((settings.quota_mib << 20) * (1 + RESERVE))
+
+
+def election_ms(settings: LedgerSettings) -> int:
+    """A follower stands after one to two times this. etcd needs it to span five heartbeats."""
+    return max(settings.election_ms, LEAST_ELECTION_MS, 5 * settings.heartbeat_ms)
 
 
 def check_address_space(settings: LedgerSettings) -> None:
@@ -62,11 +66,6 @@ def joining_flags(peers: Mapping[str, str], *, token: str | None = None) -> dict
         "initial-cluster-state": "new" if token else "existing",
         "initial-cluster-token": token or "unused",
     }
-
-
-class Activity(NamedTuple):
-    waits_for_disk: bool
-    wants_processor: bool  # it is running, or waits for its turn to
 
 
 class EtcdProcess:
@@ -114,18 +113,9 @@ class EtcdProcess:
         return self._child is not None and self._child.poll() is None
 
     def is_paused(self) -> bool:
-        return self._child is not None and _state(f"/proc/{self._child.pid}") == "T"
-
-    def is_running(self) -> bool:
-        return self.is_alive() and not self.is_paused()
-
-    def activity(self) -> Activity:
-        """Linux shows a wait for the disk as D, or as t if a tracer is what holds the call back."""
-        tasks = f"/proc/{self._child.pid}/task" if self._child else ""
-        states: set[str] = set()
-        with suppress(OSError), os.scandir(tasks) as threads:
-            states = {_state(thread.path) for thread in threads}
-        return Activity(waits_for_disk=bool(states & {"D", "t"}), wants_processor="R" in states)
+        with suppress(psutil.Error):
+            return bool(self._child and psutil.Process(self._child.pid).status() == "stopped")
+        return False
 
     def failed_by_itself(self) -> bool:
         """False if it runs, or a signal ended it."""
@@ -160,7 +150,7 @@ class EtcdProcess:
             "initial-advertise-peer-urls": peer_url(node),
             "pre-vote": "true",
             "heartbeat-interval": settings.heartbeat_ms,
-            "election-timeout": min(max(settings.election_ms, OWN_ELECTION_MS), MOST_ELECTION_MS),
+            "election-timeout": election_ms(settings),
             "quota-backend-bytes": hard_quota_bytes(settings),
             "max-txn-ops": MAX_STEPS,
             "max-request-bytes": MAX_APPEND_BYTES + (1 << 20),
@@ -192,13 +182,6 @@ class EtcdProcess:
                 f"{side}client-cert-auth": "true",
             }
         return flags
-
-
-def _state(task: str) -> str:
-    """The letter that `ps` shows. Empty once the process or thread has ended."""
-    with suppress(OSError), open(f"{task}/stat", "rb", buffering=0) as stat:  # noqa: PTH123
-        return stat.read().rpartition(b") ")[2][:1].decode()
-    return ""
 
 
 def _serials_in(listing: Path) -> set[int]:

@@ -1,18 +1,16 @@
 """How keepers and operators ask a keeper for its report."""
 
 import asyncio
-import time
-from collections.abc import Callable, Container, Sequence
-from math import inf
+from collections.abc import Callable, Sequence
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
 from swingwatch.config import Node, NodeContext
-from swingwatch.ledger.gate import Outlook, Report
+from swingwatch.ledger.gate import Report
 from swingwatch.ledger.wal import MOST_LENT_BYTES, LogEnd
-from swingwatch.net.links import Limits, Link, Receiver, conversation, keep_linked, serve
+from swingwatch.net.links import Limits, Link, Receiver, conversation, serve
 
 LIMITS = Limits(message_bytes=8192, bytes_per_s=65536, unsent_bytes=65536)
 ASK_TIMEOUT_S = 2.0  # a question takes three round trips
@@ -84,48 +82,17 @@ async def ask_keepers(context: NodeContext, nodes: Sequence[Node]) -> dict[str, 
     return {node.name: report for node, report in zip(nodes, reports, strict=True) if report}
 
 
-class KeeperLinks:
-    """Links that stay open, so that a question costs one round trip."""
-
-    def __init__(
-        self, context: NodeContext, nodes: Sequence[Node], heard: Callable[[str, Outlook], None]
-    ) -> None:
-        self._context, self._heard = context, heard
-        self._nodes = [replace(node, port=node.keeper_port) for node in nodes]
-        self._open: set[Link] = set()
-        self._last_heard: dict[str, tuple[Link, str]] = {}  # with the keeper's instance
-        self.running_at_s: dict[str, float] = {}  # when each last said that it runs a voter
-        self.joining_at_s: dict[str, float] = {}  # likewise, that it is rejoining
-        self.healed_at_s = -inf  # when a keeper that had been cut off was last heard again
-
-    async def run(self) -> None:
-        await asyncio.gather(*(keep_linked(self._context, n, self, LIMITS) for n in self._nodes))
-
-    def ask(self, names: Container[str]) -> None:
-        for link in self._open:
-            if link.peer in names:
-                link.send(msgspec.msgpack.encode(Order()))
-
-    def round_trips_s(self) -> dict[str, float]:
-        return {link.peer: link.round_trip_s() for link in self._open}
-
-    def link_up(self, link: Link) -> None:
-        self._open.add(link)
-        self.ask([link.peer])
-
-    def link_down(self, link: Link) -> None:
-        self._open.discard(link)
-
-    def received(self, link: Link, payload: bytes) -> None:
-        report = msgspec.msgpack.decode(payload, type=Report)
-        last_link, instance = self._last_heard.get(link.peer, (link, ""))
-        if last_link is not link and instance == report.instance:
-            self.healed_at_s = time.monotonic()
-        self._last_heard[link.peer] = link, report.instance
-        if report.phase == "running":
-            self.running_at_s[link.peer] = time.monotonic()
-            self.joining_at_s.pop(link.peer, None)
-        if report.phase == "joining":
-            self.joining_at_s[link.peer] = time.monotonic()
-        if report.outlook:
-            self._heard(link.peer, report.outlook)
+async def first_keeper(
+    context: NodeContext, nodes: Sequence[Node], is_wanted: Callable[[Report], bool]
+) -> tuple[str, Report] | None:
+    """It does not wait for those that are down or far away."""
+    asks = [asyncio.create_task(ask_keepers(context, [node])) for node in nodes]
+    try:
+        for answer in asyncio.as_completed(asks):
+            for name, report in (await answer).items():
+                if is_wanted(report):
+                    return name, report
+        return None
+    finally:
+        for ask in asks:
+            ask.cancel()

@@ -17,7 +17,6 @@ log = logging.getLogger(__name__)
 
 AGREEMENT_S = 1.0
 PEER_VOTE_LASTS_S = 5.0
-TOLD_AT_ONCE = 3  # an area is told the time by each coordinator
 MAX_LINK_DELAY_S = 0.3
 STEP_LASTS_S = 5.0  # or it may be a glitch, or messages that waited in a queue
 SAMPLES_WAIT_S = 10.0  # at a start, after which the streams are taken to be down
@@ -41,27 +40,6 @@ class Ratchet:
     def reset(self, offset_s: float) -> None:
         self._recent_s.clear()
         self.add(offset_s)
-
-
-class RoundTrips:
-    """A told time is too early by its transit, so it gives the least that the offset can be. The
-    teller adds the most, from a message that went the other way. In between, what was known holds.
-    """
-
-    def __init__(self, own_within_s: float = inf) -> None:
-        """While nothing is known, the machine's clock counts only if it is so near the least."""
-        self._own_within_s, self._offset_s = own_within_s, -inf
-
-    def offset_s(self, least_s: float, most_s: float, own_s: float) -> float:
-        """In doubt it takes the later time, by which nothing old passes for new."""
-        low_s, high_s = least_s - MAX_LINK_DELAY_S, most_s + MAX_LINK_DELAY_S
-        if most_s < low_s:  # a suspend came between the two messages
-            self._offset_s = -inf
-            return least_s
-        if not low_s <= self._offset_s <= high_s:
-            self._offset_s = own_s if low_s <= own_s <= least_s + self._own_within_s else most_s
-        self._offset_s = max(least_s, min(self._offset_s, most_s))
-        return self._offset_s
 
 
 @dataclass(frozen=True)
@@ -255,35 +233,3 @@ def _agreeing(votes_s: Sequence[float], offset_s: float, within_s: float = AGREE
 def _agreed_s(votes_s: Sequence[float]) -> float | None:
     agreeing = _agreeing(votes_s, middle_s := median_low(votes_s))
     return middle_s if agreeing >= 2 and 2 * agreeing > len(votes_s) else None
-
-
-class AreaClock:
-    """The machine's own clock, held to what the coordinators say."""
-
-    def __init__(self) -> None:
-        self._told = Ratchet(memory=2 * TOLD_AT_ONCE)
-        self._told_at_s = deque([-inf] * TOLD_AT_ONCE, maxlen=TOLD_AT_ONCE)
-        self._trips = RoundTrips()
-
-    def told(
-        self, time_s: float, steady_s: float, wall_s: float, most_offset_s: float | None = None
-    ) -> None:
-        """A time that the machine's clock bears out has not waited in a queue."""
-        is_borne_out = 0 <= wall_s - time_s <= MAX_LINK_DELAY_S
-        if is_borne_out and self.now(steady_s, wall_s) > wall_s + AGREEMENT_S:
-            self._told.reset(time_s - steady_s)
-            return
-        if most_offset_s is not None:
-            offset_s = self._trips.offset_s(time_s - steady_s, most_offset_s, wall_s - steady_s)
-            time_s = steady_s + offset_s
-        # After a pause, old ones come in a burst, and must not push out all that was known.
-        is_in_a_burst = steady_s - self._told_at_s[0] < AGREEMENT_S
-        if not (is_in_a_burst and time_s < self.now(steady_s, wall_s) - AGREEMENT_S):
-            self._told.add(time_s - steady_s)
-            self._told_at_s.append(steady_s)
-
-    def now(self, steady_s: float, wall_s: float) -> float:
-        if self._told.offset_s is None:
-            return wall_s
-        earliest_s = steady_s + self._told.offset_s
-        return wall_s if 0 <= wall_s - earliest_s <= MAX_LINK_DELAY_S else earliest_s

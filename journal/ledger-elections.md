@@ -1,6 +1,6 @@
 # Short gaps between etcd's leaders
 
-The keepers now call every election: see [the last section](#the-keepers-call-the-elections). The sections before it describe the design that it replaced,
+etcd now holds every election: see [the last section](#etcd-holds-its-own-elections). The sections before it describe the two designs that it replaced,
 and the faults that any design must handle.
 
 ## The problem
@@ -137,3 +137,35 @@ What went wrong on the way:
   etcd's heartbeats no longer time anything, so their default went from 20 to 100 ms, and three idle etcds from 0.08 to 0.03 cores.
 - etcd takes no write during a hand-over, for as long as its timer. Handing the lead back to a member whose cut had just healed cost up to 1.5 s, so a read through that member must succeed first.
 - A request that nobody waited for was cancelled after 6 s, which used to be just after etcd gave up on it. Now that closed connections, and hedges after a cut needed new handshakes.
+
+## etcd holds its own elections
+
+This ends LG54 and LG55, and replaces the design of the last section, which is in commit 8cd2ecb0.
+
+Both bugs came from having two authorities. A keeper's patience went by TCP's least round trip, so a sudden delay looked like a dead leader. And a keeper could call an election just after etcd's own.
+That design also forged Raft's messages and read etcd's threads in `/proc`.
+
+Each row is `bench ledger_elections --each 7 --seed 51`, with the three designs side by side on four busy cores. It gives the longest append, as the median and the worst, in seconds. An append of over 3.4 s would miss a window.
+
+| The leader | The keepers' elections | etcd, 500 ms | **etcd, 1,000 ms** |
+|---|---|---|---|
+| hears nothing | 0.39, 0.60 | 1.63, 2.18 | 2.62, 2.96 |
+| is not heard | 0.37, 0.66 | 0.98, 1.60 | 1.49, 2.60 |
+| is cut off | 0.38, 0.55 | 0.83, 1.24 | 1.57, 2.71 |
+| is paused | 0.45, 0.71 | 0.94, 2.20 | 1.76, 2.69 |
+| is killed | 0.47, 0.58 | 0.80, 0.94 | 1.32, 1.73 |
+| is stopped in order | 0.18, 0.21 | 0.20, 0.27 | 0.22, 0.28 |
+| Terms in 7 jumps of the round trip from 1 ms to 0.5 s (seed 52) | 7 | 0 | 0 |
+| Windows missed with syncs of 0.4 to 0.5 s (`bench slow_disks`) | 0 of 79 | 0 of 79 | 0 of 79 |
+
+None of the three had an append that could miss a window. Our first try at LG54 jumped from 20 to 60 ms up to 0.5 s, and caused no election in any design: it takes a jump from almost nothing.
+
+**The price is the goal of 1 s at worst while a machine fails.** Only the keepers' elections met it.
+
+### What stays
+
+- The hand-over at an orderly stop, and from a damaged copy.
+- One rule for restarting etcd, in place of three: it has had no quorum for some election timeouts, although a quorum's keepers answer. That covers a hung etcd, connections that wait for TCP after a cut (PC11), and a lost announcement.
+  The wait is 3 timeouts if a keeper has just returned from a cut, 8 otherwise, and 24 after a start, doubled each time so that a large copy can arrive.
+
+The lead is no longer moved away from the leading coordinator's machine, so the loss of that machine can cost an election and then a takeover.

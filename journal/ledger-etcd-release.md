@@ -55,3 +55,28 @@ It had not finished filling two bounded things. `bench ledger --only growth` wri
 
 The first is Raft's last 5,000 entries, which 3.5 keeps for slow followers and has no flag for: they take about
 three hours to arrive. The second is the database, which counts as resident until sealing caps it after ten hours.
+
+## What 3.5.30 lacks
+
+This is OS11. In January 2027 the newest 3.5 was 3.5.37, and only 3.6 and 3.7 were within etcd's written policy of support. We looked again for a build that we could install and test.
+
+| Source | Newest |
+|---|---|
+| Debian `forky` and `sid`; `experimental` has none | 3.5.30 |
+| conda-forge | 3.4.16 |
+| PyPI, repackaged | 3.5.1 |
+| etcd's own archives | Out of our reach |
+
+So the tests still run on 3.5.30. The archive that `ledger download` prefers is now 3.5.37, with the hashes of Kubespray's `checksums.yml` at bd87c7f3f. Its hashes of 3.5.30 are the ones that we had.
+3.6 stays refused, since a series that reads differently would be worse than an old one.
+
+| Fix that 3.5.30 lacks | What stands in for it |
+|---|---|
+| 23096 and 22472: the folder is not synced after a defragmentation, or after a received copy | The keeper syncs it within 0.1 s of any change, and before a learner's promotion. A power cut in that time can spoil that one disk. |
+| 22688: a forced start can ruin the disk | [It runs on a padded copy.](last-disk.md) |
+| 22652: a leader that has removed itself gives a stale read | A keeper removes only its own stopped member, or one that it replaces. Gateways read through the log. |
+| 21737: updating a learner's address promotes it | Only a voter's keeper updates its address. |
+| 23081: timeouts are not applied to peers' connections | Probably the cause of PC11. The keeper restarts an etcd that stays without a quorum. |
+| Fixes of roles, tokens and limits on handshakes | We use no roles or tokens. A host that can reach etcd's ports can hold connections open without a certificate. |
+
+3.5.38 was not released yet. It will log a warning for each request again (23152), which costs only the history in etcd's own log, since that is rotated at 2 MB.

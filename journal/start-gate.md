@@ -57,7 +57,7 @@ acts only after seeing the same stays twice in a row. The plan names those stays
 run or restarted since cannot use it. A member left running with no quorum stops when it sees that
 only a new plan can give one.
 
-A torn write could make a log look one batch longer than it is. The reader checks the tail's CRCs, and
+A torn write could make a log look one batch longer than it is. The reader [checks every CRC](last-disk.md), and
 the rule has slack besides: if the intact holder of `e` is left out, two logs rank at or above it, and
 one true rank is enough.
 
@@ -94,8 +94,6 @@ M also starts alone in two other cases, and step 1 holds in both.
 An ordinary election learns the highest term from a quorum. A start alone asks nobody, so it raises the term by 10,000. An absent disk could be ahead of that only after
 about a hundred elections in a row that it won, and of which no entry reached another disk.
 
-A keeper of 0.5.0 reports no voters, and would start beside M. So while one is among the starters, the plan is the plain one, and the proof assumes that all members vote.
-
 ### Founding
 
 A new cluster is founded only if all three keepers answer, and none knows of an earlier one. The signs are an entry past term 1, a
@@ -127,7 +125,7 @@ It decides once, before it has a stay, so no plan can have counted on that disk.
 ### After a loss
 
 `recover` and `restore` start from a disk that may lack committed entries. Its keeper first runs etcd where no client can reach it, and marks the head with the last window that it has.
-That run raises the disk's term, and with it its rank. So the disk is marked as recovering until the head has the mark, and it finishes the recovery if it is started meanwhile. Every member was stopped when the plan was made, so no lost record is of a window that ends later. The ledger serves no sooner than 2.5 s after that,
+That run is made [on a copy](last-disk.md), so the disk's term rises only together with the mark. Every member was stopped when the plan was made, so no lost record is of a window that ends later. The ledger serves no sooner than 2.5 s after that,
 and a leader starts with the newest window that has closed. So that window is later than every lost one, provided that the cluster's time was not wrong then. The ledger refuses all versions of the windows up to the mark.
 
 ### Generations

@@ -1,6 +1,6 @@
 # LG54: a sudden long round trip starts a run of elections
 
-This bug is open.
+[etcd's own elections](../ledger-elections.md#etcd-holds-its-own-elections) ended this bug, in 0.7.0. The rest of this page describes 0.6.0.
 
 **Found by** the model that tested the core, on a real cluster.
 

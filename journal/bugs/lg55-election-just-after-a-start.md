@@ -1,5 +1,7 @@
 # LG55: an election just after the ledger's start keeps it down for 11 s more
 
+[etcd's own elections](../ledger-elections.md#etcd-holds-its-own-elections) ended this bug, in 0.7.0. The rest of this page describes 0.6.0.
+
 **Found by** the model that made the [final check](../final-check.md). It was seen once.
 
 **How it shows.** All three members restarted after a power cut, and elected a leader. A keeper called another election 9 ms later. The outage lasted 22 s in place of about 11. Its windows were refused, and nothing was lost.

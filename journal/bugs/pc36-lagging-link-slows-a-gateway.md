@@ -1,5 +1,7 @@
 # PC36: a gateway whose inward links lagged sent old estimates as current
 
+[One follower with two bounds](../time-follower.md) ended what was left of this bug, in 0.7.0. The rest of this page describes 0.6.0.
+
 **Found by** a model that tested the core, with a fault that delays one direction of a link.
 
 **How it showed.** A proxy held up what the coordinators and the ledger sent to a gateway by 4.2 s. Its time fell 4.2 s behind, and it sent 37 estimates that were over 4 s old as `record`. With a lag of 5 s,

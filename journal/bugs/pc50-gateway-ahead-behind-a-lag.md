@@ -1,5 +1,7 @@
 # PC50: a gateway whose outward links lag ran ahead, and called timely estimates late
 
+[One follower with two bounds](../time-follower.md) ended what was left of this bug, in 0.7.0. The rest of this page describes 0.6.0.
+
 **Found by** the model that tested the fix of PC36, which caused it.
 
 **How it showed.** With an outward lag of 4 s, a gateway took its machine's clock, which was 3 or 4 s ahead, over a time that it had known to 10 ms. It sent timely estimates as `late`, and raised `no_records`.

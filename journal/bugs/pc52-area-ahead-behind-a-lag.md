@@ -1,5 +1,7 @@
 # PC52: an area on a wrong machine that starts during an outward lag runs ahead
 
+[One follower with two bounds](../time-follower.md) ended what was left of this bug, in 0.7.0. The rest of this page describes 0.6.0.
+
 **Found by** the model that tested the fix of [PC37](pc37-lagging-link-slows-an-area.md), which caused it.
 
 **How it shows.** Ten areas had slow clocks, and started while all that they sent lagged by 1.6 s. They closed each window before its last second of samples. Eight windows with a short circuit in that second were published as estimates, where they should be refused. The figures were those from before the fault.

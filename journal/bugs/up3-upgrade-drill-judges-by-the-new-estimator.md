@@ -1,6 +1,6 @@
 # UP3: `drill upgrade` judges an old release's windows by the new estimator
 
-This bug is open. It is in the drill, and not in the cluster.
+It was in the drill, and not in the cluster.
 
 **Found by** the model that tested the operator's tools, once, in `drill upgrade --areas 10` from 0.4.0.
 
@@ -8,6 +8,9 @@ This bug is open. It is in the drill, and not in the cluster.
 
 **Cause.** `_honest_only` in `drill/judge.py` always fits with this release's estimator, so a difference between the releases counts as the liars' work.
 
-**Tried.** No change was run. A wider tolerance during the upgrade was rejected, as it would hide real breaches. A fix must fit each area with the release that it ran, and solve with the leader's. Until then, judge such a window with the old release before you believe the breach.
+**Fix.** A window that ended before the last machine was upgraded, and that fails by this release's estimator, is judged again by the earlier release's own code, on the same samples. It is a breach only if both say so.
+A wider tolerance was rejected, as it would hide real breaches.
 
-**Test.** `test_up3_*` in `tests/known/test_tools_and_links.py` gives the judge that mode and the same simulated samples, and gets the same breach.
+**What is left.** While the releases vote together, the true reference mixes the two. A mode that is over a point from both would be reported, and none has been seen.
+
+**Test.** `tests/drill/test_earlier_release.py`.

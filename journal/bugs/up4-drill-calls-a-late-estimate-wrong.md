@@ -6,6 +6,6 @@
 
 **Cause.** By the code, the gateway had called the window overdue at 3.5 s, before any client was connected. The drill accepts `late` only after 4 s, or after an `overdue` that its own client heard. That rule is the same in 0.5.0.
 
-**No fix has been tried.** The rule would have to allow `late` from 3.5 s for a client that connected after that moment. That loosens a fault test's check, and was found too late for a second model to check it.
+**Fix.** The drill also accepts `late` on a connection that first spoke over 3.5 s after the window's end. On any earlier connection it still demands the `overdue`.
 
-**Test.** `test_up4_*` in `tests/known/test_tools_and_links.py`, which is expected to fail.
+**Test.** Two cases in `tests/drill/test_history.py`, on each side of that moment.

@@ -81,7 +81,7 @@ def test_a_revision_is_judged_without_the_samples_that_a_restart_cost(version, m
 
 
 def test_the_reference_takes_a_draft_that_fits_the_new_samples_and_no_older_fit():
-    def age_used_s(age_s, second_onset_s=np.inf, *oldest_s):
+    def age_used_s(age_s, second_onset_s=np.inf):
         def samples(_, start_s, end_s):
             times_s = np.arange(30 * start_s, 30 * end_s) / 30
             since_s = (times_s - np.c_[[81, second_onset_s]]).clip(0)
@@ -91,10 +91,9 @@ def test_the_reference_takes_a_draft_that_fits_the_new_samples_and_no_older_fit(
 
         simulation = Mock(world=SimpleNamespace(samples=samples), origin_s=0, areas=1)
         record = SimpleNamespace(window=Window(80, 100), version=1, solver=None)
-        return _fit(simulation, {}, 0, record, age_s, *oldest_s).age_s
+        return _fit(simulation, {}, 0, record, age_s).age_s
 
     assert [age_used_s(0.4), age_used_s(4), age_used_s(8), age_used_s(0.4, 99.7)] == [0.4, 0, 0, 0]
-    assert age_used_s(4, np.inf, 6.4) == 4  # as an area of 0.5.0 votes during an upgrade
 
 
 def test_a_revision_may_miss_a_disturbance_that_no_area_recorded_but_may_not_be_wrong(monkeypatch):

@@ -114,6 +114,10 @@ PLANTED = {
         "P3 as current",
         delayed(CLEAN, 4, by_s=8, is_late=False, connected_s=116),
     ),
+    "late for a client that would have heard overdue": (
+        "P3 it was not",
+        delayed(CLEAN, 9, by_s=111.8 - CLEAN[9].at_s, connected_s=111.4),
+    ),
     "late for no reason": ("P3 it was not", delayed(CLEAN, 4, by_s=0)),
     "late as the latest": (
         "P3 stale",
@@ -135,6 +139,9 @@ ALLOWED = {
     "revised": [*REVISED, looked_up(115, 104, 1, BODIES[2]), looked_up(109, 104, None, BODIES[2])],
     "a dead gateway is late": delayed(CLEAN, 4),
     "history on reconnecting": delayed(CLEAN, 4, by_s=8, is_late=True, connected_s=116),
+    "UP4: late for a client that came after the overdue": delayed(
+        CLEAN, 9, by_s=111.8 - CLEAN[9].at_s, connected_s=111.75
+    ),
     "late but announced": [*delayed(CLEAN, 4, 9), SaidOverdue("b", 111.5, 108)],
     "absent before it was served": [*CLEAN, looked_up(104.15, 104, None, None)],
 }

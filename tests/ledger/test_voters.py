@@ -243,7 +243,7 @@ async def test_the_ledger_heals_if_one_of_two_voters_is_lost_beside_a_removed_me
 
 
 @pytest.mark.slow
-async def test_a_start_alone_that_was_cut_short_still_holds_the_writes(
+async def test_a_start_alone_that_was_cut_short_leaves_no_lone_voter_that_takes_writes(
     cluster, ledger, monkeypatch
 ):
     is_cut = asyncio.Event()
@@ -264,9 +264,11 @@ async def test_a_start_alone_that_was_cut_short_still_holds_the_writes(
         await cluster.stop(A, B, C)
     (cluster.root / "away").rename(folder)
     cluster.start(A, B, C)
-    await cluster.voting(A)
+    await cluster.voting(A, B)
+    head = await ledger.append(head, [refusal(5)], b"")
+    await cluster.stop(B)
     with pytest.raises(Unavailable):
-        await ledger.append(head, [refusal(5)], b"", timeout_s=3)
+        await ledger.append(head, [refusal(6)], b"", timeout_s=3)
 
 
 @pytest.mark.slow

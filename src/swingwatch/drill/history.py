@@ -24,7 +24,7 @@ from swingwatch.drill.observations import (
 )
 from swingwatch.record import Record, Series
 
-DEADLINE_S = 4.0
+DEADLINE_S, OVERDUE_AFTER_S = 4.0, 3.5
 STRETCH_S = 60
 
 Kind = TypeVar("Kind")
@@ -208,11 +208,14 @@ def _nothing_stale(seen: Seen) -> Iterator[Violation]:
         source, end = event.source, record.window.end
         age_s, called_s = event.at_s - end, called[source, end]
         was_called = any(event.connected_s <= at_s <= event.at_s for at_s in called_s)
+        may_be_unheard = event.connected_s > end + OVERDUE_AFTER_S  # its `overdue` came before
         if not event.is_late:
             if _is_first_estimate(record) and (was_called or age_s > DEADLINE_S):
                 what = f"{source} served window {end} as current, {age_s:.1f} s after its end"
                 yield Violation("P3", what)
-        elif not (_is_first_estimate(record) and (called_s or age_s > DEADLINE_S)):
+        elif not (
+            _is_first_estimate(record) and (called_s or may_be_unheard or age_s > DEADLINE_S)
+        ):
             yield Violation("P3", f"{source} called {key_of(record)} late, and it was not")
         else:
             called_s.append(event.at_s)

@@ -12,6 +12,7 @@ import numpy as np
 
 from swingwatch.arrays import LEAD_S, RATE_HZ, WINDOW_S, Floats
 from swingwatch.config import load_config
+from swingwatch.drill.earlier_release import EarlierRelease
 from swingwatch.drill.history import (
     Seen,
     Span,
@@ -65,9 +66,8 @@ def judge(
     root: Path,
     history: Sequence[Observation],
     past_rosters: Sequence[Sequence[int]] = (),
-    oldest_fit_s: float = AHEAD_S,
+    earlier: EarlierRelease | None = None,
 ) -> Judgement:
-    """`oldest_fit_s` is longer only where areas of an earlier release repeat their votes."""
     seen, held = Seen(history), _held(history)
     violations = check_records(history, load_config(root).area_ids(), *past_rosters)
     ends = set(seen.watched_ends)
@@ -82,9 +82,7 @@ def judge(
         frames = pool.map(partial(_check_frames, root), shares)
         run = min(LONGEST_RUN, math.ceil(len(records) / workers) or 1)
         grades = list(
-            pool.map(
-                partial(_grade, root, held, oldest_s=oldest_fit_s), records, ages, chunksize=run
-            )
+            pool.map(partial(_grade, root, held, earlier=earlier), records, ages, chunksize=run)
         )
     violations += [breach for grade in grades for breach in grade.breaches]
     violations += [violation for share in frames for violation in share]
@@ -114,45 +112,42 @@ def _check_frames(root: Path, observations: Sequence[Observation]) -> list[Viola
 
 
 def _grade(
-    root: Path, held: Held, record: Record, ages_s: FitAges, oldest_s: float = AHEAD_S
+    root: Path, held: Held, record: Record, ages_s: FitAges, earlier: EarlierRelease | None = None
 ) -> Grade:
     simulation = _simulation(root)
     score = judge_records(simulation, [record])
     against_honest = Score()
     if record.modes:
-        honest_only = _honest_only(simulation, held, record, ages_s, oldest_s)
+        roster = sorted(set(range(simulation.areas)) - simulation.world.hostile)
+        heard_s = {area: ages_s.get(area, 0) for area in roster if area not in record.silent}
+        honest_only = _honest_only(simulation, held, record, roster, heard_s)
         against_honest = judge_against_honest(record.modes, honest_only)
+        if against_honest.failures and earlier and earlier.may_have_decided(record):
+            samples = {a: _samples(simulation, held, a, record, record.window.end) for a in heard_s}
+            if earlier.keeps_p4(record, roster, samples, heard_s):
+                against_honest = Score()
     breaches = [Violation("P4", f"{key_of(record)} {line}") for line in against_honest.failures]
     return Grade(record, score.counts + against_honest.counts, breaches)
 
 
 def _honest_only(
-    simulation: Simulation, held: Held, record: Record, ages_s: FitAges, oldest_s: float
+    simulation: Simulation, held: Held, record: Record, roster: list[int], heard_s: FitAges
 ) -> Verdict:
     """The estimator on the honest areas alone, of which the same ones are silent."""
-    roster = sorted(set(range(simulation.areas)) - simulation.world.hostile)
-    heard = sorted(set(roster) - set(record.silent))
-    fits = {
-        area: _fit(simulation, held, area, record, ages_s.get(area, 0), oldest_s) for area in heard
-    }
+    fits = {area: _fit(simulation, held, area, record, age_s) for area, age_s in heard_s.items()}
     respondents = {area: Participant(fit) for area, fit in fits.items() if fit}
     return solve_in_process("window", roster, record.hostile_budget, respondents)
 
 
 def _fit(
-    simulation: Simulation,
-    held: Held,
-    area: int,
-    record: Record,
-    age_s: float | None,
-    oldest_s: float = AHEAD_S,
+    simulation: Simulation, held: Held, area: int, record: Record, age_s: float | None
 ) -> LocalFit | None:
     """An area may have fitted just ahead of the close. Against any older votes, it fits afresh."""
     if age_s is None:
         return LocalFit("overloaded")
     samples_until = partial(_samples, simulation, held, area, record)
     end = record.window.end
-    draft = replay(samples_until, end, age_s) if 0 < age_s <= oldest_s else None
+    draft = replay(samples_until, end, age_s) if 0 < age_s <= AHEAD_S else None
     return draft or replay(samples_until, end, 0)
 
 

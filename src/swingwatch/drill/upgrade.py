@@ -24,6 +24,7 @@ from swingwatch.cluster.description import Simulated
 from swingwatch.cluster.local import private_loopback_subnet
 from swingwatch.cluster.readiness import wait_until_healthy
 from swingwatch.config import NodeContext, load_config
+from swingwatch.drill.earlier_release import EarlierRelease
 from swingwatch.drill.history import Seen, of_kind, window_ends
 from swingwatch.drill.judge import judge
 from swingwatch.drill.live import SWINGWATCH
@@ -32,7 +33,6 @@ from swingwatch.drill.recorder import Recorder
 from swingwatch.drill.report import OUTAGE_REASONS, DrillReport, summarize
 from swingwatch.drill.runner import HISTORY_FILE
 from swingwatch.errors import UserError
-from swingwatch.estimator.turns import OLDEST_FIT_S
 
 log = logging.getLogger(__name__)
 
@@ -63,18 +63,20 @@ def roll_out(old_python: str | None, root: Path, grid: Simulated) -> DrillReport
 def _drill(site: "Site", *steps: Step) -> tuple[DrillReport, int]:
     """On a new deployment. Also gives the number of windows that its upgrade lost."""
     site.folder.mkdir(parents=True)
-    path, areas = site.folder / HISTORY_FILE, site.grid.areas
+    path, areas, old_python = site.folder / HISTORY_FILE, site.grid.areas, site.program[0]
     with closing(site), closing(HistoryFile(path)) as history:
         asyncio.run(_record(site, history, steps))
-    judgement = judge(site.root, load_history(path), [range(areas + 1)], OLDEST_FIT_S)
-    lost = _lost_to_the_upgrade(judgement.seen)
+    observed = load_history(path)
+    faults = [fault for fault in of_kind(observed, Fault) if fault.kind.startswith(UPGRADE)]
+    earlier = EarlierRelease(old_python, faults[-1].to_s)
+    judgement = judge(site.root, observed, [range(areas + 1)], earlier)
+    lost = _lost_to_the_upgrade(judgement.seen, faults)
     log.info("this upgrade lost %d windows: %s", lost.total(), dict(lost))
     return summarize(judgement, areas), lost.total()
 
 
-def _lost_to_the_upgrade(seen: Seen) -> Counter[str]:
+def _lost_to_the_upgrade(seen: Seen, steps: list[Fault]) -> Counter[str]:
     """Windows that came late or were refused for an outage, whether they were answerable or not."""
-    steps = [fault for fault in of_kind(seen.history, Fault) if fault.kind.startswith(UPGRADE)]
     lost: Counter[str] = Counter()
     for end in window_ends(steps[0].from_s, steps[-1].to_s):
         receipt = seen.first.get(("window", end, 1))

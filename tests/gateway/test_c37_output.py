@@ -4,6 +4,7 @@ import re
 import shutil
 import struct
 import subprocess
+import time
 from contextlib import asynccontextmanager, suppress
 
 import msgspec
@@ -201,9 +202,9 @@ async def test_pc26_frames_say_when_their_time_is_not_reliable(tmp_path):
         await (historian := await connect()).start()
         for is_known, quality in ((True, 0), (False, 0xF), (True, 0)):
             clock = rig.gateways[0].clock
-            clock._sources.clear()
+            clock.__init__()
             if is_known:
-                clock.report("coordinator-0", rig.now_s)
+                clock.report("coordinator-0", rig.now_s, rig.now_s - time.monotonic())
             rig.now_s = int(rig.now_s) + 1.01
             while int.from_bytes((frame := await historian.frame())[6:10]) < int(rig.now_s):
                 pass

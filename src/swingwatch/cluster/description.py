@@ -31,7 +31,6 @@ from swingwatch.config import (
     default_hostile_budget,
 )
 from swingwatch.errors import UserError
-from swingwatch.ledger.process import OWN_ELECTION_MS
 from swingwatch.phasor.ports import listen_port, relayed_streams
 from swingwatch.phasor.readers.source import folded
 
@@ -195,12 +194,11 @@ def _check_settings(description: Description) -> None:
     """Here, and not in their types, so that a folder that was saved with one still opens."""
     _check_finite(msgspec.to_builtins(description), "")
     ledger = description.ledger
-    election_ms = max(ledger.election_ms, OWN_ELECTION_MS)
     for name, value, least, most in [
         ("estimator.sample_wait_s", description.estimator.sample_wait_s, 0, math.inf),
         # etcd needs five heartbeats in its own election's time, which is at most 50 s.
         ("ledger.election_ms", ledger.election_ms, 0, 50_000),
-        ("ledger.heartbeat_ms", ledger.heartbeat_ms, 1, election_ms // 5),
+        ("ledger.heartbeat_ms", ledger.heartbeat_ms, 1, 10_000),
         ("ledger.quota_mib", ledger.quota_mib, 1, 1 << 20),
     ]:
         if not least <= value <= most:

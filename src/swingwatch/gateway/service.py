@@ -23,6 +23,7 @@ from swingwatch.gateway.history.database import Database
 from swingwatch.gateway.history.digest import Digest
 from swingwatch.gateway.history.event_index import Behind, EventIndex
 from swingwatch.gateway.history.retention import keep_retaining
+from swingwatch.gateway.overdue import lag_problem
 from swingwatch.gateway.recent import Recent
 from swingwatch.gateway.report.reporter import Reporter
 from swingwatch.gateway.shared_read import SharedRead
@@ -154,7 +155,7 @@ class Gateway:
             for node in self.context.config.with_role("coordinator")
             if node.name not in heard
         ]
-        problems += filter(None, [self.feed.doubt()])
+        problems += filter(None, [self.feed.doubt(), lag_problem(self.clock)])
         if heard and not any(status.is_time_confirmed for status in heard.values()):
             problems.append("The coordinators record nothing until samples confirm their time.")
         elif heard and not any(status.leading for status in heard.values()):

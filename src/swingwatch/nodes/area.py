@@ -78,7 +78,7 @@ class AreaNode:
 
     def received(self, link: Link, payload: bytes) -> None:
         message = _decode(payload)
-        if answer := self._area.received(message, time.monotonic(), time.time()):
+        if answer := self._area.received(link.peer, message, time.monotonic(), time.time()):
             self.send(link.peer, answer)
         if isinstance(message, ClusterTime):
             self._told_time.set()

@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from math import inf
 from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
@@ -11,9 +12,10 @@ from swingwatch.arrays import RATE_HZ, STEP_S
 from swingwatch.estimator.consensus.participant import Respondent, answer
 from swingwatch.estimator.report import has_swing, shortened
 from swingwatch.phasor.clock import EARLY_S
-from swingwatch.protocol.clock import AreaClock
+from swingwatch.protocol.follower import AreaClock, Bounds
 from swingwatch.protocol.messages import (
     MAX_KEPT_REPORTS,
+    MAX_PROBLEMS,
     Ask,
     ClusterTime,
     FromArea,
@@ -93,6 +95,9 @@ class Area:
     def poll(self, steady_s: float, wall_s: float) -> AreaReady:
         """Closes a window if one is due."""
         now_s = self.clock.now(steady_s, wall_s)
+        if self.clock.is_loose and (stamp_s := self._samples.glance_s(now_s)) is not None:
+            self.clock.stamps.add(stamp_s - steady_s)
+            now_s = self.clock.now(steady_s, wall_s)
         end = latest_end(now_s + FIRST_LOOK_S)
         if self._closed_end is None:  # an earlier run of this area may have reported it already
             self._closed_end = end
@@ -121,10 +126,15 @@ class Area:
         news = {"wall_s": wall_s, "newest_sample_s": newest_s, "late_span_s": None}
         return [(coordinator, replace(said, **news)) for coordinator, said in sent]
 
-    def received(self, message: ToArea, steady_s: float, wall_s: float) -> FromArea | None:
-        """The answer, for whichever coordinator sent it."""
+    def received(
+        self, coordinator: str, message: ToArea, steady_s: float, wall_s: float
+    ) -> FromArea | None:
+        """The answer, for that coordinator."""
         if isinstance(message, ClusterTime):
-            self.clock.told(message.time_s, steady_s, wall_s, message.most_offset_s)
+            most_s = inf if message.most_offset_s is None else message.most_offset_s
+            self.clock.told(
+                coordinator, Bounds(message.time_s - steady_s, most_s), steady_s, wall_s
+            )
             if message.is_confirmed:
                 self._kept_offset_s = message.time_s - steady_s
             if (since_s := message.hand_over_since_s) is None:
@@ -154,6 +164,12 @@ class Area:
             del self._windows[next(iter(self._windows))]
         newest_s = samples.newest_s()
         late_span_s, health = samples.take_late_span_s(), samples.health()
+        if doubt_s := self.clock.doubt_s:
+            problems = [
+                f"its time is in doubt by {doubt_s:.1f} s, as its links lag",
+                *health.problems,
+            ]
+            health = replace(health, problems=problems[:MAX_PROBLEMS])
         late_reports = samples.take_late_reports()
         wall_s = self._read_wall_s()  # afresh, or the fit's time would read as an offset
         is_behind = late_s() > BEHIND_S or bool(fitted and fitted.is_overloaded)

@@ -1,5 +1,7 @@
 """What a coordinator tells gateways about the cluster. Live only: the ledger keeps none of it."""
 
+from math import inf
+
 from msgspec import Struct
 
 from swingwatch.archive.alarm_copies import AlarmCopies
@@ -42,12 +44,12 @@ class CoordinatorStatus(Struct):
     samples_ahead_s: float | None = None  # of cluster time, if no late stream explains them
     may_be_behind: bool = False  # its machine's clock has jumped ahead, as after a suspend
     unrecorded: list[Notice] = []  # with `areas`: the warnings that no time is confirmed for
-    alarm_copies: list[bytes] | None = None  # oldest first. None from 0.5.0, which takes none
+    alarm_copies: list[bytes] = []  # oldest first
     # Cluster time less this gateway's monotonic clock, at most. Infinite until it has answered.
-    most_offset_s: float | None = None
+    most_offset_s: float = inf
 
 
 class GatewayAnswer(AlarmCopies):
-    """To each status that has a `most_offset_s`, or whose alarm copies need a change."""
+    """To each status."""
 
     steady_s: float | None = None  # its monotonic clock

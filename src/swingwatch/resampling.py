@@ -1,4 +1,4 @@
-"""Brings any whole-number rate to RATE_HZ, with no delay and no sample from beyond the span."""
+"""Brings any whole-number rate to another, with no delay and no sample from beyond the span."""
 
 from functools import lru_cache
 from math import ceil
@@ -13,15 +13,15 @@ KAISER_BETA = 8.0
 BRIDGED_S = 0.07  # a gap this short spoils only the samples in it
 
 
-def resample(values: Floats, rate: int) -> Floats:
+def resample(values: Floats, rate: int, to: int = RATE_HZ) -> Floats:
     """[sensor, sample] over whole seconds. The filter is symmetric, so phases are kept.
 
     Past the ends of the data it sees the data's point reflection, which continues value and
     slope. That stands in for frames that have not come yet, so a window need not wait for them.
     """
-    if rate == RATE_HZ:
+    if rate == to:
         return values
-    kernels = _kernels(rate)
+    kernels = _kernels(rate, to)
     reach = (len(kernels) - rate) // 2
     missing = np.isnan(values)
     filled = bridged(values, ~missing) if missing.any() else values.astype(np.float64, copy=False)
@@ -29,16 +29,16 @@ def resample(values: Floats, rate: int) -> Floats:
     padded = np.hstack([2 * filled[:, :1] - before, filled, 2 * filled[:, -1:] - after])
     seconds = sliding_window_view(padded, len(kernels), axis=1)[:, ::rate]
     result = (seconds.reshape(-1, len(kernels)) @ kernels).reshape(
-        len(values), seconds.shape[1] * RATE_HZ
+        len(values), seconds.shape[1] * to
     )
     if missing.any():
-        result[_spoiled(missing, rate, reach, result.shape[1])] = np.nan
+        result[_spoiled(missing, rate, to, reach, result.shape[1])] = np.nan
     return result
 
 
 def reach_s(rate: int) -> float:
     """How far beyond a sample the frames that shape it lie."""
-    return 0.0 if rate == RATE_HZ else ((len(_kernels(rate)) - rate) // 2 + 1) / rate
+    return 0.0 if rate == RATE_HZ else ((len(_kernels(rate, RATE_HZ)) - rate) // 2 + 1) / rate
 
 
 def in_long_runs(flags: Flags, shortest: int, margin: int = 0) -> Flags:
@@ -53,19 +53,19 @@ def in_long_runs(flags: Flags, shortest: int, margin: int = 0) -> Flags:
 
 
 @lru_cache(maxsize=16)
-def _kernels(rate: int) -> Floats:
+def _kernels(rate: int, to: int) -> Floats:
     """[input, output], for the outputs of one second."""
-    slower = min(rate, RATE_HZ)
+    slower = min(rate, to)
     reach = ceil(ZERO_CROSSINGS * rate / slower)
-    offsets = np.arange(-reach, rate + reach) - np.arange(RATE_HZ)[:, None] * rate / RATE_HZ
+    offsets = np.arange(-reach, rate + reach) - np.arange(to)[:, None] * rate / to
     return low_pass_taps(offsets, slower / rate / 2, ZERO_CROSSINGS * rate / slower, KAISER_BETA).T
 
 
-def _spoiled(missing: Flags, rate: int, reach: int, count: int) -> Flags:
+def _spoiled(missing: Flags, rate: int, to: int, reach: int, count: int) -> Flags:
     """The outputs in a gap wider than their own spacing, or within the main lobes of a long one."""
-    spoiled = in_long_runs(missing, max(rate // RATE_HZ, 1))
+    spoiled = in_long_runs(missing, max(rate // to, 1))
     spoiled |= in_long_runs(missing, int(BRIDGED_S * rate) + 2, margin=reach // 2)
     places = np.arange(count) * rate
-    before: Ints = places // RATE_HZ
-    after = np.minimum(-(-places // RATE_HZ), missing.shape[1] - 1)
+    before: Ints = places // to
+    after = np.minimum(-(-places // to), missing.shape[1] - 1)
     return np.asarray(spoiled[:, before] | spoiled[:, after])

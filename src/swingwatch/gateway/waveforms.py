@@ -19,6 +19,7 @@ from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import FrameError
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.track import SensorKey, renames
+from swingwatch.swing import FAST_ABOVE_HZ
 
 LONGEST_SPAN_S = 600
 PIECE_S, EDGE_S = 30, 1  # decoded at once, and more on each side for the filters
@@ -26,6 +27,7 @@ MOST_BYTES = 48 << 20  # for a piece: about 800 stations
 MOST_TRACES = 64  # stations, and as many lines
 AT_ONCE = 2
 SHAPE_AREAS = 16
+TOPS_HZ = {RATE_HZ: FAST_ABOVE_HZ, 60: 25, 120: 50, 240: 120}  # by each rate that can be drawn
 
 
 @dataclass
@@ -66,13 +68,16 @@ class Traces:
 
 @dataclass
 class Waveforms:
-    """Every array is at RATE_HZ from `start_s`, and NaN where there is no good sample."""
+    """Every array is at `rate` from `start_s`, and NaN where there is no good sample."""
 
     area: int
     start_s: int
     frequency_hz: Floats  # the median of all its stations
     stations_hz: Traces
     lines_mw: Traces
+    stations_kv: Traces  # phase to neutral
+    lines_mvar: Traces
+    rate: int = RATE_HZ
     is_whole: bool = True  # false if acknowledged samples could not be had
     layouts: dict[str, list[list[SensorKey]]] = field(default_factory=dict)  # by stream and piece
 
@@ -82,12 +87,18 @@ class WaveformReader:
         self._archive, self._turns = archive, asyncio.Semaphore(AT_ONCE)
 
     async def read(
-        self, area: int, from_s: int, to_s: int, first_station: int = 0, first_line: int = 0
+        self,
+        area: int,
+        from_s: int,
+        to_s: int,
+        first_station: int = 0,
+        first_line: int = 0,
+        rate: int = RATE_HZ,
     ) -> Waveforms:
         """Raises ArchiveUnavailable, or UserError if its frames cannot be drawn."""
-        samples = (to_s - from_s) * RATE_HZ
-        traces = Traces(first_station, samples), Traces(first_line, samples)
-        read = Waveforms(area, from_s, np.full(samples, np.nan), *traces)
+        samples = (to_s - from_s) * rate
+        hz, mw, kv, mvar = (Traces(first, samples) for first in (first_station, first_line) * 2)
+        read = Waveforms(area, from_s, np.full(samples, np.nan), hz, mw, kv, mvar, rate)
         try:
             for start_s in range(from_s, to_s, PIECE_S):
                 end_s = min(to_s, start_s + PIECE_S)
@@ -108,19 +119,21 @@ class WaveformReader:
                     size_bytes += len(run.frames)
                     if (stream := (run.stream, run.configuration)) not in streams:
                         streams.add(stream)  # it gets room for the whole span, however few it sent
-                        size_bytes += _bytes_a_second(run) * (to_s - from_s)
+                        size_bytes += _bytes_a_second(run, read.rate) * (to_s - from_s)
                     if size_bytes > MOST_BYTES:
                         raise UserError(f"area {read.area} sends too much to draw")
         except MissingSpans:
             read.is_whole = False
         return runs
 
-    async def read_all(self, areas: Iterable[int], from_s: int, to_s: int) -> list[Waveforms]:
+    async def read_all(
+        self, areas: Iterable[int], from_s: int, to_s: int, rate: int = RATE_HZ
+    ) -> list[Waveforms]:
         """Leaves out the areas whose frames cannot be drawn. Raises ArchiveUnavailable."""
         read = []
         for area in areas:
             try:
-                read.append(await self.read(area, from_s, to_s))
+                read.append(await self.read(area, from_s, to_s, rate=rate))
             except ArchiveUnavailable:
                 raise
             except UserError:
@@ -129,11 +142,17 @@ class WaveformReader:
 
     async def shape(self, areas: Iterable[int], hz: float, end: int) -> dict[int, complex]:
         """Each area's swing at that frequency in a window, in mHz, for a swing with no model."""
+        rate = rate_for(hz)
         return {
-            each.area: phasor_of(1000 * each.frequency_hz, hz)
-            for each in await self.read_all(areas, end - WINDOW_S, end)
+            each.area: phasor_of(1000 * each.frequency_hz, hz * RATE_HZ / rate)
+            for each in await self.read_all(areas, end - WINDOW_S, end, rate)
             if has_samples(each.frequency_hz)
         }
+
+
+def rate_for(hz: float) -> int:
+    """The least at which a picture shows a swing at its own frequency."""
+    return next((rate for rate, top_hz in TOPS_HZ.items() if hz <= top_hz), max(TOPS_HZ))
 
 
 def spread_over(roster: Sequence[int], first: Iterable[int]) -> list[int]:
@@ -142,9 +161,9 @@ def spread_over(roster: Sequence[int], first: Iterable[int]) -> list[int]:
     return [area for area in dict.fromkeys(ranked) if area in roster][:SHAPE_AREAS]
 
 
-def _bytes_a_second(run: RawRun) -> int:
+def _bytes_a_second(run: RawRun, rate: int) -> int:
     layout = layout_of(run.configuration)
-    return layout.frame_bytes * max(RATE_HZ, layout.configuration.rate)
+    return layout.frame_bytes * max(rate, layout.configuration.rate)
 
 
 def _decode_into(read: Waveforms, runs: list[RawRun], from_s: int, to_s: int) -> None:
@@ -154,8 +173,10 @@ def _decode_into(read: Waveforms, runs: list[RawRun], from_s: int, to_s: int) ->
     sensors, samples_hz = buffer.keyed_samples(*padded)
     if not sensors:
         return
-    inner = np.s_[:, EDGE_S * RATE_HZ : -EDGE_S * RATE_HZ]
-    span = slice((from_s - read.start_s) * RATE_HZ, (to_s - read.start_s) * RATE_HZ)
+    (own_hz, kv), power = buffer.traces(*padded, rate := read.rate)
+    samples_hz = samples_hz if rate == RATE_HZ else own_hz
+    inner = np.s_[:, EDGE_S * rate : -EDGE_S * rate]
+    span = slice((from_s - read.start_s) * rate, (to_s - read.start_s) * rate)
     known = np.isfinite(samples_hz[inner]).any(axis=0)
     read.frequency_hz[span][known] = np.nanmedian(samples_hz[inner][:, known], axis=0)
     # A station whose rate changes keeps its trace.
@@ -164,8 +185,12 @@ def _decode_into(read: Waveforms, runs: list[RawRun], from_s: int, to_s: int) ->
         layouts = read.layouts.setdefault(stream, [])
         layouts.append(list(dict.fromkeys(key for own, key in keys if own == stream)))
         for old, new in renames(layouts).items():
-            read.stations_hz.rename((stream, old), (stream, new), new[0][1])
-    read.stations_hz.put(keys, [key[0][1] for _, key in keys], samples_hz[inner], span)
+            for traces in read.stations_hz, read.stations_kv:
+                traces.rename((stream, old), (stream, new), new[0][1])
+    for traces, values in (read.stations_hz, samples_hz), (read.stations_kv, kv):
+        traces.put(keys, [key[0][1] for _, key in keys], values[inner], span)
     if metered := buffer.keyed_terminals(*padded):
         lines, terminals = metered
-        read.lines_mw.put(lines, terminals.names, terminals.mw[inner], span)
+        mw, mvar = (terminals.mw, terminals.mvar) if rate == RATE_HZ else power
+        read.lines_mw.put(lines, terminals.names, mw[inner], span)
+        read.lines_mvar.put(lines, terminals.names, mvar[inner], span)

@@ -1,7 +1,7 @@
 """An area's recent samples, from all its streams, on one time base."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import groupby
 from statistics import median
@@ -27,7 +27,7 @@ from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.resample import first_index
 from swingwatch.phasor.track import SensorKey, Track, renames
 from swingwatch.phasor.unconfirmed import Doubt
-from swingwatch.resampling import reach_s
+from swingwatch.resampling import reach_s, resample
 
 MAX_CONFIGURATIONS = 4  # kept for one stream
 LIVE_S = 3.0  # a stream this far behind the others is not waited for
@@ -95,14 +95,10 @@ class SampleBuffer:
         self, start_s: float, end_s: float
     ) -> tuple[list[tuple[str, SensorKey]], Floats]:
         """The same, with each row's stream and station."""
-        parts = []
-        for stream, own in groupby(self._tracks_in(start_s, end_s), lambda each: each[0]):
-            tracks = [track for _, track in own]
-            layouts = [track.keys for track in sorted(tracks, key=lambda track: track.newest_s)]
-            renamed = renames(layouts) if len(tracks) > 1 else {}
-            for track in tracks:
-                keys = [renamed.get(key, key) for key in track.keys] if renamed else track.keys
-                parts.append((stream, keys, track.samples(start_s, end_s)))
+        parts = [
+            (stream, keys, track.samples(start_s, end_s))
+            for stream, keys, track in self._keyed_tracks(start_s, end_s)
+        ]
         if not parts:
             return [], np.empty((0, first_index(end_s, RATE_HZ) - first_index(start_s, RATE_HZ)))
         return _merged(parts)
@@ -128,6 +124,19 @@ class SampleBuffer:
     def readings(self, start_s: float, end_s: float) -> list[Readings]:
         """Of each stream and configuration that has a frame in the span."""
         return [track.readings(start_s, end_s) for _, track in self._tracks_in(start_s, end_s)]
+
+    def traces(self, start_s: int, end_s: int, rate: int) -> tuple[Floats, Floats]:
+        """For pictures, at any rate: [Hz or kV, sensor, sample], and [MW or Mvar, terminal,
+        sample]. The rows are those of `keyed_samples` and `keyed_terminals`."""
+        sensors, terminals = [], []
+        for stream, keys, track in self._keyed_tracks(start_s, end_s):
+            own, nominal_hz = track.readings(start_s, end_s), track.layout.nominal_hz[:, None]
+            assert own.voltage_kv is not None
+            given = track.deviations(start_s, end_s), own.voltage_kv, own.mw, own.mvar
+            hz, kv, mw, mvar = (resample(each, own.rate, rate) for each in given)
+            sensors.append((stream, keys, np.array([hz + nominal_hz, kv])))
+            terminals.append((stream, track.terminal_keys, np.array([mw, mvar])))
+        return _merged(sensors)[1], _merged(terminals)[1]
 
     def terminal_names(self) -> list[str]:
         return [name for feed in self._feeds.values() for name in feed.layout.terminal_names]
@@ -206,6 +215,18 @@ class SampleBuffer:
         if configuration not in tracks:
             tracks[configuration] = Track(layout, self._keep_s)
         return tracks[configuration]
+
+    def _keyed_tracks(
+        self, start_s: float, end_s: float
+    ) -> Iterator[tuple[str, list[SensorKey], Track]]:
+        """A station that was renamed has its newest key in every track."""
+        for stream, own in groupby(self._tracks_in(start_s, end_s), lambda each: each[0]):
+            tracks = [track for _, track in own]
+            layouts = [track.keys for track in sorted(tracks, key=lambda track: track.newest_s)]
+            renamed = renames(layouts) if len(tracks) > 1 else {}
+            for track in tracks:
+                keys = [renamed.get(key, key) for key in track.keys] if renamed else track.keys
+                yield stream, keys, track
 
     def _tracks_in(self, start_s: float, end_s: float) -> list[tuple[str, Track]]:
         return [

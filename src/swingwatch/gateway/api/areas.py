@@ -24,7 +24,7 @@ from swingwatch.gateway.api.routes import (
     known_areas,
 )
 from swingwatch.gateway.service import Gateway
-from swingwatch.gateway.waveforms import LONGEST_SPAN_S, MOST_TRACES, spread_over
+from swingwatch.gateway.waveforms import LONGEST_SPAN_S, MOST_TRACES, TOPS_HZ, spread_over
 
 routes = Routes()
 
@@ -35,15 +35,15 @@ FORMATS: dict[Format, tuple[str, str]] = {  # suffix, content type
     "csv": ("csv", "text/csv"),
     "comtrade": ("zip", "application/zip"),
 }
-HZ_DECIMALS, MW_DECIMALS = 5, 2
+HZ_DECIMALS, MW_DECIMALS, KV_DECIMALS = 5, 2, 4
 SAMPLES = [float | None]
 WAVEFORMS = {
     "start": int,
     "rate_hz": int,
     "whole": bool,
     "frequency_hz": SAMPLES,
-    "stations": [{"name": str, "frequency_hz": SAMPLES}],
-    "lines": [{"name": str, "mw": SAMPLES}],
+    "stations": [{"name": str, "frequency_hz": SAMPLES, "voltage_kv": SAMPLES}],
+    "lines": [{"name": str, "mw": SAMPLES, "mvar": SAMPLES}],
     "station_names": [str],
     "line_names": [str],
 }
@@ -100,21 +100,35 @@ async def waveforms(
     stations: Traces = MOST_TRACES,
     first_line: Whole = 0,
     lines: Traces = MOST_TRACES,
+    rate_hz: Whole = RATE_HZ,
 ) -> object:
-    """Up to 600 s of an area's frequency and line flows in [from, to), with null where there is
-    no good sample. `first_station` and `first_line` are places in the lists of names."""
-    if not 0 < to - from_ <= LONGEST_SPAN_S:
-        raise Problem(400, f"to must be from 1 to {LONGEST_SPAN_S} s after from")
-    read = await gateway.waveforms.read(area, from_, to, first_station, first_line)
-    stations_hz = list(read.stations_hz.kept.items())[:stations]
-    lines_mw = list(read.lines_mw.kept.items())[:lines]
+    """Up to 600 s of an area's frequency, voltage and line flows in [from, to), with null where
+    there is no good sample. `first_station` and `first_line` are places in the lists of names.
+    A fast swing needs a `rate_hz` of 60, 120 or 240, and the longest span shrinks to match."""
+    if rate_hz not in TOPS_HZ:
+        raise Problem(400, f"rate_hz must be one of {', '.join(map(str, TOPS_HZ))}")
+    longest_s = LONGEST_SPAN_S * RATE_HZ // rate_hz
+    if not 0 < to - from_ <= longest_s:
+        raise Problem(400, f"to must be from 1 to {longest_s} s after from")
+    read = await gateway.waveforms.read(area, from_, to, first_station, first_line, rate_hz)
+    kv, mvar = read.stations_kv.kept, read.lines_mvar.kept
     return {
         "start": from_,
-        "rate_hz": RATE_HZ,
+        "rate_hz": rate_hz,
         "whole": read.is_whole,
         "frequency_hz": _listed(read.frequency_hz, HZ_DECIMALS),
-        "stations": [{"name": n, "frequency_hz": _listed(v, HZ_DECIMALS)} for n, v in stations_hz],
-        "lines": [{"name": n, "mw": _listed(v, MW_DECIMALS)} for n, v in lines_mw],
+        "stations": [
+            {
+                "name": n,
+                "frequency_hz": _listed(v, HZ_DECIMALS),
+                "voltage_kv": _listed(kv[n], KV_DECIMALS),
+            }
+            for n, v in list(read.stations_hz.kept.items())[:stations]
+        ],
+        "lines": [
+            {"name": n, "mw": _listed(v, MW_DECIMALS), "mvar": _listed(mvar[n], MW_DECIMALS)}
+            for n, v in list(read.lines_mw.kept.items())[:lines]
+        ],
         "station_names": list(read.stations_hz.places),
         "line_names": list(read.lines_mw.places),
     }
@@ -123,7 +137,7 @@ async def waveforms(
 @routes.add("/v1/shape", {"areas": [{"area": int, "amplitude_mhz": float, "phase_rad": float}]})
 async def shape(
     gateway: Gateway,
-    millihertz: Annotated[int, Meta(ge=1, le=500 * RATE_HZ)],
+    millihertz: Annotated[int, Meta(ge=1, le=120_000)],
     end: Second,
     areas: AreaList,
 ) -> object:

@@ -83,6 +83,7 @@ def _records(world: World, seconds: int) -> Iterator[Record]:
         spans=[span_s],
         samples=world.samples,
         terminals=world.terminals,
+        readings=lambda *_: [],
     )
     recording, roster = cast(Recording, source), range(world.areas)
     for job, verdict in analyze(recording, plan_jobs(recording), roster, world.areas // 10):

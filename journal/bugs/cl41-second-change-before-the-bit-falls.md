@@ -1,5 +1,7 @@
 # CL41: a second change was stored with the wrong scale if the bit fell on the first change's timer
 
+**Fixed in 0.7.0** by [storing first and ruling later](../store-first.md), whose tests are in `tests/archive/test_doubts.py`. What follows describes 0.6.0.
+
 **Found by** the tester of the sample archive, a model. It was a hole in the fix of [CL6](cl6-second-change-is-missed.md).
 
 **How it showed.** A `udp-listen` station's bit rose with a change, its scale doubled 29 s later, and the bit fell a minute after its rise. The 31 s after the second change were stored and acknowledged at half their voltage.

@@ -1,5 +1,7 @@
 # CL42: an announced change could have a minute of sound frames quarantined
 
+**Fixed in 0.7.0** by [storing first and ruling later](../store-first.md), whose tests are in `tests/archive/test_doubts.py`. What follows describes 0.6.0.
+
 **Found by** the model that tested the last fixes to the stored samples.
 
 **How it showed.** One station of a `udp-listen` concentrator announced a new scale with its bit, and another gained a phasor meanwhile. Then 50 s more of the whole stream was only quarantined, and never acknowledged. Nothing wrong was stored.

@@ -1,5 +1,7 @@
 # CL6: while one station's change bit was up, another's change was missed
 
+**In 0.7.0 only the live windows' part is left, for which no fix is possible. The rest is fixed** by [storing first and ruling later](../store-first.md), whose tests are in `tests/archive/test_doubts.py`. What follows describes 0.6.0.
+
 **Found by** the tester of the clients and connectors, a model.
 
 **How it showed.** A true 200 kV was stored as 100 kV for a minute, or for good if the first station's bit was stuck.

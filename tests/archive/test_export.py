@@ -10,9 +10,11 @@ import comtrade
 import numpy as np
 import pandas as pd
 import pytest
+from msgspec.structs import replace
 from support import pmu
 from support.archive import SENSORS, eventually
 from support.namesakes import levels_hz, namesakes
+from support.recordings import all_samples
 
 from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans
 from swingwatch.archive.export import NoSamples, stream_export
@@ -23,8 +25,8 @@ from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.nodes.area_samples import AreaSamples
 from swingwatch.phasor.codec.configuration import Configuration, Station, encode_configuration
 from swingwatch.phasor.codec.framing import FrameSplitter
+from swingwatch.phasor.raw import new_run
 from swingwatch.phasor.recording import open_recording
-from swingwatch.phasor.unread import UnreadFrames
 
 
 async def replay(rig, from_text, to_text, out, area=0, *more):
@@ -204,19 +206,23 @@ async def test_replays_of_several_areas_are_read_as_those_areas(rig, tmp_path, s
     assert not other.exists() and len(open_recording(files).area_ids) == 6
 
 
-async def test_frames_with_no_configuration_are_named_and_can_be_had(rig, tmp_path, caplog):
+@pytest.mark.parametrize("suffix", ["c37", "csv"])
+async def test_frames_in_doubt_are_named_and_no_value_of_theirs_is_read(
+    rig, tmp_path, caplog, suffix
+):
     rig.start()
     await rig.settled()
-    unread = UnreadFrames("b")
-    unread.add(FrameSplitter().feed(rig.frames(0, 2)))
-    runs = [rig.run_of(0, 6), *unread.take(rig.origin_s + 2), *unread.take(rig.origin_s + 4)]
-    await replayed_as(rig, out := tmp_path / "a.c37", 0, runs)
-    assert out.read_bytes() == encode_configuration(SENSORS) + rig.frames(0, 6)
-    assert "stream 'b' sent frames that had to wait" in caplog.text
-    assert await rig.archive.check(0, rig.origin_s, rig.origin_s + 6) == ["b"]
-    assert await rig.archive.check(0, rig.origin_s + 3, rig.origin_s + 6) == []
-    await replayed_as(rig, out, 0, [], "--quarantined")
-    assert out.read_bytes() == rig.frames(0, 2)
+    runs = [rig.run_of(0, 4), replace(rig.run_of(4, 5), doubts=b"\0\2\0"), rig.run_of(5, 6)]
+    unfit = new_run("b", b"", FrameSplitter().feed(rig.frames(0, 2)))
+    await replayed_as(
+        rig, out := tmp_path / f"a.{suffix}", 0, [*runs, replace(unfit, doubts=b"\3")]
+    )
+    assert "stream 'a' has frames whose layout is in doubt" in caplog.text
+    assert await rig.archive.check(0, rig.origin_s, rig.origin_s + 6) == ["a", "b"]
+    assert await rig.archive.check(0, rig.origin_s + 3, rig.origin_s + 4) == []
+    is_read = np.isfinite(all_samples(open_recording([out]), rig.origin_s, 6))
+    assert is_read.sum(axis=1).tolist() == [180, 150, 180]
+    assert suffix == "csv" or all(run.frames in out.read_bytes() for run in [*runs, unfit])
 
 
 async def test_an_area_stores_frames_whose_connection_broke_before_their_configuration(rig):
@@ -230,5 +236,5 @@ async def test_an_area_stores_frames_whose_connection_broke_before_their_configu
     for at_s in (2, 4):
         area.complete_until(rig.origin_s, rig.origin_s + at_s)
     await rig.deliver()
-    runs = rig.archive.replay(0, rig.origin_s, rig.origin_s + 5, quarantined=True)
-    assert [run.frames async for run in runs] == [rig.frames(0, 2)]
+    runs = rig.archive.replay(0, rig.origin_s, rig.origin_s + 5)
+    assert b"".join([run.frames async for run in runs]) == rig.frames(0, 2)

@@ -13,6 +13,8 @@ from swingwatch.archive.packer import Packer
 from swingwatch.archive.spans import ALL_TIME, AREA_LANE, by_lane, clipped
 from swingwatch.config import Stream
 from swingwatch.phasor.codec.configuration import Phasor
+from swingwatch.phasor.codec.framing import FrameSplitter
+from swingwatch.phasor.raw import new_run
 
 LARGE = pmu.configuration(70, phasors=(Phasor(),) * 10)
 
@@ -69,115 +71,68 @@ async def test_an_area_whose_spool_fails_bounds_its_memory(rig, monkeypatch):
 
 
 @pytest.mark.parametrize("fate", ["stored", "dropped"])
-def test_st47_a_range_waits_for_the_batch_that_has_its_unread_frames(fate):
-    read, unread = (pmu.run_of(SENSORS, pmu.frames(SENSORS, 0, 2), stream) for stream in "ab")
-    packer, gate = Packer(0), ranges.Ranges([])
-    (first,), (second,) = packer.pack([read], []), packer.pack([unread.as_unread()], [])
-    gate.expect_unread(second)
-    assert gate.stored(first) == []
+def test_st47_a_range_waits_for_the_batch_that_has_frames_with_no_configuration(fate):
+    read = pmu.run_of(SENSORS, pmu.frames(SENSORS, 0, 2))
+    (first,), (second,) = Packer(0).pack([read], []), Packer(0, 0).pack([unfit(read)], [])
+    gate = ranges.Ranges([first.name, second.name], [])
+    assert not any(end - start > 1 for _, start, end in gate.stored(first, []))
     if fate == "dropped":
-        gate.note_drops(lambda name: False)
-    assert gate.stored(second) == (first.claims if fate == "stored" else [])
+        gate.forget(second.name, [(second.name.start_ms, second.name.end_ms)])
+    assert (first.claims[0] in gate.stored(second, [])) == (fate == "stored")
 
 
-@pytest.mark.parametrize(("silent_s", "until_s"), [(600, 2), (0, 22)])
-def test_a_range_waits_for_a_late_stream_whose_first_frames_are_quarantined(
-    monkeypatch, silent_s, until_s
-):
-    packer, gate = Packer(0), ranges.Ranges([], 2)
-    prompt = pmu.run_of(SENSORS, pmu.frames(SENSORS, 0, 22), "prompt")
-    late = pmu.run_of(SENSORS, pmu.frames(SENSORS, 0, 2), "late", prompt.arrival_s).as_unread()
-    gate.follow([], {}, [late])
-    monkeypatch.setattr(ranges, "SILENT_S", silent_s)
-    (batch,) = packer.pack([prompt, late], [])
-    gate.follow([prompt, late], packer.ends_ms(), [])
-    assert [round(end / 1000) - pmu.ORIGIN_S for *_, end in gate.stored(batch)] == [until_s]
+def unfit(run):
+    return replace(new_run("b", b"", FrameSplitter().feed(run.frames)), arrival_s=run.arrival_s)
 
 
 async def test_st47_an_answer_between_two_shipments_acknowledges_no_frame_in_memory(rig):
     area = rig.shipper()
     rig.feed(0, 4)
-    area.withhold([rig.run_of(1, 2, stream="back again")])
     area.ship, ship = lambda: None, area.ship
+    area.add(rig.run_of(1, 2, stream="back again"))
     rig.start()
     await rig.settled()
     await eventually(lambda: area._send() or not area.waiting)
     await shows(rig, [(0, 1), (2, 4)])
     area.ship = ship
+    await shows(rig, [(0, 4)])
 
 
 @pytest.mark.usefixtures("two_streams")
-@pytest.mark.parametrize("until_s", [30, 12, None], ids=["prompt", "st51: late", "none"])
-async def test_st60_a_spool_is_not_acknowledged_where_frames_were_only_in_memory(rig, until_s):
+@pytest.mark.parametrize("lag_s", [0, 18], ids=["prompt", "st51: late"])
+async def test_st60_a_spool_is_not_acknowledged_where_frames_were_still_to_come(rig, lag_s):
     area, spool = rig.shipper(), rig.context("area-0").data_dir / "spool"
     area._packer._restart.doubted = list
-    area.withhold([rig.run_of(5, until_s, stream="b")] if until_s else [])
-    rig.feed(0, 30)
+    for at_s in range(30):
+        area.add(rig.run_of(at_s, at_s + 1), rig.run_of(at_s - lag_s, at_s + 1 - lag_s, stream="b"))
+        area.ship()
     await eventually(lambda: area.ship() or len(list(spool.glob("*"))) == 30)
     area._hand_over = lambda: asyncio.sleep(0)  # as if it were killed
     await rig.stop("area-0")
     rig.start()
     await rig.settled()
     await rig.deliver()
-    await shows(rig, [(0, 5 if until_s else 23)])
+    await shows(rig, [(-lag_s, 30 - lag_s)])
 
 
-@pytest.mark.parametrize(
-    ("lags_s", "is_unread", "is_readable", "expected"),
-    [
-        ([170], True, True, [(0, 22), (90, 192)]),
-        ([170], False, True, [(0, 22), (90, 192)]),
-        ([170, 100], False, True, [(0, 22), (90, 92), (160, 192)]),
-        ([170, 18], False, True, [(0, 22), (90, 174)]),
-        ([50], False, True, [(0, 142)]),
-        ([170], False, False, [(0, 22)]),
-    ],
-)
-def test_st52_a_stream_that_is_minutes_slow_costs_a_spool_only_its_own_times(
-    lags_s, is_unread, is_readable, expected
-):
-    packer, spool = Packer(0), {}
+@pytest.mark.parametrize(("lags_s", "until_s"), [([170], 200), ([170, 100], 200), ([170, 18], 182)])
+def test_st52_a_stream_that_is_minutes_slow_costs_a_spool_no_range(lags_s, until_s):
+    packer, spool = Packer(0), []
     for at_s in range(0, 200, 2):
+        spans = {f"{lag}": (at_s - lag, at_s + 2 - lag) for lag in (0, *lags_s)}
         arrival_s = pmu.ORIGIN_S + at_s + 2
-        prompt, *slow = (
-            pmu.run_of(
-                SENSORS, pmu.frames(SENSORS, at_s - lag, at_s + 2 - lag), f"{lag}", arrival_s
-            )
-            for lag in (0, *lags_s)
-        )
-        runs = [prompt, *(run.as_unread() if is_unread else run for run in slow)]
-        spool |= {batch.name: batch for batch in packer.pack(runs, [])}
-    gate = ranges.Ranges(spool, 2, read=lambda names: [spool[n] for n in names if is_readable])
-    claims = [claim for batch in spool.values() for claim in gate.stored(batch)]
+        runs = [pmu.run_of(SENSORS, pmu.frames(SENSORS, *spans[n]), n, arrival_s) for n in spans]
+        spool += packer.pack(runs, [])
+    gate = ranges.Ranges([batch.name for batch in spool], [])
+    claims = [claim for batch in spool for claim in gate.stored(batch, [])]
     shown = clipped(by_lane(claims)[AREA_LANE], (pmu.ORIGIN_S * 1000, ALL_TIME[1]))
-    assert [tuple(round(ms / 1000 - pmu.ORIGIN_S) for ms in span) for span in shown] == expected
+    assert [tuple(round(ms / 1000 - pmu.ORIGIN_S) for ms in span) for span in shown] == [
+        (0, until_s)
+    ]
 
 
-async def replayed_apart(rig, from_s, to_s):
-    """The quarantined frames, and the streams that a plain replay and the API's check name."""
-    span, named = (0, rig.origin_s + from_s, rig.origin_s + to_s), set()
-    [_ async for _ in rig.archive.replay(*span, on_unread=named.add)]
-    assert await rig.archive.check(*span) == sorted(named)
-    return b"".join([run.frames async for run in rig.archive.replay(*span, True)]), named
-
-
-@pytest.mark.parametrize("arrival_s", [30, 50, 185])
-async def test_st48_frames_with_no_configuration_are_found_by_their_stamps(rig, arrival_s):
-    rig.start()
-    await rig.settled()
-    run = replace(rig.run_of(0, 30, stream="doubted"), arrival_s=rig.origin_s + arrival_s)
-    rig.shipper().add(run.as_unread())
-    await rig.store(0, 40)
-    assert await replayed_apart(rig, 4, 14) == (rig.frames(4, 14), {"doubted"})
-    assert await replayed_apart(rig, 4.2, 4.4) == (rig.frames(4, 5), {"doubted"})
-    assert await replayed_apart(rig, -45, 20) == (rig.frames(0, 20), {"doubted"})
-    for span in (-50, 200), (arrival_s, arrival_s + 1):
-        assert await replayed_apart(rig, *span) == (run.frames, {"doubted"})
-    assert await replayed_apart(rig, -9, 0) == await replayed_apart(rig, 32, 40) == (b"", set())
-
-
-@pytest.mark.parametrize("ahead_s", [-(10**6), -191, 7, 10**6])
+@pytest.mark.parametrize("ahead_s", [-(10**6), 7, 10**6])
 def test_stamps_that_cannot_be_right_do_not_stretch_a_batch(ahead_s):
     run = pmu.run_of(SENSORS, pmu.frames(SENSORS, ahead_s - 1, ahead_s))
-    (batch,) = Packer(0).pack([replace(run, arrival_s=pmu.ORIGIN_S).as_unread()], [])
+    (batch,) = Packer(0).pack([replace(run, arrival_s=pmu.ORIGIN_S, quarantined=True)], [])
     assert batch.name.end_ms - batch.name.start_ms == 1

@@ -36,7 +36,7 @@ async def test_a_range_covers_the_frames_of_a_stream_that_is_a_second_late(rig):
         assert sum(len(run.times_s) for run in runs if run.stream == "c") == 30 * to_s
 
 
-def test_the_ranges_have_no_gap_while_one_stream_never_stopped():
+def test_the_ranges_have_no_gap_while_one_stream_never_stopped(monkeypatch):
     """The area's other stream is 18 s behind, and then fails."""
 
     def run(stream, from_s):
@@ -44,6 +44,7 @@ def test_the_ranges_have_no_gap_while_one_stream_never_stopped():
 
     packer, claims = Packer(0), []
     for second in range(20, 60, 2):
+        monkeypatch.setattr("swingwatch.archive.packer.SILENT_S", 600 * (second < 58))
         runs = [run("a", second), run("b", second - 18)][: 2 if second < 50 else 1]
         claims += [claim for batch in packer.pack(runs, []) for claim in batch.claims]
     spans = in_seconds(by_lane(claims)[AREA_LANE])
@@ -60,7 +61,7 @@ async def shows(rig, expected):
 
 
 async def test_frames_are_stored_at_once_and_their_range_follows_the_late_stream(rig, monkeypatch):
-    monkeypatch.setattr(ranges, "SILENT_S", 600)
+    monkeypatch.setattr("swingwatch.archive.packer.SILENT_S", 600)
     rig.start()
     await rig.settled()
     shipper = rig.shipper()
@@ -70,12 +71,12 @@ async def test_frames_are_stored_at_once_and_their_range_follows_the_late_stream
     assert await rig.frames_found(0, 20) == 42 * 30
     shipper.add(rig.run_of(2, 9, stream="late"))
     await shows(rig, [(0, 9)])
-    monkeypatch.setattr(ranges, "SILENT_S", 0)  # it has failed
+    monkeypatch.setattr("swingwatch.archive.packer.SILENT_S", 0)  # it has failed
     await shows(rig, [(0, 20)])
 
 
 async def test_a_stream_that_is_minutes_behind_holds_no_range_back(rig, monkeypatch):
-    monkeypatch.setattr(ranges, "SILENT_S", 600)
+    monkeypatch.setattr("swingwatch.archive.packer.SILENT_S", 600)
     rig.start()
     await rig.settled()
     for stream, from_s in (("a", 0), ("b", 0), ("astray", -400)):
@@ -83,23 +84,17 @@ async def test_a_stream_that_is_minutes_behind_holds_no_range_back(rig, monkeypa
     await shows(rig, [(-400, -398), (0, 2)])
 
 
-@pytest.mark.parametrize("fate", ["stored", "dropped", "spooled before a restart"])
+@pytest.mark.parametrize("fate", ["stored", "dropped"])
 def test_a_span_that_is_packed_in_two_batches_waits_for_both(monkeypatch, fate):
     monkeypatch.setattr("swingwatch.archive.packer.CONTENT_BYTES", len(pmu.frames(SENSORS, 0, 2)))
     runs = [pmu.run_of(SENSORS, pmu.frames(SENSORS, 0, 2), stream) for stream in "ab"]
     first, second = Packer(0).pack(runs, [])
-    if fate == "spooled before a restart":
-        gate = ranges.Ranges([first.name, second.name])
-    else:
-        gate = ranges.Ranges([])
-        gate.expect(second)
-    gate.expect(first)
-    assert gate.stored(first) == []
+    gate = ranges.Ranges([first.name, second.name], [])
+    assert not by_lane(gate.stored(second, []))[AREA_LANE]
     if fate == "dropped":
-        gate.note_drops(lambda name: False)
-        assert gate.take_due() == []
-    else:
-        assert gate.stored(second) == second.claims + first.claims
+        gate.forget(first.name, [(first.name.start_ms, first.name.end_ms)])
+    shown = by_lane(gate.stored(first, []))[AREA_LANE]
+    assert shown == ([] if fate == "dropped" else [(first.name.start_ms, first.name.end_ms)])
 
 
 def with_streams(rig, count):
@@ -129,7 +124,7 @@ def send(rig, from_s, to_s, **lags_s):
 async def test_a_new_process_acknowledges_no_time_that_the_last_may_have_lost(
     rig, monkeypatch, lags_s, expected
 ):
-    monkeypatch.setattr(ranges, "SILENT_S", 600)
+    monkeypatch.setattr("swingwatch.archive.packer.SILENT_S", 600)
     with_streams(rig, 2)
     rig.start()
     await rig.settled()
@@ -148,7 +143,7 @@ async def test_an_area_with_one_late_stream_acknowledges_all_of_it(rig):
 
 async def test_a_spool_is_not_acknowledged_beyond_its_late_stream(rig, monkeypatch):
     """The area is stopped twice while the stores are away."""
-    monkeypatch.setattr(ranges, "SILENT_S", 600)
+    monkeypatch.setattr("swingwatch.archive.packer.SILENT_S", 600)
     with_streams(rig, 2)
     for from_s in (0, 54):
         send(rig, from_s, from_s + 50, a=0, b=18)
@@ -156,7 +151,7 @@ async def test_a_spool_is_not_acknowledged_beyond_its_late_stream(rig, monkeypat
         await rig.stop("area-0")
     rig.start()
     await rig.settled()
-    await shows(rig, [(0, 24), (54, 78)])  # the late stream had come to 32, and to 86
+    await shows(rig, [(0, 32), (54, 86)])
 
 
 def test_frames_are_not_held_back_for_a_stream_that_is_seconds_behind():
@@ -192,7 +187,7 @@ async def test_st36_no_time_is_acknowledged_before_a_silent_stream_could_have_se
 
 
 async def test_streams_that_are_all_ahead_of_the_areas_clock_are_acknowledged(rig, monkeypatch):
-    monkeypatch.setattr(ranges, "SILENT_S", 600)
+    monkeypatch.setattr("swingwatch.archive.packer.SILENT_S", 600)
     with_streams(rig, 2)
     rig.start()
     await rig.settled()

@@ -5,6 +5,7 @@ import os
 import threading
 
 import pytest
+from msgspec.structs import replace
 from support.archive import eventually, flip
 
 from swingwatch.config import SIMULATION_PLAN
@@ -89,18 +90,15 @@ async def test_st38_an_area_reloads_no_samples_of_an_earlier_simulation(rig):
     assert found == [0, 60]
 
 
-@pytest.mark.parametrize("fate", ["killed", "shipped", "held by the decoder"])
+@pytest.mark.parametrize("fate", ["killed", "shipped"])
 async def test_st50_quarantined_frames_outlive_their_process_and_are_replayed_once(rig, fate):
     rig.start()
     await rig.settled()
-    area, doubted = await started(rig), rig.run_of(0, 30).as_unread()
+    area, doubted = await started(rig), replace(rig.run_of(0, 30), quarantined=True)
     await rig.store(-2, 0)
     ship, area.shipper.ship = area.shipper.ship, lambda: None
     area.shipper.add(rig.run_of(30, 31))
-    if fate == "held by the decoder":
-        area.shipper.withhold([doubted])
-    else:
-        area.shipper.add(doubted)
+    area.shipper.add(doubted)
     await eventually(lambda: any(r.times_s[0] > rig.origin_s for r in area.unshipped.read()))
     if fate == "shipped":
         area.shipper.ship = ship

@@ -5,6 +5,7 @@ from contextlib import AsyncExitStack, asynccontextmanager
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 from support import pmu
 from support.pmu import ORIGIN_S, Device, drained, until
 
@@ -14,10 +15,16 @@ from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.nodes.area_samples import AreaSamples
 from swingwatch.nodes.splitter import AreaStreams, Splitter
-from swingwatch.phasor.codec.configuration import Configuration, Station, encode_configuration
-from swingwatch.phasor.codec.data import layout_of
+from swingwatch.phasor.codec.configuration import (
+    POLAR,
+    Configuration,
+    Station,
+    encode_configuration,
+)
+from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE, layout_of
 from swingwatch.phasor.codec.excerpt import Allotment
 from swingwatch.phasor.codec.framing import Command, Kind
+from swingwatch.phasor.raw import ruled
 from swingwatch.protocol.messages import Subject
 from tests.cluster.test_splitter import laid_out
 
@@ -96,19 +103,40 @@ def test_areas_with_ports_of_their_own_need_no_splitter():
     assert not laid_out(*streams, *others).with_role("splitter")
 
 
-async def test_a_splitter_keeps_the_frames_that_get_no_configuration(tmp_path, monkeypatch):
-    monkeypatch.setattr("swingwatch.phasor.unread.PATIENCE_S", 0.05)
+async def test_a_splitter_keeps_the_frames_that_get_no_configuration(tmp_path):
     port, listen = pmu.free_port(), {"transport": "udp-listen"}
     config = laid_out(listen | {"idcode": 1}, listen | {"idcode": 2, "stations": [1]}, port=port)
     whole, shared = (pmu.frames(pmu.configuration(idcode=n), 0, 1) for n in (1, 2))
     kept, runs = tmp_path / "data/splitter-0/unread.c37", []
     async with behind_a_splitter(tmp_path, config) as areas:
         pmu.send_datagram(port, whole + shared)
-        await until(lambda: runs.extend(areas[0].take_unread(0) + areas[0].take_unread(9)) or runs)
+        await until(lambda: runs.extend(areas[0].take(pmu.ORIGIN_S).runs) or runs)
         await until(kept.exists)
-        assert not areas[1].take_unread(0) + areas[1].take_unread(9)
-    assert [(run.frames, run.quarantined) for run in runs] == [(whole, True)]
+        assert not areas[1].take(pmu.ORIGIN_S).runs
+    assert [(run.frames, run.configuration) for run in runs] == [(whole, b"")]
     assert kept.read_bytes() == shared
+
+
+async def test_each_area_gets_the_rulings_on_its_own_stations(tmp_path):
+    port, old = pmu.free_port(), pmu.configuration(2, format=POLAR)
+    new = replace(old, stations=(old.stations[0], replace(old.stations[1], nominal_hz=50)))
+    config = laid_out(*({"transport": "udp-listen", "stations": [n]} for n in (1, 2)), port=port)
+    async with behind_a_splitter(tmp_path, config) as areas:
+        for at_s, told in enumerate([old, new, new]):
+            sent = pmu.frames(told, at_s, at_s + 1, status=STAT_CONFIGURATION_CHANGE)
+            pmu.send_datagram(port, encode_configuration(told) + sent)
+        for area, expected in zip(areas, [b"", b"\3"], strict=True):
+            runs, rulings = [], []
+
+            def has_all(area=area, runs=runs, rulings=rulings):
+                taken = area.take(pmu.ORIGIN_S + 3)
+                runs += taken.runs
+                rulings += taken.rulings
+                return sum(len(run.times_s) for run in runs) == 90
+
+            await until(has_all)
+            doubts = [run.doubts for run in ruled(runs, rulings) for _ in run.times_s]
+            assert doubts[::30] == [expected, b"", b"\1"]
 
 
 @pytest.mark.parametrize(
@@ -121,7 +149,7 @@ async def test_a_station_that_its_concentrator_leaves_out_is_unwatched(tmp_path,
     area = AreaSamples(NodeContext(tmp_path, config, "area-0"), lambda fit: fit)
     (inbox,) = area.reader.shared.values()
     for second in range(40):
-        inbox.keep(encode_configuration(sent), pmu.frames(sent, second, second + 1))
+        inbox.keep([pmu.run_of(sent, pmu.frames(sent, second, second + 1), inbox.name)], [])
         area.complete_until(ORIGIN_S + second, ORIGIN_S + second + 1)
     fitted = area.fit(Subject("window", ORIGIN_S + 40), ORIGIN_S + 40, lambda: 0)
     assert fitted.respondent.unwatched == missing

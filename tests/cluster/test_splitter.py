@@ -18,8 +18,8 @@ from swingwatch.phasor.codec.configuration import Configuration, Station, encode
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.excerpt import Allotment
 from swingwatch.phasor.codec.framing import Command, FrameSplitter, Kind
-from swingwatch.phasor.decoder import MAX_HELD_BYTES
 from swingwatch.phasor.delivery import Delivery, DeliveryMeter
+from swingwatch.phasor.waiting import MOST_BYTES
 from swingwatch.protocol.status import AreaStatus
 
 CONFIG = configuration(stations=4)
@@ -49,16 +49,12 @@ async def test_each_area_gets_its_own_stations_over_one_connection(tmp_path):
         await until(lambda: Command.START in device.commands)
         await until(lambda: all("not connected yet" in area.problems()[0] for area in areas))
         device.send(sent)
-        confirmed_s = {f"127.0.0.1:{port}/7": run_of(CONFIG, sent).times_s[-1]}
         for area, rows in zip(areas, ([0, 3], [1, 2]), strict=True):
             [run] = await drained(area, 30)
             whole = frequencies(encode_configuration(CONFIG), sent)
             np.testing.assert_array_equal(frequencies(run.configuration, run.frames), whole[rows])
             assert area.problems() == []
         assert device.connections == 1
-        device.send(encode_configuration(CONFIG))
-        for area in areas:
-            await until(lambda area=area: area.take_confirmed_s() == confirmed_s)
 
 
 @pytest.mark.parametrize("kind", [Kind.CFG2, Kind.CFG3])
@@ -146,7 +142,7 @@ def test_a_problem_that_many_areas_share_is_one_line_and_a_liars_text_stays_text
 
 
 async def test_cl51_frames_that_follow_a_minute_of_held_ones_are_passed_on(tmp_path):
-    burst = frames(CONFIG, 0, 1) * (MAX_HELD_BYTES // len(frames(CONFIG, 0, 1)))
+    burst = frames(CONFIG, 0, 1) * (MOST_BYTES // len(frames(CONFIG, 0, 1)))
     config = laid_out({"stations": [1, 2, 3, 4]})
     install_local(tmp_path, config)
     area = AreaStreams(NodeContext(tmp_path, config, "area-0"))
@@ -158,7 +154,7 @@ async def test_cl51_frames_that_follow_a_minute_of_held_ones_are_passed_on(tmp_p
             stack.callback(asyncio.create_task(node.run()).cancel)
         await until(lambda: splitter._links)
         for content in (burst, frames(CONFIG, 1, 2)):
-            source.keep(encode_configuration(CONFIG), content)
+            source.keep([run_of(CONFIG, content)], [])
             splitter._pass_on(source)
         async with asyncio.timeout(5):
-            await until(lambda: len(area.shared[name]._batches) == 2)
+            await until(lambda: len(area.shared[name]._runs) == 2)

@@ -3,13 +3,11 @@
 import numpy as np
 import pytest
 from support.known import xfail_always
-from support.pmu import configuration, frames, run_of
+from support.pmu import configuration, fed, frames
 
 from swingwatch.phasor.codec.configuration import POLAR, Phasor, encode_configuration
 from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE as BIT
 from swingwatch.phasor.decoder import StreamDecoder
-from swingwatch.phasor.unconfirmed import LONGEST_WAIT_S, Unconfirmed
-from tests.phasor.test_layout_changes import fed
 
 
 def integers(scale=10.0, current_scale=0.1, number_format=POLAR):
@@ -38,22 +36,3 @@ def announcing(is_asked=True, **values):
 @xfail_always(reason="CL6: a window can close before a change that gives no sign is known")
 def test_cl6_a_second_change_is_not_read_with_the_layout_from_before(is_asked):
     assert fed(announcing(is_asked), sent(integers(20), 2, 3)) == []
-
-
-def rescaled_under_a_bit():
-    unconfirmed = Unconfirmed()
-    unconfirmed.add(run_of(OLD, sent(OLD, 0, 1, 0)))
-    unconfirmed.add(run := run_of(OLD, sent(integers(20), 1, 2)))
-    return unconfirmed, run
-
-
-@xfail_always(reason="CL6: a device that never confirms its frames has them stored all the same")
-def test_cl6_a_change_that_no_configuration_ever_shows():
-    unconfirmed, run = rescaled_under_a_bit()
-    assert run not in unconfirmed.take_overdue(run.arrival_s + LONGEST_WAIT_S + 1)
-
-
-@xfail_always(reason="CL41: the only change that shows under a bit is dated to its fall")
-def test_cl41_a_change_just_before_the_fall_looks_like_one_that_was_announced():
-    unconfirmed, run = rescaled_under_a_bit()
-    assert run not in unconfirmed.add(run_of(integers(20), sent(integers(20), 2, 3, 0)))[0]

@@ -22,6 +22,7 @@ from swingwatch.phasor.codec.configuration import (
 from swingwatch.phasor.codec.data import Layout, layout_of
 from swingwatch.phasor.codec.framing import Command, FrameSplitter, Kind, encode_command
 from swingwatch.phasor.decoder import StreamDecoder
+from swingwatch.phasor.raw import ruled
 from swingwatch.phasor.readers.capture import frames_in_capture
 from swingwatch.phasor.recording import open_recording
 
@@ -33,8 +34,8 @@ PHASOR = re.compile(r'Phasor #1: "[^"]*", +([\d.]+)V ∠ *(-?[\d.]+)°')
 
 def decode_capture(path):
     sent = [frame for _, frames in frames_in_capture(path) for frame in frames]
-    batches = StreamDecoder().feed(sent)
-    return layout_of(batches[0][0]), b"".join(content for _, content in batches)
+    runs = ruled(*StreamDecoder().feed(sent))
+    return layout_of(runs[0].configuration), b"".join(run.frames for run in runs)
 
 
 def tshark(path):

@@ -2,13 +2,13 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from support.pmu import ORIGIN_S, configuration, frames, run_of
+from support.pmu import ORIGIN_S, configuration, frames, run_of, stamped
 
 from swingwatch.nodes.area_samples import AreaSamples
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.clock import ClockCheck, StreamsClock
 from swingwatch.phasor.codec.configuration import encode_configuration
-from swingwatch.phasor.streams import Inbox
+from swingwatch.phasor.streams import Inbox, Taken
 
 NOW_S = 1_800_000_000
 
@@ -16,13 +16,11 @@ NOW_S = 1_800_000_000
 def arrival_stamps_s(clock_readings_s, pause_s=0):
     area, stamps_s = AreaSamples.__new__(AreaSamples), []
     area._collected_at_s = area._fitted_until_s = 0.0
-    area.reader = SimpleNamespace(take=lambda at_s: stamps_s.append(at_s) or [])
+    area.reader = SimpleNamespace(take=lambda at_s: stamps_s.append(at_s) or Taken([], [], [], []))
     paused_s = []
     area.reader.read = lambda: paused_s.append(pause_s)
     area._now_s = lambda: now_s + sum(paused_s)
-    area.reader.take_unread, area.reader.take_confirmed_s = lambda at_s: [], dict
-    area.reader.unread = list
-    area._unconfirmed, area.shipper = {}, SimpleNamespace(withhold=len)
+    area.shipper = SimpleNamespace(add=list)
     for now_s in clock_readings_s:
         area._collect(now_s)
     return stamps_s
@@ -47,7 +45,7 @@ def received(error_s, wrong_from_s=0):
     for second in range(100):
         origin_s = ORIGIN_S + error_s * (second >= wrong_from_s)
         batch = "a", encode_configuration(config), frames(config, second, second + 1, origin_s)
-        yield from check.stamp([batch], ORIGIN_S + second + 1)
+        yield from stamped(check, [batch], ORIGIN_S + second + 1)
 
 
 @pytest.mark.parametrize("wrong_from_s", [0, 5])
@@ -91,23 +89,23 @@ def test_a_glance_gives_the_last_stamp_and_takes_no_frame():
     config, inbox = configuration(), Inbox("a")
     assert inbox.last_stamps_s() == []
     for second in range(2):
-        inbox.keep(encode_configuration(config), frames(config, second, second + 1))
+        inbox.keep([run_of(config, frames(config, second, second + 1))], [])
     assert inbox.last_stamps_s()[-1] == pytest.approx(ORIGIN_S + 2 - 1 / 30, abs=0.01)
-    assert len(inbox.take_batches()) == 2
+    assert len(inbox.take()[0][0].times_s) == 60
 
 
 @pytest.mark.parametrize("place", [0, 15, 28, 29])
 def test_tm20_a_stray_stamp_is_not_the_streams_time(place):
     config, check, clock, inbox = configuration(), ClockCheck(), StreamsClock(), Inbox("a")
     encoded, stray_s = encode_configuration(config), 1 + place / 30
-    for run in check.stamp([("a", encoded, frames(config, 0, 1))], ORIGIN_S + 1):
+    for run in stamped(check, [("a", encoded, frames(config, 0, 1))], ORIGIN_S + 1):
         clock.add(run)
     for number in range(30):
         from_s = 1 + number / 30
         origin_s = ORIGIN_S + 3600 * (from_s == stray_s)
-        inbox.keep(encoded, frames(config, from_s, from_s + 1 / 30, origin_s))
+        inbox.keep([run_of(config, frames(config, from_s, from_s + 1 / 30, origin_s))], [])
     now = pytest.approx(ORIGIN_S + 2, abs=0.1)
     assert clock.glance_s({"a": inbox.last_stamps_s()}, ORIGIN_S + 2) == now
-    for run in check.stamp([("a", *batch) for batch in inbox.take_batches()], ORIGIN_S + 2):
+    for run in check.stamp(inbox.take()[0], ORIGIN_S + 2):
         clock.add(run)
     assert clock.time_s(ORIGIN_S + 2) == now

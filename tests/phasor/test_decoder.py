@@ -4,7 +4,7 @@ import random
 
 import numpy as np
 import pytest
-from support.pmu import ORIGIN_S, configuration, frames, run_of
+from support.pmu import ORIGIN_S, configuration, fed, frames, run_of, stamped
 
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.clock import ClockCheck
@@ -19,7 +19,8 @@ from swingwatch.phasor.codec.framing import (
     checksum,
     encode_frame,
 )
-from swingwatch.phasor.decoder import MAX_HELD_BYTES, StreamDecoder
+from swingwatch.phasor.decoder import StreamDecoder
+from swingwatch.phasor.raw import ruled
 
 CONFIG = configuration()
 CFG2 = encode_configuration(CONFIG)
@@ -57,41 +58,39 @@ def test_a_flood_of_false_starts_is_skipped_and_the_stream_recovers():
     assert splitter.feed(b"".join(FRAMES)) == FRAMES
 
 
-def decoded(decoder, *contents):
-    batches = decoder.feed(FrameSplitter().feed(b"".join(contents)))
-    return [(layout_of(config).configuration, content) for config, content in batches]
-
-
 @pytest.mark.parametrize("bit_before", [0, STAT_CONFIGURATION_CHANGE])
 def test_a_change_that_keeps_the_frame_size_is_never_read_with_the_old_layout(bit_before):
-    changed = configuration(nominal_hz=50, format=14)
+    changed = configuration(nominal_hz=50, format=14, change_count=1)
     old = frames(CONFIG, 0, 1, status=bit_before)
     new = frames(changed, 1, 2, status=bit_before ^ STAT_CONFIGURATION_CHANGE)
     decoder = StreamDecoder()
-    assert decoded(decoder, old, CFG2, new) == [(CONFIG, old)]
+    assert fed(decoder, CFG2, old, CFG2, new) == [(CONFIG, old)]
     assert decoder.wants_configuration
     later = frames(changed, 2, 3, status=bit_before ^ STAT_CONFIGURATION_CHANGE)
-    found = decoded(decoder, encode_configuration(changed), later)
-    assert found == [(changed, new), (changed, later)]
+    found = fed(decoder, encode_configuration(changed), later)
+    assert found == [(changed, new + later)]
 
 
 def test_frames_of_another_size_wait_for_their_configuration():
     grown, decoder = configuration(stations=4), StreamDecoder()
     new = frames(grown, 1, 2)
-    assert decoded(decoder, CFG2, new, CFG2) == []
-    assert decoder.undecodable_frames == 30
-    assert decoded(decoder, new, encode_configuration(grown)) == [(grown, new)]
+    assert fed(decoder, CFG2, new, CFG2) == []
+    later, last = frames(grown, 2, 3), frames(grown, 3, 4)
+    assert fed(decoder, later, encode_configuration(grown), last) == [(grown, later + last)]
 
 
 def test_an_absent_station_does_not_look_like_a_change():
     content = frames(CONFIG, 0, 1, status=[[0], [0xFFFF], [0]])
-    assert decoded(StreamDecoder(), CFG2, content) == [(CONFIG, content)]
+    assert fed(StreamDecoder(), CFG2, content) == [(CONFIG, content)]
 
 
-def test_frames_held_for_a_configuration_are_bounded():
-    decoder = StreamDecoder()
-    decoder.feed(FRAMES * 4800)
-    assert decoder.held_frames == MAX_HELD_BYTES // len(FRAMES[0])
+def test_frames_that_wait_for_a_configuration_are_all_given_out_and_few_are_kept(monkeypatch):
+    for bound in ("decoder.MAX_UNFIT_BYTES", "waiting.MOST_BYTES"):
+        monkeypatch.setattr(f"swingwatch.phasor.{bound}", 10 * 30 * len(FRAMES[0]))
+    decoder, sent = StreamDecoder(), frames(CONFIG, 0, 100)
+    given, _ = StreamDecoder().feed(FrameSplitter().feed(sent))
+    assert b"".join(run.frames for run in given) == sent
+    assert fed(decoder, sent, CFG2) == [(CONFIG, frames(CONFIG, 90, 100))]
 
 
 @pytest.mark.filterwarnings("error::RuntimeWarning")
@@ -116,8 +115,7 @@ def test_any_content_under_a_right_checksum_is_decoded_or_refused(kind, rounds=1
         bodies = (chance.randbytes(layout.frame_bytes - 16) for _ in range(4))
         data = [encode_frame(Kind.DATA, 7, body, ORIGIN_S + n) for n, body in enumerate(bodies)]
         buffer, decoder = SampleBuffer(60), StreamDecoder()
-        batches = [("a", *batch) for batch in decoder.feed([*data, config])]
-        for run in ClockCheck().stamp(batches, ORIGIN_S):
+        for run in ClockCheck().stamp(ruled(*decoder.feed([*data, config])), ORIGIN_S):
             buffer.add(run)
         buffer.quality()
         assert not (np.abs(buffer.samples(ORIGIN_S, ORIGIN_S + 4) - 55) > 12).any()
@@ -128,7 +126,7 @@ def test_any_content_under_a_right_checksum_is_decoded_or_refused(kind, rounds=1
 def test_a_stray_stamp_is_kept_apart_named_and_moves_no_window(stray_s):
     stray, clock, buffer = frames(CONFIG, 0, 0.1, stray_s), ClockCheck(), SampleBuffer(60)
     content = frames(CONFIG, 0, 0.5) + stray + frames(CONFIG, 0.5, 1)
-    runs = clock.stamp([("relay", CFG2, content)], ORIGIN_S + 1)
+    runs = stamped(clock, [("relay", CFG2, content)], ORIGIN_S + 1)
     assert [(r.frames, r.quarantined) for r in runs] == [
         (stray, True),
         (frames(CONFIG, 0, 1), False),  # it has the newest frame
@@ -143,7 +141,7 @@ def test_a_stray_stamp_is_kept_apart_named_and_moves_no_window(stray_s):
 @pytest.mark.parametrize(("offset_s", "words"), [(37, "37.0 s ahead of"), (-37, "37.0 s behind")])
 def test_when_every_stream_disagrees_with_the_area_the_offset_is_shown(offset_s, words):
     clock = ClockCheck()
-    [run] = clock.stamp([("a", CFG2, FRAMES[0])], ORIGIN_S - offset_s)
+    [run] = stamped(clock, [("a", CFG2, FRAMES[0])], ORIGIN_S - offset_s)
     assert not run.quarantined
     assert clock.problems() == [f"a: frames stamped {words} this machine's clock"]
 
@@ -155,21 +153,24 @@ def test_no_frame_is_lost_when_the_areas_own_clock_stops_or_jumps(area_clock):
     clock = ClockCheck()
     for second in range(1, 15):
         batches = [(stream, CFG2, frames(CONFIG, second - 1, second)) for stream in "ab"]
-        runs = clock.stamp(batches, ORIGIN_S + area_clock(second))
+        runs = stamped(clock, batches, ORIGIN_S + area_clock(second))
         assert [run.quarantined for run in runs] == [False, False]
 
 
 def test_a_device_whose_clock_jumps_ahead_stays_quarantined():
     clock = ClockCheck()
-    clock.stamp([("a", CFG2, frames(CONFIG, 0, 1))], ORIGIN_S + 1)
+    stamped(clock, [("a", CFG2, frames(CONFIG, 0, 1))], ORIGIN_S + 1)
     for second in range(1, 15):
         content = frames(CONFIG, second + 18, second + 19)
-        assert clock.stamp([("a", CFG2, content)], ORIGIN_S + second + 1)[0].quarantined
+        assert stamped(clock, [("a", CFG2, content)], ORIGIN_S + second + 1)[0].quarantined
 
 
 def test_a_stream_ahead_of_both_the_area_and_its_neighbour_is_quarantined():
     batches = [("gps", CFG2, frames(CONFIG, 18, 19)), ("utc", CFG2, frames(CONFIG, 0, 1))]
-    assert [run.quarantined for run in ClockCheck().stamp(batches, ORIGIN_S + 1)] == [True, False]
+    assert [run.quarantined for run in stamped(ClockCheck(), batches, ORIGIN_S + 1)] == [
+        True,
+        False,
+    ]
 
 
 def test_a_stream_is_usable_at_once_when_its_clock_is_put_right():
@@ -199,6 +200,9 @@ def test_cfg3_fragments_under_one_checksum(read_bytes, room):
     content, splitter = damaged + sent[:-20] + frames(config, 0, 1) + sent, FrameSplitter()
     reads = (content[at : at + read_bytes] for at in range(0, len(content), read_bytes))
     found = [frame for read in reads for frame in splitter.feed(read)]
-    [(cfg3, data)] = StreamDecoder().feed(found)
-    assert (layout_of(cfg3).configuration, data) == (config, frames(config, 0, 1))
+    [run] = ruled(*StreamDecoder().feed(found))
+    assert (layout_of(run.configuration).configuration, run.frames) == (
+        config,
+        frames(config, 0, 1),
+    )
     assert len(found) == 31

@@ -11,10 +11,12 @@ from support.pmu import (
     Device,
     configuration,
     drained,
+    fed,
     frames,
     free_port,
     reading,
     send_datagram,
+    stamped,
     until,
 )
 
@@ -28,12 +30,7 @@ from swingwatch.phasor.codec.framing import Command, FrameSplitter, Kind
 from swingwatch.phasor.decoder import StreamDecoder
 
 OLD = configuration(2, rate=10)
-NEW = replace(OLD, stations=OLD.stations[::-1])
-
-
-def fed(decoder, *contents):
-    batches = decoder.feed(FrameSplitter().feed(b"".join(contents)))
-    return [(layout_of(config).configuration, content) for config, content in batches]
+NEW = replace(OLD, stations=tuple(replace(s, change_count=1) for s in OLD.stations[::-1]))
 
 
 def test_a_stream_that_is_described_by_cfg2_and_then_by_cfg3_gives_all_its_samples():
@@ -45,7 +42,7 @@ def test_a_stream_that_is_described_by_cfg2_and_then_by_cfg3_gives_all_its_sampl
         ("a", encode_configuration(config, kind), frames(config, start_s, start_s + 2))
         for start_s, kind in [(0, Kind.CFG2), (2, Kind.CFG3)]
     ]
-    for run in ClockCheck().stamp(batches, ORIGIN_S + 4):
+    for run in stamped(ClockCheck(), batches, ORIGIN_S + 4):
         buffer.add(run)
     assert np.isfinite(buffer.samples(ORIGIN_S, ORIGIN_S + 4)).all()
 
@@ -71,33 +68,6 @@ def test_a_configuration_that_is_sent_at_a_change_is_not_for_the_frames_before_i
     old, new = frames(OLD, 1, 61, status=bit), frames(NEW, 61, 62, status=bit ^ BIT)
     found = fed(decoder, old, encode_configuration(NEW), new, encode_configuration(NEW))
     assert found == [(NEW, new)]
-    assert decoder.undecodable_frames == 600
-
-
-@pytest.mark.parametrize("seed", range(60))
-def test_no_mix_of_changes_losses_and_outages_gives_a_frame_another_layout(seed):
-    """Each station changes once, and warns in the minute before or in the minute after."""
-    chance, decoder = random.Random(seed), StreamDecoder(heeds_gaps=True, is_asked=False)
-    changes_s, lead_s = chance.sample(range(70, 200), 2), chance.choice([0, 60])
-    away_s, phase_s = chance.randrange(300), chance.choice([changes_s[0], 7, 30])
-    away, truth, found = range(away_s, away_s + chance.choice([0, 8, 70])), {}, []
-    for second in sorted(set(range(chance.randrange(100), 460)) - set(away)):
-        counts = [int(second >= at) for at in changes_s]
-        stations = (replace(s, change_count=n) for s, n in zip(OLD.stations, counts, strict=True))
-        truth[second] = config = replace(OLD, stations=tuple(stations))
-        is_due = (second - phase_s) % 60 == 0 or second in changes_s
-        if is_due and (second > 380 or chance.random() > 0.3):
-            found += fed(decoder, encode_configuration(config))
-        status = [[BIT * (0 <= second - at + lead_s < 60)] for at in changes_s]
-        found += fed(decoder, frames(config, second, second + 0.1, status=status))
-    given = {
-        round(stamp_s - ORIGIN_S): config
-        for config, content in found
-        for stamp_s in layout_of(encode_configuration(config)).stamps_s(content)
-    }
-    assert given.items() <= truth.items()
-    assert len(truth) - len(given) == decoder.undecodable_frames
-    assert 459 in given
 
 
 @pytest.mark.parametrize(("gap_s", "silence_s"), [(70, 5), (0, 0.05)], ids=["stamps", "silence"])
@@ -133,6 +103,10 @@ def test_a_minute_of_a_concentrators_frames_can_wait_for_its_configuration():
     assert fed(decoder, content, encode_configuration(config)) == [(config, content)]
 
 
+def by_frame(batches):
+    return [(c, frame) for c, content in batches for frame in FrameSplitter().feed(content)]
+
+
 def detailed(config):
     """What its CFG-2 and its CFG-3 say differs."""
     phasors = (Phasor(component=Component.POSITIVE),)
@@ -150,7 +124,7 @@ def test_a_device_that_sends_both_configurations_loses_no_frame(kinds, trouble):
         status = BIT * (trouble != "outage" and second > 0)
         found += fed(decoder, content := frames(config, second, second + 4, status=status))
         sent.append((config, content))
-    assert found == sent
+    assert by_frame(found) == by_frame(sent)
 
 
 @pytest.mark.parametrize("stray_s", [-ORIGIN_S, -3600, -7, 7, 3600])
@@ -198,9 +172,9 @@ async def test_an_answer_from_before_a_change_does_not_vouch_for_later_frames(mo
 def test_an_answer_vouches_for_the_frames_before_a_later_break():
     decoder, held = StreamDecoder(), frames(OLD, 1, 2, status=BIT)
     fed(decoder, encode_configuration(OLD), frames(OLD, 0, 1), held)
-    decoder.requests.add(Kind.CFG2, decoder.frames_seen)
+    decoder.note_request(Kind.CFG2)
     assert fed(decoder, frames(NEW, 2, 3), encode_configuration(OLD)) == [(OLD, held)]
-    assert decoder.held_frames == 10
+    assert decoder.wants_configuration
 
 
 def test_a_wrong_stamp_after_a_gap_does_not_end_the_wait():
@@ -213,12 +187,12 @@ def test_a_wrong_stamp_after_a_gap_does_not_end_the_wait():
 def test_a_delayed_answer_does_not_undo_a_configuration_that_overtook_it(unasked_at):
     decoder = StreamDecoder(heeds_gaps=True)
     fed(decoder, frames(OLD, 0, 1, status=BIT), encode_configuration(OLD))
-    decoder.requests.add(Kind.CFG2, decoder.frames_seen)
+    decoder.note_request(Kind.CFG2)
     arrivals = [frames(NEW, 1, 2)]
     arrivals.insert(unasked_at, encode_configuration(NEW))
     found = fed(decoder, *arrivals)
     for second, answer in [(2, OLD), (3, NEW), (4, NEW)]:
-        decoder.requests.add(Kind.CFG2, decoder.frames_seen)
+        decoder.note_request(Kind.CFG2)
         found += fed(decoder, encode_configuration(answer), frames(NEW, second, second + 1))
     assert {config for config, _ in found} == {NEW}
     assert b"".join(content for _, content in found) == frames(NEW, 1, 5)

@@ -7,9 +7,21 @@ from contextlib import AsyncExitStack
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from support.pmu import ORIGIN_S, Device, configuration, drained, frames, free_port, reading, until
+from support.pmu import (
+    ORIGIN_S,
+    Device,
+    configuration,
+    drained,
+    fed,
+    frames,
+    free_port,
+    reading,
+    stamped,
+    until,
+)
 
-from swingwatch.phasor import streams, unread
+from swingwatch.nodes import splitter_unread as unread
+from swingwatch.phasor import streams
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.clock import ClockCheck
 from swingwatch.phasor.codec.configuration import Component, Phasor, encode_configuration
@@ -17,7 +29,7 @@ from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE as BIT
 from swingwatch.phasor.codec.framing import Command, Kind, decode_command, kind_of
 from swingwatch.phasor.decoder import StreamDecoder
 from swingwatch.phasor.delivery import DeliveryMeter
-from tests.phasor.test_layout_changes import NEW, OLD, fed
+from tests.phasor.test_layout_changes import NEW, OLD
 
 ONE_PMU, TICKS = configuration(1), np.arange(30 * 150)
 SEQUENCES = Phasor("CH1", component=Component.ZERO), Phasor("CH2", component=Component.POSITIVE)
@@ -77,6 +89,8 @@ async def test_a_lost_request_does_not_put_a_stream_on_cfg2(quick, config, lost)
     device, runs = Lossy(0), []
     async with device.on_udp() as port, reading({"port": port, "transport": "udp"}) as reader:
         await until(lambda: Command.START in device.commands)
+        device.send(frames(CHOICE, -1, 0))
+        await drained(reader, 30)
         device.config, device.lost = config, lost
         for tick in range(200):
             device.send(frames(config, tick / 30, (tick + 1) / 30, status=BIT))
@@ -92,7 +106,7 @@ def test_an_unasked_stream_waits_for_a_cfg3_that_was_lost():
     fed(decoder, encode_configuration(CHOICE, Kind.CFG3), frames(CHOICE, 0, 1))
     assert fed(decoder, sent, encode_configuration(CHANGED), frames(CHOICE, 2, 3, status=BIT)) == []
     found = fed(decoder, encode_configuration(CHANGED, Kind.CFG3), frames(CHOICE, 3, 4, status=BIT))
-    assert [config.stations[0].phasors[1].component for config, _ in found] == [1, 1]
+    assert [config.stations[0].phasors[1].component for config, _ in found] == [1]
     assert found[0][1].startswith(sent)
 
 
@@ -127,7 +141,7 @@ def runs_stamped(stamps_s):
     check, config = ClockCheck(), encode_configuration(ONE_PMU)
     for second, own in enumerate(stamps_s.reshape(-1, 30)):
         content = frames(ONE_PMU, second, second + 1, times_s=ORIGIN_S + own)
-        yield from check.stamp([("a", config, content)], ORIGIN_S + second + 1)
+        yield from stamped(check, [("a", config, content)], ORIGIN_S + second + 1)
 
 
 def known_samples(ticks):

@@ -1,6 +1,7 @@
 import asyncio
 import socket
 import time
+from itertools import groupby
 
 import pytest
 from support.pmu import (
@@ -140,7 +141,9 @@ async def test_a_new_rate_is_read_once_when_the_change_bit_rises():
     device, began = Device(CONFIG), time.monotonic()
     async with device.on_tcp() as port, reading({"port": port}) as reader:
         await until(lambda: Command.START in device.commands)
-        device.config = configuration(rate=60)
+        device.send(frames(CONFIG, -1, 0))
+        await drained(reader, 30)
+        device.config = configuration(rate=60, change_count=1)
         device.send(frames(device.config, 0, 1, status=STAT_CONFIGURATION_CHANGE))
         await until(lambda: reader.drain(ORIGIN_S) or device.commands.count(Command.SEND_CFG2) > 1)
         for second in range(1, 4):
@@ -174,5 +177,5 @@ async def test_unasked_streams_share_a_port_and_other_senders_are_ignored():
             send_datagram(port, encode_configuration(config))
             send_datagram(port, frames(config, 0.5, 1))
         runs = await drained(reader, 60)
-    assert [run.frames for run in runs] == [SECOND, frames(other, 0, 1)]
-    assert runs[0].stream != runs[1].stream
+    by_stream = [content(own) for _, own in groupby(runs, lambda run: run.stream)]
+    assert by_stream == [SECOND, frames(other, 0, 1)]

@@ -3,15 +3,17 @@
 import asyncio
 import socket
 from contextlib import asynccontextmanager, suppress
+from itertools import groupby
 
 import numpy as np
 
 from swingwatch.config import Stream
 from swingwatch.phasor.codec.configuration import Configuration, Station, encode_configuration
-from swingwatch.phasor.codec.data import Layout
+from swingwatch.phasor.codec.data import Layout, layout_of
 from swingwatch.phasor.codec.framing import Command, FrameSplitter, Kind, decode_command
-from swingwatch.phasor.raw import RawRun
+from swingwatch.phasor.raw import UNREADABLE, RawRun, new_run
 from swingwatch.phasor.streams import StreamReader
+from swingwatch.phasor.waiting import Waiting
 
 ORIGIN_S = 1_800_000_000
 
@@ -43,6 +45,23 @@ def frames(config, start_s, end_s, origin_s=ORIGIN_S, **overrides):
 def run_of(config, content, stream="a", arrival_s=None):
     times_s = Layout(config).times_s(content).tolist()
     return RawRun(stream, encode_configuration(config), arrival_s or times_s[-1], content, times_s)
+
+
+def stamped(check, batches, now_s):
+    """(stream, configuration, frames) as the runs that an area would make of them."""
+    runs = [new_run(name, config, FrameSplitter().feed(sent)) for name, config, sent in batches]
+    return check.stamp(runs, now_s)
+
+
+def fed(decoder, *contents):
+    """The (configuration, frames) whose every frequency can now be read."""
+    waiting = vars(decoder).setdefault("waiting", Waiting())
+    runs = waiting.add(*decoder.feed(FrameSplitter().feed(b"".join(contents)))).readable
+    whole = (run for run in runs if max(run.doubts, default=0) < UNREADABLE)
+    return [
+        (layout_of(config).configuration, b"".join(run.frames for run in own))
+        for config, own in groupby(whole, lambda run: run.configuration)
+    ]
 
 
 class Device(asyncio.DatagramProtocol):

@@ -13,9 +13,10 @@ import msgspec
 import numpy as np
 import zstandard
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from swingwatch.archive.spans import ALL_TIME, Claim
-from swingwatch.phasor.raw import RawRun
+from swingwatch.phasor.raw import RawRun, Ruling
 
 FORMAT: Final = b"\x01"
 DIGEST_BYTES: Final = 16
@@ -75,6 +76,12 @@ class Mark(Struct, frozen=True, array_like=True):
 class Contents(Struct, array_like=True):
     runs: list[RawRun]
     marks: list[Mark]
+    rulings: list[Ruling] = []
+
+    def extend(self, more: "Contents") -> None:
+        self.runs += more.runs
+        self.marks += more.marks
+        self.rulings += more.rulings
 
 
 class Batch(Struct):
@@ -114,8 +121,8 @@ def checked(stored: bytes) -> bytes | None:
 def make_batch(
     area: int, start_ms: int, end_ms: int, claims: Sequence[Claim], contents: Contents
 ) -> Batch:
-    runs = [msgspec.structs.replace(run, frames=to_columns(run)) for run in contents.runs]
-    compressed = _compressor.compress(msgspec.msgpack.encode(Contents(runs, contents.marks)))
+    runs = [replace(run, frames=to_columns(run)) for run in contents.runs]
+    compressed = _compressor.compress(msgspec.msgpack.encode(replace(contents, runs=runs)))
     body = _Body(area, start_ms, end_ms, list(claims), memoryview(compressed))
     encoded = msgspec.msgpack.encode(body)
     name = BatchName(area, start_ms, end_ms, digest_of(encoded))

@@ -34,7 +34,6 @@ from swingwatch.archive.errors import (
 from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.messages import Described, Done, Refused, StoreStatus
 from swingwatch.archive.placement import COPIES, COPIES_TO_ACKNOWLEDGE, writable_stores
-from swingwatch.archive.quarantine import Picker, unread_streams
 from swingwatch.archive.reader import PAGE_BYTES, PageReader, Scan, Sorter
 from swingwatch.archive.spans import (
     ALL_TIME,
@@ -57,7 +56,7 @@ from swingwatch.phasor.raw import RawRun
 
 HEALTH_S = 2.5  # a store that is down costs all of it
 PAGE_MS = 60_000
-UNREAD_NAMED = 10
+DOUBTED_NAMED = 10
 
 
 class ArchiveHealth(Struct):
@@ -120,34 +119,35 @@ class Archive:
         from_s: float,
         to_s: float,
         quarantined: bool = False,
-        on_unread: Callable[[str], object] = len,
     ) -> AsyncGenerator[RawRun]:
         """All that can be had, and then MissingSpans if that was not all that is acknowledged.
 
-        With `quarantined`, gives instead the frames with absurd times that arrived in the span,
-        and those with no configuration that arrived or are stamped in it. Without, `on_unread`
-        gets the latter's streams.
+        Frames whose layout is in doubt say so. With `quarantined`, gives instead the frames with
+        absurd times that arrived in the span.
         """
-        sorter, picker = Sorter(), Picker(from_s, to_s)
+        sorter, given = Sorter(), set[tuple[str, float, int]]()
         async with aclosing(self._parts(area, from_s, to_s)) as parts:
-            async for start_s, settled_s, end_s, contents in parts:
-                if quarantined:
-                    runs = picker.pick(contents.runs, start_s, end_s)
-                else:
-                    for stream in unread_streams(contents.runs, start_s, end_s):
-                        on_unread(stream)
-                    runs = sorter.add(contents.runs, start_s, settled_s, end_s)
-                for run in runs:
-                    yield run
+            async for start_s, settled_s, end_s, part in parts:
+                if not quarantined:
+                    for run in sorter.add(part, start_s, settled_s, end_s):
+                        yield run
+                    continue
+                given = {key for key in given if key[1] >= start_s}
+                for run in sorted(part.runs, key=lambda run: run.arrival_s):
+                    key = run.stream, run.arrival_s, hash(run.frames)  # a restart may repeat it
+                    if run.quarantined and start_s <= run.arrival_s < end_s and key not in given:
+                        given.add(key)
+                        yield run
 
     async def check(self, area: int, from_s: float, to_s: float) -> list[str]:
         """Raises what a replay would, for those who must know before they start to answer.
-        Gives the first few streams whose frames waited for a configuration."""
-        unread: list[str] = []
-        async for start_s, end_s, contents in self.pages(area, from_s, to_s):
-            streams = unread_streams(contents.runs, start_s, end_s)
-            unread = sorted(streams.union(unread))[:UNREAD_NAMED]
-        return unread
+        Gives the first few streams with frames whose layout is in doubt."""
+        doubted: list[str] = []
+        async with aclosing(self.replay(area, from_s, to_s)) as runs:
+            async for run in runs:
+                if run.doubts:
+                    doubted = sorted({*doubted, run.stream})[:DOUBTED_NAMED]
+        return doubted
 
     async def pages(
         self, area: int, from_s: float, to_s: float

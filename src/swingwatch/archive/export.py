@@ -14,6 +14,7 @@ from zipfile import ZIP_DEFLATED, ZipFile
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import MissingSpans
 from swingwatch.errors import UserError
+from swingwatch.phasor.doubts import blanked
 from swingwatch.phasor.export import FrameCopy, Piece, as_comtrade, as_csv
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.readers.frames import FrameStore
@@ -97,8 +98,8 @@ async def _pieces(
                 is_empty = False
                 if table is None:
                     yield ".c37", copy.encode(run)
-                elif not run.quarantined:  # such frames have no place in time
-                    await asyncio.to_thread(store.add, run.stream, run.configuration, run.frames)
+                elif run.configuration and not run.quarantined:  # or it has no place in a table
+                    await asyncio.to_thread(store.add, run.stream, run.configuration, blanked(run))
     except MissingSpans as error:
         missing = error
     if is_empty:

@@ -2,111 +2,144 @@
 
 import math
 import statistics
+import time
 import zlib
 from collections import defaultdict
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache
 
-from msgspec.structs import replace
-
 from swingwatch.archive.batch import MAX_CLAIMS, Batch, Contents, Mark, make_batch
-from swingwatch.archive.quarantine import filed_s
 from swingwatch.archive.restart import Restart
-from swingwatch.archive.spans import ALL_TIME, AREA_LANE, Span, joined, merged, without
+from swingwatch.archive.spans import ALL_TIME, AREA_LANE, Claim, Span, clipped, merged, without
+from swingwatch.phasor.clock import AGREEMENT_S
 from swingwatch.phasor.codec.data import layout_of
-from swingwatch.phasor.raw import RawRun
+from swingwatch.phasor.raw import RawRun, Ruling
 
 STRAGGLER_MS = 400  # a batch waits for a stream that is at most this far behind the rest
 HELD_S = 2 * STRAGGLER_MS / 1000  # the spread of streams that are that close to the rest
+SILENT_S = 7.0  # a stream is connected afresh after 5 s, and is packed up to 2 s later
+LATEST_MS = 60_000  # a stream that is further behind enters no window, and is not waited for
 GAP_SPACING_MS = 5000  # a gap this soon after another is bridged, which bounds the ranges
 GROUP_S = 200  # frames further apart than this go in different batches
 CONTENT_BYTES = 1 << 20
-CLAIMED_SPANS = 64
+SPANS_KEPT = 64
+
+Entry = RawRun | Ruling | Mark
 
 
 @dataclass
 class _Stream:
     end_ms: int = 0
     gap_ms: int = 0  # where the last gap that was not bridged ended
+    slack_ms: float = 0  # by which its next frame may miss `end_ms`, and still follow on
+    heard_at_s: float = 0.0
+    has_lane: bool = False  # it then keeps it, so that its claims join
 
 
 @dataclass
 class _Draft:
-    runs: list[RawRun] = field(default_factory=list)
-    marks: list[Mark] = field(default_factory=list)
-    instants_s: list[float] = field(default_factory=list)  # by which it is looked up
+    entries: list[Entry] = field(default_factory=list)
+    spans: list[Span] = field(default_factory=list)  # by which it is looked up
     content_bytes: int = 0
 
 
 class Packer:
-    """The first batch with frames of a span claims it in the area's lane. Any later batch claims
-    it in the lanes of its own streams."""
+    """A span is claimed in the area's lane by the batch that completes it. Frames that a batch
+    does not claim so are claimed in their stream's lane, so that a replay notices their loss.
+
+    With no `streams`, it claims nothing in the area's lane.
+    """
 
     def __init__(self, area: int, streams: int = 1) -> None:
-        self._area, self._restart = area, Restart(streams)
+        self._area, self._count, self._restart = area, streams, Restart(streams)
         self._streams: defaultdict[str, _Stream] = defaultdict(_Stream)
         self.held: list[RawRun] = []
-        self._claimed: list[Span] = []
+        self._unclaimed: list[Span] = []
+        self._claimed: list[Span] = [] if streams else [ALL_TIME]
+        self._due_until_ms = 0  # no stream that agrees with the area's clock can be further
 
-    def pack(self, runs: list[RawRun], marks: list[Mark]) -> list[Batch]:
+    def pack(self, runs: list[RawRun], notes: Sequence[Ruling | Mark]) -> list[Batch]:
         """Frames that are just ahead of the slowest stream are held back until the next call.
         Those of a stream that is further ahead go at once, as a crash would lose them."""
         timed = [run for run in runs if not run.quarantined]
         self._restart.note(timed)
-        cut_s = _complete_until_s(timed)
-        due, self.held = self.held, []
+        for run in timed:
+            self._streams[run.stream].heard_at_s = time.monotonic()
+            self._due_until_ms = round((run.arrival_s + AGREEMENT_S) * 1000)
+        cut_s = _complete_until_s(timed) if self._count else math.inf
+        due, self.held = self.held + [run for run in runs if run.quarantined], []
         for run in timed:
             if not cut_s <= max(run.times_s) < cut_s + HELD_S:
                 due.append(run)
             else:
                 due.append(run.between(-math.inf, cut_s))
                 self.held.append(run.between(cut_s, math.inf))
-        due = [run for run in due if run.times_s]
-        quarantined = [run for run in runs if run.quarantined]
-        return [self._finish(draft) for draft in _group(due, quarantined, marks)]
+        drafts = _group([*(part for run in due if run.times_s for part in _parts(run)), *notes])
+        is_alone = len(drafts) == 1 or len(self._streams) == 1
+        batches = [self._finish(draft, is_alone) for draft in drafts]
+        while rest := clipped(self._unclaimed, (0, self._whole_until_ms())):  # a stream has failed
+            batches.append(self._finish(_Draft(spans=[(rest[0][0], rest[0][0] + 1)]), False))
+        return batches
 
-    def pack_apart(self, runs: list[RawRun]) -> list[Batch]:
-        """From now on, it claims nothing in the area's lane."""
-        self._claimed = [ALL_TIME]
-        timed = [run for run in runs if not run.quarantined]
-        quarantined = [run for run in runs if run.quarantined]
-        return [self._finish(draft) for draft in _group(timed, quarantined, [])]
+    def _finish(self, draft: _Draft, is_alone: bool) -> Batch:
+        runs = [entry for entry in draft.entries if isinstance(entry, RawRun)]
+        by_stream: defaultdict[str, list[Span]] = defaultdict(list)
+        for run in (run for run in runs if not run.quarantined):
+            by_stream[run.stream] += self._spans_of(run)
+        covered = merged(span for spans in by_stream.values() for span in spans)
+        barred = merged(self._claimed + self._restart.doubted())
+        self._unclaimed = without(merged(self._unclaimed + covered), barred)
+        start_ms = min(span[0] for span in draft.spans)
+        reach = (
+            start_ms - LATEST_MS,
+            min(start_ms + GROUP_S * 1000 + LATEST_MS // 2, self._whole_until_ms()),
+        )
+        whole = clipped(self._unclaimed, reach)
+        self._claimed = merged(self._claimed + whole)[-SPANS_KEPT:]
+        self._unclaimed = without(self._unclaimed, whole)[-MAX_CLAIMS:]
+        claims: list[Claim] = [(AREA_LANE, *span) for span in whole]
+        shown: list[Span] = []
+        for name, spans in sorted(by_stream.items()) if whole != covered or not is_alone else []:
+            stream, spans = self._streams[name], merged(spans)
+            stream.has_lane |= bool(without(spans, shown))
+            if stream.has_lane:
+                claims += [(zlib.crc32(name.encode()) or 1, *span) for span in spans]
+                shown = merged(shown + spans)
+        spans = draft.spans + [claim[1:] for claim in claims]
+        marks = [entry for entry in draft.entries if isinstance(entry, Mark)]
+        rulings = [entry for entry in draft.entries if isinstance(entry, Ruling)]
+        extent = min(span[0] for span in spans), max(span[1] for span in spans)
+        return make_batch(self._area, *extent, claims[:MAX_CLAIMS], Contents(runs, marks, rulings))
 
-    def ends_ms(self) -> dict[str, int]:
-        """How far each stream has been packed."""
-        return {name: stream.end_ms for name, stream in self._streams.items()}
-
-    def _finish(self, draft: _Draft) -> Batch:
-        spans_by_stream: defaultdict[str, list[Span]] = defaultdict(list)
-        for run in draft.runs:
-            if not run.quarantined:
-                spans_by_stream[run.stream] += self._spans_of(run)
-        covered = merged(span for spans in spans_by_stream.values() for span in spans)
-        fresh = without(covered, merged(self._claimed + self._restart.doubted()))
-        self._claimed = merged(self._claimed + fresh)[-CLAIMED_SPANS:]
-        claims = [(AREA_LANE, *span) for span in fresh]
-        for stream, spans in spans_by_stream.items():
-            lane = zlib.crc32(stream.encode()) or 1
-            claims += [(lane, *span) for span in without(merged(spans), fresh)]
-        claims = joined(claims)[:MAX_CLAIMS]
-        start_ms = min([math.floor(min(draft.instants_s) * 1000), *(c[1] for c in claims)])
-        end_ms = max([math.floor(max(draft.instants_s) * 1000) + 1, *(c[2] for c in claims)])
-        contents = Contents(draft.runs, draft.marks)
-        return make_batch(self._area, max(start_ms, 0), max(end_ms, 1), claims, contents)
+    def _whole_until_ms(self) -> int:
+        """How far every stream that is waited for has been packed."""
+        now_s, due_ms = time.monotonic(), self._due_until_ms
+        live_ms = [s.end_ms for s in self._streams.values() if now_s - s.heard_at_s < SILENT_S]
+        # A stream that is silent or punctual has yet to send the times that an early one has.
+        are_all_early = sum(end > due_ms for end in live_ms) >= self._count
+        limit_ms = ALL_TIME[1] if self._count < 2 or are_all_early else due_ms
+        front_ms = min(max(live_ms, default=0), limit_ms)
+        awaited_ms = [end for end in live_ms if not end or front_ms - end <= LATEST_MS]
+        return min([limit_ms, *awaited_ms]) if len(self._streams) > 1 else limit_ms
 
     def _spans_of(self, run: RawRun) -> list[Span]:
         stream, period_s = self._streams[run.stream], _period_s(run.configuration)
         times_s, spans = sorted(run.times_s), []
         breaks = [i for i in range(1, len(times_s)) if times_s[i] - times_s[i - 1] > 1.5 * period_s]
         for first, stop in zip([0, *breaks], [*breaks, len(times_s)], strict=True):
-            start_ms, end_ms = _edge_ms(times_s[first]), _edge_ms(times_s[stop - 1] + period_s)
+            # Without a configuration, more frames of the last whole second may be to come.
+            last_s = times_s[stop - 1] + period_s * bool(run.configuration)
+            start_ms, end_ms = _edge_ms(times_s[first]), _edge_ms(last_s)
             gap_ms = start_ms - stream.end_ms
             crowded = gap_ms > 0 and 0 <= start_ms - stream.gap_ms < GAP_SPACING_MS
-            if abs(gap_ms) <= period_s * 500 or (crowded and gap_ms < GAP_SPACING_MS):
+            if abs(gap_ms) <= max(period_s * 500, stream.slack_ms) or (
+                crowded and gap_ms < GAP_SPACING_MS
+            ):
                 start_ms = stream.end_ms
             elif gap_ms > 0 and stream.end_ms:
                 stream.gap_ms = start_ms
-            stream.end_ms = end_ms
+            stream.end_ms, stream.slack_ms = end_ms, 0 if run.configuration else 1000
             spans.append((start_ms, end_ms))
         return spans
 
@@ -118,7 +151,7 @@ def _edge_ms(time_s: float) -> int:
 
 @lru_cache(maxsize=1024)
 def _period_s(configuration: bytes) -> float:
-    rate = layout_of(configuration).configuration.rate
+    rate = layout_of(configuration).configuration.rate if configuration else 1
     return 1 / rate if rate > 0 else min(-rate, 30)
 
 
@@ -134,25 +167,36 @@ def _complete_until_s(runs: list[RawRun]) -> float:
     return min(end for end in ends_ms.values() if end >= usual_ms - STRAGGLER_MS) / 1000
 
 
-def _group(timed: list[RawRun], quarantined: list[RawRun], marks: list[Mark]) -> list[_Draft]:
-    """One draft, unless there is a great deal or it is spread over many minutes."""
-    pieces: list[tuple[float, float, RawRun | Mark]] = []
-    for run in timed:
-        pieces += [(min(part.times_s), max(part.times_s), part) for part in _parts(run)]
-    for run in quarantined:
-        pieces += [(*filed_s(part), part) for part in _parts(run)]
-    pieces += [(mark.window_end, mark.window_end, mark) for mark in marks]
-    drafts: list[_Draft] = []
-    for first_s, last_s, piece in sorted(pieces, key=lambda piece: piece[0]):
-        far = not drafts or last_s - drafts[-1].instants_s[0] > GROUP_S
-        if far or drafts[-1].content_bytes > CONTENT_BYTES:
-            drafts.append(_Draft())
-        drafts[-1].instants_s += first_s, last_s
-        if isinstance(piece, Mark):
-            drafts[-1].marks.append(piece)
+def filed_spans(entries: Iterable[Entry]) -> list[Span]:
+    """The times by which each must be found."""
+    spans_s: list[tuple[float, float]] = []
+    for entry in entries:
+        if isinstance(entry, Mark):
+            spans_s.append((entry.window_end, entry.window_end))
+        elif isinstance(entry, Ruling):
+            spans_s.append((entry.seconds[0], entry.seconds[1] + 0.999))
+        elif entry.quarantined:
+            spans_s.append((entry.arrival_s, entry.arrival_s))
         else:
-            drafts[-1].runs.append(piece)
-            drafts[-1].content_bytes += len(piece.frames) + len(piece.configuration)
+            rest_s = 0 if entry.configuration else 0.999
+            spans_s.append((min(entry.times_s), max(entry.times_s) + rest_s))
+    return [(math.floor(first * 1000), math.floor(last * 1000) + 1) for first, last in spans_s]
+
+
+def _group(entries: list[Entry]) -> list[_Draft]:
+    """One draft, unless there is a great deal or it is spread over many minutes."""
+    drafts: list[_Draft] = []
+    for span, entry in sorted(
+        zip(filed_spans(entries), entries, strict=True), key=lambda e: e[0][0]
+    ):
+        is_far = not drafts or span[1] - drafts[-1].spans[0][0] > GROUP_S * 1000
+        if is_far or drafts[-1].content_bytes > CONTENT_BYTES:
+            drafts.append(_Draft())
+        drafts[-1].spans.append(span)
+        drafts[-1].entries.append(entry)
+        if not isinstance(entry, Mark):
+            drafts[-1].content_bytes += len(entry.configuration) + len(entry.doubts)
+            drafts[-1].content_bytes += len(entry.frames) if isinstance(entry, RawRun) else 0
     return drafts
 
 
@@ -163,6 +207,5 @@ def _parts(run: RawRun) -> list[RawRun]:
     brief = run.quarantined or max(run.times_s) - min(run.times_s) <= GROUP_S / 4
     if count == 1 or (brief and len(run.frames) <= CONTENT_BYTES):
         return [run]
-    half, at = count // 2, count // 2 * (len(run.frames) // count)
-    first = replace(run, frames=run.frames[:at], times_s=run.times_s[:half])
-    return _parts(first) + _parts(replace(run, frames=run.frames[at:], times_s=run.times_s[half:]))
+    halves = range(count // 2), range(count // 2, count)
+    return [part for half in halves for part in _parts(run.only(list(half)))]

@@ -7,6 +7,8 @@ import math
 from collections import defaultdict, deque
 from collections.abc import AsyncGenerator, Callable, Iterable
 
+from msgspec.structs import replace
+
 from swingwatch.archive.batch import MAX_CONTENT_BYTES, Batch, Contents, DamagedBatch, contents_of
 from swingwatch.archive.copies import Copies
 from swingwatch.archive.links import StoreLinks
@@ -14,7 +16,7 @@ from swingwatch.archive.messages import Found
 from swingwatch.archive.spans import Claim, Span, joined
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import FrameError
-from swingwatch.phasor.raw import RawRun
+from swingwatch.phasor.raw import RawRun, Ruling, ruled
 
 log = logging.getLogger(__name__)
 
@@ -26,10 +28,10 @@ SOUND_BYTES = PAGE_BYTES // 4
 
 
 def memory_bytes(contents: Contents) -> int:
-    return 128 * len(contents.marks) + sum(
-        len(run.frames) + len(run.configuration) + 32 * len(run.times_s) + 256
-        for run in contents.runs
-    )
+    frames = sum(len(run.frames) + 32 * len(run.times_s) for run in contents.runs)
+    entries: list[RawRun | Ruling] = [*contents.runs, *contents.rulings]
+    layouts = sum(len(each.configuration) + len(each.doubts) + 256 for each in entries)
+    return 128 * len(contents.marks) + frames + layouts
 
 
 class PageReader:
@@ -78,18 +80,20 @@ class PageReader:
         try:
             contents = contents_of(batch)
             for run in contents.runs:
-                if run.quarantined and not run.configuration:
+                if not run.configuration:
                     continue
                 if len(run.frames) != layout_of(run.configuration).frame_bytes * len(run.times_s):
                     raise DamagedBatch("its frames do not fit their configuration")
+            for ruling in contents.rulings:
+                if ruling.configuration:
+                    layout_of(ruling.configuration)
         except (DamagedBatch, FrameError) as error:
             if not self._bad_batches:
                 log.warning("area %d stored a bad batch: %s", self._area, error)
             self._bad_batches += 1
             self._page_bytes += MAX_CONTENT_BYTES
             return
-        self._part.runs += contents.runs
-        self._part.marks += contents.marks
+        self._part.extend(contents)
         self._part_bytes += (size_bytes := memory_bytes(contents))
         self._page_bytes += size_bytes
         self.claims += batch.claims
@@ -149,29 +153,31 @@ class Sorter:
     """Puts a page's frames in order across its parts, by keeping back those that may be early."""
 
     def __init__(self) -> None:
-        self._waiting: list[RawRun] = []
+        self._waiting = Contents([], [])
 
-    def add(
-        self, runs: list[RawRun], start_s: float, settled_s: float, end_s: float
-    ) -> list[RawRun]:
-        """No later part of the page has a frame from before `settled_s`."""
-        runs, self._waiting = in_time_order(self._waiting + runs, start_s, end_s), []
+    def add(self, part: Contents, start_s: float, settled_s: float, end_s: float) -> list[RawRun]:
+        """No later part of the page has a frame from before `settled_s`, or a ruling on one."""
+        self._waiting.extend(part)
+        rulings = [each for each in self._waiting.rulings if each.seconds[1] + 1 > settled_s]
+        runs = ruled(self._waiting.runs, self._waiting.rulings)
         if settled_s >= end_s:
-            return runs
+            self._waiting = Contents([], [])
+            return in_time_order(runs, start_s, end_s)
+        settled_s = math.floor(settled_s)  # a ruling may move a frame within its second
         room_bytes, early = PART_BYTES, in_time_order(runs, settled_s, end_s)
         for run in sorted(early, key=lambda run: -run.times_s[-1]):
             if (room_bytes := room_bytes - memory_bytes(Contents([run], []))) < 0:
                 # As when a timestamp stands still. The latest are the likeliest to be early.
                 settled_s = math.nextafter(run.times_s[-1], math.inf)
                 break
-        self._waiting = in_time_order(early, settled_s, end_s)
+        self._waiting = Contents(in_time_order(early, settled_s, end_s), [], rulings)
         return in_time_order(runs, start_s, settled_s)
 
 
 def in_time_order(runs: list[RawRun], start_s: float, end_s: float) -> list[RawRun]:
     """Each stream's frames in [start_s, end_s), ascending and once each, without the quarantined.
 
-    An area and its replacement may both have shipped a frame. The earlier arrival is kept.
+    An area and its replacement may both have shipped a frame. The surer is kept, or the earlier.
     """
     by_stream = defaultdict(list)
     for run in runs:
@@ -185,23 +191,24 @@ def in_time_order(runs: list[RawRun], start_s: float, end_s: float) -> list[RawR
         stream_runs.sort(key=lambda run: run.times_s[0])
         times_s = [time_s for run in stream_runs for time_s in run.times_s]
         ascending = all(map(float.__lt__, times_s, times_s[1:]))
+        ascending &= all(run.configuration for run in stream_runs)
         ordered += stream_runs if ascending else _untangled(stream_runs)
     return sorted(ordered, key=lambda run: (run.times_s[0], run.stream))
 
 
 def _untangled(runs: list[RawRun]) -> list[RawRun]:
-    runs = sorted(runs, key=lambda run: run.arrival_s)
-    source_of: dict[tuple[float, bytes], int] = {}
+    runs = sorted(
+        runs, key=lambda run: (not run.configuration, max(run.doubts, default=0), run.arrival_s)
+    )
+    source_of: dict[bytes, tuple[float, int]] = {}
     for index, run in enumerate(runs):
         size = len(run.frames) // len(run.times_s)
         for place, time_s in enumerate(run.times_s):
-            source_of.setdefault((time_s, run.frames[place * size : (place + 1) * size]), index)
+            source_of.setdefault(run.frames[place * size : (place + 1) * size], (time_s, index))
     result = []
-    frames_by_time = sorted(source_of, key=lambda frame: frame[0])
-    for index, group in itertools.groupby(frames_by_time, source_of.__getitem__):
-        times_s, frames = zip(*group, strict=True)
-        run = runs[index]
-        result.append(
-            RawRun(run.stream, run.configuration, run.arrival_s, b"".join(frames), list(times_s))
-        )
+    frames_by_time = sorted(source_of, key=lambda frame: source_of[frame][0])
+    for index, group in itertools.groupby(frames_by_time, lambda frame: source_of[frame][1]):
+        frames = list(group)
+        times_s = [source_of[frame][0] for frame in frames]
+        result.append(replace(runs[index], frames=b"".join(frames), times_s=times_s))
     return result

@@ -7,14 +7,11 @@ later, and a range would then cover frames that no store has.
 import time
 from collections.abc import Iterable
 
-from swingwatch.archive.batch import BatchName
 from swingwatch.archive.spans import Span
 from swingwatch.phasor.clock import ABSURD_S, AGREEMENT_S
 from swingwatch.phasor.raw import RawRun
 
 APART_S = 2 * ABSURD_S  # streams that are further apart cannot both escape quarantine
-BREAK_MS = 3500  # a process that runs ends a batch every 2 s
-LAST_MS = 7000  # any stream that is waited for has frames in the batches of this long
 
 
 class Restart:
@@ -48,15 +45,3 @@ class Restart:
             punctual_s = [self._reached_s[stream] for stream in self._punctual]
             until_s = min(until_s, max(self._first_arrival_s + AGREEMENT_S, *punctual_s))
         return [(round((until_s - APART_S) * 1000), round(until_s * 1000) - 1)]
-
-
-def unfinished(spooled: Iterable[BatchName]) -> list[BatchName]:
-    """The last batches that each earlier process left. The rest of a late stream's frames of their
-    spans may have been in its memory."""
-    names, last_ms, next_ms = [], 0, None
-    for name in sorted(spooled, key=lambda name: -name.end_ms):
-        if next_ms is None or next_ms - name.end_ms > BREAK_MS:
-            last_ms = name.end_ms
-        if last_ms - (next_ms := name.end_ms) < LAST_MS:
-            names.append(name)
-    return names

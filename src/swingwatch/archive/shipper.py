@@ -7,7 +7,7 @@ import logging
 import math
 import time
 from collections import deque
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Callable, Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 
 from swingwatch.archive.backlog import SPANS_TOLD, Backlog, spans_text
@@ -15,6 +15,7 @@ from swingwatch.archive.batch import (
     AMBIENT,
     Batch,
     BatchName,
+    Contents,
     DamagedBatch,
     Mark,
     Traces,
@@ -23,7 +24,7 @@ from swingwatch.archive.batch import (
 from swingwatch.archive.limits import ITEMS_PER_MESSAGE, Allowance, backlog_ms
 from swingwatch.archive.links import AreaLinks
 from swingwatch.archive.messages import Done, Promise, Put, Refusal, Refused, Reply, encode
-from swingwatch.archive.packer import Packer
+from swingwatch.archive.packer import Packer, filed_spans
 from swingwatch.archive.placement import COPIES_TO_ACKNOWLEDGE, homes, writable_stores
 from swingwatch.archive.ranges import Ranges
 from swingwatch.archive.reader import PageReader, in_time_order
@@ -31,7 +32,7 @@ from swingwatch.archive.spans import AREA_LANE, Claim, Span, in_seconds, joined,
 from swingwatch.archive.spool import BatchSpool
 from swingwatch.arrays import GOLDEN_RATIO, STEP_S
 from swingwatch.config import NodeContext
-from swingwatch.phasor.raw import RawRun
+from swingwatch.phasor.raw import RawRun, Ruling, ruled
 
 log = logging.getLogger(__name__)
 
@@ -90,20 +91,12 @@ class Shipper:
             Packer(self._area, len(context.node.streams)),
             BatchSpool(context.data_dir / "spool", settings),
         )
-        self._streams = len(context.node.streams)
-        self._ranges = Ranges(
-            self._spool.sizes,
-            self._streams,
-            self._unpacked,
-            self._spool.read_gaps(),
-            self._spool.read,
-        )
+        self._ranges = Ranges(self._spool.sizes, self._spool.read_gaps())
         rate = 0.9 * settings.area_bytes_per_s  # a store drops the link of an area that exceeds it
         self._allowances = {node.name: Allowance(rate, 2 * rate) for node in self._stores}
         self._work = {name: Allowance(MESSAGES_PER_S, MESSAGES_PER_S) for name in self._allowances}
         self._runs: list[RawRun] = []
-        self._marks: list[Mark] = []
-        self._withheld: list[RawRun] = []
+        self._notes: list[Ruling | Mark] = []
         # Given the frames that are only in memory. It says whether it has taken them.
         self.keep: Callable[[list[RawRun]], bool] = lambda _: True
         self._keeping: asyncio.TimerHandle | None = None
@@ -124,29 +117,16 @@ class Shipper:
         self._struggling = self._stopping = False
         self._spool_work, self._due = asyncio.Event(), asyncio.Event()
 
-    def add(self, run: RawRun) -> None:
-        if run.times_s:
-            self._runs.append(run)
-            self._inbox_bytes += len(run.frames)
-            self._keep_soon()
+    def add(self, *entries: RawRun | Ruling) -> None:
+        for entry in entries:
+            if isinstance(entry, Ruling):
+                self._notes.append(entry)
+            elif entry.times_s:
+                self._runs.append(entry)
+                self._inbox_bytes += len(entry.frames)
+                self._keep_soon()
         if self._inbox_bytes > INBOX_BYTES:  # each stream bounds what it gives at once
             self.ship_early()
-
-    def withhold(self, runs: list[RawRun]) -> None:
-        """All the frames that were read and will be added later. No range covers them yet."""
-        self._withheld = runs
-        if runs:
-            self._keep_soon()
-
-    def has_acknowledged(self, run: RawRun) -> bool:
-        return self._ranges.has_acknowledged(run)
-
-    def _unpacked(self) -> list[RawRun]:
-        return self._runs + self._withheld + self._packer.held
-
-    def _as_left(self) -> list[RawRun]:
-        """The withheld frames, as quarantined: no later process can confirm their configuration."""
-        return [run.as_unread() for run in self._withheld]
 
     def _keep_soon(self) -> None:
         if self._loop and not self._keeping:
@@ -154,7 +134,7 @@ class Shipper:
 
     def _keep(self) -> None:
         self._keeping = None
-        runs = self._runs + self._as_left() + self._packer.held
+        runs = self._runs + self._packer.held
         runs += [run for batch in self._unsent() for run in contents_of(batch).runs]
         if runs and not self.keep(runs):
             self._keep_soon()
@@ -175,7 +155,7 @@ class Shipper:
         of those times, so they are not acknowledged."""
         since_s = time.time() - self._backlog_ms / 1000
         timely = [r for r in runs if (r.arrival_s if r.quarantined else min(r.times_s)) > since_s]
-        for batch in Packer(self._area).pack_apart(timely):
+        for batch in Packer(self._area, 0).pack(timely, []):
             self._take_on(batch, time.monotonic())
 
     def mark(
@@ -188,14 +168,14 @@ class Shipper:
         was_quiet: bool = False,
     ) -> None:
         whole_s, ahead_s = (None, 0.0) if fit_age_s is None else (int(fit_age_s), fit_age_s % 1)
-        self._marks.append(
+        self._notes.append(
             Mark(window_end, version, arrival_cutoff_s, estimator, whole_s, was_quiet, ahead_s)
         )
 
     def mark_ambient(
         self, end: int, arrival_cutoff_s: float, estimator: int, traces: tuple[Traces, ...]
     ) -> None:
-        self._marks.append(Mark(end, AMBIENT, arrival_cutoff_s, estimator, traces=traces))
+        self._notes.append(Mark(end, AMBIENT, arrival_cutoff_s, estimator, traces=traces))
 
     async def run(self, collect: Callable[[], object] = lambda: None) -> None:
         """Ships once a window, calling `collect` first so that the newest frames go along."""
@@ -231,24 +211,17 @@ class Shipper:
         self._due.set()
 
     def ship(self) -> None:
-        # A mark tells an audit that the frames which had arrived by then are stored.
-        since_s = min((r.arrival_s for r in self._withheld if not r.is_unread), default=math.inf)
-        runs, marks = self._runs, [m for m in self._marks if m.arrival_cutoff_s < since_s]
-        self._marks = [mark for mark in self._marks if mark.arrival_cutoff_s >= since_s]
-        self._runs, self._inbox_bytes = [], 0
+        runs, notes = self._runs, self._notes
+        self._runs, self._notes, self._inbox_bytes = [], [], 0
         if self._keeping:
             self._keeping.cancel()
             self._keeping = None
         self._struggling = bool(self._shipments)
         self._links.urgent = self._struggling or len(self._links.up) < COPIES_TO_ACKNOWLEDGE
-        has_unread = any(run.is_unread for run in runs)
-        for batch in self._packer.pack(runs, marks):
+        for batch in self._packer.pack(runs, notes):
             self._take_on(batch, time.monotonic())
-            if has_unread:
-                self._ranges.expect_unread(batch)
-        self._follow_streams(runs)
         self._send()
-        if self._withheld or self._packer.held or self._unsent():
+        if self._packer.held or self._unsent():
             self._keep_soon()
         if self._struggling or self._spool.sizes:
             self._shed_memory()
@@ -299,16 +272,18 @@ class Shipper:
         span = (max(0, math.floor(start_s * 1000)), math.ceil(end_s * 1000))
         give_up_s = time.monotonic() + end_s - start_s
         self._links.dial(self._links.stores[name] for name in self._homes)
-        spooled = [name for name in self._spool.sizes if name.end_ms > span[0]]
+        spooled, found = [n for n in self._spool.sizes if n.end_ms > span[0]], Contents([], [])
         for batch in await self._spool.load(spooled):
             with contextlib.suppress(DamagedBatch):
-                yield in_time_order(contents_of(batch).runs, start_s, end_s)
+                found.extend(contents_of(batch))
+        yield in_time_order(ruled(found.runs, found.rulings), start_s, end_s)
         reader = PageReader(self._links, self._area)
         needed = min(COPIES_TO_ACKNOWLEDGE, len(self._homes))
         while True:
             await reader.read(span, lambda replies: len(replies) >= needed)
-            while runs := reader.take_part().runs:
-                yield in_time_order(runs, start_s, end_s)
+            while (part := reader.take_part()).runs:
+                found.rulings += part.rulings
+                yield in_time_order(ruled(part.runs, found.rulings), start_s, end_s)
                 await reader.read_on()
             if len(reader.copies.heard) >= needed or time.monotonic() > give_up_s:
                 return
@@ -316,7 +291,6 @@ class Shipper:
 
     async def _hand_over(self) -> None:
         """On an orderly stop, what is in memory goes to the stores. The spool takes the rest."""
-        self._runs, self._withheld = self._runs + self._as_left(), []
         self.ship()
         give_up_s = time.monotonic() + HAND_OVER_S
         while self._shipments and self._links.up and time.monotonic() < give_up_s:
@@ -325,15 +299,7 @@ class Shipper:
 
     def _take_on(self, batch: Batch, since_s: float) -> None:
         self._shipments[next(self._links.ids)] = _Shipment(batch, since_s)
-        self._ranges.expect(batch)
-
-    def _follow_streams(self, runs: list[RawRun]) -> None:
-        names = {shipment.batch.name for shipment in self._shipments.values()}
-        self._ranges.note_drops(lambda name: name in names or name in self._spool.sizes)
-        self._ranges.follow(runs, self._packer.ends_ms(), self._withheld)
-        if self._links.are_independent(self._links.up) and (due := self._ranges.take_due()):
-            self._recent.append(due)
-            self._promise(self._links.up)
+        self._ranges.expect(batch.name)
 
     def _send(self) -> None:
         """New samples first, and on each link only as fast as it carries them."""
@@ -413,11 +379,14 @@ class Shipper:
                 self._too_old.add(shipment.batch.name)
         if self._links.are_independent(shipment.synced):
             self._finish(reply.id)
-            self._recent.append(self._ranges.stored(shipment.batch))
+            unpacked = filed_spans(self._runs + self._packer.held)
+            self._recent.append(self._ranges.stored(shipment.batch, unpacked))
             self._promise(shipment.synced)
         elif self._links.are_independent(shipment.out_of_time):
             self._finish(reply.id)
-            self._note_dropped([shipment.batch.name])
+            if contents_of(shipment.batch).runs:  # a ruling on absurd stamps is no loss
+                self._note_dropped([shipment.batch.name])
+            self._ranges.forget(shipment.batch.name)
 
     def _finish(self, number: int) -> None:
         name = self._shipments.pop(number).batch.name
@@ -473,9 +442,7 @@ class Shipper:
             overdue_s = math.inf if stopping else time.monotonic() - SPOOL_AFTER_S
             overdue = [s.batch for s in self._shipments.values() if s.since_s < overdue_s]
             if unsaved := [batch for batch in overdue if batch.name not in spool.sizes]:
-                saved = spool.sizes.keys() | {batch.name for batch in unsaved}
-                gaps = self._ranges.unsaved(saved) if self._streams > 1 else []
-                dropped = await spool.save(unsaved, gaps)
+                dropped = await spool.save(unsaved, self._ranges.lost)
                 self._note_dropped(dropped)
                 self._shipments = {
                     number: shipment
@@ -517,7 +484,9 @@ class Shipper:
         yield from (n for n in names if n.end_ms < since_ms and n not in self._too_old)
         yield from (n for n in names if n in self._too_old)
 
-    def _note_dropped(self, names: Iterable[BatchName]) -> None:
+    def _note_dropped(self, names: Collection[BatchName]) -> None:
+        for name in names:
+            self._ranges.forget(name, [(name.start_ms, name.end_ms)])
         if spans := merged((name.start_ms, name.end_ms) for name in names):
             log.error("samples were dropped, unacknowledged: %s", spans_text(in_seconds(spans)))
             self._dropped_ms += sum(end - start for start, end in without(spans, self._dropped))

@@ -13,7 +13,7 @@ import msgspec
 
 from swingwatch.archive.batch import Batch, BatchName, DamagedBatch, verify
 from swingwatch.archive.limits import room_bytes
-from swingwatch.archive.spans import Span
+from swingwatch.archive.spans import Span, merged
 from swingwatch.config import ArchiveSettings
 from swingwatch.files import make_private, open_private
 
@@ -60,7 +60,7 @@ class BatchSpool:
     async def save(self, batches: list[Batch], gaps: list[Span]) -> set[BatchName]:
         """Makes room first, by dropping the oldest. Returns what it dropped.
 
-        `gaps` are the times of the frames that the next process will not find here.
+        `gaps` are the spans of earlier drops, which the next process must not acknowledge.
         """
         sizes, dropped = {batch.name: len(batch.blob) for batch in batches}, set[BatchName]()
         try:
@@ -74,6 +74,7 @@ class BatchSpool:
                 dropped.add(name)
                 excess -= size
             sizes = {name: size for name, size in sizes.items() if name not in dropped}
+            gaps = merged(gaps + [(name.start_ms, name.end_ms) for name in dropped])
             await self.remove(dropped)
             await asyncio.to_thread(self._write, [b for b in batches if b.name in sizes], gaps)
         except OSError as error:
@@ -86,7 +87,7 @@ class BatchSpool:
 
     async def load(self, names: list[BatchName]) -> list[Batch]:
         """Those that are still readable."""
-        return await asyncio.to_thread(self.read, names) if names else []
+        return await asyncio.to_thread(self._read, names) if names else []
 
     def is_lost(self, name: BatchName) -> bool:
         return time.monotonic() > self._give_up_s.get(name, math.inf)
@@ -120,8 +121,7 @@ class BatchSpool:
             with open(self._path(batch.name), "wb", opener=open_private) as file:
                 file.write(batch.blob)
 
-    def read(self, names: list[BatchName]) -> list[Batch]:
-        """As `load`, but it blocks, so it is for an area's start."""
+    def _read(self, names: list[BatchName]) -> list[Batch]:
         batches = []
         for name in names:
             try:

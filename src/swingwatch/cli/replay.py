@@ -42,7 +42,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--quarantined",
         action="store_true",
-        help="instead, the frames of that span that had absurd timestamps or no configuration",
+        help="instead, the frames of that span that had absurd timestamps",
     )
 
 
@@ -56,18 +56,18 @@ def run(options: argparse.Namespace) -> None:
 
 async def _replay(context: NodeContext, options: argparse.Namespace) -> None:
     area, from_s, to_s = options.area, options.from_s, options.to_s
-    frames, repeats, unread = 0, _Repeats(), set[str]()
+    frames, oddities = 0, _Oddities()
 
     async def counted(archive: Archive, last_s: float) -> AsyncGenerator[RawRun]:
         nonlocal frames
         first_s = None
-        replay = archive.replay(area, from_s, to_s, options.quarantined, unread.add)
+        replay = archive.replay(area, from_s, to_s, options.quarantined)
         async with aclosing(replay) as runs:
             with tqdm(unit=" s of samples", leave=False, disable=None) as bar:
                 async for raw in runs:
                     first_s = first_s or raw.arrival_s
                     frames += len(raw.times_s)
-                    repeats.note(raw)
+                    oddities.note(raw)
                     bar.total = max(1, round(last_s - first_s) + 1)
                     bar.update(max(0, min(bar.total, round(raw.arrival_s - first_s)) - bar.n))
                     yield raw
@@ -95,35 +95,39 @@ async def _replay(context: NodeContext, options: argparse.Namespace) -> None:
             rest = f"; the rest is in {partial_name(options.out)}" if frames else ""
             raise UserError(f"{missing}{rest}") from None
         finally:
-            repeats.report()
-            for stream in sorted(unread):
-                log.warning(
-                    "stream %r sent frames that had to wait for a configuration: any that got "
-                    "none are not in the file, and --quarantined gives them",
-                    stream,
-                )
+            oddities.report()
     note_area(options.out, area)
     print(f"{frames} frames written to {options.out}", file=sys.stderr)
 
 
-class _Repeats:
-    """The times for which one stream has different frames. A replay gives them in a row."""
+class _Oddities:
+    """The spans in which a stream's frames are in doubt, or several have one time."""
+
+    DOUBTED = (
+        "has frames whose layout is in doubt, from %.3f to %.3f: "
+        "a .c37 file labels them, and a table leaves out the values that may be wrong"
+    )
+    REPEATED = (
+        "sent different frames for the same times, from %.3f to %.3f: "
+        "all are in the file, and its clock may have stepped back"
+    )
 
     def __init__(self) -> None:
         self._latest_s: dict[str, float] = {}
-        self._spans_s: dict[str, tuple[float, float]] = {}
+        self._spans_s: dict[tuple[str, str], tuple[float, float]] = {}
 
     def note(self, raw: RawRun) -> None:
         before_s = [self._latest_s.get(raw.stream), *raw.times_s[:-1]]
         self._latest_s[raw.stream] = raw.times_s[-1]
         again_s = [now for now, last in zip(raw.times_s, before_s, strict=True) if now == last]
-        if again_s and not raw.quarantined:
-            self._spans_s[raw.stream] = self._spans_s.get(raw.stream, again_s)[0], again_s[-1]
+        for what, times_s in (
+            (self.DOUBTED, raw.times_s * bool(raw.doubts)),
+            (self.REPEATED, again_s * bool(raw.configuration)),
+        ):
+            if times_s and not raw.quarantined:
+                key = raw.stream, what
+                self._spans_s[key] = self._spans_s.get(key, times_s)[0], times_s[-1]
 
     def report(self) -> None:
-        for stream, (first_s, last_s) in self._spans_s.items():
-            log.warning(
-                "stream %r sent different frames for the same times, from %.3f to %.3f: "
-                "all are in the file, and its clock may have stepped back",
-                *(stream, first_s, last_s),
-            )
+        for (stream, what), (first_s, last_s) in self._spans_s.items():
+            log.warning(f"stream %r {what}", stream, first_s, last_s)

@@ -1,7 +1,7 @@
 """An area's samples: from its sensors to its window, its fits and the stores."""
 
 import math
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
@@ -33,8 +33,6 @@ from swingwatch.nodes.area_unshipped import UnshippedFile
 from swingwatch.nodes.splitter import AreaStreams
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.clock import AGREEMENT_S, StreamsClock
-from swingwatch.phasor.raw import RawRun
-from swingwatch.phasor.unconfirmed import Doubt, Unconfirmed
 from swingwatch.protocol.area import Fitted
 from swingwatch.protocol.messages import (
     MAX_AILING,
@@ -64,9 +62,7 @@ class AreaSamples:
         self._now_s = now_s
         self.reader, self.shipper = AreaStreams(context), Shipper(context)
         self._buffer = SampleBuffer(keep_s=REVISABLE_S + FIT_SPAN_S + OLDEST_FIT_S)
-        self._unconfirmed: defaultdict[str, Unconfirmed] = defaultdict(Unconfirmed)
-        for stream in context.node.streams:
-            self._unconfirmed[stream.name] = Unconfirmed(stream.transport != "udp-listen")
+        self.reader.on_full = self.shipper.ship_early
         self._configured = {line.terminal for line in context.node.lines}
         trace, levels = context.data_dir / "ambient.trace", context.data_dir / "ambient.levels"
         unshipped = context.data_dir / "unshipped"
@@ -115,37 +111,15 @@ class AreaSamples:
             self._collected_at_s = self._fitted_until_s = 0.0
         # Audit picks runs by arrival time, so that must rise even if the clock steps back.
         self._collected_at_s = max(now_s, self._collected_at_s + 1e-6)
-        for run in self.reader.take(self._collected_at_s):
+        taken = self.reader.take(self._collected_at_s)
+        self.shipper.add(*taken.runs, *taken.rulings)
+        for run in taken.readable:
             self._streams_clock.add(run)
             self._buffer.add(run)
-            self._store(run)
             if not run.quarantined and min(run.times_s) < self._fitted_until_s:
                 self._note_late([t for t in run.times_s if t < self._fitted_until_s])
-        due = self.reader.take_unread(self._collected_at_s)
-        for stream, until_s in self.reader.take_confirmed_s().items():
-            self._quarantine(self._unconfirmed[stream].take_doubts(until_s, self._collected_at_s))
-            due += self._unconfirmed[stream].confirm(until_s)
-        for unconfirmed in self._unconfirmed.values():
-            due += unconfirmed.take_overdue(self._collected_at_s)
-        for run in due:
-            self.shipper.add(run)
-        waiting = [run for own in self._unconfirmed.values() for run in own.waiting]
-        for run in waiting:
-            # No range can wait for frames that came after it, so a copy is stored at once.
-            if run.arrival_s == self._collected_at_s and self.shipper.has_acknowledged(run):
-                self.shipper.add(run.as_unread())
-        self.shipper.withhold(waiting + self.reader.unread())
-
-    def _store(self, run: RawRun) -> None:
-        sure, doubts = self._unconfirmed[run.stream].add(run)
-        self._quarantine(doubts)
-        for each in sure:
-            self.shipper.add(each)
-
-    def _quarantine(self, doubts: list[Doubt]) -> None:
-        for doubt in doubts:
-            self._buffer.forget(doubt)
-            self.shipper.add(doubt.run.as_unread())
+        for run in taken.revised:
+            self._buffer.forget_doubted(run)
 
     async def reload(self, now_s: float) -> None:
         async for runs in self.shipper.reload(now_s - FIT_SPAN_S, now_s):

@@ -8,20 +8,22 @@ import asyncio
 import logging
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from functools import partial
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from swingwatch.config import NodeContext
 from swingwatch.net.links import Limits, Link, keep_linked, serve
+from swingwatch.nodes.splitter_unread import UnreadFile
 from swingwatch.phasor.codec.data import layout_of
-from swingwatch.phasor.codec.excerpt import Allotment
-from swingwatch.phasor.codec.framing import FrameSplitter
+from swingwatch.phasor.codec.excerpt import Allotment, Excerpt
 from swingwatch.phasor.ports import relayed_streams
-from swingwatch.phasor.streams import StreamLink, StreamReader
+from swingwatch.phasor.raw import RawRun, Ruling
+from swingwatch.phasor.streams import MAX_UNDRAINED_BYTES, StreamLink, StreamReader
 from swingwatch.phasor.transport import DatagramPorts
-from swingwatch.phasor.unread import UnreadFile
 
 log = logging.getLogger(__name__)
 
@@ -35,11 +37,9 @@ class Share(Struct, array_like=True):
     """What is new of one stream for one area."""
 
     stream: str
-    batches: list[tuple[bytes, bytes]]  # configuration, data frames
+    runs: list[RawRun]
+    rulings: list[Ruling]
     problems: list[str]
-    # Frames that got no configuration, if the whole stream is the area's.
-    unread: list[bytes] = msgspec.field(default_factory=list)
-    confirmed_s: float | None = None  # the stamp up to which the configuration has not changed
 
 
 class Splitter:
@@ -63,7 +63,7 @@ class Splitter:
                     self._areas.add(area)
                     link = StreamLink(stream, self._ports, partial(self._lacks_names, stream.name))
                     self._sources.setdefault(stream.name, link)
-        self._allotments: dict[str, Allotment] = {}
+        self._newest: dict[str, Allotment] = {}
 
     async def run(self) -> None:
         port, limits = self._context.node.port, {"area": AREA_LIMITS}
@@ -88,37 +88,48 @@ class Splitter:
 
     def _pass_on(self, source: StreamLink) -> None:
         source.read()
-        unread = source.unread.take(time.monotonic())
-        confirmed_s = source.take_confirmed_s()
+        runs, rulings = source.take()
         if owner := self._owners.get(source.name):
-            frames = [frame for run in unread for frame in FrameSplitter().feed(run.frames)]
-            batches = source.take_batches()
-            self._send(owner, Share(source.name, batches, source.problems(), frames, confirmed_s))
-        else:  # without their configuration, nobody can tell whose stations they hold
-            self._unread.add(b"".join(run.frames for run in unread))
-            self._divide(source, confirmed_s)
+            return self._send(owner, Share(source.name, runs, rulings, source.problems()))
+        # Without their configuration, nobody can tell whose stations frames hold.
+        self._unread.add(b"".join(run.frames for run in runs if run.is_unreadable))
+        runs = [replace(run, arrival_s=time.monotonic()) for run in runs]
+        earlier = [run for run in source.waiting.runs if not run.is_unreadable] if rulings else []
+        readable = source.waiting.add(runs, rulings).readable
+        given = {run.stretch: run.configuration for run in earlier + readable}
+        shares = defaultdict[str, Share](lambda: Share(source.name, [], [], []))
+        for run in readable:
+            for area, excerpt in self._excerpts(source.name, run.configuration):
+                frames, doubts = excerpt.frames(run.frames), _own(run.doubts, excerpt)
+                part = replace(run, configuration=excerpt.configuration, frames=frames)
+                shares[area].runs.append(replace(part, doubts=doubts))
+        for ruling in rulings:
+            if configuration := given.get(ruling.stretch):
+                for area, excerpt in self._excerpts(source.name, configuration):
+                    doubts = _own(ruling.doubts, excerpt)
+                    shares[area].rulings.append(replace(ruling, configuration=b"", doubts=doubts))
+        allotment, of_stream = self._newest.get(source.name), source.problems()
+        for area in self._links.keys() & self._wanted[source.name].keys():
+            own = allotment.problems[area] if allotment else []
+            self._send(
+                area, replace(shares[area], problems=of_stream + self._unread.problems + own)
+            )
+        return None
 
-    def _divide(self, source: StreamLink, confirmed_s: float | None) -> None:
-        name, allotment = source.name, self._allotments.get(source.name)
-        batches: dict[str, list[tuple[bytes, bytes]]] = defaultdict(list)
-        for configuration, frames in source.take_batches():
-            if not allotment or allotment.configuration != configuration:
-                allotment = self._allotments[name] = Allotment(configuration, self._wanted[name])
+    def _excerpts(self, stream: str, configuration: bytes) -> list[tuple[str, Excerpt]]:
+        allotment = self._newest.get(stream)
+        if not allotment or allotment.configuration != configuration:
+            allotment = Allotment(configuration, self._wanted[stream])
+            if configuration == self._sources[stream].configuration:
+                self._newest[stream] = allotment
                 stations = layout_of(configuration).configuration.stations
-                log.info("%s has the stations %s", name, [(s.name, s.idcode) for s in stations])
-            for area in self._links.keys() & allotment.excerpts.keys():
-                excerpt = allotment.excerpts[area]
-                batches[area].append((excerpt.configuration, excerpt.frames(frames)))
-        of_stream = source.problems() + self._unread.problems
-        for area in self._links.keys() & self._wanted[name].keys():
-            problems = of_stream + (allotment.problems[area] if allotment else [])
-            self._send(area, Share(name, batches[area], problems, [], confirmed_s))
+                log.info("%s has the stations %s", stream, [(s.name, s.idcode) for s in stations])
+        return [each for each in allotment.excerpts.items() if each[0] in self._links]
 
     def _send(self, area: str, share: Share) -> None:
         if link := self._links.get(area):
             told = self._told[area]
-            has_news = share.batches or share.unread or share.confirmed_s is not None
-            is_due = has_news or share.problems != told.get(share.stream)
+            is_due = share.runs or share.rulings or share.problems != told.get(share.stream)
             if is_due and link.send(msgspec.msgpack.encode(share)):
                 told[share.stream] = share.problems
 
@@ -132,6 +143,11 @@ class Splitter:
         del self._links[link.peer]
 
 
+def _own(doubts: bytes, excerpt: Excerpt) -> bytes:
+    own = bytes(doubts[place] for place in excerpt.places) if doubts else b""
+    return own if any(own) else b""
+
+
 class AreaStreams(StreamReader):
     """The area's side: its own connections, and its stations from its machine's splitter."""
 
@@ -140,6 +156,7 @@ class AreaStreams(StreamReader):
         splitters = [node for node in config.with_role("splitter") if node.machine == machine]
         relayed = relayed_streams(config.with_role("area")) if splitters else {}
         super().__init__(context.node.streams, {s.name for s in relayed.get(context.node.name, [])})
+        self.on_full: Callable[[], object] = lambda: None  # it should `take` what has come
         self._context, self._splitters = context, splitters if self.shared else []
         self._note_absence()
 
@@ -156,11 +173,9 @@ class AreaStreams(StreamReader):
         share = msgspec.msgpack.decode(payload, type=Share)
         if inbox := self.shared.get(share.stream):  # the two may differ while bundles are changed
             inbox.said = share.problems
-            inbox.unread.add(share.unread)
-            for batch in share.batches:
-                inbox.keep(*batch)
-            if share.confirmed_s is not None:
-                inbox.confirmed_s = share.confirmed_s
+            inbox.keep(share.runs, share.rulings)
+            if inbox.undrained_bytes > MAX_UNDRAINED_BYTES:
+                self.on_full()
 
     def link_down(self, link: Link) -> None:
         self._note_absence()

@@ -22,6 +22,7 @@ from swingwatch.estimator.turns import OLDEST_FIT_S, replay
 from swingwatch.offline.audit_traces import AREA_BYTES, MARK_S, AmbientAudit, Unrepeatable
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.framing import FrameError
+from swingwatch.phasor.raw import ruled
 from swingwatch.record import SAME_MODE_HZ, Mode, Record
 
 AREAS_AT_ONCE = 8
@@ -162,8 +163,7 @@ async def _participant(archive: Archive, area: int, record: Record) -> tuple[Par
         from_s = end - WINDOW_S - LEAD_S - OLDEST_FIT_S
         async with aclosing(archive.pages(area, from_s, end + MARK_S)) as pages:
             async for _, _, page in pages:
-                stored.runs += page.runs
-                stored.marks += page.marks
+                stored.extend(page)
                 if memory_bytes(stored) > AREA_BYTES:
                     raise Unrepeatable("it stored too much for that window to be read at once")
     except UnknownArea:
@@ -210,7 +210,8 @@ def _samples(
     if any(from_s < end_s - MARK_S and to_s > start_s for from_s, to_s in gaps):
         raise Unrepeatable("some of its samples are missing from the stores")
     cutoff_s = _mark(stored, *report).arrival_cutoff_s
-    arrived = [run for run in stored.runs if run.arrival_s <= cutoff_s]
+    rulings = [ruling for ruling in stored.rulings if ruling.arrival_s <= cutoff_s]
+    arrived = ruled((run for run in stored.runs if run.arrival_s <= cutoff_s), rulings)
     buffer = SampleBuffer(keep_s=2 * (end_s - start_s))
     try:
         for run in in_time_order(arrived, start_s, end_s):

@@ -1,21 +1,17 @@
-"""One stream's frames in, batches with the configuration that decodes them out. No sockets."""
+"""One stream's frames in, and its log out. No frame is held back, and there are no sockets."""
 
-import math
-from collections import deque
+import secrets
 from collections.abc import Callable
-from itertools import groupby
-from typing import Literal
+from itertools import count, groupby, zip_longest
 
-import numpy as np
+from msgspec.structs import replace
 
-from swingwatch.arrays import Flags
-from swingwatch.phasor.changes import changed_twice, edges, may_have_differed, outline
+from swingwatch.phasor.changes import edges, outline
 from swingwatch.phasor.codec.components import leaves_a_choice
 from swingwatch.phasor.codec.configuration import Configuration, is_map
-from swingwatch.phasor.codec.data import Layout, layout_of
+from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import (
     FIRST_FRAGMENT,
-    HEADER,
     LAST_FRAGMENT,
     MAX_FRAGMENTS,
     ONLY_FRAGMENT,
@@ -24,100 +20,80 @@ from swingwatch.phasor.codec.framing import (
     fragment_index,
     head_of,
     kind_of,
+    second_of,
 )
+from swingwatch.phasor.doubts import label_in
+from swingwatch.phasor.raw import UNCONFIRMED, UNREADABLE, RawRun, Ruling, new_run
 from swingwatch.phasor.requests import Requests
-from swingwatch.phasor.stamps import GAP_S, Stamps
-from swingwatch.phasor.unread import UnreadFrames
+from swingwatch.phasor.stamps import Stamps
+from swingwatch.phasor.stretches import Stretch, judge
 
-MAX_HELD_BYTES = 16 << 20  # waiting for a configuration: a minute of 9 kB frames at 30 a second
+STRETCH_S = 30  # of stamps, so that a ruling fits in a batch. One, while no configuration fits
+MAX_STRETCHES = 4096
+MAX_UNFIT_BYTES = 32 << 20  # kept to find their edges, once a configuration fits
 MAX_PASSED_OVER = 2  # CFG-2 frames in a row. Then the device is taken to have given up CFG-3
 
 
 class StreamDecoder:
-    """Never pairs a frame with a configuration that may be out of date.
+    """Gives out each frame at once with its doubts, and a ruling once a configuration has come.
 
-    Devices raise a station's change bit either for the minute before a change or for the minute
-    after it. So the layout may change at any break: an edge of any station's bit, a frame of
-    another size, or a gap that could hide an edge. After a break, data is held back until a
-    configuration frame has come. If that is the same as before, it vouches for all held frames.
-    If not, it vouches only for those that no break parts from the first frame after it.
-    An answer may be as old as its request, so it says nothing of the frames after a later break.
-    While a bit stays up, frames are given out at once, and `take_confirmed_s` vouches later.
-
-    A file that puts each configuration before its frames needs no such care, and turns
-    `heeds_change_bit` off. A capture cannot ask or wait, so it leaves `heeds_gaps` off. Where
-    `is_asked`, the first configuration is an answer, and not the sign of a change.
-    `lacks_names` says whether a CFG-2 has cut short a station's name that its reader needs.
+    A file that puts each configuration before its frames turns `heeds_change_bit` off. A capture
+    cannot ask or wait, so it leaves `heeds_gaps` off. `lacks_names` says whether a CFG-2 has cut
+    short a station's name that its reader needs.
     """
 
     def __init__(
         self,
+        stream: str = "",
         heeds_change_bit: bool = True,
         heeds_gaps: bool = False,
         is_asked: bool = True,
-        unread: UnreadFrames | None = None,
         lacks_names: Callable[[bytes], bool] = lambda _: False,
     ) -> None:
+        self._stream, self._is_asked, self._lacks_names = stream, is_asked, lacks_names
         self._heeds_change_bit, self._heeds_gaps = heeds_change_bit, heeds_gaps
-        self._is_asked, self._unread, self._lacks_names = is_asked, unread, lacks_names
-        self.wants_configuration = True
-        self.undecodable_frames = 0
+        self.configuration = self._map = b""
+        self.wants_configuration = True  # until it comes, frames are given out as unreadable
+        self.needs_cfg3 = False  # to settle which phasors to read, or whose a station is
         self.error = ""  # what was wrong with the last configuration frame
         self.requests = Requests()
-        self.frames_seen = 0
-        self.stale_answers = 0
-        self.needs_cfg3 = False  # to settle which phasors to read, or whose a station is
-        self._passed_over = 0
-        self._configuration = self._map = b""
+        self.frames_seen = self.stale_answers = self._passed_over = 0
         self._forms: dict[Kind, Configuration] = {}  # of the layout in use, as far as they came
         self._superseded: list[Configuration] = []  # the forms that another has contradicted
-        self._layout: Layout | None = None
-        self._bits: Flags = np.zeros(0, bool)  # each station's, in the last frame given out
-        self._stamps = Stamps(forgets=is_asked)
         self._fragments: list[bytes] = []
-        self._held: deque[bytes] = deque()
-        self._awaits_next = False  # whether the next frame decides about the held ones
-        self._holds_for_gap = False  # and for nothing else, so far
-        self._batches: list[tuple[bytes, bytes]] = []
-        self._last_given = b""  # frame, with the layout in use
-        self._confirmed_s: float | None = None
-        self._vouched_s: float | None = None  # confirmed once the held frames are given out
+        self._label = b""  # the doubts that a replay's file gives for the next frames
+        self._stamps = Stamps(forgets=is_asked)
+        self._frame_bytes, self._bits = 0, b""  # of the last frame
+        self._stretches: list[Stretch] = []  # since the last configuration
+        self._open: Stretch | None = None  # the next frame may join it
+        self._numbers = count(secrets.randbits(62) + 1)  # no other process will have the same
+        self._unfit_bytes = 0
+        self._is_interrupted = self._holds_for_gap = self._has_third = False
+        # The last configuration and when the new one was asked for, until the next frame has come.
+        self._change: tuple[bytes, int] | None = None
+        self._runs: list[RawRun] = []
+        self._rulings: list[Ruling] = []
 
     @property
     def announces_change(self) -> bool:
         """While a bit is up, that station's next change makes no edge."""
-        return bool(self._bits.any())
-
-    @property
-    def held_frames(self) -> int:
-        return len(self._held)
+        return 1 in self._bits
 
     @property
     def has_cfg3(self) -> bool:
-        return bool(self._layout) and kind_of(self._configuration) == Kind.CFG3
+        return bool(self.configuration) and kind_of(self.configuration) == Kind.CFG3
 
-    def doubt(self) -> None:
-        """Holds the next frames until a configuration has come."""
-        self.wants_configuration, self._holds_for_gap = True, False
+    def interrupt(self) -> None:
+        """Frames may have been lost, and a change with them."""
+        if self.frames_seen:
+            self._is_interrupted = True
+            self._doubt()
 
     def note_request(self, kind: Kind) -> None:
-        self.requests.add(kind, self.frames_seen, self._given_until_s())
+        self.requests.add(kind, self.frames_seen)
+        self._open = None
 
-    def take_confirmed_s(self) -> float | None:
-        """The stamp up to which a configuration frame has vouched, since the last call."""
-        confirmed_s, self._confirmed_s = self._confirmed_s, None
-        return confirmed_s
-
-    def _given_until_s(self) -> float:
-        layout, frame = self._layout, self._last_given
-        return layout.stamps_s(frame)[0] if layout and frame else -math.inf
-
-    def _give_out(self, layout: Layout, content: bytes) -> None:
-        self._batches.append((self._configuration + self._map, content))
-        self._last_given = content[-layout.frame_bytes :]
-
-    def feed(self, frames: list[bytes]) -> list[tuple[bytes, bytes]]:
-        """Returns (configuration, data frames) pairs, oldest first."""
+    def feed(self, frames: list[bytes]) -> tuple[list[RawRun], list[Ruling]]:
         for head, alike in groupby(frames, head_of):
             if (kind := kind_of(head)) == Kind.DATA:
                 self._on_data(list(alike))
@@ -125,72 +101,90 @@ class StreamDecoder:
                 for frame in alike:
                     self._on_fragment(frame)
                 self._map = b""
-            elif not self._heeds_gaps:  # a file's own map follows its configuration
-                self._map += b"".join(frame for frame in alike if is_map(frame))
-        batches, self._batches = self._batches, []
-        return batches
+            elif not self._heeds_gaps:  # a replay's file has its map and its doubts in headers
+                for frame in alike:
+                    self._map += frame if is_map(frame) else b""
+                    label = label_in(frame)
+                    self._label = self._label if label is None else label
+        given, self._runs, self._rulings = (self._runs, self._rulings), [], []
+        return given
 
     def _on_data(self, frames: list[bytes]) -> None:
-        self.frames_seen += len(frames)
-        layout = self._layout
-        if layout and self._awaits_next:
-            self._release_up_to(layout, frames[0])
-        while layout and frames and len(frames[0]) == layout.frame_bytes:
-            if not self.wants_configuration:
-                frames = frames[self._give_out_until_break(layout, frames) :]
-            elif self._holds_for_gap:
-                frames = frames[self._hold_until_return(layout, frames) :]
-            else:
-                break
-        if frames:
-            self._holds_for_gap = False
-            self._hold(frames)
+        layout = layout_of(self.configuration) if self.configuration else None
+        if layout and layout.frame_bytes != len(frames[0]):
+            layout = None
+        mapped = self.configuration + self._map if layout else b""
+        if self._label:
+            run = new_run(self._stream, mapped, frames)
+            self._runs.append(replace(run, doubts=self._label))
+            return
+        turns, rate = dict[int, bytes](), layout.configuration.rate if layout else 30
+        if layout and self._heeds_change_bit:
+            turns = edges(layout, b"".join(frames), self._bits)
+        placed = [self._place(frame, turns.get(at), rate) for at, frame in enumerate(frames)]
+        for (number, is_held, doubts), own in groupby(enumerate(frames), lambda f: placed[f[0]]):
+            alike = [frame for _, frame in own]
+            run = new_run(self._stream, mapped, alike)
+            stations = len(layout.configuration.stations) if layout else 1
+            run.stretch, run.doubts = number, bytes([UNREADABLE]) * stations if is_held else doubts
+            self._runs.append(run)
 
-    def _give_out_until_break(self, layout: Layout, frames: list[bytes]) -> int:
-        """Returns how many it has dealt with."""
-        content, sure = b"".join(frames), len(frames)
-        if self._heeds_change_bit and (turns := edges(layout, content, self._bits)[0]):
-            sure = turns[0]
-        gap = next((at for at in range(sure) if self._follow(layout, frames[at]) == "gap"), sure)
-        if gap:
-            self._give_out(layout, content[: gap * layout.frame_bytes])
-        if gap == len(frames):
-            return gap
-        self._holds_for_gap = gap < sure
-        self._hold(frames[gap : gap + 1])
-        return gap + 1
+    def _place(self, frame: bytes, bits: bytes | None, rate: int) -> tuple[int, bool, bytes]:
+        """Its stretch's number, whether that is held, and its doubts if it is not."""
+        # An edge right after a new configuration may be that of the change that it told.
+        second, before = second_of(frame), b"" if self._change and bits else self._bits
+        step = self._stamps.follow(second, rate, self._holds_for_gap) if self._heeds_gaps else ""
+        sign = "edge" if bits and self._bits else ""
+        if self._frame_bytes not in (0, len(frame)):
+            sign, self._bits = "size", b""
+        sign, self._is_interrupted = "gap" if self._is_interrupted else sign, False
+        self._frame_bytes, self._bits = len(frame), bits or self._bits
+        self._rule_on_change(is_cut_off=bool(sign) or step == "gap")
+        if sign:
+            self._doubt()
+        elif step == "gap":
+            self._holds_for_gap |= not self.wants_configuration
+            self.wants_configuration = True
+        elif step == "return" and self._holds_for_gap:
+            self._take_gap_back()
+        self.frames_seen += 1
+        if not self.wants_configuration and 1 not in self._bits:
+            return 0, False, b""
+        own = self._stretch_of(frame, "gap" if step == "gap" else sign, before)
+        return own.number, own.is_held, own.unconfirmed
 
-    def _hold_until_return(self, layout: Layout, frames: list[bytes]) -> int:
-        """If the stamps come back to where they left off, they were wrong, and there was no gap."""
-        for at, frame in enumerate(frames):
-            if self._follow(layout, frame) == "return":
-                self._hold(frames[: at + 1])
-                self._holds_for_gap = False
-                if not edges(layout, b"".join(self._held), self._bits)[0]:
-                    self.wants_configuration = False
-                    self._release(layout, 0)
-                return at + 1
-        self._hold(frames)
-        return len(frames)
+    def _stretch_of(self, frame: bytes, follows: str, bits_before: bytes) -> Stretch:
+        own, second, is_held = self._open, second_of(frame), self.wants_configuration
+        is_unfit = self._heeds_change_bit and not self._bits
+        seconds = (min(own.seconds[0], second), max(own.seconds[1], second)) if own else (0, 0)
+        is_long = seconds[1] - seconds[0] >= (1 if is_unfit else STRETCH_S)
+        if own and not follows and own.is_held == is_held and not is_long:
+            own.seconds = seconds
+        else:
+            known = next(self._numbers), self.frames_seen - 1, (second, second), len(frame)
+            own = self._open = Stretch(*known, self._bits, bits_before, follows, is_held)
+            self._stretches.append(own)
+        if is_unfit:
+            own.frames.append(frame)
+            self._unfit_bytes += len(frame)
+        while len(self._stretches) > MAX_STRETCHES or (
+            self._unfit_bytes > MAX_UNFIT_BYTES and len(self._stretches) > 1
+        ):
+            self._unfit_bytes -= sum(map(len, self._stretches.pop(0).frames))
+            self._has_third = True  # for all that is known now
+        return own
 
-    def _follow(self, layout: Layout, frame: bytes) -> Literal["gap", "return", ""]:
-        if not self._heeds_gaps:
-            return ""
-        return self._stamps.follow(
-            _second_of(frame), layout.configuration.rate, self._holds_for_gap
-        )
+    def _doubt(self) -> None:
+        self.wants_configuration, self._holds_for_gap = True, False
 
-    def _hold(self, frames: list[bytes]) -> None:
-        self.wants_configuration = True
-        if self._unread:
-            self._unread.add(frames)
-        if self._held and len(self._held[0]) != len(frames[0]):
-            self.undecodable_frames += len(self._held)
-            self._held.clear()
-        self._held += frames
-        while len(self._held) * len(frames[0]) > MAX_HELD_BYTES:
-            self._held.popleft()
-            self.undecodable_frames += 1
+    def _take_gap_back(self) -> None:
+        """The stamps have come back to where they left off, so they were wrong."""
+        self.wants_configuration = self._holds_for_gap = False
+        for each in self._stretches:
+            if each.is_held:
+                each.is_held, each.follows = False, ""
+                self._give_ruling(each, b"", each.unconfirmed, is_final=1 not in each.bits)
+        self._stretches, self._open = [each for each in self._stretches if 1 in each.bits], None
 
     def _on_fragment(self, frame: bytes) -> None:
         index = fragment_index(frame)
@@ -202,86 +196,110 @@ class StreamDecoder:
             self._fragments = []
 
     def _on_configuration(self, configuration: bytes) -> None:
-        asked_after, asked_at_s = self.requests.answer(kind := Kind(kind_of(configuration)))
+        asked = self.requests.answer(kind := Kind(kind_of(configuration)))
+        asked, self._open = self.frames_seen if asked is None else asked, None
         try:
-            layout = layout_of(configuration)
+            own = layout_of(configuration).configuration
         except FrameError as error:
             self.error = str(error)
-            self.doubt()
-            return
-        before, is_same = self._layout, self._is_same(configuration)
+            return self._doubt()
+        is_same = self._is_same(configuration)
         if not is_same and self._is_step_down(configuration):
             self._passed_over += 1
-            self.doubt()
-            return
+            return self._doubt()
         if kind == Kind.CFG3:
             self._passed_over = 0
-        if layout.configuration in self._superseded:  # it may have been overtaken, so ask once more
-            self._superseded = []
-            self.stale_answers += 1
-            self.doubt()
-            return
+        if own in self._superseded:  # it may have been overtaken, so ask once more
+            self._superseded, self.stale_answers = [], self.stale_answers + 1
+            return self._doubt()
         if not is_same and self._heeds_gaps and self._is_asked:
             self._superseded = list(self._forms.values())
-        if (vouched := self._first_break_since(layout, asked_after)) is not None:
+        bits = self._find_edges(configuration)
+        # An answer may be as old as its request, so it says nothing of what follows a later break.
+        if any(s.first_frame >= asked and (s.follows or s.is_torn) for s in self._stretches):
             self.stale_answers += 1
-            if before and is_same and vouched:
-                later = [self._held.pop() for _ in range(len(self._held) - vouched)]
-                self._release(before, 0)
-                self._held.extendleft(later)
-            self.doubt()
-            return
+            self._has_third |= not is_same and bool(self.configuration)
+            if is_same:
+                self._rule(self.configuration, asked, is_cut_off=True, is_stale=True)
+            return self._doubt()
+        self._forms = (self._forms if is_same else {}) | {kind: own}
+        return self._accept(configuration, asked, bits, is_same)
+
+    def _accept(self, configuration: bytes, asked: int, bits: bytes, is_same: bool) -> None:
         self.error, self.wants_configuration, self._holds_for_gap = "", False, False
-        self._stamps.vouch(_second_of(configuration))
-        self._forms = (self._forms if is_same else {}) | {kind: layout.configuration}
-        if before and is_same:  # a repeat is not stored again, and CFG-2 says less than CFG-3
-            if kind == Kind.CFG3 and layout.configuration != before.configuration:
-                self._use(configuration)
-            if not self._awaits_next:
-                self._release(layout, 0)
-            self._confirmed_s = min(asked_at_s, self._given_until_s())
-            return
-        if self._awaits_next or (self._held and len(self._held[0]) != layout.frame_bytes):
-            self._release(layout, len(self._held))
-        self._drop_if_a_change_may_hide(configuration)
-        self._last_given, self._confirmed_s = b"", None
-        self._vouched_s = self._held_until_s(layout, asked_after)
-        self._use(configuration)
-        if len(self._bits) != len(layout.configuration.stations):
-            self._bits = np.zeros(len(layout.configuration.stations), bool)
-        may_be_older = before.frame_bytes == layout.frame_bytes if before else not self._is_asked
-        if self._held and may_be_older and self._heeds_change_bit:
-            self._awaits_next = True
-        else:
-            self._release(layout, self._last_break(layout, list(self._held)))
+        if self._stretches and self._stretches[-1].is_held and self._stamps.second:
+            self._stamps.settle(self._stamps.second)
+        was_away = self._stamps.vouch(second_of(configuration)) or self._is_interrupted
+        self._is_interrupted, old = False, self.configuration
+        if not is_same:
+            self._rule_on_change(is_cut_off=True)
+        if not is_same or (kind_of(configuration) == Kind.CFG3 and not self.has_cfg3):
+            self.configuration = configuration  # CFG-2 says less than CFG-3
+            self.needs_cfg3 = self._says_too_little(configuration)
+        self._frame_bytes, self._bits = layout_of(configuration).frame_bytes, bits
+        if not is_same and self._heeds_change_bit:
+            self._change = old, asked
+            if was_away:
+                self._rule_on_change(is_cut_off=True)
+            elif not old:  # the first frames need not wait, and a capture may end here
+                self._rule(old, 0, is_cut_off=False, is_provisional=True)
+        elif not self._change:
+            self._rule(self.configuration if is_same else old, asked, is_cut_off=False)
 
-    def _held_until_s(self, layout: Layout, frames_seen: int | None) -> float | None:
-        """The stamp of the last held frame among so many. No later configuration says more of
-        those than the one that was asked for then, so they need not wait for another."""
-        later = 0 if frames_seen is None else self.frames_seen - frames_seen
-        return layout.stamps_s(self._held[-1 - later])[0] if later < len(self._held) else None
+    def _find_edges(self, configuration: bytes) -> bytes:
+        """In the frames that only this configuration fits. Returns the last frame's bits."""
+        layout, bits = layout_of(configuration), b""
+        for each in self._stretches:
+            if each.frames and each.frame_bytes == layout.frame_bytes:
+                turns = edges(layout, b"".join(each.frames), bits)
+                each.follows = each.follows or "edge" * (0 in turns and bool(bits))
+                each.is_torn, each.bits = any(turns), turns[max(turns)] if turns else bits
+            bits = each.bits if each.frame_bytes == layout.frame_bytes else b""
+        bits = self._bits or bits
+        fits = self._frame_bytes == layout.frame_bytes
+        return bits if fits and len(bits) == len(layout.configuration.stations) else b""
 
-    def _drop_if_a_change_may_hide(self, configuration: bytes) -> None:
-        """A station may have got this new layout amid the held frames, while its bit was up."""
-        if not (self._layout and self._held and self._heeds_change_bit):
-            return
-        layout = layout_of(configuration)
-        old, new = self._layout.configuration.stations, layout.configuration.stations
-        if len(old) != len(new):
-            return
-        # A rise announces one change. Only a device that cannot be asked has time for another.
-        twice = changed_twice(self._configuration, configuration)
-        is_comparable = not self._is_asked and kind_of(configuration) in self._forms
-        is_up = edges(layout, b"".join(self._held), self._bits)[1]
-        is_hidden = is_up & (self._bits | (twice & is_comparable))
-        if (is_hidden & may_have_differed(self._configuration, configuration)).any():
-            self._bits = is_up
-            self._stamps.settle(_second_of(self._held[-1]))
-            self._release(layout, len(self._held))
+    def _rule_on_change(self, is_cut_off: bool) -> None:
+        if self._change:
+            (old, asked), self._change = self._change, None
+            self._rule(old, asked, is_cut_off=is_cut_off)
 
-    def _use(self, configuration: bytes) -> None:
-        self._configuration, self._layout = configuration, layout_of(configuration)
-        self.needs_cfg3 = self._says_too_little(configuration)
+    def _rule(
+        self,
+        old: bytes,
+        asked: int,
+        *,
+        is_cut_off: bool,
+        is_stale: bool = False,
+        is_provisional: bool = False,
+    ) -> None:
+        new, stretches, kept = self.configuration, self._stretches, []
+        verdicts = judge(old, stretches, new, is_cut_off=is_cut_off, has_third=self._has_third)
+        for each, (configuration, doubts) in zip(stretches, verdicts, strict=True):
+            is_later = each.first_frame >= asked  # than the request, so it may have changed again
+            doubts, given = _worst(each.doubts, doubts), configuration if each.is_held else b""
+            if is_later and is_stale:
+                kept.append(each)
+            elif is_provisional:
+                kept.append(each)
+                if configuration:
+                    unconfirmed = bytes([UNCONFIRMED]) * len(each.bits)
+                    self._give_ruling(each, given, _worst(doubts, unconfirmed), is_final=False)
+            elif is_later and 1 in each.bits and configuration == new:
+                kept.append(each)
+                each.is_held, each.doubts, each.given = False, doubts, given or each.given
+                self._give_ruling(
+                    each, each.given, _worst(doubts, each.unconfirmed), is_final=False
+                )
+            elif configuration:
+                doubts = _worst(doubts, each.unconfirmed if is_later else b"")
+                self._give_ruling(each, given or each.given, doubts, is_final=True)
+        self._stretches, self._has_third = kept, self._has_third and (is_stale or is_provisional)
+        self._unfit_bytes = sum(len(frame) for each in kept for frame in each.frames)
+
+    def _give_ruling(self, own: Stretch, given: bytes, doubts: bytes, is_final: bool) -> None:
+        doubts = doubts if any(doubts) else b""
+        self._rulings.append(Ruling(own.number, own.seconds, given, doubts, is_final))
 
     def _says_too_little(self, configuration: bytes) -> bool:
         stations = layout_of(configuration).configuration.stations
@@ -298,52 +316,11 @@ class StreamDecoder:
 
     def _is_same(self, configuration: bytes) -> bool:
         """Whether it describes the layout in use. Some devices send both CFG-2 and CFG-3."""
-        own = layout_of(configuration).configuration
-        if own in self._forms.values():
+        if layout_of(configuration).configuration in self._forms.values():
             return True
         if kind_of(configuration) in self._forms or self.wants_configuration:
             return False
-        return _outline(configuration) == _outline(self._configuration)
-
-    def _first_break_since(self, layout: Layout, frames_seen: int | None) -> int | None:
-        """The place of the first held frame that follows both a break and so many frames."""
-        if frames_seen is None or not self._held or self._awaits_next:
-            return None
-        first = frames_seen - self.frames_seen + len(self._held)
-        breaks = [0] if self._layout else []
-        if len(self._held[0]) == layout.frame_bytes:
-            breaks += filter(None, self._breaks(layout, list(self._held)))
-        return min((at for at in breaks if at >= first), default=None)
-
-    def _release_up_to(self, layout: Layout, following: bytes) -> None:
-        fits = len(following) == layout.frame_bytes
-        frames = [*self._held, following]
-        self._release(layout, self._last_break(layout, frames) if fits else len(self._held))
-
-    def _last_break(self, layout: Layout, frames: list[bytes]) -> int:
-        return max(self._breaks(layout, frames), default=0)
-
-    def _breaks(self, layout: Layout, frames: list[bytes]) -> list[int]:
-        bits = np.resize(self._bits, len(layout.configuration.stations))
-        steps_s = np.diff([_second_of(frame) for frame in frames])
-        gaps = np.flatnonzero((np.abs(steps_s) > GAP_S) & self._heeds_gaps) + 1
-        return [*edges(layout, b"".join(frames), bits)[0], *gaps.tolist()]
-
-    def _release(self, layout: Layout, doubtful: int) -> None:
-        """Gives out the held frames, but for the first `doubtful`."""
-        held, self._held, self._awaits_next = list(self._held), deque(), False
-        vouched_s, self._vouched_s = self._vouched_s, None
-        sure = [frame for frame in held[doubtful:] if len(frame) == layout.frame_bytes]
-        self.undecodable_frames += len(held) - len(sure)
-        if self._unread:
-            self._unread.discard(sure)
-        if sure:
-            content = b"".join(sure)
-            self._bits = edges(layout, content, self._bits)[1]
-            self._stamps.settle(_second_of(sure[-1]))
-            self._give_out(layout, content)
-            if vouched_s is not None:
-                self._confirmed_s = vouched_s
+        return _outline(configuration) == _outline(self.configuration)
 
 
 def _outline(configuration: bytes) -> object:
@@ -351,5 +328,5 @@ def _outline(configuration: bytes) -> object:
     return own.rate, own.time_base, list(map(outline, own.stations))
 
 
-def _second_of(frame: bytes) -> int:
-    return int(HEADER.unpack_from(frame)[4])
+def _worst(doubts: bytes, others: bytes) -> bytes:
+    return bytes(map(max, zip_longest(doubts, others, fillvalue=0)))

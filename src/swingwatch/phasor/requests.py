@@ -1,6 +1,5 @@
 """The requests for a stream's configuration that may still be answered."""
 
-import math
 import time
 from collections import defaultdict, deque
 
@@ -18,20 +17,19 @@ class Requests:
 
     def __init__(self) -> None:
         self.awaited: set[Kind] = set()  # asked for since the last answer
-        self._sent: dict[Kind, deque[tuple[float, int, float]]] = defaultdict(deque)
+        self._sent: dict[Kind, deque[tuple[float, int]]] = defaultdict(deque)
 
-    def add(self, kind: Kind, frames_seen: int, stamp_s: float = -math.inf) -> None:
+    def add(self, kind: Kind, frames_seen: int) -> None:
         self.awaited.add(kind)
         if len(self._sent[kind]) == MAX_REQUESTS:
             self._sent[kind].popleft()
-        self._sent[kind].append((time.monotonic(), frames_seen, stamp_s))
+        self._sent[kind].append((time.monotonic(), frames_seen))
 
-    def answer(self, kind: Kind) -> tuple[int | None, float]:
-        """How many data frames had come when it was asked for, and the stamp that they had reached.
-        None and infinity if it came unasked."""
+    def answer(self, kind: Kind) -> int | None:
+        """How many data frames had come when it was asked for. None if it came unasked."""
         self.awaited.clear()
         while self._sent[kind]:
-            sent_at, frames_seen, stamp_s = self._sent[kind].popleft()
+            sent_at, frames_seen = self._sent[kind].popleft()
             if time.monotonic() - sent_at < ANSWERED_WITHIN_S:
-                return frames_seen, stamp_s
-        return None, math.inf
+                return frames_seen
+        return None

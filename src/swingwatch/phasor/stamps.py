@@ -70,7 +70,9 @@ class Stamps:
         ahead = (p for p in self._left if p[0] + self._counted_s - p[1] > second)
         self._left = deque(ahead, MAX_JUMPS)
 
-    def vouch(self, second: int) -> None:
-        """A configuration with this stamp has come."""
-        if self.second and 0 < second - self.second < STRAY_S:
+    def vouch(self, second: int) -> bool:
+        """A configuration with this stamp has come. Says whether a gap lies before it."""
+        step = second - (self.second or second)
+        if 0 < step < STRAY_S:
             self.second = second
+        return GAP_S < step < STRAY_S

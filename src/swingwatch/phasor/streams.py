@@ -7,6 +7,11 @@ import time
 from collections.abc import Callable, Collection
 from contextlib import ExitStack, suppress
 from functools import partial
+from itertools import groupby
+from operator import attrgetter
+from typing import NamedTuple, TypeVar
+
+from msgspec.structs import replace
 
 from swingwatch.config import Stream
 from swingwatch.phasor.clock import JUMP_FRAMES, ClockCheck
@@ -16,7 +21,7 @@ from swingwatch.phasor.codec.framing import Command, FrameSplitter, Kind, encode
 from swingwatch.phasor.decoder import StreamDecoder
 from swingwatch.phasor.delivery import Delivery, DeliveryMeter
 from swingwatch.phasor.ports import listen_port
-from swingwatch.phasor.raw import RawRun
+from swingwatch.phasor.raw import UNCONFIRMED, RawRun, Ruling, joined
 from swingwatch.phasor.transport import (
     Address,
     DatagramPort,
@@ -26,7 +31,7 @@ from swingwatch.phasor.transport import (
     read_connection,
     resolve,
 )
-from swingwatch.phasor.unread import UnreadFrames
+from swingwatch.phasor.waiting import Waiting
 
 SILENCE_S = 5.0  # without a data frame for this long, a stream is connected afresh
 ANSWER_S = 1.0  # before the configuration is asked for again. It doubles each time
@@ -39,8 +44,17 @@ CFG3_AGAIN_S = 30.0  # after those, over UDP
 POLL_S = 0.05  # during a handshake; and for UDP, where the kernel drops what does not fit
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.1, 2.0
 TROUBLE_SHOWN_S = 60.0
-MAX_UNDRAINED_BYTES = 16 << 20
+MAX_UNDRAINED_BYTES = 64 << 20
+KERNEL_BYTES = 500_000  # a stream is read by the time it has sent so much, lest TCP hold it up
 ANSWERS = {Command.SEND_CFG2: Kind.CFG2, Command.SEND_CFG3: Kind.CFG3}
+Entry = TypeVar("Entry", RawRun, Ruling)
+
+
+class Taken(NamedTuple):
+    runs: list[RawRun]  # every frame, to be stored
+    rulings: list[Ruling]  # and so are these
+    readable: list[RawRun]  # the runs that can now enter the windows
+    revised: list[RawRun]  # those that have, and may now be in more doubt
 
 
 class StreamReader:
@@ -70,42 +84,43 @@ class StreamReader:
             self._ports.close()
 
     def drain(self, now_s: float) -> list[RawRun]:
-        """Everything that has come since the last call. Never blocks."""
+        """What has become readable since the last call. Never blocks."""
         self.read()
-        return self.take(now_s)
+        return self.take(now_s).readable
 
     def read(self) -> None:
         for link in self._links:
             link.read()
 
-    def take(self, now_s: float) -> list[RawRun]:
+    def take(self, now_s: float) -> Taken:
         """What has been read, as having arrived by that time."""
-        batches = [
-            (inbox.name, configuration + self._maps[inbox.name], frames)
-            for inbox in self._inboxes
-            for configuration, frames in inbox.take_batches()
-        ]
-        runs = self._clock.stamp(batches, now_s)
-        for run in runs:
+        taken, rulings = Taken([], [], [], []), dict[str, list[Ruling]]()
+        for inbox in self._inboxes:
+            runs, own = inbox.take()
+            taken.runs.extend(self._mapped(inbox, run) for run in runs)
+            rulings[inbox.name] = [replace(self._mapped(inbox, r), arrival_s=now_s) for r in own]
+        taken.runs[:] = self._clock.stamp(taken.runs, now_s)
+        by_stream = {name: list(own) for name, own in groupby(taken.runs, attrgetter("stream"))}
+        for inbox in self._inboxes:
+            outcome = inbox.waiting.add(by_stream.get(inbox.name, []), rulings[inbox.name])
+            taken.rulings.extend(rulings[inbox.name])
+            taken.readable.extend(outcome.readable)
+            taken.revised.extend(outcome.revised)
+            if any(max(run.doubts, default=0) > UNCONFIRMED for run in outcome.settled):
+                inbox.troubles["frames with a doubtful layout were not read"] = time.monotonic()
+        for run in taken.readable:
             self.meters[run.stream].add(run)
-        return runs
+        return taken
+
+    def _mapped(self, inbox: "Inbox", entry: Entry) -> Entry:
+        """The map is stored with each configuration, so that replays read as this area did."""
+        own = entry.configuration
+        return replace(entry, configuration=own and own + self._maps[inbox.name])
 
     def waiting_stamps_s(self) -> dict[str, list[float]]:
         """The last stamps of each stream that has frames for `drain`."""
         self.read()
         return {i.name: s for i in self._inboxes if (s := i.last_stamps_s())}
-
-    def take_unread(self, now_s: float) -> list[RawRun]:
-        """After `drain`: frames that still have no configuration, which are only to be stored."""
-        return [run for inbox in self._inboxes for run in inbox.unread.take(now_s)]
-
-    def unread(self) -> list[RawRun]:
-        """After `take_unread`: the frames that may still get their configuration in time."""
-        return [run for inbox in self._inboxes for run in inbox.unread.waiting()]
-
-    def take_confirmed_s(self) -> dict[str, float]:
-        """After `drain`: the stamps up to which streams have just confirmed their configuration."""
-        return {i.name: s for i in self._inboxes if (s := i.take_confirmed_s()) is not None}
 
     def problems(self) -> list[str]:
         found = [f"{inbox.name}: {text}" for inbox in self._inboxes for text in inbox.problems()]
@@ -118,38 +133,33 @@ class StreamReader:
 
 
 class Inbox:
-    """One stream's (configuration, data frames) that have not been asked for yet."""
+    """One stream's log, as far as it has not been asked for yet."""
 
     def __init__(self, name: str) -> None:
-        self.name = name
+        self.name, self.waiting = name, Waiting()
         self.said: list[str] = []  # its problems, as told by whoever fills it
-        self.unread = UnreadFrames(name)
-        self.confirmed_s: float | None = None
-        self._batches: list[tuple[bytes, bytes]] = []
-        self._undrained_bytes = 0
+        self.troubles: dict[str, float] = {}  # and when each was last seen
+        self.undrained_bytes = 0
+        self._runs: list[RawRun] = []
+        self._rulings: list[Ruling] = []
 
-    def keep(self, configuration: bytes, content: bytes) -> None:
-        if self._undrained_bytes <= 2 * MAX_UNDRAINED_BYTES:
-            self._undrained_bytes += len(content)
-            self._batches.append((configuration, content))
+    def keep(self, runs: list[RawRun], rulings: list[Ruling]) -> None:
+        self.undrained_bytes += sum(len(run.frames) for run in runs)
+        self._runs += runs
+        self._rulings += rulings
 
     def last_stamps_s(self) -> list[float]:
-        stamps_s = []
-        for configuration, content in self._batches[-JUMP_FRAMES:]:
-            layout = layout_of(configuration)
-            stamps_s += layout.stamps_s(content[-JUMP_FRAMES * layout.frame_bytes :])
-        return stamps_s[-JUMP_FRAMES:]
+        runs = (run for run in self._runs[-JUMP_FRAMES:] if not run.is_unreadable)
+        return [time_s for run in runs for time_s in run.times_s[-JUMP_FRAMES:]][-JUMP_FRAMES:]
 
-    def take_batches(self) -> list[tuple[bytes, bytes]]:
-        batches, self._batches, self._undrained_bytes = self._batches, [], 0
-        return batches
-
-    def take_confirmed_s(self) -> float | None:
-        confirmed_s, self.confirmed_s = self.confirmed_s, None
-        return confirmed_s
+    def take(self) -> tuple[list[RawRun], list[Ruling]]:
+        taken = joined(self._runs), self._rulings
+        self._runs, self._rulings, self.undrained_bytes = [], [], 0
+        return taken
 
     def problems(self) -> list[str]:
-        return self.said
+        recent = time.monotonic() - TROUBLE_SHOWN_S
+        return [text for text, seen_at in self.troubles.items() if seen_at > recent] + self.said
 
 
 class StreamLink(Inbox):
@@ -174,7 +184,10 @@ class StreamLink(Inbox):
         self._route_checked_at = 0.0
         self._other_idcode: int | None = None
         self._heard_at = self._received_at = 0.0  # data that could be read; any frame of its own
-        self._troubles: dict[str, float] = {}
+
+    @property
+    def configuration(self) -> bytes:
+        return self._decoder.configuration
 
     async def keep_connected(self) -> None:
         retry_s = FIRST_RETRY_S
@@ -190,7 +203,7 @@ class StreamLink(Inbox):
             await asyncio.sleep(retry_s)
 
     def read(self) -> None:
-        if self._undrained_bytes > MAX_UNDRAINED_BYTES:
+        if self.undrained_bytes > MAX_UNDRAINED_BYTES:
             return
         was_configured = not self._decoder.wants_configuration
         was_announced = self._decoder.announces_change
@@ -209,8 +222,7 @@ class StreamLink(Inbox):
             self._attention.set()
 
     def problems(self) -> list[str]:
-        recent = time.monotonic() - TROUBLE_SHOWN_S
-        found = [trouble for trouble, seen_at in self._troubles.items() if seen_at > recent]
+        found = super().problems()
         if self._outage:
             found.append(self._outage)
         elif self._decoder.wants_configuration:
@@ -245,6 +257,7 @@ class StreamLink(Inbox):
             while not self._decoder.wants_configuration:
                 # Each wake costs, and `read` notices a silence for as long as anyone drains.
                 idle_s = ASK_AGAIN_S if self._decoder.announces_change else 4 * SILENCE_S
+                idle_s = min(idle_s, self._filling_s())
                 await self._wait(POLL_S if self._port or self._outage else idle_s)
                 is_awaited = ANSWERS[self._request()] in self._decoder.requests.awaited
                 pause_s = UNANSWERED_S if is_awaited else ASK_AGAIN_S
@@ -254,6 +267,10 @@ class StreamLink(Inbox):
                 elif self._may_get_cfg3() and time.monotonic() > cfg3_asked_at + CFG3_AGAIN_S:
                     cfg3_asked_at = time.monotonic()
                     self._send(Command.SEND_CFG3)
+
+    def _filling_s(self) -> float:
+        layout = layout_of(self._decoder.configuration)
+        return KERNEL_BYTES / (layout.frame_bytes * max(layout.configuration.rate, 1))
 
     def _may_get_cfg3(self) -> bool:
         return self._decoder.needs_cfg3 and self._stream.transport == "udp"
@@ -333,7 +350,7 @@ class StreamLink(Inbox):
     def _silence(self) -> str:
         if self._decoder.error:
             return f"its configuration cannot be read: {self._decoder.error}"
-        if self._decoder.held_frames:
+        if self._decoder.wants_configuration and self._decoder.frames_seen:
             return "it sends data, but no configuration that fits it"
         if self._other_idcode is not None:
             return f"the device there sends idcode {self._other_idcode}"
@@ -341,26 +358,23 @@ class StreamLink(Inbox):
 
     def _on_bytes(self, splitter: FrameSplitter, received: bytes) -> None:
         decoder = self._decoder
-        skipped, undecodable = splitter.skipped_bytes, decoder.undecodable_frames
+        skipped = splitter.skipped_bytes
         frames = splitter.feed(received)
         own = [frame for frame in frames if idcode_of(frame) == self._stream.idcode]
         if frames and not own:
             self._other_idcode = idcode_of(frames[0])
         if own:
             if self._port and time.monotonic() - self._received_at > SILENCE_S:
-                decoder.doubt()  # it may have come back with another layout
+                decoder.interrupt()
             self._received_at = time.monotonic()
-        for configuration, content in decoder.feed(own):
+        runs, rulings = decoder.feed(own)
+        self.keep(runs, rulings)
+        if rulings or not all(run.is_unreadable for run in runs):
             self._heard_at, self._outage, self._other_idcode = time.monotonic(), "", None
-            self.keep(configuration, content)
-        if (confirmed_s := decoder.take_confirmed_s()) is not None:
-            self.confirmed_s = confirmed_s
         if decoder.has_cfg3:
             self._cfg3_tries = CFG3_TRIES[self._stream.transport]
         if splitter.skipped_bytes > skipped:
-            self._troubles["damaged frames were skipped"] = time.monotonic()
-        if decoder.undecodable_frames > undecodable:
-            self._troubles["frames that fit no configuration were dropped"] = time.monotonic()
+            self.troubles["damaged frames were skipped"] = time.monotonic()
 
     def _send(self, command: Command) -> None:
         frame = encode_command(self._stream.idcode, command, int(time.time()))
@@ -381,7 +395,7 @@ class StreamLink(Inbox):
     def _new_decoder(self) -> StreamDecoder:
         is_asked = self._stream.transport != "udp-listen"
         return StreamDecoder(
-            heeds_gaps=True, is_asked=is_asked, unread=self.unread, lacks_names=self._lacks_names
+            self.name, heeds_gaps=True, is_asked=is_asked, lacks_names=self._lacks_names
         )
 
 

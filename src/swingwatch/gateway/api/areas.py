@@ -67,8 +67,8 @@ async def samples(
     quarantined: Annotated[int, Meta(ge=0, le=1)] = 0,
 ) -> object:
     """Up to 24 h of raw samples in [from, to): C37.118 frames, CSV, or COMTRADE in a zip file.
-    The header Swingwatch-Unread-Streams names streams whose frames may be left out for lack of a
-    configuration. `quarantined=1` gives those instead, and the frames with absurd timestamps."""
+    The header Swingwatch-Unread-Streams names streams with frames whose layout is in doubt.
+    `quarantined=1` gives the frames with absurd timestamps instead."""
     check_span(from_, to, LONGEST_EXPORT_S)
     if quarantined and format != "c37":
         raise Problem(400, "quarantined frames have no place in time, so the format must be c37")

@@ -11,7 +11,6 @@ from support import pmu
 from support.archive import eventually, open_rig
 
 from swingwatch.archive.batch import Mark
-from swingwatch.cli.audit import _lines
 from swingwatch.estimator.area.ambient.pairs import partners
 from swingwatch.estimator.area.ambient.trace import PIECE_S
 from swingwatch.estimator.area.conditioning import condition
@@ -24,6 +23,8 @@ from swingwatch.nodes.area_ambient import PIECES_A_BASELINE, AreaAmbient
 from swingwatch.nodes.area_samples import AreaSamples
 from swingwatch.offline.audit import Estimate, audit_record, compare
 from swingwatch.phasor.buffer import SampleBuffer
+from swingwatch.phasor.raw import UNCONFIRMED, UNREADABLE, Ruling
+from swingwatch.phasor.streams import Taken
 from swingwatch.protocol.messages import Subject
 from swingwatch.record import Window
 
@@ -80,7 +81,7 @@ async def test_each_version_is_recomputed_from_the_samples_that_it_used(tmp_path
         assert not (await audit_record(rig.archive, first, without=[0])).conclusive
 
 
-async def test_cl60_a_record_whose_frames_were_quarantined_is_not_called_different(
+async def test_cl60_a_record_whose_frames_were_in_doubt_is_recomputed_as_it_was_read(
     tmp_path, monkeypatch
 ):
     async with open_rig(tmp_path, monkeypatch, AREAS) as rig:
@@ -94,13 +95,15 @@ async def test_cl60_a_record_whose_frames_were_quarantined_is_not_called_differe
             buffer.add(unconfirmed := ringdown(rig, area, 18, 28))
             fits[area] = Participant(fit_window(buffer.samples(end - 28, end)))
             shipper.add(sure)
-            shipper.add(unconfirmed.as_unread())
+            shipper.add(replace(unconfirmed, doubts=bytes([UNCONFIRMED]), stretch=7))
+            later_s = unconfirmed.arrival_s + 1
+            shipper.add(Ruling(7, (end - 10, end), b"", bytes([UNREADABLE]), True, later_s))
             shipper.mark(end, 1, unconfirmed.arrival_s, ESTIMATOR)
             await rig.deliver(area)
             await eventually(lambda area=area: rig.ranges(area))
         record = solve_in_process("window", range(AREAS), 1, fits).as_record(Window(end - 20, end))
-        report = "\n".join(_lines(await audit_record(rig.archive, record)))
-    assert "quarantined" in report and "cannot be judged" in report and "DIFFERS" not in report
+        audit = await audit_record(rig.archive, record)
+    assert audit.modes and audit.agrees and audit.areas_replayed == AREAS
 
 
 @pytest.mark.parametrize("age_s", [2, 2.4], ids=["of a fit", "of a draft"])
@@ -150,7 +153,9 @@ async def test_live_areas_fit_ahead_and_refit_as_their_window_did(tmp_path, monk
         for number in range(AREAS):
             area = AreaSamples(rig.context(f"area-{number}"), lambda fit: fit)
             area.shipper, inbox = rig.shipper(number), []
-            area.reader.take = lambda at_s, inbox=inbox: [replace(inbox.pop(), arrival_s=at_s)]
+            area.reader.take = lambda at_s, inbox=inbox: Taken(
+                runs := [replace(inbox.pop(), arrival_s=at_s)], [], runs, []
+            )
             run, from_s = ringdown(rig, number, 0, 32, rate=rate), 0
             for end in ends:
                 inbox.append(run.between(from_s, from_s := end - 0.11))

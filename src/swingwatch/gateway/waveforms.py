@@ -115,6 +115,8 @@ class WaveformReader:
         try:
             async with aclosing(self._archive.replay(read.area, from_s, to_s)) as replay:
                 async for run in replay:
+                    if run.is_unreadable:
+                        continue
                     runs.append(run)
                     size_bytes += len(run.frames)
                     if (stream := (run.stream, run.configuration)) not in streams:

@@ -23,10 +23,9 @@ from swingwatch.phasor.quality import (
     station_states,
     usual_noise_hz,
 )
-from swingwatch.phasor.raw import RawRun
+from swingwatch.phasor.raw import SCALE_IN_DOUBT, UNREADABLE, RawRun
 from swingwatch.phasor.resample import first_index
 from swingwatch.phasor.track import SensorKey, Track, renames
-from swingwatch.phasor.unconfirmed import Doubt
 from swingwatch.resampling import reach_s, resample
 
 MAX_CONFIGURATIONS = 4  # kept for one stream
@@ -65,7 +64,7 @@ class SampleBuffer:
         would be old by the time its window closed, and would pass for current."""
         if run.frames and max(run.times_s) > run.arrival_s + EARLY_S:
             run = run.between(-math.inf, run.arrival_s + EARLY_S)
-        if run.quarantined or not run.frames:
+        if run.quarantined or run.is_unreadable or not run.frames:
             return
         layout = layout_of(run.configuration)
         feed = self._feeds.get(run.stream) or self._feeds.setdefault(run.stream, _Feed(layout))
@@ -77,11 +76,14 @@ class SampleBuffer:
             feed.layout, feed.newest_s, feed.arrival_s = layout, newest_s, run.arrival_s
         if _has_usable_rate(layout):
             self._track(feed, layout).add(run.frames)
+        self.forget_doubted(run)
 
-    def forget(self, doubt: Doubt) -> None:
-        feed, layout = self._feeds.get(doubt.run.stream), layout_of(doubt.run.configuration)
-        if feed and (track := feed.tracks.get(layout.configuration)):
-            track.forget(doubt.run.times_s, doubt.power, doubt.frequency)
+    def forget_doubted(self, run: RawRun) -> None:
+        """Drops the values that may have been read with a wrong layout."""
+        if max(run.doubts, default=0) >= SCALE_IN_DOUBT and (feed := self._feeds.get(run.stream)):
+            track, levels = feed.tracks.get(layout_of(run.configuration).configuration), run.levels
+            if track:
+                track.forget(run.times_s, levels >= SCALE_IN_DOUBT, levels >= UNREADABLE)
 
     def samples(self, start_s: float, end_s: float) -> Floats:
         """[sensor, sample] in absolute Hz at RATE_HZ, NaN where missing or flagged.

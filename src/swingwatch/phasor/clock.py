@@ -2,12 +2,10 @@
 
 import math
 from collections.abc import Mapping, Sequence
-from itertools import groupby
 
 import numpy as np
+from msgspec.structs import replace
 
-from swingwatch.arrays import Flags
-from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.raw import RawRun
 
 ABSURD_S = 900.0
@@ -75,23 +73,14 @@ class ClockCheck:
         self._accepted_s: dict[str, float] = {}
         self._quarantines: dict[str, tuple[float, float]] = {}  # when, and the offset
 
-    def stamp(self, batches: list[tuple[str, bytes, bytes]], now_s: float) -> list[RawRun]:
-        """Turns (stream, configuration, frames) into runs."""
+    def stamp(self, runs: list[RawRun], now_s: float) -> list[RawRun]:
+        """Gives them their arrival, and sets apart the frames whose stamps cannot be right."""
         self._now_s = now_s
-        joined = [
-            (stream, configuration, b"".join(batch[2] for batch in alike))
-            for (stream, configuration), alike in groupby(batches, lambda batch: batch[:2])
-        ]
-        times = [layout_of(configuration).stamps_s(frames) for _, configuration, frames in joined]
-        for (stream, *_), times_s in zip(joined, times, strict=True):
-            self._offsets_s[stream] = times_s[-1] - now_s
-            if abs(self._offsets_s[stream]) <= AGREEMENT_S:
+        for run in runs:
+            self._offsets_s[run.stream] = run.times_s[-1] - now_s
+            if abs(self._offsets_s[run.stream]) <= AGREEMENT_S:
                 self._vouched_at_s = now_s
-        return [
-            run
-            for batch, times_s in zip(joined, times, strict=True)
-            for run in self._runs(*batch, times_s)
-        ]
+        return [part for run in runs for part in self._parts(replace(run, arrival_s=now_s))]
 
     def problems(self) -> list[str]:
         quarantined = {
@@ -106,13 +95,12 @@ class ClockCheck:
             if not -AGREEMENT_S <= offset_s <= EARLY_S
         ]
 
-    def _runs(
-        self, stream: str, configuration: bytes, frames: bytes, stamps_s: list[float]
-    ) -> list[RawRun]:
+    def _parts(self, run: RawRun) -> list[RawRun]:
+        stream, stamps_s = run.stream, run.times_s
         earliest_s, latest_s = self._plausible_span_s()
         if earliest_s <= min(stamps_s) and max(stamps_s) <= latest_s:
             self._accepted_s[stream] = stamps_s[-1]
-            return [RawRun(stream, configuration, self._now_s, frames, stamps_s)]
+            return [run]
         times_s = np.array(stamps_s)
         absurd = (times_s < earliest_s) | (times_s > latest_s)
         if not any(abs(offset_s) < AGREEMENT_S / 2 for offset_s in self._offsets_s.values()):
@@ -122,14 +110,9 @@ class ClockCheck:
             self._accepted_s[stream] = float(times_s[~absurd][-1])
         if absurd.any():
             self._quarantines[stream] = self._now_s, float(times_s[absurd][-1]) - self._now_s
-        rows = np.frombuffer(frames, np.uint8).reshape(len(times_s), -1)
-
-        def run(chosen: Flags, quarantined: bool) -> RawRun:
-            content, times = rows[chosen].tobytes(), times_s[chosen].tolist()
-            return RawRun(stream, configuration, self._now_s, content, times, quarantined)
-
+        sound, stray = (run.only(np.flatnonzero(own).tolist()) for own in (~absurd, absurd))
         # The newest frame comes last, as it tells the stream's time.
-        parts = [run(~absurd, False), run(absurd, True)][:: 1 if absurd[-1] else -1]
+        parts = [sound, replace(stray, quarantined=True)][:: 1 if absurd[-1] else -1]
         return [part for part in parts if part.frames]
 
     def _plausible_span_s(self) -> tuple[float, float]:

@@ -15,6 +15,7 @@ from swingwatch.arrays import Floats, Ints
 from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import idcode_of
+from swingwatch.phasor.doubts import labelled
 from swingwatch.phasor.names import spreadsheet_text
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.readers.frames import FrameStore, station_names
@@ -44,16 +45,16 @@ class FrameCopy:
 
     def encode(self, run: RawRun) -> bytes:
         if not run.configuration:
-            return run.frames
+            return labelled(run)
         configuration = layout_of(run.configuration).configuration
         idcode = idcode_of(run.configuration)
         is_first = self._first.setdefault(configuration, run.stream) == run.stream
         twin = "" if is_first and idcode not in self._shared_idcodes else run.stream
         before, self._current[idcode] = self._current.get(idcode, ("", None)), (twin, configuration)
         if before == (twin, configuration):
-            return run.frames
+            return labelled(run)
         header = b"" if before[0] == twin else twin_header(idcode, twin)
-        return header + run.configuration + run.frames
+        return header + run.configuration + labelled(run)
 
 
 def as_csv(store: FrameStore, shared_idcodes: Collection[int] = ()) -> Iterator[Piece]:

@@ -109,7 +109,7 @@ class Excerpt:
     def __init__(self, configuration: bytes, places: Sequence[int]) -> None:
         """`places` are the stations' places in the configuration. There must be one at least."""
         layout = layout_of(configuration)
-        self.configuration = keep_stations(configuration, places)
+        self.configuration, self.places = keep_stations(configuration, places), places
         sizes = (WORD_BYTES * block_words(station) for station in layout.configuration.stations)
         edges = list(accumulate(sizes, initial=HEADER.size))
         self._blocks = [slice(edges[place], edges[place + 1]) for place in places]

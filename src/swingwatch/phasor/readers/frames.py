@@ -14,19 +14,12 @@ import numpy as np
 from swingwatch.arrays import Flags, Floats, Ints, Readings
 from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import Layout, layout_of
-from swingwatch.phasor.codec.framing import (
-    FIRST_FRAGMENT,
-    MAX_FRAGMENTS,
-    ONLY_FRAGMENT,
-    FrameSplitter,
-    Kind,
-    fragment_index,
-    idcode_of,
-    kind_of,
-)
+from swingwatch.phasor.codec.framing import FrameSplitter, idcode_of
 from swingwatch.phasor.codec.proposal import DRAFTED_FRAMES, stream_signals
 from swingwatch.phasor.decoder import StreamDecoder
+from swingwatch.phasor.doubts import blanked
 from swingwatch.phasor.frequency import MAX_STREAM_RATE, MIN_RATE
+from swingwatch.phasor.raw import UNCONFIRMED
 from swingwatch.phasor.readers.scratch import Scratch
 from swingwatch.phasor.readers.source import (
     BadFile,
@@ -34,11 +27,12 @@ from swingwatch.phasor.readers.source import (
     SensorSource,
     open_binary,
 )
-from swingwatch.phasor.readers.timeline import moment, stretches
+from swingwatch.phasor.readers.timeline import stretches
 from swingwatch.phasor.signal_map import SignalMap
 from swingwatch.phasor.track import SensorKey, Track, renames, sensor_keys
 from swingwatch.phasor.twins import twin_named
 from swingwatch.phasor.validity import SampleFault, faults
+from swingwatch.phasor.waiting import settled_runs
 
 READ_BYTES = 1 << 16
 MAX_STREAMS = 2000  # counting each configuration of a stream
@@ -118,18 +112,13 @@ def sources_of(
     heeds_change_bit: bool,
 ) -> list[SensorSource]:
     """`arrivals` are (sender, frames) in the order of sending."""
-    decoders: dict[str, StreamDecoder] = defaultdict(lambda: StreamDecoder(heeds_change_bit))
-    store = FrameStore(scratch)
-    openings: dict[str, list[bytes]] = defaultdict(list)
-    for sender, frames in arrivals:
-        for idcode, alike in groupby(frames, idcode_of):
-            decoder, own = decoders[stream := f"{sender}/{idcode}"], list(alike)
-            if heeds_change_bit and not decoder.frames_seen:
-                own = _with_first_frame_vouched_for(own, openings[stream])
-            for batch in decoder.feed(own):
-                store.add(stream, *batch)
+    store, decoders, lost = FrameStore(scratch), dict[str, StreamDecoder](), 0
+    for run in settled_runs(arrivals, decoders, heeds_change_bit):
+        if max(run.doubts, default=0) > UNCONFIRMED:
+            lost += len(run.times_s)
+        if not run.is_unreadable:
+            store.add(run.stream, run.configuration, blanked(run))
     stored = list(store.parts.values())
-    lost = sum(decoder.undecodable_frames + decoder.held_frames for decoder in decoders.values())
     if not stored:
         errors = [decoder.error for decoder in decoders.values() if decoder.error]
         raise BadFile(
@@ -138,16 +127,12 @@ def sources_of(
             if lost
             else "it holds no C37.118 data frames"
         )
-    for stream, last in {part.stream: part for part in stored}.items():
-        if held := decoders[stream].held_frames:
-            lost -= held
-            log.warning(
-                "%s: left out the %d data frames of idcode %d after %s: their size or their change"
-                " bit shows a new configuration, which was not captured",
-                *(name, held, last.layout.configuration.idcode, moment(last.times_s[-1])),
-            )
     if lost:
-        log.warning("%s: left out %d data frames that came without their configuration", name, lost)
+        log.warning(
+            "%s: left out all or part of %d data frames whose layout is in doubt: their size or"
+            " their change bit shows a configuration that was not captured",
+            *(name, lost),
+        )
     usable = [p for p in stored if MIN_RATE <= p.layout.configuration.rate <= MAX_STREAM_RATE]
     slow = f"rate is outside {MIN_RATE} to {MAX_STREAM_RATE} frames a second"
     if not usable:
@@ -164,23 +149,6 @@ def sources_of(
         layouts[part.stream].append(sensor_keys(part.layout))
     renamed = {stream: renames(own) for stream, own in layouts.items()}
     return [_FrameSource(name, part, not heeds_change_bit, renamed[part.stream]) for part in usable]
-
-
-def _with_first_frame_vouched_for(frames: list[bytes], opening: list[bytes]) -> list[bytes]:
-    """Repeats the configuration after the first data frame, whose change bit is no sign of a break.
-
-    `opening` keeps the last configuration's fragments from one call to the next.
-    """
-    for at, frame in enumerate(frames):
-        if kind_of(frame) == Kind.DATA:
-            return [*frames[: at + 1], *opening, *frames[at + 1 :]]
-        if (
-            fragment_index(frame) in (ONLY_FRAGMENT, FIRST_FRAGMENT)
-            or len(opening) == MAX_FRAGMENTS
-        ):
-            opening.clear()
-        opening.append(frame)
-    return frames
 
 
 class _FrameSource(SensorSource):

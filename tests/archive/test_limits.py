@@ -2,7 +2,9 @@
 
 import asyncio
 import os
+import shutil
 import time
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -13,6 +15,7 @@ from swingwatch.archive.backlog import Backlog
 from swingwatch.archive.batch import Contents, make_batch
 from swingwatch.archive.limits import PMU_BYTES_PER_S, needed_bytes, shares_bytes
 from swingwatch.archive.messages import Done, Put
+from swingwatch.archive.shipper import Shipper
 from swingwatch.archive.spool import BatchSpool
 from swingwatch.cluster.readiness import _unready
 from swingwatch.config import ArchiveSettings
@@ -98,3 +101,48 @@ async def test_an_area_that_floods_a_store_waits_for_its_turn(rig, monkeypatch):
             put = Put(make_batch(1, at_ms, at_ms + 1, [], contents).blob)
             assert isinstance(await liar.ask("store-0", put, 30), Done)
         assert asyncio.get_running_loop().time() - began_s > 0.9
+
+
+async def test_a_drop_is_told_again_after_a_restart_and_is_never_acknowledged(rig):
+    rig.config.archive.spool_bytes = 50_000
+    rig.feed(0, 100)
+    await eventually(lambda: rig.shipper().ship() or rig.shipper().backlog().dropped)
+    await rig.stop("area-0")
+    ((from_s, to_s),) = map(rig.relative, rig.shipper().backlog().dropped)
+    rig.start()
+    await rig.settled()
+    await rig.deliver()
+    await eventually(lambda: shows(rig, [(to_s, 100)]))
+    assert from_s == 0
+
+
+async def shows(rig, expected):
+    return await rig.ranges() == expected
+
+
+async def test_an_orderly_stop_stores_the_frames_that_were_not_collected_yet(rig):
+    rig.start()
+    await rig.settled()
+    area, uncollected = Shipper(rig.context("area-0")), []
+    rig._tasks["area-0"] = asyncio.create_task(area.run(lambda: area.add(*uncollected)))
+    await eventually(lambda: len(area._links.up) == 3)
+    uncollected.append(rig.run_of(0, 2))
+    await rig.stop("area-0")
+    await rig.deliver()
+    assert await rig.replayed(0, 2) == rig.frames(0, 2)
+
+
+async def test_a_spool_that_release_0_6_0_wrote_is_stored_whole(rig):
+    """Its stream b ran 2 s late, and c sent a second of frames with no configuration."""
+    rig.origin_s = 1_790_000_000
+    rig.skipped_s = rig.origin_s + 60 - time.time()
+    shutil.copytree(Path(__file__).with_name("area-0.6.0"), rig.context("area-0").data_dir)
+    rig.start()
+    await rig.settled()
+    await rig.deliver()
+    await eventually(lambda: shows(rig, [(-2, 4)]))
+    span, config = (0, rig.origin_s - 2, rig.origin_s + 6), pmu.configuration(1)
+    runs = [run for kind in (False, True) async for run in rig.archive.replay(*span, kind)]
+    for stream, sent in {"a": (0, 6), "b": (-2, 4), "c": (2, 3)}.items():
+        found = b"".join(run.frames for run in runs if run.stream == stream)
+        assert found == pmu.frames(config, *sent, rig.origin_s)

@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 from swingwatch.archive.backlog import SPANS_TOLD, Backlog, spans_text
 from swingwatch.archive.batch import (
     AMBIENT,
+    SLOT_MS,
     Batch,
     BatchName,
     Contents,
@@ -87,10 +88,8 @@ class Shipper:
         self._stores = writable_stores(context.config)
         self._homes = [node.name for node in homes(self._area, self._stores)]
         self._links = AreaLinks(context, unsent_bytes=1 << 19, unasked=self._heard)
-        self._packer, self._spool = (
-            Packer(self._area, len(context.node.streams)),
-            BatchSpool(context.data_dir / "spool", settings),
-        )
+        self._packer = Packer(self._area, len(context.node.streams))
+        self._spool = BatchSpool(context.data_dir / "spool", settings)
         self._ranges = Ranges(self._spool.sizes, self._spool.read_gaps())
         rate = 0.9 * settings.area_bytes_per_s  # a store drops the link of an area that exceeds it
         self._allowances = {node.name: Allowance(rate, 2 * rate) for node in self._stores}
@@ -114,6 +113,8 @@ class Shipper:
         self._refusals: dict[str, Refusal] = {}
         self._dropped: list[Span] = []  # the newest
         self._dropped_ms, self._dropped_at_s = 0, -math.inf
+        if oldest := next(iter(self._spool.sizes), None):  # the last process may have told nobody
+            self._tell_dropped([s for s in self._ranges.lost if s[1] > oldest.start_ms - SLOT_MS])
         self._struggling = self._stopping = False
         self._spool_work, self._due = asyncio.Event(), asyncio.Event()
 
@@ -196,6 +197,7 @@ class Shipper:
                 collect()
                 self.ship()
         except asyncio.CancelledError:
+            collect()
             await self._hand_over()
             raise
         finally:
@@ -487,7 +489,10 @@ class Shipper:
     def _note_dropped(self, names: Collection[BatchName]) -> None:
         for name in names:
             self._ranges.forget(name, [(name.start_ms, name.end_ms)])
-        if spans := merged((name.start_ms, name.end_ms) for name in names):
+        self._tell_dropped(merged((name.start_ms, name.end_ms) for name in names))
+
+    def _tell_dropped(self, spans: list[Span]) -> None:
+        if spans:
             log.error("samples were dropped, unacknowledged: %s", spans_text(in_seconds(spans)))
             self._dropped_ms += sum(end - start for start, end in without(spans, self._dropped))
             self._dropped = merged(self._dropped + spans)[-SPANS_TOLD:]

@@ -241,6 +241,10 @@ class Store:
 
     def _fetch(self, link: Link, request: messages.Fetch) -> Reply:
         blobs, size = [], 0
+        if (
+            link.role == "area" and link.unsent_bytes() > FETCH_BYTES // 2
+        ):  # it asks, and does not read
+            return Refused("busy")
         for name in request.names:
             batch = self.disk.samples.get(name)
             blobs.append(batch.blob if batch else b"")

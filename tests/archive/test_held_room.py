@@ -125,7 +125,7 @@ async def test_a_store_whose_list_of_holds_is_damaged_deletes_nothing(rig, monke
     monkeypatch.setattr(Repairer, "_copy_holds", copy_late)
     rig.start(name)
     disk = rig.stores[name].disk
-    await eventually(lambda: disk.first_slot and disk.clock.surely_past_s() is not None)
+    await eventually(lambda: disk.first_slot and any(p.latest for p in rig.stores[name].peers.all))
     await disk.expire()
     assert len(rig.held(name)) == EVENTS
     is_late = False

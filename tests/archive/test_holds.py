@@ -36,7 +36,7 @@ async def test_only_the_held_span_of_the_named_areas_outlives_the_retention(rig)
     await fill(rig, areas=(0, 1))
     await retain(rig, "event", 3, 4.5, [0])
     await retain(rig, "event", 4, 5.5, [0])
-    rig.skipped_s = TWO_DAYS_S
+    rig.pass_time(TWO_DAYS_S)
     await until_each_home_holds(rig, 3)
     await until_each_home_holds(rig, 0, area=1)
     await rig.stop()
@@ -54,7 +54,7 @@ async def test_a_store_that_missed_the_hold_or_lost_its_disk_gets_its_copy_back(
     await fill(rig)
     await rig.stop(away)
     await retain(rig, "event", 3, 5.5)
-    rig.skipped_s = TWO_DAYS_S
+    rig.pass_time(TWO_DAYS_S)
     await eventually(lambda: len(rig.held(wiped)) == 3)
     await rig.wipe(wiped)
     rig.start(away, wiped)
@@ -67,7 +67,7 @@ async def test_over_budget_the_lowest_rank_goes_first_and_then_the_oldest(rig):
     rig.config.archive.held_bytes = round(2.5 * batch_bytes)
     for second, rank in [(1, 1), (3, 0), (5, 0), (7, 0)]:
         await retain(rig, f"event-{second}", second, second + 0.5, None, rank)
-    rig.skipped_s = TWO_DAYS_S
+    rig.pass_time(TWO_DAYS_S)
     await until_each_home_holds(rig, 2)
     await retain(rig, "event-3", 3, 3.5)
     assert await rig.retained() == {"event-1", "event-7"}
@@ -86,7 +86,7 @@ async def test_a_crash_between_the_two_files_of_a_trim_loses_nothing(rig, monkey
     await retain(rig, "event", 3, 5.5)
     with monkeypatch.context() as crashing:
         crashing.setattr(Slots, "replace", swap_only_the_log)
-        rig.skipped_s = TWO_DAYS_S
+        rig.pass_time(TWO_DAYS_S)
         await eventually(
             lambda: all(rig.stores[home].disk.samples in swapped for home in rig.homes())
         )

@@ -31,7 +31,7 @@ async def test_reads_that_fail_on_all_stores_for_a_while_destroy_nothing(rig, mo
         failing.setattr(os, "pread", fail)
         with pytest.raises(MissingSpans):
             await rig.replayed(0, 5)
-        rig.skipped_s = 48 * 3600
+        rig.pass_time(48 * 3600)
         await eventually(lambda: all(disk.held_usage for disk in disks))
         failing.setattr(Path, "read_bytes", fail)
         assert not any(store.disk.sealed.get("records-1") for store in rig.stores.values())

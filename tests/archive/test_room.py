@@ -6,8 +6,6 @@ import resource
 import pytest
 from support.archive import eventually, open_rig
 
-from swingwatch.archive.store.clock import StoreClock
-
 DAY_S = 24 * 3600
 
 
@@ -24,11 +22,11 @@ async def test_samples_last_a_full_day_from_their_acknowledgement_and_then_go(ri
     rig.start()
     await rig.store(0, 2)
     await rig.archive.put_sealed("records-1", b"content")
-    rig.skipped_s = DAY_S + 3000  # as if they had been acknowledged from a backlog of 55 minutes
+    rig.pass_time(DAY_S + 3000)  # as if they had been acknowledged from a backlog of 55 minutes
     await upkeep(rig)
     assert await rig.ranges() == [(0, 2)]
     assert await rig.replayed(0, 2) == rig.frames(0, 2)
-    rig.skipped_s = DAY_S + 3600 + 900
+    rig.pass_time(1500)
     await upkeep(rig)
     assert await rig.ranges() == []
     assert await rig.replayed(0, 2) == b""
@@ -59,15 +57,6 @@ async def test_a_jump_of_the_one_clock_that_all_stores_share_expires_nothing(rig
     rig.clock_errors_s = dict.fromkeys(rig.stores, 10 * DAY_S)
     await upkeep(rig)
     assert await rig.replayed(0, 2) == rig.frames(0, 2)
-
-
-def test_a_clock_that_was_put_right_is_believed_after_one_retention():
-    uptime_s, error_s = [0.0], [-1e9]
-    clock = StoreClock("m", 100, lambda: 2e9 + uptime_s[0] + error_s[0], lambda: uptime_s[0])
-    assert clock.surely_past_s() is None
-    error_s[0] = 0
-    for uptime_s[0], believed in [(1, False), (99, False), (101, True)]:
-        assert (clock.trusted_s() > 2e9) == believed
 
 
 async def test_a_full_disk_stops_acknowledgements_loudly_and_deletes_nothing(rig, monkeypatch):

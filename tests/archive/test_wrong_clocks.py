@@ -3,8 +3,6 @@
 import pytest
 from support.archive import eventually
 
-from swingwatch.archive.store.clock import StoreClock
-
 HOUR_S, DAY_S = 3600, 24 * 3600
 ERRORS_S = [sign * size_s for size_s in (40, HOUR_S, 2 * DAY_S) for sign in (1, -1)]
 
@@ -76,50 +74,3 @@ async def test_a_longer_retention_does_not_bring_expired_ranges_back(rig):
     ((from_s, to_s),) = await rig.ranges()
     assert from_s > 300
     assert await rig.replayed(from_s, to_s) == rig.frames(round(from_s), 3000)
-
-
-@pytest.mark.parametrize("was_stopped", [True, False])
-def test_a_jump_counts_after_a_retention_and_only_if_the_samples_made_it_too(was_stopped):
-    uptime_s, before_s = [0.0], 2e9
-    clock = StoreClock("m", 100, lambda: before_s + DAY_S + uptime_s[0], lambda: uptime_s[0])
-    clock.sampled(before_s)
-    for uptime_s[0] in (1, 99, 101, 500):
-        clock.sampled(before_s + DAY_S * was_stopped + uptime_s[0])
-        jump_s = DAY_S * (was_stopped and uptime_s[0] > 100)
-        assert clock.trusted_s() == pytest.approx(before_s + jump_s + uptime_s[0], abs=2)
-
-
-async def test_samples_that_are_acknowledged_after_a_long_stop_outlive_the_next_restart(rig):
-    rig.start()
-    await rig.store(0, 2)
-    await rig.stop()
-    rig.skipped_s = 2 * DAY_S
-    rig.start()
-    await rig.store(2, 4)
-    await rig.store(2 * DAY_S + 299, 2 * DAY_S + 300)
-    for _ in range(2):
-        await upkeep(rig)
-        await rig.stop()
-        rig.start()
-    await upkeep(rig)
-    assert await rig.replayed(2, 4) == rig.frames(2, 4)
-    rig.skipped_s += DAY_S + 3 * HOUR_S
-    await upkeep(rig)
-    assert await rig.replayed(2, 4) == b""
-
-
-async def test_stores_that_are_stopped_every_night_keep_one_retention_of_running_time(rig):
-    kept_days = []
-    for day in range(7):
-        rig.start()
-        for hours in (8, 16):
-            await upkeep(rig)
-            await rig.store(round(rig.skipped_s) + 298, round(rig.skipped_s) + 299)
-            await upkeep(rig)
-            if hours == 16:
-                mornings = [(d * DAY_S + 298, d * DAY_S + 299) for d in range(day + 1)]
-                kept_days.append(sum([bool(await rig.replayed(*span)) for span in mornings]))
-                await rig.stop()
-            rig.skipped_s += hours * HOUR_S
-    assert kept_days[:3] == [1, 2, 3]
-    assert set(kept_days[3:]) <= {3, 4}

@@ -211,6 +211,7 @@ async def test_a_held_span_that_no_store_has_fails_backups_until_its_area_is_rev
 
 
 async def test_a_restore_leaves_out_what_had_expired_unless_it_is_held(rig):
+    await rig.store(5, 16)  # a retention time of later samples
     rig.origin_s -= 2400
     await rig.store(0, 9)
     await rig.hold("older-event", 3.5, 4.5)
@@ -251,6 +252,7 @@ async def test_the_events_that_a_backup_copied_before_it_was_cut_short_are_resto
         await restore(rig.backup, rig.root)
     rig.start()
     await rig.settled()
+    await rig.let_expire()
     assert await rig.replayed(0, 9) == rig.frames(3, 5)
 
 

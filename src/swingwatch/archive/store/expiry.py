@@ -1,0 +1,94 @@
+"""When samples expire. journal/expiry.md has the reasons.
+
+A batch expires once more than f areas each have a retention time of acknowledged samples that were
+taken after its acknowledgement. A stop, a wrong clock or a liar adds none of those.
+
+Nearly every batch is acknowledged within an hour of its own time, so its slot stands for that
+moment. The others are noted as backlog, and keep only their own area's samples for longer.
+"""
+
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+
+from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS, checked, with_checksum
+from swingwatch.archive.limits import backlog_ms
+from swingwatch.archive.spans import AREA_LANE, Claim, by_lane, clipped
+from swingwatch.config import ArchiveSettings
+from swingwatch.files import OWNER_ONLY, read_at_most, write_durably
+
+TIMELY_MS = 3_600_000  # release 0.6.0 took no older backlog by default, and noted none
+SLOTS_A_NOTE = 6  # an area's backlog of one hour's acknowledgements shares a note
+MOST_FILE_BYTES = 16 << 20
+Note = tuple[int, int, int]  # an area, the slot that they expire with, and its first such slot
+
+
+def slot_acknowledged_at(settings: ArchiveSettings, time_ms: int) -> int:
+    """The oldest slot for which that is timely."""
+    return (time_ms - min(TIMELY_MS, backlog_ms(settings))) // SLOT_MS
+
+
+def outlived_slots(settings: ArchiveSettings, claims: Iterable[Claim], until_ms: int) -> int:
+    """The slots before this one are followed by a retention time of this area's samples."""
+    left_ms = 1000 * settings.retention_s
+    for start, end in reversed(clipped(by_lane(claims)[AREA_LANE], (0, until_ms))):
+        if end - start >= left_ms:
+            return max(0, slot_acknowledged_at(settings, end - left_ms - MAX_EXTENT_MS))
+        left_ms -= end - start
+    return 0
+
+
+def first_kept_slot(outlived: Iterable[int], hostile_budget: int) -> int:
+    return [*sorted(outlived, reverse=True), *[0] * (hostile_budget + 1)][hostile_budget]
+
+
+def start_of(first_slot: int) -> int:
+    """Of what is whole. A batch in an expired slot can reach this far into the next one."""
+    return first_slot and first_slot * SLOT_MS + MAX_EXTENT_MS
+
+
+class Backlogs:
+    """Every store has all the notes. They only grow until they lapse, so any order merges them.
+
+    A damaged file counts as empty: a store deletes nothing before it has heard the others.
+    """
+
+    def __init__(self, folder: Path) -> None:
+        self._path = folder / "backlogs"
+        self._slots: dict[tuple[int, int], int] = {}
+        self.first_slots: dict[int, int] = {}  # by area: none of its samples from there on expire
+        self.earliest_due, self.latest_due = 0, 1 << 62
+        if content := checked(read_at_most(self._path, MOST_FILE_BYTES)):
+            self.merge(msgspec.msgpack.decode(content, type=list[Note]))
+        self._is_saved = True
+
+    def notes(self) -> list[Note]:
+        return [(area, due, slot) for (area, due), slot in self._slots.items()]
+
+    def merge(self, notes: Iterable[Note]) -> None:
+        for area, due, slot in notes:
+            key = area, -(-min(due, self.latest_due) // SLOTS_A_NOTE) * SLOTS_A_NOTE
+            if key[1] >= self.earliest_due and slot < self._slots.get(key, key[1]):
+                self._slots[key], self._is_saved = slot, False
+                self.first_slots[area] = min(slot, self.first_slots.get(area, slot))
+
+    def revise(self) -> None:
+        """Once the bounds have moved. A note from a clock that was ahead is brought back."""
+        notes, was_saved = self.notes(), self._is_saved
+        self._slots, self.first_slots = {}, {}
+        self.merge(notes)
+        self._is_saved = was_saved and notes == self.notes()
+
+    def save(self) -> None:
+        """Synced when it returns."""
+        if not self._is_saved:
+            content = with_checksum(msgspec.msgpack.encode(self.notes()))
+            write_durably(self._path, content, OWNER_ONLY)
+            self._is_saved = True
+
+    def first_slot(self, area: int, usual: int) -> int:
+        return min(usual, self.first_slots.get(area, usual))
+
+    def areas_in(self, slot: int) -> list[int]:
+        return sorted(area for area, first in self.first_slots.items() if first <= slot)

@@ -11,7 +11,7 @@ import tempfile
 import time
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import aiohttp
@@ -61,6 +61,9 @@ def slow_syncs(pid: int, sync_s: float) -> Iterator[None]:
             yield
         finally:
             tracer.terminate()
+            with suppress(subprocess.TimeoutExpired):
+                tracer.wait(2)
+            tracer.kill()  # it can hang on a delayed call
 
 
 async def _measure(cluster: LiveCluster, options: argparse.Namespace) -> None:

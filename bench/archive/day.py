@@ -56,8 +56,8 @@ class Day:
         return NodeContext(self._root, self._config, name)
 
     def _start(self, name: str) -> None:
-        context, retention_s = self._context(name), self._config.archive.retention_s
-        clock = StoreClock(context.node.machine, retention_s, self._clock_s, self._clock_s)
+        context = self._context(name)
+        clock = StoreClock(context.node.machine, self._clock_s, self._clock_s)
         self._stores[name] = Store(context, clock)
         self._tasks[name] = asyncio.create_task(self._stores[name].run())
 

@@ -65,9 +65,7 @@ def run_load(root: Path, traffic: Traffic, areas: int, phase_s: float, seed: int
 def _write_history(root: Path, config: ClusterConfig, traffic: Traffic) -> int:
     """Ten interleaved minutes of a few areas, put straight on the disks. Returns their end."""
     end_s, stores = int(time.time()), config.with_role("store")
-    disks = {
-        n.name: StoreDisk(NodeContext(root, config, n.name), StoreClock("", 0)) for n in stores
-    }
+    disks = {n.name: StoreDisk(NodeContext(root, config, n.name), StoreClock("")) for n in stores}
     packers = {area: Packer(area) for area in config.area_ids()[:-FLOODERS][:AREAS_WITH_HISTORY]}
     for second in range(end_s - HISTORY_S, end_s):
         batches = [p.pack([traffic.second(area, second)], [])[0] for area, p in packers.items()]

@@ -13,7 +13,9 @@ from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans
 from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.placement import homes, writable_stores
 from swingwatch.archive.shipper import Shipper
+from swingwatch.archive.spans import AREA_LANE
 from swingwatch.archive.store.clock import StoreClock
+from swingwatch.archive.store.expiry import outlived_slots
 from swingwatch.archive.store.server import Store
 from swingwatch.archive.store.slots import Slots
 from swingwatch.cluster.local import create_local
@@ -64,7 +66,7 @@ class Rig:
         self.clock_errors_s = {}
         self.legacies = {}  # a store that has none restarts as after a reboot
         self.skipped_s = 0.0  # time that has passed for every clock
-        self._tasks = {}
+        self._is_busy, self._tasks = False, {}
 
     def context(self, name):
         return NodeContext(self.root, self.config, name)
@@ -80,12 +82,12 @@ class Rig:
         for name in names or [node.name for node in self.config.with_role("store")]:
             clock = StoreClock(
                 self.config.named(name).machine,
-                self.config.archive.retention_s,
                 lambda name=name: time.time() + self.skipped_s + self.clock_errors_s.get(name, 0),
                 lambda: time.monotonic() + self.skipped_s,
             )
             context = NodeContext(self.root, config or self.config, name)
             self.stores[name] = Store(context, clock, self.legacies.get(name))
+            self._count_as_busy(self.stores[name].disk)
             self._tasks[name] = asyncio.create_task(self.stores[name].run())
 
     def shipper(self, area=0):
@@ -149,9 +151,23 @@ class Rig:
         lists = [store.disk.holds for store in self.stores.values()]
         await eventually(lambda: all(name in {hold.name for hold in each.all} for each in lists))
 
+    def pass_time(self, seconds):
+        """For every clock, and the stores count it as full of samples that no test reads."""
+        self.skipped_s += seconds
+        self._is_busy = True
+
+    def _count_as_busy(self, disk):
+        async def count(count_real_samples=disk._count_samples):
+            if not self._is_busy:
+                return await count_real_samples()
+            now_ms = round(1000 * (time.time() + self.skipped_s))
+            return outlived_slots(disk.settings, [(AREA_LANE, 0, now_ms)], now_ms)
+
+        disk._count_samples = count
+
     async def let_expire(self):
         """Two days pass. Returns once every store has dropped or trimmed what has expired."""
-        self.skipped_s += 48 * 3600
+        self.pass_time(48 * 3600)
         await eventually(lambda: all(map(self._has_trimmed, self.stores.values())))
 
     def _has_trimmed(self, store):

@@ -15,7 +15,6 @@ from swingwatch.archive.spans import (
     claims_within,
     in_seconds,
     joined,
-    merged,
     unmet,
     without,
 )
@@ -39,8 +38,8 @@ class ArchiveCopy(StoreFolder):
         before, tally = self.saved.checklist, self._tally
         self.holds.merge([*before.holds, *await archive.holds()])
         inventories = {area: await archive.inventory(area) for area in await archive.areas()}
-        if inventories:  # only the stores' newest list, which has dropped any false stop
-            self.stops.replace(merged(s for each in inventories.values() for s in each.stops))
+        self.backlogs.merge(note for each in inventories.values() for note in each.backlogs)
+        self.backlogs.save()
         listed = {slot for inventory in inventories.values() for slot in inventory.slots}
         if held_only:
             listed &= self.holds.by_slot.keys()

@@ -75,7 +75,7 @@ class Inventory:
     expired_before_ms: int
     slots: set[int]  # that any store has
     has_left: bool  # the area is no longer in the cluster
-    stops: list[Span]  # in seconds, which expiry may not count yet
+    backlogs: list[tuple[int, int, int]]  # as in `Described`
 
 
 class Archive:
@@ -438,8 +438,8 @@ def _inventory(descriptions: dict[str, Described]) -> Inventory:
     kept = merged([unexpired, *held])
     promised = claims_within((claim for reply in replies for claim in reply.promised), kept)
     slots = {slot for reply in replies for slot in reply.slots}
-    stops = merged(stop for reply in replies for stop in reply.stops)
-    return Inventory(promised, kept, unexpired[0], slots, all(r.has_left for r in replies), stops)
+    notes = [note for reply in replies for note in reply.backlogs]
+    return Inventory(promised, kept, unexpired[0], slots, all(r.has_left for r in replies), notes)
 
 
 def _pages(span: Span, slots: set[int]) -> Iterator[Span]:

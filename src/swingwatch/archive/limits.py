@@ -5,7 +5,6 @@ import time
 from collections.abc import Callable, Mapping
 from pathlib import Path
 
-from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS
 from swingwatch.config import ArchiveSettings
 
 PMU_BYTES_PER_S = 4000  # stored for 12 phasors at 60 frames a second. Measured: 3,560
@@ -66,9 +65,3 @@ def shares_bytes(
 
 def backlog_ms(settings: ArchiveSettings) -> int:
     return 1000 * min(settings.backlog_s, settings.retention_s)
-
-
-def first_kept_slot(settings: ArchiveSettings, now_ms: int) -> int:
-    """Even a sample that was acknowledged as late as can be has had its whole retention."""
-    keep_ms = 1000 * settings.retention_s + backlog_ms(settings) + MAX_EXTENT_MS
-    return max(0, (now_ms - keep_ms) // SLOT_MS)

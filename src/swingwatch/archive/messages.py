@@ -71,8 +71,9 @@ class Described(_DescribedAsReleased, tag="Description", kw_only=True):
     areas: list[int] | None = []
     held: list[Span] | None = None  # kept beyond the retention. None if it cannot say
     has_left: bool = False  # the area is not in its configuration
-    stops: list[Span] = []  # in seconds, which expiry may not count yet
+    stops: list[Span] = []  # unused since 0.6.0
     perhaps_held: list[Span] = []  # by its own list, until the other stores have confirmed that
+    backlogs: list[tuple[int, int, int]] = []  # the area's notes, as in `store/expiry.py`
 
 
 class Find(_AboutSpan, kw_only=True):
@@ -104,7 +105,7 @@ class PeerPoll(StoreMessage, tag="Poll"):
 
 class _PolledAsReleased(StoreMessage):
     clock_s: float
-    trusted_clock_s: float
+    trusted_clock_s: float  # 0, so that no store of 0.6.0 expires samples by this one
     incarnation: str
     last_change: int
     promises: list[tuple[int, int, int, int]]  # an area and a claim
@@ -119,9 +120,10 @@ class Polled(_PolledAsReleased, kw_only=True):
     sampled_areas: list[Span] | None = None  # the ids of those of which it has samples, as ranges
     retiring: list[str] = []  # as in its own settings
     held_bytes: int = 0  # likewise
-    stops: list[Span] = []  # as in `Described`
+    stops: list[Span] = []  # unused since 0.6.0
     greedy_areas: list[int] = []  # they have used up their share of its disk
     current: bool = False  # as in `Described`
+    backlogs: list[tuple[int, int, int]] = []  # likewise, for all areas
 
 
 class Tail(StoreMessage):

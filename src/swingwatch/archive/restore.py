@@ -5,16 +5,16 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, closing
 
-from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS, Batch
-from swingwatch.archive.limits import first_kept_slot, room_bytes
+from swingwatch.archive.batch import Batch
+from swingwatch.archive.limits import room_bytes
 from swingwatch.archive.placement import homes, writable_stores
 from swingwatch.archive.saved import WRITE_BYTES, SavedArchive, Tally
-from swingwatch.archive.spans import ALL_TIME, Span, claims_within, length_of, merged
+from swingwatch.archive.spans import ALL_TIME, Span, claims_within, merged
 from swingwatch.archive.store.clock import StoreClock
 from swingwatch.archive.store.disk import StoreDisk
+from swingwatch.archive.store.expiry import first_kept_slot, outlived_slots, start_of
 from swingwatch.archive.store.holds import HoldList
 from swingwatch.archive.store.slot import ROW_COST_BYTES
-from swingwatch.archive.store.stops import waits_s
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 
@@ -27,7 +27,7 @@ def fill_stores(saved: SavedArchive, stores: Sequence[NodeContext]) -> list[str]
     with ExitStack() as opened:
         disks = {
             store.name: opened.enter_context(
-                closing(StoreDisk(store, StoreClock(store.node.machine, 0)))
+                closing(StoreDisk(store, StoreClock(store.node.machine)))
             )
             for store in stores
         }
@@ -41,11 +41,13 @@ class _Filling:
         self._saved, self._disks, self._settings = saved, disks, any_store.config.archive
         self._stores = writable_stores(any_store.config)
         self._holds = HoldList(saved.checklist.holds)
-        # This machine's clock alone could be ahead, and the backup's newest slot could be a liar's.
-        taken_s = min(round(time.time()), max(saved.slots, default=0) * SLOT_MS // 1000)
-        uncounted_s = length_of(waits_s(saved.stops, taken_s, self._settings), (0, taken_s))
-        self._first_slot = first_kept_slot(self._settings, 1000 * (taken_s - uncounted_s))
-        kept = (s for s in saved.slots if s >= self._first_slot or s in self._holds.by_slot)
+        now_ms, promised = round(1000 * time.time()), saved.checklist.promised
+        outlived = (outlived_slots(self._settings, each, now_ms) for each in promised.values())
+        self._first_slot = first_kept_slot(outlived, any_store.config.hostile_budget)
+        saved.backlogs.earliest_due = self._first_slot
+        saved.backlogs.revise()
+        first_slot = min([self._first_slot, *saved.backlogs.first_slots.values()])
+        kept = (s for s in saved.slots if s >= first_slot or s in self._holds.by_slot)
         self._slots = sorted(kept, reverse=True)
         self._homes: dict[int, list[str]] = {}
 
@@ -54,7 +56,8 @@ class _Filling:
         saved, tally = self._saved, Tally()
         for disk in self._disks.values():  # first, so that a store that is left short knows it
             disk.holds.merge(saved.checklist.holds)
-            disk.stops.add(saved.stops)
+            disk.backlogs.merge(saved.backlogs.notes())
+            disk.backlogs.save()
             disk.promises.add(
                 (area, *claim)
                 for area, claims in saved.checklist.promised.items()
@@ -76,14 +79,15 @@ class _Filling:
         return tally.losses(saved.checklist, self._slots, self._kept_spans)
 
     def _kept_spans(self, area: int) -> list[Span]:
-        unexpired = (self._first_slot * SLOT_MS + MAX_EXTENT_MS, ALL_TIME[1])
+        unexpired = (start_of(self._saved.backlogs.first_slot(area, self._first_slot)), ALL_TIME[1])
         return merged([unexpired, *self._holds.spans(area)])
 
     def _takers(self, batch: Batch) -> list[str]:
         """The area need not be in this configuration: it may have left, or be newer."""
         if (area := batch.name.area) not in self._homes:
             self._homes[area] = [n.name for n in homes(area, self._stores) if n.name in self._disks]
-        is_kept = batch.name.slot >= self._first_slot or self._holds.covers(batch.name)
+        first_slot = self._saved.backlogs.first_slot(area, self._first_slot)
+        is_kept = batch.name.slot >= first_slot or self._holds.covers(batch.name)
         return self._homes[area] if is_kept else []
 
     def _check_room(self) -> None:

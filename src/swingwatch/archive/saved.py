@@ -32,10 +32,10 @@ from swingwatch.archive.spans import (
     unmet,
 )
 from swingwatch.archive.store.database import copy_of, require_format
+from swingwatch.archive.store.expiry import Backlogs
 from swingwatch.archive.store.holds import joined_by_name, read_holds
 from swingwatch.archive.store.log import BatchLog
 from swingwatch.archive.store.promises import rows_in
-from swingwatch.archive.store.stops import Stops
 from swingwatch.files import OWNER_ONLY, write_durably
 
 CHECKLIST_FILE = "checklist"
@@ -82,7 +82,7 @@ class SavedArchive:
         with suppress(OSError):  # a run that was cut short has its holds only in this file
             newer = read_holds(folder / "holds") or []
             self.checklist.holds = joined_by_name([*self.checklist.holds, *newer])
-        self.stops = Stops(folder).all
+        self.backlogs = Backlogs(folder)
         self.slots = self.logs.keys() | self.checklist.batches.keys()
 
     def allow_for_older_run(self) -> None:

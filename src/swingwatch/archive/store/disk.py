@@ -1,5 +1,6 @@
 """Everything that one store keeps, and the rules for what it lets in and lets go."""
 
+import asyncio
 import fcntl
 import math
 import os
@@ -9,17 +10,23 @@ from contextlib import suppress
 from functools import cache
 from pathlib import Path
 
-from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS, Batch, BatchName
-from swingwatch.archive.limits import backlog_ms, first_kept_slot, room_bytes, shares_bytes
+from swingwatch.archive.batch import SLOT_MS, Batch, BatchName, digest_of
+from swingwatch.archive.limits import backlog_ms, room_bytes, shares_bytes
 from swingwatch.archive.messages import Refusal
-from swingwatch.archive.spans import ALL_TIME, Span, common, length_of, merged
+from swingwatch.archive.spans import ALL_TIME, Span, common, merged
 from swingwatch.archive.store.clock import StoreClock
 from swingwatch.archive.store.database import check_format
+from swingwatch.archive.store.expiry import (
+    Backlogs,
+    first_kept_slot,
+    outlived_slots,
+    slot_acknowledged_at,
+    start_of,
+)
 from swingwatch.archive.store.holds import Holds
 from swingwatch.archive.store.promises import Promises, Row
 from swingwatch.archive.store.sealed import SealedFiles
 from swingwatch.archive.store.slots import Slots
-from swingwatch.archive.store.stops import LEAST_S, Stops, waits_s
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.files import OWNER_ONLY, make_private, open_private, sync_folder
@@ -38,7 +45,7 @@ class StoreFolder:
         self.promises = Promises(folder / "promises.sqlite", retention_s)
         self.sealed = SealedFiles(folder / "sealed")
         self.holds = Holds(folder / "holds")
-        self.stops = Stops(folder)
+        self.backlogs = Backlogs(folder)
 
     def close(self) -> None:
         self.samples.close()
@@ -66,7 +73,8 @@ class StoreDisk(StoreFolder):
         self.first_slot = min(marked, default=0)  # earlier ones have expired
         self.room_bytes, self._shares = 0, dict[int, float]()
         self.accepted_ms: Span = (0, 0)
-        self._is_resumed = False
+        self._counted_at: object = None
+        self._newest_ms: int | None = None
         self.measure()
 
     def close(self) -> None:
@@ -78,43 +86,20 @@ class StoreDisk(StoreFolder):
         capacity = self.samples.usage.total() - self.held_usage.total() + max(0, self.room_bytes)
         self._shares = shares_bytes(self.settings, self.pmus, capacity, self.used_bytes)
         with suppress(OSError):  # the ranges are copied again, and nothing expires early meanwhile
-            if ends_ms := sorted(self.promises.newest_ms(self.areas), reverse=True):
-                newest_s = ends_ms[: self._hostile_budget + 1][-1] / 1000
-                if not self.clock.has_samples:
-                    self._resume(int(newest_s))
-                self.clock.sampled(newest_s)
-            self.stops.refute([self.clock.ran_s()])
+            ends_ms = sorted(self.promises.newest_ms(self.areas), reverse=True)
+            self._newest_ms = ends_ms[: self._hostile_budget + 1][-1] if ends_ms else None
+        self.clock.sampled(self._newest_ms and self._newest_ms / 1000)
         first_ms, last_ms = (round(time_s * 1000) for time_s in self.clock.possible_s())
         earliest_ms = max(first_ms - backlog_ms(self.settings), self.expired_before_ms)
         self.accepted_ms = (earliest_ms, last_ms + FUTURE_MS)
 
-    def _resume(self, newest_s: int) -> None:
-        """Lets expiry go on after a start from where it was, over however many stops."""
-        wall_s = int(self.clock.wall())
-        # If neither the clock nor the samples have reached its end, a clock was ahead.
-        stops = [stop for stop in self.stops.all if stop[1] <= max(wall_s, newest_s + LEAST_S)]
-        if wall_s - newest_s > LEAST_S and not self._is_resumed:
-            stops.append((newest_s, wall_s))
-        self._is_resumed = True
-        waits = waits_s(merged(stops), newest_s, self.settings)
-        self.clock.resume(
-            (newest_s - length_of(waits, (stop[0], newest_s)), wait_s)
-            for stop, wait_s in waits.items()
-        )
-        with suppress(OSError):  # a disk that cannot be written acknowledges nothing either
-            self.stops.replace(list(waits))
+    def note_acknowledging(self, area: int, start_ms: int) -> None:
+        """The note must be saved before the answer. It takes in the slot that reaches there."""
+        if (slot := start_ms // SLOT_MS) < (due := self._timely_slot()):
+            self.backlogs.merge([(area, due, slot - 1)])
 
-    def learn_stops(self, stops: list[Span]) -> None:
-        """A new disk takes them from the other stores, along with its first ranges."""
-        if not self._is_resumed:
-            self.stops.add(stops)
-
-    def refute_stops(self, ran: list[Span]) -> None:
-        """Other stores ran through those times, so it was only this one that was away."""
-        with suppress(OSError):
-            if self._is_resumed and self.stops.refute(ran):
-                self.clock.start_afresh()
-                self.measure()
+    def _timely_slot(self) -> int:
+        return slot_acknowledged_at(self.settings, round(1000 * self.clock.now_s()))
 
     def check_in_place(self) -> None:
         """Files that are deleted or swapped while open go on taking writes, and lose them."""
@@ -127,8 +112,11 @@ class StoreDisk(StoreFolder):
 
     @property
     def expired_before_ms(self) -> int:
-        """A batch in an expired slot can reach this far into the next one."""
-        return self.first_slot and self.first_slot * SLOT_MS + MAX_EXTENT_MS
+        """Apart from backlogs and holds."""
+        return start_of(self.first_slot)
+
+    def kept_from_ms(self, area: int) -> int:
+        return start_of(self.backlogs.first_slot(area, self.first_slot))
 
     def refusal(self, name: BatchName) -> Refusal | None:
         if name.end_ms < self.accepted_ms[0] or name.start_ms > self.accepted_ms[1]:
@@ -149,12 +137,24 @@ class StoreDisk(StoreFolder):
         return sorted(a for a in self.samples.usage if self.used_bytes(a) >= self.share_bytes(a))
 
     def keeps(self, slot: int) -> bool:
-        return slot >= self.first_slot or slot in self.holds.by_slot or not self.holds.is_confirmed
+        first_slot = min([self.first_slot, *self.backlogs.first_slots.values()])
+        return slot >= first_slot or slot in self.holds.by_slot or not self.holds.is_confirmed
+
+    def has_expired(self, name: BatchName) -> bool:
+        return name.slot < self.backlogs.first_slot(name.area, self.first_slot)
+
+    def wants(self, name: BatchName) -> bool:
+        return not self.has_expired(name) or self.holds.covers(name)
+
+    def digest_at(self, slot: int) -> bytes:
+        """Changes whenever what is to be kept of that slot may have."""
+        areas = self.backlogs.areas_in(slot)
+        return self.holds.digest_at(slot) + (digest_of(repr(areas).encode()) if areas else b"")
 
     def kept_spans(self, area: int) -> list[Span]:
         if not self.holds.is_confirmed:
             return [ALL_TIME]
-        return merged([(self.expired_before_ms, ALL_TIME[1]), *self.holds.spans(area)])
+        return merged([(self.kept_from_ms(area), ALL_TIME[1]), *self.holds.spans(area)])
 
     def kept_parts(self, rows: list[Row]) -> Iterator[Row]:
         """Of the ranges that another node sends."""
@@ -165,10 +165,10 @@ class StoreDisk(StoreFolder):
                 yield area, lane, *part
 
     def still_wanted(self, batches: list[Batch]) -> list[Batch]:
-        return [b for b in batches if b.name.slot >= self.first_slot or self.holds.covers(b.name)]
+        return [b for b in batches if self.wants(b.name)]
 
     def may_repair(self, name: BatchName, beyond_share: bool) -> bool:
-        if name.slot < self.first_slot:
+        if self.has_expired(name):
             return self.holds.covers(name)
         return beyond_share or self.has_room_for(name.area)
 
@@ -177,15 +177,33 @@ class StoreDisk(StoreFolder):
         return self.used_bytes(area) < REPAIR_SHARE * self.share_bytes(area)
 
     async def expire(self) -> None:
-        if (now_s := self.clock.surely_past_s()) is None:
-            return
-        first_slot = first_kept_slot(self.settings, round(now_s * 1000))
+        first_slot = await self._count_samples()
         was_ahead = self.expired_before_ms > self.clock.consensus_s() * 1000
-        if moves := first_slot > self.first_slot or (was_ahead and first_slot < self.first_slot):
-            self.first_slot = first_slot
+        if moves := first_slot is not None and (first_slot > self.first_slot or was_ahead):
+            self.first_slot = first_slot or 0
+        self.backlogs.earliest_due = self.first_slot
+        self.backlogs.latest_due = self._timely_slot() if self.clock.has_new_samples else 1 << 62
+        self.backlogs.revise()
         for slot in [slot for slot in self.samples.slots if not self.keeps(slot)]:
             await self.samples.remove(slot)
         if moves:  # last, as the disk may have been full
             for marker in self.folder.glob(f"{EXPIRED_PREFIX}*"):
                 marker.unlink()
             (self.folder / f"{EXPIRED_PREFIX}{first_slot}").touch(OWNER_ONLY)
+
+    async def _count_samples(self) -> int | None:
+        """The first slot to keep. None while little can have changed, as a count takes a while.
+
+        Samples that were stamped ahead count only once the clocks have reached them.
+        """
+        until_ms = round(1000 * self.clock.consensus_s())
+        step_ms = min(SLOT_MS, 100 * self.settings.retention_s)
+        if (at := (until_ms // step_ms, (self._newest_ms or 0) // step_ms)) == self._counted_at:
+            return None
+        outlived = []
+        for area in self.areas:
+            claims = self.promises.within(area, (0, until_ms))
+            outlived.append(outlived_slots(self.settings, claims, until_ms))
+            await asyncio.sleep(0)
+        self._counted_at = at
+        return first_kept_slot(outlived, self._hostile_budget)

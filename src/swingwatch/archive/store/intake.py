@@ -40,6 +40,7 @@ class Intake:
         self._failure, self._failed_at_s = "", -math.inf
 
     def add_batch(self, batch: Batch, asker: Asker) -> None:
+        self._disk.note_acknowledging(batch.name.area, batch.name.start_ms)
         self._batches[batch.name.slot].append((batch, asker))
         self._disk.room_bytes -= len(batch.blob)
         self._gathered_bytes += len(batch.blob)
@@ -89,10 +90,12 @@ class Intake:
     def _commit_promises(self) -> None:
         promises, self._promises = self._promises, []
         with self._answering([asker for _, asker in promises]):
+            self._disk.backlogs.save()
             self._disk.promises.add(row for rows, _ in promises for row in rows)
 
     def _commit_batches(self, slot: int, entries: list[tuple[Batch, Asker]]) -> None:
         with self._answering([asker for _, asker in entries]):
+            self._disk.backlogs.save()
             gained = self._disk.samples.add(slot, [batch for batch, _ in entries])
             self._recent_bytes = self.bytes_per_s() * RATE_MEMORY_S + gained
             self._recent_at_s = time.monotonic()

@@ -9,7 +9,6 @@ from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.messages import PeerPoll, Polled
 from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.legacy import Legacy
-from swingwatch.archive.store.stops import counted, counted_twice
 from swingwatch.config import Node, NodeContext
 
 log = logging.getLogger(__name__)
@@ -84,15 +83,6 @@ class StorePeers:
         absent = self.absent()
         return [peer.latest for peer in self.all if peer.latest and peer.node.name not in absent]
 
-    def _refute_stops(self) -> None:
-        """Only by stores whose ranges it has, since it then goes on from the newest of those."""
-        ran = [
-            (peer.node.machine, counted(poll.stops, poll.clock_s, poll.trusted_clock_s))
-            for peer in self.all
-            if (poll := peer.latest) and not poll.more_promises
-        ]
-        self._disk.refute_stops(counted_twice(ran))
-
     async def run(self) -> None:
         self.links.dial(peer.node for peer in self.all)
         try:
@@ -118,9 +108,10 @@ class StorePeers:
                 time.monotonic(),
                 reply if peer.is_unsaved else last or reply,
             )
-            self._disk.clock.hear(peer.node.machine, reply.clock_s, reply.trusted_clock_s)
+            self._disk.clock.hear(peer.node.machine, reply.clock_s)
             try:
-                self._disk.learn_stops(reply.stops)
+                self._disk.backlogs.merge(reply.backlogs)
+                self._disk.backlogs.save()
                 self._disk.promises.add(self._disk.kept_parts(reply.promises))
             except OSError as error:
                 if not peer.is_unsaved:
@@ -136,6 +127,4 @@ class StorePeers:
                     peer.vouched_in = ours
                 if self._legacy and self.current:
                     self._disk.promises.bequeath(self._legacy)
-                if self._disk.stops.all:
-                    self._refute_stops()
             await asyncio.sleep(POLL_S)

@@ -97,7 +97,7 @@ class Repairer:
                 if peer.node.name in self.retiring:  # from which more is copied
                     source += b" retiring"
                 if slot < self._disk.first_slot:
-                    source += self._disk.holds.digest_at(slot)
+                    source += self._disk.digest_at(slot)
                 state = self._disk.samples.state(slot)
                 first, areas = state.skipped.get(source, (0, {}))
                 if state.cursors.get(source, 0) >= tip and any(
@@ -140,7 +140,7 @@ class Repairer:
         is_last_chance = peer.node.name in self.retiring  # so no area's share is a limit
         lacking = self._disk.samples.missing(slot, [n for n in names if n.area in self._areas])
         wanted = [name for name in lacking if self._disk.may_repair(name, is_last_chance)]
-        skipped = set(lacking).difference(wanted) if slot >= self._disk.first_slot else set()
+        skipped = (n for n in set(lacking).difference(wanted) if not self._disk.has_expired(n))
         share = max(FEWEST_A_FETCH, math.ceil(len(wanted) / FETCHES_AT_ONCE))
         parts = [wanted[first : first + share] for first in range(0, len(wanted), share)]
         fetches = [self._fetch(peer, slot, part) for part in parts]

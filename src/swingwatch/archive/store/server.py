@@ -60,10 +60,7 @@ class Store:
     def __init__(
         self, context: NodeContext, clock: StoreClock | None = None, legacy: Legacy | None = None
     ) -> None:
-        settings = context.config.archive
-        self.disk = StoreDisk(
-            context, clock or StoreClock(context.node.machine, settings.retention_s)
-        )
+        self.disk = StoreDisk(context, clock or StoreClock(context.node.machine))
         self.intake, self.peers = Intake(self.disk), StorePeers(context, self.disk, legacy)
         self.repairer, self.scrubber = Repairer(context, self.disk, self.peers), Scrubber(self.disk)
         self.trimmer = Trimmer(self.disk, self.peers, self.repairer)
@@ -193,11 +190,11 @@ class Store:
         reply = messages.Described(
             promised=disk.promises.within(area, request.span),
             slots=sorted(disk.samples.slots),
-            expired_before_ms=disk.expired_before_ms,
+            expired_before_ms=disk.kept_from_ms(area),
             current=self.peers.current,
             stores=list(self.peers.links.stores),
             has_left=area not in disk.areas,
-            stops=disk.stops.all,
+            backlogs=[note for note in disk.backlogs.notes() if note[0] == area],
             held=held if disk.holds.is_confirmed else None,
             perhaps_held=[] if disk.holds.is_confirmed else held,
         )
@@ -225,6 +222,8 @@ class Store:
             for lane, start, end in request.claims
             if max(start, earliest_ms) < end and (end <= latest_ms or link.role != "area")
         ]
+        if rows and link.role == "area":
+            self.disk.note_acknowledging(request.area, min(row[2] for row in rows))
         self.intake.add_promises(rows, (link, request.id))
         return None
 
@@ -261,7 +260,7 @@ class Store:
         rows, last_change = promises.changed_after(after, PROMISES_PER_POLL)
         return messages.Polled(
             clock_s=disk.clock.wall(),
-            trusted_clock_s=disk.clock.trusted_s(),
+            trusted_clock_s=0.0,
             incarnation=promises.incarnation,
             last_change=last_change,
             promises=rows,
@@ -273,7 +272,7 @@ class Store:
             sampled_areas=ranges_of(disk.samples.usage),
             retiring=disk.settings.retiring,
             held_bytes=disk.settings.held_bytes,
-            stops=disk.stops.all,
+            backlogs=disk.backlogs.notes(),
             greedy_areas=disk.greedy_areas(),
             current=self.peers.current,
         )

@@ -71,12 +71,13 @@ class Trimmer:
     async def trim(self) -> None:
         """Does nothing unless the holds, the expired slots or the budget have changed."""
         disk, samples, holds = self._disk, self._samples, self._holds
-        if holds.is_confirmed and self._ranges_cut != (disk.first_slot, holds.digest):
+        kept = disk.first_slot, holds.digest, dict(disk.backlogs.first_slots)
+        if holds.is_confirmed and self._ranges_cut != kept:
             disk.promises.expire(disk.expired_before_ms, disk.kept_spans)
-            self._ranges_cut = disk.first_slot, holds.digest
+            self._ranges_cut = kept
         budget, areas = self._peers.held_bytes(), self._repairer.own_areas
         expired = {slot: state for slot, state in samples.states.items() if slot < disk.first_slot}
-        seen = holds.digest, budget, areas, {slot: state.tip for slot, state in expired.items()}
+        seen = kept, budget, areas, {slot: state.tip for slot, state in expired.items()}
         if seen == self._settled:
             return
         for slot in expired:
@@ -85,7 +86,10 @@ class Trimmer:
         held = [slot for slot in expired if slot in samples.states and disk.keeps(slot)]
         disk.held_usage = Counter()
         for slot in held:
-            disk.held_usage.update(samples.states[slot].usage)
+            late = set(disk.backlogs.areas_in(slot))  # a backlog counts towards its area's share
+            disk.held_usage.update(
+                {a: n for a, n in samples.states[slot].usage.items() if a not in late}
+            )
         if holds.is_confirmed and samples.is_surveyed and all(map(self._is_trimmed, held)):
             holds.merge(self._releases(held, budget, areas))
             holds.merge(self._emptied())
@@ -96,7 +100,9 @@ class Trimmer:
         absent or retiring store do not count, as they are within that store's budget."""
         usage = {area: self._disk.held_usage[area] for area in areas}
         share_bytes = _share(usage.values(), budget)
-        ranked = sorted((hold for slot in slots for hold in self._holds.by_slot[slot]), key=worth)
+        ranked = sorted(
+            (hold for slot in slots for hold in self._holds.by_slot.get(slot, ())), key=worth
+        )
         least: defaultdict[int, list[int]] = defaultdict(list)
         for area in sorted(area for area, size in usage.items() if size > share_bytes):
             if (
@@ -124,7 +130,7 @@ class Trimmer:
         ]
 
     def _mark(self, slot: int) -> bytes:
-        return b"trimmed" + self._holds.digest_at(slot)
+        return b"trimmed" + self._disk.digest_at(slot)
 
     def _is_trimmed(self, slot: int) -> bool:
         return self._mark(slot) in self._samples.state(slot).cursors
@@ -132,7 +138,7 @@ class Trimmer:
     def _awaits_reading(self, slot: int) -> bool:
         since_s = time.monotonic() - UNREADABLE_S
         return any(
-            at_s > since_s and self._holds.covers(name) and not self._samples.get(name)
+            at_s > since_s and self._disk.wants(name) and not self._samples.get(name)
             for name, at_s in list(self._samples.unreadable.get(slot, {}).items())
         )
 
@@ -144,7 +150,7 @@ class Trimmer:
         wanted: list[BatchName] = []
         surplus = 0
         for names in self._samples.walk(slot):
-            held = list(filter(self._holds.covers, names))
+            held = list(filter(self._disk.wants, names))
             wanted += held
             surplus += len(names) - len(held)
             await asyncio.sleep(0)

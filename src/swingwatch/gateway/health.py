@@ -60,16 +60,6 @@ class ClusterHealth:
                 changes.append(NodeChange(round(slept_from_s), "stalled", [name]))
                 await asyncio.sleep(PERIOD_S)  # all that it knows of the others is old
 
-    def alarm_copies(self) -> dict[str, list[bytes]]:
-        """Those of each store that answered last time, and takes any."""
-        stores = self.archive.stores if self.archive else []
-        return {each.name: each.alarm_copies for each in stores if each.alarm_copies is not None}
-
-    def send_copies(self) -> None:
-        for store, copies in self.alarm_copies().items():
-            if (said := self._coordinators.answer_copies(copies)).keep or said.drop:
-                self._archive.keep_alarms(store, said)
-
     def _states(self) -> dict[str, NodeState]:
         config, heard = self._context.config, self._coordinators.statuses()
         states = {node.name: NodeState(False) for node in config.with_role("coordinator")}
@@ -130,7 +120,6 @@ class ClusterHealth:
 
     async def _ask_stores(self) -> None:
         self.archive = await self._archive.health()
-        self.send_copies()
         for store in self.archive.stores:
             if store.clock_s is not None:
                 self._feed.clock.guess(store.name, store.clock_s)

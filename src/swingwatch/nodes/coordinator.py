@@ -9,7 +9,6 @@ from math import inf
 
 import msgspec
 
-from swingwatch.archive.alarm_copies import COPIES_FILE, KeptCopies, as_file
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import NodeContext
 from swingwatch.files import read_at_most, write_durably
@@ -77,8 +76,6 @@ class CoordinatorNode:
         self._areas: dict[int, Link] = {}
         self._peers = PeerLinks()
         self._watchers: dict[Link, Ratchet] = {}  # its monotonic clock, less this machine's
-        self._alarm_copies = KeptCopies()
-        self._alarm_copies.load(context.data_dir / COPIES_FILE, time.monotonic())
         self._doubts = False
         self._ledger_requests: asyncio.Queue[LedgerRequest] = asyncio.Queue(maxsize=1)
 
@@ -93,7 +90,6 @@ class CoordinatorNode:
                 tasks.create_task(self._use_ledger(ledger))
                 tasks.create_task(self._report_status())
                 tasks.create_task(self._save_time())
-                tasks.create_task(self._save_copies())
                 tasks.create_task(self._poller.run())
         finally:
             server.close()
@@ -157,7 +153,6 @@ class CoordinatorNode:
         return self._poller.wake()
 
     def _from_gateway(self, link: Link, answer: GatewayAnswer) -> None:
-        self._alarm_copies.take(answer, time.monotonic())
         if answer.steady_s is not None:
             is_first = self._watchers[link].offset_s is None
             self._watchers[link].add(answer.steady_s - time.monotonic())
@@ -196,13 +191,6 @@ class CoordinatorNode:
                 saved_s = offset_s
                 await self._save(TIME_FILE, msgspec.json.encode(offset_s))
 
-    async def _save_copies(self) -> None:
-        saved = self._alarm_copies.listed(time.monotonic())
-        while True:
-            await asyncio.sleep(STATUS_EVERY_S)
-            if (copies := self._alarm_copies.listed(time.monotonic())) != saved:
-                await self._save(COPIES_FILE, as_file(saved := copies))
-
     async def _save(self, name: str, content: bytes) -> None:
         path = self._context.data_dir / name
 
@@ -218,7 +206,6 @@ class CoordinatorNode:
     def _send_status(self, links: Iterable[Link]) -> None:
         if status := self._coordinator.status(steady_s := time.monotonic()):
             status.started_at = self._started_at_s
-            status.alarm_copies = self._alarm_copies.listed(time.monotonic())
             offset_s = status.cluster_time_s - steady_s
             for link in links:
                 lead_s = self._watchers[link].offset_s

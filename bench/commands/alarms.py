@@ -86,7 +86,8 @@ def _records(world: World, seconds: int) -> Iterator[Record]:
         readings=lambda *_: [],
     )
     recording, roster = cast(Recording, source), range(world.areas)
-    for job, verdict in analyze(recording, plan_jobs(recording), roster, world.areas // 10):
+    jobs, lines = plan_jobs(recording), {area: world.line_settings(area) for area in roster}
+    for job, verdict in analyze(recording, jobs, roster, world.areas // 10, lines=lines):
         yield verdict.as_record(job.window)
 
 

@@ -32,6 +32,7 @@ class Swing:
     has_votes: bool
     has_currents: bool
     error_pct: float = VOTE_ERROR_PCT
+    is_in_voltage: bool = False  # then `mhz` scales its voltage and Mvar, and it has few mHz
 
 
 @dataclass(frozen=True)
@@ -58,6 +59,7 @@ def draw_story(seed: int, areas: int, windows: int) -> Story:
     rng, hostile = np.random.default_rng([seed, areas]), areas // 10
     honest = range(hostile, areas)
     swings = [_draw_swing(rng, honest, windows) for _ in range(rng.choice([0, 1, 1, 2, 2, 3]))]
+    swings = [_of_any_band(np.random.default_rng([seed, n]), s) for n, s in enumerate(swings)]
     swinging = list(swings[0].mhz if swings else honest)
     trouble = rng.choice(["none", "overload", "slow", "late_samples", "refits", "cut_off"])
     delay_s, windows_late = float(rng.choice([0.2, 1.5, 6, 10])), int(rng.integers(1, 7))
@@ -105,6 +107,14 @@ def _draw_swing(rng: np.random.Generator, honest: range, windows: int) -> Swing:
     )
 
 
+def _of_any_band(rng: np.random.Generator, swing: Swing) -> Swing:
+    """A swing that no model fits may as well be fast, or in voltage."""
+    if swing.has_votes or swing.kind == POORLY_DAMPED:
+        return swing
+    hz = rng.choice([swing.hz, swing.hz, np.exp(rng.uniform(np.log(4.5), np.log(115)))])
+    return replace(swing, hz=float(hz), is_in_voltage=rng.random() < 1 / 3)
+
+
 def respondent_of(
     rng: np.random.Generator, swings: list[Swing], area: int, number: int
 ) -> Participant:
@@ -120,4 +130,8 @@ def respondent_of(
     fit = fit_of(seen, votes)
     fit.swings["damping_pct"] = [swing.damping_pct if swing.kind else np.nan for swing in own]
     fit.swings["mw"] = [4 * swing.mhz[area] if swing.has_currents else np.nan for swing in own]
+    for row, swing in zip(fit.swings, own, strict=True):
+        if swing.is_in_voltage:
+            row["voltage_pct"], row["mvar"] = row["mhz"] / 15, row["mw"]
+            row["mhz"], row["mw"] = row["mhz"] / 100, row["mw"] / 100
     return Participant(fit)

@@ -13,7 +13,13 @@ from bench.notices.stories import HAS_LATE_REPORTS, Story
 from swingwatch.arrays import Floats
 from swingwatch.drill.liars import Puller, calmer
 from swingwatch.estimator.consensus.participant import Respondent
-from swingwatch.estimator.model import BAND_HZ, MAX_SWINGS, SWING_BAND_HZ, LocalFit
+from swingwatch.estimator.model import (
+    BAND_HZ,
+    FASTEST_SWING_HZ,
+    MAX_SWINGS,
+    SWING_BAND_HZ,
+    LocalFit,
+)
 from swingwatch.estimator.report import STATES, encode_report
 
 T = TypeVar("T")
@@ -92,7 +98,10 @@ def _aimed_fit(genes: Genes, story: Story, area: int, rng: np.random.Generator) 
         mhz = (max(swing.mhz.values()) if swing else 20) * 10 ** genes.between(-2.5, 1.5)
         return float(np.clip(hz, *band_hz)), mhz
 
-    swings = [(*aim(SWING_BAND_HZ, slot), genes.one_of(range(4))) for slot in range(MAX_SWINGS)]
+    swings = [
+        (*aim((SWING_BAND_HZ[0], FASTEST_SWING_HZ), slot), genes.one_of(range(4)))
+        for slot in range(MAX_SWINGS)
+    ]
     swings = genes.one_of([swings, swings, swings[:1], swings[:2], swings[:1] * MAX_SWINGS, []])
     votes = []
     for slot in range(2):
@@ -101,6 +110,7 @@ def _aimed_fit(genes: Genes, story: Story, area: int, rng: np.random.Generator) 
         votes.append((hz, pct, 10 ** genes.between(-2, 2), mhz))
     fit = fit_of(swings, genes.one_of([[], votes[:1], votes]))
     fit.swings["mw"] = fit.swings["mhz"] * genes.one_of([np.nan, 0.01, 4, 1000])
+    fit.swings["mvar"], fit.swings["voltage_pct"] = fit.swings["mw"], fit.swings["mw"] / 60
     fit.swings["over_ambient"] *= genes.one_of([1, 1, 0.001, 1000])
     fit.swings["width_hz"] = genes.one_of([0, 0.05, 5])
     fit.swings["damping_pct"] = genes.one_of([np.nan, -100, 0, 100])

@@ -27,7 +27,9 @@ def test_each_emergency_has_one_event_and_one_alarm_with_the_right_source_or_non
     for cycle, (event, alarm_id) in enumerate(zip(events, emergencies, strict=True)):
         start_s = 40 + cycle * every_s  # it lasts for about 90 s
         tones = world.truth(start_s + 60).tones
-        true = tones[0] if tones else min(world.true_modes(start_s + 60), key=lambda m: m.damping_pct)
+        true = (
+            tones[0] if tones else min(world.true_modes(start_s + 60), key=lambda m: m.damping_pct)
+        )
         assert same_swing(event.frequency_hz, true.frequency_hz)
         assert start_s <= event.start < start_s + 70 and start_s + 80 < event.end < start_s + 130
         said = [each for own, each in shown if own == alarm_id and each.event == event.id]

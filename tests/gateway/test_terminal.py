@@ -12,8 +12,8 @@ from swingwatch.alarms.alarm import Alarm, Statement, raised, restated
 from swingwatch.alarms.rules import Level
 from swingwatch.cli import terminal
 from swingwatch.cli.terminal import Terminal
+from swingwatch.events.lines import COLUMNS, outline
 from swingwatch.gateway.follow import Published
-from swingwatch.gateway.lines import COLUMNS, outline
 from swingwatch.record import EarlierSwing
 
 END = 1_800_000_000

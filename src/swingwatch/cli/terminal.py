@@ -13,8 +13,8 @@ import msgspec
 from swingwatch.alarms.alarm import Alarm, AlarmEvent
 from swingwatch.config import Table
 from swingwatch.errors import UserError
+from swingwatch.events.lines import COLUMNS, earlier_warning, gist, moment, outline
 from swingwatch.gateway.follow import Late, Published, open_session
-from swingwatch.gateway.lines import COLUMNS, describe, earlier_warning, gist, moment, outline
 from swingwatch.gateway.overdue import Overdue, has_samples
 from swingwatch.ledger.events import KEPT_EVENTS
 from swingwatch.phasor.readers.source import printable
@@ -29,6 +29,18 @@ EVENTS_A_POLL = 8
 UNREAD_FOR_S = 10  # a gateway that is starting cannot answer yet
 COLOURS = {"alert": "\x1b[1;33m", "emergency": "\x1b[1;31m"}
 PLAIN = "\x1b[0m"
+OVERDUE_WORDS = {
+    "not_recorded": "No record of this window has arrived in time.",
+    "ledger_unreachable": "The gateway cannot reach the ledger.",
+    "no_word_from_gateways": "No gateway has reported on this window.",
+    "late": "Its estimate came after the deadline.",
+    "time_in_doubt": "The cluster's time cannot be trusted.",
+}
+
+
+def describe_overdue(notice: Overdue) -> str:
+    words = notice.problem or OVERDUE_WORDS[notice.reason]
+    return f"{moment(notice.window.end)}  OVERDUE, no trustworthy estimate: {words}"
 
 
 class _Alarms(msgspec.Struct):
@@ -86,7 +98,7 @@ class Terminal:
             if item.series == "window":
                 self._show_window(item.published, lead)
         elif not isinstance(item, Published):
-            self._say(describe(item))
+            self._say(describe_overdue(item))
         elif item.record.series == "ambient":
             if item.is_current and self._has_samples:
                 self._show_ambient(item)

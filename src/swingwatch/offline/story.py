@@ -9,10 +9,10 @@ from swingwatch.alarms.judge import UnattendedAlarms
 from swingwatch.arrays import WINDOW_S
 from swingwatch.config import GatewaySettings
 from swingwatch.events import Event
+from swingwatch.events.lines import damping_of
 from swingwatch.events.size import Size
 from swingwatch.events.tracker import in_order
 from swingwatch.events.words import area_names, describe_event, moment
-from swingwatch.gateway.lines import damping_of
 from swingwatch.offline.pooled import PooledMode, PooledRecord
 from swingwatch.offline.trend import Trend
 from swingwatch.record import Mode, Record

@@ -13,11 +13,11 @@ from swingwatch.alarms.health import unseen
 from swingwatch.alarms.rules import LevelName, settings_at
 from swingwatch.config import GatewaySettings
 from swingwatch.events.identity import name_of
+from swingwatch.events.lines import GRID_WORDS
 from swingwatch.events.sightings import is_blind
 from swingwatch.gateway.api.access import ACCESS
 from swingwatch.gateway.api.routes import Problem, Routes
 from swingwatch.gateway.history.node_changes import KEPT_CHANGES, NodeChange, newest_changes
-from swingwatch.gateway.lines import GRID_WORDS
 from swingwatch.gateway.recent import KEPT_S, PublishedMode, Row
 from swingwatch.gateway.service import Gateway
 from swingwatch.record import REFUSALS, Record, Series

@@ -8,9 +8,9 @@ from matplotlib.figure import Figure
 
 from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats
 from swingwatch.estimator.model import SWING_BAND_HZ
+from swingwatch.events import charts
 from swingwatch.events.words import area_names, moment
 from swingwatch.gateway import signals
-from swingwatch.gateway.report import charts
 from swingwatch.gateway.report.material import Material
 from swingwatch.gateway.waveforms import Waveforms
 

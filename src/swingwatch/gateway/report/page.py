@@ -9,7 +9,7 @@ from pathlib import Path
 from xml.etree.ElementTree import Element, tostring
 
 from swingwatch.alarms.alarm import AlarmEvent
-from swingwatch.events import Event
+from swingwatch.events import Event, charts
 from swingwatch.events.size import Size
 from swingwatch.events.words import (
     CUT_SHORT,
@@ -24,7 +24,7 @@ from swingwatch.events.words import (
     source_words,
     title_of,
 )
-from swingwatch.gateway.report import charts, figures
+from swingwatch.gateway.report import figures
 from swingwatch.gateway.report.material import Material
 from swingwatch.swing import FAST_ABOVE_HZ
 

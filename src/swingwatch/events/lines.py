@@ -6,7 +6,6 @@ from swingwatch.arrays import UNIX_TIMES_S
 from swingwatch.events.sightings import GRAVITY
 from swingwatch.events.size import Size
 from swingwatch.events.words import size_words
-from swingwatch.gateway.overdue import Overdue
 from swingwatch.record import REFUSALS, Mode, Notice, Record, Withheld, gravest_first
 from swingwatch.swing import same_swing
 
@@ -18,19 +17,9 @@ GRID_WORDS = {
     "too_uncertain": "no damping is certified",
     "unmeasured_swing": "a swing, with no damping figure",
 }
-OVERDUE_WORDS = {
-    "not_recorded": "No record of this window has arrived in time.",
-    "ledger_unreachable": "The gateway cannot reach the ledger.",
-    "no_word_from_gateways": "No gateway has reported on this window.",
-    "late": "Its estimate came after the deadline.",
-    "time_in_doubt": "The cluster's time cannot be trusted.",
-}
 
 
-def describe(record: Record | Overdue) -> str:
-    if isinstance(record, Overdue):
-        words = record.problem or OVERDUE_WORDS[record.reason]
-        return f"{moment(record.window.end)}  OVERDUE, no trustworthy estimate: {words}"
+def describe(record: Record) -> str:
     parts = [moment(record.window.end)]
     if record.series == "ambient":
         parts.append(f"[ambient, {(record.window.end - record.window.start) / 60:.0f} min]")

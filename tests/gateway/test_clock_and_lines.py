@@ -3,8 +3,9 @@ from types import SimpleNamespace
 import pytest
 from support.gateway import mode, record
 
+from swingwatch.cli.terminal import describe_overdue
+from swingwatch.events.lines import describe
 from swingwatch.gateway import clock
-from swingwatch.gateway.lines import describe
 from swingwatch.gateway.overdue import overdue
 from swingwatch.record import Withheld
 
@@ -64,4 +65,4 @@ def test_a_line_says_what_was_measured_and_what_was_not():
     assert describe(record(1200, series="ambient", withheld=[fallen])).endswith(
         "[withheld 0.40 Hz, 1.2 to 9.0%, last 2 min]"
     )
-    assert "OVERDUE, no trustworthy estimate" in describe(overdue(TRUE_S))
+    assert "OVERDUE, no trustworthy estimate" in describe_overdue(overdue(TRUE_S))

@@ -9,7 +9,7 @@ from support.waiting import wait_until
 
 from swingwatch.drill.live import SWINGWATCH
 from swingwatch.drill.scoring import judge_records
-from swingwatch.gateway.lines import COLUMNS
+from swingwatch.events.lines import COLUMNS
 from swingwatch.simulator.setup import load_simulation
 
 

@@ -17,7 +17,6 @@ from swingwatch.estimator.model import GROWING, OSCILLATING, SUSTAINED
 from swingwatch.estimator.report import SWING_LIMITS
 from swingwatch.protocol.attempt import refusal
 from swingwatch.protocol.messages import (
-    Beat,
     FromArea,
     Health,
     OldSwing,
@@ -26,7 +25,6 @@ from swingwatch.protocol.messages import (
     WindowClosed,
 )
 from swingwatch.protocol.owed import MAX_APART, MAX_CARRIED, MAX_OWED, Owed, Receipts
-from swingwatch.protocol.peers import Peers
 from swingwatch.protocol.revisions import Revisions
 from swingwatch.protocol.roster import Roster
 from swingwatch.protocol.timing import latest_end, report_pace
@@ -271,22 +269,4 @@ def test_a_swing_while_no_time_could_be_confirmed_is_listed_however_long_that_la
     assert run(cluster, 800)[-1].window.end < first
     for area in down:
         area.stamps_error_s = 0.0
-    assert ends_carried(run(cluster, 20)) == list(ends)
-
-
-@pytest.mark.slow
-def test_co30_old_swings_wait_until_no_coordinator_would_drop_them(monkeypatch):
-    cluster, ends = swinging({3}, 4)
-    heard = Peers.heard
-
-    def as_from_0_5_0(peers, peer, message, now_s):
-        is_beat = isinstance(message, Beat)
-        heard(
-            peers, peer, replace(message, keeps_earlier_swings=False) if is_beat else message, now_s
-        )
-
-    with monkeypatch.context() as patch:
-        patch.setattr(Peers, "heard", as_from_0_5_0)
-        cut_off(cluster, 720)
-        assert carried(run(cluster, 740)) == []
     assert ends_carried(run(cluster, 20)) == list(ends)

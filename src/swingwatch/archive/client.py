@@ -13,7 +13,6 @@ import msgspec
 from msgspec import Struct
 
 from swingwatch.archive import messages
-from swingwatch.archive.alarm_copies import AlarmCopies
 from swingwatch.archive.batch import (
     MAX_CLAIMS,
     MAX_EXTENT_MS,
@@ -252,10 +251,6 @@ class Archive:
             state = "can now be removed" if done >= writable else "is still needed"
             problems.append(f"{name} is retiring, and {state}")
         return ArchiveHealth(stores, unreachable, acknowledging, problems)
-
-    def keep_alarms(self, store: str, copies: AlarmCopies) -> None:
-        """It gets no reply. The store's next status shows what it has."""
-        self._links.tell(store, messages.encode(messages.KeepAlarms(copies)))
 
     async def retain(
         self,

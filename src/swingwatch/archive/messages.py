@@ -8,7 +8,6 @@ from typing import Annotated, Final, Literal
 import msgspec
 from msgspec import Meta, Struct
 
-from swingwatch.archive.alarm_copies import AlarmCopies
 from swingwatch.archive.batch import BatchName, Claims, Millisecond
 from swingwatch.archive.spans import Claim, Span
 
@@ -183,12 +182,6 @@ class Held(StoreMessage):
     holds: list[Hold]
 
 
-class KeepAlarms(StoreMessage):
-    """From a gateway, and only to a store whose status lists such copies."""
-
-    copies: AlarmCopies
-
-
 class GetStatus(StoreMessage):
     pass
 
@@ -212,13 +205,13 @@ class StoreStatus(_StatusAsReleased, kw_only=True):
     started_at: float | None = None  # its process, in Unix seconds by its machine's clock
     held_bytes: int | None = None  # beyond the retention
     clock_s: float | None = None  # its machine's wall clock
-    alarm_copies: list[bytes] | None = None  # oldest first. None from 0.5.0, which takes none
+    alarm_copies: list[bytes] | None = None  # only a store of 0.6.0 has any. It keeps its place
     needed_bytes: int = 0  # for a whole retention at the samples' present rate, once it knows that
 
 
 Request = (
     Put | Promise | Describe | Find | Fetch | PeerPoll | Tail
-    | PutSealed | GetSealed | ListSealed | GetStatus | PutHold | ListHolds | KeepAlarms
+    | PutSealed | GetSealed | ListSealed | GetStatus | PutHold | ListHolds
 )  # fmt: skip
 Reply = (
     Done | Refused | Described | Found | Fetched | Polled | Tailed

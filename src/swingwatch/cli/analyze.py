@@ -15,8 +15,8 @@ from tqdm import tqdm
 from swingwatch.cli.arguments import between
 from swingwatch.cli.hints import add_hints
 from swingwatch.estimator.certify.verdict import Verdict
+from swingwatch.events.lines import describe
 from swingwatch.events.words import describe_event
-from swingwatch.gateway.lines import describe
 from swingwatch.offline.story import describe_alarm, pooled_lines
 from swingwatch.offline.study import Options, Study, record_as_json
 from swingwatch.phasor.readers.source import MAX_SENSORS

@@ -3,11 +3,9 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable
 
 import msgspec
 
-from swingwatch.archive.alarm_copies import AlarmCopies
 from swingwatch.config import NodeContext
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.net.links import Limits, Link, keep_linked
@@ -27,8 +25,6 @@ class Coordinators:
         self._statuses: dict[str, tuple[float, CoordinatorStatus]] = {}
         self._areas: tuple[float, list[AreaStatus]] = (0.0, [])
         self._unrecorded: dict[str, tuple[float, list[Notice]]] = {}
-        # What a coordinator or a store that has these copies is to be told.
-        self.answer_copies: Callable[[list[bytes]], AlarmCopies] = lambda _: AlarmCopies([], [])
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -66,8 +62,7 @@ class Coordinators:
         if status.areas is not None:
             self._areas = (time.monotonic(), status.areas)
             self._unrecorded[link.peer] = (time.monotonic(), status.unrecorded)
-        copies = self.answer_copies(status.alarm_copies)
-        link.send(msgspec.msgpack.encode(GatewayAnswer(copies.keep, copies.drop, time.monotonic())))
+        link.send(msgspec.msgpack.encode(GatewayAnswer(steady_s=time.monotonic())))
 
     def _note_dispute(self) -> None:
         """One coordinator that hears only a few areas cannot blind the monitor."""

@@ -15,7 +15,7 @@ from swingwatch.arrays import RATE_HZ, STEP_S, UNIX_TIMES_S, WINDOW_S, Floats
 from swingwatch.config import GatewaySettings
 from swingwatch.estimator.model import poles_of
 from swingwatch.estimator.pooled import fit_shapes
-from swingwatch.gateway.report import charts
+from swingwatch.events import charts
 from swingwatch.offline.pooled import Pooled, PooledMode
 from swingwatch.offline.trend import Trend
 from swingwatch.phasor.readers.timeline import moment

@@ -344,8 +344,7 @@ class Coordinator:
             late = term.background.late_swings(now_s) if is_behind else []
             late += term.background.take_beside(late, now_s)
             term.weights = attempt.weights
-            if not self._peers.dropping_earlier_swings:  # until then, the areas keep them
-                attempt.record.earlier_swings = self._roster.receipts.to_carry(term.end)
+            attempt.record.earlier_swings = self._roster.receipts.to_carry(term.end)
             self._append(term, [attempt.record, *late], attempt.reputation, now_s)
             return inf
         if run := self._missed.run(term.end, now_s):
@@ -434,7 +433,7 @@ class Coordinator:
         self._beat_at_s = steady_s + BEAT_S
         self._keep_time(steady_s, wall_s)
         epoch = self._term.head.epoch if self._term else 0
-        beat = Beat(wall_s, epoch, self._peers.last_window_end, reach=0, keeps_earlier_swings=True)
+        beat = Beat(wall_s, epoch, self._peers.last_window_end, reach=0)
         if (now_s := self._clock.now(steady_s)) is not None and self._clock.is_confirmed:
             beat.time_s = now_s
             beat.reach = self._roster.reach(now_s) if self._ledger.reachable else 0

@@ -148,7 +148,7 @@ class Beat(Message):
     time_s: float | None = None  # cluster time, once it is confirmed
     unheard: list[int] = []  # from the leader: the areas whose swings it wants `PassedOn`
     awaits_reports: bool = False  # a leader lacks more than f, but no more than liars can explain
-    keeps_earlier_swings: bool = False  # in its revisions, as 0.5.0 does not
+    keeps_earlier_swings: bool = True  # always. A coordinator of 0.6.0 asks
 
 
 class Checkpoint(Message):

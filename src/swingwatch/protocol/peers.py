@@ -43,7 +43,6 @@ class Peers:
         self.last_window_end: int | None = None
         self.checkpoints = Checkpoints()
         self.leader = ""
-        self.dropping_earlier_swings: set[str] = set()  # by their last beats
         self._reach_by_peer: dict[str, tuple[int, float]] = {}
         self.epoch_since_s = self.leader_heard_at_s = self.progress_at_s = -inf
         self.leader_appends_unheard = self.leader_waits_for_ledger = False
@@ -53,10 +52,6 @@ class Peers:
         if isinstance(message, Beat):
             self._reach_by_peer[peer] = (message.reach, now_s)
             self._recorded(message.last_window_end, now_s)
-            if message.keeps_earlier_swings:
-                self.dropping_earlier_swings.discard(peer)
-            else:
-                self.dropping_earlier_swings.add(peer)
         epoch = message.leading_epoch if isinstance(message, Beat) else message.epoch
         if epoch < max(self.epoch, 1):
             return

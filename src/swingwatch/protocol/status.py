@@ -4,7 +4,6 @@ from math import inf
 
 from msgspec import Struct
 
-from swingwatch.archive.alarm_copies import AlarmCopies
 from swingwatch.archive.backlog import Backlog
 from swingwatch.phasor.delivery import Delivery
 from swingwatch.record import Notice
@@ -44,12 +43,14 @@ class CoordinatorStatus(Struct):
     samples_ahead_s: float | None = None  # of cluster time, if no late stream explains them
     may_be_behind: bool = False  # its machine's clock has jumped ahead, as after a suspend
     unrecorded: list[Notice] = []  # with `areas`: the warnings that no time is confirmed for
-    alarm_copies: list[bytes] = []  # oldest first
+    alarm_copies: list[bytes] = []  # always empty. A gateway of 0.6.0 answers only if it is there
     # Cluster time less this gateway's monotonic clock, at most. Infinite until it has answered.
     most_offset_s: float = inf
 
 
-class GatewayAnswer(AlarmCopies):
+class GatewayAnswer(Struct):
     """To each status."""
 
+    keep: list[bytes] = []  # always empty, like the next. A coordinator of 0.6.0 needs both
+    drop: list[bytes] = []
     steady_s: float | None = None  # its monotonic clock

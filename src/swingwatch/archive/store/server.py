@@ -8,7 +8,6 @@ from collections import Counter, defaultdict
 import msgspec
 
 from swingwatch.archive import messages
-from swingwatch.archive.alarm_copies import COPIES_FILE, AlarmCopies, KeptCopies, as_file
 from swingwatch.archive.batch import MAX_BATCH_BYTES, SLOT_MS, DamagedBatch, digest_of, verify
 from swingwatch.archive.limits import ITEMS_PER_MESSAGE, Allowance, needed_bytes
 from swingwatch.archive.messages import Done, Refused, Reply, Request
@@ -22,7 +21,6 @@ from swingwatch.archive.store.repair import Repairer
 from swingwatch.archive.store.scrub import Scrubber
 from swingwatch.archive.store.trim import Trimmer
 from swingwatch.config import NodeContext
-from swingwatch.files import OWNER_ONLY, write_durably
 from swingwatch.net.links import Limits, Link, serve
 
 log = logging.getLogger(__name__)
@@ -49,7 +47,7 @@ REQUESTS_BY_ROLE: dict[str, tuple[type, ...]] = {
         messages.ListHolds,
         *SEALED_READERS,
     ),
-    "gateway": (*READERS, *SEALED_READERS, *HOLDERS, messages.KeepAlarms),
+    "gateway": (*READERS, *SEALED_READERS, *HOLDERS),
     "coordinator": (*READERS, *SEALED_READERS),
     "ledger": (*READERS, *SEALED_READERS, messages.PutSealed),
     "operator": (*READERS, *SEALED_READERS, *HOLDERS, messages.PutSealed),
@@ -67,8 +65,6 @@ class Store:
         self._context, self._started_at_s = context, time.time()
         self._area_of = {node.name: node.number for node in context.config.with_role("area")}
         self._links: set[Link] = set()
-        self._alarm_copies = KeptCopies()
-        self._alarm_copies.load(context.data_dir / COPIES_FILE, time.monotonic())
         self._work: defaultdict[int, Allowance] = defaultdict(
             lambda: Allowance(AREA_WORK_PER_S, 5 * AREA_WORK_PER_S)
         )
@@ -172,17 +168,8 @@ class Store:
                 return Done() if is_kept else Refused("full")
             case messages.ListHolds():
                 return messages.Held(disk.holds.all)
-            case messages.KeepAlarms(copies=copies):
-                return self._keep_alarms(copies)
             case messages.GetStatus():
                 return self.status()
-
-    def _keep_alarms(self, copies: AlarmCopies) -> Reply:
-        before = self._alarm_copies.listed(now_s := time.monotonic())
-        self._alarm_copies.take(copies, now_s)
-        if (kept := self._alarm_copies.listed(now_s)) != before:
-            write_durably(self.disk.folder / COPIES_FILE, as_file(kept), OWNER_ONLY)
-        return Done()
 
     def _describe(self, request: messages.Describe) -> Reply:
         disk, area = self.disk, request.area
@@ -305,7 +292,6 @@ class Store:
             held_bytes=self.disk.held_usage.total(),
             clock_s=self.disk.clock.wall(),
             needed_bytes=round(needed_bytes(self.disk.settings, sum(self._rates().values()))),
-            alarm_copies=self._alarm_copies.listed(time.monotonic()),
         )
 
     def _rates(self) -> dict[int, float]:

@@ -15,14 +15,11 @@ from support.traces import (
 )
 
 from swingwatch.estimator.area.ambient.estimate import fit_traces
-from swingwatch.estimator.area.ambient.history import History
 from swingwatch.estimator.area.ambient.trace import PIECE_TICKS
-from swingwatch.estimator.area.ambient.votes import with_phases
 from swingwatch.estimator.model import (
     AMPLITUDE_MHZ,
     DAMPING_PCT,
     ERROR_PCT,
-    PHASE_RAD,
 )
 
 
@@ -107,23 +104,3 @@ def test_old_calm_does_not_speak_for_a_grid_that_has_been_loud_since():
 def test_a_degenerate_trace_gives_no_votes(value, ticks):
     fit = fit_traces(np.full(ticks, value))
     assert fit is None or len(fit.local.modes) == 0
-
-
-def kept(trace):
-    history = History(1200)
-    for number, piece in enumerate(trace[: 66 * PIECE_TICKS].reshape(66, -1)):
-        history.add(number, piece)
-    return history
-
-
-def test_phases_say_who_swings_against_whom():
-    right = 0
-    for seed in range(20):
-        rng = np.random.default_rng(seed)
-        modal = swings(rng)
-        traces = [trace_of(modal.T @ shape, rng) for shape in ([1, 1, 1], [1, -1, 0.7])]
-        one, other = (with_phases(fit_trace(trace), kept(trace), 1200) for trace in traces)
-        for hz, sign in zip(MODES_HZ, (1, -1, 1), strict=True):
-            turn = vote_near(one, hz)[PHASE_RAD] - vote_near(other, hz)[PHASE_RAD]
-            right += sign * np.cos(turn) > 0
-    assert right >= 57

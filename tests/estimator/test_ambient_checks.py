@@ -16,6 +16,9 @@ from support.traces import (
 from bench.ambient import trial
 from bench.ambient.cases import Case
 from swingwatch.estimator.area.ambient.estimate import fit_traces
+from swingwatch.estimator.area.ambient.trace import PIECE_S, PIECE_TICKS
+from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import (
     DAMPING_PCT,
     ERROR_PCT,
@@ -24,7 +27,7 @@ from swingwatch.estimator.model import (
     SUSTAINED,
 )
 
-SEEDS = range(8)
+SEEDS, WHOLE_S = range(8), 1200 // PIECE_S * PIECE_S
 
 
 def reading(fit, hz=0.55):
@@ -62,16 +65,48 @@ def test_the_span_shortens_to_the_time_since_a_change(before_pct, after_pct, ago
     votes = np.median([reading(fit) for fit in fits], axis=0)
     assert votes[DAMPING_PCT] == pytest.approx(after_pct, rel=0.35)
     assert 3600 * votes[SPAN_H] == pytest.approx(ago_s, abs=60)
-    assert np.median([3600 * reading(fit, 0.8)[SPAN_H] for fit in fits]) == pytest.approx(1200)
+    assert np.median([3600 * reading(fit, 0.8)[SPAN_H] for fit in fits]) == pytest.approx(WHOLE_S)
+
+
+def followed(traces, from_s):
+    """The time and the fit, every 18 s, as an area would make them."""
+    fit = None
+    for piece in range(from_s // PIECE_S, len(traces[0]) // PIECE_TICKS):
+        own, partner = (trace[: (piece + 1) * PIECE_TICKS] for trace in traces)
+        fit = fit_traces(own, partner, fit and fit.baseline, 3 * piece + 2)
+        yield (piece + 1) * PIECE_S, fit
 
 
 def test_a_fall_is_seen_without_a_new_search():
     rng = np.random.default_rng(0)
     own, partner = pair_with(rng, changing_swing(rng, 0.55, np.where(TIMES_S < 1060, 10, 1)))
-    earlier = fit_traces(own[:3500], partner[:3500])
-    later = fit_traces(own, partner, earlier.baseline)
-    assert later.baseline is earlier.baseline
-    assert reading(earlier.local)[DAMPING_PCT] > 7 > 3 > reading(later.local)[DAMPING_PCT]
+    fits = [fit for _, fit in followed([own, partner], 1040)]
+    assert reading(fits[0].local)[DAMPING_PCT] > 7 > 3 > reading(fits[-1].local)[DAMPING_PCT]
+    noticed = next(fit for fit in fits if reading(fit.local)[DAMPING_PCT] < 5)
+    assert any(fit.baseline is noticed.baseline for fit in fits if fit is not noticed)
+
+
+def test_dy1_a_mode_that_slides_is_not_shown_as_over_5_percent_long_after_it_has_passed_3():
+    def is_over_5(fit):
+        verdict = solve_in_process("ambient", [0], 0, {0: Participant(fit.local)})
+        shown = [(mode.frequency_hz, mode.damping_pct) for mode in verdict.modes]
+        shown += [(held.frequency_hz, held.damping_range_pct[0]) for held in verdict.withheld]
+        return any(abs(hz - 0.55) < 0.03 and shown_pct > 5 for hz, shown_pct in shown)
+
+    pct, late_s = np.interp(TIMES_S, [600, 1200], [8, 0.5]), []  # it passes 3% at 1,000 s
+    for rng in map(np.random.default_rng, SEEDS):
+        fits = followed(pair_with(rng, changing_swing(rng, 0.55, pct)), 880)
+        late_s.append(max((at_s for at_s, fit in fits if is_over_5(fit)), default=880) - 1000)
+    assert np.median(late_s) <= 30 and max(late_s) < 120
+
+
+def test_dy2_a_recovery_is_read_within_three_minutes():
+    pct = np.where(abs(TIMES_S - 810) < 200, 2, 10)
+    fits = [
+        fit_trace(*pair_with(rng, changing_swing(rng, 0.55, pct)))
+        for rng in map(np.random.default_rng, SEEDS)
+    ]
+    assert sum(reading(fit)[DAMPING_PCT] > 5.5 for fit in fits) >= 7
 
 
 def test_a_peak_that_has_gone_is_not_looked_for_elsewhere():
@@ -87,7 +122,7 @@ def test_loads_that_all_grow_change_no_mode():
         louder = np.where(TIMES_S < 1000, 1, 1.5)
         fit = fit_trace(*(trace * louder for trace in pair_with(rng, swings(rng)[1])))
         assert_finds(fit)
-        assert 3600 * fit.modes[:, SPAN_H] == pytest.approx(1200)
+        assert 3600 * fit.modes[:, SPAN_H] == pytest.approx(WHOLE_S)
 
 
 def test_a_poorly_damped_mode_among_well_damped_ones_keeps_its_reading():

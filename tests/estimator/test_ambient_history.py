@@ -12,7 +12,7 @@ from support.traces import (
 )
 
 from swingwatch.estimator.area.ambient.history import SLOT, History
-from swingwatch.estimator.area.ambient.trace import PIECE_S, PIECE_TICKS, gain, make_piece
+from swingwatch.estimator.area.ambient.trace import PARTS, PIECE_S, PIECE_TICKS, gain, make_piece
 from swingwatch.nodes.area_ambient import AreaAmbient
 
 
@@ -61,7 +61,7 @@ def test_an_area_keeps_its_history_over_a_restart(tmp_path, samples):
     restarted = tended(path, samples, 730, 737)
     assert len(restarted.fit(736)[0].modes) == 3
     fit, span_s = tended(path, samples, 737, 1300).fit(1300)
-    assert span_s == 1200
+    assert 1200 - PIECE_S < span_s <= 1200
     assert_finds(fit)
 
 
@@ -102,10 +102,10 @@ def test_only_its_owner_can_read_the_trace(tmp_path, samples):
 def test_a_fit_that_fails_costs_only_its_vote(tmp_path, samples, monkeypatch, caplog):
     area = tended(tmp_path / "trace", samples, 50, 400)
     with monkeypatch.context() as patch:
-        patch.setattr("swingwatch.nodes.area_ambient.fit_traces", lambda *_: 1 / 0)
+        patch.setattr("swingwatch.estimator.area.ambient.follower.fit_traces", lambda *_: 1 / 0)
         for now_s in range(400, 418):
             area.tend(now_s)
-    assert (area.fit(418), len(caplog.records)) == (None, 1)
+    assert (area.fit(418), len(caplog.records)) == (None, PARTS)
     for now_s in range(418, 436):
         area.tend(now_s)
     assert len(area.fit(436)[0].modes) >= 3

@@ -1,3 +1,5 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from support.traces import (
@@ -14,8 +16,10 @@ from support.traces import (
 )
 
 from swingwatch.drill.liars import ATTACKS, make_liar
-from swingwatch.estimator.area.ambient.estimate import fit_traces
+from swingwatch.estimator.area.ambient.calm import find_calm
 from swingwatch.estimator.area.ambient.pairs import partners
+from swingwatch.estimator.area.ambient.search import find_resonances
+from swingwatch.estimator.area.ambient.stretch import Stretch
 from swingwatch.estimator.area.ambient.votes import MeasuredPoles
 from swingwatch.estimator.area.ambient.whittle import Model
 from swingwatch.estimator.consensus.participant import Participant
@@ -28,6 +32,7 @@ from swingwatch.estimator.model import (
     SPAN_H,
     LocalFit,
 )
+from swingwatch.estimator.outlooks import OUTLOOK, encode_outlooks
 
 AREAS, LIARS = 30, (0, 1, 2)
 PAIRS = partners(range(AREAS))
@@ -70,7 +75,8 @@ def test_errors_match_the_scatter_however_the_drives_are_correlated(shared):
 
 def test_the_models_slopes_are_those_of_its_misfit():
     rng = np.random.default_rng(0)
-    fitted = fit_traces(*pair_with(rng, swings(rng)[1])).baseline.model
+    stretch = Stretch.of([find_calm(trace) for trace in pair_with(rng, swings(rng)[1])])
+    fitted = find_resonances(stretch.spectrum(), stretch.blur_per_s)
     flat = fitted.values.flat() + 0.003 * rng.standard_normal(len(fitted.values.flat()))
 
     def at(flat):
@@ -128,7 +134,7 @@ def test_liars_cannot_move_or_hide_a_clear_mode_or_get_their_readers_blamed(trac
     for mode, reference, true_pct in zip(verdict.modes, expected, MODES_PCT, strict=True):
         assert abs(mode.damping_pct - reference.damping_pct) <= 1
         assert mode.damping_interval_pct[0] < true_pct < mode.damping_interval_pct[1]
-        assert (mode.kind, mode.span_s) == ("natural", 1200)
+        assert (mode.kind, mode.span_s) == ("natural", 1188)
     assert {exclusion.area for exclusion in verdict.excluded} <= set(LIARS)
     assert not any(held.may_be_poorly_damped for held in verdict.withheld)
     assert not any(n.confirmed and abs(n.frequency_hz - 0.8) > 0.02 for n in verdict.notices)
@@ -141,10 +147,14 @@ def solved(votes, hostile=4, absent=()):
         rows = [(0.8, 9, 1, 1200)] if vote is None else [(0.5, *vote), (0.8, 9, 1, 1200)]
         modes = np.zeros((len(rows), COLUMNS))
         modes[:, [HZ, DAMPING_PCT, ERROR_PCT, SPAN_H]] = np.divide(rows, (1, 1, 1, 3600))
+        outlooks = np.zeros(len(rows), OUTLOOK)
+        outlooks["poor_odds"] = (5 - modes[:, DAMPING_PCT]) / modes[:, ERROR_PCT]
+        outlooks["was_pct"] = 9 * (modes[:, SPAN_H] < 0.2)
+        fit = LocalFit(
+            "too_uncertain", modes, MeasuredPoles(modes), outlooks=encode_outlooks(outlooks)
+        )
         if area not in absent:
-            areas[area] = Participant(
-                LocalFit("too_uncertain", modes, problem=MeasuredPoles(modes))
-            )
+            areas[area] = Participant(fit)
     return solve_in_process("ambient", list(areas), hostile, areas)
 
 
@@ -176,7 +186,7 @@ def test_the_votes_that_liars_can_spoil_make_no_mode_and_no_warning():
 def test_a_fall_that_a_third_have_noticed_is_a_warning_and_not_a_safe_figure():
     verdict = solved([(2, 0.7, 110)] * 13 + [(9, 1, 1200)] * 27)
     (held,) = verdict.withheld
-    assert (held.reason, held.may_be_poorly_damped, held.span_s) == ("changing", True, 110)
+    assert (held.reason, held.may_be_poorly_damped, held.fell_from_pct) == ("changing", True, 9)
     assert held.damping_range_pct[0] < 2 < 9 < held.damping_range_pct[1]
     assert [round(mode.frequency_hz, 2) for mode in verdict.modes] == [0.8]
 
@@ -189,3 +199,16 @@ def test_a_healthy_modes_chance_swell_is_withheld_without_a_warning():
 def test_a_rough_reading_is_no_warning_for_being_low():
     (held,) = solved([(3, 1.5, 1200)] * 40).withheld
     assert (held.reason, held.may_be_poorly_damped) == ("too_uncertain", False)
+
+
+@pytest.mark.parametrize(
+    "tail", [b"\xc0", b"\xc0" + b"\xff" * 700, b"\xc0" + b"\x7c\x00\x7d" * 200]
+)
+def test_outlooks_that_make_no_sense_cost_only_their_own_areas_places_in_a_shape(fits, tail):
+    honest = solve_in_process("ambient", range(AREAS), 3, dict(enumerate(map(Participant, fits))))
+    told = [replace(fit, outlooks=tail) if area in LIARS else fit for area, fit in enumerate(fits)]
+    verdict = solve_in_process("ambient", range(AREAS), 3, dict(enumerate(map(Participant, told))))
+    for mode, reference in zip(verdict.modes, honest.modes, strict=True):
+        assert mode.damping_interval_pct == pytest.approx(reference.damping_interval_pct, abs=0.2)
+        assert mode.describes_until == reference.describes_until
+        assert min(mode.side_confidence[len(LIARS) :]) >= 95

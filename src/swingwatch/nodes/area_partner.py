@@ -19,7 +19,7 @@ log = logging.getLogger(__name__)
 SPAN_BYTES = 3600 // PIECE_S * SLOT.itemsize  # at the longest span that can be configured
 GIVER_LIMITS = Limits(message_bytes=SPAN_BYTES, bytes_per_s=1000, unsent_bytes=0)
 READER_LIMITS = Limits(message_bytes=0, bytes_per_s=0, unsent_bytes=2 * SPAN_BYTES)
-# A piece comes only every 18 s, and a partner that keeps dropping the link must cost little.
+# A piece is renewed only every 6 s, and a partner that keeps dropping the link must cost little.
 REDIAL_S = 3.0
 
 

@@ -8,11 +8,18 @@ from functools import partial
 from itertools import product
 
 from swingwatch.config import EstimatorSettings
-from swingwatch.estimator.area.ambient.estimate import fit_traces
+from swingwatch.estimator.area.ambient.follower import WAIT_S, Follower
 from swingwatch.estimator.area.ambient.history import History
 from swingwatch.estimator.area.ambient.pairs import partners
-from swingwatch.estimator.area.ambient.trace import is_measuring
-from swingwatch.estimator.area.ambient.votes import with_phases
+from swingwatch.estimator.area.ambient.trace import (
+    PART_S,
+    PARTS,
+    PIECE_S,
+    is_measuring,
+    make_piece,
+    newest_part,
+    piece_of,
+)
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
@@ -39,20 +46,30 @@ def ambient_solver(
     # Areas that are left out keep their places, as in the run that P4 compares with.
     pairs, present = partners(recording.area_ids if hostile_budget else roster), set(roster)
 
+    followers: dict[int, Follower] = {}
+    made: dict[int, int] = {}  # each area's newest part
+
+    def extend(area: int, span: Window, part: int) -> None:
+        first = max(span.start // PIECE_S, (made.get(area, span.start // PART_S) + 1) // PARTS)
+        for number in range(first, part // PARTS + 1) if made.get(area) != part else ():
+            _, parts = piece_of(min(part, (number + 1) * PARTS - 1))
+            histories[area].add(number, make_piece(partial(recording.samples, area), number, parts))
+        made[area] = part
+
     def fit_area(area: int, span: Window) -> LocalFit | None:
-        pair = [area, pairs[area]] if pairs else [area]
+        pair, part = {area, pairs.get(area, area)}, newest_part(span.end - 2 * WAIT_S)
         if not present.issuperset(pair):
             return LocalFit("too_uncertain")
         if not is_measuring(partial(recording.samples, area), span.end):
             return None
-        traces = [
-            histories[a].trace(
-                histories[a].extend(partial(recording.samples, a), span.start, span.end)
-            )
-            for a in pair
-        ]
-        fit = fit_traces(traces[0], traces[1] if pairs else None)
-        return with_phases(fit.local, histories[area], span.end) if fit else None
+        for each in pair:
+            extend(each, span, part)
+        if area not in followers:
+            partner = histories[pairs[area]] if pairs else History(AMBIENT_SPAN_S)
+            followers[area] = Follower(area, AMBIENT_SPAN_S, histories[area], partner)
+        followers[area].refit(part)
+        votes = followers[area].votes(span.end)
+        return votes[0] if votes else None
 
     def fit_share(task: tuple[Window, int]) -> Callable[[bytes], list[tuple[int, LocalFit | None]]]:
         span, share = task

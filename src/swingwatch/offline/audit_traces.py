@@ -10,10 +10,19 @@ from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import MissingSpans, UnknownArea
 from swingwatch.arrays import Floats
 from swingwatch.estimator.area.ambient.estimate import AmbientFit, fit_traces
-from swingwatch.estimator.area.ambient.history import History, trace_sums
+from swingwatch.estimator.area.ambient.follower import WAIT_S
+from swingwatch.estimator.area.ambient.history import trace_sums
 from swingwatch.estimator.area.ambient.pairs import partners
-from swingwatch.estimator.area.ambient.trace import MARGIN_S, PIECE_S, make_piece, newest_piece
-from swingwatch.estimator.area.ambient.votes import with_phases
+from swingwatch.estimator.area.ambient.trace import (
+    MARGIN_S,
+    PART_S,
+    PARTS,
+    PIECE_S,
+    PIECE_TICKS,
+    make_piece,
+    newest_part,
+    piece_of,
+)
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import LocalFit
 from swingwatch.phasor.buffer import SampleBuffer
@@ -23,8 +32,6 @@ from swingwatch.record import Record
 AREA_BYTES = 512 << 20  # of the frames that are read at once
 MARK_S = 0.002  # a mark is filed at the window's end, just outside the window
 PIECES_AT_ONCE = 4
-FIT_DELAY_S = 10  # by which an area's fit follows its newest piece, on average
-PHASE_DELAY_S = 4  # and by which the pieces that give its phases do
 OLDEST_PIECE = 4000 // PIECE_S  # before the record's end: the longest span, and a baseline's age
 SAME_SUMS = 1e-5
 
@@ -41,8 +48,10 @@ class AmbientAudit:
         # Areas that are left out keep their places in the ring, and their readers cast no vote.
         excluded = (exclusion.area for exclusion in record.excluded)
         self._partners = partners([*record.contributing, *excluded, *record.silent])
-        self._newest = newest_piece(record.window.end)
-        self._histories: dict[int, History] = {}
+        self._newest = newest_part(record.window.end)
+        number, parts = piece_of(newest_part(record.window.end - 2 * WAIT_S))
+        self._usual = Traces(number, number + 1 - record.window.start // PIECE_S, (), parts)
+        self._pieces: dict[int, dict[int, Floats]] = {}  # by area, and by their newest parts
         self.marks: dict[int, Mark] = {}
 
     async def read_mark(self, area: int) -> None:
@@ -60,71 +69,80 @@ class AmbientAudit:
                 self.marks[area] = mark
 
     def _is_possible(self, traces: Traces) -> bool:
-        first = traces.newest + 1 - traces.pieces
-        return self._newest - OLDEST_PIECE <= first <= traces.newest <= self._newest
+        first, newest = traces.newest + 1 - traces.pieces, self._newest // PARTS
+        is_past = 0 < traces.parts <= PARTS and _part(traces) <= self._newest
+        return is_past and newest - OLDEST_PIECE <= first <= traces.newest
 
     async def read_history(self, area: int) -> None:
         users = [area, *(reader for reader, giver in self._partners.items() if giver == area)]
         marks = [self.marks[user] for user in users if user in self.marks]
-        firsts = [each.newest + 1 - each.pieces for mark in marks for each in mark.traces]
-        wanted = range(min([self._window.start // PIECE_S, *firsts]), self._newest + 1)
-        history = History(max(len(wanted), 1) * PIECE_S)
+        used = [self._usual, *(each for mark in marks for each in mark.traces)]
+        wanted = sorted({part for traces in used for part in _parts(traces)})
+        pieces: dict[int, Floats] = {}
         try:
             for at in range(0, len(wanted), PIECES_AT_ONCE):
-                await self._read_pieces(area, wanted[at : at + PIECES_AT_ONCE], history)
+                pieces |= await self._read_pieces(area, wanted[at : at + PIECES_AT_ONCE])
         except UnknownArea:
             raise Unrepeatable("it has left the cluster, and no store has its samples") from None
         except MissingSpans:
             raise Unrepeatable("some of its samples are missing from the stores") from None
         except (FrameError, ValueError) as error:
             raise Unrepeatable(f"its frames cannot be decoded: {error}") from None
-        self._histories[area] = history
+        self._pieces[area] = pieces
 
-    async def _read_pieces(self, area: int, numbers: range, history: History) -> None:
-        from_s, to_s = numbers.start * PIECE_S - MARGIN_S, numbers.stop * PIECE_S + MARGIN_S
+    async def _read_pieces(self, area: int, parts: list[int]) -> dict[int, Floats]:
+        from_s = (parts[0] + 1) * PART_S - PIECE_S - MARGIN_S
+        to_s = (parts[-1] + 1) * PART_S + MARGIN_S
         buffer, size_bytes = SampleBuffer(keep_s=2 * (to_s - from_s)), 0
         async with aclosing(self._archive.replay(area, from_s, to_s)) as runs:
             async for run in runs:
                 if (size_bytes := size_bytes + len(run.frames)) > AREA_BYTES:
                     raise Unrepeatable("it stored too much to be read at once")
                 buffer.add(run)
-        for number in numbers:
-            history.add(number, make_piece(buffer.samples, number))
+        # An area keeps its trace in 32 bits.
+        return {
+            p: make_piece(buffer.samples, *piece_of(p)).astype("f4").astype("f8") for p in parts
+        }
 
     def participants(self, voters: Iterable[int]) -> tuple[dict[int, Participant], set[int]]:
         """And those among them that may have had other traces than could be made again."""
         participants, inexact = {}, set()
-        for area in (area for area in voters if area in self._histories):
-            mark = self.marks.get(area)
+        for area in (area for area in voters if area in self._pieces):
+            mark, fit = self.marks.get(area), None
             if mark and all(self._is_as_it_was(area, traces) for traces in mark.traces):
-                fit = self._as_marked(area, mark)
+                fit = self._fit(area, mark.traces)
             else:
                 inexact.add(area)
-                fit = self._as_usual(area)
-            local, phases_s = LocalFit("too_uncertain"), self._window.end - PHASE_DELAY_S
-            if fit:
-                local = with_phases(fit.local, self._histories[area], phases_s)
-            participants[area] = Participant(local)
+                if self._partners.get(area, area) in self._pieces:
+                    fit = self._fit(area, [self._usual])
+            participants[area] = Participant(fit.local if fit else LocalFit("too_uncertain"))
         return participants, inexact
 
-    def _traces(self, area: int, newest: int, pieces: int) -> tuple[Floats, Floats]:
-        partner = self._histories.get(self._partners.get(area, -1)) or History(PIECE_S)
-        numbers = range(newest + 1 - pieces, newest + 1)
-        return self._histories[area].pieces(numbers).ravel(), partner.pieces(numbers).ravel()
+    def _traces(self, area: int, traces: Traces) -> tuple[Floats, Floats]:
+        unknown = np.full(PIECE_TICKS, np.nan)
+        own, partner = (
+            np.ravel([self._pieces.get(each, {}).get(part, unknown) for part in _parts(traces)])
+            for each in (area, self._partners.get(area, -1))
+        )
+        return own, partner
 
     def _is_as_it_was(self, area: int, traces: Traces) -> bool:
-        sums = trace_sums(*self._traces(area, traces.newest, traces.pieces))
+        sums = trace_sums(*self._traces(area, traces))
         return len(sums) == len(traces.sums) and np.allclose(sums, traces.sums, SAME_SUMS, 0)
 
-    def _as_marked(self, area: int, mark: Mark) -> AmbientFit | None:
+    def _fit(self, area: int, in_turn: Iterable[Traces]) -> AmbientFit | None:
         fit: AmbientFit | None = None
-        for traces in mark.traces:
+        for traces in in_turn:
             baseline = fit.baseline if fit else None
-            fit = fit_traces(*self._traces(area, traces.newest, traces.pieces), baseline)
+            fit = fit_traces(*self._traces(area, traces), baseline, _part(traces))
         return fit
 
-    def _as_usual(self, area: int) -> AmbientFit | None:
-        if self._partners.get(area, area) not in self._histories:
-            return None
-        newest = newest_piece(self._window.end - FIT_DELAY_S)
-        return fit_traces(*self._traces(area, newest, newest + 1 - self._window.start // PIECE_S))
+
+def _part(traces: Traces) -> int:
+    return traces.newest * PARTS + traces.parts - 1
+
+
+def _parts(traces: Traces) -> list[int]:
+    """The newest of each piece."""
+    whole = range(traces.newest + 1 - traces.pieces, traces.newest)
+    return [*((number + 1) * PARTS - 1 for number in whole), _part(traces)]

@@ -5,10 +5,13 @@ Each vote comes from two areas' traces, so a liar spoils two. docs/ambient.md ha
 
 import math
 from dataclasses import replace
+from typing import Any
 
 import numpy as np
 
-from swingwatch.arrays import Flags, Floats
+from swingwatch.arrays import Floats
+from swingwatch.estimator.area.ambient.trace import PART_S
+from swingwatch.estimator.certify.backing import backed, backed_median
 from swingwatch.estimator.certify.candidate import (
     ERRORS_IN_95,
     ERRORS_IN_QUARTILES,
@@ -19,26 +22,40 @@ from swingwatch.estimator.certify.candidate import (
 )
 from swingwatch.estimator.certify.dissent import with_dissent
 from swingwatch.estimator.certify.notices import list_notices
+from swingwatch.estimator.certify.shape import ambient_shape
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ, Peak, Poll
 from swingwatch.estimator.model import (
+    COLUMNS,
     DAMPING_PCT,
     ERROR_PCT,
     HZ,
+    MAX_LOCAL_MODES,
     OSCILLATING,
     POORLY_DAMPED,
     SPAN_H,
 )
-from swingwatch.estimator.report import LocalEstimates
+from swingwatch.estimator.outlooks import Outlooks, decode_outlooks
+from swingwatch.estimator.report import MAX_DAMPING_PCT, LocalEstimates
 from swingwatch.estimator.tuning import ambient as tuning
 from swingwatch.record import Notice
-from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT
+from swingwatch.swing import WELL_DAMPED_PCT
 
 VOTES_A_LIAR = 2
+SLOT = COLUMNS  # a further column, by which a vote finds its outlook
+LEAST_PCT = 0.1
 
 
-def survey_ambient(estimates: LocalEstimates, hostile_areas: int) -> Survey:
-    hostile, poll = VOTES_A_LIAR * hostile_areas, Poll(estimates.modes)
-    candidates = [_examine(poll, peak, estimates, hostile) for peak in poll.peaks(hostile)]
+def survey_ambient(estimates: LocalEstimates, hostile_areas: int, tails: list[bytes]) -> Survey:
+    """`tails` hold each area's outlooks."""
+    slots = np.broadcast_to(np.arange(MAX_LOCAL_MODES), estimates.modes.shape[:2])
+    hostile, poll = VOTES_A_LIAR * hostile_areas, Poll(np.dstack([estimates.modes, slots]))
+    outlooks = decode_outlooks(tails, MAX_LOCAL_MODES)
+    candidates = [
+        _examine(
+            poll, peak, outlooks[peak.areas, peak.votes[:, SLOT].astype(int)], estimates, hostile
+        )
+        for peak in poll.peaks(hostile)
+    ]
     # Honest votes on a changing mode fall into two groups: those who have noticed, and the rest.
     steady = [c for c in candidates if c.objection != "changing"]
     judged = {c.peak.tick: c for c in with_dissent(steady, len(estimates.valid), hostile)}
@@ -87,47 +104,79 @@ def _with_listing(candidates: list[Candidate], enough: int) -> list[Candidate]:
     return marked
 
 
-def _interval_pct(pct: Floats, error_pct: Floats) -> tuple[Floats, Floats]:
-    """The error is in proportion, so a low estimate is no surer for being low."""
-    size = np.maximum(abs(pct), error_pct) + 1e-9
-    factor = np.exp(ERRORS_IN_95 * error_pct / size)
-    return pct - size * (1 - 1 / factor), pct + size * (factor - 1)
-
-
-def _examine(poll: Poll, peak: Peak, estimates: LocalEstimates, hostile: int) -> Candidate:
+def _examine(
+    poll: Poll, peak: Peak, outlooks: Outlooks, estimates: LocalEstimates, hostile: int
+) -> Candidate:
     """Beyond the witness rule, everything here can only withhold."""
     certificate, objection = apply_witness_rule(poll, peak, estimates, hostile)
-    pct, error_pct = peak.median_pct, _standard_error_pct(peak, hostile)
-    low, high = map(float, _interval_pct(np.asarray(pct), np.asarray(error_pct)))
-    pcts, errors_pct, spans_s = (peak.votes[:, [DAMPING_PCT, ERROR_PCT, SPAN_H]] * (1, 1, 3600)).T
-    span_s, is_low = float(np.median(spans_s)), pcts + errors_pct < WELL_DAMPED_PCT
-    enough = _enough(estimates, hostile)
-    is_grave = pct < POORLY_DAMPED_PCT and span_s > 2 * tuning.LEAST_SPAN_S
+    pct, enough = peak.median_pct, _enough(estimates, hostile)
+    lows, highs = _own_intervals_pct(peak, outlooks)
+    low, high, error_pct = _interval_pct(peak, lows, highs, hostile)
+    span_s = 3600 * float(np.median(peak.votes[:, SPAN_H]))
     is_rough = error_pct > tuning.MAX_ERROR_SHARE * pct or span_s < tuning.LEAST_SPAN_S
     is_rough |= peak.hz * error_pct / 100 > TOLERANCE_HZ  # the error of its frequency
     if is_rough and objection != "too_few_witnesses":
         objection = "too_uncertain"
-    if (recent := _since_a_change(peak, estimates)).sum() > enough:
-        # The areas that see the mode best notice first, and the others still vote for the past.
-        is_grave |= np.sum(recent & is_low & (pcts < POORLY_DAMPED_PCT)) > enough
-        lows, highs = _interval_pct(pcts[recent], errors_pct[recent])
-        low, high = min(low, float(np.median(lows))), max(high, float(np.median(highs)))
-        recent_s, differs = float(np.median(spans_s[recent])), abs(np.median(pcts[recent]) - pct)
-        if objection or recent_s < 2 * tuning.LEAST_SPAN_S or differs > error_pct:
-            objection, span_s = "changing", recent_s
+    # The pairs that see a mode best notice its fall first, and the others still vote for the past.
+    odds, was_pct = (_sound(outlooks[name], 100) for name in ("poor_odds", "was_pct"))
+    fall_odds = np.where(was_pct > 0, odds, -np.inf)
+    has_fallen = bool(backed(fall_odds, enough) > tuning.WARNING_ODDS)
+    if backed(fall_odds, enough) > tuning.DOUBT_ODDS:
+        low = min(low, -float(backed(-lows, enough)))
+        if objection or high >= WELL_DAMPED_PCT:
+            objection = "changing"
     if _tone_witnesses(peak, estimates) > enough:
         # Those who are surest of a tone cast no vote, so the rest agree on a sharp mode.
         # Those who took its bursts out may have taken the mode's own swelling, and read too much.
         objection, low = "forced_or_undamped", min(low, 0)
+    if not has_fallen and backed(was_pct, hostile) > 0:
+        high = max(high, WELL_DAMPED_PCT)  # one threshold says when a fall is sure
+    is_poor = high < WELL_DAMPED_PCT and np.sum(highs < WELL_DAMPED_PCT) > enough
+    fields: dict[str, Any] = ambient_shape(peak, outlooks, len(estimates.valid), hostile)
+    if has_fallen:
+        fields["fell_from_pct"] = round(float(np.median(was_pct[was_pct > 0])), 1)
+    if part := -backed_median(-outlooks["part"].astype(float), hostile):
+        fields["describes_until"] = (part + 1) * PART_S
     return Candidate(
         peak=peak,
         certificate=certificate,
         objection=objection,
         error_pct=error_pct,
         margins_pct=(pct - low, high - pct),
-        may_be_poorly_damped=bool((high < WELL_DAMPED_PCT or is_grave) and is_low.sum() > enough),
+        may_be_poorly_damped=bool(has_fallen or is_poor),
         span_s=round(span_s),
+        ambient_fields=fields,
     )
+
+
+def _sound(values: np.ndarray, most: float) -> Floats:
+    with np.errstate(invalid="ignore"):  # a signalling NaN warns
+        return np.asarray(np.nan_to_num(values.astype(float)).clip(-most, most))
+
+
+def _own_intervals_pct(peak: Peak, outlooks: Outlooks) -> tuple[Floats, Floats]:
+    """A vote of release 0.6.0 has only an error, which is in proportion to its damping."""
+    pcts, errors_pct = peak.votes[:, DAMPING_PCT].clip(LEAST_PCT), peak.votes[:, ERROR_PCT]
+    factors = np.exp(ERRORS_IN_95 * errors_pct / np.maximum(pcts, errors_pct))
+    lows, highs = (_sound(outlooks[name], MAX_DAMPING_PCT) for name in ("low_pct", "high_pct"))
+    is_given = (lows > 0) & (lows <= pcts) & (pcts <= highs)
+    return np.where(is_given, lows, pcts / factors), np.where(is_given, highs, pcts * factors)
+
+
+def _interval_pct(peak: Peak, lows: Floats, highs: Floats, hostile: int) -> tuple[float, ...]:
+    """Its ends, and the standard error.
+
+    Load noise drives all areas alike, so their errors do not average out, and the best pairs'
+    margins stand for all. The rank is raised by the spoiled votes, so liars cannot narrow it.
+    """
+    pct, pcts = peak.median_pct, peak.votes[:, DAMPING_PCT].clip(LEAST_PCT)
+    margins = np.log([pcts / lows, highs / pcts])
+    below, above = -backed(-margins.T, hostile, tuning.RANK_SHARE) * tuning.MARGIN_FACTOR
+    scatter = 2 * np.median(abs(np.log(pcts / np.median(pcts)))) / ERRORS_IN_QUARTILES
+    below, above = np.hypot([below, above], ERRORS_IN_95 * tuning.SCATTER_SHARE * scatter).tolist()
+    size = max(pct, LEAST_PCT)
+    low, high = pct + size * math.expm1(-below), pct + size * math.expm1(above)
+    return low, high, (high - low) / (2 * ERRORS_IN_95)
 
 
 def _tone_witnesses(peak: Peak, estimates: LocalEstimates) -> int:
@@ -136,21 +185,3 @@ def _tone_witnesses(peak: Peak, estimates: LocalEstimates) -> int:
     if peak.median_pct >= WELL_DAMPED_PCT:  # no tone reads so, unless bursts were taken out
         is_near &= estimates.swings["damping_pct"] > 0
     return int((is_near & (estimates.swings["kind"] != POORLY_DAMPED)).any(1).sum())
-
-
-def _since_a_change(peak: Peak, estimates: LocalEstimates) -> Flags:
-    """The votes that cover much less than the longest of their area, or of most areas."""
-    longest_h = estimates.modes[..., SPAN_H].max(1)
-    whole_h = np.maximum(longest_h[peak.areas], np.median(longest_h))
-    return np.asarray(peak.votes[:, SPAN_H] < tuning.MOST_SHARE * whole_h)
-
-
-def _standard_error_pct(peak: Peak, hostile: int) -> float:
-    """Load noise drives all areas alike, so their errors do not average out.
-
-    The rank is raised by the spoiled votes, so that liars cannot narrow the interval.
-    """
-    errors = np.sort(peak.votes[:, ERROR_PCT])
-    shared = errors[hostile + (len(errors) - hostile) // 10]
-    scatter = 2 * np.median(abs(peak.votes[:, DAMPING_PCT] - peak.median_pct)) / ERRORS_IN_QUARTILES
-    return math.hypot(tuning.ERROR_FACTOR * shared, tuning.SCATTER_SHARE * scatter)

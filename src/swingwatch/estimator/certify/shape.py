@@ -1,11 +1,17 @@
 """How a mode is spread over the areas. A liar can distort its own vote alone."""
 
 import numpy as np
+from scipy.special import ndtr
 
+from swingwatch.arrays import Complexes
 from swingwatch.estimator.certify.backing import backed
 from swingwatch.estimator.certify.witness import Peak
 from swingwatch.estimator.model import AMPLITUDE_MHZ, PHASE_RAD
+from swingwatch.estimator.outlooks import PHASES, Outlooks
 
+SURE_PCT = 95  # the least confidence at which an area is drawn on a side
+BLURRED = 0.2  # of an area's coherence with the others, which says nothing of its side
+_PHASORS = np.r_[0, np.exp(2j * np.pi * np.arange(255) / 255)]
 LINEAR_UP_TO = 4  # times an amplitude that some honest area reaches
 _LINES_RAD = np.linspace(0, np.pi, 120, endpoint=False)
 _NORMALS = np.column_stack([np.cos(_LINES_RAD), -np.sin(_LINES_RAD)])
@@ -18,17 +24,55 @@ def amplitude_mhz(peak: Peak, hostile: int) -> float:
 
 
 def encode_shape(peak: Peak, roster_size: int, hostile: int) -> bytes:
-    """Full scale is the loudest area, and phase 0 is the larger side.
+    phasors = _aligned(np.exp(1j * peak.votes[:, PHASE_RAD]), peak, hostile)
+    return _encoded(phasors, peak, roster_size, hostile)
+
+
+def ambient_shape(
+    peak: Peak, outlooks: Outlooks, roster_size: int, hostile: int
+) -> dict[str, bytes]:
+    """A mode's `shape` and `side_confidence`, from its voters' phases at many shared moments.
+
+    The swing that most of them follow is the reference, and each is compared with it.
+    """
+    codes = outlooks["phases"]
+    swings = np.zeros((len(codes), 256), np.complex64)
+    moments = (outlooks["last_piece"][:, None] - np.arange(PHASES)[::-1]) % 256
+    np.put_along_axis(swings, moments, _PHASORS[codes], 1)
+    is_shared = np.count_nonzero(swings, axis=0) > min(hostile, len(codes) // 2)
+    swings = swings[:, is_shared] if is_shared.any() else 0 * swings[:, :1]
+    reference = np.linalg.eigh(swings.T @ swings.conj())[1][:, -1]
+    turns = np.exp(1j * np.angle(swings @ reference.conj()))[:, None]
+    others = (swings / turns).sum(0) - swings / turns  # no area is its own witness
+    others = others / np.maximum(abs(others), 1e-6) if len(codes) > 1 else swings
+    counts = np.count_nonzero(swings, axis=1).clip(1)
+    phasors = _aligned(np.vecdot(others, swings) / counts, peak, hostile)
+    # A pair that blurs two modes follows each of them a little.
+    errors = (abs(phasors.real) - BLURRED) * np.sqrt(2 * counts / (1.01 - abs(phasors) ** 2))
+    with np.errstate(invalid="ignore"):  # a signalling NaN warns
+        chances = ndtr(errors) * ndtr(np.nan_to_num(outlooks["side_errors"].astype(float)))
+    confidence = np.zeros(roster_size, np.uint8)
+    confidence[peak.areas] = (100 * chances).clip(50, 99)
+    shape = _encoded(phasors, peak, roster_size, hostile)
+    return {"shape": shape, "side_confidence": confidence.tobytes()}
+
+
+def _aligned(phasors: Complexes, peak: Peak, hostile: int) -> Complexes:
+    """Phase 0 is the larger side. An area's say is its amplitude, up to what an honest one has."""
+    amplitudes = peak.votes[:, AMPLITUDE_MHZ]
+    weights = np.fmin(amplitudes, backed(amplitudes, hostile))
+    phasors = phasors * np.exp(-0.5j * np.angle(((weights * phasors) ** 2).sum()))
+    return np.asarray(-phasors if np.sign(phasors.real).sum() < 0 else phasors)
+
+
+def _encoded(phasors: Complexes, peak: Peak, roster_size: int, hostile: int) -> bytes:
+    """Full scale is the loudest area.
 
     Outsize amplitudes keep their order, but take at most half the scale, whatever a liar claims.
     """
     amplitudes = peak.votes[:, AMPLITUDE_MHZ]
     sizes = amplitudes / max(LINEAR_UP_TO * float(backed(amplitudes, hostile)), 1e-9)
     sizes = np.where(sizes < 1, sizes, 2 - 1 / np.maximum(sizes, 1))
-    phasors = np.exp(1j * peak.votes[:, PHASE_RAD])
-    phasors *= np.exp(-0.5j * np.angle((phasors**2).sum()))
-    if phasors.real.sum() < 0:
-        phasors = -phasors
     shape = np.zeros((roster_size, 2), np.uint8)
     shape[peak.areas, 0] = np.rint(255 * sizes / max(sizes.max(), 1e-9)).clip(1, 255)
     shape[peak.areas, 1] = np.rint(np.angle(phasors) * 128 / np.pi) % 256

@@ -32,10 +32,29 @@ DRIFT_S, DRIFT_REACH_HZ = 60.0, 0.08  # how fast and how far a frequency is foll
 NEAR_REACH_HZ = 0.06  # and how far once it has been followed roughly
 DRIFT_DEVIATIONS = 1.5  # only saves work: under one healthy peak in ten is tried
 DRIFT_GAIN = 1.5  # a degree of freedom. Healthy: up to 1. Drifting: 1.6 to 6
-CHANGE_GAIN = 12.0  # about the logarithm of a day's chances
 BURST_GAIN, BURST_SHARE, BURST_LEAVES = 7.5, 0.15, 1.6  # each burst, and one more; of the power
 LONGEST_BURSTS_S = (480, 160)
 DOUBT_FACTOR = 2.0  # on the error of a reading that was mended, or lies beside a tone
+
+# The tracker. journal/ambient-tracker.md has the trials.
+USUAL_PCT, USUAL_SPREAD, ODD_SHARE = 13.0, 0.55, 0.15  # the prior, and the share that is flat
+DRIFT_AN_HOUR = 0.15  # of a damping's logarithm
+JUMP_EVERY_S, RECOVERY_EVERY_S = 30000, 7200  # from a good damping, and from a poor one
+SLIDE_EVERY_S, SLIDE_LASTS_S, SLIDE_PCT_S = 30000, 600, 0.012
+FIRST_SHIFT, SHIFT_A_PIECE = 0.03, 0.004  # of a frequency, in rad/s
+LEVEL_PACE, STRUCK = 0.25, 2.0  # how fast load noise is followed; a part that is so much louder
+HEALTHY_DOUBT, HEALTHY_S = 0.05, 180  # a mode was well damped: how surely, and for how long
+LEAST_SPREAD = 0.03  # of a damping's logarithm, for all that the model leaves out
+MOST_SPREAD = 0.6  # with more than that, a pair cannot say that the mode was well damped
+CURRENT_S = 60  # with no usable sample in so long, an area casts no vote
+SURPRISE_S = 36  # the model is fitted again so often while something is changing
+BREAK_GAIN, BREAK_GAIN_S = 28.0, 0.03  # that a new grid must gain, and each second over drift
+SHIFT_GAIN, SHIFT_BY_DRIFT, LONE_SHIFT_S = 12.0, 0.03, 600
+WAS_SHARE = 0.2  # by which a frequency may move at such a break, and be the same mode
+SURELY_SINCE = 0.85  # of the expected time since a change
+BURST_CHANCE = 0.7  # that what looks like bursts is a tone's, and not the mode's own swelling
+WARNING_ODDS, DOUBT_ODDS = 2.0, -1.5
+RANK_SHARE, MARGIN_FACTOR = 0.1, 0.85
 
 # Publishing. The checks need LEAST_SPAN_S to see a drift or a tone, and twice that after a change.
 BLUNTEST_PCT, MAX_ERROR_SHARE, LEAST_SPAN_S = 40.0, 0.35, 280.0

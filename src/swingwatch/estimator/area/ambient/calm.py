@@ -26,6 +26,11 @@ class Tone:
     mode_pct: float = 0.0  # the poor damping that a mode has, if these bursts are its own swelling
 
     @property
+    def is_suspect(self) -> bool:
+        """Enough to count against a sharp mode there."""
+        return self.steadiness > tuning.STEADY_DEVIATIONS[0]
+
+    @property
     def is_likely(self) -> bool:
         """Enough to stop the area's own vote."""
         return self.steadiness > tuning.STEADY_DEVIATIONS[1]

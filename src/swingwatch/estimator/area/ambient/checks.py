@@ -7,7 +7,6 @@ import numpy as np
 from swingwatch.arrays import Ints
 from swingwatch.estimator.area.ambient.bursts import find_bursts
 from swingwatch.estimator.area.ambient.calm import Tone
-from swingwatch.estimator.area.ambient.changes import Change, find_changes
 from swingwatch.estimator.area.ambient.drift import held_still, may_drift
 from swingwatch.estimator.area.ambient.envelope import Envelope
 from swingwatch.estimator.area.ambient.readings import (
@@ -18,11 +17,12 @@ from swingwatch.estimator.area.ambient.readings import (
     rows_near,
 )
 from swingwatch.estimator.area.ambient.stretch import Stretch
+from swingwatch.estimator.area.ambient.trace import ticks
 from swingwatch.estimator.area.ambient.whittle import LOG_DRIVE, LOG_RATIO, Model
 from swingwatch.estimator.tuning import ambient as tuning
 from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT
 
-MAX_SUSPECTS = 2  # peaks that are searched for bursts, which is costly
+LEVELS_PCT = (POORLY_DAMPED_PCT, WELL_DAMPED_PCT)
 
 
 @dataclass(frozen=True)
@@ -35,8 +35,7 @@ class Findings:
         return Findings(rest | ({int(rows[0]): found} if found else {}), self.tones)
 
     def with_tone(self, tone: Tone) -> "Findings":
-        is_suspect = tone.steadiness > tuning.STEADY_DEVIATIONS[0]
-        return Findings(self.readings, [*self.tones, tone]) if is_suspect else self
+        return Findings(self.readings, [*self.tones, tone]) if tone.is_suspect else self
 
 
 def check_span(stretch: Stretch, model: Model) -> Findings:
@@ -49,7 +48,6 @@ def check_span(stretch: Stretch, model: Model) -> Findings:
         if tuning.BAND_HZ[0] < hz[row] < tuning.BAND_HZ[1]
     }
     findings = Findings(plain, [])
-    suspects = [row for row in plain if plain[row].pct < WELL_DAMPED_PCT][:MAX_SUSPECTS]
     seen: set[int] = set()
     for row, reading in plain.items():
         is_wide = reading.hz * reading.pct / 100 > tuning.DRIFT_REACH_HZ
@@ -63,58 +61,45 @@ def check_span(stretch: Stretch, model: Model) -> Findings:
             findings = findings.replacing(rows, None)
         elif may_drift(envelope) and (followed := _followed(stretch, model, envelope)):
             findings = findings.replacing(*followed)
-        elif row in suspects and (mended := _without_bursts(stretch, model, envelope, rows)):
-            found, margin = mended
-            findings = findings.replacing(rows, found)
+    return findings
+
+
+def tone_since(stretch: Stretch, model: Model, row: int, hz: float, since_s: float) -> Tone | None:
+    """A mode seems to have lost its damping so long ago. How like a tone is what swings there?"""
+    latest = stretch.part(slice(-ticks(tuning.SURELY_SINCE * since_s), None))
+    if latest.known_s < tuning.SHORTEST_RUN_S:
+        return None
+    since = refitted(model, np.array([row]), hz, latest.spectrum())
+    last = len(since.rows) - 1
+    tone = _as_tone(Envelope(latest, since, np.array([last])), read(since, last, latest))
+    return replace(tone, steadiness=np.inf) if tone.is_likely else tone  # as it also began
+
+
+def without_bursts(stretch: Stretch, model: Model, row: int) -> tuple[Reading, Tone] | None:
+    """A peak that reads low, read again without any bursts of a tone that explain it better.
+
+    The model is fitted again without them, since it had bent to explain them.
+    """
+    rows = rows_near(model, frequencies_hz(model)[row], tuning.TONE_REACH_HZ)
+    plain = read(model, row, stretch)
+    envelope, best_margin, found = Envelope(stretch, model, rows), 0.0, None
+    for count, bursts in find_bursts(envelope):
+        transforms = stretch.transforms.copy()
+        transforms[:, envelope.bins] -= bursts
+        rest = refitted(model, rows, envelope.hz[0], stretch.spectrum(transforms))
+        margin = model.misfit - rest.misfit - tuning.BURST_GAIN * (count + 1)
+        if margin > best_margin:
+            best_margin, reading = margin, read(rest, len(rest.rows) - 1, stretch)
             # Bursts are never taken out exactly, so a peak that stays sharp may be their remains.
             # And a mode's own swelling can pass for bursts, so they never clear it of being poor.
-            is_cleared = _is_cleared(reading, found)
-            if margin > tuning.BURST_GAIN or is_cleared:  # beyond what chance swelling gives
-                suspected, mode_pct = tuning.STEADY_DEVIATIONS[1], reading.pct * is_cleared
-                findings = findings.with_tone(
-                    replace(tone, steadiness=suspected, mode_pct=mode_pct)
-                )
-    return findings
-
-
-def follow_changes(stretch: Stretch, model: Model, findings: Findings) -> Findings:
-    """A mode that has changed is read from the samples since. `stretch` may be the newer."""
-    for change in find_changes(stretch, model):
-        rows, latest = _changed_rows(model, change), stretch.latest(change.since_s)
-        before = [findings.readings.get(row) for row in rows.tolist()]
-        if not any(before) or latest.known_s < tuning.SHORTEST_RUN_S:
-            continue
-        since = refitted(model, rows, change.hz, latest.spectrum())
-        row = len(since.rows) - 1
-        reading = read(since, row, latest)
-        tone = _as_tone(Envelope(latest, since, np.array([row])), reading)
-        if tone.is_likely:  # and it also began, which makes it sure
-            findings = findings.replacing(rows, None).with_tone(replace(tone, steadiness=np.inf))
-        elif not any(_outranks(old, reading) for old in findings.readings.values()):
-            findings = findings.replacing(rows, reading).with_tone(tone)
-    return findings
-
-
-def _is_cleared(plain: Reading, mended: Reading) -> bool:
-    """Whether mending lifted it past 3%, or past 5% from surely under that."""
-    is_alert = plain.pct + 2 * plain.error_pct < WELL_DAMPED_PCT <= mended.pct
-    return is_alert or plain.pct < POORLY_DAMPED_PCT <= mended.pct
+            is_cleared = any(plain.pct < level <= reading.pct for level in LEVELS_PCT)
+            steadiness = tuning.STEADY_DEVIATIONS[1] * (margin > tuning.BURST_GAIN or is_cleared)
+            found = reading, Tone(plain.hz, plain.amplitude_mhz, steadiness, plain.pct * is_cleared)
+    return found
 
 
 def _as_tone(envelope: Envelope, reading: Reading) -> Tone:
     return Tone(reading.hz, reading.amplitude_mhz, envelope.steadiness())
-
-
-def _outranks(whole: Reading, recent: Reading) -> bool:
-    """A drift or a burst is a change too. Only a fresh fall overrules what was read without it.
-
-    A change so old that the reading since is the same may be chance, and is of no account.
-    """
-    is_old = recent.span_s > tuning.MOST_SHARE * whole.span_s
-    is_same = is_old and abs(recent.pct - whole.pct) < whole.error_pct
-    is_fresh_fall = recent.pct < whole.pct and recent.span_s < 2 * tuning.LEAST_SPAN_S
-    is_near = abs(whole.hz - recent.hz) < tuning.DRIFT_REACH_HZ
-    return is_near and (is_same or (whole.is_mended and not is_fresh_fall))
 
 
 def _followed(stretch: Stretch, model: Model, envelope: Envelope) -> tuple[Ints, Reading] | None:
@@ -126,31 +111,3 @@ def _followed(stretch: Stretch, model: Model, envelope: Envelope) -> tuple[Ints,
     if not model.misfit - still.misfit > tuning.DRIFT_GAIN * freedom:
         return None
     return rows, replace(read(still, len(still.rows) - 1, stretch), is_mended=True)
-
-
-def _without_bursts(
-    stretch: Stretch, model: Model, envelope: Envelope, rows: Ints
-) -> tuple[Reading, float] | None:
-    """The reading, and the log likelihood that it gains beyond the bursts' price.
-
-    The model is fitted again without them, since it had bent to explain them.
-    """
-    best_margin, found = 0.0, None
-    for count, bursts in find_bursts(envelope):
-        transforms = stretch.transforms.copy()
-        transforms[:, envelope.bins] -= bursts
-        rest = refitted(model, rows, envelope.hz[0], stretch.spectrum(transforms))
-        margin = model.misfit - rest.misfit - tuning.BURST_GAIN * (count + 1)
-        if margin > best_margin:
-            best_margin, reading = margin, read(rest, len(rest.rows) - 1, stretch)
-            found = replace(reading, is_mended=True), margin
-    return found
-
-
-def _changed_rows(model: Model, change: Change) -> Ints:
-    """Those at its frequency, or else the one in whose width it lies."""
-    if len(rows := rows_near(model, change.hz, tuning.NEAR_REACH_HZ - tuning.TONE_REACH_HZ)):
-        return rows
-    hz = frequencies_hz(model)
-    apart = np.nan_to_num(abs(1 - change.hz / hz) / np.exp(model.rows[:, LOG_RATIO]), nan=2)
-    return np.flatnonzero((apart == apart.min()) & (apart < 1))

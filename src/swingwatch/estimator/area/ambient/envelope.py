@@ -33,6 +33,7 @@ class Envelope:
         self.hz = hz[self.bins]
         self.known = stretch.weights[::STEP_TICKS]
         shape = model.shapes[rows[0] - 1]
+        self._own = shape[0]
         blend = np.array([shape[0] / model.powers[0]])
         if areas == 2:
             second = (shape[1] - model.follows * shape[0]) / model.rest
@@ -52,6 +53,11 @@ class Envelope:
 
     def filtered(self, response: Floats | float) -> Complexes:
         return np.fft.ifft(self.transform * response)[: len(self.known)]
+
+    def own_swing(self, at_ticks: Ints) -> Complexes:
+        """The area's own swing in this peak at those ticks, as an analytic signal."""
+        swing = np.interp(at_ticks / STEP_TICKS, range(len(self.known)), self.filtered(self.share))
+        return np.asarray(self._own * swing * np.exp(2j * np.pi * self.hz[0] * at_ticks / TICK_HZ))
 
     def steadiness(self) -> float:
         """How much less its size varies than a mode's would, in deviations.

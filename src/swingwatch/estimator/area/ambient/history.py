@@ -6,13 +6,7 @@ from zlib import crc32
 import numpy as np
 
 from swingwatch.arrays import Floats
-from swingwatch.estimator.area.ambient.trace import (
-    PIECE_S,
-    PIECE_TICKS,
-    Samples,
-    make_piece,
-    newest_piece,
-)
+from swingwatch.estimator.area.ambient.trace import PART_TICKS, PARTS, PIECE_S, PIECE_TICKS
 
 TRACE_FORMAT = 1
 SLOT = np.dtype(
@@ -52,17 +46,11 @@ class History:
     def to_bytes(self) -> bytes:
         return self._slots.tobytes()
 
-    def trace(self, newest: int) -> Floats:
-        """A whole span, up to the end of that piece. NaN where it is unknown."""
-        return self.pieces(self.numbers(newest)).ravel()
-
-    def extend(self, samples: Samples, start_s: float, end_s: float) -> int:
-        """For samples that are all at hand. Returns the number of the newest piece."""
-        newest = newest_piece(end_s)
-        for number in self.numbers(newest):
-            if number not in self and (number + 1) * PIECE_S > start_s:
-                self.add(number, make_piece(samples, number))
-        return newest
+    def trace(self, newest: int, parts: int = PARTS) -> Floats:
+        """A whole span, up to so many parts of that piece. NaN where it is unknown."""
+        pieces = self.pieces(self.numbers(newest))
+        pieces[-1, parts * PART_TICKS :] = np.nan
+        return pieces.ravel()
 
     def pieces(self, numbers: Iterable[int]) -> Floats:
         wanted = np.array(numbers)

@@ -26,7 +26,7 @@ class Reading:
     amplitude_mhz: float  # in the area itself: that of a sine with the same mean power
     own_share: float  # of the area's own spectrum at the peak
     span_s: float
-    is_mended: bool = False  # read after a drift or bursts were taken out, which is never exact
+    is_mended: bool = False  # read after a drift was taken out, which is never exact
 
 
 def frequencies_hz(model: Model) -> Floats:

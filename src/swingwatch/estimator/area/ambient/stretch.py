@@ -9,7 +9,12 @@ from swingwatch.arrays import Complexes, Flags, Floats
 from swingwatch.estimator.area.ambient.calm import Calm, Tone, runs, tapered
 from swingwatch.estimator.area.ambient.spectrum import BINS_HZ, Spectrum, binned, transform
 from swingwatch.estimator.area.ambient.trace import TICK_HZ, ticks
-from swingwatch.estimator.tuning.ambient import LEAST_CALM_S, SHORTEST_RUN_S, TONE_REACH_HZ
+from swingwatch.estimator.tuning.ambient import (
+    CURRENT_S,
+    LEAST_CALM_S,
+    SHORTEST_RUN_S,
+    TONE_REACH_HZ,
+)
 
 
 @dataclass(frozen=True)
@@ -25,14 +30,18 @@ class Stretch:
         tones = [tone for calm in calms for tone in calm.tones]
         return cls(np.array([calm.signal for calm in calms]), weights, tones, calms[0].drive)
 
-    def latest(self, span_s: float) -> "Stretch":
-        kept = slice(-ticks(span_s), None)
+    def part(self, kept: slice) -> "Stretch":
         weights = tapered(self.weights[kept] > 0)
         return replace(self, signals=self.signals[:, kept], weights=weights, drive=self.drive[kept])
 
+    def can_split(self, tick: int) -> bool:
+        """Whether there is enough calm on each side for a fit."""
+        sides = (slice(tick), slice(tick, None))
+        return tick > 0 and all(self.part(side).known_s >= LEAST_CALM_S for side in sides)
+
     @property
     def is_current(self) -> bool:
-        return bool(self.weights[-ticks(LEAST_CALM_S) :].any())
+        return bool(self.weights[-ticks(CURRENT_S) :].any())
 
     @property
     def span_s(self) -> float:

@@ -6,9 +6,7 @@ import numpy as np
 
 from swingwatch.arrays import Complexes, Floats
 from swingwatch.estimator.area.ambient.calm import Tone
-from swingwatch.estimator.area.ambient.history import History
 from swingwatch.estimator.area.ambient.readings import Reading
-from swingwatch.estimator.area.ambient.trace import TICK_HZ, newest_piece, ticks
 from swingwatch.estimator.model import (
     AMPLITUDE_MHZ,
     COLUMNS,
@@ -18,19 +16,15 @@ from swingwatch.estimator.model import (
     MAX_LOCAL_MODES,
     MAX_SWINGS,
     OSCILLATING,
-    PHASE_RAD,
     POORLY_DAMPED,
     SPAN_H,
     SUSTAINED,
     SWING,
-    LocalFit,
     Swings,
     poles_of,
 )
 from swingwatch.estimator.tuning import ambient as tuning
 from swingwatch.swing import POORLY_DAMPED_PCT
-
-PHASE_WINDOW = np.hanning(ticks(30) + 2)[1:-1]
 
 
 @dataclass(frozen=True)
@@ -50,30 +44,31 @@ class MeasuredPoles:
         return np.diag(precisions), precisions * np.r_[shifts.real, shifts.imag]
 
 
-def with_doubts(readings: list[Reading], tones: list[Tone]) -> list[Reading]:
-    """Without those that a tone hides, and with a wider error where the model is rough."""
-    kept, tones = [], [tone for tone in tones if tone.is_likely]
-    for reading in readings:
-        apart_hz = min((abs(tone.hz - reading.hz) for tone in tones), default=np.inf)
+def with_doubts(readings: dict[int, Reading], tones: list[Tone]) -> dict[int, Reading]:
+    """Those that may be votes, with a wider error where the model is rough. A tone hides some."""
+    kept, tones = {}, [tone for tone in tones if tone.is_likely]
+    for row, reading in readings.items():
+        hz = reading.hz
+        apart_hz = min((abs(tone.hz - hz) for tone in tones), default=np.inf)
         # One mode has one shape, so a second peak on top of it is forced, or noise.
-        has_twin = sum(abs(other.hz - reading.hz) < tuning.TONE_REACH_HZ for other in readings) > 1
+        has_twin = sum(abs(other.hz - hz) < tuning.TONE_REACH_HZ for other in readings.values()) > 1
         is_doubtful = reading.is_mended or has_twin or apart_hz < tuning.DRIFT_REACH_HZ
         error_pct = reading.error_pct * (tuning.DOUBT_FACTOR if is_doubtful else 1)
         # A wide peak that reaches a tone may be the skirts of the mode beneath it.
-        if apart_hz > max(tuning.TONE_REACH_HZ, reading.hz * reading.pct / 100):
-            kept.append(replace(reading, error_pct=error_pct))
-    return kept
+        is_clear = apart_hz > max(tuning.TONE_REACH_HZ, hz * reading.pct / 100)
+        is_useful = max(reading.pct, error_pct) < tuning.BLUNTEST_PCT
+        if is_clear and is_useful and tuning.BAND_HZ[0] < hz < tuning.BAND_HZ[1]:
+            kept[row] = replace(reading, error_pct=error_pct)
+    sharpest = sorted(kept, key=lambda row: kept[row].error_pct)[:MAX_LOCAL_MODES]
+    return {row: kept[row] for row in sorted(sharpest, key=lambda row: kept[row].hz)}
 
 
 def as_votes(readings: list[Reading]) -> Floats:
     votes = np.zeros((len(readings), COLUMNS))
     for vote, reading in zip(votes, readings, strict=True):
         vote[[HZ, DAMPING_PCT, ERROR_PCT]] = reading.hz, reading.pct, reading.error_pct
-        vote[[AMPLITUDE_MHZ, SPAN_H]] = reading.amplitude_mhz, reading.span_s / 3600
-    useful = (votes[:, HZ] >= tuning.BAND_HZ[0]) & (votes[:, HZ] <= tuning.BAND_HZ[1])
-    votes = votes[useful & (votes[:, [DAMPING_PCT, ERROR_PCT]] < tuning.BLUNTEST_PCT).all(1)]
-    votes = votes[votes[:, ERROR_PCT].argsort()[:MAX_LOCAL_MODES]]
-    return votes[votes[:, HZ].argsort()]
+        vote[[AMPLITUDE_MHZ, SPAN_H]] = reading.amplitude_mhz, min(reading.span_s / 3600, 1)
+    return votes
 
 
 def as_swings(readings: list[Reading], tones: list[Tone]) -> Swings:
@@ -99,15 +94,3 @@ def as_swings(readings: list[Reading], tones: list[Tone]) -> Swings:
     table[["hz", "mhz", "damping_pct", "kind"]] = swings
     table[["mw", "mvar", "growth_per_s", "voltage_pct", "image_hz"]] = np.nan
     return table
-
-
-def with_phases(fit: LocalFit, history: History, end_s: float) -> LocalFit:
-    """Noise gives a mode no phase of its own, so all areas read theirs from one half minute."""
-    last = newest_piece(end_s)
-    trace = history.pieces([last - 1, last]).ravel()
-    offsets = np.arange(len(PHASE_WINDOW)) - (len(PHASE_WINDOW) - 1) / 2
-    signal = np.nan_to_num(trace[-len(PHASE_WINDOW) :], posinf=0, neginf=0) * PHASE_WINDOW
-    modes = fit.modes.copy()
-    turns = np.outer(modes[:, HZ], offsets / TICK_HZ)
-    modes[:, PHASE_RAD] = np.angle(np.exp(-2j * np.pi * turns) @ signal)
-    return replace(fit, modes=modes)

@@ -1,0 +1,1 @@
+"""Hours of an ordinary grid, scored as an operator sees them."""

@@ -1,0 +1,131 @@
+"""What each piece of a pair's traces says of how far each mode's pole has moved.
+
+A linear predictor of the whole span leaves errors that are white. If a pole has moved by d, those
+errors hold d times a known filtering of the past. So each piece is a small regression, with two
+unknowns a mode: the changes of its decay and of its frequency.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
+
+from swingwatch.arrays import Complexes, Flags, Floats
+from swingwatch.estimator.area.ambient.spectrum import BINS_HZ
+from swingwatch.estimator.area.ambient.trace import PART_TICKS, PARTS, TICK_HZ, gain
+from swingwatch.estimator.area.ambient.whittle import DELAY, LOG_DRIVE, Model, detuning
+from swingwatch.estimator.tuning import ambient as tuning
+
+LAGS = 30  # ticks that the predictor looks back
+PCTS = np.geomspace(0.3, 45, 78)  # the dampings that are told apart
+LOGS = np.log(PCTS)
+_EDGES_HZ = np.linspace(tuning.LOWEST_HZ / 2, tuning.HIGHEST_HZ + 0.1, 137)
+_HZ = (_EDGES_HZ[1:] + _EDGES_HZ[:-1]) / 2
+_TURNS = np.exp(2j * np.pi * np.outer(_HZ, np.arange(LAGS + 1)) / TICK_HZ)
+CHUNK = 1024  # ticks at once, as the lags of a whole span would take 6 MB
+_NUDGE, _RIDGE = 1e-4, 1e-5
+
+
+@dataclass(frozen=True)
+class Predictor:
+    filters: Floats  # [lag and area, output, area]: the errors, and then each unknown's regressor
+    decays: Floats  # [mode, PCTS]: what the regression finds when the mode has that damping
+
+    @classmethod
+    def of(cls, signals: Floats, calm: Flags, model: Model, rows: list[int]) -> "Predictor":
+        areas = len(signals)
+        covariance, errors = _fitted(signals, calm)
+        steering, powers = _peaks(model, rows)
+        heard = steering.conj() @ errors
+        slopes = (powers[:, 1:3] - powers[:, :1]) / _NUDGE
+        pulls = (steering.swapaxes(1, 2)[:, None] @ (slopes[..., None] * heard[:, None])).real
+        regressors = np.zeros_like(pulls)  # [mode, unknown, lag and area, area]
+        regressors[:, :, :-areas] = (
+            np.linalg.inv(covariance[:-areas, :-areas]) @ pulls[:, :, :-areas]
+        )
+        # The regression is linear, and a large change is not. This is what it will make of one.
+        by_decay, added = regressors[:, 0], powers[:, 3:] - powers[:, :1]
+        felt = steering.conj() @ by_decay
+        usual = np.vecdot(by_decay, covariance @ by_decay).sum(1, keepdims=True)
+        information = usual + np.matvec(added, np.vecdot(felt, felt).real)
+        decays = np.matvec(added, np.vecdot(felt, heard).real) / np.maximum(information, usual / 4)
+        filters = np.concatenate([errors[None], *regressors]).swapaxes(0, 1)
+        return cls(filters, np.maximum.accumulate(decays, axis=1))
+
+    @property
+    def areas(self) -> int:
+        return int(self.filters.shape[2])
+
+    def evidence(self, traces: Floats, level: float) -> tuple[Floats, float]:
+        """The products of each piece's outputs, [piece, output, output], in units of the load noise
+        at that time; and that noise's last level. The traces begin LAGS ticks before the pieces.
+
+        A part that is far louder than those before it was struck, and counts for next to nothing.
+        """
+        size, outputs, areas = self.filters.shape
+        usable = _throughout((np.isfinite(traces) & (np.diff(traces, prepend=np.inf) != 0)).all(0))
+        filtered = _filtered(traces, self.filters.swapaxes(1, 2).reshape(size, -1))
+        filtered[~usable] = 0
+        parts = filtered.reshape(-1, PART_TICKS * areas, outputs)
+        products, counts = parts.swapaxes(1, 2) @ parts, usable.reshape(-1, PART_TICKS).sum(1)
+        weights, powers = np.zeros(len(parts)), (products[:, 0, 0] / (areas * counts)).tolist()
+        for part in np.flatnonzero(counts).tolist():
+            level += tuning.LEVEL_PACE * (min(max(powers[part], level / 3), 3 * level) - level)
+            weights[part] = min(tuning.STRUCK * level / powers[part], 1) ** 3 / level
+        products *= weights[:, None, None]
+        return products.reshape(-1, PARTS, outputs, outputs).sum(1), level
+
+
+def prediction_errors(traces: Floats, calm: Flags) -> Floats:
+    """[tick, area]: white over the whole span, and 0 where it is not calm."""
+    errors = _filtered(traces, _fitted(traces, calm)[1])
+    errors[~_throughout(calm)] = 0
+    return np.vstack([np.zeros((LAGS, len(traces))), errors])
+
+
+def _fitted(traces: Floats, calm: Flags) -> tuple[Floats, Floats]:
+    """The covariance of the lagged traces, and the filter that gives the errors of prediction."""
+    lagged, usable = _lagged(traces), np.flatnonzero(_throughout(calm))
+    chunks = (lagged[usable[at : at + CHUNK]] for at in range(0, len(usable), CHUNK))
+    covariance = np.sum([chunk.T @ chunk for chunk in chunks], axis=0) / len(usable)
+    covariance += _RIDGE * np.diag(np.diag(covariance))
+    return covariance, np.linalg.inv(np.linalg.cholesky(covariance))[-len(traces) :].T
+
+
+def _filtered(traces: Floats, filters: Floats) -> Floats:
+    lagged = _lagged(traces)
+    starts = range(0, len(lagged), CHUNK)
+    return np.concatenate([lagged[at : at + CHUNK].copy() @ filters for at in starts])
+
+
+def _lagged(signals: Floats) -> Floats:
+    """[tick, lag and area], the oldest first."""
+    areas = len(signals)
+    flat = np.ascontiguousarray(signals.T).ravel()
+    return sliding_window_view(flat, areas * (LAGS + 1))[::areas]
+
+
+def _throughout(flags: Flags) -> Flags:
+    """[tick]: whether they hold for all that the predictor sees."""
+    lacking = np.r_[0, (~flags).cumsum()]
+    return np.asarray(lacking[LAGS + 1 :] == lacking[: -LAGS - 1])
+
+
+def _peaks(model: Model, rows: list[int]) -> tuple[Complexes, Floats]:
+    """How each mode appears in the lagged traces, [mode, frequency, lag and area], and its power.
+
+    The power is [mode, case, frequency]: as fitted, with a nudge of its decay and then of its
+    frequency, and with each of PCTS. Loads drive a mode as hard whatever its damping.
+    """
+    areas, (hz, ratio, drive) = model.spectrum.areas, np.exp(model.rows[rows, : LOG_DRIVE + 1].T)
+    hzs, ratios = (np.repeat(each[:, None], 3 + len(PCTS), 1) for each in (hz, ratio))
+    ratios[:, 1] += _NUDGE / (2 * np.pi * hz)
+    hzs[:, 2] += _NUDGE / (2 * np.pi)
+    ratios[:, 3:] = PCTS / 100
+    x = detuning(hzs[..., None], ratios[..., None], _EDGES_HZ)
+    peaks = np.diff(np.arctan(x)) / np.diff(x) * (drive[:, None] / ratios**2)[..., None]
+    widths_hz = np.interp(_HZ, BINS_HZ, model.colour) * gain(_HZ) ** 2 * np.diff(_EDGES_HZ)
+    shapes = np.repeat(model.shapes[np.array(rows) - 1, None], len(_HZ), 1)
+    shapes[..., 1] *= np.exp(2j * np.pi * model.rows[0, DELAY] * _HZ)
+    steering = _TURNS[:, :, None] * shapes[:, :, None, :areas]
+    return steering.reshape(len(rows), len(_HZ), -1), peaks * widths_hz

@@ -1,0 +1,156 @@
+"""Each mode's damping as it is now: a chance for every damping, renewed with each piece.
+
+The damping is taken to drift slowly, and now and then to jump or to slide down. That makes this
+Shiryaev's test for a change either way, and also a mean over as long a time as suits.
+"""
+
+from dataclasses import dataclass, replace
+from functools import cache
+
+import numpy as np
+
+from swingwatch.arrays import Flags, Floats
+from swingwatch.estimator.area.ambient.evidence import LOGS, PCTS
+from swingwatch.estimator.area.ambient.trace import PIECE_S
+from swingwatch.estimator.tuning import ambient as tuning
+from swingwatch.swing import WELL_DAMPED_PCT
+
+LOG_STEP = LOGS[1] - LOGS[0]
+IS_POOR = PCTS < WELL_DAMPED_PCT
+LEAST_LOG_CHANCE = -40
+MOST_SHIFT = 0.5  # in rad/s
+KEPT_IN_A_SLIDE = 0.75  # of the time that a reading covers, with each piece
+
+
+def _normalised(weights: Floats) -> Floats:
+    return np.asarray(weights / weights.sum(-1, keepdims=True))
+
+
+def bells(means: Floats, spreads: Floats | float) -> Floats:
+    """[mean, PCTS]: normal laws of the logarithm."""
+    return _normalised(np.exp(-0.5 * ((LOGS - means[:, None]) / spreads) ** 2) + 1e-30)
+
+
+@cache
+def _chain() -> tuple[Floats, Floats]:
+    """From one piece's state to the next's, without a change and by one.
+
+    The states are each damping while it only drifts, and then each while it slides.
+    """
+    count = len(PCTS)
+    spread = tuning.DRIFT_AN_HOUR**2 * PIECE_S / 3600 / LOG_STEP**2 / 2
+    drift = spread * (np.eye(count, k=1) + np.eye(count, k=-1))
+    drift += np.diag(1 - drift.sum(1))
+    slid = np.log(np.maximum(PCTS - tuning.SLIDE_PCT_S * PIECE_S, PCTS * 0.8))
+    slide = bells(slid, np.hypot(LOG_STEP, LOGS - slid)[:, None])
+    jumps = PIECE_S / np.where(IS_POOR, tuning.RECOVERY_EVERY_S, tuning.JUMP_EVERY_S)[:, None]
+    begins, ends = PIECE_S / tuning.SLIDE_EVERY_S, PIECE_S / tuning.SLIDE_LASTS_S
+    none, after_jump = np.zeros((count, count)), jumps * _prior()[:count]
+    slides = (1 - jumps - ends) * slide
+    stays = np.block(
+        [[(1 - jumps - begins) * drift, none], [ends * drift, slides * KEPT_IN_A_SLIDE]]
+    )
+    return stays, np.block(
+        [[after_jump, begins * slide], [after_jump, slides * (1 - KEPT_IN_A_SLIDE)]]
+    )
+
+
+def _prior() -> Floats:
+    usual = bells(np.log([tuning.USUAL_PCT]), tuning.USUAL_SPREAD)[0]
+    return np.append((1 - tuning.ODD_SHARE) * usual + tuning.ODD_SHARE / len(PCTS), 0 * usual)
+
+
+@dataclass(frozen=True)
+class Belief:
+    chances: Floats  # [mode, state]
+    ages: Floats  # [mode, state]: the seconds since the last change, times the state's chance
+    shifts: Floats  # [mode, 2]: of the decay and the frequency, as the regression sees them
+    shift_variances: Floats  # [mode]: of the frequency's
+    healthy: Floats  # [mode, 2]: the pieces at which it was surely well damped, and the sum of logs
+    span_s: int = 0
+
+    @classmethod
+    def first(cls, modes: int) -> "Belief":
+        """Every damping is as likely, since the model's reading has had its prior already."""
+        chances = np.tile(np.repeat([1 / len(PCTS), 0], len(PCTS)), (modes, 1))
+        zeros = np.zeros((modes, 2))
+        return cls(chances, 0 * chances, zeros, np.full(modes, tuning.FIRST_SHIFT**2), zeros)
+
+    def after(self, pieces: Floats, decays: Floats) -> "Belief":
+        """`pieces` are the products of `Predictor.evidence`, and `decays` are its own too."""
+        (stays, changes), decays = _chain(), np.tile(decays, 2)
+        whole, halves = stays + changes, decays * decays / 2
+        chances, ages, shifts, variances = (
+            self.chances,
+            self.ages,
+            self.shifts,
+            self.shift_variances,
+        )
+        owns = np.diagonal(pieces, 0, 1, 2)[:, 1:].reshape(len(pieces), -1, 2)
+        past = np.empty((len(pieces), *chances.shape))
+        for number, (piece, own) in enumerate(zip(pieces, owns, strict=True)):
+            # What the other unknowns explain is taken out, so a fall does not show in a neighbour.
+            pulls = (piece[0, 1:] - piece[1:, 1:] @ shifts.ravel()).reshape(-1, 2) + own * shifts
+            gains = pulls[:, :1] * decays - own[:, :1] * halves
+            gains = np.exp(np.maximum(gains - gains.max(1, keepdims=True), LEAST_LOG_CHANCE))
+            chances, ages = chances @ whole * gains, (ages @ stays) * gains
+            total = chances.sum(1, keepdims=True)
+            chances = past[number] = chances / total
+            ages = ages / total + PIECE_S * chances
+            variances = 1 / (1 / (variances + tuning.SHIFT_A_PIECE**2) + own[:, 1])
+            turns = shifts[:, 1] + variances * (pulls[:, 1] - own[:, 1] * shifts[:, 1])
+            shifts = np.array([np.vecdot(chances, decays), turns]).T
+        is_healthy = past @ np.tile(IS_POOR, 2) < tuning.HEALTHY_DOUBT
+        healthy = np.array([is_healthy, is_healthy * (past @ np.tile(LOGS, 2))]).sum(1).T
+        return replace(
+            self,
+            chances=chances,
+            ages=ages,
+            shifts=shifts,
+            shift_variances=variances,
+            healthy=self.healthy + healthy,
+            span_s=self.span_s + PIECE_S * len(pieces),
+        )
+
+    @property
+    def ages_s(self) -> Floats:
+        return np.asarray(self.ages.sum(1))
+
+    @property
+    def shifts_hz(self) -> Floats:
+        return np.asarray(self.shifts[:, 1].clip(-MOST_SHIFT, MOST_SHIFT) / (2 * np.pi))
+
+    @property
+    def was_pct(self) -> Floats:
+        """[mode]: its usual damping while it was surely well damped, or 0 if it hardly ever was."""
+        count, total = self.healthy.T
+        return np.where(count * PIECE_S >= tuning.HEALTHY_S, np.exp(total / count.clip(1)), 0)
+
+    @property
+    def is_poor(self) -> Flags:
+        return np.asarray(self.chances @ np.tile(IS_POOR, 2) > 0.5)
+
+    @property
+    def has_dropped(self) -> Flags:
+        """[mode]: it is probably poorly damped, and has changed within the span."""
+        return self.is_poor & (self.ages_s < tuning.MOST_SHARE * self.span_s)
+
+    def blurred(self, spreads: Floats, offsets: Floats) -> Floats:
+        """[mode, PCTS]: the chances, once each mode is moved and blurred by so much."""
+        chances = self.chances.reshape(len(spreads), 2, -1).sum(1)
+        apart = np.arange(1 - len(PCTS), len(PCTS)) * LOG_STEP
+        blurs = np.exp(-0.5 * ((apart - offsets[:, None]) / spreads[:, None]) ** 2)
+        blurred = [np.convolve(*pair, "valid") for pair in zip(blurs, chances, strict=True)]
+        return _normalised(np.array(blurred) + 1e-20)
+
+
+def quantiles_pct(chances: Floats, shares: tuple[float, ...]) -> Floats:
+    """[mode, share]"""
+    logs = [np.interp(shares, own.cumsum(), LOGS + LOG_STEP / 2) for own in chances]
+    return np.asarray(np.exp(logs))
+
+
+def poor_odds(chances: Floats) -> Floats:
+    """[mode]: the logarithm of the odds that it is not well damped."""
+    poor = ((np.log(WELL_DAMPED_PCT) - LOGS) / LOG_STEP + 0.5).clip(0, 1)
+    return np.asarray(np.log((chances @ poor) / (chances @ (1 - poor))))

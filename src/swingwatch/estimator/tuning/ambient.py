@@ -41,6 +41,7 @@ USUAL_PCT, USUAL_SPREAD, ODD_SHARE = 13.0, 0.55, 0.15  # the prior, and the shar
 DRIFT_AN_HOUR = 0.15  # of a damping's logarithm
 JUMP_EVERY_S, RECOVERY_EVERY_S = 30000, 7200  # from a good damping, and from a poor one
 SLIDE_EVERY_S, SLIDE_LASTS_S, SLIDE_PCT_S = 30000, 600, 0.012
+FLUKE = 0.01  # the chance that a piece misleads, which bounds what one alone can show
 FIRST_SHIFT, SHIFT_A_PIECE = 0.03, 0.004  # of a frequency, in rad/s
 LEVEL_PACE, STRUCK = 0.25, 2.0  # how fast load noise is followed; a part that is so much louder
 HEALTHY_DOUBT, HEALTHY_S = 0.05, 180  # a mode was well damped: how surely, and for how long

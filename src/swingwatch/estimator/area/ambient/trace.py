@@ -36,6 +36,8 @@ def make_piece(samples: Samples, number: int, parts: int = PARTS) -> Floats:
 
 def _trace_until(samples: Samples, end_s: int) -> Floats:
     span = samples(end_s - PIECE_S - MARGIN_S, end_s + MARGIN_S)
+    if not span.size:
+        return np.full(PIECE_TICKS, np.nan)
     mended = mend(span[:, SPARE:-SPARE])
     conditioned = choose(mended.of(mended.slow_rates_hz > TICK_HZ))  # or images would be modes
     if conditioned is None:

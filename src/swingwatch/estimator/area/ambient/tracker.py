@@ -17,7 +17,6 @@ from swingwatch.swing import WELL_DAMPED_PCT
 
 LOG_STEP = LOGS[1] - LOGS[0]
 IS_POOR = PCTS < WELL_DAMPED_PCT
-LEAST_LOG_CHANCE = -40
 MOST_SHIFT = 0.5  # in rad/s
 KEPT_IN_A_SLIDE = 0.75  # of the time that a reading covers, with each piece
 
@@ -92,7 +91,7 @@ class Belief:
             # What the other unknowns explain is taken out, so a fall does not show in a neighbour.
             pulls = (piece[0, 1:] - piece[1:, 1:] @ shifts.ravel()).reshape(-1, 2) + own * shifts
             gains = pulls[:, :1] * decays - own[:, :1] * halves
-            gains = np.exp(np.maximum(gains - gains.max(1, keepdims=True), LEAST_LOG_CHANCE))
+            gains = np.exp(gains - gains.max(1, keepdims=True)) + tuning.FLUKE
             chances, ages = chances @ whole * gains, (ages @ stays) * gains
             total = chances.sum(1, keepdims=True)
             chances = past[number] = chances / total

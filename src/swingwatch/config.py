@@ -179,7 +179,7 @@ class GatewaySettings(Settings, kw_only=True):
 
 class EstimatorSettings(Settings, kw_only=True):
     sample_wait_s: float = 0.5  # how long after a window's end an area waits for its last frames
-    ambient_window_s: Annotated[int, msgspec.Meta(ge=300, le=3600)] = 1200
+    ambient_window_s: Annotated[int, msgspec.Meta(ge=300, le=3600)] = 3600
 
 
 class ClusterConfig(Settings, kw_only=True):

@@ -54,9 +54,7 @@ class Mode(Struct, kw_only=True):
     # Two bytes for each area in ascending order: amplitude (0 unseen, 255 the largest), and
     # phase in 256ths of a turn. Base64 in JSON.
     shape: bytes = b""
-    side_confidence: bytes = (
-        b""  # ambient: for each area, the percent chance that its side is right
-    )
+    side_confidence: bytes = b""  # ambient: each area's chance, in %, that its side is right
     fell_from_pct: float | None = None  # ambient: it was this well damped, and now is not
 
 

@@ -88,6 +88,7 @@ class LocalFit:
     tones_hz: tuple[float, ...] = ()  # the swings that were lasting when a recent disturbance came
     age_s: float = 0.0  # its votes are from a fit that ended so much earlier, and was borne out
     unwatched: int = 0  # sensors that gave too few usable samples to show a swing
+    outlooks: bytes = b""  # of its ambient votes, encoded: see outlooks.py
     free_s: float = np.inf  # since the onset, if that is too recent for any estimate
     watch: Watch = field(default_factory=Watch)
     clock_hz: float = np.nan  # what its sensors' clocks add to `means_hz`, by the frames' arrivals

@@ -137,7 +137,7 @@ def encode_report(fit: LocalFit) -> bytes:
     fixed = REPORT_FORMAT, STATES.index(fit.state), flags, fit.means_hz, modes, old
     added = swings[_ADDED].tolist(), np.minimum(fit.watch, MAX_WATCHED), fit.clock_hz
     report = np.array((*fixed, _MARK, min(fit.unwatched, MAX_UNWATCHED), _MARK, *added), REPORT)
-    return report.tobytes() + encode_flows(fit.flows)
+    return report.tobytes() + (fit.outlooks or encode_flows(fit.flows))
 
 
 def flows_of(report: bytes) -> bytes:

@@ -249,9 +249,12 @@ class Solve:
         self._counted, self._is_weighed, self._notices = len(self._reports), False, None
         self._estimates = LocalEstimates.read(self._roster, self._reports)
         if self._series == "ambient":
-            self._survey = survey_ambient(self._estimates, self._hostile)
+            self._survey = survey_ambient(self._estimates, self._hostile, self._tails())
         else:
             self._survey = survey_window(self._estimates, self._hostile, self._memory.history)
+
+    def _tails(self) -> list[bytes]:
+        return [flows_of(self._reports.get(area, b"")) for area in self._roster]
 
     def _list_notices(self) -> list[Notice]:
         given = self._estimates, self._roster, self._hostile

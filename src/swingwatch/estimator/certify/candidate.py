@@ -2,7 +2,7 @@
 
 import math
 from dataclasses import dataclass, field, replace
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -30,6 +30,7 @@ class Candidate:
     falling_from_pct: float | None = None  # its certified damping, if only a fall withholds it
     is_listed: bool = True  # when withheld: false if the votes do not show that there is a mode
     span_s: int | None = None  # of the samples, where modes differ in that
+    ambient_fields: dict[str, Any] = field(default_factory=dict)  # of its Mode or Withheld
 
 
 class Root(NamedTuple):

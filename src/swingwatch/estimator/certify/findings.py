@@ -24,7 +24,7 @@ def describe_mode(root: Root, roster_size: int, hostile: int) -> Mode:
         kind="forced" if candidate.forced else "natural",
         witnesses=len(candidate.peak.areas),
         span_s=candidate.span_s,
-        shape=encode_shape(candidate.peak, roster_size, hostile),
+        **candidate.ambient_fields or {"shape": encode_shape(candidate.peak, roster_size, hostile)},
     )
 
 
@@ -47,6 +47,7 @@ def list_withheld(survey: Survey, roots: list[Root], swinging: bool) -> list[Wit
                     damping_range_pct=survey.damping_range_pct(candidate),
                     falling_from_pct=candidate.falling_from_pct,
                     span_s=candidate.span_s,
+                    **candidate.ambient_fields,
                 )
             )
     return sorted(withheld, key=lambda mode: mode.frequency_hz)

@@ -7,16 +7,19 @@ import time
 import msgspec
 import pytest
 import zstandard
+from support import pmu
 from support.archive import eventually
 
 from swingwatch.archive import batch as batches
 from swingwatch.archive import messages
 from swingwatch.archive.batch import Contents, Mark, make_batch
 from swingwatch.archive.errors import MissingSpans
+from swingwatch.archive.export import stream_export
 from swingwatch.archive.limits import Allowance
 from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.store.promises import Promises
-from swingwatch.phasor.raw import RawRun
+from swingwatch.phasor.codec.configuration import encode_configuration
+from swingwatch.phasor.raw import RawRun, Ruling
 
 
 @pytest.fixture
@@ -137,3 +140,19 @@ async def test_forty_areas_that_keep_to_their_limits_cannot_keep_a_store_busy(ri
     assert 40 * busy_s / (12 * 0.7) < 0.2, (
         "this share of the store's time would go to 40 such areas"
     )
+
+
+@pytest.mark.parametrize("kind", ["c37", "csv"])
+async def test_absurd_doubts_and_rulings_break_no_replay(rig, kind):
+    rig.start()
+    await rig.settled()
+    at_s, wide = rig.origin_s, encode_configuration(pmu.configuration(9))
+    rig.shipper().add(
+        msgspec.structs.replace(rig.run_of(0, 1), doubts=b"\0\xff" * 50_000),
+        msgspec.structs.replace(rig.run_of(1, 2), stretch=1),
+        RawRun("b", b"", at_s, b"?", [at_s], doubts=b"\7"),
+        Ruling(1, (at_s + 1, at_s + 1), wide, b"", True),
+    )
+    await rig.store(2, 3)
+    content = b"".join([c async for c in stream_export(rig.archive, 0, at_s, at_s + 3, kind)])
+    assert rig.frames(1, 3) in content if kind == "c37" else content.count(b"\n") == 91

@@ -170,6 +170,8 @@ class Sorter:
                 # As when a timestamp stands still. The latest are the likeliest to be early.
                 settled_s = math.nextafter(run.times_s[-1], math.inf)
                 break
+        if memory_bytes(Contents([], [], rulings)) > PART_BYTES:  # frames then keep their doubts
+            rulings = []
         self._waiting = Contents(in_time_order(early, settled_s, end_s), [], rulings)
         return in_time_order(runs, start_s, settled_s)
 

@@ -5,7 +5,7 @@ import numpy as np
 from swingwatch.phasor.codec.channels import block_words
 from swingwatch.phasor.codec.configuration import FLOAT_FREQUENCY, FLOAT_PHASORS
 from swingwatch.phasor.codec.data import layout_of
-from swingwatch.phasor.codec.framing import HEADER, Kind, body_of, encode_frame, idcode_of
+from swingwatch.phasor.codec.framing import HEADER, Kind, body_of, encode_frame
 from swingwatch.phasor.raw import UNCONFIRMED, UNREADABLE, RawRun
 
 _TEXT = b"swingwatch: doubts "
@@ -17,7 +17,8 @@ def labelled(run: RawRun) -> bytes:
     station, and the second has none."""
     if not run.doubts:
         return run.frames
-    idcode, digits = idcode_of(run.frames), "".join(map(str, run.doubts)).encode()
+    levels = run.levels.clip(max=UNREADABLE) if run.configuration else [UNREADABLE]
+    idcode, digits = int.from_bytes(run.frames[4:6]), "".join(map(str, levels)).encode()
     opening, closing = (encode_frame(Kind.HEADER, idcode, _TEXT + own) for own in (digits, b""))
     return opening + run.frames + closing
 

@@ -1,6 +1,6 @@
 # One signal map, in place of guesses
 
-It ends OS3 to OS7, CL54, IN97, CL80, CL81, IN99, IN120, IN122 and IN143.
+It ends OS3 to OS7, CL54, IN97, CL80, CL81, IN99, IN120, IN122 and IN143. OS13 is at the end.
 
 ## Problem
 
@@ -68,3 +68,8 @@ What is left of the judging by values is of one kind: a value that only one read
 The first plan left an unclear unit as a warning, as 0.6.0 did. But the record then says `quiet` during a swing of 12 MW (OS4), so it is a refusal.
 
 A table's phasors are now paired by the streams' rules, in `codec/components.py`. The table adds one fact that a configuration lacks: whether three numbered phasors are 120° apart.
+
+## Version 3 frames (OS13)
+
+The standard's text was not at hand, and two public implementations of C37.118.2-2024 disagree. One reads the old layouts under a new version number. The other has new
+kinds of frame for capabilities and stream configurations. So such frames are not read. One with a sound checksum is named by its version, where it used to be called damaged.

@@ -1,4 +1,4 @@
-# OP51: a table does not tell a PMU from a silent namesake with another IDCODE (open)
+# OP51: a table does not tell a PMU from a silent namesake with another IDCODE
 
 **Found by** the model that fixed [OP39](op39-twins-in-tables.md), with the export and the readers.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A replay knows the area's streams from the cluster's configuration, but the names of their stations only from the frames in its span.
 
-**Why it is open.** To name every stream of every area that has several would end it, but would change the columns of all such areas' tables. To name them only while a stream is silent would change the columns from one file to the next. Either would break more users' scripts than this bug can reach.
+**Fix.** If an area's streams have different IDCODEs, its tables end with a column for each station that holds its stream's IDCODE. The other columns keep their names and places.
 
-**Test.** `tests/known/test_namesakes.py`.
+**Rejected.** To name the stream in every heading, or only while another is silent, would break users' scripts. A hidden note beside the file would not reach a download from the API.
+
+**Test.** `test_op51_*` in `tests/phasor/test_plain_tables.py`.

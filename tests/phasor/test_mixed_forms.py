@@ -67,7 +67,7 @@ def stamps(times_s):
 STATUSES = {
     "none": None,
     "hex": np.select([IS_BAD, IS_SWINGING], ["8000", "800"], "0"),
-    "lettered hex": np.select([IS_BAD, IS_SWINGING], ["21e0", "1e0"], "1e0"),
+    "lettered hex": np.select([IS_BAD, IS_SWINGING], ["a0e0", "0e0"], "0e0"),
     "decimal": np.select([IS_BAD, IS_SWINGING], [0x2000, 0x800], 0),
     "prefixed": np.select([IS_BAD, IS_SWINGING], ["0x8000", "0x800"], "0x0"),
     "opc": np.where(IS_BAD, 0, 192),

@@ -89,6 +89,12 @@ def test_os7_a_time_in_several_columns(tmp_path, parts):
     np.testing.assert_allclose(all_samples(recording, EPOCH + 30, 60), HZ[:1], atol=1e-5)
 
 
+def test_a_waveform_is_no_magnitude():
+    times_s = np.arange(48_000) / 960
+    with pytest.raises(UserError, match="no phasor data"):
+        read({"time": times_s, "Ash VA (kV)": 187 * np.sin(2 * np.pi * 60.01 * times_s)})
+
+
 @pytest.mark.parametrize("heading", ["Ash MW", "Ash Voltage (kV)"])
 def test_a_station_may_have_only_a_power_or_a_voltage(heading):
     ((source, rows),) = read({"time": T, heading: ASH["mw"]})._rows[0][0].parts

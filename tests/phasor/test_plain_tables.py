@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from support import pmu
 from support.forms import SOURCE, T, metered, stamps, write_csv
-from support.namesakes import namesakes
+from support.namesakes import levels_hz, namesakes
 
 from swingwatch.errors import UserError
 from swingwatch.phasor.codec.configuration import (
@@ -78,9 +78,9 @@ def with_commas(folder, heading, frequency, mw):
 @pytest.mark.parametrize("level_mw", [5, 40])
 def test_in122_a_mark_that_may_be_for_thousands_is_not_guessed(tmp_path, level_mw):
     mw = level_mw + np.sin(T)
-    with pytest.raises(UserError, match="may be for thousands or decimals"):
+    with pytest.raises(UserError, match=r"thousands.*or decimals.*`channel,scale`"):
         with_commas(tmp_path, "Ash Freq", ASH["f"], [f"{value:.3f}" for value in mw])
-    (signal_map := tmp_path / "map.csv").write_text("decimal;comma\nchannel;scale\nAsh MW;0,001")
+    (signal_map := tmp_path / "map.csv").write_text("channel;scale\nAsh MW;0,001")
     recording = open_recording([tmp_path / "a.csv"], hints=Hints(map=signal_map))
     np.testing.assert_allclose(recording.terminals(0, 0, 60).mw, [mw], atol=0.01)
 
@@ -185,3 +185,9 @@ def test_in128_a_concentrator_may_renumber_its_stations(tmp_path, files):
 async def test_in128_two_forms_of_one_replay_are_one_area(tmp_path):
     files = [(await namesakes(tmp_path, suffix, (7, 7), ["a"]))[0] for suffix in ("csv", "c37")]
     assert len(open_recording(files).area_ids) == 1
+
+
+@pytest.mark.parametrize("suffix", ["csv", "cfg"])
+async def test_op51_namesakes_with_two_idcodes_of_which_each_table_has_one(tmp_path, suffix):
+    files = await namesakes(tmp_path, suffix, (7, 8), ("a", "b", "a"))
+    assert levels_hz(open_recording(files)) == [[60.01], [60.02]]

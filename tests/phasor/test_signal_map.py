@@ -5,6 +5,7 @@ import io
 import socket
 import threading
 import tomllib
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -16,6 +17,7 @@ from swingwatch.cluster.local import lay_out_server
 from swingwatch.cluster.maps import attach_maps
 from swingwatch.config import load_toml
 from swingwatch.errors import UserError
+from swingwatch.nodes.area_source import forget_other_map
 from swingwatch.offline.study import Options, Study
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.configuration import (
@@ -105,6 +107,21 @@ def test_a_map_says_all_that_a_tables_headings_do_not(tmp_path, caplog):
     assert "match no channel: 'c9'" in caplog.text
 
 
+def test_a_station_and_an_area_may_be_typed_in_another_case(tmp_path):
+    columns = {"time": T, "Süd F": ASH["f"], "Süd MW": ASH["mw"], "Elm F": ASH["f"] + 0.001}
+    rows = "Süd F,Su\u0308d,West", "Süd MW,SÜD,", "Elm F,,WEST"
+    recording = read(write_csv(tmp_path / "a.csv", columns), "channel,station,area", *rows)
+    assert (recording.area_names, len(recording.terminal_names(0))) == ({0: "West"}, 1)
+
+
+def test_a_flag_in_words_that_are_not_known_needs_the_map(tmp_path):
+    columns = {"time": T, "Ash F": ASH["f"], "Quality": np.where(T < 50, "Bueno", "Malo")}
+    with pytest.raises(UserError, match="known to mean good"):
+        read(path := write_csv(tmp_path / "a.csv", columns))
+    samples = read(path, "channel,good", "Quality,bueno").samples(0, 0, 60)
+    assert (np.isnan(samples[0]) == (T >= 50)).all()
+
+
 def test_a_tables_proposal_marks_what_is_unclear_and_reads_back(tmp_path, capsysbinary):
     columns = {"time": T, "=Ash:F": ASH["f"], "Data Valid": 1 * (T < 20)}
     for bus, share in ("East", 2), ("West", 1):
@@ -155,6 +172,26 @@ def test_a_replay_is_read_as_its_area_read_it(tmp_path):
     np.testing.assert_allclose(overridden, ASH["mw"], atol=0.5)
 
 
+def test_each_part_of_a_replay_has_the_map_of_its_time(tmp_path):
+    maps = [CORRECTED, ["channel,scale", "*/TIE IP,-1"], ["channel,scale"]]
+    runs = [
+        mapped_run(*own).between(EPOCH + 20 * n, EPOCH + 20 * n + 20) for n, own in enumerate(maps)
+    ]
+    (path := tmp_path / "a.c37").write_bytes(b"".join(map(FrameCopy().encode, runs)))
+    mw = read(path).terminals(0, EPOCH, EPOCH + 60).mw[0]
+    np.testing.assert_allclose(mw, np.repeat([0.5, -1, 1], 600) * ASH["mw"], atol=0.5)
+
+
+def test_an_area_learns_its_levels_again_only_when_its_map_changes(tmp_path):
+    kept, levels = [], tmp_path / "ambient.levels"
+    for text in "", "a", "a", "b", "", "":
+        levels.write_text("learnt")
+        node = SimpleNamespace(streams=[SimpleNamespace(signal_map=text)])
+        forget_other_map(SimpleNamespace(node=node), levels)
+        kept.append(levels.exists())
+    assert kept == [True, False, True, False, False, True]
+
+
 @pytest.mark.parametrize(
     ("row", "problem"),
     [
@@ -172,7 +209,16 @@ def test_an_area_names_what_it_cannot_read(row, problem):
 def test_a_map_drops_channels():
     buffer, mw = buffered(mapped_run("channel,quantity", "N_1/FREQ,unused", "S_1/TIE IP,unused"))
     assert np.isnan(buffer.samples(EPOCH, EPOCH + 60)).all(axis=1).tolist() == [True, False, False]
-    assert len(mw) == 2
+    assert len(mw) == 2 and buffer.quality(EPOCH + 60) == (2, [], [])
+
+
+def test_a_station_that_is_dropped_from_a_replay_is_no_area(tmp_path):
+    (path := tmp_path / "a.c37").write_bytes(encode_configuration(STREAM) + frames())
+    recording = read(path, "channel,quantity,scale", "N_1/*,unused,", "N_2/TIE IP,,2")
+    assert recording.area_names == {0: "S_1", 1: "N_2"}
+    np.testing.assert_allclose(
+        recording.terminals(1, EPOCH, EPOCH + 60).mw[0], 2 * ASH["mw"], atol=1
+    )
 
 
 @pytest.mark.parametrize("kind", [Kind.CFG2, Kind.CFG3])

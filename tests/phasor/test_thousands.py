@@ -61,6 +61,6 @@ def test_three_decimals_are_no_thousands(tmp_path, hz_marks, mw_marks, level):
 
 def test_in88_a_comma_that_nothing_explains_is_refused(tmp_path):
     columns = [written(v, form, ",.") for v, form in [(1000 * T, ".0f"), (1000 * HZ, ".0f")]]
-    with pytest.raises(UserError, match="thousands or decimals"):
+    with pytest.raises(UserError, match=r"thousands.*or decimals"):
         head = ["time (ms)", "Ash F (mHz)", "Ash MW"]
         read_mw(tmp_path, head, [*columns, written(1200 + SWING_MW, ",.0f", ",.")])

@@ -22,7 +22,7 @@ async def namesakes(folder, suffix, idcodes, sending):
 
     files = [folder / f"{number}.{suffix}" for number in range(len(sending))]
     for number, file in enumerate(files):
-        await export(runs(number), file, idcodes if idcodes[0] == idcodes[1] else ())
+        await export(runs(number), file, idcodes)
     return files
 
 

@@ -55,7 +55,7 @@ def run(options: argparse.Namespace) -> None:
     list(read_files(files, hints))  # it also names the rows of the map that match nothing
     if not rows:
         raise UserError("an NPZ file says what its arrays are, and needs no map")
-    rows = list({folded(row.channel): row for row in rows}.values())
+    rows = _once_each(rows)
     if options.areas is None:
         text = as_text([Signal(*map(printable, row)) for row in rows], _settings(hints))
     else:
@@ -64,6 +64,21 @@ def run(options: argparse.Namespace) -> None:
     unclear = [row.channel for row in rows if UNCLEAR in row]
     log.info("%d channels, of which %d are unclear%s", len(rows), len(unclear),
              f" and have a {UNCLEAR}: {some_of(unclear)}" * bool(unclear))  # fmt: skip
+
+
+def _once_each(rows: list[Signal]) -> list[Signal]:
+    """Where files read a channel differently, its cell is left empty, for each to settle."""
+    alike: dict[str, list[Signal]] = defaultdict(list)
+    for row in rows:
+        alike[folded(row.channel)].append(row)
+
+    def agreed(cells: tuple[str, ...]) -> str:
+        return UNCLEAR if UNCLEAR in cells else cells[0] * (len(set(map(folded, cells))) == 1)
+
+    return [
+        Signal(*map(agreed, zip(*own, strict=True)))._replace(reads=own[0].reads)
+        for own in alike.values()
+    ]
 
 
 def _settings(hints: Hints) -> dict[str, str]:
@@ -76,7 +91,7 @@ def _areas(streams: dict[tuple[str, int, int], Layout], map_file: str, machines:
     """As TOML, whose strings and lists are written as JSON's are."""
     stations: dict[str, dict[tuple[str, int, int], list[str | int]]] = defaultdict(dict)
     for stream, layout in streams.items():
-        for own in layout.mapped:
+        for own in (own for own in layout.mapped if not own.is_dropped):
             is_named = own.frequency.channel.startswith(f"{own.station.name}/")
             name = own.station.name if is_named else own.station.idcode
             stations[own.frequency.area].setdefault(stream, []).append(name)

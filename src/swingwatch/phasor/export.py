@@ -19,7 +19,7 @@ from swingwatch.phasor.doubts import labelled
 from swingwatch.phasor.names import spreadsheet_text
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.readers.frames import FrameStore, station_names
-from swingwatch.phasor.twins import twin_header, with_stream
+from swingwatch.phasor.twins import SENDER, twin_header, with_stream
 
 SLICE_S = 10
 ROWS_AT_ONCE, VALUES_AT_ONCE = 600, 1 << 20
@@ -37,9 +37,9 @@ Piece = tuple[str, bytes]  # a file's suffix, and the next of its bytes
 class FrameCopy:
     """The frames byte for byte, each stream's after the configuration that decodes them."""
 
-    def __init__(self, shared_idcodes: Collection[int] = ()) -> None:
-        """The streams with those IDCODEs are always named, as another file may have their twins."""
-        self._shared_idcodes = shared_idcodes
+    def __init__(self, idcodes: Collection[int] = ()) -> None:
+        """Of the area's streams. Twins are always named, as another file may have the other."""
+        self._shared_idcodes = _repeated(idcodes)
         self._current: dict[int, tuple[str, Configuration]] = {}  # by IDCODE: which twin, and how
         self._first: dict[Configuration, str] = {}  # the stream that had it
 
@@ -57,27 +57,27 @@ class FrameCopy:
         return header + run.configuration + labelled(run)
 
 
-def as_csv(store: FrameStore, shared_idcodes: Collection[int] = ()) -> Iterator[Piece]:
+def _repeated(idcodes: Collection[int]) -> set[int]:
+    return {idcode for idcode, count in Counter(idcodes).items() if count > 1}
+
+
+def as_csv(store: FrameStore, idcodes: Collection[int] = ()) -> Iterator[Piece]:
     """Times are in Unix seconds. Values are as sent; a missing one is empty."""
-    table = _WideTable(store, shared_idcodes)
-    names = [
-        spreadsheet_text(f"{station}:{channel}") + f" ({unit})" * bool(unit)
-        for station in table.stations
-        for channel, unit, _ in CHANNELS
-    ]
+    table = _WideTable(store, idcodes)
+    names = [spreadsheet_text(name) + f" ({unit})" * bool(unit) for name, unit, _ in table.channels]
     header = io.StringIO()
     csv.writer(header, lineterminator="\n").writerow(["time", *names])
-    line = ",".join(["%.6f", *[form for *_, form in CHANNELS] * len(table.stations)]) + "\n"
+    line = ",".join(["%.6f", *(form for *_, form in table.channels)]) + "\n"
     yield ".csv", header.getvalue().encode()
     for times_s, values in table.slices():
         rows = np.column_stack([times_s, values]).tolist()
         yield ".csv", "".join(line % tuple(row) for row in rows).replace("nan", "").encode()
 
 
-def as_comtrade(store: FrameStore, shared_idcodes: Collection[int] = ()) -> Iterator[Piece]:
+def as_comtrade(store: FrameStore, idcodes: Collection[int] = ()) -> Iterator[Piece]:
     """The 2013 revision with FLOAT32 data, in UTC. The .cfg comes last, as it counts the rows."""
-    table = _WideTable(store, shared_idcodes)
-    row = comtrade_row(np.dtype("<f4"), len(CHANNELS) * len(table.stations), 0)
+    table = _WideTable(store, idcodes)
+    row = comtrade_row(np.dtype("<f4"), len(table.channels), 0)
     tick_us = max(math.ceil((table.last_s - table.first_s) * 1e6 / 4e9), 1)
     count, is_even = 0, table.rate > 0
     for times_s, values in table.slices():
@@ -104,7 +104,7 @@ class _WideTable:
     """Every station's channels side by side, with one row for each time. If a stream has several
     frames for one time, as when its clock steps back, that time has a row for each of them."""
 
-    def __init__(self, store: FrameStore, shared_idcodes: Collection[int]) -> None:
+    def __init__(self, store: FrameStore, idcodes: Collection[int]) -> None:
         columns: dict[tuple[str, str], int] = {}
         stored = list(store.parts.values())
         self._parts = []
@@ -113,11 +113,18 @@ class _WideTable:
             self._parts.append((part, [columns.setdefault(key, len(columns)) for key in keys]))
         names = Counter(name for _, name in columns)
         # A twin that is silent throughout this file may be in the next.
-        twins = {p.stream for p in stored if p.layout.configuration.idcode in shared_idcodes}
+        twins = {p.stream for p in stored if p.layout.configuration.idcode in _repeated(idcodes)}
         self.stations = [
             with_stream(name, at) if names[name] > 1 or at in twins else name
             for at, name in columns
         ]
+        self.channels = [
+            (f"{s}:{c}", unit, form) for s in self.stations for c, unit, form in CHANNELS
+        ]
+        # A station of a stream that is silent in this file may have the same name.
+        senders = {part.stream: part.layout.configuration.idcode for part in stored}
+        self._senders = [senders[stream] for stream, _ in columns] * (len(set(idcodes)) > 1)
+        self.channels += [(f"{s}:{SENDER}", "", "%.0f") for s in self.stations if self._senders]
         every_s = np.concatenate([np.empty(0), *(part.times_s for part in stored)])
         self._slices = np.unique(every_s // SLICE_S).tolist()
         self.first_s, self.last_s = map(float, (every_s.min(), every_s.max()) if stored else (0, 0))
@@ -147,7 +154,8 @@ class _WideTable:
                         angle_deg = np.degrees(sent.angle_rad)
                         channels = sent.frequency_hz, sent.magnitude_v, angle_deg, sent.status
                         values[own[first:stop, None] - top, columns] = np.stack(channels).T
-                yield shown_s, values.reshape(len(shown_s), -1)
+                senders = np.tile(self._senders, (len(shown_s), 1))
+                yield shown_s, np.hstack([values.reshape(len(shown_s), -1), senders])
 
 
 def _rows(parts: list[tuple[str, Floats]]) -> tuple[Floats, list[Ints]]:
@@ -171,9 +179,8 @@ def _rows(parts: list[tuple[str, Floats]]) -> tuple[Floats, list[Ints]]:
 
 def _cfg_lines(table: _WideTable, rates: list[str], tick_us: int) -> list[str]:
     channels = [
-        f"{station.replace(',', ' ')}:{channel},,,{unit or 'NONE'},1,0,0,-3.4e38,3.4e38,1,1,P"
-        for station in table.stations
-        for channel, unit, _ in CHANNELS
+        f"{name.replace(',', ' ')},,,{unit or 'NONE'},1,0,0,-3.4e38,3.4e38,1,1,P"
+        for name, unit, _ in table.channels
     ]
     start = datetime.fromtimestamp(table.first_s, UTC).strftime("%d/%m/%Y,%H:%M:%S.%f")
     return [

@@ -11,6 +11,7 @@ from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import (
     LAST_FRAGMENT,
     ONLY_FRAGMENT,
+    UNREAD_VERSION,
     Command,
     FrameError,
     FrameSplitter,
@@ -50,6 +51,8 @@ def _visit(host: str, port: int, idcode: int, may_ask_cfg3: bool) -> tuple[bytes
                 if not (received := link.recv(1 << 16)):
                     raise ConnectionResetError(0, "it closed the connection: check its IDCODE")
                 found += (frame for frame in splitter.feed(received) if kind_of(frame) == kind)
+                if splitter.has_version_3:
+                    raise FrameError(UNREAD_VERSION)
                 del found[MAX_KEPT_FRAMES:]
         return found
 

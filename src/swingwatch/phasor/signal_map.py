@@ -140,15 +140,16 @@ def parse_map(text: str, only_areas: bool = False) -> SignalMap:
     head, start = next(((h, at + 1) for at, h in enumerate(heads) if _is_header(h)), ([], 0))
     if only_areas or "channel" not in head:
         return _station_list(head, lines[start:], only_areas)
-    known = {*Signal._fields, "notes", "comment", "comments"}
+    known = {*Signal._fields, "notes", "comment", "comments", "remarks", "description"}
     if strays := [n for at, n in enumerate(head) if n and n not in known - set(head[:at])]:
-        raise ValueError(f"it has {shown(strays[0])} twice, or that is none of a map's columns")
-    rows = []
+        raise ValueError(f"it has {shown(strays[0])} twice, or as a heading that maps lack")
+    rows, spellings = [], dict[str, str]()
     for line, cells in lines[start:]:
         try:
             if any(cell for at, cell in enumerate(cells) if at >= len(head) or not head[at]):
                 raise ValueError("has a cell under no heading")
-            rows.append(_checked(dict(zip(head, cells, strict=False))))
+            row = _checked(dict(zip(head, cells, strict=False)))
+            rows.append(row._replace(area=spellings.setdefault(folded(row.area), row.area)))
         except ValueError as error:
             raise ValueError(f"line {line} {error}") from None
     if sum("*" in (row.channel or row.station) for row in rows) > MAX_PATTERNS:

@@ -1,13 +1,15 @@
 """Tells apart, in replays, streams that have the same IDCODE and maybe the same layout.
 
 A header frame says whose frames follow. A file of streams with IDCODEs of their own has none.
-A table has the stream in each station's name.
+A table has the stream in each station's name. Where an area's streams have different IDCODEs, its
+table ends with a column for each station, which holds its stream's.
 """
 
 import re
 
 from swingwatch.phasor.codec.framing import Kind, body_of, encode_frame, kind_of
 
+SENDER = "StreamIDCODE"  # ends the heading of such a column
 _TEXT = b"swingwatch: stream "
 
 

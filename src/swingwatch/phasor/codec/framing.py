@@ -7,7 +7,8 @@ from operator import itemgetter
 from swingwatch.native._kernels import checksum as checksum
 
 SYNC = 0xAA
-VERSION_2005, VERSION_2011 = 1, 2
+VERSION_2005, VERSION_2011, VERSION_2024 = 1, 2, 3
+UNREAD_VERSION = "frames of version 3 (C37.118.2-2024) cannot be read: have it send version 1 or 2"
 HEADER = struct.Struct(">BBHHII")  # sync, kind and version, size, idcode, second, fraction
 CHECKSUM_BYTES = 2
 MIN_FRAME_BYTES = HEADER.size + CHECKSUM_BYTES
@@ -109,6 +110,7 @@ class FrameSplitter:
 
     def __init__(self) -> None:
         self.skipped_bytes = 0
+        self.has_version_3 = False  # among the skipped bytes
         self._pending = b""
         self._last_size = 0
 
@@ -133,6 +135,9 @@ class FrameSplitter:
                 frames += fragments
                 at = end
             else:
+                if content[at] == SYNC and content[at + 1] & 15 == VERSION_2024:
+                    frame = content[at : at + int.from_bytes(content[at + 2 : at + 4])]
+                    self.has_version_3 |= len(frame) >= MIN_FRAME_BYTES and not checksum(frame)
                 patience_bytes -= max(end - at, 0)
                 patience_bytes -= len(frame)
                 resume = content.find(SYNC, at + 1) if patience_bytes > 0 else -1

@@ -20,6 +20,10 @@ class MappedStation(NamedTuple):
     said: tuple[Signal, ...]  # of each phasor
     wiring: Wiring
 
+    @property
+    def is_dropped(self) -> bool:
+        return self.frequency.quantity == "unused" and not self.wiring.lines
+
 
 def mapped_stations(configuration: Configuration, maps: list[SignalMap]) -> list[MappedStation]:
     """A channel is STATION/PHASOR. The station may be given by its IDCODE, and a namesake must."""

@@ -9,7 +9,7 @@ from typing import IO, Any
 
 import dpkt
 
-from swingwatch.phasor.codec.framing import FrameSplitter
+from swingwatch.phasor.codec.framing import UNREAD_VERSION, FrameSplitter
 from swingwatch.phasor.readers.frames import sources_of
 from swingwatch.phasor.readers.scratch import Scratch
 from swingwatch.phasor.readers.senders import by_stream
@@ -25,9 +25,11 @@ MAX_FLOWS = 4096
 MAX_EARLY_SEGMENTS = 64  # after so many, the one they wait for was not captured
 MAX_BLOCK_BYTES = 64 << 20
 SEQUENCE_SPAN = 1 << 32
+VLAN, HSR = b"\x81\x00", b"\x89\x2f"  # Ethernet types
+ERSPAN_2, ERSPAN_3, BRIDGED = 0x88BE, 0x22EB, 0x6558  # GRE types. ERSPAN 1 is 2 without a count
 _SECTION = bytes.fromhex("0a0d0d0a")
 _PACKET_HEADS = {dpkt.pcapng.PCAPNG_BT_EPB: "I8xI", dpkt.pcapng.PCAPNG_BT_PB: "H10xI"}
-_DAMAGE = (dpkt.Error, struct.error, ValueError, IndexError)
+_DAMAGE = (dpkt.Error, struct.error, ValueError, IndexError, RecursionError)
 
 log = logging.getLogger(__name__)
 
@@ -36,8 +38,22 @@ def _bare_ip(packet: bytes) -> Any:
     return dpkt.ip6.IP6(packet) if packet[0] >> 4 == 6 else dpkt.ip.IP(packet)
 
 
+def _in_ethernet(packet: bytes) -> Any:
+    """Also under an HSR tag, or inside the GRE packet in which a switch has mirrored it."""
+    type_at = 12 + 4 * (packet[12:14] == VLAN)
+    if packet[type_at : type_at + 2] == HSR:
+        packet = packet[:type_at] + packet[type_at + 6 :]
+    ip = dpkt.ethernet.Ethernet(packet).data
+    if getattr(ip, "p", None) != dpkt.ip.IP_PROTO_GRE:
+        return ip
+    flags, kind = struct.unpack_from(">HH", gre := bytes(ip.data))
+    inner = gre[4 + 4 * (flags & 0xB000).bit_count() :]  # a checksum, a key and a count may follow
+    tag_bytes = {ERSPAN_2: 8 * bool(flags & 0x1000), ERSPAN_3: 12 + 8 * (inner[11] & 1), BRIDGED: 0}
+    return _in_ethernet(inner[tag_bytes[kind] :]) if kind in tag_bytes else ip
+
+
 _IP_IN_LINK: dict[int, Callable[[bytes], Any]] = {
-    1: lambda packet: dpkt.ethernet.Ethernet(packet).data,
+    1: _in_ethernet,
     113: lambda packet: dpkt.sll.SLL(packet).data,
     276: lambda packet: dpkt.sll2.SLL2(packet).data,
     **dict.fromkeys([0, 108], lambda packet: _bare_ip(packet[4:])),
@@ -76,6 +92,8 @@ def frames_in_capture(path: Path) -> Iterator[tuple[str, list[bytes]]]:
                 yield f"{ip.src.hex()}:{key[2]}", frames
     for key, flow in flows.items():
         yield f"{key[0].hex()}:{key[2]}", flow.finish()
+    if any(flow.splitter.has_version_3 for flow in flows.values()):
+        log.warning("%s: its %s", path.name, UNREAD_VERSION)
 
 
 class _Flow:

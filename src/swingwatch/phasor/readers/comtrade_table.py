@@ -16,6 +16,7 @@ import pandas as pd
 
 from swingwatch.arrays import Flags, Floats
 from swingwatch.phasor.export import comtrade_row
+from swingwatch.phasor.frequency import MAX_STREAM_RATE
 from swingwatch.phasor.readers.columns import no_phasor_data
 from swingwatch.phasor.readers.labels import MAINS, Label, read_label
 from swingwatch.phasor.readers.scratch import Matrix, Scratch
@@ -64,10 +65,10 @@ def read_comtrade(path: Path, scratch: Scratch, hints: Hints) -> list[SensorSour
         text = _mended(re.sub(r"\r\n?", "\n", text).strip(PADDING.decode()))
         cfg = _parse_cfg(text)
         labels = dict(enumerate(map(_label, cfg.analog_channels)))
-        if not (
-            hints.signal_map.rows or {own.quantity for own in labels.values()} & {*MAINS, "mw"}
-        ):
-            raise no_phasor_data(list(labels.values()))  # its voltages may be waveforms
+        is_slow = max(rate for rate, _ in cfg.sample_rates) <= MAX_STREAM_RATE  # so no waveforms
+        wanted = {*MAINS, "mw", *["voltage"] * is_slow}
+        if not (hints.signal_map.rows or any(own.quantity in wanted for own in labels.values())):
+            raise no_phasor_data(list(labels.values()))
         stations, bits = _status_words(cfg)
         data_path = path if is_single else companion(path, ".dat")
         if data_path is None:

@@ -14,7 +14,7 @@ import numpy as np
 from swingwatch.arrays import Flags, Floats, Ints, Readings
 from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import Layout, layout_of
-from swingwatch.phasor.codec.framing import FrameSplitter, idcode_of
+from swingwatch.phasor.codec.framing import UNREAD_VERSION, FrameSplitter, idcode_of
 from swingwatch.phasor.codec.proposal import DRAFTED_FRAMES, stream_signals
 from swingwatch.phasor.decoder import StreamDecoder
 from swingwatch.phasor.doubts import blanked
@@ -148,6 +148,9 @@ def sources_of(
             signal_map.draft += stream_signals(part.layout, part.in_time_order(0, DRAFTED_FRAMES))
         layouts[part.stream].append(sensor_keys(part.layout))
     renamed = {stream: renames(own) for stream, own in layouts.items()}
+    usable = [part for part in usable if not all(own.is_dropped for own in part.layout.mapped)]
+    if not usable:
+        raise BadFile("the map drops all its stations")
     return [_FrameSource(name, part, not heeds_change_bit, renamed[part.stream]) for part in usable]
 
 
@@ -165,7 +168,9 @@ class _FrameSource(SensorSource):
         for terminal, row in enumerate(layout.terminal_stations.tolist()):
             self._terminals_of[row].append(terminal)
         keys = sensor_keys(layout)
-        for row, station in enumerate(station_names(configuration)):
+        self._rows = [row for row, own in enumerate(layout.mapped) if not own.is_dropped]
+        names = station_names(configuration)
+        for row, station in ((row, names[row]) for row in self._rows):
             terminals = tuple(layout.terminal_names[at] for at in self._terminals_of[row])
             earlier = ""
             if keys[row] in renamed:
@@ -202,15 +207,18 @@ class _FrameSource(SensorSource):
         self._readings = lru_cache(maxsize=2)(lambda *span: self._track(*span).readings(*span))
 
     def samples(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
-        return self._read(Track.samples, start_s, end_s).take(rows, axis=0)
+        return self._read(Track.samples, start_s, end_s).take(self._places(rows)[0], axis=0)
 
     def readings(self, rows: Sequence[int], start_s: float, end_s: float) -> Readings:
-        wanted = [terminal for row in rows for terminal in self._terminals_of[row]]
-        return self._readings(start_s, end_s).of(rows, wanted)
+        return self._readings(start_s, end_s).of(*self._places(rows))
 
     def terminals(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
-        wanted = [terminal for row in rows for terminal in self._terminals_of[row]]
-        return self._read(Track.terminals, start_s, end_s).take(wanted, axis=1)
+        return self._read(Track.terminals, start_s, end_s).take(self._places(rows)[1], axis=1)
+
+    def _places(self, rows: Sequence[int]) -> tuple[list[int], list[int]]:
+        """Of these sensors' stations and terminals in the frames."""
+        stations = [self._rows[row] for row in rows]
+        return stations, [terminal for at in stations for terminal in self._terminals_of[at]]
 
     def _track_of(self, start_s: float, end_s: float) -> Track:
         track = Track(self._stored.layout, keep_s=end_s - start_s + 1)
@@ -249,5 +257,7 @@ def _frames_in(path: Path) -> Iterator[tuple[str, list[bytes]]]:
         while content := file.read(READ_BYTES):
             yield from by_sender(splitter.feed(content))
     yield from by_sender(splitter.finish())
-    if splitter.skipped_bytes:
+    if splitter.has_version_3:
+        log.warning("%s: its %s", path.name, UNREAD_VERSION)
+    elif splitter.skipped_bytes:
         log.warning("%s: skipped %d damaged bytes", path.name, splitter.skipped_bytes)

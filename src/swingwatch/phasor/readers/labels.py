@@ -16,7 +16,8 @@ _MAGNITUDE, _ANGLE = "mag(?:nitude)?(?:[ _]rms)?", "angl?e?|phase[ _]?angle|thet
 _WORDS = {
     "unused": (
         "[vi]1?[ _.:]*i|d[ _]?f(?:req)?(?:[ _/]?dt)?|rocof|digitals?|digi|analogs?|alog|oth"
-        "|term[ _]?id|time(?:[ _]?(?:code|zone))?|id|index|row|sample|tz|remarks?|comments?|notes?"
+        "|term[ _]?id|time(?:[ _]?(?:code|zone))?|id|streamidcode|index|row|sample|tz"
+        "|remarks?|comments?|notes?"
         "|description|frac_?sec|latitude|longitude|(?:upper|lower|high|low)[ _]?limit"
         "|(?:nominal|rated|base|scheduled|target|mode)[ _]?freq(?:uency)?|f_?nom"
         "|freq(?:uency)?[ _]?(?:bias|set[ _]?point|schedule|error)"

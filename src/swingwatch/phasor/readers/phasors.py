@@ -26,8 +26,8 @@ ANGLES = "angle", "current_angle"
 _PHASES = Component.PHASE_A, Component.PHASE_B, Component.PHASE_C
 
 
-class Bus(NamedTuple):
-    """The halves of a phasor, which is usually a voltage. Or a line's MW and Mvar."""
+class Pair(NamedTuple):
+    """The halves of a phasor, or a line's MW and Mvar."""
 
     magnitude: Column | None = None
     angle: Column | None = None
@@ -36,14 +36,18 @@ class Bus(NamedTuple):
     def first(self) -> Column:
         return next(filter(None, self))
 
+    @property
+    def name(self) -> str:
+        return self.first.signal.name
+
 
 @dataclass
 class Terminal:
     name: str
-    voltages: list[Bus]  # several if nothing says which
-    second: Bus | None
-    station: list[Bus]  # all its station's voltages
-    current: Bus
+    voltages: list[Pair]  # several if nothing says which
+    second: Pair | None
+    station: list[Pair]  # all its station's voltages
+    current: Pair
     mw: Column | None = None
     mvar: Column | None = None
 
@@ -92,10 +96,9 @@ def _angle_unit(columns: list[Column], frequencies: list[Column]) -> str:
     bare = [column for column in angles if not column.signal.unit]
     if not (frequencies and bare):
         return ""
-    if max(np.nan_to_num(column.largest) for column in bare) > 100 * math.tau:
-        bare = [column for column in bare if column.quantity == "angle"]  # radians that add up
     stations = {column.signal.station: column for column in frequencies}
-    pairs = ((c, stations.get(parent_of(c.signal.station, stations))) for c in bare[:SLOPE_COLUMNS])
+    voltages = [column for column in bare if column.quantity == "angle"][:SLOPE_COLUMNS]
+    pairs = ((c, stations.get(parent_of(c.signal.station, stations))) for c in voltages)
     if len(by_slope := {_unit_by_slope(angle, hz) for angle, hz in pairs if hz} - {""}) == 1:
         return by_slope.pop()
     if any(column.largest > math.tau + 0.01 for column in bare):
@@ -108,15 +111,11 @@ def _angle_unit(columns: list[Column], frequencies: list[Column]) -> str:
 
 def _unit_by_slope(angle: Column, frequency: Column) -> str:
     """Its slope is the frequency, unless it is taken against another bus."""
+    times_s, sent_hz = angle.series.times_s[:COMPARED_ROWS], frequency.early(angle)
     with np.errstate(all="ignore"):
-        times_s, angles, hz = (
-            angle.series.times_s[:COMPARED_ROWS],
-            angle.early(angle),
-            frequency.early(angle),
-        )
-        steps_s, turned = (v[SLOPE_SPAN:] - v[:-SLOPE_SPAN] for v in (times_s, angles))
-        slopes, hz = turned / steps_s, hz[SLOPE_SPAN // 2 :][: len(turned)]
-        is_plausible = np.abs(hz - np.median(np.nan_to_num(frequency.early(angle)))) < 1
+        steps_s, turned = (v[SLOPE_SPAN:] - v[:-SLOPE_SPAN] for v in (times_s, angle.early(angle)))
+        slopes, hz = turned / steps_s, sent_hz[SLOPE_SPAN // 2 :][: len(turned)]
+        is_plausible = np.abs(hz - np.median(np.nan_to_num(sent_hz))) < 1
         if (sound := np.isfinite(slopes) & (np.abs(turned) < 3) & is_plausible).sum() < 40:
             return ""
         (of_hz, both), (_, of_slopes) = np.cov(hz[sound], slopes[sound])
@@ -126,81 +125,71 @@ def _unit_by_slope(angle: Column, frequency: Column) -> str:
     return next((unit for unit, turn in turns.items() if 0.6 < both / of_hz / turn < 1.5), "")
 
 
-def wire_station(station: str, columns: list[Column]) -> tuple[Bus, list[Terminal]]:
+def wire_station(station: str, columns: list[Column]) -> tuple[Pair, list[Terminal]]:
     """Its main voltage, and its terminals. A line counts once, by its MW or else by a current."""
-    renamed = set[Column]()
     for column in columns:
-        own = column.label.phasor if column.quantity not in ("mw", "mvar") else column.label.station
-        own = own.replace(parent_of(column.label.station, [station, ""]), "", 1).strip(" _.:/-")
-        column.settle(name=(column.said.name or own) * (column.quantity != "frequency"))
-        renamed |= {column} if column.said.name not in ("", own, "I") else set()
-    voltages, currents = _phasors(columns)
-    voltages = [bus for bus in voltages if all(bus)] or voltages
-    powers = _pairs(columns, ["mw"], ["mvar"], lambda c: str(place_of(c.signal.name)))
-    places = [place_of(pair.first.signal.name) for pair in powers if pair.magnitude]
-    totals = [place_of(n) for p in powers if "phase" not in (n := p.first.signal.name).lower()]
-    lines = [
-        *(c for c in currents if all(c) and place_of(c.first.signal.name) not in places),
-        *(p for p in powers if p.magnitude and _is_whole_line(p.first.signal.name, totals)),
-    ]
-    every = [*voltages, *lines]
-    stated = _by_angles(voltages, 0) | _by_angles(
-        [bus for bus in lines if bus in currents], len(voltages)
+        column.settle(name=column.said.name or column.name)
+    (voltages, currents), powers = _phasors(columns), _powers(columns)
+    metered = [place_of(power.name) for power in powers]
+    currents = [current for current in currents if place_of(current.name) not in metered]
+    every = [*voltages, *currents, *powers]
+    stated = _by_angles(voltages, 0) | _by_angles(currents, len(voltages))
+    stated |= dict.fromkeys(powers, Component.POSITIVE)
+    wiring = wire(
+        tuple(Phasor(own.name, own not in voltages, component=stated.get(own)) for own in every),
+        tuple(own.first.signal if own in powers else own.first.said for own in every),
     )
-    said = [bus.first.said for bus in every]
-    said = [
-        r._replace(quantity="mw") if b in powers else r for b, r in zip(every, said, strict=True)
-    ]
-    phasors = tuple(
-        Phasor(bus.first.signal.name, bus in lines, component=stated.get(bus))
-        if bus not in powers
-        else Phasor(bus.first.signal.name, True, component=Component.POSITIVE)
-        for bus in every
-    )
-    wiring = wire(phasors, tuple(said))
-    wired = {line.current: line for line in wiring.lines}
-    wired |= {
-        at: Line(at, ()) for at in wiring.unread if every[at] in powers and not said[at].voltage
-    }
-    terminals: dict[str, Terminal] = {}
-    for at, line in sorted(wired.items(), key=lambda item: every[item[0]].first.place):
-        own_voltages = [every[place] for place in line.voltages]
-        second = None if line.second is None else every[line.second]
-        parts = (Bus(), *every[at]) if every[at] in powers else (every[at], None, None)
-        first, buses = every[at].first, [every[place] for place in wiring.buses]
-        terminal = Terminal(first.label.station, own_voltages, second, buses, *parts)
-        names = [bus.first.signal.name for bus in own_voltages]
-        first.settle(voltage=UNCLEAR if len(names) > 1 else "".join(names))
-        if len(names) > 1:
-            first.settle(note=f"may go with any of {', '.join(names)}")
-        if not (terminal.mw or all(map(all, own_voltages))):
-            first.settle(note="needs a phase-to-neutral voltage with its angle")
-        elif not terminal.mw and "pu" in (column.signal.unit for column in terminal.columns()):
-            first.settle(note="is per unit, or its voltage is: a map can give a unit and a scale")
+    lines = list(wiring.lines)
+    for at, cause in wiring.unread.items():
+        if every[at] in powers and not every[at].first.said.voltage:
+            lines.append(Line(at, ()))  # a metered power needs no voltage
         else:
-            if terminal.name in terminals or first in renamed:
+            every[at].first.settle(note=f"has no voltage: {cause}")
+    terminals: dict[str, Terminal] = {}
+    for line in sorted(lines, key=lambda line: every[line.current].first.place):
+        if terminal := _terminal(line, every, [every[at] for at in wiring.buses]):
+            first = every[line.current].first
+            if terminal.name in terminals or first.said.name not in ("", first.name, "I"):
                 terminal.name = f"{station} {first.signal.name}"
             terminals[terminal.name] = terminal
-    for at, cause in wiring.unread.items():
-        if at not in wired:
-            every[at].first.settle(voltage=said[at].voltage, note=f"has no voltage: {cause}")
-    for pair in (pair for pair in (*currents, *powers) if not all(pair) and pair not in lines):
-        if pair.magnitude or pair in powers:
-            pair.first.settle(note="lacks its angle" if pair in currents else "lacks its MW")
-    kept = {c for at in (*wiring.voltages, *wired, *wiring.unread) for c in every[at]}
-    for column in (c for c in columns if c.quantity != "frequency"):
-        column.settle(
-            quantity=column.quantity.removeprefix("current_") if column in kept else "unused"
-        )
-    return Bus() if wiring.main is None else every[wiring.main], list(terminals.values())
+    places = *wiring.voltages, *wiring.unread, *(line.current for line in lines)
+    kept = {column for at in places for column in every[at]}
+    for column in (column for column in columns if column.quantity != "frequency"):
+        quantity = column.quantity.removeprefix("current_")
+        column.settle(quantity=quantity if column in kept else "unused")
+    return Pair() if wiring.main is None else every[wiring.main], list(terminals.values())
 
 
-def _is_whole_line(name: str, totals: list[list[str]]) -> bool:
-    """The power of each phase gives way to the total."""
-    return "phase" not in name.lower() or place_of(name) not in totals
+def _terminal(line: Line, every: list[Pair], station: list[Pair]) -> Terminal | None:
+    own, voltages = every[line.current], [every[at] for at in line.voltages]
+    second, first = None if line.second is None else every[line.second], own.first
+    first.settle(voltage=UNCLEAR if voltages[1:] else "".join(voltage.name for voltage in voltages))
+    if voltages[1:]:
+        first.settle(note=f"may go with any of {', '.join(voltage.name for voltage in voltages)}")
+    if first.quantity == "mw":
+        return Terminal(first.label.station, voltages, second, station, Pair(), *own)
+    terminal = Terminal(first.label.station, voltages, second, station, own)
+    if not all(map(all, voltages)):
+        first.settle(note="needs a phase-to-neutral voltage with its angle")
+    elif "pu" in (column.signal.unit for column in terminal.columns()):
+        first.settle(note="is per unit, or its voltage is: a map can give a unit and a scale")
+    else:
+        return terminal
+    return None
 
 
-def _phasors(columns: list[Column]) -> tuple[list[Bus], list[Bus]]:
+def _powers(columns: list[Column]) -> list[Pair]:
+    """Each line's MW and Mvar. The power of each phase gives way to the total."""
+    pairs = _pairs(columns, ["mw"], ["mvar"], lambda column: str(place_of(column.signal.name)))
+    for pair in (pair for pair in pairs if not pair.magnitude):
+        pair.first.settle(note="lacks its MW")
+    pairs = [pair for pair in pairs if pair.magnitude]
+    whole = [pair for pair in pairs if "phase" not in pair.name.lower()]
+    totals = [place_of(pair.name) for pair in whole]
+    return [pair for pair in pairs if pair in whole or place_of(pair.name) not in totals]
+
+
+def _phasors(columns: list[Column]) -> tuple[list[Pair], list[Pair]]:
     """The voltages and the currents. An angle is a current's if it has that current's name."""
     pairs = _pairs(columns, ["voltage", "current"], list(ANGLES), lambda c: c.signal.name.lower())
     for pair in pairs:
@@ -208,14 +197,17 @@ def _phasors(columns: list[Column]) -> tuple[list[Bus], list[Bus]]:
         for half in filter(None, pair):
             half.settle(name=pair.first.signal.name or "VI"[is_current])
     currents = [pair for pair in pairs if pair.first.quantity.startswith("current")]
+    for pair in (pair for pair in currents if not pair.angle):
+        pair.first.settle(note="lacks its angle")
+    voltages = [pair for pair in pairs if pair not in currents]
     # VR without an angle is a real part.
-    voltages = [p for p in pairs if p.angle or not re.search(r"\bV1?R$", p.first.signal.name)]
-    return [pair for pair in voltages if pair not in currents], currents
+    halves = [pair for pair in voltages if pair.angle or not re.search(r"\bV1?R$", pair.name)]
+    return list(filter(all, voltages)) or halves, list(filter(all, currents))
 
 
 def _pairs(
     columns: list[Column], firsts: list[str], seconds: list[str], name: Callable[[Column], Hashable]
-) -> list[Bus]:
+) -> list[Pair]:
     """By their names, then by their headings without the units, and then the last two left."""
     partners: dict[Column, Column] = {}
     left = [column for column in columns if column.quantity in firsts + seconds]
@@ -227,20 +219,20 @@ def _pairs(
             if len(own) == len(theirs) and (len(own) == 1 or isinstance(group, str)):
                 partners |= zip(own, theirs, strict=True)
         left = [c for c in left if c not in partners and c not in partners.values()]
-    pairs = [Bus(*pair) for pair in partners.items()]
-    pairs += [Bus(c, None) if c.quantity in firsts else Bus(None, c) for c in left]
+    pairs = [Pair(*pair) for pair in partners.items()]
+    pairs += [Pair(c, None) if c.quantity in firsts else Pair(None, c) for c in left]
     return sorted(pairs, key=lambda pair: columns.index(pair.first))
 
 
-def _by_angles(phasors: list[Bus], voltages: int) -> dict[Bus, Component]:
+def _by_angles(phasors: list[Pair], voltages: int) -> dict[Pair, Component]:
     """Three that are marked 1 to 3, or A to C, are phases only if they are 120 degrees apart. So
     may three lines' currents be, so numbered ones must be of a size, or have three `voltages`."""
-    alike: dict[tuple[str, str], dict[str, Bus]] = defaultdict(dict)
+    alike: dict[tuple[str, str], dict[str, Pair]] = defaultdict(dict)
     for phasor in filter(all, phasors):
-        if not re.search(r"(?i)\b[VI][ABC]\b|phase", name := phasor.first.signal.name):
+        if not re.search(r"(?i)\b[VI][ABC]\b|phase", name := phasor.name):
             for mark in re.finditer(r"(?<!\d)[0-3](?!\d)|\b[ABC]\b", name):
                 alike[name[: mark.start()], name[mark.end() :]][mark[0]] = phasor
-    found: dict[Bus, Component] = {}
+    found: dict[Pair, Component] = {}
     for own in (own for own in alike.values() if own.keys() in ({*"123"}, {*"ABC"})):
         trio = [own[mark] for mark in sorted(own)]
         turns = (np.exp(1j * bus.angle.early(trio[0].first)) for bus in trio if bus.angle)

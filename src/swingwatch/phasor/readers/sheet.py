@@ -168,7 +168,7 @@ class SheetReader:
             labels = {place: tagged(label, *self._tags[tag]) for place, label in labels.items()}
         columns = columns_in(Series.of(matrix, rows, times_s), labels)
         doubts = {self._places[c]: doubt for c, (_, doubt) in self._thousands.items()}
-        for column in (column for column in columns if column.label.quantity != "frequency"):
+        for column in columns:
             column.marks = doubts.get(column.place, "")
         return columns
 

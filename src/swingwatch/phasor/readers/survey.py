@@ -28,6 +28,7 @@ class Column:
     step: float  # the least between two of its values, as rounding leaves; or infinity
     move: float  # the median from one of these rows to the next
     zero_share: float
+    is_signed: bool  # whether a third of its values are negative, as a waveform's are
     digest: bytes  # empty if its values are all the same
     filler: float  # stands for a lost sample; or NaN
     said: Signal = field(default_factory=Signal)  # by the map
@@ -35,6 +36,7 @@ class Column:
     scale: float = 1.0  # to Hz, rad, kV, A or MW
     offset: float = 0.0
     flags: list["Column"] = field(default_factory=list)
+    name: str = ""  # of its phasor or line within its station, by its heading
     marks: str = ""  # why its numbers can be read in two ways, if they can
 
     @property
@@ -69,6 +71,7 @@ def columns_in(series: Series, labels: dict[int, Label]) -> list[Column]:
         typical, largest = sizes[len(sizes) // 2], sizes[-1] if len(own) else math.nan
         spread = sizes[-1 - len(sizes) // 10] - sizes[len(sizes) // 10]
         move = float(np.median(np.abs(np.diff(own)))) if digest else 0
-        survey = typical, sizes[0], largest, spread, least_step(own), move, zero_share, digest
-        columns.append(Column(label, series, place, *survey, filler))
+        survey = typical, sizes[0], largest, spread, least_step(own), move, zero_share
+        is_signed = 3 * np.count_nonzero(own < 0) > len(own) and (own > 0).any()
+        columns.append(Column(label, series, place, *survey, bool(is_signed), digest, filler))
     return columns

@@ -23,8 +23,8 @@ from swingwatch.phasor.readers.fillers import (
     first_pulse_s,
     may_fill,
 )
-from swingwatch.phasor.readers.flags import ruled_out
-from swingwatch.phasor.readers.phasors import Bus, Terminal
+from swingwatch.phasor.readers.flags import IN_HEX, ruled_out
+from swingwatch.phasor.readers.phasors import Pair, Terminal
 from swingwatch.phasor.readers.source import BadFile, Hints, SensorSource, Span
 from swingwatch.phasor.readers.survey import Column
 from swingwatch.phasor.readers.timeline import (
@@ -61,7 +61,9 @@ def tables(
         raise BadFile("it has no samples")
     wirings = wire(name, station, columns, hints)
     if (draft := hints.signal_map.draft) is not None:
-        draft += (column.signal._replace(reads=f"{column.typical:.6g}") for column in columns)
+        draft += (
+            column.signal._replace(reads=f"{column.typical % IN_HEX:.6g}") for column in columns
+        )
         return []
     if all(math.isnan(wiring.main.largest) for wiring in wirings):
         raise BadFile(f"{shown(wirings[0].main.label.name)} holds no plain numbers")
@@ -177,7 +179,7 @@ class Table(SensorSource):
     def _power(self, terminals: list[Terminal], start_s: float, end_s: float) -> Floats:
         """As `power_of` gives it. Voltages are phase to neutral, as C37.118 has them."""
         spared = [at for at, terminal in enumerate(terminals) if terminal.second]
-        lines = [(terminal, terminal.voltages or [Bus()]) for terminal in terminals]
+        lines = [(terminal, terminal.voltages or [Pair()]) for terminal in terminals]
         lines += [(terminal, [terminal.second]) for terminal in terminals if terminal.second]
         buses = dict.fromkeys(bus for terminal, own in lines for bus in (*own, *terminal.station))
         row_of = {bus: row for row, bus in enumerate(buses)}

@@ -39,10 +39,7 @@ def thousands_mark(
     is_shown = any(re.fullmatch(rf"-?[1-9]\d\d|.*\d\{decimal or '.'}\d+", cell) for cell in cells)
     if not own or (decimal and (is_told or is_shown)):
         return mark * bool(decimal), ""
-    return mark, (
-        f"has {own[0]!r}, whose mark may be for thousands or decimals: give --decimal point or"
-        " --decimal comma for the table's, and if this column has the other, a scale of 0.001"
-    )
+    return mark, f"has {own[0]!r}, in thousands (scale 1, or --decimal) or decimals (scale 0.001)"
 
 
 def without_thousands(cells: pd.Series, mark: str) -> pd.Series:

@@ -1,0 +1,125 @@
+"""Which of a table's columns are frequencies, and in which unit."""
+
+import math
+import re
+from collections import defaultdict
+
+from swingwatch.phasor.readers.labels import MIXED_BAND_HZ, NOMINAL_BAND_HZ, is_near, parent_of
+from swingwatch.phasor.readers.source import Hints
+from swingwatch.phasor.readers.survey import Column
+from swingwatch.phasor.signal_map import UNCLEAR, UNIT_SIZES, units_of
+
+SAME_GRID_HZ = 0.02  # between the medians of two frequencies
+APART_HZ = 0.5  # an island seldom stays further from the rest
+ROUGH_HZ = 0.1  # between surveyed rows
+_LETTERED = re.compile(r"(.+)[ _.:/-]([A-Za-z]|\d+)")
+_SYMBOLS = "PQSUVI"  # of other quantities, as in Ash_P
+
+
+def find_frequencies(columns: list[Column], hints: Hints) -> list[Column]:
+    """A column whose heading names no quantity is a frequency if it has the grid's level."""
+    _read_letters(columns)
+    told = [c for c in columns if c.quantity == "frequency"]
+    for column in (column for column in columns if column.quantity == "speed"):
+        column.settle(quantity="unused" if told and not column.said.quantity else "frequency")
+    told = [c for c in columns if c.quantity == "frequency"]
+    bare = [column for column in columns if not column.quantity and column.label.name]
+    live = [column for column in told if column.digest]
+    found = set(_beside(live, bare) if live else _among_themselves(bare, hints))
+    for column in (column for column in columns if not column.quantity):
+        note = "is no frequency by its heading or its values" * bool(column.label.name)
+        column.settle(quantity="frequency" if column in found else "unused")
+        column.settle(note=note * (column not in found))
+    frequencies = [column for column in columns if column.quantity == "frequency"]
+    levels = {hz for hz in (50, 60) for c in frequencies if abs(c.level - hz) < NOMINAL_BAND_HZ}
+    nominal_hz = hints.nominal or (levels.pop() if len(levels) == 1 else None)
+    absolute = [column for column in frequencies if column.digest and is_near(column.level)]
+    for column in frequencies:
+        _set_frequency_unit(column, hints, nominal_hz)
+        if column.offset and absolute and not column.said.quantity:
+            off_hz = ((abs(math.remainder(c.level, 10)), c.spread) for c in absolute)
+            is_twice = column.signal.station in {c.signal.station for c in absolute} - {""}
+            if is_twice or all(abs(column.level - hz) > SAME_GRID_HZ + by for hz, by in off_hz):
+                column.settle(quantity="unused", note="is in Hz, but no station's frequency")
+    return [column for column in frequencies if column.quantity == "frequency"]
+
+
+def _read_letters(columns: list[Column]) -> None:
+    """PMU F is one of PMU A to PMU F. In Ash_P beside Ash, the letter is a quantity's symbol."""
+    lettered: dict[str, dict[str, Column]] = defaultdict(dict)
+    for column in columns:
+        match = _LETTERED.fullmatch(column.label.stem)
+        if match and not (column.said.quantity or column.signal.unit) and is_near(column.level):
+            lettered[match[1]][match[2].upper()] = column
+    stations = {c.signal.station for c in columns if c.quantity in ("", "frequency")}
+    spelled = {c.signal.station for c in columns if c.quantity == "frequency" and is_near(c.level)}
+    spelled -= {own["F"].signal.station for own in lettered.values() if "F" in own}
+    for stem, own in lettered.items():
+        others = [column for letter, column in own.items() if letter not in f"F{_SYMBOLS}"]
+        if (
+            "F" in own
+            and len(lettered) == 1
+            and any(abs(c.level - own["F"].level) < 1 for c in others)
+        ):
+            own["F"].settle(quantity="", station=own["F"].label.stem)
+        elif "F" in own and stem and parent_of(stem, spelled - {""}) in spelled:
+            own["F"].settle(quantity="", station=own["F"].label.stem)  # as in Ash Temp F
+        elif stem in stations:
+            for column in (own[letter] for letter in own if letter in _SYMBOLS):
+                column.settle(quantity=column.quantity or "unused")
+
+
+def _beside(frequencies: list[Column], bare: list[Column]) -> list[Column]:
+    def follows(column: Column, other: Column) -> bool:
+        is_level = abs(column.level - other.level) < SAME_GRID_HZ + other.spread
+        return is_level and bool(column.digest) and column.spread <= 1 + other.spread
+
+    stations = {column.signal.station: column for column in frequencies}
+    found = [c for c in bare if is_near(c.level) and any(follows(c, f) for f in frequencies)]
+    for column in found:
+        own = stations.get(parent_of(column.signal.station, stations))
+        if own and column.spread > 2 * own.spread:
+            note = "may be a frequency or another quantity (or add its unit to its heading)"
+            column.settle(quantity=UNCLEAR, note=note)
+    return found
+
+
+def _among_themselves(bare: list[Column], hints: Hints) -> list[Column]:
+    """Among other quantities, an angle or a voltage may be near 50 or 60. Then two must agree."""
+    moving = [column for column in bare if column.digest]
+    is_mixed = any(not is_near(column.level) for column in moving)
+    band_hz = MIXED_BAND_HZ if is_mixed else NOMINAL_BAND_HZ
+    near = max(([c for c in bare if abs(c.level - hz) < band_hz] for hz in (60, 50)), key=len)
+    near = near if len(near) > 1 or not is_mixed or hints.unit == "hz" else []
+    if not near:
+        return moving if hints.unit else []
+    usual = min(near, key=lambda c: (not c.digest, abs(math.remainder(c.level, 10))))
+    for column in (column for column in near if column.digest and not hints.unit):
+        nearest_hz = max(column.smallest - usual.largest, usual.smallest - column.largest)
+        is_rough = column.move > ROUGH_HZ + usual.move  # its extremes then say nothing
+        if (abs(column.typical - usual.typical) if is_rough else nearest_hz) > APART_HZ:
+            note = f"stays near {column.level:.1f}, so it may be an island (--unit hz) or a power"
+            column.settle(quantity=UNCLEAR, note=note)
+    return near
+
+
+def _set_frequency_unit(column: Column, hints: Hints, nominal_hz: int | None) -> None:
+    """A deviation is added to the nominal frequency."""
+    units = units_of("frequency")
+    told = [unit for unit in units if unit.lower() == hints.unit]
+    unit = next(filter(units.__contains__, [column.said.unit, *told, column.label.unit]), "")
+    if unit != "mHz" and (is_near(column.level) or not (unit or column.digest)):
+        unit = "Hz"
+    elif not unit and is_near(column.level / math.tau):
+        unit = "rad/s"
+    elif not unit and column.label.quantity == "speed":
+        unit = "pu"
+    column.scale *= (nominal_hz or 60) if unit == "pu" else UNIT_SIZES.get(unit, 1)
+    is_deviation = column.level < NOMINAL_BAND_HZ
+    column.offset = (nominal_hz or 60) * bool(is_deviation and column.digest and unit)
+    column.settle(unit=unit)
+    if not (unit and (is_deviation or is_near(column.level) or not column.digest)):
+        note = f"is about {column.typical:.3g}, which is not Hz near 50 or 60 (its --unit"
+        column.settle(unit=UNCLEAR, note=f"{note} for a deviation is hz, mhz or pu)")
+    elif unit == "pu" and not nominal_hz:
+        column.settle(unit=UNCLEAR, note="is per unit (give --nominal 50 or --nominal 60)")

@@ -148,8 +148,8 @@ class Stores:
     async def health(self):
         return self.state
 
-    def shared_idcodes(self, area):
-        return set()
+    def idcodes(self, area):
+        return []
 
     async def retain(self, name, from_s, to_s, areas, rank):
         self.holds[name] = from_s, to_s, areas, rank

@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-from collections import Counter
 from collections.abc import AsyncGenerator, Callable, Iterable, Iterator, Mapping
 from contextlib import aclosing
 from dataclasses import dataclass
@@ -91,11 +90,10 @@ class Archive:
     async def __aexit__(self, *_: object) -> None:
         await self._links.close()
 
-    def shared_idcodes(self, area: int) -> set[int]:
-        """Those that several of the area's streams have."""
+    def idcodes(self, area: int) -> list[int]:
+        """Of each of the area's streams."""
         nodes = (node for node in self._config.with_role("area") if node.number == area)
-        counts = Counter(stream.idcode for node in nodes for stream in node.streams)
-        return {idcode for idcode, count in counts.items() if count > 1}
+        return [stream.idcode for node in nodes for stream in node.streams]
 
     async def acknowledged(self, area: int) -> list[tuple[float, float]]:
         """Half-open spans, in Unix seconds. Raises UncertainRanges if there may be more."""

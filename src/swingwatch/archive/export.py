@@ -29,9 +29,7 @@ class NoSamples(UserError):
     pass
 
 
-async def export(
-    runs: AsyncGenerator[RawRun], path: Path, shared_idcodes: Collection[int] = ()
-) -> None:
+async def export(runs: AsyncGenerator[RawRun], path: Path, idcodes: Collection[int] = ()) -> None:
     """Writes by suffix, and replaces `path` only when done. If `runs` ends with MissingSpans,
     what it gave is written all the same, with `.partial` before the suffix."""
     if path.suffix.lower() not in TABLE_OF_SUFFIX:
@@ -43,7 +41,7 @@ async def export(
     with tempfile.TemporaryDirectory(prefix=".replay-", dir=path.parent) as folder:
         try:
             table = TABLE_OF_SUFFIX[path.suffix.lower()]
-            async for suffix, content in _pieces(runs, table, Scratch(), shared_idcodes):
+            async for suffix, content in _pieces(runs, table, Scratch(), idcodes):
                 with Path(folder, (data if suffix == ".dat" else path).name).open("ab") as draft:
                     draft.write(content)
         except MissingSpans as error:
@@ -70,12 +68,12 @@ async def stream_export(
     """COMTRADE comes as a zip of its two files. NoSamples is raised before the first chunk, and
     MissingSpans after the last: call `archive.check` first to know of it beforehand."""
 
-    def as_zip(store: FrameStore, shared_idcodes: Collection[int]) -> Iterator[Piece]:
-        return _zipped(as_comtrade(store, shared_idcodes), f"area-{area}")
+    def as_zip(store: FrameStore, idcodes: Collection[int]) -> Iterator[Piece]:
+        return _zipped(as_comtrade(store, idcodes), f"area-{area}")
 
     table = {"c37": None, "csv": as_csv, "comtrade": as_zip}[kind]
     runs = archive.replay(area, from_s, to_s, quarantined)
-    pieces = _pieces(runs, table, scratch or Scratch(), archive.shared_idcodes(area))
+    pieces = _pieces(runs, table, scratch or Scratch(), archive.idcodes(area))
     async with aclosing(pieces):
         async for _, content in pieces:
             yield content
@@ -85,13 +83,13 @@ async def _pieces(
     runs: AsyncGenerator[RawRun],
     table: Table | None,
     scratch: Scratch,
-    shared_idcodes: Collection[int],
+    idcodes: Collection[int],
 ) -> AsyncGenerator[Piece]:
     """Frames pass straight on. A table must first see them all, to know its columns.
 
     Each step of the work is brief, so a slow reader holds no thread, and one that leaves ends it.
     """
-    copy, store, missing, is_empty = FrameCopy(shared_idcodes), FrameStore(scratch), None, True
+    copy, store, missing, is_empty = FrameCopy(idcodes), FrameStore(scratch), None, True
     try:
         async with aclosing(runs):
             async for run in runs:
@@ -104,7 +102,7 @@ async def _pieces(
         missing = error
     if is_empty:
         raise missing or NoSamples("the stores have no samples for that span")
-    pieces = table(store, shared_idcodes) if table else iter(())
+    pieces = table(store, idcodes) if table else iter(())
     while piece := await asyncio.to_thread(next, pieces, None):
         yield piece
     if missing:

@@ -82,7 +82,7 @@ async def _replay(context: NodeContext, options: argparse.Namespace) -> None:
             held = "not known"
         try:
             runs = counted(archive, min(to_s, ranges[-1][1] if ranges else to_s))
-            await export(runs, options.out, archive.shared_idcodes(area))
+            await export(runs, options.out, archive.idcodes(area))
         except NoSamples:
             held = f"from {moment(ranges[0][0])} to {moment(ranges[-1][1])}" if ranges else held
             kind = "quarantined frames" if options.quarantined else "samples"

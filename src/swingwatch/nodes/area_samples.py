@@ -28,7 +28,7 @@ from swingwatch.linux import return_freed_memory
 from swingwatch.nodes.area_ambient import AreaAmbient
 from swingwatch.nodes.area_late import LateWatch
 from swingwatch.nodes.area_levels import LevelsFile
-from swingwatch.nodes.area_source import forget_other_source, source_since_s
+from swingwatch.nodes.area_source import forget_other_map, forget_other_source, source_since_s
 from swingwatch.nodes.area_unshipped import UnshippedFile
 from swingwatch.nodes.splitter import AreaStreams
 from swingwatch.phasor.buffer import SampleBuffer
@@ -67,6 +67,7 @@ class AreaSamples:
         trace, levels = context.data_dir / "ambient.trace", context.data_dir / "ambient.levels"
         unshipped = context.data_dir / "unshipped"
         forget_other_source(context, [trace, levels, unshipped])
+        forget_other_map(context, levels)
         self._source_since_s = source_since_s(context)
         self.unshipped = UnshippedFile(unshipped)
         self.shipper.recover(self.unshipped.read())

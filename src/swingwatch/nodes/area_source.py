@@ -3,6 +3,7 @@
 import hashlib
 import logging
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from swingwatch.config import SIMULATION_PLAN, NodeContext
@@ -20,6 +21,16 @@ def source_since_s(context: NodeContext) -> float:
         return (context.root / SIMULATION_PLAN).stat().st_mtime
     except OSError:
         return 0.0
+
+
+def forget_other_map(context: NodeContext, levels: Path) -> None:
+    """A power's ambient level was learnt with the last map's scales and voltages."""
+    maps = "".join(stream.signal_map for stream in context.node.streams)
+    digest = hashlib.sha256(maps.encode()).digest() if maps else b""
+    if read_at_most(marker := levels.with_suffix(".map"), MAX_FILE_BYTES) != digest:
+        with suppress(OSError):
+            levels.unlink(missing_ok=True)
+            marker.write_bytes(digest)
 
 
 def forget_other_source(context: NodeContext, learnt: Sequence[Path]) -> None:

@@ -289,7 +289,8 @@ def _absence(feed: _Feed, newest_s: float, now_s: float) -> Quality | None:
 def _assess(feed: _Feed, states: dict[int, SensorState]) -> Quality:
     names = [station.name for station in feed.layout.configuration.stations]
     track, end_s = feed.tracks[feed.layout.configuration], feed.end_s
-    ailing = [(names[at], state) for at, state in states.items()]
+    dropped = [own.frequency.quantity == "unused" for own in feed.layout.mapped]  # by the map
+    ailing = [(names[at], state) for at, state in states.items() if not dropped[at]]
     problems = [
         f"{words}: {_some(alike)}"
         for state, words in STATE_WORDS.items()
@@ -300,7 +301,7 @@ def _assess(feed: _Feed, states: dict[int, SensorState]) -> Quality:
         problems.append(f"clock fault: timestamps are not evenly spaced at {track.rate} a second")
     if track.clash_at_s >= end_s - RECENT_S:
         problems.append("timestamps repeat: a leap second, or its clock stepped back")
-    return Quality(len(names), problems, ailing)
+    return Quality(len(names) - sum(dropped), problems, ailing)
 
 
 def _some(names: list[str]) -> str:

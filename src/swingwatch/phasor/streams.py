@@ -17,7 +17,14 @@ from swingwatch.config import Stream
 from swingwatch.phasor.clock import JUMP_FRAMES, ClockCheck
 from swingwatch.phasor.codec.configuration import map_frames
 from swingwatch.phasor.codec.data import layout_of
-from swingwatch.phasor.codec.framing import Command, FrameSplitter, Kind, encode_command, idcode_of
+from swingwatch.phasor.codec.framing import (
+    UNREAD_VERSION,
+    Command,
+    FrameSplitter,
+    Kind,
+    encode_command,
+    idcode_of,
+)
 from swingwatch.phasor.decoder import StreamDecoder
 from swingwatch.phasor.delivery import Delivery, DeliveryMeter
 from swingwatch.phasor.ports import listen_port
@@ -374,7 +381,8 @@ class StreamLink(Inbox):
         if decoder.has_cfg3:
             self._cfg3_tries = CFG3_TRIES[self._stream.transport]
         if splitter.skipped_bytes > skipped:
-            self.troubles["damaged frames were skipped"] = time.monotonic()
+            cause = UNREAD_VERSION if splitter.has_version_3 else "damaged frames were skipped"
+            self.troubles[cause] = time.monotonic()
 
     def _send(self, command: Command) -> None:
         frame = encode_command(self._stream.idcode, command, int(time.time()))

@@ -11,13 +11,14 @@ from concurrent.futures import ProcessPoolExecutor
 from itertools import pairwise
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 import numpy as np
 
 import swingwatch
 from swingwatch.arrays import RATE_HZ
 from swingwatch.drill.scoring import MISLEADING_ERRORS, RIGHT_PCT, SAME_MODE_HZ
+from swingwatch.record import Mode, Record
 from swingwatch.simulator.chance import generator
 from swingwatch.simulator.dynamics import first_sample, gather
 from swingwatch.simulator.scenario import DampingChange, GridSettings, Scenario, ShortCircuit
@@ -37,6 +38,28 @@ class AfterFall(NamedTuple):
     is_told: bool  # by that fit
     is_stale: bool  # the published damping misleads, on the safe-looking side
     is_unchanged: bool  # it is over a point too high, whatever its interval
+    is_misdated: bool  # it is stale, and claims to describe a time after the fall
+
+
+class Fall(NamedTuple):
+    at_s: float
+    hz: float
+    to_pct: float
+
+    @classmethod
+    def of(cls, world: World, change: DampingChange) -> Self:
+        hz = world.true_modes(0)[world.grid.widest_mode].frequency_hz
+        return cls(change.at_s, hz, change.damping_pct)
+
+    def stale(self, record: Record, errors: float = MISLEADING_ERRORS) -> list[Mode]:
+        """Its readings that are too high by a point and by so many errors."""
+        return [
+            mode
+            for mode in record.modes
+            if record.window.end > self.at_s + 1
+            and abs(mode.frequency_hz - self.hz) <= SAME_MODE_HZ
+            and mode.damping_pct - self.to_pct > max(RIGHT_PCT, errors * mode.standard_error_pct)
+        ]
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -49,26 +72,31 @@ def run(options: argparse.Namespace) -> int:
     with ProcessPoolExecutor(options.jobs) as pool:
         cases = pool.map(drawn_fall, range(options.seed, options.seed + options.grids))
         windows = [window for case in cases for window in case]
-    print("| Seconds | Separation | Windows | The told fit misses | Stale | Over a point high |")
-    print("|---|---|---|---|---|---|")
+    columns = "Windows | The told fit misses | Stale | Over a point high | Stale within its date"
+    print(f"| Seconds | Separation | {columns} |\n{'|---' * 7}|")
     for from_s, to_s in pairwise((0, SOON_S, 7, WATCHED_S + 1)):
         for least, most in pairwise(SEPARATIONS):
             counts: Counter[str] = Counter()
             for each in windows:
                 if from_s <= each.age_s < to_s and least <= each.separation < most:
                     counts.update(all=1, missed=int(not each.is_told), stale=int(each.is_stale))
-                    counts.update(high=int(each.is_unchanged))
-            cells = " | ".join(str(counts[key]) for key in ("all", "missed", "stale", "high"))
+                    counts.update(high=int(each.is_unchanged), dated=int(each.is_misdated))
+            keys = "all", "missed", "stale", "high", "dated"
+            cells = " | ".join(str(counts[key]) for key in keys)
             print(f"| {from_s} to {to_s} | {least} to {most} | {cells} |")
     return 0
 
 
 def drawn_fall(seed: int) -> list[AfterFall]:
+    return fall(*drawn(seed), seed)
+
+
+def drawn(seed: int) -> tuple[GridSettings, ShortCircuit, DampingChange]:
     draw = generator(seed, "fall").uniform
     grid = GridSettings(least_damping_pct=draw(5, 9), ambient_mhz=draw(0.25, 1), sensors_per_area=3)
     fault = ShortCircuit(at_s=FAULT_S, size_mhz=20 * 6 ** draw(0, 1))
     at_s, pct = FAULT_S + draw(3, 18), draw(-1, 3)
-    return fall(grid, fault, DampingChange(at_s=at_s, for_s=2 * WATCHED_S, damping_pct=pct), seed)
+    return grid, fault, DampingChange(at_s=at_s, for_s=2 * WATCHED_S, damping_pct=pct)
 
 
 def fall(
@@ -83,10 +111,8 @@ def fall(
         records = swingwatch.analyze(path, jobs=1).records
     index, first = world.grid.widest_mode, first_sample(change.at_s)
     old, new = world.events.poles(np.array([0, change.at_s + 1]))[index]
-    hz, density = (
-        new.imag / (2 * np.pi),
-        world.dynamics.noise_density * world.grid.noise_gain[index],
-    )
+    density = world.dynamics.noise_density * world.grid.noise_gain[index]
+    fallen = Fall.of(world, change)
     windows = []
     for record in records:
         if record.series == "window" and record.window.end > change.at_s + 1:
@@ -95,18 +121,15 @@ def fall(
             energy = np.vdot(state[:-1], state[:-1]).real / RATE_HZ
             error_per_s = np.sqrt(density / 2 / energy)
             fall_per_s = np.vdot(state[:-1], unexplained).real / energy
-            excess = [
-                (mode.damping_pct - change.damping_pct, mode.standard_error_pct)
-                for mode in record.modes
-                if abs(mode.frequency_hz - hz) <= SAME_MODE_HZ
-            ]
+            stale = fallen.stale(record)
             windows.append(
                 AfterFall(
                     record.window.end - change.at_s,
                     (new - old).real / error_per_s,
                     fall_per_s > ALARM_ERRORS * error_per_s,
-                    any(pct > max(RIGHT_PCT, MISLEADING_ERRORS * error) for pct, error in excess),
-                    any(pct > RIGHT_PCT for pct, _ in excess),
+                    bool(stale),
+                    bool(fallen.stale(record, errors=0)),
+                    any((mode.describes_until or np.inf) > change.at_s for mode in stale),
                 )
             )
     return windows

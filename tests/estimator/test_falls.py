@@ -2,12 +2,12 @@
 
 import numpy as np
 import pytest
-from support.estimates import verdicts_of
+from support.estimates import FALLING, MAY_BE_FALLING, verdicts_of
 from support.tracks import FAULT, HOSTILE, HZ, QUIET, rung
 
 import swingwatch
 from bench.commands import falls
-from swingwatch.estimator.model import FALLING, MAY_BE_FALLING, MODEL_HOLDS
+from swingwatch.estimator.model import MODEL_HOLDS
 from swingwatch.simulator.scenario import DampingChange, GridSettings, ShortCircuit, load_scenario
 from swingwatch.simulator.world import World
 
@@ -64,7 +64,7 @@ def test_a_fall_is_missed_hardly_more_often_than_by_a_fit_that_is_told_the_truth
 
 def marked(fits, areas, mark=FALLING):
     for area in areas:
-        fits[area].modes[:, MODEL_HOLDS] = mark[1]
+        fits[area].modes[:, MODEL_HOLDS] = mark
     return fits
 
 
@@ -73,32 +73,25 @@ def is_published(*windows):
     return [any(abs(m.frequency_hz - HZ) < 0.02 for m in verdict.modes) for verdict in verdicts]
 
 
-def test_a_fall_withholds_a_mode_for_three_windows_however_steady_it_has_read():
-    assert is_published(marked(rung(2.5), range(25)), *[rung(2.5)] * 3) == [False] * 3 + [True]
+@pytest.mark.parametrize("mark", [FALLING, MAY_BE_FALLING])
+def test_signs_of_a_fall_withhold_a_mode_while_they_last_however_steady_it_has_read(mark):
+    assert is_published(marked(rung(2.5), range(30), mark), rung(2.5)) == [False, True]
 
 
-def test_liars_alone_cannot_claim_a_fall():
+def test_liars_can_neither_claim_a_fall_nor_hide_one():
     assert is_published(marked(rung(2.5), range(HOSTILE))) == [True]
+    assert is_published(marked(rung(2.5), range(HOSTILE, 40))) == [False]
 
 
-def test_weak_signs_of_a_fall_withhold_a_mode_while_they_last():
-    assert is_published(marked(rung(3.2), range(25), MAY_BE_FALLING), rung(3.2)) == [False, True]
-
-
-def test_a_mode_that_is_poorly_damped_already_is_published_with_an_interval_down_to_zero():
-    last = marked(rung(2.5), range(25), MAY_BE_FALLING)
-    mode = verdicts_of([QUIET, *FAULT, *[rung(2.5)] * 4, last], HOSTILE)[-1].modes[-1]
-    assert mode.damping_interval_pct[0] < 0.1 and mode.standard_error_pct > 0.6
-
-
-def test_liars_alone_cannot_give_such_signs():
-    assert is_published(marked(rung(3.2), range(HOSTILE), MAY_BE_FALLING)) == [True]
-
-
-def test_its_range_then_reaches_down_to_zero_and_alarms_still_get_its_reading():
-    last = marked(rung(6), range(25), MAY_BE_FALLING)
+@pytest.mark.parametrize(
+    ("mark", "reason", "warns"),
+    [(FALLING, "model_fails", True), (MAY_BE_FALLING, "too_uncertain", False)],
+)
+def test_its_range_then_reaches_down_to_zero_and_alarms_still_get_its_reading(mark, reason, warns):
+    last = marked(rung(6), range(30), mark)
     verdict = verdicts_of([QUIET, *FAULT, *[rung(6)] * 4, last], HOSTILE)[-1]
     (entry,) = [each for each in verdict.withheld if abs(each.frequency_hz - HZ) < 0.02]
     low_pct, high_pct = entry.damping_range_pct
-    assert low_pct < 0.1 and 6 < high_pct < 6.5 and entry.may_be_poorly_damped
+    assert low_pct < 0.1 and 6 < high_pct < 6.5
+    assert (entry.reason, entry.may_be_poorly_damped) == (reason, warns)
     assert entry.falling_from_pct == pytest.approx(6, abs=0.3)

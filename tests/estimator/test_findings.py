@@ -2,9 +2,9 @@
 
 import numpy as np
 import pytest
-from support.estimates import MODES, fit_of, honest_fits, swinging, verdict_of, verdicts_of
+from support.estimates import FALLING, MODES, fit_of, honest_fits, swinging, verdict_of, verdicts_of
 
-from swingwatch.estimator.model import MAY_BE_FALLING, MODEL_HOLDS, LocalFit
+from swingwatch.estimator.model import LocalFit
 
 AREAS, HOSTILE = 50, 5
 
@@ -169,13 +169,6 @@ def test_a_mode_too_rough_to_place_in_frequency_is_withheld():
     assert [mode.reason for mode in verdict.withheld] == ["too_uncertain"]
 
 
-def test_only_the_error_that_the_areas_share_makes_a_frequency_too_rough():
-    assert not verdict_of(everyone(fit_of([(0.8, 6, 1.4)])), HOSTILE).modes
-    scattered = {area: fit_of([(1.4, 9 + area / 7, 0.6)]) for area in range(AREAS)}
-    (mode,) = verdict_of(scattered, HOSTILE).modes
-    assert mode.standard_error_pct / 100 * mode.frequency_hz > 0.02
-
-
 def test_the_interval_is_wider_until_the_span_could_show_a_second_disturbance():
     fault = [everyone(LocalFit("disturbance_in_progress"))] * 3
     verdicts = verdicts_of([*fault, *[honest_fits(AREAS)] * 6], HOSTILE)[3:]
@@ -183,10 +176,10 @@ def test_the_interval_is_wider_until_the_span_could_show_a_second_disturbance():
     assert errors / errors[-1] == pytest.approx([1.5, 1.33, 1.17, 1, 1, 1], abs=0.02)
 
 
-@pytest.mark.parametrize(("failing", "published"), [(HOSTILE, True), (AREAS // 2, False)])
-def test_a_mode_whose_model_fails_is_withheld_but_liars_alone_cannot_fail_it(failing, published):
+@pytest.mark.parametrize(("doubting", "published"), [(HOSTILE, True), (AREAS * 2 // 3, False)])
+def test_a_mode_that_is_falling_is_withheld_but_liars_alone_cannot_say_so(doubting, published):
     fits = everyone(fit_of([(0.4, 4, 0.2, 30)])) | everyone(
-        fit_of([(0.4, 4, 0.2, 30, 0, 0.1)]), failing
+        fit_of([(0.4, 4, 0.2, 30, 0, FALLING)]), doubting
     )
     verdict = verdict_of(fits, HOSTILE)
     listed = [(w.reason, w.frequency_hz, w.amplitude_mhz) for w in verdict.withheld]
@@ -212,15 +205,13 @@ def test_unless_they_warn_of_poor_damping_or_are_precise_or_lie_apart(stray):
     assert listed_beside((0.5, 7, 0.3), stray) == [0.5, stray[0]]
 
 
-def test_or_their_damping_may_be_falling():
-    falling = fit_of([(0.59, 8, 3)])
-    falling.modes[:, MODEL_HOLDS] = MAY_BE_FALLING[0]
-    fits = swinging(everyone(fit_of([(0.5, 7, 0.3)])) | everyone(falling, AREAS // 3))
-    withheld = verdict_of(fits, HOSTILE).withheld
-    assert [w.may_be_poorly_damped for w in withheld if w.frequency_hz > 0.55] == [True]
+def test_a_mode_beside_another_is_listed_if_its_damping_may_be_falling():
+    falling = fit_of([(0.5, 7, 0.3), (0.59, 8, 1.2, 10, 0, FALLING)])
+    fits = everyone(fit_of([(0.5, 7, 0.3)])) | everyone(falling, AREAS * 2 // 3)
+    assert [w.may_be_poorly_damped for w in verdict_of(fits, HOSTILE).withheld] == [True]
 
 
-@pytest.mark.parametrize(("pct", "error", "listed"), [(12, 3, 0), (12, 0.5, 1), (1, 1.5, 1)])
+@pytest.mark.parametrize(("pct", "error", "listed"), [(12, 3, 0), (12, 0.2, 1), (1, 1.5, 1)])
 def test_a_well_damped_local_mode_that_few_areas_place_roughly_is_not_listed(pct, error, listed):
     fits = everyone(LocalFit("quiet")) | everyone(fit_of([(1.5, pct, error)]), 2 * HOSTILE)
     assert len(verdict_of(fits, HOSTILE).withheld) == listed
@@ -232,10 +223,11 @@ def test_a_well_damped_local_mode_that_few_areas_place_roughly_is_not_listed(pct
         ((0.3, 9, 1.2), 20, 0),
         ((0.3, 9, 1.2), 30, 1),
         ((0.3, 9, 0.7), 20, 1),
-        ((1.15, 12, 0.85), 12, 1),
+        ((1.15, 12, 0.85), 15, 0),
+        ((1.15, 12, 0.2), 15, 1),
     ],
 )
-def test_a_very_rough_inter_area_mode_is_withheld_if_most_areas_lack_it(vote, seen_by, published):
+def test_a_rough_mode_is_withheld_if_most_areas_lack_it(vote, seen_by, published):
     fits = everyone(fit_of([(0.7, 5, 0.2)])) | everyone(fit_of([vote, (0.7, 5, 0.2)]), seen_by)
-    verdict = verdict_of(fits, HOSTILE)
+    verdict = verdict_of(swinging(fits), HOSTILE)
     assert (len(verdict.modes), len(verdict.withheld)) == (1 + published, 1 - published)

@@ -30,7 +30,7 @@ def rough_fits(rng, areas, modes, scatter):
 @pytest.mark.parametrize("series", ["window", "ambient"])
 def test_no_liars_push_the_honest_estimate_out_of_the_range(series):
     rng, checked = np.random.default_rng(0), 0
-    for _ in range(350):
+    for _ in range(400):
         modes = np.c_[0.5 + rng.uniform(0, 0.08, 2), rng.uniform(4, 12, 2)]
         honest = rough_fits(rng, range(HOSTILE, AREAS), modes, rng.uniform(0, (0.015, 4)))
         lie = fit_of([(*(mode + rng.normal(0, (0.01, 10))), 0.01) for mode in modes])

@@ -86,7 +86,7 @@ def test_and_so_is_one_that_load_noise_kept_swinging(tmp_path):
     assert len(readings(recorded(tmp_path, world), world)) >= 8
 
 
-@pytest.mark.parametrize("seed", [16, 21, 24])
+@pytest.mark.parametrize("seed", [6, 16, 21, 24])
 def test_a_quickly_swelling_tone_is_no_natural_mode(tmp_path, seed):
     assert not modes_of_a_swelling_tone(tmp_path, seed)
 
@@ -112,5 +112,6 @@ def test_the_onset_of_a_forced_swing_is_no_ringdown(tmp_path, areas, seed):
     assert {mode.kind for record in analysis.records for mode in record.modes} == {"forced"}
 
 
-def test_no_mode_is_published_between_two_true_ones_after_a_forcing_has_stopped(tmp_path):
-    assert false_modes_after_a_forcing(tmp_path, 0) == []
+@pytest.mark.parametrize("seed", [0, 2])
+def test_no_mode_is_published_between_two_true_ones_after_a_forcing_has_stopped(tmp_path, seed):
+    assert false_modes_after_a_forcing(tmp_path, seed) == []

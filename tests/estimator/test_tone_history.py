@@ -5,7 +5,6 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from support.estimates import fit_of, swinging, verdict_of
-from support.known import xfail_always
 from support.swings import swings, tone
 from support.tracks import AREAS, FAULT, HOSTILE, HZ, OTHER_MODE, QUIET, TRAVELLING, rung, swing
 
@@ -84,10 +83,7 @@ def test_after_a_gap_a_ringdown_is_withheld_if_the_areas_saw_a_tone_before_it(ga
     assert told(QUIET, *[gap] * 8, *flagged, *[QUIET] * 6, *unplaced) == "natural"
 
 
-STILL_OPEN = xfail_always(reason="ES65: a reading under 3% over an unread tone is published")
-
-
-@pytest.mark.parametrize("pct", [3.5, 6, pytest.param(2, marks=STILL_OPEN)])
+@pytest.mark.parametrize("pct", [2, 3.5, 6])
 def test_a_ringdown_over_a_tone_that_was_too_faint_to_fit_is_withheld(pct):
     ringdown = [*FAULT, *[rung(pct, mhz=40)] * 4]
     assert told(QUIET, *map(over_swing, ringdown)) == "near_forced_tone"
@@ -134,8 +130,8 @@ def test_an_earlier_swing_does_not_undo_the_marks_of_a_tone(earlier):
 
 @pytest.mark.parametrize("earlier", EARLIER_SWINGS)
 @pytest.mark.parametrize("pct", [1, 2.9, 3.1])
-def test_nor_do_those_marks_withhold_what_may_be_published_under_3_pct(earlier, pct):
-    assert told(*after_an_earlier_swing(earlier, pct, range(HOSTILE + 1))) == "natural"
+def test_nor_do_marks_withhold_anything_unless_more_than_f_honest_areas_make_them(earlier, pct):
+    assert told(*after_an_earlier_swing(earlier, pct, range(2 * HOSTILE))) == "natural"
 
 
 def test_marks_are_forgotten_half_a_minute_after_the_areas_last_made_them():
@@ -211,7 +207,7 @@ def test_the_solve_after_an_outage_of_the_ledger_knows_of_the_gap(monkeypatch):
 def test_a_swing_that_came_with_a_fault_and_has_stayed_level_is_a_tone_at_the_next():
     def after(level_pct):
         level = [rung(-0.5, 20, 0.4), *[rung(level_pct, 20)] * 7]
-        return told(QUIET, *FAULT, *level, *FAULT, rung(0.25, 20, 0.5))
+        return told(QUIET, *FAULT, *level, *FAULT, *[rung(0.25, 20, 0.5)] * 2)
 
     assert after(0) == "forced"
     assert after(0.3) == "natural"

@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 from support.estimates import verdicts_of
-from support.known import xfail_mostly
 
 from bench.detection.signals import ambient_mhz, watch
 from swingwatch.arrays import RATE_HZ
@@ -15,15 +14,9 @@ SIZES_MHZ = {
     f"swells and fades, from {peak_s} s": 20 + 14 * np.cos(2 * np.pi * (TIMES_S - peak_s) / 45)
     for peak_s in range(0, 45, 5)
 } | {"builds up": 50 * (1 - np.exp(-0.12 * (TIMES_S - 30).clip(0)))}
-OPENS_ON_A_FADE = "swells and fades, from 40 s"
-STILL_OPEN = xfail_mostly(
-    reason="ES25: a tone that is fading as a recording opens is published as a mode"
-)
 
 
-@pytest.mark.parametrize(
-    "story", [pytest.param(s, marks=[STILL_OPEN] * (s == OPENS_ON_A_FADE)) for s in SIZES_MHZ]
-)
+@pytest.mark.parametrize("story", SIZES_MHZ)
 def test_it_is_listed_and_never_natural(story):
     def fits(area):
         tone_mhz = (-1) ** area * SIZES_MHZ[story] * np.cos(2 * np.pi * HZ * TIMES_S)

@@ -5,9 +5,7 @@ import pytest
 from support.known import xfail_mostly
 from support.stories import (
     false_modes_after,
-    false_modes_after_a_forcing,
     forcing_that_stops,
-    modes_of_a_swelling_tone,
     near,
     played,
     tone_passes_after_fault,
@@ -41,22 +39,12 @@ def test_co14_a_second_disturbance_gives_no_mode_that_the_grid_lacks(tmp_path, s
     assert false_modes_after(tmp_path, story, seed) == []
 
 
-@xfail_mostly(reason="PC13: a mode is published between two true ones")
-def test_pc13_every_published_mode_is_one_that_the_grid_has(tmp_path):
-    assert false_modes_after_a_forcing(tmp_path, 2) == []
-
-
 @xfail_mostly(reason="ES7: withheld ranges lie at no mode")
 def test_es7_nearly_all_ranges_lie_at_a_mode_or_at_the_tone(tmp_path):
     true, records = forcing_that_stops(tmp_path, 0)
     listed_hz = [entry.frequency_hz for record in records for entry in record.withheld]
     inter_area = [hz for hz in listed_hz if hz < true[-1].frequency_hz and abs(hz - 0.708) > 0.03]
     assert np.mean([bool(near(true, hz)) for hz in inter_area]) >= 0.95
-
-
-@xfail_mostly(reason="ES25: a swelling tone is published as a mode in its first period")
-def test_es25_a_quickly_swelling_tone_is_never_a_natural_mode(tmp_path):
-    assert not modes_of_a_swelling_tone(tmp_path, 6)
 
 
 @xfail_mostly(reason="ES24: lines that are rounded and then resampled have no sharp corners")

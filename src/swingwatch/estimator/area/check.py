@@ -86,11 +86,12 @@ def _doubted(ringdown: Ringdown, evidence: Floats) -> Floats:
     return 1 / (1 + tuning.LEAST_FLAW * evidence / ringdown.variance)
 
 
-def fall_odds(ringdown: Ringdown) -> Floats:
-    """For each mode, how much better a recent fall to under 5% explains its end than no fall does.
+def fall_doubts(ringdown: Ringdown, drifts_pct: Floats) -> Floats:
+    """For each mode, the odds of a recent fall to under 5%, times the points that are at stake.
 
     A decay is read from its first, loud seconds, so `drifts` hardly sees its end. The likelihood
     is averaged over the falls that would matter, so an end too faint to show one gives even odds.
+    The stake is the geometric mean of the damping and of how far the pole moves.
     """
     modes, pct = ringdown.modes, hz_and_pct(ringdown.modes.poles)[1]
     falls_pct = pct[:, None] - np.array(tuning.FALLEN_PCT)
@@ -105,9 +106,10 @@ def fall_odds(ringdown: Ringdown) -> Floats:
         rows = np.ascontiguousarray(ringdown.rows(modes.poles, starts, 1, at_s)[0][:, None])
         scores, rates = ringdown.fit.try_rows(rows, 1e-7 * np.vecdot(rows, rows).real)
         shares = falls_pct * np.abs(modes.poles)[:, None] / (100 * rates)  # of the likeliest fall
-        logs = (scores * doubted)[:, None] * shares * (1 - shares / 2)
+        logs = tuning.FALL_WEIGHT * (scores * doubted)[:, None] * shares * (1 - shares / 2)
         odds += np.exp(logs.clip(max=100)).sum(1, where=matters)
-    return np.asarray(odds / np.maximum(len(moments_s) * matters.sum(1), 1))
+    odds /= np.maximum(len(moments_s) * matters.sum(1), 1)
+    return np.asarray(odds * np.sqrt(drifts_pct * np.abs(pct).clip(max=tuning.MOST_AT_STAKE_PCT)))
 
 
 def drifts(ringdown: Ringdown) -> tuple[Floats, Floats]:

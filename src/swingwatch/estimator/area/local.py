@@ -19,12 +19,11 @@ from swingwatch.estimator.area.refine import settle
 from swingwatch.estimator.area.span import GLANCE, Signals, SpanFit
 from swingwatch.estimator.model import (
     ERROR_PCT,
-    FALLING,
     HZ,
     MAX_LOCAL_MODES,
-    MAY_BE_FALLING,
     MODEL_HOLDS,
     LocalFit,
+    checked,
 )
 from swingwatch.estimator.tuning import fit as tuning
 
@@ -74,15 +73,11 @@ def _fit_span(signals: Signals, span: slice, onset: int | None) -> LocalFit:
         return LocalFit("quiet")
     if not voting.any():
         return LocalFit("too_uncertain")
-    # A mode that the model does not describe is uncertain by as much as its pole moves.
     misfits, drifts_pct = check.drifts(fitted.ringdown)
-    odds = check.fall_odds(fitted.ringdown)
-    estimates[:, MODEL_HOLDS] = np.select(
-        [odds > tuning.FALL_ODDS, odds > tuning.DOUBT_ODDS],
-        [np.where(misfits >= 1, *mark) for mark in (FALLING, MAY_BE_FALLING)],
-        1 / (1 + misfits),
-    )
-    estimates[:, ERROR_PCT] = np.fmax(estimates[:, ERROR_PCT], drifts_pct * (misfits >= 1))
+    estimates[:, MODEL_HOLDS] = checked(misfits < 1, check.fall_doubts(fitted.ringdown, drifts_pct))
+    # A mode is uncertain by as much as its pole moves, so far as that is more than noise.
+    moved_pct = drifts_pct * misfits.clip(max=1) ** 2
+    estimates[:, ERROR_PCT] = np.hypot(estimates[:, ERROR_PCT], moved_pct)
     votes = estimates[voting]
     votes = votes[votes[:, ERROR_PCT].argsort()[:MAX_LOCAL_MODES]]
     problem = PronyProblem(fitted.ringdown)

@@ -25,7 +25,7 @@ class Candidate:
     error_pct: float
     margins_pct: tuple[float, float]  # of the 95% interval, below the damping and above it
     may_be_poorly_damped: bool
-    is_open_below: bool = False  # it may have no damping, whatever the votes say
+    is_open_below: bool = False  # there are signs that it has no damping, whatever the votes say
     forced: bool = False
     falling_from_pct: float | None = None  # its certified damping, if only a fall withholds it
     is_listed: bool = True  # when withheld: false if the votes do not show that there is a mode
@@ -108,12 +108,11 @@ def may_be_poorly_damped(peak: Peak, hostile: int) -> bool:
     return bool(lowest[(surely_honest - 1) // 2] < WELL_DAMPED_PCT)
 
 
-def open_below(candidate: Candidate, objection: str | None) -> Candidate:
-    """With a range that reaches down to zero. An earlier objection stands."""
+def open_below(candidate: Candidate, warns: bool) -> Candidate:
+    """With a range that reaches down to zero."""
     below_pct, above_pct = candidate.margins_pct
     margins = max(below_pct, candidate.peak.median_pct), above_pct
-    objection = candidate.objection or objection
-    return replace(candidate, objection=objection, margins_pct=margins, is_open_below=True)
+    return replace(candidate, margins_pct=margins, is_open_below=candidate.is_open_below or warns)
 
 
 def without_rivals(candidates: list[Candidate]) -> list[Candidate]:

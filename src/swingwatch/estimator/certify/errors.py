@@ -8,21 +8,11 @@ import math
 
 import numpy as np
 
-from swingwatch.arrays import Flags
 from swingwatch.estimator.certify.candidate import ERRORS_IN_95, ERRORS_IN_QUARTILES
-from swingwatch.estimator.certify.witness import TOLERANCE_HZ, TOLERANCE_PCT, Peak
-from swingwatch.estimator.model import (
-    DAMPING_PCT,
-    ERROR_PCT,
-    FALLING,
-    MAY_BE_FALLING,
-    MODEL_HOLDS,
-    model_holds,
-)
+from swingwatch.estimator.certify.witness import TOLERANCE_PCT, Peak
+from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT
 from swingwatch.estimator.tuning.certify import (
     BROAD_ERROR_PCT,
-    MAX_ERROR_PCT,
-    MOST_FAILED,
     SHARED_SCATTER,
     SKEW,
     UNSEEN_FACTOR,
@@ -42,16 +32,6 @@ def standard_error_pct(peak: Peak, roster_size: int, hostile: int) -> float:
     return math.hypot(_shared_pct(peak, hostile), scatter, broad) * (1 + UNSEEN_FACTOR * unseen)
 
 
-def is_too_uncertain(peak: Peak, error_pct: float, hostile: int) -> bool:
-    """A frequency has no interval, so it must be within the tolerance 95 times in 100.
-
-    The load noise moves a pole as far in frequency as in decay. The areas' scatter does not count:
-    in frequency it averages out.
-    """
-    margin_hz = ERRORS_IN_95 * _shared_pct(peak, hostile) / 100 * peak.hz
-    return error_pct > MAX_ERROR_PCT or margin_hz > TOLERANCE_HZ
-
-
 def margins_pct(error_pct: float) -> tuple[float, float]:
     """Of the 95% interval, below the damping and above it.
 
@@ -59,23 +39,6 @@ def margins_pct(error_pct: float) -> tuple[float, float]:
     """
     skew = SKEW * error_pct / math.hypot(error_pct, TOLERANCE_PCT)
     return ERRORS_IN_95 * error_pct * (1 - skew), ERRORS_IN_95 * error_pct * (1 + skew)
-
-
-def fails_check(peak: Peak, hostile: int) -> bool:
-    return _are_many(~model_holds(peak.votes), hostile)
-
-
-def is_falling(peak: Peak, hostile: int) -> bool:
-    return _are_many(np.isin(peak.votes[:, MODEL_HOLDS], FALLING), hostile)
-
-
-def may_be_falling(peak: Peak, hostile: int) -> bool:
-    return _are_many(np.isin(peak.votes[:, MODEL_HOLDS], FALLING + MAY_BE_FALLING), hostile)
-
-
-def _are_many(witnesses: Flags, hostile: int) -> bool:
-    """Beyond those who may lie."""
-    return int(witnesses.sum()) - hostile > MOST_FAILED * (len(witnesses) - hostile)
 
 
 def _surely_honest(peak: Peak, hostile: int) -> int:

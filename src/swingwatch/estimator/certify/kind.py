@@ -17,20 +17,17 @@ damping and its phases together rule out a tone. A swelling one may be a limit c
 is turned up slowly, so it is never given a kind.
 """
 
-from dataclasses import replace
 from statistics import fmean, median
 from typing import Literal
 
 from msgspec import structs
 
 from swingwatch.arrays import WINDOW_S
-from swingwatch.estimator.certify.candidate import ERRORS_IN_95, Candidate, open_below
+from swingwatch.estimator.certify.candidate import ERRORS_IN_95, Candidate
 from swingwatch.estimator.certify.errors import margins_pct
 from swingwatch.estimator.certify.tones import (
     RESOLUTION_HZ,
-    is_over_a_tone,
     with_suspicion,
-    with_tones,
 )
 from swingwatch.estimator.certify.tracks import (
     READINGS,
@@ -41,16 +38,16 @@ from swingwatch.estimator.certify.tracks import (
     remaining,
 )
 from swingwatch.estimator.certify.witness import TOLERANCE_PCT
-from swingwatch.estimator.consensus.memory import Origin, Reading, SwingTrack, Tone
+from swingwatch.estimator.consensus.memory import Origin, Reading, SwingTrack
 from swingwatch.estimator.model import AMPLITUDE_MHZ
 from swingwatch.estimator.tuning.certify import (
     BRIEF_PCT,
     CLEAN_ERRORS,
     DWARFED,
-    FADING_PCT,
     FAINT_MHZ,
     FAR_TRAVEL,
     HASTENED,
+    HASTENED_ERRORS,
     LEAST_MARGIN,
     QUADRATURE_PER_ERROR,
     RAMP_POWER,
@@ -67,39 +64,22 @@ Kind = Literal["natural", "forced"] | None  # None where the evidence leaves it 
 
 
 def classify(
-    candidate: Candidate,
-    track: SwingTrack,
-    tones: list[Tone],
-    others: list[Candidate],
-    struck: bool,
-    may_hide_a_tone: bool,
-) -> tuple[Candidate, SwingTrack]:
-    """Gives a candidate its kind or an objection. `struck`: it follows a disturbance."""
-    is_rung = _is_rung(track, others, struck) and not is_over_a_tone(track, tones)
-    track = structs.replace(track, origin=_origin(track, is_rung and not may_hide_a_tone))
-    track = structs.replace(track, rang=track.rang and not _has_risen(track))
+    track: SwingTrack, others: list[Candidate], struck: bool, is_over_a_tone: bool
+) -> tuple[Kind, SwingTrack]:
+    """After a reading. `struck`: it follows a disturbance."""
+    is_rung = _is_rung(track, others, struck) and not is_over_a_tone
+    rang = track.rang and not _has_risen(track)
+    track = structs.replace(track, origin=_origin(track, is_rung), rang=rang)
     kind = _kind(track)
     if kind == "forced":
         track = structs.replace(track, origin="driven")
     # A ringdown that is withheld over a tone must not become the next disturbance's tone.
-    if not (may_hide_a_tone or is_over_a_tone(track, tones)):
+    if not is_over_a_tone:
         track = with_suspicion(track, struck, _another_rings(track, others))
-    if kind != "forced" or candidate.objection:
-        candidate = with_tones(candidate, track, tones)
-    if kind == "natural" and _is_an_onset(candidate, others):
-        candidate = replace(candidate, objection=candidate.objection or "near_forced_tone")
-    if kind or candidate.objection:
-        return replace(candidate, forced=kind == "forced"), track
-    if is_rung and may_hide_a_tone:
-        return open_below(candidate, "near_forced_tone"), track
-    is_rough = candidate.error_pct > SHARP_ERROR_PCT and candidate.peak.median_pct > 0
-    reason = "too_uncertain" if is_rough and track.origin != "driven" else "forced_or_undamped"
-    if _hastens(track):
-        return open_below(candidate, reason), track
-    return replace(candidate, objection=reason), track
+    return kind, track
 
 
-def _is_an_onset(candidate: Candidate, others: list[Candidate]) -> bool:
+def is_an_onset(candidate: Candidate, others: list[Candidate]) -> bool:
     """A fit describes the rise of a swing that never decays by a heavily damped pole."""
     return candidate.peak.median_pct >= BRIEF_PCT and any(
         other.peak.median_pct < other.error_pct < SHARP_ERROR_PCT
@@ -129,9 +109,8 @@ def _kind(track: SwingTrack) -> Kind:
     steady_windows = _steady_windows(track)
     if track.origin == "rung":
         is_borne_out = not is_rough or (not is_level and last.damping_pct * best.damping_pct > 0)
-        is_borne_out &= not _is_swelling_noise(last)
         if not steady_windows and _rules_out_a_tone(best, track.frequency_hz):
-            is_like_a_tone = _levels_off(track) or _wavers_about_zero(track) or _hastens(track)
+            is_like_a_tone = _levels_off(track) or _wavers_about_zero(track) or hastens(track)
             return "natural" if is_borne_out and not is_like_a_tone else None
     may_be_a_mode = track.origin == "rung" or (track.rang and track.origin == "unknown")
     if may_be_a_mode and _travel(best) < FAR_TRAVEL and steady_windows < STEADY_WINDOWS:
@@ -150,7 +129,8 @@ def _wavers_about_zero(track: SwingTrack) -> bool:
     sharp = [each for each in track.readings if each.error_pct <= SHARP_ERROR_PCT]
     if not sharp:
         return False
-    least_pct = LEAST_MARGIN * ERRORS_IN_95 * min(each.error_pct for each in sharp)
+    share = max(LEAST_MARGIN, len(sharp) ** -2)  # one reading needs its whole margin
+    least_pct = share * ERRORS_IN_95 * min(each.error_pct for each in sharp)
     return abs(fmean(each.damping_pct for each in sharp)) < least_pct
 
 
@@ -161,21 +141,25 @@ def _levels_off(track: SwingTrack) -> bool:
     return usual_pct < min(2 * last.damping_pct, 0) - last.error_pct
 
 
-def _is_swelling_noise(reading: Reading) -> bool:
-    """What is left of a faint ringdown grows as often as it decays."""
-    is_faint = reading.start_mhz < 2 * FAINT_MHZ and reading.error_pct > TOLERANCE_PCT
-    return is_faint and grows(reading)
+def hastens(track: SwingTrack) -> bool:
+    """A slow decay has quickened, as a tone's does that is turned down. A mode's does not.
 
-
-def _hastens(track: SwingTrack) -> bool:
-    """A slow decay keeps quickening, as a tone's does that is turned down. A mode's does not."""
-    last_pct, error_pct = track.readings[-1][:2]
-    return all(last_pct >= then.damping_pct for then in track.readings[-4:-2]) and any(
-        then.error_pct <= SHARP_ERROR_PCT
-        and 0 < then.damping_pct < min(FADING_PCT, last_pct / HASTENED)
-        and last_pct - then.damping_pct > max(ERRORS_IN_95 * then.error_pct, error_pct)
+    A standing swing must show it more clearly, since a mode that is struck again reads so too.
+    """
+    last_pct = track.readings[-1].damping_pct
+    is_standing = fmean(r.quadrature or 0 for r in track.readings) < (STANDING + TRAVELLING) / 2
+    return any(
+        _is_slow(then, track.frequency_hz)
+        and then.error_pct < TOLERANCE_PCT
+        and 0 < HASTENED * then.damping_pct < last_pct
+        and last_pct - then.damping_pct > HASTENED_ERRORS[is_standing] * then.error_pct
         for then in track.readings
     )
+
+
+def _is_slow(reading: Reading, hz: float) -> bool:
+    """A tone may fade or swell as slowly."""
+    return remaining(hz, reading.damping_pct, WINDOW_S) > SLOW_SHARE
 
 
 def _travel(reading: Reading) -> float:
@@ -189,8 +173,8 @@ def _travel(reading: Reading) -> float:
 def _rules_out_a_tone(reading: Reading, hz: float) -> bool:
     """The more its phases travel, the more of its interval must lie to one side of zero."""
     pct, travel = reading.damping_pct, _travel(reading)
-    if travel > 1 and remaining(hz, pct, WINDOW_S) > SLOW_SHARE:
-        return False  # a tone may fade or swell this slowly
+    if travel > 1 and _is_slow(reading, hz):
+        return False
     share = 1 if reading.error_pct > SHARP_ERROR_PCT else min(max(travel, LEAST_MARGIN), 1)
     share = max(share, travel / FAR_TRAVEL)
     below_pct, above_pct = margins_pct(reading.error_pct)
@@ -200,8 +184,8 @@ def _rules_out_a_tone(reading: Reading, hz: float) -> bool:
 def _is_rung(track: SwingTrack, others: list[Candidate], struck: bool) -> bool:
     """Whether a disturbance set it ringing. A tone that switches on is a disturbance too."""
     last = track.readings[-1]
-    if last.start_mhz < FAINT_MHZ and (last.error_pct > TOLERANCE_PCT or grows(last)):
-        return False  # load noise sustains it as much as the disturbance does, or it began later
+    if last.start_mhz < FAINT_MHZ and grows(last):
+        return False  # it began later
     errors = last.damping_pct / last.error_pct
     another_rings = _another_rings(track, others)
     if struck:

@@ -1,7 +1,7 @@
-"""Withholds a ringdown over a tone that the areas marked, whatever rang there before.
+"""Remembers the tones that areas saw before a disturbance, and that no track has.
 
-The liars and one honest area can make such marks. So they change no track, and withhold nothing
-that could be published under 3%: journal/bugs/es90-earlier-fault-undoes-es65.md.
+Such a tone was too faint for any fit, or began while nobody was heard. It takes more than 2f areas
+to mark one, so that the liars and one honest area's hum cannot take away an emergency.
 """
 
 from collections.abc import Iterable
@@ -9,13 +9,12 @@ from collections.abc import Iterable
 from msgspec import structs
 
 from swingwatch.arrays import LEAD_S, STEP_S, WINDOW_S
-from swingwatch.estimator.certify.candidate import Candidate, hears_too_few, open_below
+from swingwatch.estimator.certify.candidate import Candidate, hears_too_few
 from swingwatch.estimator.certify.tones import RESOLUTION_HZ
 from swingwatch.estimator.certify.tracks import FIRST_SPAN_S, MAX_TRACKS
 from swingwatch.estimator.certify.witness import TOLERANCE_PCT
 from swingwatch.estimator.consensus.memory import Mark, SwingHistory
 from swingwatch.estimator.report import TONE_REACH_HZ, LocalEstimates
-from swingwatch.swing import POORLY_DAMPED_PCT
 
 MARKED_S = LEAD_S + WINDOW_S  # for which an area marks a tone, from the disturbance
 
@@ -44,27 +43,19 @@ def with_marks(
     def may_sound(hz: float) -> bool:
         return is_hidden or _is_near(hz, read_hz) or estimates.swinging_at(hz) > hostile
 
-    new_hz = [
-        hz
-        for hz in read_hz
-        if estimates.heard_a_tone_within(RESOLUTION_HZ, hz) > hostile
-        and not _is_near(hz, history.explained_hz, TONE_REACH_HZ)
-    ]
+    def is_marked(hz: float) -> bool:
+        if history.gap_s >= FIRST_SPAN_S:  # the history may have missed any tone, however loud
+            return estimates.heard_a_tone_near(hz) > 2 * hostile
+        is_explained = _is_near(hz, history.explained_hz, TONE_REACH_HZ)
+        return estimates.heard_a_tone_within(RESOLUTION_HZ, hz) > 2 * hostile and not is_explained
+
+    new_hz = list(filter(is_marked, read_hz))
     marks = [Mark(hz, MARKED_S) for hz in new_hz] + [
         Mark(hz, left_s - STEP_S)
         for hz, left_s in history.marks
         if left_s and may_sound(hz) and not _is_near(hz, new_hz)
     ]
     return structs.replace(history, marks=marks[:MAX_TRACKS])
-
-
-def over_marks(candidate: Candidate, history: SwingHistory) -> Candidate:
-    if candidate.objection or candidate.forced or candidate.certificate is None:
-        return candidate
-    if min(candidate.certificate.box.pct) < POORLY_DAMPED_PCT:
-        return candidate
-    is_marked = _is_near(candidate.peak.hz, (mark.frequency_hz for mark in history.marks))
-    return open_below(candidate, "near_forced_tone") if is_marked else candidate
 
 
 def _is_near(hz: float, others_hz: Iterable[float], reach_hz: float = RESOLUTION_HZ) -> bool:

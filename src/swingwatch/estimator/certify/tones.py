@@ -3,17 +3,14 @@
 Every area fits a mode and a tone beneath it as one pole, with a small error and a wrong damping.
 """
 
-import math
 from collections.abc import Callable
-from dataclasses import replace
 
 from msgspec import structs
 
 from swingwatch.arrays import STEP_S, WINDOW_S
-from swingwatch.estimator.certify.candidate import ERRORS_IN_95, Candidate, open_below
-from swingwatch.estimator.certify.errors import margins_pct
+from swingwatch.estimator.certify.candidate import ERRORS_IN_95
 from swingwatch.estimator.certify.witness import TOLERANCE_PCT
-from swingwatch.estimator.consensus.memory import SwingTrack, Tone
+from swingwatch.estimator.consensus.memory import Mark, SwingHistory, SwingTrack, Tone
 from swingwatch.estimator.tuning.certify import (
     DWARFED,
     FADED_SHARE,
@@ -89,28 +86,22 @@ def aged(
     return kept
 
 
-def is_over_a_tone(track: SwingTrack, tones: list[Tone]) -> bool:
-    return any(tone.is_sure and not _is_dwarfed(tone, track) for tone in _beneath(track, tones))
+def is_over_a_tone(track: SwingTrack, history: SwingHistory) -> bool:
+    """Whether a sure tone lies beneath it, by the history or by the areas' marks."""
+    is_marked = any(_apart(mark, track) < 1 for mark in history.marks)
+    beneath = _beneath(track, history.tones)
+    return is_marked or any(tone.is_sure and not _is_dwarfed(tone, track) for tone in beneath)
 
 
-def with_tones(candidate: Candidate, track: SwingTrack, tones: list[Tone]) -> Candidate:
-    """Withholds what may be a blend with a sure tone, and allows for a doubtful one's bias."""
-    pct, objection = candidate.peak.median_pct, candidate.objection
-    is_over = is_over_a_tone(track, tones)
-    if objection == "second_camp" and (is_over or track.origin == "driven"):
-        objection = None  # some honest areas vote for the tone, and others for its mode
-        is_over = True
-    if is_over:
-        return open_below(replace(candidate, objection=objection), "near_forced_tone")
-    tone_mhz = max((t.most_mhz if t.is_sure else t.mhz for t in _beneath(track, tones)), default=0)
-    size_mhz = max(track.readings[-1].start_mhz, track.end_mhz, 1e-9)
-    error_pct = math.hypot(candidate.error_pct, TONE_BIAS * pct * tone_mhz / size_mhz)
-    # A tone that stops rings the modes beside it again, and no area sees that as a disturbance.
-    is_beside = any(tone.is_sure and 1 <= _apart(tone, track) < 2 for tone in tones)
-    if (is_beside and error_pct > TOLERANCE_PCT) or (tone_mhz and error_pct > MAX_ERROR_PCT):
-        objection = objection or "near_forced_tone"
-    margins = margins_pct(error_pct) if tone_mhz else candidate.margins_pct
-    return replace(candidate, objection=objection, error_pct=error_pct, margins_pct=margins)
+def is_beside_a_tone(track: SwingTrack, history: SwingHistory) -> bool:
+    return any(tone.is_sure and 1 <= _apart(tone, track) < 2 for tone in history.tones)
+
+
+def tone_bias_pct(track: SwingTrack, history: SwingHistory) -> float:
+    """How far a tone that is doubtful, or small beside the ringdown, could move its damping."""
+    last, beneath = track.readings[-1], _beneath(track, history.tones)
+    tone_mhz = max((tone.most_mhz if tone.is_sure else tone.mhz for tone in beneath), default=0)
+    return TONE_BIAS * last.damping_pct * tone_mhz / max(last.start_mhz, track.end_mhz, 1e-9)
 
 
 def _is_sure(track: SwingTrack) -> bool:
@@ -140,7 +131,7 @@ def _wanders(track: SwingTrack) -> bool:
     return _is_sure(track) and any(abs(r.damping_pct) > WANDER_PCT for r in track.readings[-3:])
 
 
-def _apart(tone: Tone, track: SwingTrack) -> float:
+def _apart(tone: Tone | Mark, track: SwingTrack) -> float:
     """In the least distances at which a window tells two swings apart."""
     return abs(tone.frequency_hz - track.frequency_hz) / RESOLUTION_HZ
 

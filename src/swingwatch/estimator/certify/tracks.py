@@ -7,7 +7,6 @@ withheld and how wide an interval is, and never moves a figure.
 
 import math
 from collections.abc import Callable
-from itertools import pairwise
 
 from msgspec import structs
 
@@ -25,10 +24,6 @@ from swingwatch.estimator.consensus.memory import Reading, SwingHistory, SwingTr
 from swingwatch.estimator.tuning.certify import (
     FAINT_MHZ,
     MAX_ERROR_PCT,
-    SIDEBAND_ERROR_PCT,
-    SIDEBAND_HZ,
-    SIDEBAND_LOUDER,
-    SIDEBAND_PCT,
     STEADY_PCT,
 )
 from swingwatch.swing import same_swing
@@ -59,9 +54,6 @@ def interrupted(history: SwingHistory) -> SwingHistory:
         tone for tone in history.tones if tone.unread_s or not has_faded(tone, history.tracks)
     ]
     tones = tones_at_a_disturbance(list(filter(_may_be_a_tone, history.tracks)), earlier)
-    if history.free_s > FIRST_SPAN_S + STEP_S:  # or else it is still the same disturbance
-        modes_hz = [t.frequency_hz for t in history.tracks if t.origin in ("rung", "unstable")]
-        history = structs.replace(history, modes_hz=modes_hz)
     return structs.replace(history, tracks=tracks, free_s=FIRST_SPAN_S, tones=tones[:MAX_TRACKS])
 
 
@@ -136,6 +128,7 @@ def decays(reading: Reading) -> bool:
 
 
 def died_away(track: SwingTrack) -> SwingTrack:
+    """What lives on at its frequency is something else."""
     return structs.replace(track, origin="unknown", rang=True) if track.origin == "rung" else track
 
 
@@ -154,47 +147,15 @@ def strayed_pct(track: SwingTrack, candidate: Candidate) -> float:
     return math.hypot(candidate.peak.median_pct - sharpest.damping_pct, sideways_pct)
 
 
-def is_a_blur(history: SwingHistory, track: SwingTrack, candidate: Candidate) -> bool:
-    """Whether it is rough and new, and lies between two modes that were told apart before.
-
-    As two neighbours fade, most areas take them for one mode, and those votes make a peak.
-    """
-    if candidate.error_pct <= TOLERANCE_PCT or sharpest_decay(track):
-        return False
-    apart_hz = [t.frequency_hz - candidate.peak.hz for t in history.tracks if sharpest_decay(t)]
-    return len({hz > 0 for hz in apart_hz if abs(hz) < 2 * RESOLUTION_HZ}) == 2
+def faded_error_pct(track: SwingTrack, candidate: Candidate) -> float:
+    """It has strayed in damping and in frequency together, and the error is in either."""
+    return math.hypot(candidate.error_pct, strayed_pct(track, candidate) / math.sqrt(2))
 
 
-def least_error_pct(track: SwingTrack, candidate: Candidate) -> float:
-    return min([candidate.error_pct, *(reading.error_pct for reading in track.readings)])
-
-
-def is_a_sideband(
-    track: SwingTrack, candidate: Candidate, others: list[Candidate], hostile: int
-) -> bool:
-    """Whether it has only ever been rough, beside a much louder swing that more areas see.
-
-    If that swing is struck again or changes in size, some areas explain it by a further pole.
-    """
-    peak = candidate.peak
-    is_narrow = peak.median_pct < SIDEBAND_PCT
-    return (
-        is_narrow
-        and least_error_pct(track, candidate) > SIDEBAND_ERROR_PCT
-        and any(
-            TOLERANCE_HZ < abs(other.peak.hz - peak.hz) < SIDEBAND_HZ
-            and len(other.peak.areas) > len(peak.areas)
-            and amplitude_mhz(other.peak, hostile) > SIDEBAND_LOUDER * amplitude_mhz(peak, hostile)
-            for other in others
-        )
-    )
-
-
-def bears_out(track: SwingTrack, candidate: Candidate) -> bool:
-    """Whether a ringdown's damping has hardly moved in each of the last three windows."""
-    latest_pct = [*(each.damping_pct for each in track.readings[-3:]), candidate.peak.median_pct]
-    steps_pct = [abs(later - earlier) for earlier, later in pairwise(latest_pct)]
-    return track.origin == "rung" and len(steps_pct) == 3 and max(steps_pct) < TOLERANCE_PCT / 2
+def has_died_away(track: SwingTrack, candidate: Candidate) -> bool:
+    useful_pct = min(MAX_ERROR_PCT, 100 * TOLERANCE_HZ / candidate.peak.hz)
+    has_strayed = strayed_pct(track, candidate) > candidate.error_pct
+    return has_strayed and faded_error_pct(track, candidate) > useful_pct
 
 
 def sharpest_decay(track: SwingTrack) -> Reading | None:

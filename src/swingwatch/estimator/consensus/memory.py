@@ -7,7 +7,7 @@ from msgspec import Struct, field
 
 from swingwatch.arrays import WINDOW_S
 
-MEMORY_FORMAT = 7
+MEMORY_FORMAT = 8
 MOST_REPEATS = 3  # windows in a row for which an honest area may repeat one fit's votes
 
 
@@ -34,7 +34,6 @@ class SwingTrack(Struct, array_like=True, frozen=True):
     growing_pct: tuple[float, float] | None = None  # its least and most damping while it grew
     windows_unseen: int = 0
     suspect_s: int = 0  # for so much longer it may be a tone, however it reads
-    falling_s: int = 0  # and for so much longer its damping may have fallen
     rang: bool = False  # it is what a ringdown left, although it has strayed from that
 
 
@@ -51,7 +50,7 @@ class Tone(Struct, array_like=True, frozen=True):
 
 
 class Mark(NamedTuple):
-    """Where more than `f` areas told of a tone beneath a ringdown, and nothing explains that."""
+    """Where more than 2f areas told of a tone beneath a ringdown, and nothing explains that."""
 
     frequency_hz: float
     left_s: int
@@ -62,8 +61,7 @@ class SwingHistory(Struct, array_like=True, frozen=True):
     free_s: int = WINDOW_S  # for which the next window's end has been free of disturbance
     tones: list[Tone] = []
     gap_s: int = 0  # for which too few areas were heard, until what they saw meanwhile is known
-    modes_hz: list[float] = []  # the swings that were known to be modes at the last disturbance
-    explained_hz: list[float] = []  # the sure tones then, and the modes that were still ringing
+    explained_hz: list[float] = []  # at the last disturbance: sure tones, and modes that rang
     marks: list[Mark] = []
 
     @property

@@ -7,16 +7,21 @@ GUARD_HZ = 0.006  # peaks this close together are one mode
 OWN_HZ, OWN_PCT = 0.005, 0.25  # how far a root may go from the median of its own votes
 RANGE_PCT = 0.9  # and from any value that the honest votes' median could have
 
-# Errors and gates. Set by `bench gates` and the outside cases, for few misleading modes on all of
-# them: journal/witness-gates.md and journal/swing-history.md.
+# Errors. Set on the simulator and the outside cases, for few misleading modes on all of them:
+# journal/witness-gates.md and journal/swing-history.md.
 SHARED_SCATTER = 0.6  # the share of the votes' scatter that no number of areas averages away
 UNSEEN_FACTOR = 0.8  # added to the error of a mode that hardly any area sees, as a share of it
 BROAD_ERROR_PCT = 0.2  # at a damping of 10%, and growing with its square
 SKEW = 0.35  # the share by which a rough reading's interval is shifted toward more damping
-MAX_ERROR_PCT = 3.0  # over it, a damping is withheld
-MINORITY_ERROR_PCT = 1.5  # and over this, if it was never read better and most areas lack it
-MOST_FAILED = 0.25  # of the witnesses' checks: loud areas fail on flaws too small to matter
-FALLING_S = 6  # for which a mode is withheld, from the last window that showed its damping to fall
+ROUGH_SHARE = 0.8  # of its interval: the range of a mode that is too rough to publish
+
+# The limits of the rules, and of listing. Set on `bench replay`: journal/withholding-rules.md.
+MAX_ERROR_PCT = 3.0
+ROUGHEST = 1.15  # the least error, in points, of a mode at 1 Hz and 1% that every area reads
+MOST_DOUBT = 3.5  # points: about even odds of a fall, for a mode of 7% whose pole moves by 2
+# The error, in points, of a peak at 1 Hz that every area has read once; and of one that lacks a
+# quorum, or whose neighbour more areas read.
+VAGUEST = (2.5, 1.5)
 
 # The rounds. Set on `bench solver`: journal/consensus-solver.md.
 RELAXATION = 1.5
@@ -27,14 +32,13 @@ BEST_ERROR_PCT = 0.4  # no area counts as more precise than this
 # A swing's history. Set as the gates were: journal/swing-history.md.
 CLEAN_ERRORS = 20  # no tone that swells and fades has read as so clean a decay
 FAINT_MHZ = 4.0  # rough modes that never reached this read a whole error too low, in the median
-LOUD_MHZ = 2 * FAINT_MHZ  # load noise seldom swells to this
 SHARP_ERROR_PCT = 0.6  # a rougher reading shows neither a tone nor a nearly undamped mode
 STANDING, TRAVELLING = 0.06, 0.19  # the usual quadrature of a mode, and the most
 FAR_TRAVEL = 1.5  # where those two are 0 and 1: the modes of real grids can reach this
 LEAST_MARGIN = 0.15  # of its 95% margin: a tone can stand like a mode, but reads nearer zero
 QUADRATURE_PER_ERROR = 0.08  # that noise adds, for each point of a damping's error
 STEADY_PCT = 0.055  # a swing that stays this near zero for 10 s is a tone, however it began
-SLOW_SHARE = 0.25  # of its amplitude: a swing that keeps this for a window may be a fading tone
+SLOW_SHARE = 0.12  # of its amplitude: a swing that keeps this for a window may be a fading tone
 RISEN = 1.75  # times an earlier amplitude: more than a rough reading or the liars' share explains
 RAMP_POWER = 2.5  # no tone has been turned up as a higher power of time, once a mode smooths it
 TONE_BIAS = 1.5  # the share by which a tone of a ringdown's own size would move its damping
@@ -42,13 +46,10 @@ SUSPECT_S = 60  # for which a swing that nothing rang may be a tone in its troug
 WANDER_PCT = 0.2  # a tone that reads further from zero is swelling or fading
 FADED_SHARE = 0.4  # of a tone's amplitude: a swing that surely ends below it has no tone beneath it
 DWARFED = 3.0  # times a tone's greatest size: a larger ringdown is neither that tone nor its onset
-FADING_PCT = 2.0  # a tone that fades over 20 s or more first reads under this
 HASTENED = 1.3  # times its first rate: a slow decay that has quickened so much may be a fading tone
+HASTENED_ERRORS = (1.5, 4.0)  # and by so many errors, if it travels and if it stands
 UNREAD_S, MOST_UNREAD_S = 12, 30  # of a swing that no fit reads: to be a tone, and the most counted
 BRIEF_PCT = 20.0  # a swing that is damped more is over in a cycle or two, as a tone's onset is
-# A sideband: journal/bugs/co14-second-disturbance-gives-wrong-modes.md.
-SIDEBAND_ERROR_PCT, SIDEBAND_PCT = 0.8, 10.0  # its least error, and its most damping
-SIDEBAND_HZ, SIDEBAND_LOUDER = 0.125, 1.5  # how near its swing is, and how much louder
 
 # Pulls, in points times a curvature from 0 to 1. Set on `bench attacks`: journal/reputation.md.
 FULL_SAY_PULL = 0.6  # an area has no say at twice this

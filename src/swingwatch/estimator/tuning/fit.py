@@ -61,7 +61,6 @@ WEAKNESS, WEAKNESS_STRUCK = 0.7, 0.2  # and multiplies it; less if a disturbance
 RESIDUAL_RAD_S = 1.5  # how far around a pole the residual tells its faintness
 LEAST_ERROR_PCT = 0.08  # no grid is exactly linear, or has only the modes that can be resolved
 MAX_ERROR_PCT, MAX_ERROR_HZ = 4.5, 0.04  # of a vote
-ROUGH_SHARE = 0.8  # of its interval: the range of a mode that is too uncertain to publish
 RINGING = 1 / 13  # 1/s: with no onset, a mode that is no fainter stands out from the ambient
 
 # The check, set on the traps' seeds 11 and 12.
@@ -70,8 +69,10 @@ SOONEST_RESTART_S = 1.5  # sooner, it is the first disturbance that was timed ba
 LEAST_FLAW = 1e-5  # of a mode's energy: no smaller misfit is significant. Set on ANDES ringdowns
 QUIETER = 2.5  # the fit after it is taken if its noise is this much lower
 KICK_RIDGE = 1e-4  # the share of a kick that the fit is never taken to cover
-# A fall in damping: journal/bugs/es1-old-damping-after-a-fall.md. When it is sought, before the
-# span's end, to what, and the least that matters.
-FALLS_AGO_S, FALLEN_PCT, FALL_PCT = (3.0, 4.0, 6.0, 8.0, 10.0), (-1, -0.1, 0.8, 1.7, 2.6, 3.5), 1.5
-FALL_ODDS, DOUBT_ODDS = 2.5, 1.2  # that mark a vote. They are low, as a fall inflates the noise
+# A fall in damping: journal/withholding-rules.md. When it is sought, before the span's end, to
+# what, and the least that matters.
+FALLS_AGO_S = (1.5, 2.0, 3.0, 4.0, 6.0, 8.0, 10.0, 13.0)
+FALLEN_PCT, FALL_PCT = (-1, -0.1, 0.8, 1.7, 2.6, 3.5), 1.5
+MOST_AT_STAKE_PCT = 7.0  # a better damped mode is no likelier to fall
+FALL_WEIGHT = 2.0  # of its log likelihood, since the fit takes part of a fall for more load noise
 DRIFT_PCT, DRIFT_SHARE = 0.4, 0.08  # a pole may wander by so many points, or this share of its own

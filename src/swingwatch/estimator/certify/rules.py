@@ -1,0 +1,120 @@
+"""The rules that withhold a mode whose votes agree, in the order in which their reasons are given.
+
+They only withhold, so P4 does not rest on them. `bench replay --without` takes each away in turn,
+and docs/method.md has what each prevents and costs.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from typing import Literal, NamedTuple
+
+import numpy as np
+
+from swingwatch.estimator.certify import kind, tones
+from swingwatch.estimator.certify.backing import backed
+from swingwatch.estimator.certify.candidate import Candidate, open_below
+from swingwatch.estimator.certify.errors import margins_pct
+from swingwatch.estimator.certify.witness import TOLERANCE_PCT
+from swingwatch.estimator.consensus.memory import SwingHistory, SwingTrack
+from swingwatch.estimator.model import fall_doubts
+from swingwatch.estimator.tuning import certify as tuning
+
+
+@dataclass(frozen=True, kw_only=True)
+class Evidence:
+    """All that the rules know of one candidate."""
+
+    candidate: Candidate  # its error allows for its history, and for any tone beneath it
+    track: SwingTrack  # with this window's reading
+    kind: kind.Kind
+    has_died_away: bool
+    others: list[Candidate]
+    history: SwingHistory
+    areas: int
+    hostile: int
+
+
+class Rule(NamedTuple):
+    """It withholds a mode whose statistic is over the limit. A yes counts as 1, and a no as 0."""
+
+    reason: str
+    statistic: Callable[[Evidence], float]
+    limit: float = 0.0
+    # If there may be no damping, the range reaches down to zero. A warning needs evidence of that.
+    no_damping: Literal["ruled out", "possible", "warned of"] = "ruled out"
+
+
+def _roughness(it: Evidence) -> float:
+    """Blends, sidebands and swells of load noise are never read well, and few areas read them.
+
+    A narrow peak needs a smaller error, since a fit that lacks a mode reads too little damping.
+    """
+    peak, least_pct = it.candidate.peak, min(reading.error_pct for reading in it.track.readings)
+    share = (len(peak.areas) - it.hostile) / (it.areas - it.hostile)
+    return float(least_pct * math.sqrt(peak.hz) / (share**3 * max(peak.median_pct, 1)) ** 0.25)
+
+
+def _doubt(it: Evidence) -> float:
+    """The witnesses' median doubt of a fall, without the highest that liars could have given."""
+    doubts = fall_doubts(it.candidate.peak.votes)
+    return (it.kind != "forced") * float(backed(doubts, it.hostile, share=0.5))
+
+
+def _is_over_a_tone(it: Evidence) -> bool:
+    return it.kind != "forced" and tones.is_over_a_tone(it.track, it.history)
+
+
+def _error_beside_a_tone(it: Evidence) -> float:
+    """A tone that stops rings the modes beside it again, and no area sees that as a disturbance."""
+    is_beside = it.kind != "forced" and tones.is_beside_a_tone(it.track, it.history)
+    return is_beside * it.candidate.error_pct
+
+
+def _is_an_onset(it: Evidence) -> bool:
+    return kind.is_an_onset(it.candidate, it.others)
+
+
+def _may_be_a_fading_tone(it: Evidence) -> bool:
+    return it.kind is None and kind.hastens(it.track)
+
+
+def _error_without_a_kind(it: Evidence) -> float:
+    last = it.track.readings[-1]
+    is_open = it.kind is None and it.track.origin != "driven"
+    return (is_open and last.damping_pct > 0) * last.error_pct
+
+
+RULES = {
+    "rough": Rule("too_uncertain", _roughness, tuning.ROUGHEST),
+    "died away": Rule("too_uncertain", lambda it: it.has_died_away),
+    "over a tone": Rule("near_forced_tone", _is_over_a_tone, no_damping="warned of"),
+    "imprecise": Rule("too_uncertain", lambda it: it.candidate.error_pct, tuning.MAX_ERROR_PCT),
+    "falling": Rule("model_fails", _doubt, 2 * tuning.MOST_DOUBT, "warned of"),
+    "may be falling": Rule("too_uncertain", _doubt, tuning.MOST_DOUBT, "possible"),
+    "beside a tone": Rule("near_forced_tone", _error_beside_a_tone, TOLERANCE_PCT),
+    "onset of a tone": Rule("near_forced_tone", _is_an_onset),
+    "fading tone": Rule("forced_or_undamped", _may_be_a_fading_tone, no_damping="warned of"),
+    "too rough for a kind": Rule("too_uncertain", _error_without_a_kind, tuning.SHARP_ERROR_PCT),
+    "no kind": Rule("forced_or_undamped", lambda it: it.kind is None),
+}
+
+
+def ruled(evidence: Evidence) -> Candidate:
+    """The votes' own objection stands, unless the mode is too imprecise for them to agree on."""
+    broken = {name: rule for name, rule in RULES.items() if rule.statistic(evidence) > rule.limit}
+    candidate = replace(evidence.candidate, forced=evidence.kind == "forced")
+    if not broken:
+        return candidate
+    objection, certificate = candidate.objection, candidate.certificate
+    if certificate and not objection and all(rule.statistic is _doubt for rule in broken.values()):
+        certified_pct = float(np.clip(candidate.peak.median_pct, *certificate.box.pct))
+        candidate = replace(candidate, falling_from_pct=round(certified_pct, 3))
+    lacks_votes = objection in ("witnesses_disagree", "too_few_areas")
+    if not objection or (lacks_votes and "imprecise" in broken):
+        candidate = replace(candidate, objection=next(iter(broken.values())).reason)
+    if "rough" in broken and candidate.objection == "too_uncertain":
+        margins = margins_pct(candidate.error_pct * tuning.ROUGH_SHARE)
+        candidate = replace(candidate, margins_pct=margins)
+    chances = {rule.no_damping for rule in broken.values()} - {"ruled out"}
+    return open_below(candidate, warns="warned of" in chances) if chances else candidate

@@ -13,6 +13,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import NamedTuple, Self
 
+import msgspec
 import numpy as np
 
 import swingwatch
@@ -108,7 +109,7 @@ def fall(
     with TemporaryDirectory() as folder:
         path = Path(folder) / "grid.npz"
         np.savez(path, freq_hz=np.vstack(rows), area_of_sensor=areas, rate=RATE_HZ)
-        records = swingwatch.analyze(path, jobs=1).records
+        records = msgspec.convert(swingwatch.analyze(path, jobs=1).records, list[Record])
     index, first = world.grid.widest_mode, first_sample(change.at_s)
     old, new = world.events.poles(np.array([0, change.at_s + 1]))[index]
     density = world.dynamics.noise_density * world.grid.noise_gain[index]

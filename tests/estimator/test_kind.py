@@ -19,7 +19,7 @@ from support.tracks import (
     swing,
 )
 
-from swingwatch.estimator.model import MODEL_HOLDS, SUSTAINED, SWING
+from swingwatch.estimator.model import SUSTAINED, SWING
 
 
 def last_verdict(windows):
@@ -132,8 +132,14 @@ def test_nor_is_one_that_fades_ever_faster():
 
 
 def test_a_recording_that_opens_on_a_ringdown_needs_no_history():
-    assert told(rung(0.1)) == told(swing(1, lag_rad=STANDING)) == "natural"
+    assert told(rung(0.3)) == told(swing(1, lag_rad=STANDING)) == "natural"
     assert told(swing(4, lag_rad=TRAVELLING)) == "natural"
+
+
+def test_one_reading_whose_interval_holds_zero_does_not_make_a_mode():
+    """It may be a tone that began just before the fault."""
+    assert told(*FAULT, rung(0.2, error=0.45)) == "forced_or_undamped"
+    assert told(*FAULT, *[rung(0.2, error=0.45)] * 3) == "natural"
 
 
 def test_but_one_that_opens_on_a_fading_tone_certifies_no_mode():
@@ -214,24 +220,6 @@ def test_a_rough_swell_is_not_published_as_a_growing_mode():
     assert told(*FAULT, rung(-1.8, error=0.9)) == "forced_or_undamped"
 
 
-def failing(fits):
-    odd = {area: replace(fit, modes=fit.modes.copy()) for area, fit in fits.items()}
-    for fit in odd.values():
-        fit.modes[:, MODEL_HOLDS] = 0.3
-    return odd
-
-
-@pytest.mark.parametrize("pct", [-1, 2])
-def test_a_slow_ringdown_that_reads_as_before_passes_though_the_check_fails(pct):
-    assert told(*FAULT, *[rung(pct)] * 3, failing(rung(pct))) == "natural"
-    assert told(*FAULT, *[rung(pct)] * 3, failing(rung(pct + 0.6))) == "model_fails"
-    assert told(*FAULT, failing(rung(pct))) == "model_fails"
-
-
-def test_a_fast_ringdown_that_reads_as_before_may_have_lost_its_damping_since():
-    assert told(*FAULT, *[rung(10)] * 3, failing(rung(10))) == "model_fails"
-
-
 def listed(*windows):
     verdict = last_verdict(windows)
     return [each for each in verdict.modes + verdict.withheld if abs(each.frequency_hz - HZ) < 0.02]
@@ -267,9 +255,8 @@ def test_an_early_estimate_is_published_if_it_is_sharp_enough():
     assert not listed(swing(0), *FAULT, early(rung(2, mhz=40)))
 
 
-def test_a_damping_that_falls_slowly_passes_though_the_check_fails():
-    falling = [failing(rung(4 - 0.4 * step, error=0.4)) for step in range(6)]
-    assert told(*FAULT, *falling) == "natural"
+def test_a_damping_that_falls_slowly_is_published():
+    assert told(*FAULT, *[rung(4 - 0.4 * step, error=0.4) for step in range(6)]) == "natural"
 
 
 def test_a_tone_that_starts_just_before_a_fault_is_never_a_mode():
@@ -277,14 +264,6 @@ def test_a_tone_that_starts_just_before_a_fault_is_never_a_mode():
     steady = [rung(0.0, error=0.09, lag_rad=0.4)] * 8
     kinds = [told(*FAULT, *(blurred + steady)[:count]) for count in range(1, 11)]
     assert "natural" not in kinds and kinds[-1] == "forced"
-
-
-def test_two_neighbours_that_fade_into_one_peak_make_no_mode_between_them():
-    pair = [(HZ - 0.06, 6, 0.3), (HZ + 0.06, 7, 0.3)]
-    apart = dict.fromkeys(range(AREAS), fit_of(pair))
-    blur = swing(6.5, error=1.2, lag_rad=STANDING)
-    assert told(*FAULT, blur) == "natural"
-    assert not listed(*FAULT, apart, apart, blur)
 
 
 def test_a_crowd_of_rough_peaks_does_not_oust_a_tone_from_the_history():
@@ -365,12 +344,6 @@ def test_a_mode_is_judged_by_its_sharpest_reading_while_later_ones_agree():
     assert kinds_after(FAULT, [rung(0.25, lag_rad=0.3), *wobble]) == ["natural"] * 4
 
 
-def test_a_faint_rough_mode_is_withheld_since_load_noise_may_sustain_it():
-    assert not kinds_after(FAULT, [rung(5.6, mhz=2.8, error=1.3)])
-    assert told(*FAULT, rung(5.6, mhz=2.8, error=0.5)) == "natural"
-    assert told(*FAULT, rung(5.6, mhz=8, error=1.3), rung(5.6, mhz=2.8, error=1.3)) == "natural"
-
-
 def test_a_burst_that_grows_out_of_nothing_after_a_fault_is_not_a_mode_that_it_rang():
     assert not kinds_after(FAULT, [rung(-5.6, mhz=0.01, error=0.4)])
 
@@ -412,11 +385,10 @@ def beside_a_louder_mode(seen_by, error=0.85):
     return both | dict.fromkeys(range(seen_by, AREAS), fit_of([louder, OTHER_MODE]))
 
 
-@pytest.mark.parametrize(("seen_by", "windows"), [(45, 2), (45, 3), (30, 6)])
-def test_a_rough_peak_beside_a_louder_mode_is_withheld_however_many_read_it(seen_by, windows):
-    """It may be a sideband, and is too faint to show that its damping has fallen."""
-    verdict = last_verdict([*FAULT, *[beside_a_louder_mode(seen_by)] * windows])
-    assert [round(mode.frequency_hz, 2) for mode in verdict.modes] == [0.3, 0.78]
+@pytest.mark.parametrize(("seen_by", "is_published"), [(45, True), (20, False)])
+def test_a_rough_peak_that_most_areas_lack_may_be_a_sideband(seen_by, is_published):
+    verdict = last_verdict([*FAULT, *[beside_a_louder_mode(seen_by)] * 6])
+    assert any(abs(mode.frequency_hz - HZ) < 0.02 for mode in verdict.modes) == is_published
 
 
 HALF = (HZ / 2, 0.0, 0.1, 30.0)

@@ -1,10 +1,11 @@
 """A mode that is withheld as its damping falls alarms no later than its figure would have."""
 
 import pytest
+from support.estimates import FALLING, swinging
 from support.scenes import alarms_of, records_of
-from support.tracks import AREAS, FAULT, HOSTILE, HZ, QUIET, rung
+from support.tracks import AREAS, FAULT, HOSTILE, HZ, QUIET, STANDING, rung, swing
 
-from swingwatch.estimator.model import FALLING, MODEL_HOLDS
+from swingwatch.estimator.model import MODEL_HOLDS
 
 
 def ringing(pct, mhz, error, mark=None):
@@ -26,27 +27,28 @@ def levels(records):
     ids=["large, with a range beyond 5%", "after three windows", "an emergency that is not large"],
 )
 def test_a_fall_neither_delays_nor_lowers_an_alarm(pct, mhz, error, level):
-    steady, falling = ringing(pct, mhz, error), ringing(pct, mhz, error, FALLING[1])
+    steady, falling = ringing(pct, mhz, error), ringing(pct, mhz, error, FALLING)
     assert not any(abs(m.frequency_hz - HZ) < 0.02 for each in falling for m in each.modes)
     assert levels(steady)[-1][1] == level
     assert levels(falling) == levels(steady)
 
 
 def test_a_claimed_fall_raises_no_alarm_that_the_figure_would_not():
-    records = ringing(5.2, 30, 0.1, FALLING[1])
+    records = ringing(5.2, 30, 0.1, FALLING)
     assert [mode.reason for mode in records[-1].withheld] == ["model_fails"]
     assert levels(records) == []
 
 
 @pytest.mark.parametrize(
-    ("mark", "marking"),
-    [(FALLING[0], range(AREAS)), (FALLING[1], range(2 * HOSTILE))],
-    ids=["the model fails too", "too few witnesses"],
+    ("error", "marking"),
+    [(4, range(AREAS)), (0.1, range(2 * HOSTILE))],
+    ids=["too imprecise as well", "too few witnesses"],
 )
-def test_only_a_figure_that_would_be_certified_counts(mark, marking):
-    windows = [{a: fit for a, fit in rung(4.0).items() if a in marking} for _ in range(8)]
+def test_only_a_figure_that_would_be_certified_counts(error, marking):
+    everyone = [swing(4.0, error=error, lag_rad=STANDING) for _ in range(8)]
+    windows = [swinging({area: fits[area] for area in marking}) for fits in everyone]
     for fit in (fit for fits in windows for fit in fits.values()):
-        fit.modes[:, MODEL_HOLDS] = mark
+        fit.modes[:, MODEL_HOLDS] = FALLING
     withheld = records_of([QUIET, *FAULT, *windows], AREAS)[-1].withheld
     assert {mode.falling_from_pct for mode in withheld} == {None}
 
@@ -54,7 +56,7 @@ def test_only_a_figure_that_would_be_certified_counts(mark, marking):
 def test_an_escalation_gives_the_falling_range_and_not_the_last_published_figure():
     falling = [rung(pct) for pct in (3.0, 2.7, 2.4, 2.1, 2.0, 2.0)]
     for fit in (fit for fits in falling for fit in fits.values()):
-        fit.modes[:, MODEL_HOLDS] = FALLING[1]
+        fit.modes[:, MODEL_HOLDS] = FALLING
     events = alarms_of(records_of([QUIET, *FAULT, *[rung(3.3)] * 5, *falling], AREAS))
     (escalated,) = (each.alarm for each in events if each.event == "escalated")
     assert escalated.damping_pct is None

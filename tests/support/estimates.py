@@ -6,9 +6,11 @@ import numpy as np
 
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
-from swingwatch.estimator.model import OSCILLATING, SWING, LocalFit, no_modes, poles_of
+from swingwatch.estimator.model import OSCILLATING, SWING, LocalFit, checked, no_modes, poles_of
 
 MODES = ((0.25, 7.0), (0.48, 3.5), (0.81, 5.0))  # Hz, percent
+# MODEL_HOLDS of a vote with clear signs of a fall, and of one with weak signs.
+FALLING, MAY_BE_FALLING = checked(np.array(True), np.array([100.0, 5.0]))
 
 
 @dataclass

@@ -15,14 +15,10 @@ ESTIMATOR = 7  # it rises with each release that fits the same samples to other 
 BAND_HZ = (0.1, 2.0)
 MAX_LOCAL_MODES = 8
 
-# The columns of an area's local estimates. MODEL_HOLDS is 1 / (1 + misfit), so a mode that
-# fails the check has 0.5 or less.
+# The columns of an area's local estimates. `checked` makes MODEL_HOLDS.
 HZ, DAMPING_PCT, ERROR_PCT, AMPLITUDE_MHZ, PHASE_RAD, MODEL_HOLDS = range(6)
 COLUMNS = 6
-# These two values of MODEL_HOLDS, for a mode that fails the check and one that passes it, also say
-# that its newest cycles show less damping. Release 0.5.0 would refuse a further column.
-FALLING = (0.125, 0.625)
-MAY_BE_FALLING = (0.1875, 0.6875)  # the same, on weaker evidence
+LARGEST_DOUBT = 1000.0
 SPAN_H = MODEL_HOLDS  # in the ambient series it says for how long the model has held, in hours
 
 SWING_BAND_HZ = (0.02, FAST_ABOVE_HZ)  # of slow swings
@@ -97,6 +93,20 @@ class LocalFit:
     def repeated(self) -> bool:
         """Whether an earlier window had these votes already."""
         return self.age_s >= STEP_S
+
+
+def checked(holds: Flags, doubts: Floats) -> Floats:
+    """MODEL_HOLDS: over 0.5 if a mode passes the check. The rest gives the doubt of a fall.
+
+    Release 0.6.0 would refuse a further column.
+    """
+    return np.asarray((holds + 1 / (1 + np.fmin(doubts, LARGEST_DOUBT))) / 2)
+
+
+def fall_doubts(estimates: Floats) -> Floats:
+    """The doubts that `checked` was given, from local estimates [..., column]."""
+    rest = 2 * estimates[..., MODEL_HOLDS] - model_holds(estimates)
+    return np.asarray(1 / np.maximum(rest, 1 / (1 + LARGEST_DOUBT)) - 1)
 
 
 def model_holds(estimates: Floats) -> Flags:

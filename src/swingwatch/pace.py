@@ -116,10 +116,10 @@ def beats(values: Floats, rate: int, least: float = 0.4) -> tuple[Floats, Floats
 def _often_rests(values: Floats, rate: int) -> Flags:
     """[signal]: whether about half of its rows are level or straight, as a filled one's are."""
     changes = np.diff(values[:, (values.shape[1] - 2) % rate :])
-    bends = abs(np.diff(changes)).reshape(len(values), -1, rate)
+    bends = abs(np.diff(changes)).reshape(len(values), changes.shape[1] // rate, rate)
     steps = np.where(bends > FINEST, bends, np.inf).min((1, 2), keepdims=True, initial=np.inf)
     rests = bends <= np.maximum(_tolerance(steps), BLURRED * bends.max(2, keepdims=True))
-    rests = rests.reshape(len(values), -1) | (abs(changes[:, 1:]) < SAME)
+    rests = rests.reshape(changes[:, 1:].shape) | (abs(changes[:, 1:]) < SAME)
     return np.asarray(np.count_nonzero(rests, axis=1) > 0.45 * rests.shape[1])
 
 
@@ -217,11 +217,13 @@ def _ruled(values: Floats, starts: Ints, step: float, rate: int) -> Flags:
     """The sloping stretches that are too straight, or that begin at a corner, as a ramp's do."""
     at, ruled = np.arange(len(values)), np.zeros(len(values), np.bool_)
     ages = at - starts
-    ends = (1 / np.maximum(ages, 1)).cumsum()
+    ends = (np.isfinite(values) / np.maximum(ages, 1)).cumsum()
     lasts = np.flatnonzero((np.diff(starts, append=len(at)) > 0) & (ages >= rate // 2))
     for start, last in zip(starts[lasts].tolist(), lasts.tolist(), strict=True):
         rise, length = abs(values[last] - values[start]), last - start
-        is_abrupt = not start or ages[start : start + length // 2].min() < CORNER_SHARE * length
+        # Only rounding blurs a corner. A simulation without noise straightens little by little.
+        blur = length * CORNER_SHARE ** (1 if step > LINE_STEPS * FINEST else 1.5)
+        is_abrupt = ages[start : start + length // 2].min() < blur if start else 2 * last > len(at)
         least_rise = max(LINE_STEPS * step, LEAST_RISE if length < at[-1] else 0)
         is_long = length >= rate * (LINE_S if step < FINE / 10 else STALL_S)
         is_ramp = is_abrupt and is_long and rise >= least_rise and step <= COARSE

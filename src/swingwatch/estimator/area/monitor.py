@@ -151,6 +151,7 @@ class Monitor:
             swings=swings,
             stirred=stirred,
             means_hz=_means_hz(seconds_hz, known),
+            newest_hz=_newest_hz(seconds_hz, known),
             flows=flows,
             tones_hz=self._prelude.tones_hz(end, found, swings),
             unwatched=unwatched if has_frequency else 0,
@@ -266,6 +267,11 @@ def _means_hz(seconds_hz: Floats, known: Floats) -> tuple[float, float]:
     means_hz = np.sort(np.where(sound, hz @ MEAN_TAPER, np.nan), axis=0)
     earlier, later = means_hz[(sound.sum(0) - 1) // 2, [0, 1]].tolist()
     return earlier, later
+
+
+def _newest_hz(seconds_hz: Floats, known: Floats) -> float:
+    sound = known[:, -NEWEST_S:].mean(1) > FULL_COVERAGE
+    return float(lower_median(seconds_hz[sound, -NEWEST_S:].mean(1))) if sound.any() else math.nan
 
 
 def _by_second(values: Floats | Flags) -> Floats:

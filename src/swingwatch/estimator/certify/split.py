@@ -7,7 +7,7 @@ import numpy as np
 from swingwatch.arrays import Flags, Floats, Ints
 from swingwatch.estimator.certify.backing import backed, backed_median
 from swingwatch.estimator.report import LocalEstimates
-from swingwatch.estimator.tuning.detection import SPLIT_HZ
+from swingwatch.estimator.tuning.detection import CLEAR_SPLIT_HZ, CLOCK_MARGIN, SPLIT_HZ
 from swingwatch.estimator.tuning.warnings import (
     CLOCK_HZ,
     CLOCK_SHARE,
@@ -27,22 +27,27 @@ LONG_STRAYED, KEPT_STRAYED = 9, 39
 
 
 def _from_median_hz(estimates: LocalEstimates) -> Floats:
-    """[area, stretch]. 0 if either stretch is unknown."""
-    known = ~np.isnan(estimates.means_hz).any(1)
-    offsets_hz = np.zeros(estimates.means_hz.shape)
-    if known.any():
-        means_hz = estimates.means_hz[known]
-        offsets_hz[known] = means_hz - np.sort(means_hz, axis=0)[len(means_hz) // 2]
-    return offsets_hz
+    """[area, stretch]. 0 where it is unknown."""
+    means_hz = estimates.means_hz
+    middles = np.isfinite(means_hz).sum(0) // 2
+    return np.asarray(np.nan_to_num(means_hz - np.sort(means_hz, axis=0)[middles, [0, 1]]))
 
 
 def _offsets_hz(estimates: LocalEstimates) -> Floats:
-    """From the median area, or 0 unless both stretches are off.
+    """From the median area. It is 0 unless both stretches are off, or the area is far off still.
 
-    A trip moves the areas' angles once, which shows in one stretch alone.
+    A trip moves the areas' angles once, which shows in one stretch alone. Nor is an area off by
+    what the drift of its sensors' clocks explains.
     """
     earlier, later = _from_median_hz(estimates).T
-    return np.asarray(later * (np.minimum(earlier * np.sign(later), abs(later)) > SPLIT_HZ))
+    side, newest_hz = np.sign(later), estimates.newest_hz
+    is_off = np.minimum(earlier * side, abs(later)) > SPLIT_HZ
+    if not np.isnan(newest_hz).all():
+        newest_hz = newest_hz - np.nanmedian(newest_hz)
+        is_off |= np.minimum(newest_hz * side, abs(later)) > CLEAR_SPLIT_HZ
+    clocks_hz = estimates.clocks_hz * side
+    is_clock = (clocks_hz > SPLIT_HZ / 2) & (abs(later) < CLOCK_MARGIN * clocks_hz + SPLIT_HZ / 2)
+    return np.asarray(later * (is_off & ~is_clock))
 
 
 def _may_be_clocks(estimates: LocalEstimates) -> Flags:

@@ -47,7 +47,18 @@ VOLTAGE_OVER_AMBIENT, VOLTAGE_FROM_HZ = 8.0, 0.2  # a slower one may be the wand
 MODE_MHZ_A_PCT = 10.0  # a mode of the grid moves the frequency by more, for 1% of voltage
 SWITCHING_STEPS = 8.0  # times a voltage's usual change, in a tap change or a switching
 
+# The least cycles in the trend that begins a warning: after a disturbance, and where a grid's
+# wander may be all that there is. journal/bugs/ad18-groundless-warnings.md has what they cost.
+ONSET_CYCLES, WANDER_CYCLES = 3, 5
+WANDERS_UP_TO_HZ = 0.075
+WANDER_SHARE = (
+    0.35  # of its size, that wander has had before. A true swing has not
+)
+HARMONIC_HZ = 0.03
+
+CLOCK_MARGIN = 1.3  # on the drift that the frames' arrivals show
 SPLIT_HZ = 0.015  # in both stretches; the simulator's largest trips reach 9 mHz
+CLEAR_SPLIT_HZ = 0.08  # in one stretch: about half a turn of the angle, which no line can carry
 MEAN_S = 12  # each stretch. A swing leaves under 3% of itself in so long a mean
 
 # The rest are first choices: the journal shows only that each is needed.

@@ -21,6 +21,13 @@ from swingwatch.estimator.model import (
     Swings,
     model_holds,
 )
+from swingwatch.estimator.tuning.detection import (
+    HARMONIC_HZ,
+    ONSET_CYCLES,
+    WANDER_CYCLES,
+    WANDER_SHARE,
+    WANDERS_UP_TO_HZ,
+)
 from swingwatch.estimator.tuning.warnings import (
     FALSE_WARNING_CHANCE,
     STEADY_CHANGE,
@@ -74,7 +81,12 @@ class Classifier:
         for swing in seen_swings:
             kind, damping_pct = _HEALTHY
             judgement = self._judge(swing, fit)
-            warning = _Warning(end, swing, judgement) if judgement else self._earlier(end, swing)
+            earlier = self._earlier(end, swing)
+            if judgement and not earlier and _is_too_young(swing, judgement, fit):
+                judgement = None
+            if any(_is_harmonic(swing, other) for other in seen_swings):
+                judgement = _HEALTHY
+            warning = _Warning(end, swing, judgement) if judgement else earlier
             if warning and warning.judgement.kind != OSCILLATING:
                 standing.append(warning)
                 kind, damping_pct = warning.judgement
@@ -121,6 +133,24 @@ class Classifier:
     def _is_poor(self, damping: _Damping) -> bool:
         is_sure = damping.is_under(WELL_DAMPED_PCT, self._warning_errors)
         return is_sure and damping.pct < POORLY_DAMPED_PCT
+
+
+def _is_too_young(swing: SeenSwing, judgement: _Judgement, fit: LocalFit) -> bool:
+    """To begin a warning. Over a few cycles, a grid's wander can hold or rise like a swing, and a
+    disturbance's own onset looks like growth."""
+    cycles = swing.trend.span_s * swing.hz
+    if swing.hz < WANDERS_UP_TO_HZ and swing.trend.earlier_share > WANDER_SHARE:
+        return cycles < WANDER_CYCLES
+    is_rung = fit.after_onset and swing.kind is None
+    return is_rung and judgement.kind == GROWING and cycles < ONSET_CYCLES
+
+
+def _is_harmonic(swing: SeenSwing, of: SeenSwing) -> bool:
+    """A large swing bends the grid's equations. What that adds is no second danger."""
+    number = round(swing.hz / of.hz)
+    is_at = number in (2, 3) and abs(swing.hz - number * of.hz) < min(swing.width_hz, HARMONIC_HZ)
+    sizes, larger = (np.array([each.mhz, each.mw, each.voltage_pct]) for each in (swing, of))
+    return is_at and swing.over_ambient < of.over_ambient and not (sizes > larger / 2).any()
 
 
 def _fitted(hz: float, fit: LocalFit) -> _Damping | None:

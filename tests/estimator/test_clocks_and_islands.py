@@ -1,0 +1,88 @@
+"""A wrong clock shifts an area's frequency as an island does, but its frames give it away."""
+
+import socket
+import time
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from support.scenes import QUIET, records_of
+
+from swingwatch.estimator.area.monitor import MEAN_TAPER
+from swingwatch.phasor.drift import Drift
+from swingwatch.phasor.transport import connect, read_connection
+
+SECONDS, AREAS = 110, 40
+SINCE_S = np.arange(SECONDS) - 40.0
+ERRORS_HZ = {
+    "ad17: it starts": 0.03 * (SINCE_S >= 0),
+    "al30: 1,000 ppm": -0.06 * (SINCE_S >= 0),
+    "al30: 3,000 ppm, and put right": 0.18 * (SINCE_S >= 0) * (SINCE_S < 30),
+    "es63: it eases off": 0.03 * np.exp(-SINCE_S / 120) * (SINCE_S >= 0),
+    "es63: two steps": 0.03 * (SINCE_S >= 0) - 0.012 * (SINCE_S >= 24),
+}
+
+
+def splits(off_hz, is_clock, jitter_s=2e-4, seed=0):
+    """For each window's end. Six areas are off, and their frames come over links that jitter."""
+    rng = np.random.default_rng(seed)
+    hz = 60 + rng.normal(0, 0.0005, SECONDS).cumsum() + rng.normal(0, 0.0006, (AREAS, SECONDS))
+    hz[:6] += off_hz
+    drifts, windows = [Drift() for _ in range(AREAS)], {}
+    for second in range(SECONDS):
+        for area, drift in enumerate(drifts):
+            slow_s = off_hz[:second].sum() / 60 * (is_clock and area < 6)
+            drift.add(second - slow_s, second + 0.04 + rng.exponential(jitter_s))
+        if (end := second + 1) >= 24 and not end % 2:
+            means_hz = hz[:, end - 24 : end].reshape(AREAS, 2, 12) @ MEAN_TAPER
+            windows[end] = {
+                area: replace(
+                    QUIET,
+                    means_hz=tuple(means_hz[area]),
+                    newest_hz=hz[area, end - 4 : end].mean(),
+                    clock_hz=60 * drifts[area].share(end),
+                )
+                for area in range(AREAS)
+            }
+    return {
+        end: record.notices
+        for end, record in zip(windows, records_of(windows.values()), strict=True)
+    }
+
+
+@pytest.mark.parametrize("case", ERRORS_HZ)
+def test_clocks_that_go_wrong_get_no_split_notice(case):
+    assert not any(splits(ERRORS_HZ[case], is_clock=True).values())
+
+
+@pytest.mark.parametrize("case", ERRORS_HZ)
+@pytest.mark.parametrize("jitter_s", [2e-4, 0.02])
+def test_an_island_that_does_the_same_has_its_notice_however_its_links_jitter(case, jitter_s):
+    found = splits(ERRORS_HZ[case], is_clock=False, jitter_s=jitter_s)
+    assert all(found[end] and found[end][0].areas == list(range(6)) for end in range(62, 72, 2))
+
+
+def test_a_clear_island_is_confirmed_within_8_s():
+    (notice,) = splits(0.125 * (SINCE_S >= 0), is_clock=False)[48]
+    assert (notice.kind, notice.confirmed) == ("split", True)
+
+
+def test_a_step_in_a_links_delay_is_no_drift():
+    drift, shares = Drift(), []
+    for second, jitter_s in enumerate(np.random.default_rng(0).exponential(2e-4, 60)):
+        drift.add(second, second + 0.02 * (second >= 30) + jitter_s)
+        shares.append(drift.share(second + 0.5))
+    assert max(map(abs, shares)) < 1e-4
+
+
+async def test_an_arrival_is_when_the_bytes_came_and_not_when_they_were_read():
+    with socket.create_server(("127.0.0.1", 0)) as server, socket.socket() as connection:
+        await connect(connection, server.getsockname())
+        with server.accept()[0] as device:
+            time.sleep(0.05)  # the kernel starts to stamp packets a moment after it is asked
+            device.sendall(b"frame")
+            time.sleep(0.2)
+            read_s, got = time.monotonic(), []
+            read_connection(connection, lambda *each: got.append(each))
+    ((content, arrival_s),) = got
+    assert content == b"frame" and arrival_s < read_s - 0.1

@@ -34,21 +34,22 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def first_word(band: str, quantity: str, seed: int) -> tuple[bool, bool, bool, float]:
     """Whether it is named ever, and within two cycles and 4 s; whether a window is quiet after the
-    first 4 s or two cycles; and the seconds until its warning."""
+    first 4 s or two cycles, other than in the null of a beat; and the seconds until its warning."""
     rng = np.random.default_rng([seed, list(LEAST).index(quantity), list(BANDS_HZ).index(band)])
     low_hz, high_hz = BANDS_HZ[band]
     rate = int(rng.choice([each for each in RATES if each > 3 * low_hz]))
     hz = low_hz * (min(high_hz, 0.46 * rate) / low_hz) ** rng.random()
     start_s = LEARNT_S + rng.uniform(0, STEP_S)
     day = Day.draw(LEARNT_S + round(6 / hz) + 20, rate, rng, switching=False)
-    day.add(quantity, TIMES_AMBIENT * day.level(quantity, hz), hz, start_s, rng.choice(SHAPES))
+    shape = rng.choice(SHAPES)
+    day.add(quantity, TIMES_AMBIENT * day.level(quantity, hz), hz, start_s, shape)
     named_s, quiet_s, warned_s = [np.inf], [0.0], [np.inf]
     for end, fit in day.watch():
         near = fit.swings[abs(fit.swings["hz"] - hz) < max(0.05, 0.05 * hz)]
         if end > start_s:
             named_s += [end - start_s] * len(near)
             warned_s += [end - start_s] * int(near["kind"].any())
-            quiet_s += [end - start_s] * (not len(fit.swings) and not fit.stirred)
+            quiet_s += [end - start_s] * (not len(fit.swings) and shape != "beating")
     first_s = min(named_s)
     return first_s < np.inf, first_s <= 2 / hz + 4, max(quiet_s) > max(4, 2 / hz), min(warned_s)
 

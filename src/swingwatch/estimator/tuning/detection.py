@@ -51,9 +51,7 @@ SWITCHING_STEPS = 8.0  # times a voltage's usual change, in a tap change or a sw
 # wander may be all that there is. journal/bugs/ad18-groundless-warnings.md has what they cost.
 ONSET_CYCLES, WANDER_CYCLES = 3, 5
 WANDERS_UP_TO_HZ = 0.075
-WANDER_SHARE = (
-    0.35  # of its size, that wander has had before. A true swing has not
-)
+WANDER_SHARE = 0.35  # of its size, that wander has had before. A true swing has not
 HARMONIC_HZ = 0.03
 
 CLOCK_MARGIN = 1.3  # on the drift that the frames' arrivals show

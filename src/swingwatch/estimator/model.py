@@ -87,7 +87,8 @@ class LocalFit:
     outlooks: bytes = b""  # of its ambient votes, encoded: see outlooks.py
     free_s: float = np.inf  # since the onset, if that is too recent for any estimate
     watch: Watch = field(default_factory=Watch)
-    clock_hz: float = np.nan  # what its sensors' clocks add to `means_hz`, by the frames' arrivals
+    clock_hz: float = np.nan  # the most that its sensors' clocks add to `means_hz`: phasor/drift.py
+    newest_hz: float = np.nan  # its frequency in the last few seconds
 
     @property
     def repeated(self) -> bool:

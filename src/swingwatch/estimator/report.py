@@ -85,6 +85,7 @@ REPORT = np.dtype(
         ("added", [(name, "<f4") for name in _ADDED], (MAX_SWINGS,)),
         ("watch", "<f2", (len(Watch._fields),)),
         ("clock_hz", "<f2"),
+        ("newest_hz", "<f4"),
     ]
 )
 _OLD_SIZE, _ADDED_AT = (REPORT.fields[name][1] for name in ("unwatched_mark", "added_mark"))  # type: ignore[index]
@@ -135,7 +136,7 @@ def encode_report(fit: LocalFit) -> bytes:
     old = swings[list(_OLD_SWING.names or ())].astype(_OLD_SWING)
     old["hz"] = old["hz"].clip(max=_OLD_TOP_HZ)
     fixed = REPORT_FORMAT, STATES.index(fit.state), flags, fit.means_hz, modes, old
-    added = swings[_ADDED].tolist(), np.minimum(fit.watch, MAX_WATCHED), fit.clock_hz
+    added = swings[_ADDED].tolist(), np.minimum(fit.watch, MAX_WATCHED), fit.clock_hz, fit.newest_hz
     report = np.array((*fixed, _MARK, min(fit.unwatched, MAX_UNWATCHED), _MARK, *added), REPORT)
     return report.tobytes() + (fit.outlooks or encode_flows(fit.flows))
 
@@ -194,7 +195,8 @@ class LocalEstimates:
     after_onset: Flags
     tone_bits: Ints
     watches: Floats  # [area, field of Watch]
-    clocks_hz: Floats  # NaN if unknown
+    clocks_hz: Floats  # NaN if unknown, like the next
+    newest_hz: Floats
 
     @classmethod
     def read(cls, roster: list[int], reports: Mapping[int, bytes]) -> Self:
@@ -205,9 +207,9 @@ class LocalEstimates:
             swings[list(_OLD_SWING.names or ())], swings[_ADDED] = old, added
             is_fast = (old["hz"] == _OLD_TOP_HZ) & (added["hz"] > _OLD_TOP_HZ)
             swings["hz"] = np.where(is_fast, added["hz"], old["hz"])
-            modes, means_hz, watches, clocks_hz = (
+            modes, means_hz, watches, clocks_hz, newest_hz = (
                 table[name].astype(np.float64)
-                for name in ("modes", "means_hz", "watch", "clock_hz")
+                for name in ("modes", "means_hz", "watch", "clock_hz", "newest_hz")
             )
             no_mode, no_swing = modes[..., HZ] == 0, swings["hz"] == 0
             valid = (table["format"] == REPORT_FORMAT) & (table["state"] < len(STATES))
@@ -216,7 +218,8 @@ class LocalEstimates:
         modes[no_mode | ~valid[:, None]], swings[no_swing | ~valid[:, None]] = 0, 0
         means_hz[~(valid[:, None] & (abs(means_hz) < MAX_MEAN_HZ))] = np.nan
         watches[~(valid[:, None] & (watches > 0) & (watches <= MAX_WATCHED))] = np.nan
-        clocks_hz[~(valid & (abs(clocks_hz) < MAX_MEAN_HZ))] = np.nan
+        for own_hz in clocks_hz, newest_hz:
+            own_hz[~(valid & (abs(own_hz) < MAX_MEAN_HZ))] = np.nan
         heard = np.array([area in reports for area in roster], dtype=bool)
         states = np.where(valid, table["state"].astype(np.int64), -1)
         tone_bits = valid * (table["flags"] & (TONE_BITS.sum() | UNPLACED_TONE))
@@ -225,7 +228,7 @@ class LocalEstimates:
         )
         unwatched = valid * table["unwatched"].astype(np.int64)
         own = states, modes, swings, stirred, means_hz, repeated, unwatched, after_onset, tone_bits
-        return cls(valid, heard & ~valid, *own, watches, clocks_hz)
+        return cls(valid, heard & ~valid, *own, watches, clocks_hz, newest_hz)
 
     def unknown(self, hostile: int) -> int:
         """Honest votes that may be missing. No honest area sends a malformed report."""

@@ -157,6 +157,8 @@ class AreaSamples:
         span = subject.end - FIT_SPAN_S, subject.end
         if fit and (absent := self._buffer.absent_sensors(self.reader.stations, *span)):
             fit = replace(fit, unwatched=fit.unwatched + absent)
+        if fit and is_first:
+            fit = replace(fit, clock_hz=fit.means_hz[1] * self.reader.drift())
         if fit and not len(fit.modes) and is_first:  # no rounds will wait for it
             self.shipper.ship_early()
         return None if fit is None else Fitted(self._respondent(fit), WINDOW_S, age_s is None)

@@ -9,6 +9,7 @@ from contextlib import ExitStack, suppress
 from functools import partial
 from itertools import groupby
 from operator import attrgetter
+from statistics import median
 from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
@@ -27,6 +28,7 @@ from swingwatch.phasor.codec.framing import (
 )
 from swingwatch.phasor.decoder import StreamDecoder
 from swingwatch.phasor.delivery import Delivery, DeliveryMeter
+from swingwatch.phasor.drift import Drift
 from swingwatch.phasor.ports import listen_port
 from swingwatch.phasor.raw import UNCONFIRMED, RawRun, Ruling, joined
 from swingwatch.phasor.transport import (
@@ -89,6 +91,11 @@ class StreamReader:
                 await asyncio.Event().wait()
         finally:
             self._ports.close()
+
+    def drift(self) -> float:
+        """The share by which the median stream's clock runs slow. A splitter's are not known."""
+        shares = [link.drift.share(time.monotonic()) for link in self._links]
+        return median([*shares, *[0.0] * len(self.shared)] or [0.0])
 
     def drain(self, now_s: float) -> list[RawRun]:
         """What has become readable since the last call. Never blocks."""
@@ -178,7 +185,7 @@ class StreamLink(Inbox):
     ) -> None:
         super().__init__(stream.name)
         self._stream, self._lacks_names = stream, lacks_names
-        self._ports = ports
+        self._ports, self.drift = ports, Drift()
         self._connection: socket.socket | None = None
         self._splitter = FrameSplitter()  # the connection's; datagrams have their own
         self._port: DatagramPort | None = None
@@ -363,7 +370,9 @@ class StreamLink(Inbox):
             return f"the device there sends idcode {self._other_idcode}"
         return f"no data for {SILENCE_S:g} s"
 
-    def _on_bytes(self, splitter: FrameSplitter, received: bytes) -> None:
+    def _on_bytes(
+        self, splitter: FrameSplitter, received: bytes, arrival_s: float | None = None
+    ) -> None:
         decoder = self._decoder
         skipped = splitter.skipped_bytes
         frames = splitter.feed(received)
@@ -376,6 +385,8 @@ class StreamLink(Inbox):
             self._received_at = time.monotonic()
         runs, rulings = decoder.feed(own)
         self.keep(runs, rulings)
+        if runs and arrival_s and not runs[-1].is_unreadable:
+            self.drift.add(runs[-1].times_s[-1], arrival_s)
         if rulings or not all(run.is_unreadable for run in runs):
             self._heard_at, self._outage, self._other_idcode = time.monotonic(), "", None
         if decoder.has_cfg3:

@@ -2,6 +2,8 @@
 
 import asyncio
 import socket
+import struct
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
@@ -10,9 +12,11 @@ READ_BYTES = 65536
 MAX_READS = 64  # in one go, so that a flood cannot starve the area's other work
 MAX_DATAGRAMS = 2048
 DATAGRAM_BUFFER_BYTES = 4 << 20
+SO_TIMESTAMPNS, TIMESPEC = 35, struct.Struct("@ll")
+NOTE_BYTES = socket.CMSG_SPACE(TIMESPEC.size)
 
 Address = tuple[Any, ...]
-Receiver = Callable[[bytes], None]
+Receiver = Callable[[bytes, float | None], None]  # what came, and when
 
 
 async def resolve(host: str, port: int) -> tuple[socket.AddressFamily, Address]:
@@ -30,6 +34,7 @@ async def resolve(host: str, port: int) -> tuple[socket.AddressFamily, Address]:
 async def connect(connection: socket.socket, address: Address) -> None:
     connection.setblocking(False)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    connection.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
     await asyncio.get_running_loop().sock_connect(connection, address)
 
 
@@ -37,10 +42,18 @@ def read_connection(connection: socket.socket, receive: Receiver) -> None:
     """Hands over what has come. Raises OSError once the connection has ended."""
     with suppress(BlockingIOError):
         for _ in range(MAX_READS):
-            received = connection.recv(READ_BYTES)
+            received, notes, *_ = connection.recvmsg(READ_BYTES, NOTE_BYTES)
             if not received:
                 raise ConnectionError("the device closed the connection")
-            receive(received)
+            receive(received, _arrival_s(notes))
+
+
+def _arrival_s(notes: list[tuple[int, int, bytes]]) -> float | None:
+    """When the kernel got the last of those bytes, by the monotonic clock."""
+    if not notes:
+        return None
+    seconds, nanoseconds = TIMESPEC.unpack(notes[0][2])
+    return float(seconds + nanoseconds / 1e9 - time.time() + time.monotonic())
 
 
 def address_facing(family: socket.AddressFamily, device: Address, port: int) -> Address:
@@ -59,6 +72,7 @@ class DatagramPort:
         try:
             self.socket.setblocking(False)
             self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, DATAGRAM_BUFFER_BYTES)
+            self.socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
             self.socket.bind(address)
         except OSError:
             self.socket.close()
@@ -77,10 +91,10 @@ class DatagramPort:
     def read(self) -> None:
         with suppress(BlockingIOError):
             for _ in range(MAX_DATAGRAMS):
-                datagram, source = self.socket.recvfrom(READ_BYTES)
+                datagram, notes, _, source = self.socket.recvmsg(READ_BYTES, NOTE_BYTES)
                 for (host, _), receive in self._listeners.items():
                     if host == source[0]:
-                        receive(datagram)
+                        receive(datagram, _arrival_s(notes))
 
 
 class DatagramPorts:

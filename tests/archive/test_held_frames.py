@@ -65,6 +65,11 @@ async def test_an_area_whose_spool_fails_bounds_its_memory(rig, monkeypatch):
         area.add(run)
     area.ship()
     for shipment in area._shipments.values():
+        shipment.since_s -= 20
+    for _ in range(2 * shipper.SPOOL_ROUNDS):
+        area.ship()
+    assert not area.backlog().dropped  # a disk may stall for so long
+    for shipment in area._shipments.values():
         shipment.since_s -= shipper.IN_MEMORY_S
     await eventually(lambda: area.ship() or "dropped" in str(area.problems()))
     assert sum(len(each.batch.blob) for each in area._shipments.values()) <= 4_000_000

@@ -154,6 +154,21 @@ async def test_a_new_rate_is_read_once_when_the_change_bit_rises():
     assert 2 <= device.commands.count(Command.SEND_CFG2) <= 2 + (time.monotonic() - began) // 2
 
 
+async def test_a_rise_of_a_bit_brings_one_request_and_not_two_at_once(monkeypatch):
+    """pypmu drops two commands that it reads together."""
+    device = Device(CONFIG)
+    async with device.on_tcp() as port, reading({"port": port}) as reader:
+        await until(lambda: Command.START in device.commands)
+        device.send(SECOND)
+        await drained(reader, 30)
+        monkeypatch.setattr(streams, "ASK_AGAIN_S", 0.2)
+        await asyncio.sleep(0.2)
+        device.commands.clear()
+        device.send(frames(CONFIG, 1, 2, status=STAT_CONFIGURATION_CHANGE))
+        await until(lambda: reader.read() or Command.START in device.commands)
+        assert device.commands[:2] == [Command.SEND_CFG2, Command.START]
+
+
 async def test_commands_by_tcp_and_data_by_udp():
     device, data_port = Device(CONFIG), free_port()
     async with (

@@ -50,7 +50,7 @@ IN_FLIGHT = 32  # batches of the backlog at once
 IN_FLIGHT_BYTES = 8 << 20
 MESSAGES_PER_S = 80  # a store drops the link of an area that sends 100
 IN_MEMORY_BYTES = 32 << 20
-IN_MEMORY_S = 8  # for which more may stay, to be spooled
+IN_MEMORY_S = 60  # for which more may stay, as a disk that the stores share can stall them all
 SPOOL_ROUNDS = 4  # and for as many rounds, since a pause of the process is no fault of the disk
 INBOX_BYTES = 32 << 20
 RELOAD_PAUSE_S = 0.7  # keeps within what a store lets an area ask of it
@@ -387,7 +387,7 @@ class Shipper:
         elif self._links.are_independent(shipment.out_of_time):
             self._finish(reply.id)
             if contents_of(shipment.batch).runs:  # a ruling on absurd stamps is no loss
-                self._note_dropped([shipment.batch.name])
+                self._note_dropped([shipment.batch.name], "the stores refuse their times")
             self._ranges.forget(shipment.batch.name)
 
     def _finish(self, number: int) -> None:
@@ -432,7 +432,7 @@ class Shipper:
             is_too_much = rank > 2 and kept_bytes > IN_MEMORY_BYTES
             if is_surplus or (may_go and is_too_much):
                 del self._shipments[number]
-                self._note_dropped([] if spooled else [shipment.batch.name])
+                self._note_dropped([shipment.batch.name] * (not spooled), "the disk takes nothing")
 
     async def _tend_spool(self) -> None:
         spool, stopping = self._spool, False
@@ -445,7 +445,7 @@ class Shipper:
             overdue = [s.batch for s in self._shipments.values() if s.since_s < overdue_s]
             if unsaved := [batch for batch in overdue if batch.name not in spool.sizes]:
                 dropped = await spool.save(unsaved, self._ranges.lost)
-                self._note_dropped(dropped)
+                self._note_dropped(dropped, "the spool is full")
                 self._shipments = {
                     number: shipment
                     for number, shipment in self._shipments.items()
@@ -475,7 +475,7 @@ class Shipper:
             self._take_on(batch, time.monotonic() + 1)
         unreadable = [name for name in names if self._spool.is_lost(name)]
         self._send()
-        self._note_dropped(unreadable)
+        self._note_dropped(unreadable, "their files cannot be read")
         await self._spool.remove(unreadable)
 
     def _backlog(self) -> Iterator[BatchName]:
@@ -486,14 +486,15 @@ class Shipper:
         yield from (n for n in names if n.end_ms < since_ms and n not in self._too_old)
         yield from (n for n in names if n in self._too_old)
 
-    def _note_dropped(self, names: Collection[BatchName]) -> None:
+    def _note_dropped(self, names: Collection[BatchName], why: str) -> None:
         for name in names:
             self._ranges.forget(name, [(name.start_ms, name.end_ms)])
-        self._tell_dropped(merged((name.start_ms, name.end_ms) for name in names))
+        if spans := merged((name.start_ms, name.end_ms) for name in names):
+            log.error("samples were dropped, as %s: %s", why, spans_text(in_seconds(spans)))
+            self._tell_dropped(spans)
 
     def _tell_dropped(self, spans: list[Span]) -> None:
         if spans:
-            log.error("samples were dropped, unacknowledged: %s", spans_text(in_seconds(spans)))
             self._dropped_ms += sum(end - start for start, end in without(spans, self._dropped))
             self._dropped = merged(self._dropped + spans)[-SPANS_TOLD:]
             self._dropped_at_s = time.monotonic()

@@ -273,6 +273,8 @@ class StreamLink(Inbox):
                 idle_s = ASK_AGAIN_S if self._decoder.announces_change else 4 * SILENCE_S
                 idle_s = min(idle_s, self._filling_s())
                 await self._wait(POLL_S if self._port or self._outage else idle_s)
+                if self._decoder.wants_configuration:
+                    break
                 is_awaited = ANSWERS[self._request()] in self._decoder.requests.awaited
                 pause_s = UNANSWERED_S if is_awaited else ASK_AGAIN_S
                 if self._decoder.announces_change and time.monotonic() > asked_at + pause_s:

@@ -148,7 +148,7 @@ def solved(votes, hostile=4, absent=()):
         modes = np.zeros((len(rows), COLUMNS))
         modes[:, [HZ, DAMPING_PCT, ERROR_PCT, SPAN_H]] = np.divide(rows, (1, 1, 1, 3600))
         outlooks = np.zeros(len(rows), OUTLOOK)
-        outlooks["poor_odds"] = (5 - modes[:, DAMPING_PCT]) / modes[:, ERROR_PCT]
+        outlooks["fall_margin"] = (5 - modes[:, DAMPING_PCT]) / modes[:, ERROR_PCT] - 3
         outlooks["was_pct"] = 9 * (modes[:, SPAN_H] < 0.2)
         fit = LocalFit(
             "too_uncertain", modes, MeasuredPoles(modes), outlooks=encode_outlooks(outlooks)

@@ -12,7 +12,10 @@ OUTLOOK = np.dtype(
     [
         ("low_pct", "<f2"),  # the ends of its own 95% interval
         ("high_pct", "<f2"),
-        ("poor_odds", "<f2"),  # the logarithm of the odds that it is not well damped now
+        (
+            "fall_margin",
+            "<f2",
+        ),  # over 0 if the odds that it is poorly damped now call for a warning
         ("was_pct", "<f2"),  # its damping while it was surely well damped, or 0 if it never was
         ("side_errors", "<f2"),  # the area's own swing in it, in standard errors
         ("part", "<u4"),  # the number of the trace's newest part

@@ -118,10 +118,10 @@ def _examine(
     if is_rough and objection != "too_few_witnesses":
         objection = "too_uncertain"
     # The pairs that see a mode best notice its fall first, and the others still vote for the past.
-    odds, was_pct = (_sound(outlooks[name], 100) for name in ("poor_odds", "was_pct"))
-    fall_odds = np.where(was_pct > 0, odds, -np.inf)
-    has_fallen = bool(backed(fall_odds, enough) > tuning.WARNING_ODDS)
-    if backed(fall_odds, enough) > tuning.DOUBT_ODDS:
+    margins, was_pct = (_sound(outlooks[name], 100) for name in ("fall_margin", "was_pct"))
+    margin = float(backed(np.where(was_pct > 0, margins, -np.inf), enough))
+    has_fallen = margin > 0
+    if margin > tuning.DOUBT_MARGIN:
         low = min(low, -float(backed(-lows, enough)))
         if objection or high >= WELL_DAMPED_PCT:
             objection = "changing"

@@ -54,8 +54,10 @@ SHIFT_GAIN, SHIFT_BY_DRIFT, LONE_SHIFT_S = 12.0, 0.03, 600
 WAS_SHARE = 0.2  # by which a frequency may move at such a break, and be the same mode
 SURELY_SINCE = 0.85  # of the expected time since a change
 BURST_CHANCE = 0.7  # that what looks like bursts is a tone's, and not the mode's own swelling
-WARNING_ODDS, DOUBT_ODDS = 2.0, -1.5
-RANK_SHARE, MARGIN_FACTOR = 0.1, 0.85
+# A pair calls for a warning at these log odds that a mode is under each damping. Healthy modes
+# often lie just over 5%, so a deep fall needs less. Within the margin, no figure is published.
+WARNING_ODDS, DOUBT_MARGIN = ((5.0, 3.0), (3.7, 0.5)), -4.0
+RANK_SHARE, MARGIN_FACTOR = 0.1, 0.9
 
 # Publishing. The checks need LEAST_SPAN_S to see a drift or a tone, and twice that after a change.
 BLUNTEST_PCT, MAX_ERROR_SHARE, LEAST_SPAN_S = 40.0, 0.35, 280.0

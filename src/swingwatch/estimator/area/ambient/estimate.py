@@ -12,7 +12,7 @@ from swingwatch.estimator.area.ambient.evidence import LAGS
 from swingwatch.estimator.area.ambient.readings import Reading
 from swingwatch.estimator.area.ambient.stretch import Stretch
 from swingwatch.estimator.area.ambient.trace import PARTS, PIECE_S, PIECE_TICKS, TICK_HZ, ticks
-from swingwatch.estimator.area.ambient.tracker import Belief, bells, poor_odds, quantiles_pct
+from swingwatch.estimator.area.ambient.tracker import Belief, bells, fall_margins, quantiles_pct
 from swingwatch.estimator.area.ambient.votes import MeasuredPoles, as_swings, as_votes
 from swingwatch.estimator.model import LocalFit, State
 from swingwatch.estimator.outlooks import encode_outlooks
@@ -106,7 +106,7 @@ def _voting(baseline: Baseline, belief: Belief, pieces: int, part: int) -> Ambie
     low, under, pcts, over, high = quantiles_pct(chances, SHARES).T
     outlooks = baseline.outlooks.copy()
     outlooks["low_pct"], outlooks["high_pct"], outlooks["part"] = low, high, part % (1 << 32)
-    outlooks["poor_odds"] = poor_odds(chances)
+    outlooks["fall_margin"] = fall_margins(chances)
     was_pct = belief.was_pct * np.exp(baseline.offsets) * (baseline.spreads < tuning.MOST_SPREAD)
     outlooks["was_pct"] = np.where(was_pct > 0, was_pct, outlooks["was_pct"])
     readings = [

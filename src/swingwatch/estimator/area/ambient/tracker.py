@@ -149,7 +149,8 @@ def quantiles_pct(chances: Floats, shares: tuple[float, ...]) -> Floats:
     return np.asarray(np.exp(logs))
 
 
-def poor_odds(chances: Floats) -> Floats:
-    """[mode]: the logarithm of the odds that it is not well damped."""
-    poor = ((np.log(WELL_DAMPED_PCT) - LOGS) / LOG_STEP + 0.5).clip(0, 1)
-    return np.asarray(np.log((chances @ poor) / (chances @ (1 - poor))))
+def fall_margins(chances: Floats) -> Floats:
+    """[mode]: by how much the log odds of a poor damping exceed what a warning needs."""
+    levels_pct, needed = np.array(tuning.WARNING_ODDS).T
+    under = ((np.log(levels_pct) - LOGS[:, None]) / LOG_STEP + 0.5).clip(0, 1)
+    return np.asarray((np.log((chances @ under) / (chances @ (1 - under))) - needed).max(1))

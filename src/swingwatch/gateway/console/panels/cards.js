@@ -2,43 +2,41 @@
 // The gateway decides what is a swing and how grave it is. Nothing here judges a figure.
 import { byId, classes, el, patch } from "../dom.js";
 import { href, hrefWith } from "../route.js";
-import { SERIES_NAMES, age, bandAt, capital, hertz, interval, megawatts, millihertz, modeName, percent, size } from "../words.js";
+import { SERIES_NAMES, age, bandAt, capital, hertz, interval, megawatts, millihertz, modeName, percent, plain, size } from "../words.js";
 
 const MOST_CARDS = 6;
 const MOST_UNCONFIRMED = 2; // so that decoys cannot fill the screen
 const MOST_FOLDED = 3;
+const SAME_HZ = 0.02;
 const GAUGE_PCT = [-2, 18];
 
-// A ringdown that is being measured, then the ambient figure, and then whichever is newer.
-function readingsOf({ window, sharpest, ambient }) {
-  const readings = [window?.current ? window : (sharpest ?? window), ambient].filter(Boolean);
-  return readings.sort((a, b) => b.current - a.current || (a.current ? 0 : b.window.end - a.window.end));
-}
-
+// `readings` begins with the gateway's answer for now. The newest figure of the other series follows.
 function cardOfMode(mode, overview) {
-  const readings = readingsOf(mode);
-  const hz = readings[0].frequency_hz;
-  const swing = overview.swings.find((each) => each.mode_id === mode.id);
-  return { key: `mode-${mode.id}`, name: modeName(bandAt(hz, overview).name, hz), hz, mode, readings, swing };
+  const { id, now, ambient, sharpest, window } = mode;
+  const readings = [now, now.series === "window" ? ambient : (sharpest ?? window)].filter(Boolean);
+  const hz = now.frequency_hz;
+  const isOwn = (swing) => (id == null ? swing.series === "ambient" && Math.abs(swing.frequency_hz - hz) < SAME_HZ : swing.mode_id === id);
+  const key = `mode-${id ?? `near-${Math.round(hz / SAME_HZ)}`}`;
+  return { key, name: modeName(bandAt(hz, overview).name, hz), hz, mode, readings, swing: overview.swings.find(isOwn) };
 }
 
-// Those with an alarm come first, the gravest first. The modes that are measured most often follow,
+// Those with an alarm come first, the gravest first. The current modes that are measured most often follow,
 // in order of frequency.
 export function cardsOf(overview) {
   const { modes, swings } = overview;
-  const natural = modes.filter((mode) => (mode.window ?? mode.ambient).kind === "natural");
+  const natural = modes.filter((mode) => mode.kind === "natural");
   const ofModes = natural.map((mode) => cardOfMode(mode, overview));
   const spare = swings.filter((swing) => swing.level && !swing.confirmed).slice(MOST_UNCONFIRMED);
   const alarmed = swings
     .filter((swing) => swing.level && !spare.includes(swing))
     .map((swing) => {
-      const mode = modes.find(({ id }) => id === swing.mode_id);
+      const mode = modes.find(({ id }) => id != null && id === swing.mode_id);
       const shared = ofModes.find((card) => card.swing === swing);
       return { key: `swing-${swing.id}`, mode, readings: [], ...shared, swing, hz: swing.frequency_hz, name: swing.title, level: swing.level };
     });
   const calm = ofModes.filter((card) => !card.swing?.level);
   const room = Math.max(2, MOST_CARDS - alarmed.length - alarmed.filter((card) => card.swing.confirmed).length);
-  const commonest = calm.toSorted((a, b) => b.mode.readings - a.mode.readings).slice(0, room);
+  const commonest = calm.toSorted((a, b) => b.mode.now.current - a.mode.now.current || b.mode.readings - a.mode.readings).slice(0, room);
   return {
     shown: [...alarmed, ...calm.filter((card) => commonest.includes(card))],
     foldedModes: calm.filter((card) => !commonest.includes(card)).sort((a, b) => b.readings[0].window.end - a.readings[0].window.end),
@@ -63,7 +61,16 @@ function gauge(rangePct, usualPct, band) {
 // Each figure is [label, text]. The first is the large one.
 const figures = (...listed) => el("dl", { class: "figures" }, listed.filter(Boolean).map(([label, text]) => el("div", { key: label }, el("dt", {}, label), el("dd", {}, text))));
 const heading = (name, aside) => el("h3", {}, el("span", {}, name), aside && el("span", {}, aside));
-const when = ({ current, window }, overview) => (current ? "now" : `${age(overview.time - window.end)} old`);
+const isLatest = ({ current, series, window }, overview) => current && window.end === overview[series]?.window.end;
+
+// A ringdown's figure describes its first seconds, so even the latest has an age.
+function when(reading, overview) {
+  const untilS = reading.describes_until ?? reading.window.end;
+  const isNow = isLatest(reading, overview) && (reading.series === "ambient" || untilS === reading.window.end);
+  return isNow ? "now" : `${age(overview.time - untilS)} old`;
+}
+
+const dampingOf = ({ damping_pct: pct, damping_range_pct: range }) => (pct == null ? `${interval(range)}%` : percent(pct));
 
 function usualOf({ hz, readings: [reading] }, baselines) {
   const baseline = baselines.find(({ from_hz: low, to_hz: high }) => low <= hz && hz <= high);
@@ -73,14 +80,17 @@ function usualOf({ hz, readings: [reading] }, baselines) {
 function calmCard(card, { overview, baselines }) {
   const { readings: [reading, other], swing } = card;
   const band = bandAt(card.hz, overview);
-  const uncertified = !reading.current && swing?.current && swing.damping_range_pct && `Now ${interval(swing.damping_range_pct)}%, not certified`;
+  const { damping_pct: pct, damping_range_pct: range, amplitude_mhz: mhz } = reading;
+  const uncertified = !isLatest(reading, overview) && swing?.current && swing.damping_range_pct && `Now ${interval(swing.damping_range_pct)}%, not certified`;
+  const withheld = reading.reason && (reading.reason === "changing" ? "Its damping may be falling" : `No figure: ${plain(reading.reason)}`);
   const second = other && `${SERIES_NAMES[other.series]} ${percent(other.damping_pct)}, ${when(other, overview)}`;
+  const lag = reading.series === "ambient" ? `, a mean of ${age(2 * (reading.lag_s - reading.age_s))}` : "";
   return [
     heading(card.name, band.name && hertz(card.hz, 2)),
-    figures(["Damping", percent(reading.damping_pct)], ["Range", `${interval(reading.damping_interval_pct)}%`], ["Size", millihertz(reading.amplitude_mhz)]),
-    gauge(reading.damping_interval_pct, usualOf(card, baselines), band),
-    el("p", { class: "foot" }, `${SERIES_NAMES[reading.series]}, ${when(reading, overview)}`),
-    el("p", { class: "foot" }, uncertified || second),
+    figures(["Damping", dampingOf(reading)], pct != null && ["Range", `${interval(range)}%`], mhz != null && ["Size", millihertz(mhz)]),
+    gauge(range, usualOf(card, baselines), band),
+    el("p", { class: "foot" }, `${SERIES_NAMES[reading.series]}, ${when(reading, overview)}${lag}`),
+    el("p", { class: "foot" }, uncertified || withheld || second),
   ];
 }
 
@@ -105,7 +115,7 @@ function alarmedCard(card, { overview, roster, baselines }) {
 function foldedLine({ foldedModes, foldedSwings }, { overview }) {
   const words = [
     ...foldedSwings.map((swing) => `${swing.title} at ${hertz(swing.frequency_hz, 2)}, ${size(swing)}`),
-    ...foldedModes.map(({ name, readings: [reading] }) => `${name}, ${percent(reading.damping_pct)}, ${when(reading, overview)}`),
+    ...foldedModes.map(({ name, readings: [reading] }) => `${name}, ${dampingOf(reading)}, ${when(reading, overview)}`),
   ];
   const more = words.length > MOST_FOLDED && `and ${words.length - MOST_FOLDED} more`;
   const also = words.length > 0 && `Also, with no alarm: ${[...words.slice(0, MOST_FOLDED), more].filter(Boolean).join(" · ")}`;
@@ -114,7 +124,7 @@ function foldedLine({ foldedModes, foldedSwings }, { overview }) {
 
 export function showCards(cards, chosen, page) {
   const shown = cards.shown.map((card) => {
-    const isOld = !(card.level ? card.swing : card.readings[0]).current;
+    const isOld = !(card.level ? card.swing.current : isLatest(card.readings[0], page.overview));
     const beside = cards.shown[0].level && cards.shown[0].key;
     const attributes = { key: card.key, href: hrefWith({ card: card.key, beside }), "aria-current": card === chosen };
     return el("a", { ...attributes, class: classes("card", card.level && `alarmed ${card.level}`, card.swing?.confirmed === false && "unconfirmed", isOld && "old") }, (card.level ? alarmedCard : calmCard)(card, page));

@@ -4,26 +4,34 @@ import { counted } from "../words.js";
 
 const RADIUS = 100;
 
-// Turns the picture so that the two groups lie left and right. Every area has one vote, so a liar
-// or a bad clock moves only its own dot.
+const SURE_PCT = 95; // as in certify/shape.py
+const SURE_COSINE = 0.3; // an area that swings at right angles to the others is on neither side
+
+const bytesOf = (text) => Uint8Array.from(atob(text ?? ""), (character) => character.charCodeAt(0));
+
+function withSide(swing) {
+  const along = Math.cos(swing.phase);
+  const isSure = (swing.confidence ?? 100) >= SURE_PCT && Math.abs(along) >= SURE_COSINE;
+  return { ...swing, side: swing.isExcluded ? "excluded" : !isSure ? "unknown" : along > 0 ? "with" : "against" };
+}
+
+// Turns the picture so that the two groups lie left and right, as a record's shape already is.
 function align(swings) {
-  const total = (part) => swings.reduce((sum, swing) => sum + part(2 * swing.phase), 0);
+  const total = (part) => swings.reduce((sum, swing) => sum + swing.size * part(2 * swing.phase), 0);
   let axis = Math.atan2(total(Math.sin), total(Math.cos)) / 2;
   const behind = swings.filter((swing) => Math.cos(swing.phase - axis) < 0);
   if (2 * behind.length > swings.length) axis += Math.PI;
-  return swings.map((swing) => {
-    const phase = swing.phase - axis;
-    return { ...swing, phase, side: swing.isExcluded ? "excluded" : Math.cos(phase) >= 0 ? "with" : "against" };
-  });
+  return swings.map((swing) => withSide({ ...swing, phase: swing.phase - axis }));
 }
 
-export function swingsOf({ shape, excluded }, { areas }) {
-  const bytes = Uint8Array.from(atob(shape), (character) => character.charCodeAt(0));
+export function swingsOf({ series, shape, side_confidence: sureness, excluded }, { areas }) {
+  const [bytes, confidences] = [bytesOf(shape), bytesOf(sureness)];
   if (bytes.length !== 2 * areas.length) return [];
   const swings = areas.map(({ area }, index) => ({
     area,
     index,
     isExcluded: excluded.includes(area),
+    confidence: series === "ambient" ? (confidences[index] ?? 0) : null,
     size: bytes[2 * index] / 255,
     phase: (bytes[2 * index + 1] / 256) * 2 * Math.PI,
   }));
@@ -31,7 +39,7 @@ export function swingsOf({ shape, excluded }, { areas }) {
   // An area that boasts must not shrink all the others to dots.
   const sizes = seen.map((swing) => swing.size).sort((a, b) => b - a);
   const fullSize = Math.min(sizes[0], 2 * sizes[Math.ceil((sizes.length - 1) / 10)]);
-  return align(seen.map((swing) => ({ ...swing, size: Math.min(1, swing.size / fullSize) })));
+  return seen.map((swing) => withSide({ ...swing, size: Math.min(1, swing.size / fullSize) }));
 }
 
 // From GET /v1/shape.
@@ -65,6 +73,7 @@ export function bars(swings, roster) {
   const columns = swings.map(({ area, index, size, phase, side }) => {
     const swing = size * Math.cos(phase);
     const place = { x: index + 0.1, y: Math.min(0, -swing), width: 0.8, height: Math.abs(swing) };
+    if (side === "unknown") Object.assign(place, { y: -size / 2, height: size }); // across the line
     return svg("rect", { class: side, ...place }, svg("title", {}, roster.name(area)));
   });
   const width = roster.areas.length;
@@ -84,5 +93,7 @@ export function groups(swings, roster, isSample) {
       el("p", {}, members.length > 0 && ["Most: ", roster.links(members.slice(0, 3))]),
     ];
   };
-  return el("div", { key: "groups", class: "groups" }, group("with", (count) => `${count} swinging`), group("against", (count) => `against ${count}`));
+  const unsure = largestOf(swings, "unknown").length;
+  const doubt = unsure > 0 && el("p", { class: "dim" }, `The side of ${counted(unsure, "area")} is not sure.`);
+  return el("div", { key: "groups", class: "groups" }, group("with", (count) => `${count} swinging`), group("against", (count) => `against ${count}`), doubt);
 }

@@ -70,7 +70,7 @@ export function showBaselinesView({ overview, options }) {
   const { value, error } = baselines.at(`v1/baselines?days=${days}`, Math.floor(overview.time / READ_EVERY_S));
   if (!hasChanged(byId("baselines"), [value, error, quantity])) return;
   setText("baseline-lack", value ? lackOf(value) : "");
-  const panels = ({ modes, end }) => (modes.length ? modes.map((mode) => modePanel(mode, quantity, end)) : empty("No mode has been certified in the last 30 days."));
+  const panels = ({ modes, end }) => (modes.length ? modes.map((mode) => modePanel(mode, quantity, Math.min(end, overview.time))) : empty("No mode has been certified in the last 30 days."));
   patch(byId("baselines"), baselines.shown(panels));
   byId("baselines").querySelectorAll(".chart").forEach((host, at) => showCourses(host, value.modes[at], quantity, value, bandAt(value.modes[at].frequency_hz, overview)));
 }

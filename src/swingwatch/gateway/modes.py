@@ -1,0 +1,126 @@
+"""One answer for each mode: which of its readings, in either series, speaks for the present."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from swingwatch.gateway.recent import KEPT_S, PublishedMode, Recent
+from swingwatch.record import Mode, Series, Window, Withheld
+from swingwatch.swing import same_swing
+
+FRESH_S = 60
+# A ringdown shows a fall at once, and the ambient series may take this long to follow.
+AMBIENT_FOLLOWS_S = 600
+
+
+class Answer(Struct, kw_only=True):
+    series: Series
+    window: Window  # of its record
+    frequency_hz: float
+    damping_pct: float | None  # None if only a range is known
+    damping_range_pct: tuple[float, float]
+    reason: str | None  # why there is no figure
+    warns: bool  # its record says that the mode has fallen, or may be poorly damped
+    amplitude_mhz: float | None
+    describes_until: float
+    age_s: float  # since then
+    lag_s: float  # the mean age of its samples
+    shape: bytes
+    side_confidence: bytes
+    excluded: list[int]  # whose parts of the shape are suspect
+
+
+class KnownMode(NamedTuple):
+    id: int | None  # None if it has had no certified reading in the last hour
+    readings: dict[Series, PublishedMode]
+    answer: Answer
+
+
+def known_modes(recent: Recent, now_s: float) -> list[KnownMode]:
+    """In order of frequency."""
+    readings, answers = recent.readings(), dict[int, list[Answer]]()
+    for mode_id, by_series in readings.items():
+        own = list(by_series.items())
+        own += [("window", best)] if (best := recent.most_precise.get(mode_id)) else []
+        answers[mode_id] = [_answer(s, r.window, r.mode, r.excluded, now_s) for s, r in own]
+    known = []
+    for held in _withheld(recent, now_s):
+        apart_hz = {
+            mode_id: abs(newest.frequency_hz - held.frequency_hz)
+            for mode_id, own in answers.items()
+            if same_swing((newest := max(own, key=_time)).frequency_hz, held.frequency_hz)
+            and all((each.series, each.window) != (held.series, held.window) for each in own)
+            and all(each.mode.kind == "natural" for each in readings[mode_id].values())
+        }
+        if apart_hz:
+            answers[min(apart_hz, key=apart_hz.__getitem__)].append(held)
+        elif held.series == "ambient":
+            known.append(KnownMode(None, {}, held))
+    known += [KnownMode(n, readings[n], _chosen(own)) for n, own in answers.items()]
+    return sorted(known, key=lambda each: each.answer.frequency_hz)
+
+
+def _withheld(recent: Recent, now_s: float) -> Iterator[Answer]:
+    for series, record in recent.newest.items():
+        excluded = [exclusion.area for exclusion in record.excluded]
+        for held in record.withheld if now_s - record.window.end < KEPT_S else ():
+            if held.damping_range_pct:
+                yield _answer(series, record.window, held, excluded, now_s)
+
+
+def _chosen(answers: list[Answer]) -> Answer:
+    """The narrowest of those that are fresh, unless there is worse news that it may lack."""
+    ambient = max((each for each in answers if each.series == "ambient"), key=_time, default=None)
+    own = [each for each in answers if each.series == "window" or each is ambient]
+    fresh = [each for each in own if each.age_s <= FRESH_S]
+    measured = [each for each in fresh or own if each is ambient or each.damping_pct is not None]
+    if not measured:  # the newest window has only a range
+        return max(own, key=_time)
+    best = min(measured, key=_width) if fresh else max(measured, key=_time)
+    worse = []
+    for each in own:
+        is_newer = _time(each) > _time(best)
+        is_unseen = best is ambient and _time(best) - _time(each) < min(
+            best.lag_s, AMBIENT_FOLLOWS_S
+        )
+        is_lower = each.damping_range_pct[1] < best.damping_range_pct[0]
+        if (is_lower and (is_newer or is_unseen)) or (is_newer and each is ambient and each.warns):
+            worse.append(each)
+    return max(worse, key=_time, default=best)
+
+
+def _answer(
+    series: Series, window: Window, entry: Mode | Withheld, excluded: list[int], now_s: float
+) -> Answer:
+    until_s = entry.describes_until or window.end
+    pct: float | None
+    if isinstance(entry, Mode):
+        pct, range_pct, reason, warns = entry.damping_pct, entry.damping_interval_pct, None, False
+    else:
+        pct, range_pct = None, entry.damping_range_pct or (0, 0)
+        reason, warns = entry.reason, entry.may_be_poorly_damped
+    return Answer(
+        series=series,
+        window=window,
+        frequency_hz=entry.frequency_hz,
+        damping_pct=pct,
+        damping_range_pct=range_pct,
+        reason=reason,
+        warns=warns or entry.fell_from_pct is not None,
+        amplitude_mhz=entry.amplitude_mhz,
+        describes_until=until_s,
+        age_s=round(now_s - until_s, 1),
+        lag_s=round(now_s - until_s + (entry.span_s or until_s - window.start) / 2),
+        shape=entry.shape,
+        side_confidence=entry.side_confidence,
+        excluded=excluded,
+    )
+
+
+def _time(answer: Answer) -> float:
+    return answer.describes_until
+
+
+def _width(answer: Answer) -> float:
+    return answer.damping_range_pct[1] - answer.damping_range_pct[0]

@@ -1,0 +1,70 @@
+"""One answer for each mode."""
+
+import pytest
+from support.records import mode, record, withheld
+
+from swingwatch.config import GatewaySettings
+from swingwatch.gateway.modes import known_modes
+from swingwatch.gateway.recent import Recent
+
+NOW = 10_000
+CALM = mode(damping=9, error=1, span_s=3600)
+
+
+def ambient(end, *entries):
+    return record(end, *entries, series="ambient")
+
+
+def answer(*records):
+    recent = Recent(GatewaySettings())
+    for each in records:
+        recent.add(each, [1] * len(each.modes))
+    (known,) = known_modes(recent, NOW)
+    return known.answer
+
+
+def test_a_fresh_ringdown_is_the_best_reading_of_its_mode_and_an_old_one_is_not():
+    fresh = answer(record(NOW - 40, mode(damping=8)), ambient(NOW - 4, CALM))
+    assert (fresh.series, fresh.damping_pct, fresh.age_s, fresh.lag_s) == ("window", 8, 40, 50)
+    old = answer(record(NOW - 80, mode(damping=8)), ambient(NOW - 4, CALM))
+    assert (old.series, old.damping_pct, old.age_s, old.lag_s) == ("ambient", 9, 4, 1804)
+
+
+@pytest.mark.parametrize(("ago_s", "pct"), [(300, 2), (900, 9)])
+def test_a_ringdown_that_showed_a_fall_stands_until_the_ambient_series_can_have_followed(
+    ago_s, pct
+):
+    assert answer(record(NOW - ago_s, mode(damping=2)), ambient(NOW - 4, CALM)).damping_pct == pct
+
+
+def test_dy1_a_warning_takes_the_place_of_the_figures_before_it():
+    fallen = withheld(backed=(1, 9), fell_from_pct=9)
+    now = answer(record(NOW - 30, mode()), ambient(NOW - 12, CALM), ambient(NOW - 4, fallen))
+    assert (now.damping_pct, now.damping_range_pct, now.warns) == (None, (1, 9), True)
+
+
+def test_the_newest_windows_range_counts_only_if_it_is_worse_news():
+    before = ambient(NOW - 8, CALM)
+    assert answer(before, record(NOW - 2, withheld(backed=(7, 8)))).series == "ambient"
+    assert answer(before, record(NOW - 2, withheld(backed=(0, 3)))).damping_range_pct == (0, 3)
+
+
+def test_a_range_beside_a_certified_mode_is_another_mode():
+    recent = Recent(GatewaySettings())
+    recent.add(ambient(NOW, CALM, withheld(0.275, backed=(6, 12))), [1])
+    assert [each.id for each in known_modes(recent, NOW)] == [1, None]
+
+
+async def test_sn2_a_withheld_mode_is_listed_with_its_range(rig):
+    await rig.start(0)
+    rig.publish()
+    rig.shared.append(ambient(rig.end, CALM, withheld(0.62, backed=(7.5, 14))))
+    rig.publish()
+    await rig.settled()
+    certified, held = (await rig.get("/v1/modes")).json["modes"]
+    assert (certified["id"], certified["now"]["damping_pct"]) == (1, 9)
+    assert (held["id"], held["now"]["damping_range_pct"]) == (None, [7.5, 14])
+    assert certified["now"]["current"] and held["now"]["current"]
+    rig.publish(count=40)
+    await rig.settled()
+    assert not any(each["now"]["current"] for each in (await rig.get("/v1/modes")).json["modes"])

@@ -119,9 +119,9 @@ def _examine(
         objection = "too_uncertain"
     # The pairs that see a mode best notice its fall first, and the others still vote for the past.
     margins, was_pct = (_sound(outlooks[name], 100) for name in ("fall_margin", "was_pct"))
-    margin = float(backed(np.where(was_pct > 0, margins, -np.inf), enough))
-    has_fallen = margin > 0
-    if margin > tuning.DOUBT_MARGIN:
+    has_fallen = bool(backed(np.where(was_pct > 0, margins, -np.inf), enough) > 0)
+    may_have_fallen = (margins > tuning.DOUBT_MARGIN) & (lows < tuning.DOUBT_SHARE * was_pct)
+    if has_fallen or may_have_fallen.sum() > enough:
         low = min(low, -float(backed(-lows, enough)))
         if objection or high >= WELL_DAMPED_PCT:
             objection = "changing"
@@ -171,7 +171,7 @@ def _interval_pct(peak: Peak, lows: Floats, highs: Floats, hostile: int) -> tupl
     """
     pct, pcts = peak.median_pct, peak.votes[:, DAMPING_PCT].clip(LEAST_PCT)
     margins = np.log([pcts / lows, highs / pcts])
-    below, above = -backed(-margins.T, hostile, tuning.RANK_SHARE) * tuning.MARGIN_FACTOR
+    below, above = -backed(-margins.T, hostile, tuning.RANK_SHARE) * tuning.MARGIN_FACTORS
     scatter = 2 * np.median(abs(np.log(pcts / np.median(pcts)))) / ERRORS_IN_QUARTILES
     below, above = np.hypot([below, above], ERRORS_IN_95 * tuning.SCATTER_SHARE * scatter).tolist()
     size = max(pct, LEAST_PCT)

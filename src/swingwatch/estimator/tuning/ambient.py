@@ -57,7 +57,8 @@ BURST_CHANCE = 0.7  # that what looks like bursts is a tone's, and not the mode'
 # A pair calls for a warning at these log odds that a mode is under each damping. Healthy modes
 # often lie just over 5%, so a deep fall needs less. Within the margin, no figure is published.
 WARNING_ODDS, DOUBT_MARGIN = ((5.0, 3.0), (3.7, 0.5)), -4.0
-RANK_SHARE, MARGIN_FACTOR = 0.1, 0.9
+DOUBT_SHARE = 0.65  # of its earlier damping, which its interval must reach for that
+RANK_SHARE, MARGIN_FACTORS = 0.1, (0.9, 0.9)
 
 # Publishing. The checks need LEAST_SPAN_S to see a drift or a tone, and twice that after a change.
 BLUNTEST_PCT, MAX_ERROR_SHARE, LEAST_SPAN_S = 40.0, 0.35, 280.0

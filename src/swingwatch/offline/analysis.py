@@ -14,7 +14,7 @@ from swingwatch.record import Series, Window
 
 EDGE_SLACK_S = 0.05  # a file that lacks its very first or last sample keeps that window
 FITS_WORTH_A_PROCESS = 100
-AMBIENT_EVERY_S, AMBIENT_FROM_S = 60, 120
+AMBIENT_EVERY_S, AMBIENT_FROM_S = 8, 120  # a cluster has that pace too
 
 
 @dataclass(frozen=True)

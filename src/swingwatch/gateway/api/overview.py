@@ -1,7 +1,6 @@
 """The state of the grid and the cluster as this gateway sees it. Every figure carries its window,
 so these answer even with no ledger."""
 
-from collections.abc import Iterable
 from typing import Annotated
 
 from aiohttp import web
@@ -18,6 +17,7 @@ from swingwatch.events.sightings import is_blind
 from swingwatch.gateway.api.access import ACCESS
 from swingwatch.gateway.api.routes import Problem, Routes
 from swingwatch.gateway.history.node_changes import KEPT_CHANGES, NodeChange, newest_changes
+from swingwatch.gateway.modes import FRESH_S, known_modes
 from swingwatch.gateway.recent import KEPT_S, PublishedMode, Row
 from swingwatch.gateway.service import Gateway
 from swingwatch.record import REFUSALS, Record, Series
@@ -59,7 +59,7 @@ async def overview(gateway: Gateway, request: web.Request) -> object:
 
 @routes.add("/v1/modes", {"modes": [dict]})
 async def modes(gateway: Gateway) -> object:
-    """Each mode of the last hour, with its number, its name and its newest estimates."""
+    """Each mode of the last hour, with its name, its present damping and its newest estimates."""
     if due := gateway.feed.overdue():
         return due
     gateway.require_recent()
@@ -155,19 +155,23 @@ def _gravity(alarm: Alarm) -> tuple[bool, int, bool, float]:
 
 
 def _modes(gateway: Gateway) -> list[dict[str, object]]:
-    recent = gateway.recent
-
-    def name(mode_id: int, readings: Iterable[PublishedMode]) -> str:
-        newest = max(readings, key=lambda reading: reading.window.end).mode
-        return name_of(mode_id, newest.kind, newest.frequency_hz, gateway.settings.modes)
-
-    return [
-        {"id": mode_id, "name": name(mode_id, by_series.values())}
-        | {"readings": recent.counts[mode_id]}
-        | {series: _reading(gateway, series, reading) for series, reading in by_series.items()}
-        | {"sharpest": _reading(gateway, "window", recent.most_precise.get(mode_id))}
-        for mode_id, by_series in recent.readings().items()
-    ]
+    recent, listed = gateway.recent, list[dict[str, object]]()
+    for mode_id, readings, now in known_modes(recent, gateway.clock.now_s()):
+        newest = max(readings.values(), key=lambda each: each.window.end, default=None)
+        kind = newest.mode.kind if newest else "natural"
+        end = now.window.end if now.series == "ambient" else recent.newest["window"].window.end
+        is_current = now.age_s <= FRESH_S and _is_current(gateway, now.series, end)
+        entry: dict[str, object] = {
+            "id": mode_id,
+            "name": name_of(mode_id, kind, now.frequency_hz, gateway.settings.modes),
+            "kind": kind,
+            "readings": recent.counts[mode_id] if mode_id else 0,
+            "now": asdict(now) | {"current": is_current and recent.has_samples},
+            "sharpest": _reading(gateway, "window", recent.most_precise.get(mode_id or 0)),
+        }
+        entry.update((series, _reading(gateway, series, each)) for series, each in readings.items())
+        listed.append(entry)
+    return listed
 
 
 def _reading(

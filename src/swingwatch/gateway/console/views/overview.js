@@ -29,7 +29,7 @@ function sampledSwings({ id, frequency_hz: hz, source_areas: sources, areas }, {
 
 // A swing with an alarm and no certified reading just now takes its shape from raw samples.
 function subjectOf({ key, name, hz, mode, readings, level, swing }, page) {
-  const reading = (level ? [mode?.window, mode?.ambient].filter((each) => each?.current) : readings).find((each) => each.shape);
+  const reading = (level ? [mode?.window, mode?.now.series === "ambient" && mode.now, mode?.ambient].filter((each) => each?.current) : readings).find((each) => each.shape);
   const isSampled = Boolean(level) && !reading;
   const swings = isSampled ? sampledSwings(swing, page) : reading ? swingsOf(reading, page.roster) : [];
   const ends = ["with", "against"].flatMap((side) => largestOf(swings, side).slice(0, 1));

@@ -25,6 +25,7 @@ STALL_S, COARSE_STALL_S = 3, 8
 # A beat holds this share of the bending, where a sine has a third. Its evidence is the log of the
 # odds against chance. Its corners differ by so much, as those of a pulse do not.
 BEAT_DEPTH, BEAT_EVIDENCE, UNLIKE = 0.5, 10.0, 0.2
+RARE, RESTS, CORNER_STEPS = 1e-6, 0.45, 2.5  # these only spare the work on sound signals
 BLURRED = 1 / 12  # of the sharpest corner: what resampling leaves between corners
 
 
@@ -38,21 +39,17 @@ def steps_of(values: Floats) -> Floats:
 def made_up(values: Floats, rate: int) -> Flags:
     """The rows that were held or filled with a line. The values have NaN in their gaps."""
     found, changes = np.zeros(values.shape, np.bool_), np.diff(values)
-    for row in np.flatnonzero(_has_run(~(abs(changes) >= SAME), LEAST_ROWS)):
+    for row in _with_rare_run(~(abs(changes) >= SAME), LEAST_ROWS, rate):
         given = np.flatnonzero(np.isfinite(values[row]))  # so that a gap ends no run
         found[row, given[_held(values[row, given], rate)]] = True
     # Noise soon turns a signal back, but neither a line nor its rounding does.
-    if not len(
-        rows := np.flatnonzero(
-            _has_run(changes > -SAME, rate // 2) | _has_run(changes < SAME, rate // 2)
-        )
-    ):
-        return found
-    steps = steps_of(values[rows])[:, None]
-    kept = _has_run(abs(np.diff(changes[rows])) <= _tolerance(steps), rate // 2)
-    rows, steps = rows[kept], steps[kept]
-    for row, starts, step in zip(rows, _starts(values[rows], steps), steps[:, 0], strict=True):
-        found[row] |= _ruled(values[row], starts, step, rate)
+    one_way = (_with_rare_run(own, rate // 2, rate) for own in (changes > -SAME, changes < SAME))
+    if len(rows := np.union1d(*one_way)):
+        steps = steps_of(values[rows])[:, None]
+        kept = _with_rare_run(abs(np.diff(changes[rows])) <= _tolerance(steps), rate // 2, rate)
+        rows, steps = rows[kept], steps[kept]
+        for row, starts, step in zip(rows, _starts(values[rows], steps), steps[:, 0], strict=True):
+            found[row] |= _ruled(values[row], starts, step, rate)
     return found
 
 
@@ -118,9 +115,17 @@ def _often_rests(values: Floats, rate: int) -> Flags:
     changes = np.diff(values[:, (values.shape[1] - 2) % rate :])
     bends = abs(np.diff(changes)).reshape(len(values), changes.shape[1] // rate, rate)
     steps = np.where(bends > FINEST, bends, np.inf).min((1, 2), keepdims=True, initial=np.inf)
-    rests = bends <= np.maximum(_tolerance(steps), BLURRED * bends.max(2, keepdims=True))
-    rests = rests.reshape(changes[:, 1:].shape) | (abs(changes[:, 1:]) < SAME)
-    return np.asarray(np.count_nonzero(rests, axis=1) > 0.45 * rests.shape[1])
+    sharpest = bends.max(2, keepdims=True, initial=0)
+    most_steps = (sharpest / steps).max((1, 2), initial=0)
+    is_blurred = (bends <= BLURRED * sharpest).mean((1, 2)) > RESTS
+    # Noise that is rounded rests as often, but it also turns back from one row to the next.
+    is_level = abs(changes[:, 1:]) < SAME
+    rests = (bends <= _tolerance(steps)).reshape(is_level.shape) | is_level
+    turns_back = (changes[:, 1:] * changes[:, :-1] < -(SAME**2)).mean(1) > 1 / 8
+    # A coarse sensor that only flickers has no corners to tell it by.
+    can_tell = (most_steps > 1.5) | (steps[:, 0, 0] < FINE / 2) | (is_level.mean(1) > 1 - 1 / rate)
+    is_exact = (rests.mean(1) > RESTS) & ~turns_back & can_tell
+    return np.asarray(is_exact | (is_blurred & (most_steps > CORNER_STEPS)))
 
 
 def _beats(
@@ -137,23 +142,32 @@ def _beats(
     first = int(least / rate * points)
     sums = fft.rfft(even, points)[:, first : int(most / rate * points) + 2]
     depths = abs(sums) / (even.sum(1, keepdims=True) + SAME)
+    # A few corners keep some time by chance.
+    corners = np.count_nonzero((sizes[:, 1:] > FINEST) & (sizes[:, :-1] <= FINEST), axis=1)
+    corners[2 * np.count_nonzero(sizes > FINEST, axis=1) > count] = count
+    depths *= _evidence(depths) * corners[:, None] > BEAT_EVIDENCE
     for row in np.flatnonzero(depths.max(1, initial=0) > BEAT_DEPTH).tolist():
         own = depths[row]
         for at in np.flatnonzero((own > BEAT_DEPTH) & (own == maximum_filter1d(own, 7)))[:3]:
             turns = (first + at) / points
             corner = float(-np.angle(sums[row, at]) / (2 * np.pi) % 1 / turns)
             edges = np.ceil(np.arange(corner + 0.5 / turns, count - 1, 1 / turns)).astype(np.int64)
+            if len(edges) < LEAST_ROWS:
+                continue
             shares = np.add.reduceat(even[row], edges)[:-1]
             peaks = np.maximum.reduceat(sizes[row], edges)[:-1]
-            evidence = (
-                -np.log1p(-(min(own[at], 0.9) ** 2)) * shares.sum() ** 2 / (shares @ shares + SAME)
-            )
+            evidence = _evidence(own[at]) * shares.sum() ** 2 / (shares @ shares + SAME)
             noise = 10 * np.quantile(sizes[row], 0.7) + 2 * steps[row, 0]
             is_pulsed = np.median(abs(np.diff(peaks))) < min(UNLIKE * np.median(peaks), noise)
             if is_pulsed or evidence * (np.median(peaks) > FINEST) > BEAT_EVIDENCE:
                 found.append((row, 0 if is_pulsed else turns * rate, corner / rate))
                 break
     return found
+
+
+def _evidence(depths: Floats) -> Floats:
+    """That each corner gives."""
+    return np.asarray(-np.log1p(-(np.minimum(depths, 0.9) ** 2)))
 
 
 def _tolerance(steps: Floats) -> Floats:
@@ -165,13 +179,20 @@ def _bends(values: Floats, lag: int) -> Floats:
     return values[:, : -2 * lag] - 2 * values[:, lag:-lag] + values[:, 2 * lag :]
 
 
-def _has_run(flags: Flags, length: int) -> Flags:
-    """[signal]: whether so many are raised in a row."""
-    reach = 1
-    while reach < length and flags.any():
-        lag = min(reach, length - reach)
-        flags, reach = flags[:, lag:] & flags[:, :-lag], reach + lag
-    return np.asarray(flags.any(1))
+def _with_rare_run(flags: Flags, least: int, rate: int) -> Ints:
+    """The signals that are worth a closer look: they have so many raised in a row, and more than
+    their share of raised flags makes likely."""
+    runs, reach = flags, 1
+    while reach < least and runs.any():
+        lag = min(reach, least - reach)
+        runs, reach = runs[:, lag:] & runs[:, :-lag], reach + lag
+    if not len(rows := np.flatnonzero(runs.any(1))):
+        return rows
+    at = np.arange(1, flags.shape[1] + 1, dtype=np.int32)
+    longest = (at - np.maximum.accumulate(at * ~flags[rows], axis=1)).max(1)
+    return np.asarray(
+        rows[(flags[rows].mean(1) ** longest < RARE) | (longest >= LINE_S * rate - 2)]
+    )
 
 
 def _starts(values: Floats, steps: Floats) -> Ints:
@@ -187,29 +208,30 @@ def _starts(values: Floats, steps: Floats) -> Ints:
     return np.maximum.accumulate(starts, axis=1)
 
 
-def _is_unlikely(ends: Floats, start: int, length: int, rate: int) -> bool:
-    """Whether a run so long is, by how often runs ended in as long before it, and in the last
+def _are_unlikely(ends: Floats, starts: Ints, lengths: Ints, rate: int) -> Flags:
+    """Whether runs so long are, by how often runs ended in as long before each, and in its last
     second too. `ends` is their count up to each row."""
-    firsts = (max(start - max(length, rate), 0), max(start - rate, 0))
-    share = min((ends[start] - ends[first]) / max(start - first, rate) for first in firsts)
-    return bool(max(1 - share, 0) ** length < CHANCE)
+    firsts = (starts - np.maximum(lengths, rate) * [[1], [0]] - [[0], [rate]]).clip(0)
+    shares = ((ends[starts] - ends[firsts]) / np.maximum(starts - firsts, rate)).min(0)
+    return np.asarray(np.maximum(1 - shares, 0) ** lengths < CHANCE)
 
 
 def _held(values: Floats, rate: int) -> Flags:
     repeats, held = abs(np.diff(values)) < SAME, np.zeros(len(values), np.bool_)
     runs = np.flatnonzero(np.diff(repeats, prepend=False, append=False)).reshape(-1, 2)
-    ends = np.r_[0, (~repeats).cumsum()]
-    for start, end in runs[runs[:, 1] - runs[:, 0] >= LEAST_ROWS].tolist():
-        # One that only flickered between two values has come to rest on one of them.
-        # Nor has a simulation frozen that has come to rest little by little.
-        before = values[max(start - rate, 0) : start]
-        if (
-            _is_unlikely(ends, start, end - start, rate)
-            and len(set(before.tolist())) > 2
-            and np.ptp(before) > LINE_STEPS * FINEST
-        ):
-            held[start + 1 : end + 1] = True
-            ends[start + 1 :] += np.minimum(np.arange(1, len(ends) - start), end - start)
+    starts, ends = runs[runs[:, 1] - runs[:, 0] >= LEAST_ROWS].T
+    while len(starts):
+        # Rows that are known to be held say nothing of how often the signal repeats itself.
+        changes = np.r_[0, (~repeats | held[1:]).cumsum()]
+        if not (found := _are_unlikely(changes, starts, ends - starts, rate)).any():
+            break
+        for start, end in zip(starts[found].tolist(), ends[found].tolist(), strict=True):
+            # One that only flickered between two values has come to rest on one of them. Nor has a
+            # simulation frozen that has come to rest little by little.
+            before = values[max(start - rate, 0) : start]
+            has_moved = len(set(before.tolist())) > 2 and np.ptp(before) > LINE_STEPS * FINEST
+            held[start + 1 : end + 1] = has_moved
+        starts, ends = starts[~found], ends[~found]
     return held
 
 
@@ -217,16 +239,18 @@ def _ruled(values: Floats, starts: Ints, step: float, rate: int) -> Flags:
     """The sloping stretches that are too straight, or that begin at a corner, as a ramp's do."""
     at, ruled = np.arange(len(values)), np.zeros(len(values), np.bool_)
     ages = at - starts
-    ends = (np.isfinite(values) / np.maximum(ages, 1)).cumsum()
     lasts = np.flatnonzero((np.diff(starts, append=len(at)) > 0) & (ages >= rate // 2))
-    for start, last in zip(starts[lasts].tolist(), lasts.tolist(), strict=True):
-        rise, length = abs(values[last] - values[start]), last - start
-        # Only rounding blurs a corner. A simulation without noise straightens little by little.
-        blur = length * CORNER_SHARE ** (1 if step > LINE_STEPS * FINEST else 1.5)
-        is_abrupt = ages[start : start + length // 2].min() < blur if start else 2 * last > len(at)
-        least_rise = max(LINE_STEPS * step, LEAST_RISE if length < at[-1] else 0)
-        is_long = length >= rate * (LINE_S if step < FINE / 10 else STALL_S)
-        is_ramp = is_abrupt and is_long and rise >= least_rise and step <= COARSE
-        if rise > SAME and (is_ramp or _is_unlikely(ends, start, length, rate)):
-            ruled[start + 1 : last + (last == at[-1])] = True
+    firsts, lengths = starts[lasts], ages[lasts]
+    rises = abs(values[lasts] - values[firsts])
+    ends = (np.isfinite(values) / np.maximum(ages, 1)).cumsum()
+    found = _are_unlikely(ends, firsts, lengths, rate)
+    ramps = rises >= np.maximum(LINE_STEPS * step, LEAST_RISE * (lengths < at[-1]))
+    ramps &= (lengths >= rate * (LINE_S if step < FINE / 10 else STALL_S)) & (step <= COARSE)
+    # Only rounding blurs a corner. A simulation without noise straightens little by little.
+    blur = CORNER_SHARE ** (1 if step > LINE_STEPS * FINEST else 1.5)
+    for each in np.flatnonzero((found | ramps) & (rises > SAME)).tolist():
+        first, last, length = firsts[each], lasts[each], lengths[each]
+        is_sharp = ages[first : first + length // 2].min() < blur * length
+        if found[each] or (is_sharp if first else 2 * last > len(at)):
+            ruled[first + 1 : last + (last == at[-1])] = True
     return ruled

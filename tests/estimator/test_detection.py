@@ -288,3 +288,17 @@ def test_an_area_whose_places_are_full_may_have_a_swing_that_it_does_not_report(
     swings["mhz"] = swings["over_ambient"] = 10
     estimates = LocalEstimates.read([0], {0: encode_report(LocalFit("quiet", swings=swings))})
     assert [estimates.sizes_at(hz, "mw")[0] for hz in (0.8, 1.2)] == [60, mw]
+
+
+@pytest.mark.parametrize(("seed", "seconds"), [(1, 380), (4, 240), (11, 240)])
+def test_ad18_slow_wander_gives_no_warning(seed, seconds):
+    """The governors' mode has 20% damping, and only load noise drives it."""
+    rng = np.random.default_rng(seed)
+    mhz = ambient_mhz(1200, rng) + 10 * rung_by_noise_mhz(1200, 0.03, 20, rng)
+    fits = watch(mhz[:, : seconds * RATE_HZ], Monitor())
+    assert [end for end, fit in fits if any(fit.swings["kind"] > OSCILLATING)] == []
+
+
+def test_es36_a_calm_grid_in_two_decimals_has_no_swing():
+    days = (ambient_mhz(200, np.random.default_rng(seed), 1, 0.5) for seed in range(20, 23))
+    assert not any(len(fit.swings) for mhz in days for _, fit in watch(mhz.round(-1), Monitor()))

@@ -326,3 +326,22 @@ def test_a_recording_of_a_thin_source_has_its_ringdown_published(tmp_path, fill,
 def test_a_recording_of_straight_lines_gives_no_mode_that_the_grid_lacks(tmp_path):
     records = recorded(tmp_path, ringing(), lambda hz: interpolated(hz, 15))
     assert not [m for r in records for m in [*r.modes, *r.notices] if m.frequency_hz > 1]
+
+
+def test_es24_rounded_lines_between_two_values_a_second_in_50_rows_get_no_vote():
+    time_s = np.arange(1400) / 50 - 8
+    rows = np.array([np.interp(time_s, TIMES_S[::15], hz[::15]) for hz in swings({}, sensors=3)])
+    assert Monitor().observe(28, in_absolute_hz(rows.round(4), None, 50), None) is None
+
+
+def test_os1_a_simulation_without_noise_is_watched():
+    """Small steps of load move it slowly, and it is nearly at rest between them."""
+    time_s, rng = np.arange(90 * 50) / 50, np.random.default_rng(4)
+    hz = np.full(len(time_s), 50.0)
+    for at_s, size_hz in zip(rng.uniform(-30, 90, 11), rng.normal(0, 0.003, 11), strict=True):
+        since_s = (time_s - at_s).clip(0)
+        hz += size_hz * np.exp((0.25j - 0.094) * since_s).imag
+        hz += size_hz / 20 * np.exp((5.4j - 0.27) * since_s).imag
+    written = hz.astype(np.float32).astype(float).round(6)[None]
+    spans = (written[:, (end - 28) * 50 : end * 50] for end in range(28, 90, 2))
+    assert all(observed(in_absolute_hz(span, None, 50)) for span in spans)

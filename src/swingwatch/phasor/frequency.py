@@ -85,9 +85,11 @@ def resampled_hz(deviation_hz: Floats, rate: int, nominal_hz: Floats) -> Floats:
     if rate == RATE_HZ:
         return deviation_hz + nominal_hz[:, None]
     # Resampling blurs the steps and corners by which filled rows are known, so they are found here.
-    known = np.isfinite(deviation_hz) & ~made_up(deviation_hz, rate)
+    known, filled = np.isfinite(deviation_hz), made_up(deviation_hz, rate)
     whole = deviation_hz if known.all() else bridged(deviation_hz, known)
-    resampled = resample(whole if known.all() else np.where(known, whole, np.nan), rate)
+    resampled = resample(
+        np.where(filled, np.nan, deviation_hz) if filled.any() else deviation_hz, rate
+    )
     for row in np.flatnonzero(2 * np.count_nonzero(np.diff(whole), axis=1) < whole.shape[1]):
         if step_hz := steps_of(deviation_hz[row : row + 1])[0]:  # a coarse sensor stays coarse
             level_hz = whole[row, -1]

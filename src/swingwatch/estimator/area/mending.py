@@ -45,13 +45,16 @@ class Mended:
 
 def mend(samples: Floats) -> Mended:
     known = (samples > PLAUSIBLE_HZ[0]) & (samples < PLAUSIBLE_HZ[1])
-    known &= ~made_up(samples if known.all() else np.where(known, samples, np.nan), RATE_HZ)
+    filled = made_up(samples if known.all() else np.where(known, samples, np.nan), RATE_HZ)
     if not known.all():
+        samples = bridged(samples, known)
+    rates_hz = value_rates(samples, RATE_HZ)
+    if filled.any():
+        known &= ~filled
         samples = bridged(samples, known)
     deviations = samples - samples[:, -1:]
     bends, sums, largest, _ = kernels.bends(deviations)
     rough = largest > tuning.SPIKE / bends.shape[1] * sums
-    rates_hz = value_rates(deviations, RATE_HZ)
     if rough.any():
         deviations[rough] = _without_spikes(deviations[rough], bends[rough], known[rough])
         bends[rough] = bends_of(deviations[rough])

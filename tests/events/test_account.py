@@ -81,8 +81,9 @@ def test_sn6_the_source_stays_in_the_headline_with_its_age():
 
 
 def test_sn7_a_harmonic_belongs_to_its_swing():
-    shift, swing = Shift(), notice(hz=0.447, amplitude=220)
-    said = shift.windows(3, swing) + shift.windows(10, swing, notice(hz=0.894, amplitude=19))
+    shift, swing = Shift(), notice(hz=0.447, amplitude=220, amplitude_mw=277, amplitude_mvar=34)
+    harmonic = notice(hz=0.894, amplitude=19, amplitude_mw=3, amplitude_mvar=39)
+    said = shift.windows(3, swing) + shift.windows(10, swing, harmonic)
     assert said == ["raised growing emergency"] and shift.windows(1, swing) == []
     assert [each.harmonics_hz for each in events(shift)] == [[0.894]]
     assert "It has harmonics, at 0.89 Hz." in shown(shift)[0].text
@@ -97,6 +98,17 @@ def test_another_swing_at_a_harmonics_frequency_raises_its_own_alarm(other):
     shift, swing = Shift(), notice(hz=0.447, amplitude=220)
     shift.windows(10, swing)
     assert shift.windows(2, swing, other) == ["raised growing emergency"]
+
+
+def test_liars_cannot_pass_a_confirmed_swing_off_as_a_harmonic():
+    """Area 5 has a large swing, which the liar, area 0, may confirm. Areas 6 and 7 have another."""
+    told = []
+    for areas in [5], [5, 0]:
+        shift, large = Shift(), notice(hz=0.447, amplitude=220, areas=areas, confirmed=0 in areas)
+        shift.windows(10, large, hostile_budget=1)
+        other = notice(hz=0.894, amplitude=19, areas=[6, 7, *areas[1:]])
+        told += shift.windows(2, large, other, hostile_budget=1)
+    assert told == ["raised growing emergency"] * 2
 
 
 def test_sn9_a_fading_alarm_keeps_its_figures():

@@ -557,14 +557,16 @@ def test_a_faint_ambient_peak_beside_the_main_modes_is_an_event_and_no_alarm(shi
     assert (event.series, event.frequency_hz, event.damping_range_pct) == ("ambient", 0.8, (0.2, 2))
 
 
-def test_a_mode_that_was_well_damped_alarms_when_it_falls_though_others_are_louder(shift):
+def test_lt21_a_mode_that_was_well_damped_alarms_when_it_falls_though_others_are_louder(shift):
     loud = mode(0.16, 7, amplitude=1.2)
     assert shift.ambient(20, loud, mode(0.6, 8, amplitude=0.35)) == []
-    assert shift.ambient(1, loud, fallen(0.6, 0.7)) == ["raised low_damping alert"]
+    assert shift.ambient(1, loud, replace(fallen(0.6, 0.4), fell_from_pct=8)) == [
+        "raised low_damping alert"
+    ]
 
 
 @pytest.mark.parametrize(
-    ("earlier_pct", "share", "alarms"), [(8, 0.49, 0), (8, 0.51, 1), (5.2, 0.74, 0), (5.2, 0.76, 1)]
+    ("earlier_pct", "share", "alarms"), [(8, 0.74, 0), (8, 0.76, 1), (5.2, 0.74, 0), (5.2, 0.76, 1)]
 )
 def test_a_main_mode_has_a_share_of_the_loudest_modes_usual_size(shift, earlier_pct, share, alarms):
     shift.ambient(20, mode(0.16, 7, amplitude=2), mode(0.6, earlier_pct, amplitude=0.3))

@@ -1,14 +1,11 @@
 """Tests that were once loosened without being shown to be wrong, with their first inputs."""
 
 import pytest
-from support.alarms import Shift
 from support.estimates import fit_of, verdict_of
 from support.known import xfail_always
-from support.records import mode
 
 from swingwatch.estimator.model import LocalFit
 from tests.estimator.test_ranges import AREAS, HOSTILE, solve
-from tests.gateway.test_alarm_rules import fallen
 
 UNLISTED = xfail_always(reason="LT8: a rough reading is not listed unless areas see it swing")
 
@@ -28,10 +25,3 @@ def test_lt8_a_broad_local_mode_that_barely_enough_areas_see_has_a_range(witness
     listed = solve("window", {a: fit_of(votes[a : a + 1]) for a in range(AREAS)}).withheld
     assert [w.reason for w in listed] == ["too_few_witnesses"]
     assert listed[0].damping_range_pct[1] > 22
-
-
-@xfail_always(reason="LT21: a warning of a faint mode's fall raises no alarm")
-def test_lt21_a_fall_alarms_at_a_third_of_the_loudest_modes_size():
-    shift, loud = Shift(), mode(0.16, 7, amplitude=1.2)
-    assert shift.ambient(20, loud, mode(0.6, 8, amplitude=0.2)) == []
-    assert shift.ambient(2, loud, fallen(0.6, 0.4)) == ["raised low_damping alert"]

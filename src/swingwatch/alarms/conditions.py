@@ -149,11 +149,13 @@ class Conditions:
         kind = gravest(counts, WINDOWS_TO_RENAME, [*SWING_KINDS, "split"])
         said = next(said for said in bearing if kind in {each.kind for each in said})
         swings = (self._evidence.account(f.swing) for own in windows for f in own if f.swing)
-        tone = next((swing.totals for swing in swings if swing.totals.is_tone(end)), None)
+        tones = [swing for swing in swings if swing.totals.is_tone(end)]
+        tone = max(tones, key=lambda swing: swing.totals.tones[-1].end, default=None)
         if tone and kind != "growing":
             rough_hz = max((each.sighting for each in said), key=present_size).frequency_hz
-            kind, said = "forced", bearing[0]
-            seen = replace(tone.as_tone(), end=end, frequency_hz=tone.tone_hz(end) or rough_hz)
+            kind, said = "forced", [each._replace(swing=tone) for each in bearing[0]]
+            hz = tone.totals.tone_hz(end) or rough_hz
+            seen = replace(tone.totals.as_tone(), end=end, frequency_hz=hz)
         else:
             listed, said = [f.sighting for f in said], [each for each in said if each.kind == kind]
             seen = max((each.sighting for each in said), key=present_size)

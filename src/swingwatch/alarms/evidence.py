@@ -4,7 +4,6 @@ from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from copy import copy
 from itertools import islice, takewhile
-from math import inf
 from statistics import median
 from typing import NamedTuple
 
@@ -30,14 +29,12 @@ from swingwatch.events.sightings import (
 from swingwatch.events.size import Size
 from swingwatch.events.tracker import Swing
 from swingwatch.record import Claim, Mode, Record, Series, Window
-from swingwatch.swing import WELL_DAMPED_PCT, same_swing
 
 REMEMBERED_RECORDS = 1200
 MOST_REMEMBERED = 4 * REMEMBERED_RECORDS  # while so many are missed that no alarm could lapse
 RINGS_ON_S = 10  # for which a harmonic may still be reported after its swing
 UNJUDGED = "The alarm rules failed on a record. The gateway has logged why."
-# Of the loudest ambient mode's usual amplitude: for any mode, and for one that was well damped.
-MAIN_MODE_SHARE, FALLEN_MODE_SHARE = 0.75, 0.5
+MAIN_MODE_SHARE = 0.75  # of the loudest ambient mode's usual amplitude
 
 
 class Look(NamedTuple):
@@ -185,25 +182,6 @@ class Evidence:
         )
         return look._replace(findings=list(self._findings(record, confirmed, look)))
 
-    def without_harmonics(self, claim: Finding, looks: list[Look]) -> list[Look]:
-        """The windows in which that claim is not a harmonic of its own area's large swing. That
-        must have lasted long enough for the highest alarm that the area can raise. No other area
-        has a say, so liars can hide nothing in this way."""
-        area, hz = claim.sighting.areas[0], claim.sighting.place_hz
-        own = (each for look in looks for each in look.claims.of(area))
-        large = (f for f in own if hz and harmonic_order(hz, Size(0), f.sighting))
-        swings = [f for f in large if self._is_large(f.sighting)]
-        if not any(lasting_level(each, looks) == Level.ALERT for each in swings):
-            return looks
-
-        def is_harmonic(seen: Sighting) -> bool:
-            lately = (f.sighting for f in swings if 0 <= seen.end - f.sighting.end < RINGS_ON_S)
-            return any(harmonic_order(seen.frequency_hz, seen.size, each) for each in lately)
-
-        said = ((look, each.sighting) for look in looks for each in look.claims.of(area))
-        ends = {k.window.end for k, s in said if same_place(s.place_hz, hz) and not is_harmonic(s)}
-        return [look for look in looks if look.window.end in ends]
-
     def _is_large(self, seen: Sighting) -> bool:
         settings = rules.settings_at(seen.frequency_hz, self.settings)
         return seen.kind != "split" and rules.is_large(seen.size, settings)
@@ -228,7 +206,7 @@ class Evidence:
         less, unless they have other thresholds, or the finding takes two figures together."""
         seen, settings = found.sighting, self.settings
         claims, hostile = look.claims, look.hostile_budget
-        if found.holds and (others := self._unless_harmonic(seen, look)) is not None:
+        if found.holds and (others := self._unless_harmonic(found, look)) is not None:
             return rules.finding_of_witnesses(seen, others, hostile, settings)
         hz, reach_hz = seen.frequency_hz, witness_reach_hz(seen.frequency_hz)
         by_size = replace(seen, size=replace(seen.size, over_ambient=None))
@@ -243,47 +221,33 @@ class Evidence:
             return found
         return rules.finding_of_witnesses(seen, claims.witnesses_of(seen), hostile, settings)
 
-    def _unless_harmonic(self, seen: Sighting, look: Look) -> list[Claim] | None:
-        """Its witnesses for which it is no harmonic, if it lies where a large swing's would."""
-        looks = [
-            look,
-            *(k for k in self.windows_around(seen.end, WINDOW_S) if k.window != look.window),
-        ]
-        large_hz = (order * hz for each in looks for hz in each.large_hz for order in HARMONICS)
-        if seen.kind == "split" or not any(same_swing(hz, seen.frequency_hz) for hz in large_hz):
+    def _unless_harmonic(self, found: Finding, look: Look) -> Iterator[Claim] | None:
+        """Its witnesses for which it is no harmonic, if it lies near where any swing's would."""
+        seen = found.sighting
+        around = self.windows_around(seen.end, WINDOW_S)
+        looks = [look, *(each for each in around if each.window != look.window)]
+        listed = (notice.frequency_hz for each in looks for notice, _ in each.claims.listed)
+        gaps_hz = (abs(seen.frequency_hz / order - hz) / 2 for hz in listed for order in HARMONICS)
+        is_near = any(gap_hz <= witness_reach_hz(seen.frequency_hz) for gap_hz in gaps_hz)
+        if not is_near or next(look.claims.witnesses_of(seen), None) is None:
             return None
 
-        def is_own_swing(witness: Claim) -> bool:
-            own = (
-                f
-                for f in look.claims.of(witness.area)
-                if f.sighting.frequency_hz == witness.frequency_hz
-            )
-            return all(look is next(iter(self.without_harmonics(f, looks)), None) for f in own)
+        level = Level(max(found.raises - 1, Level.ADVISORY))  # which one area's word would have
 
-        witnesses = list(look.claims.witnesses_of(seen))
-        others = list(filter(is_own_swing, witnesses))
-        return others if len(others) < len(witnesses) else None
+        def is_own_swing(witness: Claim) -> bool:
+            swings = _swings_under(witness.area, witness.frequency_hz, level, looks)
+            own = replace(seen, frequency_hz=witness.frequency_hz, size=Size.of(witness))
+            return not _is_harmonic(own, swings)
+
+        return filter(is_own_swing, look.claims.witnesses_of(seen))
 
     def _is_main_mode(self, mode: Sighting, record: Record) -> bool:
         """An ordinary day holds faint, narrow peaks that come and go. A main mode is about as
-        loud as the loudest usually is. One that has usually been well damped may be fainter, and
-        of any size if it surely is not now."""
-        earlier = list(self.ambient_readings())
-        usual_mhz = median([look.loudest_mhz for look in earlier] or [0])
+        loud as the loudest usually is."""
+        usual_mhz = median([look.loudest_mhz for look in self.ambient_readings()] or [0])
         loudest_mhz = max(usual_mhz, _loudest_mhz(record))
         own = (each for each in record.modes if each.frequency_hz == mode.frequency_hz)
         mhz = max([mode.size.mhz, *(_honest_mhz(each, record.hostile_budget)[1] for each in own)])
-        well_damped = [
-            each
-            for each in (found.sighting for look in earlier for found in look.findings)
-            if same_swing(each.frequency_hz, mode.frequency_hz)
-            and (each.damping_range_pct or [0])[0] >= WELL_DAMPED_PCT
-        ]
-        if 2 * len(well_damped) > len(earlier):
-            top_pct = (mode.damping_range_pct or (0, inf))[1]
-            is_sure = mode.damping_pct is not None or top_pct < WELL_DAMPED_PCT
-            return is_sure or mhz >= FALLEN_MODE_SHARE * loudest_mhz
         is_comparable = len(record.modes) + len(record.withheld) > 1 or mode.damping_pct is not None
         return is_comparable and mhz >= MAIN_MODE_SHARE * loudest_mhz
 
@@ -302,6 +266,30 @@ def lasting_level(claim: Finding, looks: Sequence[Look], kind: str | None = None
             ends = {end for end, own in levels if own >= level and last - WINDOW_S < end <= last}
             best = max(best, level) if len(ends) >= claim.windows else best
     return min(best, claim.raises)
+
+
+def without_harmonics(claim: Finding, looks: list[Look]) -> list[Look]:
+    """The windows in which that claim is not a harmonic of a swing of its own area."""
+    area, hz = claim.sighting.areas[0], claim.sighting.place_hz
+    if hz is None or not (swings := _swings_under(area, hz, claim.raises, looks)):
+        return looks
+    said = (each.sighting for look in looks for each in look.claims.of(area))
+    ends = {s.end for s in said if same_place(s.place_hz, hz) and not _is_harmonic(s, swings)}
+    return [look for look in looks if look.window.end in ends]
+
+
+def _swings_under(area: int, hz: float, level: Level, looks: list[Look]) -> list[Sighting]:
+    """An area's claims that may have a harmonic there, if they have lasted for an alarm of that
+    level. No other area has a say, so liars can pass nothing off as a harmonic."""
+    own = (each for look in looks for each in look.claims.of(area))
+    swings = [each for each in own if harmonic_order(hz, Size(0), each.sighting)]
+    has_lasted = any(lasting_level(each, looks) >= level for each in swings)
+    return [each.sighting for each in swings] if has_lasted else []
+
+
+def _is_harmonic(seen: Sighting, swings: list[Sighting]) -> bool:
+    lately = (each for each in swings if 0 <= seen.end - each.end < RINGS_ON_S)
+    return any(harmonic_order(seen.frequency_hz, seen.size, each) for each in lately)
 
 
 def _loudest_mhz(record: Record) -> float:

@@ -15,7 +15,7 @@ from swingwatch.alarms.alarm import Alarm, AlarmEvent, Statement, ended, raised,
 from swingwatch.alarms.book import Book
 from swingwatch.alarms.conditions import statement_of
 from swingwatch.alarms.cover import Cover
-from swingwatch.alarms.evidence import Evidence, lasting_level
+from swingwatch.alarms.evidence import Evidence, lasting_level, without_harmonics
 from swingwatch.alarms.rules import (
     HOLD_S,
     LAPSE_WINDOWS,
@@ -134,7 +134,7 @@ class Minority:
                 claim = seen.claims.weighed(each, notice)
                 if claim is None or (replaced and claim in replaced.claims.of(each.area)):
                     continue
-                own = self._evidence.without_harmonics(claim, looks)
+                own = without_harmonics(claim, looks)
                 if not any(look is seen for look in own):
                     continue
                 # What had lasted before the shelving was told then, and may be why it was shelved.

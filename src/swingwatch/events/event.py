@@ -163,8 +163,11 @@ class Totals(Struct):
             return
         ((area, _),) = Counter(each.areas[0] for each in self.namings).most_common(1)
         own = [each for each in self.namings if each.areas[0] == area]
-        is_alone = all(each.source and not each.source.corroborated for each in own)
-        spans = zip(own, own[(NAMINGS_ALONE if is_alone else WINDOWS_TO_COUNT) - 1 :], strict=False)
+        backed = [each for each in own if each.source is None or each.source.corroborated]
+        spans = (
+            *zip(backed, backed[WINDOWS_TO_COUNT - 1 :], strict=False),
+            *zip(own, own[NAMINGS_ALONE - 1 :], strict=False),
+        )
         is_known = self.source is not None and self.source.areas[0] == area
         if is_known or any(last.end - first.end < WINDOW_S for first, last in spans):
             # Lines that carry much the same energy take turns, so the commonest is named.

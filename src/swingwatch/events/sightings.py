@@ -107,8 +107,9 @@ def harmonic_order(hz: float, size: Size, of: Sighting) -> int | None:
     is_multiple = order in HARMONICS and abs(hz / order - of.frequency_hz) <= HARMONIC_WITHIN_HZ
     if not is_multiple or HARMONIC_FACTOR * size.scale > of.size.scale:
         return None
-    pairs = zip(size.parts, of.size.parts, strict=True)
-    return order if all((own or 0) <= (other or 0) for own, other in pairs) else None
+    # A swing in MW has its second harmonic in Mvar, so the two count as one power.
+    own, other = (max(each.mw or 0, each.mvar or 0) for each in (size, of.size))
+    return order if own <= other else None
 
 
 def _with_harmonics(sightings: list[Sighting]) -> list[Sighting]:

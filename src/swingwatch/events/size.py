@@ -47,6 +47,10 @@ class Size(Struct, frozen=True, array_like=True):
         """Orders the readings of one swing. It is their mHz, unless the swing is in voltage."""
         return max(self.mhz, MHZ_PER_VOLTAGE_PCT * (self.voltage_pct or 0))
 
+    @property
+    def is_in_voltage(self) -> bool:
+        return self.scale > self.mhz
+
     def reaches(self, limits: "Size", factor: float = 1) -> bool:
         """Whether so many times its size reaches any one of the limits."""
         pairs = zip(self.parts, limits.parts, strict=True)

@@ -11,7 +11,7 @@ from swingwatch.events.size import QUANTITIES, Size
 from swingwatch.record import Source
 
 AREAS_NAMED = 3
-FAINTEST = 0.5, 0.5, 0.5, 0.0  # of each quantity, to be worth a word beside a swing in voltage
+FAINTEST = 0.5, 0.5, 0.0, 0.0  # of each quantity, to be worth a word beside a swing in voltage
 KIND_WORDS: dict[Kind, str] = {
     "oscillating": "Oscillation",
     "ringdown": "Ringdown",
@@ -38,8 +38,9 @@ def size_words(size: Size) -> str:
     """A swing that is mainly in voltage leads with that. Others give their Mvar only if that is
     their largest size against the default limits."""
     words = [q.words.format(part or 0) for q, part in zip(QUANTITIES, size.parts, strict=True)]
-    if size.scale > size.mhz:
-        return ", ".join(words[at] for at in (3, 2, 0, 1) if (size.parts[at] or 0) >= FAINTEST[at])
+    if size.is_in_voltage:
+        parts = ((at, size.parts[at]) for at in (3, 2, 0, 1))
+        return ", ".join(words[at] for at, own in parts if own is not None and own >= FAINTEST[at])
     is_shown = True, size.mw is not None, (size.mvar or 0) > max(size.mw or 0, 2 * size.mhz)
     return ", ".join(compress(words, is_shown))
 

@@ -41,11 +41,11 @@ def apparent_damping_pct(amplitude: Floats, frequency_hz: float) -> Floats:
         return np.asarray(100 * decay_per_s / np.hypot(decay_per_s, 2 * np.pi * frequency_hz))
 
 
-def spectrum(values: Floats) -> tuple[Floats, Floats]:
+def spectrum(values: Floats, rate: int = RATE_HZ) -> tuple[Floats, Floats]:
     """Frequencies, and the amplitude of a steady swing at each."""
     taper, padded = np.hanning(len(values)), 4 * len(values)
     amplitude = 2 * np.abs(np.fft.rfft(_detrended(values) * taper, padded)) / taper.sum()
-    return np.fft.rfftfreq(padded, 1 / RATE_HZ).astype(np.float64), amplitude
+    return np.fft.rfftfreq(padded, 1 / rate).astype(np.float64), amplitude
 
 
 def _detrended(values: Floats) -> Floats:

@@ -17,14 +17,16 @@ export const interval = ([low, high]) => `${fixed(low, 1)} to ${fixed(high, 1)}`
 export const millihertz = (value) => `${fixed(value, Math.abs(value) < 1 ? 2 : 1)} mHz`;
 export const megawatts = (value) => `${value.toFixed(value < 10 ? 1 : 0)} MW`;
 
+export const isInVoltage = (holder, prefix = "amplitude") => 20 * holder[`${prefix}_voltage_pct`] > holder[`${prefix}_mhz`];
+
 // The size of a swing, a notice or an event. It gives the same quantities as `size_words` in events/words.py.
 export function size(holder, prefix = "amplitude") {
   const [mhz, mw, mvar, pct] = ["mhz", "mw", "mvar", "voltage_pct"].map((name) => holder[`${prefix}_${name}`]);
-  const isInVoltage = 20 * pct > mhz;
-  const isShown = (value) => (isInVoltage ? value >= 0.5 : value != null);
-  const reactive = (isInVoltage ? mvar >= 0.5 : mvar > Math.max(mw, 2 * mhz)) && `${mvar.toFixed(0)} Mvar`;
+  const inVoltage = isInVoltage(holder, prefix);
+  const isShown = (value) => (inVoltage ? value >= 0.5 : value != null);
+  const reactive = (inVoltage ? mvar != null : mvar > Math.max(mw, 2 * mhz)) && `${mvar.toFixed(0)} Mvar`;
   const others = [isShown(mhz) && millihertz(mhz), isShown(mw) && megawatts(mw)];
-  return (isInVoltage ? [`${pct.toFixed(2)}% of voltage`, reactive, ...others] : [...others, reactive]).filter(Boolean).join(", ");
+  return (inVoltage ? [`${pct.toFixed(2)}% of voltage`, reactive, ...others] : [...others, reactive]).filter(Boolean).join(", ");
 }
 
 export const frequency = ({ frequency_hz: hz, image_hz: imageHz }) => hertz(hz, 2) + (imageHz == null ? "" : ` (or ${hertz(imageHz, 2)}: the samples cannot tell)`);

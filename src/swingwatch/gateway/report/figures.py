@@ -1,6 +1,7 @@
 """A report's figures, as SVG. Each is None if there is nothing to draw it from."""
 
 import io
+from collections.abc import Iterable
 
 import numpy as np
 from matplotlib.axes import Axes
@@ -9,13 +10,16 @@ from matplotlib.figure import Figure
 from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats
 from swingwatch.estimator.model import SWING_BAND_HZ
 from swingwatch.events import charts
+from swingwatch.events.size import Size
 from swingwatch.events.words import area_names, moment
 from swingwatch.gateway import signals
 from swingwatch.gateway.report.material import Material
-from swingwatch.gateway.waveforms import Waveforms
+from swingwatch.gateway.waveforms import TOPS_HZ, rate_for
 
 WIDTH_IN = 8.2
 LINES_DRAWN = 3
+FAST_SHOWN_S = 2
+TICKS_HZ = 0.02, 0.05, 0.1, 0.2, 0.5, 1, 2, 5, 10, 20, 50, 100
 SLOWLY_CHANGING = ("growing", "sustained", "forced")
 LEAST_SHARE = 0.1  # of the peak: below it, an envelope is mostly noise
 AREAS_NAMED = 16
@@ -25,51 +29,58 @@ SAMPLED_UNIT = "mHz, from raw samples in the 20 s of the peak"
 
 
 def waveform_figure(material: Material) -> bytes | None:
-    if not (areas := _usable(material.waveforms)):
+    if not (areas := _areas(material)):
         return None
-    lines = _lines(material)[:LINES_DRAWN]
+    lines, is_voltage = _lines(material)[:LINES_DRAWN], _is_in_voltage(material)
     figure = Figure((WIDTH_IN, 3.9 if lines else 2.3))
     panels = figure.subplots(2 if lines else 1, sharex=True, squeeze=False)[:, 0]
-    times_s = _times_s(material, areas[0].frequency_hz)
-    for each in areas:
-        panels[0].plot(times_s, each.frequency_hz, label=_name(material, each.area))
-    panels[0].set_ylabel("Frequency, Hz")
-    charts.make_room_for(panels[0], [x for e in areas for x in charts.extremes_of(e.frequency_hz)])
-    for name, mw in lines:
-        panels[1].plot(times_s, mw - np.nanmedian(mw), label=name)
-        panels[1].set_ylabel("MW, from the line's median")
+    times_s = _times_s(material, areas[0][1])
+    for name, values in areas:
+        panels[0].plot(times_s, values, label=name)
+    panels[0].set_ylabel("Voltage, kV" if is_voltage else "Frequency, Hz")
+    charts.make_room_for(panels[0], [x for _, values in areas for x in charts.extremes_of(values)])
+    for name, power in lines:
+        panels[1].plot(times_s, power - np.nanmedian(power), label=name)
+        panels[1].set_ylabel(f"{'Mvar' if is_voltage else 'MW'}, from the line's median")
     for axes in panels:
         _legend(axes)
     _time_axis(panels[-1], material)
+    if _rate(material) > RATE_HZ:  # so that its cycles show. The spectrogram has its whole course
+        peak_s = material.event.peak_at - material.event.start
+        panels[-1].set_xlim(peak_s - FAST_SHOWN_S, peak_s)
     return _svg(figure)
 
 
 def spectrum_figure(material: Material) -> bytes | None:
-    if not (areas := _usable(material.waveforms)):
+    if not (areas := _areas(material)):
         return None
     figure = Figure((WIDTH_IN, 2.4))
     left, right = figure.subplots(1, 2)
-    during = _during(material)
-    for each in areas:
-        if signals.has_samples(each.frequency_hz[during]):
-            hz, amplitude = signals.spectrum(1000 * each.frequency_hz[during])
-            shown = (hz >= SWING_BAND_HZ[0]) & (hz <= SWING_BAND_HZ[1])
+    during, rate = _during(material), _rate(material)
+    low_hz, high_hz = SWING_BAND_HZ[0] if rate == RATE_HZ else 1, TOPS_HZ[rate]
+    for _, values in areas:
+        if signals.has_samples(values[during]):
+            hz, amplitude = signals.spectrum(1000 * values[during], rate)
+            shown = (hz >= low_hz) & (hz <= high_hz)
             left.semilogx(hz[shown], amplitude[shown])
-    left.set_xticks(ticks := [0.02, 0.05, 0.1, 0.2, 0.5, 1, 2, 5], [f"{hz:g}" for hz in ticks])
-    left.set(xlabel="Hz", ylabel="mHz, over the event", xlim=SWING_BAND_HZ)
-    times_s = _times_s(material, areas[0].frequency_hz)
+    ticks = [hz for hz in TICKS_HZ if low_hz <= hz <= high_hz]
+    left.set_xticks(ticks, [f"{hz:g}" for hz in ticks])
+    unit = "V" if _is_in_voltage(material) else "mHz"
+    left.set(xlabel="Hz", ylabel=f"{unit}, over the event", xlim=(low_hz, high_hz))
+    name, values = areas[0]
+    times_s = _times_s(material, values)
     power, *_, image = right.specgram(
-        1000 * signals.centred(areas[0].frequency_hz),
+        1000 * signals.centred(values),
         NFFT=(length := min(16 * RATE_HZ, len(times_s) // 2)),
         noverlap=length * 7 // 8,
         pad_to=4 * length,
-        Fs=RATE_HZ,
+        Fs=rate,
         detrend="linear",
         xextent=(times_s[length // 2], times_s[-length // 2]),
     )
     image.set_clim((top_db := 10 * np.log10(power.max() + 1e-30)) - 50, top_db)
-    top_hz = np.clip(2.5 * material.event.frequency_hz, 1.0, SWING_BAND_HZ[1])
-    right.set(ylim=(0, top_hz), ylabel=f"Hz, in {_name(material, areas[0].area)}")
+    top_hz = np.clip(2.5 * material.event.frequency_hz, 1.0, high_hz)
+    right.set(ylim=(0, top_hz), ylabel=f"Hz, in {name}")
     right.set_xlabel("Seconds from the event's start")
     right.grid(False)
     return _svg(figure)
@@ -85,7 +96,8 @@ def damping_figure(material: Material) -> bytes | None:
             *np.transpose(ranges), color="C4", linewidth=3, alpha=0.4, label="Withheld: range"
         )
     # A ringdown's envelope holds its onset and the other modes, so it would mislead.
-    if material.event.kind in SLOWLY_CHANGING and (clearest := _clearest(material)):
+    is_slow = material.event.kind in SLOWLY_CHANGING and _rate(material) == RATE_HZ
+    if is_slow and (clearest := _clearest(material)):
         name, values = clearest
         amplitude = signals.envelope(values, material.event.frequency_hz)
         apparent = signals.apparent_damping_pct(amplitude, material.event.frequency_hz)
@@ -121,25 +133,42 @@ def shape_figure(material: Material) -> bytes | None:
     return _svg(figure)
 
 
-def _usable(waveforms: list[Waveforms]) -> list[Waveforms]:
-    return [each for each in waveforms if signals.has_samples(each.frequency_hz)]
+def _rate(material: Material) -> int:
+    return rate_for(material.event.frequency_hz)
+
+
+def _is_in_voltage(material: Material) -> bool:
+    return Size.of(material.event, "peak").is_in_voltage
+
+
+def _areas(material: Material) -> list[tuple[str, Floats]]:
+    """A fast swing, or one in voltage, may be in one station alone, so that stands for its area."""
+    is_voltage, drawn = _is_in_voltage(material), []
+    for each in material.waveforms:
+        own = {_name(material, each.area): each.frequency_hz}
+        if is_voltage or each.rate > RATE_HZ:
+            own = (each.stations_kv if is_voltage else each.stations_hz).kept
+        drawn += _swinging_most(own.items(), material)[:1]
+    return drawn
 
 
 def _lines(material: Material) -> list[tuple[str, Floats]]:
-    """The lines that swing most come first."""
-    hz = material.event.frequency_hz
-    lines = [
-        (name[:LONGEST_NAME], mw)
-        for each in material.waveforms
-        for name, mw in each.lines_mw.kept.items()
-        if signals.has_samples(mw)
-    ]
-    return sorted(lines, key=lambda line: -np.nan_to_num(signals.envelope(line[1], hz)).max())
+    is_voltage = _is_in_voltage(material)
+    lines = ((each.lines_mvar if is_voltage else each.lines_mw) for each in material.waveforms)
+    return _swinging_most((line for each in lines for line in each.kept.items()), material)
+
+
+def _swinging_most(
+    traces: Iterable[tuple[str, Floats]], material: Material
+) -> list[tuple[str, Floats]]:
+    hz = material.event.frequency_hz * RATE_HZ / _rate(material)  # as if at the usual rate
+    usable = [(name[:LONGEST_NAME], own) for name, own in traces if signals.has_samples(own)]
+    return sorted(usable, key=lambda each: -np.nan_to_num(signals.envelope(each[1], hz)).max())
 
 
 def _clearest(material: Material) -> tuple[str, Floats] | None:
-    areas = [(_name(material, e.area), e.frequency_hz) for e in _usable(material.waveforms)]
-    return next(iter(_lines(material) + areas), None) if material.event.frequency_hz else None
+    traces = ([] if _is_in_voltage(material) else _lines(material)) + _areas(material)
+    return next(iter(traces), None) if material.event.frequency_hz else None
 
 
 def _name(material: Material, area: int) -> str:
@@ -150,12 +179,14 @@ def _during(material: Material) -> slice:
     """The samples of the event's windows, without the end of the last, which may hold the next."""
     event = material.event
     to_s = material.to_s if event.end is None else max(event.peak_at, event.end - WINDOW_S // 4)
-    first, end = (max(0, s - material.from_s) * RATE_HZ for s in (event.start - WINDOW_S, to_s))
+    first, end = (
+        max(0, s - material.from_s) * _rate(material) for s in (event.start - WINDOW_S, to_s)
+    )
     return slice(first, end)
 
 
 def _times_s(material: Material, values: Floats) -> Floats:
-    return material.from_s - material.event.start + np.arange(len(values)) / RATE_HZ
+    return material.from_s - material.event.start + np.arange(len(values)) / _rate(material)
 
 
 def _time_axis(axes: Axes, material: Material) -> None:

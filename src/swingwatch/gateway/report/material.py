@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from swingwatch.alarms.alarm import AlarmEvent
+from swingwatch.arrays import RATE_HZ
 from swingwatch.config import GatewaySettings
 from swingwatch.events import Event
 from swingwatch.gateway.waveforms import LONGEST_SPAN_S, Waveforms, spread_over
@@ -32,13 +33,13 @@ class Material:
     made_at: float
 
 
-def span_shown(event: Event, now_s: float) -> tuple[int, int]:
+def span_shown(event: Event, now_s: float, rate: int = RATE_HZ) -> tuple[int, int]:
     """A report shows the whole event or, of a long one, the part around its peak."""
-    to_s = int(now_s) - STORED_WITHIN_S
+    to_s, longest_s = int(now_s) - STORED_WITHIN_S, LONGEST_SPAN_S * RATE_HZ // rate
     to_s = max(event.peak_at, to_s if event.end is None else min(to_s, event.end + AFTER_S))
-    around_peak_s = min(event.peak_at - LONGEST_SPAN_S // 2, to_s - LONGEST_SPAN_S)
+    around_peak_s = min(event.peak_at - longest_s // 2, to_s - longest_s)
     from_s = max(0, event.start - BEFORE_S, around_peak_s)
-    return from_s, min(to_s, from_s + LONGEST_SPAN_S)
+    return from_s, min(to_s, from_s + longest_s)
 
 
 def fitted_shape(modes: Iterable[Mode], roster: list[int]) -> dict[int, complex]:

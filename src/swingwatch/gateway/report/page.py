@@ -42,6 +42,8 @@ def page_of(material: Material) -> bytes:
             "Damping over time": figures.damping_figure(material),
             "Shape": figures.shape_figure(material),
         }
+    if event.frequency_hz > FAST_ABOVE_HZ or Size.of(event, "peak").is_in_voltage:
+        del drawn["Shape"]  # it is of the areas' median frequencies, which show only noise of these
     head = _node(
         "head",
         _node("meta", charset="utf-8"),

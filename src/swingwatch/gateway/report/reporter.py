@@ -13,7 +13,7 @@ from swingwatch.config import NodeContext
 from swingwatch.events import Event
 from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.report.material import Material, areas_of_interest, fitted_shape, span_shown
-from swingwatch.gateway.waveforms import WaveformReader
+from swingwatch.gateway.waveforms import WaveformReader, rate_for
 from swingwatch.record import Mode
 from swingwatch.swing import same_swing
 
@@ -44,7 +44,7 @@ class Reporter:
 
     async def _gather(self, event: Event, alarms: list[AlarmEvent]) -> Material:
         config, now_s = self._context.config, self._feed.clock.now_s()
-        from_s, to_s = span_shown(event, now_s)
+        from_s, to_s = span_shown(event, now_s, rate := rate_for(event.frequency_hz))
         hz, last = event.frequency_hz, min(to_s, event.end or to_s)
         modes: dict[int, Mode] = {}
         ranges_pct: dict[int, tuple[float, float]] = {}
@@ -61,7 +61,7 @@ class Reporter:
         shape, waveforms = fitted, []
         with suppress(ArchiveUnavailable):  # the page then says that it has no samples
             shape = fitted or await self._waveforms.shape(areas, hz, event.peak_at)
-            waveforms = await self._waveforms.read_all(areas[:AREAS_DRAWN], from_s, to_s)
+            waveforms = await self._waveforms.read_all(areas[:AREAS_DRAWN], from_s, to_s, rate)
         return Material(
             event=event,
             from_s=from_s,

@@ -4,16 +4,16 @@ import { millihertz } from "../words.js";
 import { showChart } from "./chart.js";
 import { RATE_HZ } from "./traces.js";
 
-const WINDOW_S = 12;
+const windowS = (rate) => (rate === RATE_HZ ? 12 : 2);
 const [COLUMNS, ROWS] = [120, 100];
 const DECADES = 2;
 const LEAST_TOP_MHZ = 10; // so that a quiet grid looks dark
 const RAMP = [[29, 33, 38], [42, 51, 61], [76, 96, 115], [147, 170, 190], [244, 247, 250]];
 
-const taper = Array.from({ length: WINDOW_S * RATE_HZ }, (_, at) => Math.sin((Math.PI * (at + 0.5)) / (WINDOW_S * RATE_HZ)) ** 2);
+const taperOf = (length) => Array.from({ length }, (_, at) => Math.sin((Math.PI * (at + 0.5)) / length) ** 2);
 
 // Tapered, less its straight line, in mHz. Null if over a tenth is missing.
-function prepared(values) {
+function prepared(values, taper) {
   const points = [...values.entries()].filter(([, value]) => value != null);
   if (points.length < 0.9 * taper.length) return null;
   const mean = (part) => points.reduce((sum, point) => sum + part(point), 0) / points.length;
@@ -23,8 +23,8 @@ function prepared(values) {
 }
 
 // Goertzel's recurrence.
-function amplitudeAt(signal, hz) {
-  const weight = 2 * Math.cos((2 * Math.PI * hz) / RATE_HZ);
+function amplitudeAt(signal, hz, rate) {
+  const weight = 2 * Math.cos((2 * Math.PI * hz) / rate);
   let last = 0;
   let before = 0;
   for (const sample of signal) {
@@ -41,16 +41,18 @@ function colourAt(share) {
   return from.map((part, at) => part + (to[at] - part) * (place % 1));
 }
 
-export function amplitudesOf(values, topHz) {
+function amplitudesOf(values, topHz, rate) {
+  const taper = taperOf(Math.min(windowS(rate) * rate, values.length));
   return Array.from({ length: COLUMNS }, (_, column) => {
     const first = Math.round((column * (values.length - taper.length)) / (COLUMNS - 1));
-    const signal = prepared(values.slice(first, first + taper.length));
-    return Array.from({ length: ROWS }, (_, row) => (signal ? amplitudeAt(signal, (topHz * (ROWS - row - 0.5)) / ROWS) : 0));
+    const signal = prepared(values.slice(first, first + taper.length), taper);
+    return Array.from({ length: ROWS }, (_, row) => (signal ? amplitudeAt(signal, (topHz * (ROWS - row - 0.5)) / ROWS, rate) : 0));
   });
 }
 
-export function showSpectrogram(figure, spanS, trace, name, topHz) {
-  const columns = trace ? amplitudesOf(trace.frequency, topHz) : [];
+// `trace` is one that showLines takes. It is in Hz, or else in kV.
+export function showSpectrogram(figure, spanS, trace, topHz, unit) {
+  const columns = trace ? amplitudesOf(trace.values, topHz, trace.rate) : [];
   const topMhz = Math.max(LEAST_TOP_MHZ, ...columns.map((column) => Math.max(...column)));
   const pixels = new ImageData(COLUMNS, ROWS);
   columns.forEach((amplitudes, column) =>
@@ -59,7 +61,8 @@ export function showSpectrogram(figure, spanS, trace, name, topHz) {
   const image = new OffscreenCanvas(COLUMNS, ROWS);
   image.getContext("2d").putImageData(pixels, 0, 0);
   const [fromS, toS] = trace?.spanS ?? spanS;
-  const paint = (pen) => pen.image(image, [fromS + WINDOW_S / 2, topHz], [toS - WINDOW_S / 2, 0]);
+  const halfS = Math.min(windowS(trace?.rate), (toS - fromS) / 2) / 2;
+  const paint = (pen) => pen.image(image, [fromS + halfS, topHz], [toS - halfS, 0]);
   showChart(figure.querySelector(".chart"), { label: "Hz", spanS, range: [0, topHz], paint });
-  patch(figure.querySelector(".legend"), trace && `Spectrogram of ${name}. White is ${millihertz(topMhz)}.`);
+  patch(figure.querySelector(".legend"), trace && `Spectrogram of ${trace.name}. White is ${unit === "Hz" ? millihertz(topMhz) : `${topMhz.toFixed(0)} V`}.`);
 }

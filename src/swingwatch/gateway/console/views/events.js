@@ -2,9 +2,10 @@
 import { attempt, download } from "../api.js";
 import { byId, classes, el, empty, factList, patch, table } from "../dom.js";
 import { showUntil } from "../panels/spans.js";
+import { RATE_HZ, topAndRate } from "../panels/traces.js";
 import { Remote } from "../remote.js";
 import { chosenIn, href, hrefWith, wholeNumber } from "../route.js";
-import { age, capital, clockTime, dateTime, evidenceOf, frequency, hertz, interval, percent, plain, size } from "../words.js";
+import { age, capital, clockTime, dateTime, evidenceOf, frequency, hertz, interval, isInVoltage, percent, plain, size } from "../words.js";
 import { alarmLogTable } from "./alarms.js";
 
 const PAGE = 50;
@@ -44,6 +45,8 @@ function eventTable({ events, next_after: next }, { roster, subject }) {
 function actions(event) {
   const path = `v1/events/${event.id}/report`;
   const save = (click) => click.detail < 2 && attempt("make the report", () => download(path, `event-${event.id}.html`));
+  const [top, rate] = topAndRate(event.frequency_hz);
+  const shown = { show: isInVoltage(event, "peak") ? "voltage" : null, ...(rate > RATE_HZ && { top, span: 4, until: event.peak_at }) };
   const span = SPANS_S.find((seconds) => seconds >= (event.end ?? Infinity) - event.start + 60) ?? SPANS_S.at(-1);
   const until = event.end && Math.min(event.end + 20, event.peak_at + span / 2);
   return el(
@@ -52,7 +55,7 @@ function actions(event) {
     el("button", { onclick: save }, "Download the report"),
     // A new tab cannot carry the token that TLS asks for.
     location.protocol === "http:" && el("a", { class: "button", href: path, target: "_blank" }, "Open the report"),
-    el("a", { class: "button", href: href("waveforms", event.source_areas[0] ?? event.areas[0], { until, span }) }, "Waveforms"),
+    el("a", { class: "button", href: href("waveforms", event.source_areas[0] ?? event.areas[0], { until, span, ...shown }) }, "Waveforms"),
     el("a", { class: "button", href: href("history", event.peak_at) }, "The peak's record"),
   );
 }

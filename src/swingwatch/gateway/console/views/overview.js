@@ -5,13 +5,14 @@ import { showAreaGrid } from "../panels/area-grid.js";
 import { cardsOf, showCards } from "../panels/cards.js";
 import { largestOf, swingsOf, swingsOfSamples } from "../panels/shape.js";
 import { showSpectrogram } from "../panels/spectrogram.js";
-import { Traces, lackOf, newestStoredS, showLines, swingingLines } from "../panels/traces.js";
+import { RATE_HZ, SHOWN, Traces, lackOf, newestStoredS, showLines, swingingLines, topAndRate, traceOf } from "../panels/traces.js";
 import { showTrend } from "../panels/trend.js";
 import { showWhere } from "../panels/where.js";
 import { Remote } from "../remote.js";
 import { href } from "../route.js";
+import { isInVoltage } from "../words.js";
 
-const LIVE_S = 90;
+const [LIVE_S, FAST_LIVE_S] = [90, 4];
 const SHAPE_EVERY_S = 10;
 const USUAL_EVERY_S = 600;
 const AREAS_KEPT_S = 20; // so that the waveforms do not change with every window
@@ -20,8 +21,10 @@ const sampled = { query: "", remote: new Remote(() => get(`v1/shape?${sampled.qu
 const baselines = new Remote();
 let followed = { areas: [], chosenAt: 0 };
 
-function sampledSwings({ id, frequency_hz: hz, source_areas: sources, areas }, { overview, roster }) {
-  if (!hz || !areas.length) return [];
+// It is of the areas' median frequencies, which show only noise of a fast swing or one in voltage.
+function sampledSwings(swing, { overview, roster }) {
+  const { id, frequency_hz: hz, source_areas: sources, areas } = swing;
+  if (!hz || !areas.length || isInVoltage(swing) || topAndRate(hz)[1] > RATE_HZ) return [];
   sampled.query = `millihertz=${Math.round(1000 * hz)}&end=${newestStoredS(overview)}&areas=${[...sources, ...areas].slice(0, 8)}`;
   const { value } = sampled.remote.at(id, Math.floor(overview.time / SHAPE_EVERY_S));
   return value ? swingsOfSamples(value, roster) : [];
@@ -56,18 +59,22 @@ function areasToFollow({ key, swing, loudest }, { overview, roster }) {
 
 function showLive(subject, page) {
   const { overview, roster } = page;
-  const spanS = [newestStoredS(overview) - LIVE_S, newestStoredS(overview)];
+  const [topHz, rate] = topAndRate(subject.hz);
+  const shown = subject.swing && isInVoltage(subject.swing) ? SHOWN.voltage : SHOWN.frequency;
+  const choice = rate === RATE_HZ && shown === SHOWN.frequency ? { stations: 0 } : { rate_hz: rate };
+  const spanS = [newestStoredS(overview) - (rate === RATE_HZ ? LIVE_S : FAST_LIVE_S), newestStoredS(overview)];
   const areas = areasToFollow(subject, page);
-  const remotes = areas.map((area, index) => traces[index].at(area, spanS, overview, { stations: 0 }));
+  const remotes = areas.map((area, index) => traces[index].at(area, spanS, overview, choice, shown));
   const read = remotes.map((remote) => remote.value).filter(Boolean);
   setText("live-lack", remotes.length ? lackOf(remotes[0]) : "");
   byId("live-link").href = href("waveforms", areas[0]);
   if (!hasChanged(byId("live-panel"), [read.length, ...read])) return;
   const flows = swingingLines(read.slice(0, 1), 2);
   if (read.length) byId("live-power").hidden = !flows.length;
-  showLines(byId("live-frequency"), "Hz", spanS, read.map((each) => ({ ...each, name: roster.name(each.area), values: each.frequency })), 0.01);
-  showLines(byId("live-power"), "MW", spanS, flows, 10);
-  showSpectrogram(byId("live-spectrogram"), spanS, read[0], roster.name(read[0]?.area), subject.hz > 1.8 ? 5 : 2);
+  const drawn = read.map((each) => traceOf(each, roster.name(each.area), shown)).filter(Boolean);
+  showLines(byId("live-frequency"), shown.units[0], spanS, drawn, 2 * shown.heights[0]);
+  showLines(byId("live-power"), shown.units[1], spanS, flows, 10);
+  showSpectrogram(byId("live-spectrogram"), spanS, drawn[0], subject.hz > 1.8 ? topHz : 2, shown.units[0]);
 }
 
 export function showOverview(page) {

@@ -3,10 +3,11 @@ import { download } from "../api.js";
 import { byId, el, hasChanged, patchWhenChanged, setText } from "../dom.js";
 import { bindExport, showExport, showPaging } from "../panels/spans.js";
 import { showSpectrogram } from "../panels/spectrogram.js";
-import { Traces, lackOf, newestStoredS, showLines, swingingLines } from "../panels/traces.js";
+import { RATE_HZ, SHOWN, Traces, lackOf, newestStoredS, showLines, swingingLines, topAndRate, traceOf } from "../panels/traces.js";
 import { chosenIn, showIn, wholeNumber } from "../route.js";
 import { LINE_COLOURS } from "../words.js";
 
+const LONGEST_S = 600;
 const GROUP = LINE_COLOURS.length;
 const SUFFIXES = { csv: "csv", comtrade: "zip", c37: "c37" };
 const traces = new Traces();
@@ -28,17 +29,17 @@ function showChoices(select, noun, names, chosen, unchosen) {
   showIn(select, chosen ? `${chosen.first}+${chosen.count}` : "");
 }
 
-function showTraces(trace, spanS, { stations, lines }) {
+function showTraces(trace, spanS, { stations, lines }, { units, heights }) {
   const flows = swingingLines(trace ? [trace] : [], GROUP);
-  const drawn = [...(trace?.stations ?? [])].map(([name, values]) => ({ name, values, spanS: trace.spanS }));
+  const drawn = [...(trace?.stations ?? [])].map(([name, values]) => ({ name, values, spanS: trace.spanS, rate: trace.rate }));
   if (trace) {
     const count = trace.stationNames.length;
     showChoices(byId("wave-stations"), "Stations", trace.stationNames, stations, count > GROUP ? `The first ${GROUP} of ${count} stations` : "All stations");
     showChoices(byId("wave-lines"), "Lines", trace.lineNames, lines, trace.lineNames.length > GROUP ? "Lines that swing most" : "All lines");
     byId("wave-power").hidden = byId("wave-lines").hidden = !trace.lineNames.length;
   }
-  showLines(byId("wave-frequency"), "Hz", spanS, drawn, 0.005);
-  showLines(byId("wave-power"), "MW, about mean", spanS, flows, 4);
+  showLines(byId("wave-frequency"), units[0], spanS, drawn, heights[0]);
+  showLines(byId("wave-power"), `${units[1]}, about mean`, spanS, flows, heights[1]);
 }
 
 export function showWaveformsView({ overview, roster, subject, options }) {
@@ -48,19 +49,20 @@ export function showWaveformsView({ overview, roster, subject, options }) {
   showIn(byId("wave-area"), area ?? "");
   byId("wave-plots").hidden = area == null;
   if (area == null) return setText("wave-lack", `The cluster has no area ${subject}. Choose one from the list.`);
-  const lengthS = Number(chosenIn(byId("wave-span"), options, "120"));
   const topHz = Number(chosenIn(byId("wave-top"), options));
+  const [[, rate], shown] = [topAndRate(topHz), SHOWN[chosenIn(byId("wave-show"), options)]];
+  const lengthS = Math.min(Number(chosenIn(byId("wave-span"), options, "120")), (LONGEST_S * RATE_HZ) / rate);
   const untilS = Math.max(lengthS, Math.min(wholeNumber(options.until) ?? Infinity, newestStoredS(overview)));
   const spanS = [untilS - lengthS, untilS];
   showPaging("wave", untilS, lengthS, overview, null);
   showExport("wave", { overview, options }, spanS);
   const [stations, lines] = [options.stations, options.lines].map(partChosen);
-  const query = { first_station: stations?.first ?? 0, stations: stations?.count ?? GROUP, ...(lines && { first_line: lines.first, lines: lines.count }) };
-  const remote = traces.at(area, spanS, overview, query);
+  const query = { rate_hz: rate, first_station: stations?.first ?? 0, stations: stations?.count ?? GROUP, ...(lines && { first_line: lines.first, lines: lines.count }) };
+  const remote = traces.at(area, spanS, overview, query, shown);
   setText("wave-lack", lackOf(remote));
   if (!hasChanged(byId("wave-plots"), [topHz, remote.value, remote.value ? 0 : untilS])) return;
-  showTraces(remote.value, spanS, { stations, lines });
-  showSpectrogram(byId("wave-spectrogram"), spanS, remote.value, roster.name(area), topHz);
+  showTraces(remote.value, spanS, { stations, lines }, shown);
+  showSpectrogram(byId("wave-spectrogram"), spanS, remote.value && traceOf(remote.value, roster.name(area), shown), topHz, shown.units[0]);
 }
 
 bindExport("wave", "export the samples", (fromS, toS) => {

@@ -16,7 +16,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from swingwatch.arrays import HEARD_FOR_S, STEP_S, WINDOW_S
-from swingwatch.events.event import Event, Tally, Totals
+from swingwatch.events.event import Event, Tally, Totals, uncertainty
 from swingwatch.events.sightings import GRAVITY, Sighting, is_blind, same_place, sightings_in
 from swingwatch.record import Record, Series
 from swingwatch.swing import same_swing
@@ -27,6 +27,7 @@ REVISABLE_S = 90  # a later revision, as of an area that was long cut off, can o
 KEPT_S = HEARD_FOR_S + 30  # after which no record of a window can come
 EARLY_WORD_S = 60  # how long before its confirmation a minority may have seen a swing
 LONGEST_BLIND_S = 600  # a steady swing that is there before and after an outage this long is one
+PLACED_S, PLACING_PCT = 14, 5.0  # a fit's frequency holds so long, if its damping is this sharp
 FRESH_DISTURBANCE = 3.0  # a dying swing that falls and then jumps by this factor is a new one
 
 
@@ -102,9 +103,15 @@ class Swing(Struct, kw_only=True, eq=False):
             self.last, self.seen_gone, self.blind_s = end, False, 0
             # It moves only with all its sightings, so that liars cannot lead it from an honest one.
             hz = max(sightings, key=lambda s: (s.listed_as == "mode", s.size.scale)).frequency_hz
-            hz = self.totals.tone_hz(end) or hz
+            hz = self.totals.tone_hz(end) or self._placed_hz(end) or hz
             if all(same_swing(hz, each.frequency_hz) for each in sightings):
                 self.frequency_hz = hz
+
+    def _placed_hz(self, end: int) -> float | None:
+        """Where a fit has lately found it. Its notices stray for some seconds after a fault."""
+        lately = (s for at in range(end, end - PLACED_S, -STEP_S) for s in self.recent.get(at, ()))
+        fits = (s for s in lately if s.listed_as != "notice" and uncertainty(s)[1] < PLACING_PCT)
+        return next((each.frequency_hz for each in fits), None)
 
     def settle(self, before: int) -> None:
         for end in [end for end in self.recent if end < before]:

@@ -9,7 +9,7 @@ from support.recordings import ringdown, save, table
 
 from swingwatch.cli.main import dispatch
 from swingwatch.errors import UserError
-from swingwatch.gateway.report.charts import extremes_of
+from swingwatch.events.charts import extremes_of
 from swingwatch.offline import analysis, windows
 from swingwatch.offline.workers import in_turn
 from swingwatch.phasor.recording import open_recording

@@ -60,7 +60,7 @@ def _told_the_order(peer: peers.Peer) -> Callable[[Case], Complexes]:
 
 
 METHODS = {
-    "analyze --pooled": lambda case: fit_pooled(case.signals_mhz).poles,
+    "analyze --pooled": lambda case: (fit := fit_pooled(case.signals_mhz)).poles[fit.has_figure],
     "blend": lambda case: fit_blend(case.signals_mhz),
     "matrix pencil": _told_the_order(_pencil),
     "PyDMD BOPDMD": _told_the_order(peers.optimised_dmd),

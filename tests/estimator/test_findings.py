@@ -196,6 +196,12 @@ def listed_beside(mode, stray):
     return sorted(round(each.frequency_hz, 2) for each in verdict.modes + verdict.withheld)
 
 
+def test_a_slow_mode_that_a_quarter_of_the_areas_keep_reading_roughly_is_listed():
+    """As after a real generator trip. Its error is large in points, but small in hertz."""
+    fits = everyone(LocalFit("quiet")) | everyone(fit_of([(0.19, 14, 3.8)]), AREAS // 4)
+    assert [w.frequency_hz for w in verdicts_of([fits] * 2, HOSTILE)[-1].withheld] == [0.19]
+
+
 def test_rough_stray_votes_beside_a_mode_get_no_range_of_their_own():
     assert listed_beside((0.5, 7, 0.3), (0.59, 8, 3)) == [0.5]
 

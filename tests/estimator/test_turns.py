@@ -6,7 +6,6 @@ import pytest
 from swingwatch.estimator.area.conditioning import condition
 from swingwatch.estimator.area.local import fit_conditioned
 from swingwatch.estimator.area.monitor import Monitor
-from swingwatch.estimator.consensus import reputation
 from swingwatch.estimator.model import AMPLITUDE_MHZ, ERROR_PCT, HZ, PHASE_RAD
 from swingwatch.estimator.turns import AHEAD_S, Turns, age_of, predicts, repeated, replay
 
@@ -122,12 +121,3 @@ def test_a_late_area_fits_only_in_its_turn_and_a_later_one_only_detects():
     fit = Monitor().observe(30, samples, None, partial(turns.fit, 30, samples, late_s=lambda: 2.0))
     assert (fit.state, len(fit.modes), age_of(fit)) == ("overloaded", 0, None)
     assert fit.swings["hz"] == pytest.approx([0.5], abs=0.03)
-
-
-def test_a_liar_cannot_escape_judgement_by_calling_every_vote_repeated():
-    stored, judged = b"", []
-    for number in range(8):
-        stored = reputation.repeats_in_a_row(stored, np.array([number % 4 > 0, True]))
-        judged.append(reputation.are_fresh(stored).tolist())
-    assert [honest for honest, _ in judged] == [True, False, False, False] * 2
-    assert [liar for _, liar in judged] == [False] * 3 + [True] * 5

@@ -1,7 +1,6 @@
 """Open bugs of detection and of the estimates, on seeded samples and on outside recordings."""
 
 from dataclasses import replace
-from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -10,7 +9,6 @@ from support.known import xfail_mostly
 from support.scenes import QUIET, records_of
 
 import swingwatch
-from bench.commands import pooled
 from bench.detection.signals import ambient_mhz, rung_by_noise_mhz, watch
 from swingwatch.arrays import RATE_HZ
 from swingwatch.cluster.description import OneServer
@@ -26,8 +24,6 @@ from swingwatch.simulator.scenario import (
     ShortCircuit,
 )
 from swingwatch.simulator.world import World
-
-FIELD_CASES = Path(__file__).parents[3] / "shared/field/cases"
 
 
 @xfail_mostly(reason="AD18: ordinary wander passes for a growing swing")
@@ -89,15 +85,6 @@ def test_ad15_the_first_window_is_not_quiet_in_a_slow_swing():
     mhz += 8 * np.sin(2 * np.pi * 0.05 * np.arange(mhz.shape[1]) / RATE_HZ)
     ((_, fit),) = watch(mhz, Monitor())
     assert len(fit.swings)
-
-
-@pytest.mark.slow
-@pytest.mark.skipif(not FIELD_CASES.is_dir(), reason="the outside recordings are absent")
-@xfail_mostly(reason="AD25: the pooled fit gives modes that the grid does not have")
-def test_ad25_the_pooled_fit_gives_no_wrong_mode_on_outside_grids():
-    score = pooled.score(pooled.METHODS["analyze --pooled"], list(pooled.cases_in(FIELD_CASES, 0)))
-    _, _, wrong, _ = score.split(" | ")
-    assert wrong.startswith("0 of"), wrong
 
 
 @pytest.mark.slow

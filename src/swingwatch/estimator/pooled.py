@@ -15,7 +15,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.polynomial.legendre import legvander
 
-from swingwatch.arrays import RATE_HZ, Complexes, Floats
+from swingwatch.arrays import RATE_HZ, Complexes, Flags, Floats
 from swingwatch.estimator.model import hz_and_pct, poles_of
 from swingwatch.estimator.tuning import pooled as tuning
 
@@ -36,6 +36,11 @@ class PooledFit:
     shapes: Complexes  # [pole, signal] at the first sample, in the signals' unit
     trend: Floats  # [signal, sample]
     modelled: Floats  # the modes, without the trend
+
+    @property
+    def has_figure(self) -> Flags:
+        """A faint mode sinks into the load noise, which then reads as its tail."""
+        return self.errors_pct < tuning.FIGURE_ERROR_PCT
 
 
 def fit_pooled(signals: Floats) -> PooledFit:

@@ -239,7 +239,6 @@ class Solve:
         return Memory(
             suspicion=standing.suspicion_by_area(suspicion, self._roster),
             history=self._survey.history,
-            repeats=self._repeats,
             strayed=count_strays(
                 self._estimates, self._roster, self._hostile, self._memory.strayed
             ),
@@ -270,11 +269,7 @@ class Solve:
         in_islands = [area for notice in self._list_splits() for area in notice.areas]
         self._judged = self._estimates.valid & ~np.isin(self._roster, in_islands)
         self._judged &= self._survey.judges_areas
-        self._repeats = standing.repeats_in_a_row(self._memory.repeats, self._estimates.repeated)
-        fresh = standing.are_fresh(self._repeats)
-        self._suspicion = standing.after_votes(
-            suspicion, self._constraints.certified, self._judged, fresh
-        )
+        self._suspicion = standing.after_votes(suspicion, self._constraints.certified, self._judged)
 
     def _open_round(self) -> None:
         if not self.done:

@@ -18,7 +18,6 @@ from swingwatch.estimator.area.estimates import worth_a_vote
 from swingwatch.estimator.area.kernels import inverse_root
 from swingwatch.estimator.area.local import SETTLED, SHORTEST, fit_conditioned, fit_window
 from swingwatch.estimator.area.prony import PronyProblem
-from swingwatch.estimator.consensus.memory import MOST_REPEATS
 from swingwatch.estimator.model import (
     AMPLITUDE_MHZ,
     DAMPING_PCT,
@@ -29,9 +28,9 @@ from swingwatch.estimator.model import (
     poles_of,
 )
 
-TURNS = MOST_REPEATS + 1  # a late area fits one window in this many
+TURNS = 4  # a late area fits one window in this many
 AHEAD_S = 0.4  # a draft leaves out the window's last samples, so it can be ready before the close
-OLDEST_FIT_S = MOST_REPEATS * STEP_S + AHEAD_S
+OLDEST_FIT_S = (TURNS - 1) * STEP_S + AHEAD_S  # that release 0.5.0 repeated
 FEWEST_AREAS = 16  # fewer can all fit after the close, with little delay
 # How late an area may begin a fit: in its turn, and out of turn, when all the others may too.
 LATEST_IN_TURN_S, LATEST_OUT_OF_TURN_S = 1.5, 1.0

@@ -63,13 +63,13 @@ def draw(
 def draw_pooled(pooled: Pooled, path: Path) -> None:
     record, fit = pooled.record, pooled.fit
     times_s, swings = np.arange(fit.trend.shape[1]) / RATE_HZ, pooled.signals_mhz - fit.trend
-    strongest = sorted(record.modes, key=lambda mode: -mode.energy_share)[:SHAPES_DRAWN]
+    strongest = sorted(record.by_frequency(), key=lambda mode: -mode.energy_share)[:SHAPES_DRAWN]
     figure = Figure((12, 9 if strongest else 6))
     figure.suptitle(f"Pooled fit of {record.sensors} sensors (uncertified)")
     heights = [2, 1] if strongest else [1]
     top, *bottom = figure.subfigures(len(heights), squeeze=False, height_ratios=heights).flat
     raw, fitted = top.subplots(2, sharex=True)
-    for row in _least_alike(fit.modelled if record.modes else swings, SIGNALS_DRAWN):
+    for row in _least_alike(fit.modelled if strongest else swings, SIGNALS_DRAWN):
         raw.plot(times_s, pooled.signals_mhz[row], label=pooled.stations[row][:24])
         _draw_against_model(fitted, times_s, swings[row], fit.modelled[row])
     raw.set_ylabel("mHz from nominal")
@@ -90,7 +90,8 @@ def _draw_shape(axes: Axes, mode: PooledMode) -> None:
             axes.annotate(name, tips[at], offset, textcoords="offset points", size=7, ha="center")
     axes.set_xticklabels([])
     low, high = mode.damping_interval_pct
-    title = f"{mode.frequency_hz:.3f} Hz {mode.damping_pct:.1f}% ({low:.1f} to {high:.1f})"
+    figure = "" if mode.damping_pct is None else f" {mode.damping_pct:.1f}%"
+    title = f"{mode.frequency_hz:.3f} Hz{figure} ({low:.1f} to {high:.1f}%)"
     axes.set_title(f"{title}\nup to {shares[0].amplitude_mhz:.1f} mHz", loc="center", fontsize=10)
 
 

@@ -5,6 +5,7 @@ import warnings
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import compress
 from typing import Literal
 
 import numpy as np
@@ -44,7 +45,7 @@ class Share(Struct):
 
 class PooledMode(Struct, kw_only=True):
     frequency_hz: float
-    damping_pct: float
+    damping_pct: float | None  # None if it is withheld
     damping_interval_pct: tuple[float, float]
     standard_error_pct: float
     amplitude_mhz: float  # of the sensors' upper quartile, as in a record
@@ -61,11 +62,16 @@ class PooledRecord(Struct, kw_only=True):
     status: Literal["estimate", "no_trustworthy_estimate"]
     reason: str | None
     modes: list[PooledMode]
-    explained_pct: float  # of the signals' energy about their trends, by these modes
+    withheld: list[PooledMode]  # too faint for more than an interval
+    explained_pct: float  # of the signals' energy about their trends, by all of these
     residual_mhz: float  # root mean square
     sensors: int
     contributing: list[int]
     silent: list[int]
+
+    def by_frequency(self) -> list[PooledMode]:
+        """Those that are withheld too."""
+        return sorted(self.modes + self.withheld, key=lambda mode: mode.frequency_hz)
 
 
 @dataclass(frozen=True)
@@ -86,7 +92,7 @@ def pool(
     if end_s is not None:
         return _fit_span(recording, roster, start_s, end_s)
     found = _fit_span(recording, roster, start_s, start_s + WINDOW_S)
-    strongest = max(found.record.modes, key=lambda mode: mode.energy_share, default=None)
+    strongest = max(found.record.by_frequency(), key=lambda mode: mode.energy_share, default=None)
     if strongest and (length_s := CYCLES // strongest.frequency_hz) > WINDOW_S:
         with suppress(UserError):  # the samples may end before that
             longer = _fit_span(recording, roster, start_s, start_s + length_s)
@@ -121,11 +127,13 @@ def _fit_span(recording: Recording, roster: Sequence[int], start_s: float, end_s
     fit = fit_pooled(signals)
     swings, residuals = signals - fit.trend, signals - fit.trend - fit.modelled
     used = {area for area, _ in sensors}
+    modes = _modes(fit, sensors)
     record = PooledRecord(
         window=Span(round(float(start_s), 3), round(float(end_s), 3)),
-        status="estimate" if len(fit.poles) else "no_trustworthy_estimate",
-        reason=None if len(fit.poles) else "too_uncertain",
-        modes=_modes(fit, sensors),
+        status="estimate" if fit.has_figure.any() else "no_trustworthy_estimate",
+        reason=None if fit.has_figure.any() else "too_uncertain",
+        modes=list(compress(modes, fit.has_figure)),
+        withheld=list(compress(modes, ~fit.has_figure)),
         explained_pct=round(100 * max(1 - float(residuals.var() / (swings.var() + 1e-18)), 0), 1),
         residual_mhz=round(float(residuals.std()), 4),
         sensors=len(sensors),
@@ -161,8 +169,8 @@ def _after_steepest_change(recording: Recording, roster: Sequence[int], until_s:
 
 def _modes(fit: PooledFit, sensors: list[tuple[int, str]]) -> list[PooledMode]:
     modes = []
-    rows = np.c_[*hz_and_pct(fit.poles), fit.errors_pct, fit.energy_shares].tolist()
-    for (hz, pct, error_pct, energy), shape in zip(rows, fit.shapes, strict=True):
+    rows = np.c_[*hz_and_pct(fit.poles), fit.errors_pct, fit.energy_shares, fit.has_figure].tolist()
+    for (hz, pct, error_pct, energy, has_figure), shape in zip(rows, fit.shapes, strict=True):
         sizes = np.abs(shape)
         phases_deg = np.degrees(np.angle(shape * shape[sizes.argmax()].conj()))
         figures = zip(sensors, sizes.round(3).tolist(), phases_deg.round(1).tolist(), strict=True)
@@ -170,7 +178,7 @@ def _modes(fit: PooledFit, sensors: list[tuple[int, str]]) -> list[PooledMode]:
         margin_pct = ERRORS_IN_INTERVAL * error_pct
         mode = PooledMode(
             frequency_hz=round(hz, 4),
-            damping_pct=round(pct, 2),
+            damping_pct=round(pct, 2) if has_figure else None,
             damping_interval_pct=(round(pct - margin_pct, 2), round(pct + margin_pct, 2)),
             standard_error_pct=round(error_pct, 3),
             amplitude_mhz=round(float(np.quantile(sizes, 0.75)), 3),

@@ -17,6 +17,7 @@ damping and its phases together rule out a tone. A swelling one may be a limit c
 is turned up slowly, so it is never given a kind.
 """
 
+from math import remainder
 from statistics import fmean, median
 from typing import Literal
 
@@ -49,6 +50,7 @@ from swingwatch.estimator.tuning.certify import (
     HASTENED,
     HASTENED_ERRORS,
     LEAST_MARGIN,
+    OWN_HZ,
     QUADRATURE_PER_ERROR,
     RAMP_POWER,
     RISEN,
@@ -70,7 +72,7 @@ def classify(
     is_rung = _is_rung(track, others, struck) and not is_over_a_tone
     rang = track.rang and not _has_risen(track)
     track = structs.replace(track, origin=_origin(track, is_rung), rang=rang)
-    kind = _kind(track)
+    kind = "forced" if _is_a_harmonic(track, others) else _kind(track)
     if kind == "forced":
         track = structs.replace(track, origin="driven")
     # A ringdown that is withheld over a tone must not become the next disturbance's tone.
@@ -116,6 +118,16 @@ def _kind(track: SwingTrack) -> Kind:
     if may_be_a_mode and _travel(best) < FAR_TRAVEL and steady_windows < STEADY_WINDOWS:
         return None
     return "forced" if is_level and not is_rough else None
+
+
+def _is_a_harmonic(track: SwingTrack, others: list[Candidate]) -> bool:
+    """It has only ever been level, at a multiple of a level swing's frequency."""
+    is_level = all(abs(each.damping_pct) < each.error_pct for each in track.readings)
+    is_sharp = track.readings[-1].error_pct <= SHARP_ERROR_PCT
+    level_hz = [c.peak.hz for c in others if abs(c.peak.median_pct) < c.error_pct < SHARP_ERROR_PCT]
+    hz = track.frequency_hz
+    is_multiple = any(hz > 1.5 * low and abs(remainder(hz, low)) < OWN_HZ for low in level_hz)
+    return is_level and is_sharp and is_multiple and track.origin != "unstable"
 
 
 def _steady_windows(track: SwingTrack) -> int:

@@ -172,7 +172,7 @@ def _is_worth_listing(
         return is_low and is_chief
     support = (len(track.readings) + 1) * len(peak.areas) / estimates.valid.sum()
     is_minor = not is_chief or candidate.objection == "too_few_witnesses"
-    return error_pct * math.sqrt(min(peak.hz, 1) / support) < VAGUEST[is_minor]
+    return error_pct * min(peak.hz, 1) / math.sqrt(support) < VAGUEST[is_minor]
 
 
 def _with_error(candidate: Candidate, error_pct: float) -> Candidate:

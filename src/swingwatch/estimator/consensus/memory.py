@@ -8,7 +8,6 @@ from msgspec import Struct, field
 from swingwatch.arrays import WINDOW_S
 
 MEMORY_FORMAT = 8
-MOST_REPEATS = 3  # windows in a row for which an honest area may repeat one fit's votes
 
 
 # What keeps a swing going, as far as its history shows. `certify/kind.py` has the transitions.
@@ -73,7 +72,6 @@ class Memory(Struct, array_like=True):
     format: int = MEMORY_FORMAT
     suspicion: dict[int, int] = {}  # by area; absent means none
     history: SwingHistory = field(default_factory=SwingHistory)
-    repeats: bytes = b""  # by row of the roster: for how many windows it has repeated its votes
     strayed: dict[int, int] = {}  # by area: the evidence that it is in an island
 
     def encode(self) -> bytes:

@@ -10,7 +10,6 @@ import numpy as np
 
 from swingwatch.arrays import Flags, Floats
 from swingwatch.estimator.certify.candidate import Candidate
-from swingwatch.estimator.consensus.memory import MOST_REPEATS
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ, model_holds
 from swingwatch.estimator.tuning.reputation import CALMS_ALL_MODES, CALMS_ONE_MODE, FREQUENCY_EXCUSE
 
@@ -28,23 +27,8 @@ def suspicion_by_area(by_row: Floats, roster: list[int]) -> dict[int, int]:
     return {roster[row]: int(by_row[row]) for row in np.flatnonzero(by_row >= 1)}
 
 
-def repeats_in_a_row(stored: bytes, repeated: Flags) -> bytes:
-    """For each area, one more than `stored` if it repeats its votes, and else zero."""
-    before = np.frombuffer(stored.ljust(len(repeated), b"\0"), np.uint8, len(repeated))
-    return np.where(repeated, before.clip(max=MOST_REPEATS) + 1, 0).astype(np.uint8).tobytes()
-
-
-def are_fresh(repeats: bytes) -> Flags:
-    """A repeated vote has been judged already. But no honest area repeats one for ever."""
-    counts = np.frombuffer(repeats, np.uint8)
-    return np.asarray((counts == 0) | (counts > MOST_REPEATS))
-
-
-def after_votes(suspicion: Floats, modes: list[Candidate], judged: Flags, fresh: Flags) -> Floats:
-    """Judges the votes on natural modes that may be published. Not seeing a mode is no fault.
-
-    Only a `fresh` vote can add to suspicion, but any can take from it.
-    """
+def after_votes(suspicion: Floats, modes: list[Candidate], judged: Flags) -> Floats:
+    """Judges the votes on natural modes that may be published. Not seeing a mode is no fault."""
     votes, total, worst = np.zeros((3, len(suspicion)))
     for mode in modes:
         if not mode.forced:
@@ -53,9 +37,7 @@ def after_votes(suspicion: Floats, modes: list[Candidate], judged: Flags, fresh:
             total[areas] += deviations
             worst[areas] = np.maximum(worst[areas], deviations)
     calms = (worst > CALMS_ONE_MODE) | (total > CALMS_ALL_MODES * np.sqrt(votes))
-    change = np.select(
-        [(votes == 0) | ~judged, ~calms, fresh], [UNJUDGED, AGREEING, CALMING], UNJUDGED
-    )
+    change = np.select([(votes == 0) | ~judged, calms], [UNJUDGED, CALMING], AGREEING)
     return np.asarray(suspicion + change).clip(0, MOST)
 
 

@@ -19,8 +19,8 @@ ROUGH_SHARE = 0.8  # of its interval: the range of a mode that is too rough to p
 MAX_ERROR_PCT = 3.0
 ROUGHEST = 1.15  # the least error, in points, of a mode at 1 Hz and 1% that every area reads
 MOST_DOUBT = 3.5  # points: about even odds of a fall, for a mode of 7% whose pole moves by 2
-# The error, in points, of a peak at 1 Hz that every area has read once; and of one that lacks a
-# quorum, or whose neighbour more areas read.
+# The error, in hundredths of a hertz, of a peak that every area has read once; and of one that
+# lacks a quorum, or whose neighbour more areas read.
 VAGUEST = (2.5, 1.5)
 
 # The rounds. Set on `bench solver`: journal/consensus-solver.md.

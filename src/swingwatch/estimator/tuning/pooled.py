@@ -11,4 +11,5 @@ COMPONENTS, TRENDS_S, PARTS = (3, 8), (5, 10), ((0, 1), (0.08, 1), (0, 0.8))
 SAME_MODE = 0.02, 3.0  # Hz and points, between two of those fits
 ERROR_FACTOR = 2.0  # load noise that rings the mode itself leaves no residual to measure
 LARGEST_ERROR_PCT = 4.0
+FIGURE_ERROR_PCT = 1.0  # a rougher mode gets only a range. The journal has why, under AD25
 LEAST_ENERGY_SHARE = 0.01

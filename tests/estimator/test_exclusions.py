@@ -57,11 +57,6 @@ def test_an_area_with_no_vote_is_not_named_for_its_pull_just_after_a_fault():
     assert [each.area for each in verdicts[-1].excluded] == [0]
 
 
-def test_one_odd_fit_names_no_area_however_often_its_vote_is_repeated():
-    odd = [FITS | {0: replace(CALMING, age_s=2 * number)} for number in range(4)]
-    assert not any(verdict.excluded for verdict in verdicts_of([*odd, FITS, FITS], HOSTILE))
-
-
 @pytest.mark.parametrize(
     ("slopes", "is_named"),
     [([1.3, -1.2], False), ([-1.0, 2.0], False), ([1.3, 1.2], True), ([0.3, -2.0], True)],

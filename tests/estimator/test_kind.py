@@ -5,7 +5,6 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from support.estimates import fit_of, verdicts_of
-from support.known import xfail_always
 from support.tracks import (
     AREAS,
     FAULT,
@@ -66,7 +65,6 @@ def test_a_tone_that_switches_on_and_rings_the_modes_is_told_by_its_phases():
     assert told(QUIET, *FAULT, *[rung(0.08, lag_rad=TRAVELLING)] * 3) == "forced"
 
 
-@xfail_always(reason="ES3: a standing harmonic that starts with a fault is published as a mode")
 def test_or_by_its_harmonics():
     square = swing(0.08, lag_rad=STANDING, beside=[OTHER_MODE, (HZ / 3, 0.0, 0.1, 30.0)])
     assert told(QUIET, *FAULT, *[square] * 3) == "forced"

@@ -32,7 +32,7 @@ from swingwatch.swing import same_swing_up_to_hz
 
 REPORT_FORMAT = 2
 STATES = ("ringdown", "quiet", "disturbance_in_progress", "too_uncertain", "overloaded")
-STIRRED, REPEATED, AFTER_ONSET = 1, 2, 4  # the bits of a report's flags
+STIRRED, AFTER_ONSET = 1, 4  # the bits of a report's flags
 # The others place the tones that sounded at the last disturbance: at each of the report's swings,
 # or at none of them.
 TONE_BITS, UNPLACED_TONE = 16 << np.arange(MAX_SWINGS), 8
@@ -120,7 +120,7 @@ def _clipped(swing: tuple[float, ...]) -> tuple[float, ...] | None:
 
 def encode_report(fit: LocalFit) -> bytes:
     """An honest report is always valid."""
-    flags = STIRRED * fit.stirred | REPEATED * fit.repeated | AFTER_ONSET * fit.after_onset
+    flags = STIRRED * fit.stirred | AFTER_ONSET * fit.after_onset
     modes, swings = np.zeros((MAX_LOCAL_MODES, COLUMNS)), np.zeros(MAX_SWINGS, SWING)
     if len(fit.modes):
         rounded = fit.modes.astype(np.float32).astype(np.float64)
@@ -190,7 +190,6 @@ class LocalEstimates:
     swings: Swings  # [area, slot]; all 0 in an unused slot
     stirred: Flags
     means_hz: Floats  # [area, stretch]; NaN if unknown
-    repeated: Flags
     unwatched: Ints  # sensors
     after_onset: Flags
     tone_bits: Ints
@@ -223,11 +222,11 @@ class LocalEstimates:
         heard = np.array([area in reports for area in roster], dtype=bool)
         states = np.where(valid, table["state"].astype(np.int64), -1)
         tone_bits = valid * (table["flags"] & (TONE_BITS.sum() | UNPLACED_TONE))
-        stirred, repeated, after_onset = (
-            valid & (table["flags"] & bit > 0) for bit in (STIRRED, REPEATED, AFTER_ONSET)
+        stirred, after_onset = (
+            valid & (table["flags"] & bit > 0) for bit in (STIRRED, AFTER_ONSET)
         )
         unwatched = valid * table["unwatched"].astype(np.int64)
-        own = states, modes, swings, stirred, means_hz, repeated, unwatched, after_onset, tone_bits
+        own = states, modes, swings, stirred, means_hz, unwatched, after_onset, tone_bits
         return cls(valid, heard & ~valid, *own, watches, clocks_hz, newest_hz)
 
     def unknown(self, hostile: int) -> int:

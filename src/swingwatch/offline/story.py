@@ -99,9 +99,9 @@ def pooled_lines(record: PooledRecord) -> list[str]:
     lines = [
         f"Pooled fit of {record.sensors} sensors, {span}. UNCERTIFIED: it trusts every sensor."
     ]
-    if not record.modes:
+    if not (modes := record.by_frequency()):
         return [*lines, "No mode stands out. Choose the span of a swing with --from and --to."]
-    lines += ["", "     Hz  damping, %        mHz  energy  shape", *map(_pooled, record.modes), ""]
+    lines += ["", "     Hz  damping, %        mHz  energy  shape", *map(_pooled, modes), ""]
     lines.append(
         f"These modes explain {record.explained_pct:.0f}% of the swing about the trend, and leave"
         f" {record.residual_mhz:.2g} mHz."
@@ -113,7 +113,8 @@ def pooled_lines(record: PooledRecord) -> list[str]:
 def _pooled(mode: PooledMode) -> str:
     largest = mode.shares[0]
     opposed = [s.station for s in mode.shares if abs(s.phase_deg) > 120]
-    damping = f"{mode.damping_pct:5.1f} ± {mode.damping_interval_pct[1] - mode.damping_pct:<5.1f}"
+    pct, (low, high) = mode.damping_pct, mode.damping_interval_pct
+    damping = f"{low:5.1f} to {high:<4.1f}" if pct is None else f"{pct:5.1f} ± {high - pct:<5.1f}"
     return (
         f"{mode.frequency_hz:7.3f}  {damping} {mode.amplitude_mhz:7.1f}  {mode.energy_share:6.0%}"
         f"  {largest.station} {f'against {opposed[0]}' if opposed else 'and the rest in step'}"

@@ -44,9 +44,7 @@ SLIDE_EVERY_S, SLIDE_LASTS_S, SLIDE_PCT_S = 30000, 600, 0.012
 FLUKE = 0.01  # the chance that a piece misleads, which bounds what one alone can show
 FIRST_SHIFT, SHIFT_A_PIECE = 0.03, 0.004  # of a frequency, in rad/s
 LEVEL_PACE, STRUCK = 0.25, 2.0  # how fast load noise is followed; a part that is so much louder
-HEALTHY_DOUBT, HEALTHY_S = 0.05, 180  # a mode was well damped: how surely, and for how long
 LEAST_SPREAD = 0.03  # of a damping's logarithm, for all that the model leaves out
-MOST_SPREAD = 0.6  # with more than that, a pair cannot say that the mode was well damped
 CURRENT_S = 60  # with no usable sample in so long, an area casts no vote
 SURPRISE_S = 36  # the model is fitted again so often while something is changing
 BREAK_GAIN, BREAK_GAIN_S = 28.0, 0.03  # that a new grid must gain, and each second over drift
@@ -58,9 +56,9 @@ BURST_CHANCE = 0.7  # that what looks like bursts is a tone's, and not the mode'
 # often lie just over 5%, so a deep fall needs less. Within the margin, no figure is published.
 WARNING_ODDS, DOUBT_MARGIN = ((5.0, 3.0), (3.7, 0.5)), -4.0
 DOUBT_SHARE = 0.65  # of its earlier damping, which its interval must reach for that
-RANK_SHARE, MARGIN_FACTORS = 0.1, (0.9, 0.9)
+RANK_SHARE, MARGIN_FACTORS = 0.1, (0.7, 0.9)
 
 # Publishing. The checks need LEAST_SPAN_S to see a drift or a tone, and twice that after a change.
 BLUNTEST_PCT, MAX_ERROR_SHARE, LEAST_SPAN_S = 40.0, 0.35, 280.0
-ERROR_FACTOR, SCATTER_SHARE = 1.1, 0.35  # so that 95% of the intervals hold
+SCATTER_SHARE = 0.5  # so that 95% of the intervals hold
 STRAY_SHARE = 1 / 16  # of the areas: honest votes that may err together with the liars

@@ -13,12 +13,13 @@ from swingwatch.estimator.area.ambient.evidence import LAGS, LOGS, Predictor
 from swingwatch.estimator.area.ambient.readings import Reading, read
 from swingwatch.estimator.area.ambient.search import MODES, find_resonances
 from swingwatch.estimator.area.ambient.stretch import Stretch
-from swingwatch.estimator.area.ambient.trace import PIECE_TICKS
+from swingwatch.estimator.area.ambient.trace import PIECE_S, PIECE_TICKS, ticks
 from swingwatch.estimator.area.ambient.tracker import Belief
 from swingwatch.estimator.area.ambient.votes import with_doubts
 from swingwatch.estimator.area.ambient.whittle import LOG_RATIO, TILT, Model
 from swingwatch.estimator.outlooks import OUTLOOK, PHASES, Outlooks
 from swingwatch.estimator.tuning import ambient as tuning
+from swingwatch.record import SAME_MODE_HZ
 from swingwatch.swing import WELL_DAMPED_PCT
 
 MAX_SUSPECTS = 2  # peaks that are searched for bursts, which is costly
@@ -69,36 +70,32 @@ def make_baseline(
     if not before and stretch.can_split(first := find_shift(pieces)):
         return since(first)
     belief = Belief.first(len(rows)).after(pieces, predictor.decays)
-    logs = np.log(100) + model.rows[rows, LOG_RATIO]
-    slopes = [
-        np.interp(*pair)
-        for pair in zip(
-            logs, [LOGS] * len(rows), np.gradient(predictor.decays, LOGS, axis=1), strict=True
-        )
-    ]
-    own_variances = 1 / (np.diag(pieces.sum(0))[1::2] * np.square(slopes))
-    variances = np.square([each.error_pct / each.pct for each in readings.values()])
+    whole, logs = list(readings.values()), np.log(100) + model.rows[rows, LOG_RATIO]
+    outlooks = _with_shapes(stretch, model, rows, newest)
+    outlooks["was_pct"] = was_pct = _earlier_pct(stretch, whole, belief, before)
     is_hidden, rivals = [False] * len(rows), dict[int, Reading]()
     for mode, (row, reading) in enumerate(readings.items()):
         hz, since_s = reading.hz + belief.shifts_hz[mode], belief.ages_s[mode]
         if belief.has_dropped[mode] and (tone := tone_since(stretch, model, row, hz, since_s)):
             is_hidden[mode], tones = tone.is_likely, tones + [tone] * tone.is_suspect
         # Bursts that are over never explain away a fall from a good damping.
-        has_fallen = belief.has_dropped[mode] and belief.was_pct[mode]
-        is_sharp = belief.is_poor[mode] and not (has_fallen or reading.is_mended or is_hidden[mode])
+        is_explained = (belief.has_dropped[mode] and was_pct[mode]) or reading.is_mended
+        is_suspect = belief.is_poor[mode] and not is_explained and not is_hidden[mode]
         if (
-            is_sharp
+            is_suspect
             and len(rivals) < MAX_SUSPECTS
             and (found := without_bursts(stretch, model, row))
         ):
             rivals[mode], tones = found[0], tones + [found[1]] * found[1].is_suspect
-    outlooks = _with_shapes(stretch, model, rows, newest)
-    if before and not belief.was_pct.all():
-        outlooks["was_pct"] = _healthy_pct(before, [each.hz for each in readings.values()])
+    slopes = np.gradient(predictor.decays, LOGS, axis=1)[
+        range(len(rows)), LOGS[:-1].searchsorted(logs)
+    ]
+    own_variances = 1 / (np.diag(pieces.sum(0))[1::2] * slopes**2)
+    variances = np.square([each.error_pct / each.pct for each in whole])
     baseline = Baseline(
         newest=newest,
         known_s=stretch.known_s,
-        readings=list(readings.values()),
+        readings=whole,
         tones=tones,
         is_hidden=is_hidden,
         rivals=rivals,
@@ -106,20 +103,33 @@ def make_baseline(
         predictor=predictor,
         belief=belief,
         level=level,
-        offsets=np.log([each.pct for each in readings.values()]) - logs,
+        offsets=np.log([each.pct for each in whole]) - logs,
         spreads=np.sqrt(np.maximum(variances - own_variances, 0) + tuning.LEAST_SPREAD**2),
     )
     return baseline, tones
 
 
-def _healthy_pct(before: Stretch, modes_hz: list[float]) -> list[float]:
-    """Each mode's damping before a break, or 0 unless the modes near it were all well damped."""
-    model = find_resonances(before.spectrum(), before.blur_per_s)
-    old = [read(model, row, before) for row in range(MODES.start, len(model.rows))]
-    old = [each for each in old if each.error_pct < tuning.MAX_ERROR_SHARE * each.pct]
-    near = [[each for each in old if abs(each.hz / hz - 1) < tuning.WAS_SHARE] for hz in modes_hz]
-    least = [min(each, key=lambda one: one.pct - one.error_pct, default=None) for each in near]
-    return [one.pct if one and one.pct - one.error_pct > WELL_DAMPED_PCT else 0 for one in least]
+def _earlier_pct(
+    stretch: Stretch, readings: list[Reading], belief: Belief, before: Stretch | None
+) -> list[float]:
+    """Each mode's damping while it was surely well damped, or 0 if it was not, or was not there.
+
+    To the tracker, a narrow peak that has newly come looks just like a mode that has fallen.
+    """
+    was_pct = [each.pct * each.is_healthy for each in readings]
+    is_changed = belief.is_poor if before else belief.has_dropped
+    unknown = np.flatnonzero(is_changed & (np.array(was_pct) == 0))
+    earlier_s = max(stretch.span_s / 2, tuning.LEAST_SPAN_S + PIECE_S)
+    earlier = before or stretch.part(slice(ticks(earlier_s)))
+    if len(unknown) and earlier.known_s >= tuning.LEAST_SPAN_S:
+        model = find_resonances(earlier.spectrum(), earlier.blur_per_s)
+        olds = [read(model, row, earlier) for row in range(MODES.start, len(model.rows))]
+        for mode in unknown:
+            hz, moved = readings[mode].hz, tuning.WAS_SHARE if before else 0
+            near = [old for old in olds if abs(old.hz - hz) < max(moved * hz, SAME_MODE_HZ)]
+            if near and not any(old.pct < WELL_DAMPED_PCT for old in near):
+                was_pct[mode] = max(old.pct * old.is_healthy for old in near)
+    return was_pct
 
 
 def _with_shapes(stretch: Stretch, model: Model, rows: list[int], newest: int) -> Outlooks:

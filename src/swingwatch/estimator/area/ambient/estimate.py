@@ -107,8 +107,6 @@ def _voting(baseline: Baseline, belief: Belief, pieces: int, part: int) -> Ambie
     outlooks = baseline.outlooks.copy()
     outlooks["low_pct"], outlooks["high_pct"], outlooks["part"] = low, high, part % (1 << 32)
     outlooks["fall_margin"] = fall_margins(chances)
-    was_pct = belief.was_pct * np.exp(baseline.offsets) * (baseline.spreads < tuning.MOST_SPREAD)
-    outlooks["was_pct"] = np.where(was_pct > 0, was_pct, outlooks["was_pct"])
     readings = [
         replace(
             whole,

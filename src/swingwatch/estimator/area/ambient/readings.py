@@ -16,6 +16,7 @@ from swingwatch.estimator.area.ambient.whittle import (
     Model,
 )
 from swingwatch.estimator.tuning import ambient as tuning
+from swingwatch.swing import WELL_DAMPED_PCT
 
 
 @dataclass(frozen=True)
@@ -27,6 +28,13 @@ class Reading:
     own_share: float  # of the area's own spectrum at the peak
     span_s: float
     is_mended: bool = False  # read after a drift was taken out, which is never exact
+
+    @property
+    def is_healthy(self) -> bool:
+        """Well damped, and known well enough to be published."""
+        is_there = self.error_pct < tuning.MAX_ERROR_SHARE * self.pct
+        is_there &= self.span_s >= tuning.LEAST_SPAN_S
+        return is_there and self.pct - self.error_pct > WELL_DAMPED_PCT
 
 
 def frequencies_hz(model: Model) -> Floats:

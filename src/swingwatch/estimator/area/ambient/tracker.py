@@ -4,7 +4,7 @@ The damping is taken to drift slowly, and now and then to jump or to slide down.
 Shiryaev's test for a change either way, and also a mean over as long a time as suits.
 """
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import cache
 
 import numpy as np
@@ -65,7 +65,6 @@ class Belief:
     ages: Floats  # [mode, state]: the seconds since the last change, times the state's chance
     shifts: Floats  # [mode, 2]: of the decay and the frequency, as the regression sees them
     shift_variances: Floats  # [mode]: of the frequency's
-    healthy: Floats  # [mode, 2]: the pieces at which it was surely well damped, and the sum of logs
     span_s: int = 0
 
     @classmethod
@@ -73,7 +72,7 @@ class Belief:
         """Every damping is as likely, since the model's reading has had its prior already."""
         chances = np.tile(np.repeat([1 / len(PCTS), 0], len(PCTS)), (modes, 1))
         zeros = np.zeros((modes, 2))
-        return cls(chances, 0 * chances, zeros, np.full(modes, tuning.FIRST_SHIFT**2), zeros)
+        return cls(chances, 0 * chances, zeros, np.full(modes, tuning.FIRST_SHIFT**2))
 
     def after(self, pieces: Floats, decays: Floats) -> "Belief":
         """`pieces` are the products of `Predictor.evidence`, and `decays` are its own too."""
@@ -86,30 +85,19 @@ class Belief:
             self.shift_variances,
         )
         owns = np.diagonal(pieces, 0, 1, 2)[:, 1:].reshape(len(pieces), -1, 2)
-        past = np.empty((len(pieces), *chances.shape))
-        for number, (piece, own) in enumerate(zip(pieces, owns, strict=True)):
+        for piece, own in zip(pieces, owns, strict=True):
             # What the other unknowns explain is taken out, so a fall does not show in a neighbour.
             pulls = (piece[0, 1:] - piece[1:, 1:] @ shifts.ravel()).reshape(-1, 2) + own * shifts
             gains = pulls[:, :1] * decays - own[:, :1] * halves
             gains = np.exp(gains - gains.max(1, keepdims=True)) + tuning.FLUKE
             chances, ages = chances @ whole * gains, (ages @ stays) * gains
             total = chances.sum(1, keepdims=True)
-            chances = past[number] = chances / total
+            chances = chances / total
             ages = ages / total + PIECE_S * chances
             variances = 1 / (1 / (variances + tuning.SHIFT_A_PIECE**2) + own[:, 1])
             turns = shifts[:, 1] + variances * (pulls[:, 1] - own[:, 1] * shifts[:, 1])
             shifts = np.array([np.vecdot(chances, decays), turns]).T
-        is_healthy = past @ np.tile(IS_POOR, 2) < tuning.HEALTHY_DOUBT
-        healthy = np.array([is_healthy, is_healthy * (past @ np.tile(LOGS, 2))]).sum(1).T
-        return replace(
-            self,
-            chances=chances,
-            ages=ages,
-            shifts=shifts,
-            shift_variances=variances,
-            healthy=self.healthy + healthy,
-            span_s=self.span_s + PIECE_S * len(pieces),
-        )
+        return Belief(chances, ages, shifts, variances, self.span_s + PIECE_S * len(pieces))
 
     @property
     def ages_s(self) -> Floats:
@@ -118,12 +106,6 @@ class Belief:
     @property
     def shifts_hz(self) -> Floats:
         return np.asarray(self.shifts[:, 1].clip(-MOST_SHIFT, MOST_SHIFT) / (2 * np.pi))
-
-    @property
-    def was_pct(self) -> Floats:
-        """[mode]: its usual damping while it was surely well damped, or 0 if it hardly ever was."""
-        count, total = self.healthy.T
-        return np.where(count * PIECE_S >= tuning.HEALTHY_S, np.exp(total / count.clip(1)), 0)
 
     @property
     def is_poor(self) -> Flags:

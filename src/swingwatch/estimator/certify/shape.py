@@ -11,7 +11,7 @@ from swingwatch.estimator.outlooks import PHASES, Outlooks
 
 SURE_PCT = 95  # the least confidence at which an area is drawn on a side
 BLURRED = 0.2  # of an area's coherence with the others, which says nothing of its side
-_PHASORS = np.r_[0, np.exp(2j * np.pi * np.arange(255) / 255)]
+_PHASORS = np.r_[0, np.exp(2j * np.pi * np.arange(255) / 255)].astype(np.complex64)
 LINEAR_UP_TO = 4  # times an amplitude that some honest area reaches
 _LINES_RAD = np.linspace(0, np.pi, 120, endpoint=False)
 _NORMALS = np.column_stack([np.cos(_LINES_RAD), -np.sin(_LINES_RAD)])
@@ -35,17 +35,16 @@ def ambient_shape(
 
     The swing that most of them follow is the reference, and each is compared with it.
     """
-    codes = outlooks["phases"]
-    swings = np.zeros((len(codes), 256), np.complex64)
-    moments = (outlooks["last_piece"][:, None] - np.arange(PHASES)[::-1]) % 256
-    np.put_along_axis(swings, moments, _PHASORS[codes], 1)
-    is_shared = np.count_nonzero(swings, axis=0) > min(hostile, len(codes) // 2)
-    swings = swings[:, is_shared] if is_shared.any() else 0 * swings[:, :1]
+    codes = np.zeros((len(outlooks), 256), np.uint8)
+    moments = outlooks["last_piece"][:, None] - np.arange(PHASES, dtype=np.uint8)[::-1]  # it wraps
+    np.put_along_axis(codes, moments, outlooks["phases"], 1)
+    is_shared = np.count_nonzero(codes, axis=0) > min(hostile, len(codes) // 2)
+    codes = codes[:, is_shared] if is_shared.any() else 0 * codes[:, :1]
+    swings, counts = _PHASORS[codes], np.count_nonzero(codes, axis=1).clip(1)
     reference = np.linalg.eigh(swings.T @ swings.conj())[1][:, -1]
-    turns = np.exp(1j * np.angle(swings @ reference.conj()))[:, None]
-    others = (swings / turns).sum(0) - swings / turns  # no area is its own witness
-    others = others / np.maximum(abs(others), 1e-6) if len(codes) > 1 else swings
-    counts = np.count_nonzero(swings, axis=1).clip(1)
+    turned = swings * np.exp(-1j * np.angle(swings @ reference.conj()))[:, None]
+    others = turned.sum(0) - turned if len(codes) > 1 else turned  # no area is its own witness
+    others *= 1 / np.maximum(abs(others), 1e-3)
     phasors = _aligned(np.vecdot(others, swings) / counts, peak, hostile)
     # A pair that blurs two modes follows each of them a little.
     errors = (abs(phasors.real) - BLURRED) * np.sqrt(2 * counts / (1.01 - abs(phasors) ** 2))

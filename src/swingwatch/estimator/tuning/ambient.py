@@ -39,7 +39,7 @@ DOUBT_FACTOR = 2.0  # on the error of a reading that was mended, or lies beside 
 # The tracker. journal/ambient-tracker.md has the trials.
 USUAL_PCT, USUAL_SPREAD, ODD_SHARE = 13.0, 0.55, 0.15  # the prior, and the share that is flat
 DRIFT_AN_HOUR = 0.15  # of a damping's logarithm
-JUMP_EVERY_S, RECOVERY_EVERY_S = 30000, 7200  # from a good damping, and from a poor one
+JUMP_EVERY_S, RECOVERY_EVERY_S = 30000, 1000  # at any time, and back up after a fall
 SLIDE_EVERY_S, SLIDE_LASTS_S, SLIDE_PCT_S = 30000, 600, 0.012
 FLUKE = 0.01  # the chance that a piece misleads, which bounds what one alone can show
 FIRST_SHIFT, SHIFT_A_PIECE = 0.03, 0.004  # of a frequency, in rad/s

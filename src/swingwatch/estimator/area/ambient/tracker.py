@@ -42,9 +42,9 @@ def _chain() -> tuple[Floats, Floats]:
     drift += np.diag(1 - drift.sum(1))
     slid = np.log(np.maximum(PCTS - tuning.SLIDE_PCT_S * PIECE_S, PCTS * 0.8))
     slide = bells(slid, np.hypot(LOG_STEP, LOGS - slid)[:, None])
-    jumps = PIECE_S / np.where(IS_POOR, tuning.RECOVERY_EVERY_S, tuning.JUMP_EVERY_S)[:, None]
+    jumps = PIECE_S / tuning.JUMP_EVERY_S
     begins, ends = PIECE_S / tuning.SLIDE_EVERY_S, PIECE_S / tuning.SLIDE_LASTS_S
-    none, after_jump = np.zeros((count, count)), jumps * _prior()[:count]
+    none, after_jump = np.zeros((count, count)), np.tile(jumps * _prior()[:count], (count, 1))
     slides = (1 - jumps - ends) * slide
     stays = np.block(
         [[(1 - jumps - begins) * drift, none], [ends * drift, slides * KEPT_IN_A_SLIDE]]
@@ -54,6 +54,7 @@ def _chain() -> tuple[Floats, Floats]:
     )
 
 
+@cache
 def _prior() -> Floats:
     usual = bells(np.log([tuning.USUAL_PCT]), tuning.USUAL_SPREAD)[0]
     return np.append((1 - tuning.ODD_SHARE) * usual + tuning.ODD_SHARE / len(PCTS), 0 * usual)
@@ -84,20 +85,25 @@ class Belief:
             self.shifts,
             self.shift_variances,
         )
+        recovers, prior = np.tile(IS_POOR, 2) * PIECE_S / tuning.RECOVERY_EVERY_S, _prior()
+        span_s = self.span_s
         owns = np.diagonal(pieces, 0, 1, 2)[:, 1:].reshape(len(pieces), -1, 2)
         for piece, own in zip(pieces, owns, strict=True):
             # What the other unknowns explain is taken out, so a fall does not show in a neighbour.
             pulls = (piece[0, 1:] - piece[1:, 1:] @ shifts.ravel()).reshape(-1, 2) + own * shifts
             gains = pulls[:, :1] * decays - own[:, :1] * halves
             gains = np.exp(gains - gains.max(1, keepdims=True)) + tuning.FLUKE
+            # A mode that has lost its damping is likelier to regain it than one that never had it.
+            is_fresh = ages.sum(1) < tuning.MOST_SHARE * span_s
+            chances = chances + np.outer(is_fresh * (chances @ recovers), prior)
             chances, ages = chances @ whole * gains, (ages @ stays) * gains
             total = chances.sum(1, keepdims=True)
             chances = chances / total
-            ages = ages / total + PIECE_S * chances
+            ages, span_s = ages / total + PIECE_S * chances, span_s + PIECE_S
             variances = 1 / (1 / (variances + tuning.SHIFT_A_PIECE**2) + own[:, 1])
             turns = shifts[:, 1] + variances * (pulls[:, 1] - own[:, 1] * shifts[:, 1])
             shifts = np.array([np.vecdot(chances, decays), turns]).T
-        return Belief(chances, ages, shifts, variances, self.span_s + PIECE_S * len(pieces))
+        return Belief(chances, ages, shifts, variances, span_s)
 
     @property
     def ages_s(self) -> Floats:

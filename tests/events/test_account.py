@@ -6,6 +6,7 @@ from support.records import mode, notice
 
 from swingwatch.config import NamedMode
 from swingwatch.events.identity import Tracks
+from swingwatch.events.words import describe_event
 from swingwatch.gateway.alarms.grid import grid_of
 from swingwatch.record import Claim, Source
 
@@ -165,6 +166,14 @@ def test_us1_us2_any_one_size_makes_a_swing_large(hz, mhz, sizes, windows, words
     (alarm,), (event,) = shift.book.active(), events(shift)
     assert words in alarm.text and alarm.raised_at == 10_000 + 2 * windows
     assert all(getattr(event, f"peak_{name}") == size for name, size in sizes.items())
+
+
+def test_a_swing_in_megawatts_alone_has_its_peak_where_they_peak():
+    shift = Shift()
+    for mw in 20, 40, 90, 30:
+        shift.windows(1, notice("sustained", 0.7, 0.0, amplitude_mw=mw, over_ambient=50))
+    (event,) = events(shift)
+    assert event.peak_at == shift.end - 2 and "peak 90 MW;" in describe_event(event, {})
 
 
 def test_one_liar_cannot_confirm_a_size_in_voltage():

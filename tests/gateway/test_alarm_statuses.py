@@ -49,6 +49,14 @@ async def test_dropped_samples_raise_one_alarm_that_each_further_area_renews(rig
     assert told == ["raised", "escalated", "updated", "cleared"]
 
 
+async def test_an_area_that_has_left_the_cluster_keeps_no_alarm_up(rig, heard):
+    heard[9] = AreaStatus(9, True, backlog=DROPPED)
+    await until(lambda: book(rig).active())
+    del heard[9]
+    rig.publish(count=61)
+    await until(lambda: not book(rig).active())
+
+
 async def test_a_liar_that_comes_and_goes_cannot_fill_the_log(rig, heard):
     for backlog in [DROPPED, Backlog()] * 5:
         heard[0].backlog = backlog

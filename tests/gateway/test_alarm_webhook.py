@@ -134,6 +134,16 @@ async def test_a_flaky_receiver_gets_every_change_once_and_in_order(rig, monkeyp
         assert [each["event"] for post in own for each in (*post["earlier"], post)] == logged
 
 
+async def test_a_backlog_that_is_too_large_for_the_receiver_comes_in_parts(rig):
+    is_up = False
+    async with receiver(rig, lambda post: 204 if is_up and not post["earlier"] else 413) as taken:
+        await rig.start(0)
+        await acknowledged_and_escalated(rig)
+        is_up = True
+        await until(lambda: not book(rig).owed)
+    assert [each["event"] for each in taken] == ["raised", "acknowledged", "escalated"]
+
+
 @pytest.mark.parametrize("status", [400, 500, None])
 async def test_an_emergency_waits_out_no_interval_of_the_events_that_fail(rig, monkeypatch, status):
     """Their intervals have grown to hours."""

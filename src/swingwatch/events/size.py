@@ -18,6 +18,7 @@ QUANTITIES = (
     Quantity("voltage_pct", "{:.2f}% of voltage"),
 )
 MHZ_PER_VOLTAGE_PCT = 20.0  # the ratio of the default noticeable sizes
+MW_PER_MHZ = 20.0  # several times what a swing has whose frequency is measured
 
 
 class Size(Struct, frozen=True, array_like=True):
@@ -44,12 +45,14 @@ class Size(Struct, frozen=True, array_like=True):
 
     @property
     def scale(self) -> float:
-        """Orders the readings of one swing. It is their mHz, unless the swing is in voltage."""
-        return max(self.mhz, MHZ_PER_VOLTAGE_PCT * (self.voltage_pct or 0))
+        """Orders the readings of one swing. It is their mHz, unless it hardly shows in those."""
+        power = max(self.mw or 0, self.mvar or 0)
+        return max(self.mhz, MHZ_PER_VOLTAGE_PCT * (self.voltage_pct or 0), power / MW_PER_MHZ)
 
     @property
     def is_in_voltage(self) -> bool:
-        return self.scale > self.mhz
+        voltage_pct, mw = self.voltage_pct or 0, self.mw or 0
+        return MHZ_PER_VOLTAGE_PCT * voltage_pct > max(self.mhz, mw / MW_PER_MHZ)
 
     def reaches(self, limits: "Size", factor: float = 1) -> bool:
         """Whether so many times its size reaches any one of the limits."""

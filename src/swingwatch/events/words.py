@@ -41,7 +41,8 @@ def size_words(size: Size) -> str:
     if size.is_in_voltage:
         parts = ((at, size.parts[at]) for at in (3, 2, 0, 1))
         return ", ".join(words[at] for at, own in parts if own is not None and own >= FAINTEST[at])
-    is_shown = True, size.mw is not None, (size.mvar or 0) > max(size.mw or 0, 2 * size.mhz)
+    is_reactive = (size.mvar or 0) > max(size.mw or 0, 2 * size.mhz)
+    is_shown = size.mhz > 0 or size.mw is None, size.mw is not None, is_reactive
     return ", ".join(compress(words, is_shown))
 
 

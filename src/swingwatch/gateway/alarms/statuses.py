@@ -62,7 +62,7 @@ class StatusAlarms:
         alarm = next((each for each in book.active() if each.kind == kind), None)
         shelved = book.shelved_at(now)
         said = {n: own for n in areas if n not in shelved and (own := CONDITIONS[kind](areas[n]))}
-        known = {area for area in alarm.areas if area not in shelved} if alarm else set()
+        known = {n for n in (alarm.areas if alarm else ()) if n in self._names and n not in shelved}
         # An area that is not heard has not said that all is well again.
         named = [
             *said,

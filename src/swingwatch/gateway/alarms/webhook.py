@@ -74,8 +74,7 @@ class Webhook:
                 await asyncio.sleep(TICK_S)
 
     def _due_posts(self) -> list[list[Delivery]]:
-        """One for each alarm: its next change or, after a failure, all that wait. Those that have
-        failed least come first."""
+        """One for each alarm. Those that have failed least come first."""
         waiting = {key: (owed.event, owed.gateway) for key, owed in self._log.book.owed.items()}
         waiting |= {event.id: (event, self._gateway) for event in self._unlogged}
         now_s, known = time.monotonic(), self._deliveries
@@ -87,7 +86,7 @@ class Webhook:
         lines: dict[str, list[Delivery]] = {}
         for each in (each for each in self._deliveries.values() if not each.is_done):
             lines.setdefault(each.event.alarm.id, []).append(each)
-        posts = (line[: MOST_IN_A_POST if line[0].failures else 1] for line in lines.values())
+        posts = (_next_post(line[:MOST_IN_A_POST]) for line in lines.values())
         due = (post for post in posts if any(each.due_s <= now_s for each in post))
         return sorted(due, key=lambda post: (post[-1].failures, not post[-1].event.alarm.confirmed))
 
@@ -120,3 +119,13 @@ class Webhook:
     def _next_note(self, book: Book) -> Delivered | None:
         done = {key for key, each in self._deliveries.items() if each.is_done}
         return next((Delivered(key) for key in book.owed if key in done), None)
+
+
+def _next_post(line: list[Delivery]) -> list[Delivery]:
+    """An alarm's next change or, after a failure, all that wait. That may be too much for the
+    receiver, so every other try is of ever fewer of the oldest."""
+    if not (failures := line[0].failures):
+        return line[:1]
+    if failures % 2 or not line[-1].failures:
+        return line
+    return line[: max(1, len(line) >> (1 + failures // 2 % MOST_IN_A_POST.bit_length()))]

@@ -17,7 +17,7 @@ export const interval = ([low, high]) => `${fixed(low, 1)} to ${fixed(high, 1)}`
 export const millihertz = (value) => `${fixed(value, Math.abs(value) < 1 ? 2 : 1)} mHz`;
 export const megawatts = (value) => `${value.toFixed(value < 10 ? 1 : 0)} MW`;
 
-export const isInVoltage = (holder, prefix = "amplitude") => 20 * holder[`${prefix}_voltage_pct`] > holder[`${prefix}_mhz`];
+export const isInVoltage = (holder, prefix = "amplitude") => 20 * holder[`${prefix}_voltage_pct`] > Math.max(holder[`${prefix}_mhz`], holder[`${prefix}_mw`] / 20);
 
 // The size of a swing, a notice or an event. It gives the same quantities as `size_words` in events/words.py.
 export function size(holder, prefix = "amplitude") {
@@ -25,7 +25,7 @@ export function size(holder, prefix = "amplitude") {
   const inVoltage = isInVoltage(holder, prefix);
   const isShown = (value) => (inVoltage ? value >= 0.5 : value != null);
   const reactive = (inVoltage ? mvar != null : mvar > Math.max(mw, 2 * mhz)) && `${mvar.toFixed(0)} Mvar`;
-  const others = [isShown(mhz) && millihertz(mhz), isShown(mw) && megawatts(mw)];
+  const others = [isShown(mhz) && (mhz > 0 || mw == null) && millihertz(mhz), isShown(mw) && megawatts(mw)];
   return (inVoltage ? [`${pct.toFixed(2)}% of voltage`, reactive, ...others] : [...others, reactive]).filter(Boolean).join(", ");
 }
 

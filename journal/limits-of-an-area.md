@@ -31,3 +31,32 @@ Only the operator knows better, so the description's `pmus` gives an area room o
 
 It is bounded by the disk. It stops at twice the reserve, since a spool that filled the disk to the reserve would keep a store on that disk from taking the very backlog.
 On a full disk it gives up only as many old bytes as it takes new ones.
+
+## Measured
+
+Single runs on two to four cores of a busy 32-core machine, with default settings. A mock concentrator sent PMUs of 12 phasors at 60 frames a second to one large area and three small ones.
+
+| PMUs in the area | Acknowledged, 0.6.0 | Now | Its cores | Its windows that were silent |
+|---|---|---|---|---|
+| 150 | 81% | 100% | 0.11 | 0 of 36 |
+| 300 | 19% | 100% | 0.17 | 0 of 25 |
+| 1,000 | 0% | 100% | 0.66 | 28 of 31 |
+
+One of two runs with 1,000 dropped a batch of 0.3 s before the measured span, and said so. I did not catch the cause. The likely one is that the shared disk stalled the spool and the stores for longer than the 8 s that an area kept in memory.
+It now keeps 60 s, and logs the reason for each drop.
+
+| Cut | 0.6.0 lost | Now lost | Spool | Empty after |
+|---|---|---|---|---|
+| 80 minutes, 4 PMUs of 6 phasors | 22 minutes | none | 41 MB | 48 s |
+| 6 hours, the same | not run | none | 184 MB | 211 s |
+| 1 hour, 30 PMUs of 12 | 18 minutes | none | 384 MB | 36 s, where it took 14 minutes |
+
+With 40 areas flooding beside 20 honest ones on four cores, samples were acknowledged after 3.47 s at p99, against 2.06 s without them.
+
+## Open ends
+
+- Catching up is bound by the count of batches, at about 50 a second, and not by the link. A store pays for each batch, so the cure is to repack a backlog into larger ones.
+- A large area without `pmus` gets 4 equal shares of the disk, which in a fleet of 40 is a tenth. `status` warns, but only the operator can mend it.
+- An area of 1,000 PMUs stores everything, but reports too late for most windows (SC3).
+- Datagrams that the kernel drops never reach the area. They show only in the stream's share of good frames.
+- The spool's names are in memory, about 600,000 for a day of 1,000 PMUs. That was not run.

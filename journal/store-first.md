@@ -35,3 +35,25 @@ hold on the acknowledged ranges. Each wait had to end in a guess, or in quaranti
 3. A raised bit can move *other* stations' blocks. One bit now makes the whole frame unconfirmed.
 4. A bit that warns a minute ahead stays up if another change is announced. A rise now dates a change for 55 s only.
 5. A repeated frame that came once before its configuration was replayed twice.
+
+With those mended, 1,000 new seeds passed. Its devices that do not count their changes never reorder stations, since nothing could show that.
+
+## Measured
+
+- On a live cluster, a station's scale changed twice under its raised bit. None of 1,830 replayed voltages was wrong. The 2 s around the second change had that station's values left out, and the other station's given. The acknowledged range had no gap.
+- Reading and packing a window of 30 sensors took about 290 µs, against 245 in 0.6.0 at best.
+- `archive` and `phasor` lost 234 lines by this change, where I aimed at 500. The decoder still needs its rules for CFG-2 and CFG-3, for stale answers and for stray stamps, and labels in files are new.
+
+## For standbys
+
+Two machines can write one area's log as it is. Stretch numbers are random, so each machine's rulings find only its own runs. A replay gives identical frames once, and prefers the surer copy, and it keeps both of two that differ.
+A batch claims only what its own machine has completed, and the stores join claims. Three things are missing: a run does not name its writer, identical frames are stored twice, and the two would share one area's room and turns.
+`restart.py` can go once a standby covers each restart.
+
+## Open ends
+
+- CL6 remains for windows that close between a change under a raised bit and the next configuration.
+- A new connection or process starts with no configuration. Frames that were unconfirmed then stay so, and stay in the windows, although the next configuration could often settle them.
+- A device that does not count its changes can hide a configuration between two that the area sees.
+- A `udp-listen` stream still leaves the windows from each break until its next configuration, although only one station may be in doubt.
+- A splitter cannot store first: frames that it never learns to divide are only in its own file. Its areas report them as dropped.

@@ -15,7 +15,7 @@ from swingwatch.archive.batch import MAX_BATCH_BYTES, DamagedBatch, contents_of,
 from swingwatch.archive.packer import Packer
 from swingwatch.archive.placement import homes
 from swingwatch.archive.reader import in_time_order
-from swingwatch.archive.spans import ALL_TIME, by_lane, merged, unmet, without
+from swingwatch.archive.spans import ALL_TIME, by_lane, joined, merged, unmet, without
 from swingwatch.archive.store.promises import Promises
 from swingwatch.config import Node
 
@@ -144,3 +144,19 @@ def test_messages_keep_the_tags_that_older_releases_know():
     assert msgspec.msgpack.decode(messages.encode(messages.PeerPoll("", 0)))[0] == "Poll"
     described = messages.Described([], [], 0, True, [])
     assert msgspec.msgpack.decode(messages.encode(described))[0] == "Description"
+
+
+@pytest.mark.parametrize("lag_s", [0, 3])
+def test_many_streams_of_mixed_rates_claim_few_lanes_and_those_join(lag_s):
+    """Each span that does not join is a row on every store, for a day."""
+    chance, packer, claims = random.Random(1), Packer(0), []
+    configs = {f"{n}": pmu.configuration(1, (25, 30, 60)[n % 3]) for n in range(30)}
+    reached_s = dict.fromkeys(configs, 0)
+    for tick in range(4, 100, 2):
+        runs = []
+        for name, config in configs.items():
+            until_s = tick - 0.2 * chance.random() - lag_s * (name == "7")
+            runs.append(run_of(reached_s[name], until_s, name, config))
+            reached_s[name] = until_s
+        claims += [claim for batch in packer.pack(runs, []) for claim in batch.claims]
+    assert len(joined(claims)) == len(by_lane(claims)) <= 8

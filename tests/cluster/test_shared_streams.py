@@ -117,6 +117,33 @@ async def test_a_splitter_keeps_the_frames_that_get_no_configuration(tmp_path):
     assert kept.read_bytes() == shared
 
 
+@pytest.mark.parametrize("why", ["undivided", "unsent"])
+async def test_an_area_hears_of_the_frames_that_its_splitter_could_not_give_it(
+    tmp_path, monkeypatch, why
+):
+    port, old = pmu.free_port(), pmu.configuration(2)
+    new, dropped = replace(old, stations=old.stations[:: -1 if why == "undivided" else 1]), []
+    config = laid_out({"transport": "udp-listen", "stations": [1, 2]}, port=port)
+    async with behind_a_splitter(tmp_path, config) as (area,):
+        area.on_dropped = dropped.extend
+        pmu.send_datagram(port, encode_configuration(old) + pmu.frames(old, 0, 1))
+        await drained(area, 30)
+        with monkeypatch.context() as patch:
+            refused = []
+            if why == "unsent":
+                patch.setattr(
+                    "swingwatch.net.links.Link.send", lambda _, sent: refused.append(sent)
+                )
+            first, later = (
+                pmu.frames(new, at, at + 1, status=0x400 * (old != new)) for at in (1, 2)
+            )
+            pmu.send_datagram(port, first)
+            await until(lambda: refused or why == "undivided")
+        pmu.send_datagram(port, encode_configuration(new) + later)
+        await until(lambda: dropped)
+    assert [round(ms / 1000 - ORIGIN_S) for span in dropped for ms in span] == [1, 2]
+
+
 async def test_each_area_gets_the_rulings_on_its_own_stations(tmp_path):
     port, old = pmu.free_port(), pmu.configuration(2, format=POLAR)
     new = replace(old, stations=(old.stations[0], replace(old.stations[1], nominal_hz=50)))

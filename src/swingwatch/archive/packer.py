@@ -34,7 +34,6 @@ class _Stream:
     gap_ms: int = 0  # where the last gap that was not bridged ended
     slack_ms: float = 0  # by which its next frame may miss `end_ms`, and still follow on
     heard_at_s: float = 0.0
-    has_lane: bool = False  # it then keeps it, so that its claims join
 
 
 @dataclass
@@ -55,6 +54,7 @@ class Packer:
         self._area, self._count, self._restart = area, streams, Restart(streams)
         self._streams: defaultdict[str, _Stream] = defaultdict(_Stream)
         self.held: list[RawRun] = []
+        self._lanes: set[str] = set()  # a stream that has had one keeps it, so that its claims join
         self._unclaimed: list[Span] = []
         self._claimed: list[Span] = [] if streams else [ALL_TIME]
         self._due_until_ms = 0  # no stream that agrees with the area's clock can be further
@@ -99,18 +99,23 @@ class Packer:
         self._claimed = merged(self._claimed + whole)[-SPANS_KEPT:]
         self._unclaimed = without(self._unclaimed, whole)[-MAX_CLAIMS:]
         claims: list[Claim] = [(AREA_LANE, *span) for span in whole]
-        shown: list[Span] = []
-        for name, spans in sorted(by_stream.items()) if whole != covered or not is_alone else []:
-            stream, spans = self._streams[name], merged(spans)
-            stream.has_lane |= bool(without(spans, shown))
-            if stream.has_lane:
-                claims += [(zlib.crc32(name.encode()) or 1, *span) for span in spans]
-                shown = merged(shown + spans)
+        if whole != covered or not is_alone or (self._lanes and len(self._streams) > 1):
+            claims += self._in_lanes(by_stream)
         spans = draft.spans + [claim[1:] for claim in claims]
         marks = [entry for entry in draft.entries if isinstance(entry, Mark)]
         rulings = [entry for entry in draft.entries if isinstance(entry, Ruling)]
         extent = min(span[0] for span in spans), max(span[1] for span in spans)
         return make_batch(self._area, *extent, claims[:MAX_CLAIMS], Contents(runs, marks, rulings))
+
+    def _in_lanes(self, by_stream: dict[str, list[Span]]) -> list[Claim]:
+        """Only as many streams need a lane as it takes to cover the batch's times."""
+        claims: list[Claim] = []
+        for name in sorted(by_stream, key=lambda name: name not in self._lanes):
+            spans = merged(by_stream[name])
+            if name in self._lanes or without(spans, merged(claim[1:] for claim in claims)):
+                self._lanes.add(name)
+                claims += [(zlib.crc32(name.encode()) or 1, *span) for span in spans]
+        return claims
 
     def _whole_until_ms(self) -> int:
         """How far every stream that is waited for has been packed."""

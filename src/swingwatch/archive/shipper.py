@@ -114,7 +114,7 @@ class Shipper:
         self._dropped: list[Span] = []  # the newest
         self._dropped_ms, self._dropped_at_s = 0, -math.inf
         if oldest := next(iter(self._spool.sizes), None):  # the last process may have told nobody
-            self._tell_dropped([s for s in self._ranges.lost if s[1] > oldest.start_ms - SLOT_MS])
+            self.tell_dropped([s for s in self._ranges.lost if s[1] > oldest.start_ms - SLOT_MS])
         self._struggling = self._stopping = False
         self._spool_work, self._due = asyncio.Event(), asyncio.Event()
 
@@ -491,9 +491,9 @@ class Shipper:
             self._ranges.forget(name, [(name.start_ms, name.end_ms)])
         if spans := merged((name.start_ms, name.end_ms) for name in names):
             log.error("samples were dropped, as %s: %s", why, spans_text(in_seconds(spans)))
-            self._tell_dropped(spans)
+            self.tell_dropped(spans)
 
-    def _tell_dropped(self, spans: list[Span]) -> None:
+    def tell_dropped(self, spans: list[Span]) -> None:
         if spans:
             self._dropped_ms += sum(end - start for start, end in without(spans, self._dropped))
             self._dropped = merged(self._dropped + spans)[-SPANS_TOLD:]

@@ -63,6 +63,7 @@ class AreaSamples:
         self.reader, self.shipper = AreaStreams(context), Shipper(context)
         self._buffer = SampleBuffer(keep_s=REVISABLE_S + FIT_SPAN_S + OLDEST_FIT_S)
         self.reader.on_full = self.shipper.ship_early
+        self.reader.on_dropped = self.shipper.tell_dropped
         self._configured = {line.terminal for line in context.node.lines}
         trace, levels = context.data_dir / "ambient.trace", context.data_dir / "ambient.levels"
         unshipped = context.data_dir / "unshipped"

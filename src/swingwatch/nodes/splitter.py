@@ -15,6 +15,9 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from swingwatch.archive.backlog import SPANS_TOLD
+from swingwatch.archive.packer import filed_spans
+from swingwatch.archive.spans import Span, merged
 from swingwatch.config import NodeContext
 from swingwatch.net.links import Limits, Link, keep_linked, serve
 from swingwatch.nodes.splitter_unread import UnreadFile
@@ -40,6 +43,7 @@ class Share(Struct, array_like=True):
     runs: list[RawRun]
     rulings: list[Ruling]
     problems: list[str]
+    dropped: list[Span] = []  # of frames that the splitter had for the area, and could not give
 
 
 class Splitter:
@@ -63,6 +67,9 @@ class Splitter:
                     self._areas.add(area)
                     link = StreamLink(stream, self._ports, partial(self._lacks_names, stream.name))
                     self._sources.setdefault(stream.name, link)
+        self._dropped: dict[str, list[Span]] = defaultdict(
+            list
+        )  # which each area is yet to hear of
         self._newest: dict[str, Allotment] = {}
 
     async def run(self) -> None:
@@ -95,7 +102,10 @@ class Splitter:
         self._unread.add(b"".join(run.frames for run in runs if run.is_unreadable))
         runs = [replace(run, arrival_s=time.monotonic()) for run in runs]
         earlier = [run for run in source.waiting.runs if not run.is_unreadable] if rulings else []
-        readable = source.waiting.add(runs, rulings).readable
+        readable, _, settled = source.waiting.add(runs, rulings)
+        if undivided := [run for run in settled if run.is_unreadable]:
+            for area in self._areas & self._wanted[source.name].keys():
+                self._note_dropped(area, undivided)
         given = {run.stretch: run.configuration for run in earlier + readable}
         shares = defaultdict[str, Share](lambda: Share(source.name, [], [], []))
         for run in readable:
@@ -130,8 +140,17 @@ class Splitter:
         if link := self._links.get(area):
             told = self._told[area]
             is_due = share.runs or share.rulings or share.problems != told.get(share.stream)
-            if is_due and link.send(msgspec.msgpack.encode(share)):
-                told[share.stream] = share.problems
+            if not (is_due or self._dropped[area]):
+                return
+            if link.send(msgspec.msgpack.encode(replace(share, dropped=self._dropped[area]))):
+                told[share.stream], self._dropped[area] = share.problems, []
+            else:
+                self._note_dropped(area, share.runs)
+
+    def _note_dropped(self, area: str, runs: list[RawRun]) -> None:
+        """Runs are a frame's interval apart, so each span is stretched to meet the next."""
+        spans = [(start, end + 100) for start, end in filed_spans(runs)]
+        self._dropped[area] = merged(self._dropped[area] + spans)[-SPANS_TOLD:]
 
     def link_up(self, link: Link) -> None:
         self._links[link.peer], self._told[link.peer] = link, {}
@@ -157,6 +176,7 @@ class AreaStreams(StreamReader):
         relayed = relayed_streams(config.with_role("area")) if splitters else {}
         super().__init__(context.node.streams, {s.name for s in relayed.get(context.node.name, [])})
         self.on_full: Callable[[], object] = lambda: None  # it should `take` what has come
+        self.on_dropped: Callable[[list[Span]], object] = len
         self._context, self._splitters = context, splitters if self.shared else []
         self._note_absence()
 
@@ -171,6 +191,7 @@ class AreaStreams(StreamReader):
 
     def received(self, link: Link, payload: bytes) -> None:
         share = msgspec.msgpack.decode(payload, type=Share)
+        self.on_dropped(share.dropped)
         if inbox := self.shared.get(share.stream):  # the two may differ while bundles are changed
             inbox.said = share.problems
             inbox.keep(share.runs, share.rulings)

@@ -43,6 +43,38 @@ def test_os4_phasors_give_their_power(headings):
     np.testing.assert_allclose(mw, [ASH["mw"]], atol=0.5)
 
 
+@pytest.mark.parametrize(
+    "phasors",
+    [
+        "VA:va VB:vb VC:vc VP:va IA:ia IB:ib IC:ic IP:ia",
+        "V+:va V-:v- I+:ia I-:i-",
+        "V1:va Line_I:ia 3I0:i-",
+        "VAN:va VBN:vb VCN:vc IA:ia IB:ib IC:ic",
+        "V_1:va V_2:vb V_3:vc I_4:ia I_5:ib I_6:ic",
+        "V500:va I500:ia",
+        "VPHASOR:va IPHASOR:ia",
+        "Voltage_A:va Voltage_B:vb Voltage_C:vc Current_A:ia Current_B:ib Current_C:ic",
+    ],
+)
+def test_a_line_gives_its_power_once_whatever_else_is_measured(phasors):
+    columns = {"time": T, "Ash F": ASH["f"]}
+    for name, (kind, phase) in (phasor.split(":") for phasor in phasors.split()):
+        share, turn = {"a": (1, 0), "b": (1, -120), "c": (1, 120), "-": (0.01, 40)}[phase]
+        columns[f"Ash {name} Mag"] = share * ASH[f"{kind}m"]
+        columns[f"Ash {name} Ang"] = ASH[f"{kind}a"] + turn
+    np.testing.assert_allclose(read(columns).terminals(0, 0, 60).mw, [ASH["mw"]], atol=0.5)
+
+
+def test_os3_a_magnitude_that_may_be_a_current_needs_the_map():
+    halves = {"L1MAG": "vm", "L1ANG": "va", "C1MAG": "im", "C1ANG": "ia"}
+    with pytest.raises(UserError, match=r"C1MAG.*a voltage or a current"):
+        read({"time": T} | {name: ASH[own] for name, own in halves.items()}, unit="deg")
+
+
+def test_a_small_value_in_hz_beside_its_stations_frequency_is_no_station():
+    assert read({"time": T, "Ash F": HZ[0], "Ash Slip (Hz)": HZ[1] - 60}).area_names == {0: "Ash"}
+
+
 def test_os4_phasors_in_comtrade_give_their_power(tmp_path):
     names = {"FREQ": "f", "Va MAG RMS": "vm", "Va Phi": "va", "Ia MAG RMS": "im", "Ia Phi": "ia"}
     units = ["Hz", "V", "DEG", "A", "DEG"]

@@ -15,7 +15,7 @@ from swingwatch.phasor.signal_map import Signal
 
 _MARKS = {
     Component.ZERO: "0 N ZERO ZER ZS ZSEQ",  # a neutral carries the zero sequence
-    Component.POSITIVE: "1 + POS POSITIVE PS PSEQ PLUS",
+    Component.POSITIVE: "1 + P POS POSITIVE PS PSEQ PLUS",
     Component.NEGATIVE: "2 - NEG NEGATIVE NS NSEQ MINUS",
     Component.PHASE_A: "A R L1 PHA",
     Component.PHASE_B: "B S Y L2 PHB",
@@ -25,7 +25,9 @@ _COMPONENTS = {mark: component for component, own in _MARKS.items() for mark in 
 _ANY = "|".join(map(re.escape, sorted(_COMPONENTS, key=len, reverse=True)))
 _MARK = re.compile(rf"(?<=[VUI])(?=({_ANY})(?!(?<=\d)\d))|(?<![A-Z\d])(?=({_ANY})(?![A-Z\d]))")
 _SPELLED = re.compile(r"(POS|NEG|ZERO)(?:ITIVE|ATIVE)?[ _.-]*SEQ(?:UENCE)?|(PH)ASE[ _.-]*([ABC])\b")
-_SURE = re.compile(r"(?<![A-Z\d])(?:(NEG|ZERO|PHB|PHC)|[VI]([BC])1?)(?![A-Z\d])")  # even alone
+_SURE = re.compile(
+    r"(?<![A-Z\d])(?:3?I(0)|[VI]([BC])1?|(NEG|ZERO|PH[BC]))(?![A-Z\d])"
+)  # even alone
 _BETWEEN_PHASES = re.compile(
     r"(?<![A-Z\d])(?:(?:[VU]|VOLTAGE|PHASE)[ _]?(?:AB|BC|CA|RS|RY|YB|L-?L|L[123][-_]?L?[123])"
     r"|U(?:12|23|31)|(?:LINE|PHASE)[ -]TO[ -](?:LINE|PHASE))(?![A-Z\d])"
@@ -174,7 +176,9 @@ def _kinds(phasors: tuple[Phasor, ...], of_lines: bool = False) -> tuple[_Kind, 
     kinds, between = [], set()
     for at, phasor in enumerate(phasors):
         sure = _SURE.search(name := _plain(phasor.name))
-        kinds.append(_Kind(_COMPONENTS[sure[1] or sure[2]], (name, "")) if sure else _Kind(None))
+        kinds.append(
+            _Kind(_COMPONENTS["".join(sure.groups(""))], (name, "")) if sure else _Kind(None)
+        )
         if not phasor.is_current and _BETWEEN_PHASES.search(name):
             between.add(at)
         for match in _MARK.finditer(name) if at not in between else ():

@@ -177,6 +177,12 @@ def _stations(
         owners = (c.signal.station for c in phasors if c.quantity in kinds)
         owners = (owner for owner in owners if owner not in lines)
         known = known or {(bus := _without_phase(owner)): bus for owner in owners}
+    if not frequencies:  # a micro-PMU's currents are C1 to C3, beside its voltages L1 to L3
+        known = {
+            k: k
+            for k in known
+            if not (k[-2:] in ("C1", "C2", "C3") and k[:-2].strip(" _.:/-") in known)
+        }
     homes = {"", *known, *(c.label.station for c in frequencies)}
     stations: dict[str, list[Column]] = {own or stand_in: [] for own in known.values()}
     for column in [*frequencies, *phasors]:
@@ -197,7 +203,7 @@ def _local_name(column: Column, station: str) -> str:
 
 
 def _without_phase(owner: str) -> str:
-    words = r"(?i)[ _.:-]*(?:\bL[123]|phase[ _.-]*[abc]|(?:pos|neg|zero)\w*[ _.-]*seq\w*)$"
+    words = r"(?i)[ _.:/-]*(?:(?<![a-z])L[123]|phase[ _.-]*[abc]|(?:pos|neg|zero)\w*[ _.-]*seq\w*)$"
     return re.sub(words, "", owner)
 
 

@@ -12,7 +12,6 @@ import pandas as pd
 from swingwatch.arrays import Flags, Floats, Ints
 from swingwatch.phasor.readers.labels import MAINS
 from swingwatch.phasor.readers.source import Hints, block_rows
-from swingwatch.phasor.readers.stamps import numbers
 from swingwatch.phasor.readers.survey import Column
 from swingwatch.phasor.readers.timeline import Series
 from swingwatch.phasor.signal_map import UNCLEAR
@@ -33,6 +32,7 @@ _STATUS = re.compile(r"(?i)(?<!quality.)(?:stat(?:us)?|flags?|word|(?<![a-z])sf?
 _SAYS_BAD = re.compile(r"(?i)(?:invalid|questionable|not[ _]?(?:good|valid))$")
 _SAYS_GOOD = re.compile(r"(?i)(?<!data)(?<!data[ _.-])(?:good|valid)$")  # C37.118's own is 0 if so
 _HEX = re.compile(r"0x([0-9a-f]{1,8})|((?=.*\d)(?=.*[a-f])[0-9a-f]{1,8}|f{4,8})")
+_NUMBER = re.compile(r"[-+]?\d{1,12}(?:[.,]\d+)?(?:e[-+]\d\d?)?", re.ASCII)
 _THOUSANDS = re.compile(r"-?\d\d?[.,\s'\N{RIGHT SINGLE QUOTATION MARK}]\d{3}")
 
 
@@ -40,22 +40,23 @@ def flag_values(cells: pd.Series, heading: str, good: str) -> Floats:
     """`good` is the map's cell, which may list words."""
     places, distinct = pd.factorize(cells.to_numpy(object))
     words = [unicodedata.normalize("NFKC", str(cell)).strip().lower() for cell in distinct]
-    values = numbers(pd.Series([*words, ""], dtype=object))
     has_no_decimals = any(map(str.isdigit, words))
-    for at, word in enumerate(words):
+
+    def value_of(word: str) -> float:
         if _THOUSANDS.fullmatch(word) and (has_no_decimals or not word.endswith("000")):
-            values[at] = int(word[:-4] + word[-3:])
-        elif match := _HEX.fullmatch(word):
-            values[at] = IN_HEX + int(match[1] or match[2], 16)
-        elif not np.isnan(values[at]) or f" {word} " in f" {good.lower()} ":
-            continue
-        elif word in _TRUTHS and re.search("(?i)flags?$", heading):  # raised for good or for bad
-            values[at] = _TRUTHS[word]
-        elif word in _TRUTHS:
-            values[at] = BAD if _TRUTHS[word] == bool(_SAYS_BAD.search(heading)) else np.nan
-        elif not _GOOD.fullmatch(word):
-            values[at] = BAD
-    return np.asarray(values[places])
+            return int(word[:-4] + word[-3:])
+        if match := _HEX.fullmatch(word):
+            return IN_HEX + int(match[1] or match[2], 16)
+        if _NUMBER.fullmatch(word):
+            return float(word.replace(",", "."))
+        if _GOOD.fullmatch(word) or f" {word} " in f" {good.lower()} ":
+            return math.nan
+        if word in _TRUTHS and re.search("(?i)flags?$", heading):  # raised for good or for bad
+            return _TRUTHS[word]
+        is_good = _TRUTHS.get(word) == (not _SAYS_BAD.search(heading))
+        return math.nan if is_good else BAD
+
+    return np.asarray(np.array([*map(value_of, words), math.nan])[places])
 
 
 def set_flags(columns: list[Column], hints: Hints) -> None:
@@ -121,7 +122,9 @@ def _good(heading: str, columns: Sequence[set[float]]) -> tuple[str, str]:
     is_opc = OPC_GOOD in values and all(0 <= v < 96 or OPC_GOOD <= v < 224 for v in values)
     if not _STATUS.search(heading):
         if is_opc or len(usual := values - {INVALID}) < 2:  # a recording has some good samples
-            return "OPC" if is_opc else " ".join(f"{v % IN_HEX:g}" for v in usual) or "0", ""
+            return "OPC" if is_opc else " ".join(
+                f"{math.fmod(v, IN_HEX):.12g}" for v in usual
+            ) or "0", ""
         return UNCLEAR, f"has {min(usual):g} and {max(usual) % IN_HEX:g}, and either may mean good"
     if re.search("(?i)stat$", heading) is None:
         if values == {0, 1}:
@@ -160,7 +163,8 @@ def ruled_out(good: str, values: Floats) -> Flags:
     elif code == "opc":
         is_bad = _words(good, values) & OPC_GOOD != OPC_GOOD
     else:
-        is_bad = ~np.isin(values % IN_HEX, numbers(pd.Series(good.split())))
+        listed = [float(word) for word in re.split("[ ,]", good) if _NUMBER.fullmatch(word)]
+        is_bad = ~np.isin(np.where(values < IN_HEX, values, values - IN_HEX), listed)
     return np.asarray((values == BAD) | (is_bad & ~np.isnan(values)))
 
 

@@ -34,11 +34,12 @@ def find_frequencies(columns: list[Column], hints: Hints) -> list[Column]:
     levels = {hz for hz in (50, 60) for c in frequencies if abs(c.level - hz) < NOMINAL_BAND_HZ}
     nominal_hz = hints.nominal or (levels.pop() if len(levels) == 1 else None)
     absolute = [column for column in frequencies if column.digest and is_near(column.level)]
+    stations = {column.signal.station for column in absolute} - {""}
     for column in frequencies:
         _set_frequency_unit(column, hints, nominal_hz)
         if column.offset and absolute and not column.said.quantity:
             off_hz = ((abs(math.remainder(c.level, 10)), c.spread) for c in absolute)
-            is_twice = column.signal.station in {c.signal.station for c in absolute} - {""}
+            is_twice = parent_of(column.signal.station, stations) in stations
             if is_twice or all(abs(column.level - hz) > SAME_GRID_HZ + by for hz, by in off_hz):
                 column.settle(quantity="unused", note="is in Hz, but no station's frequency")
     return [column for column in frequencies if column.quantity == "frequency"]

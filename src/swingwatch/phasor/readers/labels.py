@@ -8,7 +8,7 @@ from functools import lru_cache
 
 from swingwatch.phasor.signal_map import UNIT_SIZES, units_of
 
-_MARK = "(?:[abc]1|[1abc][a-z]?pm|l[123]n?|[0-9abcp+])?"
+_MARK = "(?:[abc]1|pos|neg|[0-2abcp+])?"
 _V, _I = f"volt(?:age|s)?|[vu]{_MARK}", f"curr(?:ent)?|i{_MARK}"
 _MAGNITUDE, _ANGLE = "mag(?:nitude)?(?:[ _]rms)?", "angl?e?|phase[ _]?angle|theta|phi"
 # Historians' signal types, devices' channels and simulators' variables. The first match counts.
@@ -24,7 +24,8 @@ _WORDS = {
         "|(?:frame|data|sampl(?:e|ing))[ _]?rate|(?:rotor|load)[ _]angle"
         "|(?:real|imag|imaginary)[ _.]*(?:voltage|current)"
     ),
-    "angle": f"(?:{_V}|{_I})[ _.:,]*({_ANGLE}|a|h|ph?a|ph|phase)|({_ANGLE})|p(a)\\d+|m:(phi)[ui]1?",
+    "angle": f"(?:{_V}|{_I})[ _.:,]*({_ANGLE}|a|h|ph?a|ph|phase)|({_ANGLE})|p(a)\\d+"
+    "|(?:m:)?(phi)[ _]?[ui]1?",
     "voltage": f"(?:{_V}|{_I})[ _.:,]*({_MAGNITUDE}|m|ph?m|rms)|({_MAGNITUDE})"
     "|volt|voltage|current|(?<=:)[vui]1?",
     "mvar": "mvar|reactive[ _]?power",
@@ -37,15 +38,17 @@ _WORDS = {
     "|(?:is[ _]?|data[ _.-]?)?(?:good|(?:in)?valid)|questionable",
 }
 _SEPARATORS = " _.:/-"
-_CAMEL = "(?-i:(?<=[a-z])(?=[A-Z][a-z]))"
+_CAMEL = "(?-i:(?<=[a-z])(?=[A-Z][a-z])|(?<=\\d)(?=MAG|ANG))"
 _LAST, _FIRST = f"(?:^|(?<=[{_SEPARATORS}])|{_CAMEL})(?:{{}})$", f"^(?:{{}})(?=[\\d{_SEPARATORS}])"
 _PATTERNS = [
     (quantity, re.compile(form.format(words), re.IGNORECASE))
     for form in (_LAST, _FIRST)
     for quantity, words in _WORDS.items()
 ]
-_PHASOR_LAST = re.compile(_LAST.format(f"{_V}|{_I}"), re.IGNORECASE)
-_SAYS_CURRENT = re.compile(rf"(?<![a-z\d])(?:{_I})(?![a-z\d])|m:i", re.IGNORECASE)
+_ANY_MARK = r"(?:[abc]?\d+|[1abc][a-z]?pm|l[123]n?|[abcp+n]|[abc]n|pos|neg|phasor)?"
+_KIND = rf"(?<![a-z])(?:volt(?:age|s)?|[vu]{_ANY_MARK}|(curr(?:ent)?|i{_ANY_MARK}))(?![a-z\d])"
+_PHASOR_LAST, _SAYS_KIND = re.compile(f"{_KIND}$", re.I), re.compile(_KIND, re.I)
+_POWER_FIRST = re.compile(_FIRST.format("[pq]"), re.IGNORECASE)
 _FREQUENCY_FIRST = re.compile(f"^(?:frq|freq|frequency)[{_SEPARATORS}]", re.IGNORECASE)
 _NO_PLACE = re.compile(r"(?<![a-z])(?:mw|mvar|voltage|angle|magnitude)(?![a-z\d])", re.IGNORECASE)
 _UNIT_IN_NAME = re.compile(
@@ -126,18 +129,31 @@ def as_place(label: Label) -> Label:
     return Label(label.name, label.stem, "", stem=label.stem)
 
 
+def kind_named(phasor: str) -> str:
+    """Voltage or current, by the last word in its name that says either. Or empty."""
+    kinds = ["current" if current else "voltage" for current in _SAYS_KIND.findall(phasor)]
+    return kinds[-1] if kinds else ""
+
+
 def _from_name(name: str, stem: str, unit: str) -> Label:
-    text = _GPA_HALF.sub("-P", stem) if ":" in stem else stem
-    with_unit = [("voltage", _PHASOR_LAST)] * (_MEASURED_IN.get(unit) in ("voltage", "current"))
-    for quantity, pattern in [*with_unit, *_PATTERNS, *[("", _PHASOR_LAST)] * bool(unit)]:
-        if not (match := pattern.search(text)) or (with_unit and quantity == "angle"):
+    text, by_unit = _GPA_HALF.sub("-P", stem) if ":" in stem else stem, _MEASURED_IN.get(unit, "")
+    text = re.sub(r"\b([VI])-(?= )", r"\1NEG", text)  # its minus is no separator
+    is_size = by_unit in ("voltage", "current")  # so that the A of VA is a phase, and no angle
+    patterns = [(kind, pattern) for kind, pattern in _PATTERNS if kind != "angle" or not is_size]
+    if by_unit in ("voltage", "angle", "mw", "mvar"):
+        patterns.append((by_unit, _POWER_FIRST if by_unit in ("mw", "mvar") else _PHASOR_LAST))
+    for quantity, pattern in patterns:
+        if not (match := pattern.search(text)):
             continue
         station = (text[: match.start()] + text[match.end() :]).strip(_SEPARATORS)
         station = f"station {station}" if station.isdigit() and not match.start() else station
-        start, end = match.span(match.lastindex) if match.lastindex else (0, 0)
+        half = match.lastindex if pattern is not _PHASOR_LAST else None
+        start, end = match.span(half) if half else (0, 0)
         phasor = (text[:start].rstrip(" _.,") + text[end:]).strip(_SEPARATORS)
-        if quantity in ("voltage", "angle") and _SAYS_CURRENT.search(phasor.removeprefix(station)):
-            quantity = "current" if quantity == "voltage" else "current_angle"
+        # Only a word beside it makes an angle a current's: Plant I Bus Angle is none.
+        said = phasor.removeprefix(station) or re.split(f"[{_SEPARATORS}]", phasor)[-1]
+        if kind_named(phasor if quantity == "voltage" else said) == "current":
+            quantity = {"voltage": "current", "angle": "current_angle"}.get(quantity, quantity)
         is_weak = not (unit or _NO_PLACE.search(text)) and bool(station)
         return Label(name, station, quantity, unit, is_weak, phasor, stem)
     return Label(name, stem, "", unit, False, text, stem)
@@ -149,16 +165,12 @@ def _with_unit(label: Label) -> Label:
     by_unit = _MEASURED_IN.get(unit, "unused" if unit in _UNITS else "")
     if unit in ("Hz", "mHz", "pu") and re.search(r"(?i)(?<![a-z])df(?![a-z/])", label.stem):
         return replace(label, quantity="speed")  # a deviation, and not a rate of change
-    if quantity in ("mw", "mvar") and not by_unit:  # it may be in watts, or per unit
-        is_said = re.search("(?i)mw|mvar", label.stem) and not unit
-        return (
-            replace(label, unit=units_of(quantity)[0])
-            if is_said
-            else replace(label, quantity="unused")
-        )
-    if by_unit == "angle" and quantity in ("", "current", "current_angle"):
-        is_current = quantity or _SAYS_CURRENT.search(label.phasor.removeprefix(label.station))
-        return replace(label, quantity="current_angle" if is_current else "angle")
+    if quantity in ("mw", "mvar") and not by_unit:
+        if unit or not re.search("(?i)mw|mvar", label.stem):  # it may be in watts, or per unit
+            return replace(label, quantity="unused")
+        return replace(label, unit=units_of(quantity)[0])
+    if by_unit == "angle" and quantity in ("current", "current_angle"):
+        return replace(label, quantity="current_angle")
     if (
         not by_unit
         or quantity in ("unused", "flag")

@@ -11,12 +11,13 @@ import numpy as np
 
 from swingwatch.phasor.codec.components import Line, place_of, wire
 from swingwatch.phasor.codec.configuration import Component, Phasor
-from swingwatch.phasor.readers.labels import parent_of
+from swingwatch.phasor.readers.labels import kind_named, parent_of
 from swingwatch.phasor.readers.source import Hints
 from swingwatch.phasor.readers.survey import COMPARED_ROWS, Column
 from swingwatch.phasor.signal_map import UNCLEAR, UNIT_SIZES, units_of
 
 LEAST_AMPERES = 30  # if all currents are smaller, they may be kA or per unit
+MOST_AMPERES = 30_000
 LOW_VOLTS = 100, 110, 120, 230, 240, 277, 347, 400, 480  # 277 may be a 500 kV line's kV too
 MOST_KV, LEAST_V = 550, 1200  # to neutral on any grid, and more than any has between phases
 STEADY_SHARE = 0.02  # of a live voltage, from one surveyed row to the next
@@ -130,6 +131,8 @@ def wire_station(station: str, columns: list[Column]) -> tuple[Pair, list[Termin
     for column in columns:
         column.settle(name=column.said.name or column.name)
     (voltages, currents), powers = _phasors(columns), _powers(columns)
+    unclear = _unnamed(voltages)
+    voltages = [voltage for voltage in voltages if voltage not in unclear]
     metered = [place_of(power.name) for power in powers]
     currents = [current for current in currents if place_of(current.name) not in metered]
     every = [*voltages, *currents, *powers]
@@ -157,7 +160,26 @@ def wire_station(station: str, columns: list[Column]) -> tuple[Pair, list[Termin
     for column in (column for column in columns if column.quantity != "frequency"):
         quantity = column.quantity.removeprefix("current_")
         column.settle(quantity=quantity if column in kept else "unused")
+    for column in filter(None, (half for pair in unclear for half in pair)):
+        column.settle(
+            quantity=UNCLEAR, unit=column.said.unit, note="may be of a voltage or a current"
+        )
     return Pair() if wiring.main is None else every[wiring.main], list(terminals.values())
+
+
+def _unnamed(voltages: list[Pair]) -> list[Pair]:
+    """A bare magnitude is a voltage if it is too large for a current, or is like all the others."""
+    highest = max((pair.magnitude.typical for pair in voltages if pair.magnitude), default=0)
+    return [
+        Pair(own, angle)
+        for own, angle in voltages
+        if own
+        and angle
+        and not (
+            own.said.quantity or own.said.unit or own.label.unit or kind_named(own.label.phasor)
+        )
+        if own.digest and own.typical < min(MOST_AMPERES, 0.9 * highest)
+    ]
 
 
 def _terminal(line: Line, every: list[Pair], station: list[Pair]) -> Terminal | None:
@@ -225,19 +247,24 @@ def _pairs(
 
 
 def _by_angles(phasors: list[Pair], voltages: int) -> dict[Pair, Component]:
-    """Three that are marked 1 to 3, or A to C, are phases only if they are 120 degrees apart. So
-    may three lines' currents be, so numbered ones must be of a size, or have three `voltages`."""
-    alike: dict[tuple[str, str], dict[str, Pair]] = defaultdict(dict)
+    """Three whose numbers or letters run on are phases only if they are 120 degrees apart. So may
+    three lines' currents be, so numbered ones must be of a size, or have three `voltages`."""
+    alike: dict[tuple[str, str], dict[int, Pair]] = defaultdict(dict)
     for phasor in filter(all, phasors):
         if not re.search(r"(?i)\b[VI][ABC]\b|phase", name := phasor.name):
-            for mark in re.finditer(r"(?<!\d)[0-3](?!\d)|\b[ABC]\b", name):
-                alike[name[: mark.start()], name[mark.end() :]][mark[0]] = phasor
+            for mark in re.finditer(r"\d{1,9}|\b[ABC]\b", name):
+                number = int(mark[0]) if mark[0].isdigit() else ord(mark[0]) - ord("D")
+                alike[name[: mark.start()], name[mark.end() :]][number] = phasor
     found: dict[Pair, Component] = {}
-    for own in (own for own in alike.values() if own.keys() in ({*"123"}, {*"ABC"})):
-        trio = [own[mark] for mark in sorted(own)]
-        turns = (np.exp(1j * bus.angle.early(trio[0].first)) for bus in trio if bus.angle)
-        total, sizes = np.abs(sum(turns)), [bus.first.level for bus in trio]
-        is_even = "A" in own or voltages > 2 or max(sizes) <= UNBALANCE * min(sizes)
-        are_phases = is_even and np.mean(total < 0.6) > np.mean(total >= 0.6)
-        found |= zip(trio, _PHASES if are_phases else [Component.POSITIVE] * 3, strict=True)
+    for own in (own for own in alike.values() if 0 not in own):  # those are sequences
+        for first in (n for n in sorted(own) if {n + 1, n + 2} <= own.keys()):
+            if (trio := [own[first + n] for n in range(3)])[0] in found:
+                continue
+            turns = (np.exp(1j * pair.angle.early(trio[0].first)) for pair in trio if pair.angle)
+            total, sizes = np.abs(sum(turns)), [pair.first.level for pair in trio]
+            is_even = first < 0 or voltages > 2 or max(sizes) <= UNBALANCE * min(sizes)
+            if is_even and np.mean(total < 0.6) > np.mean(total >= 0.6):
+                found |= zip(trio, _PHASES, strict=True)
+            elif len(own) == 3 and first <= 1:  # the names alone would make them phases
+                found |= dict.fromkeys(trio, Component.POSITIVE)
     return found

@@ -131,7 +131,7 @@ class Table(SensorSource):
         self._name, self._wirings, self._grid, self._has_fillers = name, wirings, grid, False
         self._nominal_hz, self._keeps_zeros = hints.nominal or 60, hints.zeros == "measured"
         self._quantity = wirings[0].main.quantity  # which all its sensors are read from
-        self._unwatched: set[Column] = set()  # the currents that have been named as such
+        self._unwatched: set[str] = set()  # the currents that have been named as such
         self.sensors = [wiring.sensor for wiring in wirings]
 
     def samples(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
@@ -176,19 +176,19 @@ class Table(SensorSource):
             return self._nominal_hz + deviation_hz, angle_rad
         return self.as_written(rows, start_s, end_s), angle_rad
 
-    def _power(self, terminals: list[Terminal], start_s: float, end_s: float) -> Floats:
+    def _power(
+        self, terminals: list[Terminal], start_s: float, end_s: float, is_strict: bool = False
+    ) -> Floats:
         """As `power_of` gives it. Voltages are phase to neutral, as C37.118 has them."""
         spared = [at for at, terminal in enumerate(terminals) if terminal.second]
         lines = [(terminal, terminal.voltages or [Pair()]) for terminal in terminals]
         lines += [(terminal, [terminal.second]) for terminal in terminals if terminal.second]
         buses = dict.fromkeys(bus for terminal, own in lines for bus in (*own, *terminal.station))
         row_of = {bus: row for row, bus in enumerate(buses)}
-        halves = [[bus.magnitude for bus in buses], [bus.angle for bus in buses]]
-        kv, angle_rad = (self._read(own, start_s, end_s) for own in halves)
-        for values, own in zip((kv, angle_rad), halves, strict=True):
-            values[[bool(column and column.signal.unit in (UNCLEAR, "pu")) for column in own]] = (
-                np.nan
-            )
+        halves = [half for bus in buses for half in bus]
+        parts = [part for own, _ in lines for part in (*own.current, own.mw, own.mvar)]
+        phasors, flows = np.split(self._read(halves + parts, start_s, end_s), [len(halves)])
+        phasors[[bool(half and half.signal.unit in (UNCLEAR, "pu")) for half in halves]] = np.nan
         choices = [
             Choice(
                 [row_of[bus] for bus in own],
@@ -197,38 +197,26 @@ class Table(SensorSource):
             )
             for terminal, own in lines
         ]
-        volts, angle_rad = LineVoltages(choices).read(1000 * kv, angle_rad)
-        parts = [(*terminal.current, terminal.mw, terminal.mvar) for terminal, _ in lines]
-        amperes, current_rad, mw, mvar = (
-            self._read([own[at] for own in parts], start_s, end_s) for at in range(4)
-        )
+        volts, angle_rad = LineVoltages(choices).read(1000 * phasors[::2], phasors[1::2])
+        amperes, current_rad, mw, mvar = (flows[at::4] for at in range(4))
         power = power_of(volts, angle_rad, amperes, current_rad)
         power = np.where(np.isnan(mw), power, [mw, mvar, volts / 1000, angle_rad])
         power = with_spares(power, spared)
         lacks = np.isnan(power[2]) & np.isfinite(amperes[: len(terminals)])
-        self._name_unwatched(
-            [terminals[at] for at in np.flatnonzero(lacks.mean(axis=1) > LOST_SHARE)]
-        )
+        lost = [terminals[at] for at in np.flatnonzero(lacks.mean(axis=1) > LOST_SHARE)]
+        if is_strict and (unclear := [terminal for terminal in lost if terminal.voltages[1:]]):
+            raise refusal(unclear[0].current.first.signal)
+        if new := sorted({own.current.first.signal.channel for own in lost} - self._unwatched):
+            self._unwatched.update(new)
+            cause = "lines are unwatched while their voltage is dead, or unclear"
+            log.warning("%s: %s: %s", self._name, cause, some_of(new))
         return power
 
-    def _name_unwatched(self, terminals: list[Terminal]) -> None:
-        if new := [own for own in terminals if own.current.first not in self._unwatched]:
-            self._unwatched.update(terminal.current.first for terminal in new)
-            for terminal in (terminal for terminal in new if len(terminal.voltages) > 1):
-                if self._is_checking:
-                    raise refusal(terminal.current.first.signal)
-            log.warning(
-                "%s: lines are unwatched while their voltage is dead, or unclear: %s",
-                *(self._name, some_of([terminal.current.first.signal.channel for terminal in new])),
-            )
-
     def check_voltages(self) -> None:
-        """Midway through the table, each current that may have several must have no choice."""
-        first_s, last_s = max(self.spans, key=lambda span: span[1] - span[0])
+        """Midway through the table, the voltages that a current may have must agree."""
+        midway_s = sum(max(self.spans, key=lambda span: span[1] - span[0])) / 2
         terminals = [terminal for wiring in self._wirings for terminal in wiring.terminals]
-        self._is_checking = True
-        self._power(terminals, (first_s + last_s) / 2 - 1, (first_s + last_s) / 2 + 1)
-        self._is_checking = False
+        self._power(terminals, midway_s - 1, midway_s + 1, is_strict=True)
 
     def check_zeros(self) -> None:
         """A load that is switched off and on is written just as lost samples are."""

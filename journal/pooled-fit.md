@@ -66,3 +66,12 @@ file gives nothing. It also refuses a damping near zero, so it says nothing of a
 
 Two standard errors held the true damping of 15 of 20 modes, on eight ringdowns from ANDES and TOPS. Three hold 19, so the interval is now three. On 60 ringdowns of our own simulator,
 whose modes lie further apart, two errors had held 90 to 95% of 171 modes. On 20 of its quiet recordings, the fit reported only two modes.
+
+## The comparison at 0.6.0
+
+Eight ringdowns with load noise, from ANDES and TOPS. The last two methods were told the number of modes. The interval's width was chosen on these cases, where it holds the true damping of 19 of the 20 modes.
+
+| | `--pooled` | Blended predictor | Matrix pencil | PyDMD's BOPDMD |
+|---|---|---|---|---|
+| True modes found within 0.02 Hz and 1 point, of 13 | 5 | 4 | 4 | 3 |
+| Reported modes that are over 0.03 Hz or 2 points from every true mode | 5 of 20 | 0 of 12 | 22 of 31 | 22 of 36 |

@@ -25,7 +25,10 @@ The map travels as C37.118 header frames that follow the configuration frame, an
 already carried a configuration then carries the map: the buffer, the stores, `audit`, the waveforms and `.c37` replays. A record type of
 its own would have needed a change in each. Other programs skip header frames, so a replay stays a standard file.
 
-Only the user's rows are stored. What the names settle is worked out again on reading, so a change to `codec/components.py` that reads
+The first version stored the user's rows with their patterns. But an area may lie, and a gateway reads its configurations, so 5,000 patterns against 16,000 channels
+would have stalled it. The area now stores one plain row for each channel that the map speaks of, and a reader's work grows only with the configuration's size.
+
+Only what the user said is stored. What the names settle is worked out again on reading, so a change to `codec/components.py` that reads
 other phasors must raise `ESTIMATOR`.
 
 ## A current whose name fits no voltage

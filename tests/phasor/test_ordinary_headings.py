@@ -133,3 +133,17 @@ def test_a_station_may_have_only_a_power_or_a_voltage(heading):
     found = source.readings([rows], 0, 60)
     assert found.hz is None and np.isnan(source.samples([rows], 0, 60)).all()
     np.testing.assert_allclose(found.mw if "MW" in heading else found.voltage_kv, [ASH["mw"]])
+
+
+@pytest.mark.parametrize(("head", "areas"), [("pmu,pmu,pmu,pmu", 4), ("Ash,Ash,Elm,Fir", 3)])
+def test_angles_under_one_heading_are_all_read(tmp_path, head, areas):
+    angles_rad = 2 * np.pi * SWING_HZ[:4].cumsum(axis=1) / 30
+    recording = read(save(tmp_path / "a.csv", table([head], *angles_rad)), rate=30, unit="rad")
+    assert (len(recording.area_ids), recording.sensor_count) == (areas, 4)
+    assert len(np.unique(all_samples(recording, 30, 5), axis=0)) == 4
+
+
+def test_an_npz_file_gives_its_samples_at_their_own_rate(tmp_path):
+    np.savez(tmp_path / "a.npz", freq_hz=HZ, area_of_sensor=[0, 0, 1, 1], rate=120)
+    (found,) = read(tmp_path / "a.npz").readings(1, 0, 15)
+    assert found.rate == 120 and np.array_equal(found.hz, HZ[2:])

@@ -2,9 +2,11 @@
 
 import csv
 import io
+import random
 import socket
 import threading
 import tomllib
+from fnmatch import fnmatchcase
 from types import SimpleNamespace
 
 import numpy as np
@@ -28,11 +30,12 @@ from swingwatch.phasor.codec.configuration import (
     encode_configuration,
     map_frames,
 )
-from swingwatch.phasor.codec.data import Layout
+from swingwatch.phasor.codec.data import Layout, layout_of
 from swingwatch.phasor.codec.framing import Command, Kind, decode_command
+from swingwatch.phasor.codec.mapped import with_map
 from swingwatch.phasor.export import FrameCopy
 from swingwatch.phasor.raw import RawRun
-from swingwatch.phasor.signal_map import Signal, parse_map
+from swingwatch.phasor.signal_map import Signal, SignalMap, parse_map
 
 ASH = metered(SOURCE)
 
@@ -64,15 +67,24 @@ def test_a_later_row_overrides_an_earlier_one_cell_by_cell():
     assert found.says("Ash_1/V") == Signal("Ash_1/V") and found.unmatched() == ["ASH_2/I"]
 
 
+def test_patterns_match_as_the_shells_do():
+    rng = random.Random(0)
+    for _ in range(3000):
+        pattern, name = ("".join(rng.choices(own, k=rng.randint(1, 6))) for own in ("ab*", "aB"))
+        said = SignalMap([Signal(pattern, scale="2")]).says(name)
+        assert bool(said.scale) == fnmatchcase(name.lower(), pattern), (pattern, name)
+
+
 @pytest.mark.parametrize(
     ("text", "cause"),
     [
         ("channel,voltge\nI,V", "'voltge'"),
         ("channel,scale,scale\nI,1,2", "'scale' twice"),
         ("channel,quantity\nI,amps", "line 2 has the quantity"),
-        ("channel,quantity,unit\nI,current,kV", "line 2 has the unit"),
+        ("channel,quantity,unit\nI,current,MA", "line 2 has the unit"),
         ("channel,scale\n\nI,0", "line 3 has '0'"),
-        ("channel;scale\nI;1,000", "decimal point"),
+        ("channel;scale\nI;1,000", "four decimals"),
+        ("channel;scale\nI;1.200", "four decimals"),
         ("channel,scale\nI,0,5", "under no heading"),
         ("channel,scale\n,2", "needs a channel"),
         ("I,V", "needs a row of headings"),
@@ -151,7 +163,7 @@ def frames():
 
 def mapped_run(*lines):
     text = parse_map("\n".join(lines)).for_stream()
-    configuration = encode_configuration(STREAM) + map_frames(9, text)
+    configuration = with_map(encode_configuration(STREAM), text)
     return RawRun("pdc", configuration, EPOCH + 60, frames(), list(EPOCH + T))
 
 
@@ -161,7 +173,7 @@ def buffered(run):
 
 
 def test_a_replay_is_read_as_its_area_read_it(tmp_path):
-    run = mapped_run(*CORRECTED, "101/TIE IP,,-1,")
+    run = mapped_run(*CORRECTED, "#101/TIE IP,,-1,")
     np.testing.assert_allclose(
         live := buffered(run)[1], np.outer([0.5, -0.5, 0.5], ASH["mw"]), atol=0.3
     )
@@ -199,11 +211,37 @@ def test_an_area_learns_its_levels_again_only_when_its_map_changes(tmp_path):
         ("N_1/TIE IP,,,BUS 3", "'BUS 3' is not one of their station's voltages: 'N_1/TIE IP'"),
         ("N_1/TIE,,,BUS3 VP", "no channel of their station: 'N_1/TIE'"),
         ("N_1/FREQ,,2,", "does not fit: 'N_1/FREQ'"),
+        ("N_1/FREQ,,,,kV", "does not fit: 'N_1/FREQ'"),
     ],
 )
 def test_an_area_names_what_it_cannot_read(row, problem):
-    problems = buffered(mapped_run(CORRECTED[0], row))[0].quality(EPOCH + 60).problems
+    problems = buffered(mapped_run(f"{CORRECTED[0]},unit", row))[0].quality(EPOCH + 60).problems
     assert len(problems) == 1 and problems[0].endswith(problem)
+
+
+def test_a_map_says_which_bits_of_a_stations_status_are_good():
+    run = mapped_run("channel,good,quantity", "N_1/STAT,0x2000,", "N_2/STAT,,unused")
+    run.frames = Layout(STREAM).encode(EPOCH + T, ASH["f"], status=0x2000 | 0x8000 * (T >= 50))
+    lost = np.isnan(buffered(run)[0].samples(EPOCH, EPOCH + 60))
+    assert (lost == [T >= 50, T >= 0, T < 0]).all()
+
+
+@pytest.mark.parametrize(
+    ("names", "channel", "reversed_"),
+    [
+        ("2 3 4", "2/I", [0]),
+        ("2 3 4", "#2/*", [1]),
+        ("2 3 4", "*2/I", [0]),
+        ("ASH ASH ASH2", "ASH*/I", [0, 1, 2]),
+        ("ASH ASH ASH2", "#2/I", [1]),
+    ],
+)
+def test_a_row_reaches_the_stations_that_it_names(names, channel, reversed_):
+    phasors = Phasor("V"), Phasor("I", True)
+    stations = (Station(name, n, phasors=phasors) for n, name in enumerate(names.split(), 1))
+    frame = encode_configuration(Configuration(1, tuple(stations)))
+    mapped = layout_of(with_map(frame, f"channel,scale\n{channel},-1")).mapped
+    assert [at for at, own in enumerate(mapped) if own.said[1].scale] == reversed_
 
 
 def test_a_map_drops_channels():

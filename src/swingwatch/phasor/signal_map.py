@@ -5,7 +5,7 @@ import io
 import math
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -14,7 +14,7 @@ from swingwatch.errors import UserError
 from swingwatch.phasor.names import folded, shown, spreadsheet_text
 
 MAX_CHARACTERS = 64 << 20  # 5,000 PMUs of 12 phasors take 6 million
-MAX_PATTERNS, MAX_STARS = 5000, 4
+CUT_NAME = 4  # characters of any name that are left once CFG-2 has cut it to 16 bytes
 UNCLEAR = "?"
 QUANTITIES = "frequency", "voltage", "current", "angle", "mw", "mvar", "flag", "unused"
 SETTINGS = "rate", "nominal", "timezone", "dates", "decimal", "zeros", "time"  # of a table
@@ -64,34 +64,58 @@ def merged(rows: Iterable[Signal]) -> Signal:
 class SignalMap:
     """A later row overrides an earlier one, cell by cell. A `*` in a channel matches any text."""
 
-    def __init__(self, rows: Iterable[Signal] = (), settings: dict[str, str] | None = None) -> None:
+    def __init__(
+        self,
+        rows: Iterable[Signal] = (),
+        settings: dict[str, str] | None = None,
+        has_patterns: bool = True,
+    ) -> None:
         self.rows, self.settings = list(rows), settings or {}
         self.draft: list[Signal] | None = None  # if a list, readers add each row, and refuse none
         self._named: dict[tuple[bool, str], list[int]] = defaultdict(list)
-        self._patterns: list[tuple[int, re.Pattern[str]]] = []
+        self._patterns: dict[str, list[tuple[int, list[str]]]] = defaultdict(list)  # by their start
         self._used: set[int] = set()
         for at, row in enumerate(self.rows):
-            if "*" in (key := row.channel or row.station):
-                pattern = "(.*?)".join(map(re.escape, key.split("*")))
-                self._patterns.append((at, re.compile(pattern, re.IGNORECASE)))
+            if "*" in (key := folded(row.channel or row.station)) and has_patterns:
+                start, *parts = key.split("*")
+                self._patterns[start].append((at, parts))
             else:
-                self._named[bool(row.channel), folded(key)].append(at)
+                self._named[bool(row.channel), key].append(at)
 
     def says(self, channel: str, *aliases: str, station: str = "") -> Signal:
-        """Of a channel. Patterns match only its first name. Rows without one go by the station."""
+        """Of a channel. A pattern fits an alias only if it spells out its part before the /."""
+        if not self.rows:
+            return Signal(channel)
         names = [*((True, name) for name in (channel, *aliases)), (False, station)]
-        found = {at: "" for kind, name in names for at in self._named.get((kind, folded(name)), ())}
-        for at, pattern in self._patterns:
-            name = channel if self.rows[at].channel else station
-            if name and (match := pattern.fullmatch(name)):
-                found[at] = match[1].strip()
+        found = {
+            at: "*" for kind, name in names for at in self._named.get((kind, folded(name)), ())
+        }
+        if self._patterns:
+            for name in (*aliases, channel):
+                least = 0 if name == channel else name.find("/") + 1 or len(name)
+                found |= {at: s for at, s in self._matches(name, least) if self.rows[at].channel}
+            found |= {at: star for at, star in self._matches(station) if not self.rows[at].channel}
         self._used.update(found)
-        rows = ((self.rows[at], found[at] or "*") for at in sorted(found))
+        rows = ((self.rows[at], found[at]) for at in sorted(found))
         said = merged(
-            (row if row.channel else Signal())._replace(area=row.area.replace("*", first_star))
-            for row, first_star in rows
+            (row if row.channel else Signal())._replace(area=row.area.replace("*", star))
+            for row, star in rows
         )
         return said._replace(channel=channel)
+
+    def _matches(self, name: str, least: int = 0) -> Iterator[tuple[int, str]]:
+        """Each pattern that fits and spells out so much, with what its first star stands for."""
+        key = folded(name)
+        spelled = name if len(name) == len(key) else key
+        for start in range(least, len(key) + 1) if name else ():
+            for at, (*inner, last) in self._patterns.get(key[:start], ()):
+                place, ends = start, []
+                for part in inner:
+                    ends.append(key.find(part, place))
+                    place = ends[-1] + len(part)
+                ends.append(len(key) - len(last))
+                if -1 not in ends and place <= ends[-1] and key.endswith(last):
+                    yield at, spelled[start : ends[0]].strip()
 
     def unmatched(self) -> list[str]:
         """The rows that no channel has been found for so far."""
@@ -102,14 +126,14 @@ class SignalMap:
 
     def for_stream(self, stations: Sequence[str | int] = ()) -> str:
         """What an area needs of it to read these stations, or all."""
-        own = {folded(str(station)) for station in stations}
+        own = {folded(str(station)[:CUT_NAME]) for station in stations}
         is_sure = bool(own) and all(isinstance(station, str) for station in stations)
 
         def is_wanted(channel: str) -> bool:
-            cuts = [folded(channel[:at]) for at, mark in enumerate(channel) if mark == "/"]
-            return not is_sure or "*" in channel or any(c in own or c.isdigit() for c in cuts)
+            cuts = {folded(channel[:at][:CUT_NAME]) for at, c in enumerate(channel) if c == "/"}
+            return not is_sure or "*" in channel or channel.startswith("#") or bool(cuts & own)
 
-        rows = (row._replace(station="", area="", name="", good="") for row in self.rows)
+        rows = (row._replace(station="", area="", name="") for row in self.rows)
         kept = [row for row in rows if any(row[1:]) and is_wanted(row.channel)]
         return as_text(kept) if kept else ""
 
@@ -135,7 +159,7 @@ def load_map(path: Path, only_areas: bool = False) -> SignalMap:
 
 def parse_map(text: str, only_areas: bool = False) -> SignalMap:
     """Raises ValueError, with the line."""
-    lines = _lines(text)
+    lines, delimiter = _lines(text)
     heads = ([folded(cell).replace(" ", "_") for cell in cells] for _, cells in lines[:50])
     head, start = next(((h, at + 1) for at, h in enumerate(heads) if _is_header(h)), ([], 0))
     if only_areas or "channel" not in head:
@@ -148,18 +172,16 @@ def parse_map(text: str, only_areas: bool = False) -> SignalMap:
         try:
             if any(cell for at, cell in enumerate(cells) if at >= len(head) or not head[at]):
                 raise ValueError("has a cell under no heading")
-            row = _checked(dict(zip(head, cells, strict=False)))
+            row = _checked(dict(zip(head, cells, strict=False)), "," if delimiter == "," else ",.")
             rows.append(row._replace(area=spellings.setdefault(folded(row.area), row.area)))
         except ValueError as error:
             raise ValueError(f"line {line} {error}") from None
-    if sum("*" in (row.channel or row.station) for row in rows) > MAX_PATTERNS:
-        raise ValueError(f"it has more than {MAX_PATTERNS} rows with a *")
     above = ([*filter(None, cells), ""] for _, cells in lines[: start - 1])
     return SignalMap(rows, {folded(k): v for k, v, *_ in above if v and folded(k) in SETTINGS})
 
 
-def _lines(text: str) -> list[tuple[int, list[str]]]:
-    """Each with its number. The separator is the commonest of its kind in the header."""
+def _lines(text: str) -> tuple[list[tuple[int, list[str]]], str]:
+    """Each with its number, and the separator, which is the commonest of its kind in the header."""
     if len(text) > MAX_CHARACTERS or "\0" in text:
         raise ValueError("it is too long, or is not UTF-8 text: save it as CSV UTF-8")
     top = text[:20_000].splitlines()
@@ -172,7 +194,8 @@ def _lines(text: str) -> list[tuple[int, list[str]]]:
         rows = [(reader.line_num, [" ".join(cell.split()) for cell in row]) for row in reader]
     except csv.Error as error:
         raise ValueError(f"line {reader.line_num}: {error}") from None
-    return [(line, [cell.removeprefix("'") for cell in row]) for line, row in rows if any(row)]
+    unescaped = ((line, [re.sub("^'(?=[-=+@])", "", cell) for cell in row]) for line, row in rows)
+    return [(line, row) for line, row in unescaped if any(row)], delimiter
 
 
 def _is_header(cells: list[str]) -> bool:
@@ -194,7 +217,7 @@ def _station_list(
     spellings: dict[str, str] = {}
     for line, cells in lines:
         station, area = ("".join(cells[at : at + 1]) for at in places)
-        if not station or not area or station.count("*") > MAX_STARS:
+        if not station or not area:
             raise ValueError(f"line {line} needs a station and its area")
         area = spellings.setdefault(folded(area := _whole(area)), area)
         if rows.setdefault(folded(station), Signal(station=station, area=area)).area != area:
@@ -204,28 +227,27 @@ def _station_list(
     return SignalMap(rows.values())
 
 
-def _checked(cells: dict[str, str]) -> Signal:
+def _checked(cells: dict[str, str], marks: str) -> Signal:
     row = Signal(*(cells.get(name, "") for name in Signal._fields[:-2]))
     row = Signal(*("" if cell == UNCLEAR else cell for cell in row))
     quantity, unit = row.quantity.lower(), _SPELLINGS.get(row.unit.lower(), row.unit)
     if not row.channel and (not (row.station and row.area) or any(row[3:])):
         raise ValueError("needs a channel, or else only a station and its area")
-    if (row.channel or row.station).count("*") > MAX_STARS:
-        raise ValueError(f"has more than {MAX_STARS} stars")
     if quantity not in ("", *QUANTITIES):
         raise ValueError(f"has the quantity {shown(row.quantity)}: use {', '.join(QUANTITIES)}")
-    if unit not in ["", *(units := units_of(quantity) or UNIT_SIZES)]:
-        raise ValueError(f"has the unit {shown(row.unit)}: use {', '.join(units)}")
-    scale, rated_kv = _number(row.scale, "scale"), _number(row.rated_kv, "rated_kv").lstrip("-")
+    if unit not in ("", *UNIT_SIZES):
+        raise ValueError(f"has the unit {shown(row.unit)}: use {', '.join(UNIT_SIZES)}")
+    scale = _number(row.scale, "scale", marks)
+    rated_kv = _number(row.rated_kv, "rated_kv", marks).lstrip("-")
     return row._replace(
         area=_whole(row.area), quantity=quantity, unit=unit, scale=scale, rated_kv=rated_kv
     )
 
 
-def _number(cell: str, heading: str) -> str:
-    """With a decimal point or comma, unless that might mark thousands."""
-    if re.fullmatch(r"[-+]?[1-9]\d{0,2},\d{3}", cell):
-        raise ValueError(f"has {cell} as its {heading}: write it with a decimal point, or none")
+def _number(cell: str, heading: str, marks: str) -> str:
+    """With a decimal point or comma, unless it is one of the `marks` that may be for thousands."""
+    if re.fullmatch(rf"[-+]?[1-9]\d{{0,2}}[{marks}]\d{{3}}", cell):
+        raise ValueError(f"has {cell} as its {heading}: write it with four decimals, or none")
     with suppress(ValueError):
         if 1e-12 <= abs(value := float(cell.replace(",", ".").replace("\u2212", "-"))) <= 1e12:
             return f"{value:.12g}"

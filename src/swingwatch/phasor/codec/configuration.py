@@ -13,7 +13,6 @@ from msgspec.structs import astuple, replace
 
 from swingwatch.phasor.codec.framing import (
     HEADER,
-    MAX_FRAGMENTS,
     FrameError,
     FrameSplitter,
     Kind,
@@ -37,7 +36,7 @@ CFG3_CURRENT_FLAG = 0x08
 CFG3_COMPONENT_BITS = 0x07
 MAP_MARK = b"swingwatch: map "  # begins the header frames that carry a signal map, compressed
 MAP_PART_BYTES = 60_000
-MAX_MAP_BYTES = 16 << 20
+MAX_MAP_BYTES = 4 << 20  # a row for each of the most phasors that a frame can hold
 
 
 class Component(IntEnum):
@@ -103,9 +102,7 @@ def encode_configuration(
 
 def map_frames(idcode: int, text: str) -> bytes:
     """A stream's signal map, to follow its configuration wherever that is stored."""
-    packed = zlib.compress(plain := text.encode()) if text else b""
-    if len(packed) > MAX_FRAGMENTS * MAP_PART_BYTES or (text and len(plain) > MAX_MAP_BYTES):
-        raise FrameError("the signal map is too long for one stream")
+    packed = zlib.compress(text.encode()) if text else b""
     parts = (packed[at : at + MAP_PART_BYTES] for at in range(0, len(packed), MAP_PART_BYTES))
     return b"".join(encode_frame(Kind.HEADER, idcode, MAP_MARK + part) for part in parts)
 

@@ -32,7 +32,7 @@ from swingwatch.phasor.codec.framing import (
 )
 from swingwatch.phasor.codec.mapped import mapped_stations, misfits
 from swingwatch.phasor.codec.voltages import Choice, LineVoltages
-from swingwatch.phasor.names import folded, some_of
+from swingwatch.phasor.names import some_of
 from swingwatch.phasor.signal_map import SignalMap, parse_map
 
 # Bits of a station's STAT word.
@@ -69,8 +69,9 @@ class Layout:
         self.frame_bytes = int(ends[-1]) + CHECKSUM_BYTES
         if self.frame_bytes > MAX_FRAME_BYTES:
             raise FrameError("the configuration describes data frames too long to exist")
-        self._map = _own_map(configuration)
+        self._map = _stored_map(configuration.signal_map)
         self.mapped = mapped_stations(configuration, [self._map, *filter(None, [signal_map])])
+        self._heeded_bits = ~np.array([[own.good_bits] for own in self.mapped], np.uint16)
         self._lines = [(n, line) for n, own in enumerate(self.mapped) for line in own.wiring.lines]
         self.terminal_stations = np.array([n for n, _ in self._lines], np.int64)
         self.terminal_names = tuple(terminal_name(stations[n], li.current) for n, li in self._lines)
@@ -129,6 +130,10 @@ class Layout:
         words = np.frombuffer(frames, ">u2").reshape(-1, self.frame_bytes // WORD_BYTES)
         return np.asarray(words.take(self._status_words, axis=1).T, np.uint16)
 
+    def heeded_status(self, frames: bytes) -> NDArray[np.uint16]:
+        """The same, without the bits that the map calls good."""
+        return self.status(frames) & self._heeded_bits
+
     def decode(self, frames: bytes) -> "Measurements":
         """Missing values are NaN."""
         words = np.frombuffer(frames, np.uint16).reshape(-1, self.frame_bytes // WORD_BYTES)
@@ -140,7 +145,7 @@ class Layout:
             for phasors in self._phasors:
                 size[phasors.rows], angle[phasors.rows] = phasors.read(words)
         return Measurements(
-            self.status(frames),
+            self.heeded_status(frames),
             frequency_hz[:count],
             size[:count],
             angle[:count],
@@ -166,8 +171,8 @@ class Layout:
         for own in self.mapped:
             for at, cause in own.wiring.unread.items():
                 found[f"lines are unwatched, as {cause}"] += [own.said[at].channel]
-        found["rows of the map have a quantity, unit or scale that does not fit"] = self._misfits
-        found["rows of the map name no channel of their station"] = self._strays
+        found["rows of the map have a cell that does not fit"] = self._misfits
+        found["rows of the map name no channel of their station"] = self._map.unmatched()
         return [
             f"{len(names)} {words}: {some_of(names)}" for words, names in found.items() if names
         ]
@@ -175,11 +180,6 @@ class Layout:
     @cached_property
     def _misfits(self) -> list[str]:
         return misfits(self.mapped)
-
-    @cached_property
-    def _strays(self) -> list[str]:
-        stations = {folded(station.name) for station in self.configuration.stations}
-        return [row for row in self._map.unmatched() if folded(row.split("/")[0]) in stations]
 
     def encode(
         self,
@@ -257,9 +257,10 @@ class Measurements:
     terminal_rad: Floats
 
 
-def _own_map(configuration: Configuration) -> SignalMap:
+def _stored_map(text: str) -> SignalMap:
+    """It has no patterns, so that a lying area cannot make it slow to read."""
     try:
-        return parse_map(configuration.signal_map) if configuration.signal_map else SignalMap()
+        return SignalMap(parse_map(text).rows if text else (), has_patterns=False)
     except ValueError as error:
         raise FrameError(f"its signal map cannot be read: {error}") from None
 
@@ -267,4 +268,7 @@ def _own_map(configuration: Configuration) -> SignalMap:
 @lru_cache(maxsize=64)
 def layout_of(configuration: bytes) -> Layout:
     """The layout that configuration frames describe. Raises FrameError."""
-    return Layout(decode_configuration(configuration))
+    return _cached_layout(decode_configuration(configuration))
+
+
+_cached_layout = lru_cache(maxsize=64)(Layout)  # each answer of a device has another timestamp

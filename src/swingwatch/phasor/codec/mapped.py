@@ -1,24 +1,49 @@
 """A station's channels as a signal map names them, and as it corrects them."""
 
 import math
+import re
 from collections import Counter
+from functools import lru_cache
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from swingwatch.phasor.codec.components import Wiring, wire
-from swingwatch.phasor.codec.configuration import Configuration, Phasor, Station
-from swingwatch.phasor.names import numbered
-from swingwatch.phasor.signal_map import UNIT_SIZES, Signal, SignalMap, merged, units_of
+from swingwatch.phasor.codec.configuration import (
+    Configuration,
+    Phasor,
+    Station,
+    decode_configuration,
+    map_frames,
+)
+from swingwatch.phasor.names import folded, numbered
+from swingwatch.phasor.signal_map import (
+    UNIT_SIZES,
+    Signal,
+    SignalMap,
+    as_text,
+    merged,
+    parse_map,
+    units_of,
+)
 
-FREQUENCY = "FREQ"  # as the standard names it
+FREQUENCY, STATUS = "FREQ", "STAT"  # as the standard names them
+MAX_STRAYS = 100
+_BITS = re.compile("0x[0-9a-f]{1,4}", re.IGNORECASE)
 
 
 class MappedStation(NamedTuple):
     station: Station  # with the map's scales and signs in its phasors
     frequency: Signal
+    status: Signal
     said: tuple[Signal, ...]  # of each phasor
     wiring: Wiring
+
+    @property
+    def good_bits(self) -> int:
+        """Those of its STAT word that spoil no sample, by the map."""
+        bits = int(self.status.good, 16) if _BITS.fullmatch(self.status.good) else 0
+        return 0xFFFF if self.status.quantity == "unused" else bits
 
     @property
     def is_dropped(self) -> bool:
@@ -26,24 +51,44 @@ class MappedStation(NamedTuple):
 
 
 def mapped_stations(configuration: Configuration, maps: list[SignalMap]) -> list[MappedStation]:
-    """A channel is STATION/PHASOR. The station may be given by its IDCODE, and a namesake must."""
+    """A channel is STATION/PHASOR, or #IDCODE/PHASOR, which tells namesakes apart."""
     counts, found = Counter(station.name for station in configuration.stations), []
     wirings: dict[object, Wiring] = {}  # a fleet has few kinds of station
     for station in configuration.stations:
-        own = station.name if station.name and counts[station.name] == 1 else station.idcode
-        keys = own, station.name, station.idcode
-        names = numbered([FREQUENCY, *(phasor.name for phasor in station.phasors)])
-        frequency, *said = (
-            merged(signal_map.says(*channels, station=station.name) for signal_map in maps)
-            for channels in ([f"{key}/{name}" for key in keys] for name in names)
+        number, is_named = f"#{station.idcode}", station.name and counts[station.name] == 1
+        frequency, status, *said = (
+            merged(
+                own.says(f"{station.name}/{name}", f"{number}/{name}", station=station.name)
+                for own in maps
+            )._replace(channel=f"{station.name if is_named else number}/{name}")
+            for name in numbered([FREQUENCY, STATUS, *(phasor.name for phasor in station.phasors)])
         )
-        area = next((row.area for row in (frequency, *said) if row.area), "")
+        area = next((row.area for row in (frequency, status, *said) if row.area), "")
         frequency = frequency._replace(area=area)
         phasors = tuple(map(_corrected, station.phasors, said))
         key = phasors, tuple(row[3:] for row in said)
         wiring = wirings.get(key) or wirings.setdefault(key, wire(phasors, tuple(said)))
-        found.append(MappedStation(replace(station, phasors=phasors), frequency, (*said,), wiring))
+        station = replace(station, phasors=phasors)
+        found.append(MappedStation(station, frequency, status, tuple(said), wiring))
     return found
+
+
+@lru_cache(maxsize=64)
+def with_map(configuration: bytes, text: str) -> bytes:
+    """The configuration's frames, and then what the map says of each of its channels."""
+    return configuration + (_rows_of(decode_configuration(configuration), text) if text else b"")
+
+
+@lru_cache(maxsize=64)
+def _rows_of(configuration: Configuration, text: str) -> bytes:
+    """A few rows that name a station, but none of its channels, go too, so that they are told."""
+    stations = mapped_stations(configuration, [signal_map := parse_map(text)])
+    rows = [
+        row for own in stations for row in (own.frequency, own.status, *own.said) if any(row[1:])
+    ]
+    names = {folded(key) for s in configuration.stations for key in (s.name, f"#{s.idcode}")}
+    strays = [row for row in signal_map.unmatched() if folded(row.split("/")[0]) in names]
+    return map_frames(configuration.idcode, as_text([*rows, *map(Signal, strays[:MAX_STRAYS])]))
 
 
 def misfits(stations: list[MappedStation]) -> list[str]:
@@ -53,6 +98,9 @@ def misfits(stations: list[MappedStation]) -> list[str]:
         row = own.frequency
         is_odd = row.quantity not in ("", "frequency", "unused") or row.unit not in ("", "Hz")
         found += [row.channel] * bool(is_odd or row.scale not in ("", "1"))
+        is_odd = own.status.quantity not in ("", "flag", "unused")
+        is_code = own.status.good.upper() in ("", STATUS) or _BITS.fullmatch(own.status.good)
+        found += [own.status.channel] * (is_odd or not is_code)
         for phasor, row in zip(own.station.phasors, own.said, strict=True):
             quantity = "current" if phasor.is_current else "voltage"
             is_odd = row.quantity not in ("", quantity) or not _unit_size(row, phasor.is_current)

@@ -75,7 +75,13 @@ def _sensors(
 ) -> list[Wiring]:
     """One for each frequency. A table that has none has one for each station."""
     wired = {name: wire_station(name, columns) for name, columns in stations.items()}
-    angles = [bus.angle for bus, _ in wired.values() if bus.angle]
+    headings = {name: bus.angle.label.name for name, (bus, _) in wired.items() if bus.angle}
+    angles = [  # columns under one heading are several sensors, and no phases
+        column
+        for name, heading in headings.items()
+        for column in stations[name]
+        if column.quantity == "angle" and column.label.name == heading
+    ]
     others = (bus.magnitude or next((t.mw for t in own), None) for bus, own in wired.values())
     wirings, seen = [], Counter[str]()
     for main in frequencies or angles or filter(None, others):
@@ -90,6 +96,7 @@ def _sensors(
         channel, names = f"{heading} {seen[heading]}", tuple(own.name for own in terminals)
         step_hz = main.step * abs(main.scale) if frequencies else 0
         sensor = Sensor(printable(station), channel, main.digest, names, step_hz, area=area)
+        bus = bus._replace(angle=main) if main.quantity == "angle" else bus
         wirings.append(Wiring(sensor, main, bus, terminals))
     return wirings
 
@@ -162,9 +169,10 @@ def _stations(
     stand_in: str, columns: list[Column], frequencies: list[Column]
 ) -> dict[str, list[Column]]:
     """Each station's columns. A phasor belongs to the station whose name begins its own."""
-    names, seen = Counter(column.label.name for column in frequencies), Counter[str]()
-    for column in frequencies:  # a name that all share is no station's
-        if names[name := column.label.name] > max(0.9 * len(frequencies), 1):
+    mains = frequencies or [column for column in columns if column.quantity == "angle"]
+    names, seen = Counter(column.label.name for column in mains), Counter[str]()
+    for column in mains:  # a name that all share is no station's
+        if names[name := column.label.name] > max(0.9 * len(mains), 1):
             seen[name] += 1
             own = f"{column.signal.station or 'station'} {seen[name]}"
             column.settle(station=column.said.station or own)

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.lib import format as npy
 from numpy.typing import NDArray
 
-from swingwatch.arrays import Floats
+from swingwatch.arrays import Floats, Readings
 from swingwatch.phasor.frequency import in_absolute_hz
 from swingwatch.phasor.readers.scratch import Matrix, Scratch
 from swingwatch.phasor.readers.source import (
@@ -45,13 +45,19 @@ class Npz(SensorSource):
         self.summary = f"frequency in Hz{angles}; {self._rate} a second"
 
     def samples(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
+        own = self.readings(rows, start_s, end_s)
+        assert own.hz is not None
+        return in_absolute_hz(own.hz, own.angle_rad, self._rate)[:, columns_of(start_s, end_s)]
+
+    def readings(self, rows: Sequence[int], start_s: float, end_s: float) -> Readings:
         first, end = math.floor(start_s) * self._rate, math.ceil(end_s) * self._rate
         values = np.full((len(self._signals), len(rows), end - first), np.nan)
         for own, signal in zip(values, self._signals, strict=True):
             stored = signal.mapped((first, rows[0]))[rows, max(first, 0) : max(end, 0)]
             own[:, max(-first, 0) :][:, : stored.shape[1]] = stored
-        absolute_hz = in_absolute_hz(values[0], values[1] if len(values) > 1 else None, self._rate)
-        return absolute_hz[:, columns_of(start_s, end_s)]
+        names, no_power = tuple(f"sensor {row}" for row in rows), values[0, :0]
+        angle_rad = values[1] if len(values) > 1 else None
+        return Readings(self._rate, names, (), values[0], angle_rad, None, no_power, no_power)
 
 
 def _unpacked(archive: ZipFile, key: str, scratch: Scratch) -> Matrix:

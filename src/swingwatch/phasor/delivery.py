@@ -42,7 +42,7 @@ class DeliveryMeter:
         layout = layout_of(run.configuration)
         if run.quarantined or (rate := layout.configuration.rate) < 1:
             return
-        status, clocks = layout.status(run.frames), layout.time_quality(run.frames).tolist()
+        status, clocks = layout.heeded_status(run.frames), layout.time_quality(run.frames).tolist()
         shares = [1.0] * len(clocks)
         if np.count_nonzero(status):
             shares = (status_faults(status) == 0).mean(0).tolist()

@@ -16,7 +16,6 @@ from msgspec.structs import replace
 
 from swingwatch.config import Stream
 from swingwatch.phasor.clock import JUMP_FRAMES, ClockCheck
-from swingwatch.phasor.codec.configuration import map_frames
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import (
     UNREAD_VERSION,
@@ -26,6 +25,7 @@ from swingwatch.phasor.codec.framing import (
     encode_command,
     idcode_of,
 )
+from swingwatch.phasor.codec.mapped import with_map
 from swingwatch.phasor.decoder import StreamDecoder
 from swingwatch.phasor.delivery import Delivery, DeliveryMeter
 from swingwatch.phasor.drift import Drift
@@ -80,7 +80,7 @@ class StreamReader:
         self._links = [StreamLink(s, self._ports) for s in streams if s.name not in self.shared]
         self._inboxes = [*self._links, *self.shared.values()]
         self.meters = {stream.name: DeliveryMeter(stream.name) for stream in streams}
-        self._maps = {s.name: map_frames(s.idcode, s.signal_map) for s in streams}
+        self._maps = {s.name: s.signal_map for s in streams}
         self._clock = ClockCheck()
 
     async def run(self) -> None:
@@ -129,7 +129,7 @@ class StreamReader:
     def _mapped(self, inbox: "Inbox", entry: Entry) -> Entry:
         """The map is stored with each configuration, so that replays read as this area did."""
         own = entry.configuration
-        return replace(entry, configuration=own and own + self._maps[inbox.name])
+        return replace(entry, configuration=own and with_map(own, self._maps[inbox.name]))
 
     def waiting_stamps_s(self) -> dict[str, list[float]]:
         """The last stamps of each stream that has frames for `drain`."""

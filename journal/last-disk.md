@@ -45,6 +45,8 @@ etcd skips the entries that its database has, so too many do no harm. A follower
 The plain start must show one member, and the newest record that the old log shows to be committed. The copy is then synced and renamed to `approved`, which is the one step that decides.
 Before it, a crash leaves the old disk untouched. After it, the next keeper finishes the switch. The test saves the folder at six steps, and goes on from each.
 
+At first the rename ran in a worker thread. A stop could then have dropped the draft while that thread approved it, which a rereading found.
+
 So the mark `recovering` is no longer written, and the serving etcd is never forced.
 
 ## Cost

@@ -42,6 +42,6 @@ The last row is the price. It looks exactly like the first from inside.
 
 ## Open ends
 
-- A gateway that has reached no coordinator since its start takes new records as proof of the time, and its machine's clock if that is later. No upper bound exists then, so a lagging ledger and a slow machine together can still pass an old estimate as current.
+- A gateway that has reached no coordinator since its start has no upper bound. It takes new records as proof of the time, but only if its first read of the ledger took under 1 s. A lag that begins between that read and the first record can still fool it, if its machine is slow too.
 - An area has no upper bound until its first report is answered, and goes by the earliest time for those seconds.
 - The coordinators' own `VotedClock` is unchanged. One whose inward links all lag takes a slow time, and the other two outvote it.

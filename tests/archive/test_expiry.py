@@ -185,7 +185,8 @@ async def test_a_restore_keeps_what_the_stores_had_for_as_long_as_they_would_hav
     now_s = time.time() + rig.skipped_s
     with monkeypatch.context() as later:
         later.setattr(time, "time", lambda: now_s)
-        fill_stores(SavedArchive(backup), stores)
+        losses = fill_stores(SavedArchive(backup), stores)
+    assert {loss.partition(":")[0] for loss in losses} <= {f"area {area}" for area in OTHERS}
     rig.start()
     await upkeep(rig)
     if hours < 24:

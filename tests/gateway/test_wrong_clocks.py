@@ -299,6 +299,29 @@ def test_pc36_one_that_starts_behind_lagging_links_is_never_slow(
     assert errors_s and errors_s == pytest.approx([lags_s[1]] * len(errors_s), abs=0.01)
 
 
+@pytest.mark.parametrize("lag_s", [0, 1.1])
+async def test_pc36_records_give_the_time_only_if_the_ledger_answered_promptly(
+    rig, monkeypatch, lag_s
+):
+    async def lagging(head=rig.links[0].head):
+        await asyncio.sleep(lag_s)
+        return await head()
+
+    monkeypatch.setattr(rig.links[0], "head", lagging)
+    rig.shared.append(record(latest_end(time.time()), mode()))
+    async with started(rig) as gateway:
+        gateway.clock.at_least(time.time())
+        assert gateway.clock.is_known == (not lag_s)
+
+
+def test_pc36_records_that_begin_to_lag_do_not_slow_a_gateway_with_no_coordinator(monkeypatch):
+    set_clock(monkeypatch, -40)
+    cluster = clock.ClusterClock()
+    for lag_s in (0, 5):
+        cluster.at_least(time.time() - lag_s)
+    assert cluster.now_s() == pytest.approx(time.time(), abs=1)
+
+
 async def test_pc50_one_that_may_be_ahead_says_so_and_serves_what_is_surely_current(rig):
     rig.shared.append(record(latest_end(time.time() + 2), mode()))
     async with started(rig) as gateway:

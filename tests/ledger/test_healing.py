@@ -66,6 +66,12 @@ def test_lg54_a_sudden_round_trip_of_half_a_second_starts_no_election():
     assert "; 0 terms" in bench("ledger_elections", *options)
 
 
+@pytest.mark.slow
+def test_a_leader_that_hears_nobody_is_replaced_though_its_heartbeats_go_on():
+    printed = bench("ledger_elections", "--kinds", "deaf", "--each", "1")
+    assert " terms" in printed and "; 0 terms" not in printed
+
+
 def bench(*arguments):
     if reason := sandbox.why_unavailable():
         pytest.skip(reason)

@@ -5,7 +5,7 @@ import math
 import statistics
 import time
 
-from swingwatch.protocol.follower import Bounds, Follower
+from swingwatch.protocol.follower import DOUBT_S, Bounds, Follower
 
 VOTE_LASTS_S = 4.0
 JUMP_S = 1.0
@@ -20,13 +20,15 @@ class ClusterClock(Follower):
         super().__init__(VOTE_LASTS_S)
         self.samples_ahead_s: float | None = None  # while the samples dispute this time
         self.said_behind = False  # the coordinators think that they may have been suspended
+        self.ledger_trip_s = 0.0  # of the first read: records can have waited so long on the way
         self._own_s, self._jumped_at_s = math.inf, -math.inf
         self._guesses_s: dict[str, float] = {}
 
     @property
     def is_known(self) -> bool:
         """New records must do for a gateway that has reached no coordinator."""
-        return self.bounds.most_s < math.inf or self.sources.keys() == {LEDGER}
+        by_records = self.sources.keys() == {LEDGER} and self.ledger_trip_s < DOUBT_S
+        return by_records or self.bounds.most_s < math.inf
 
     def may_be_behind(self) -> bool:
         """The monotonic clock stands still in a suspend, which looks like a jump of the wall's."""
@@ -46,7 +48,8 @@ class ClusterClock(Follower):
 
     def at_least(self, time_s: float) -> None:
         """A record of any age proves that its moment has passed, unless the time steps back."""
-        self.sources.pop(LEDGER, None)
+        if len(self.sources) > 1:  # the others would tell of a step
+            self.sources.pop(LEDGER, None)
         self.report(LEDGER, time_s, math.inf)
 
     def guess(self, node: str, time_s: float) -> None:

@@ -298,8 +298,13 @@ class Feed:
                     while self.clock.may_be_behind():
                         await asyncio.sleep(VERDICT_WITHIN_S / 50)
 
+    async def _first_head(self) -> Head:
+        asked_s, head = time.monotonic(), await self.head()
+        self.clock.ledger_trip_s = time.monotonic() - asked_s
+        return head
+
     async def _follow(self) -> None:
-        head = self.found = await insist(self.head)
+        head = self.found = await insist(self._first_head)
         self.sequence, self.last_window_end = head.sequence, head.last_window_end
         if head.last_window_end is not None:
             self._deadlines.found_recorded(head.last_window_end, self.clock.now_s())

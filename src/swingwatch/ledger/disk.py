@@ -206,10 +206,12 @@ class Disk:
         unwanted = shutil.ignore_patterns("*.tmp", self.restored.name, self.recovering.name)
         return shutil.copytree(self.etcd, self._draft, ignore=unwanted)
 
-    def approve_draft(self) -> None:
+    def sync_draft(self) -> None:
         (self._draft / self.alone.name).touch()
         for path in (*self._draft.rglob("*"), self._draft):
             sync_folder(path)
+
+    def approve_draft(self) -> None:
         self._draft.rename(self._approved)
         sync_folder(self.folder)
 

@@ -25,8 +25,8 @@ log = logging.getLogger(__name__)
 PROBE_S = 0.25
 # How long a member may lack a quorum, in election timeouts.
 AFTER_A_CUT = 3  # an election on connections that work takes up to two
-WHILE_RUNNING = 8  # on slow disks it takes four
-AT_A_START = 24  # doubled at each restart that brings none, as a large copy may be on its way
+WHILE_RUNNING = 12  # on slow disks or long links it can take nine
+AT_A_START = 30  # doubled at each restart that brings none, as a large copy may be on its way
 
 
 class Leadership:

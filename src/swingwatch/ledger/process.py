@@ -28,7 +28,7 @@ from swingwatch.net.certificates import revocation_list
 
 PORT_TRIES = 60
 PORT_RETRY_S = 0.05
-LEAST_ELECTION_MS = 1000  # outlasts a slow sync or a long round trip: journal/ledger-elections.md
+LEAST_ELECTION_MS = 800  # outlasts a slow sync or a long round trip: journal/ledger-elections.md
 RESERVE = 1 / 4  # of the quota, for the records that come while a full ledger is being sealed
 MAPPED_RATIO = 1.1  # of etcd's map of its database, to its quota
 RUNTIME_BYTES = 2 << 30  # of address space, that etcd takes beside that map

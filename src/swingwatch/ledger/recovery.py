@@ -85,8 +85,9 @@ async def make_only_voter(context: NodeContext, binary: Path, *, has_lost: bool)
             head, voters = await Copy(etcd, node).head(), await members.list_members(etcd, node)
         if len(voters) != 1 or (newest and head.sequence < newest.sequence):
             raise BrokenChain(f"its copy has {len(voters)} members and {head.sequence} records")
+        await asyncio.to_thread(disk.sync_draft)
         await pause
-        await asyncio.to_thread(disk.approve_draft)
+        disk.approve_draft()  # not in a thread, which could outlive a stop that drops the draft
     except BrokenChain as error:
         raise Unavailable(f"{disk.etcd} cannot be recovered from: {error}") from None
     finally:

@@ -75,7 +75,7 @@ class Node(Settings, kw_only=True):
 
 class LedgerSettings(Settings, kw_only=True):
     heartbeat_ms: int = 100
-    election_ms: int = 1000  # a shorter one, as 0.6.0 saved, counts as this
+    election_ms: int = 800  # a shorter one, as 0.6.0 saved, counts as this
     quota_mib: int = 2048  # etcd's limit; records past a sixteenth of it are sealed into the stores
 
 

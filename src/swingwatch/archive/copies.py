@@ -96,12 +96,12 @@ class Copies:
             self._holders[name].remove(store)
 
     async def _all_names(self, store: str, span: Span, found: Found) -> list[BatchName]:
-        """A listing that is full goes on in the next. Stores of 0.5.0 only repeat it."""
+        """A listing that is full goes on in the next."""
         names = found.names
         self._note_stored(found)
         while len(found.names) == MAX_NAMES:
             more = await self._links.ask(store, Find(self._area, span, after=names[-1]))
-            if not isinstance(more, Found) or more.names == found.names or len(names) > MOST_LISTED:
+            if not isinstance(more, Found) or len(names) > MOST_LISTED:
                 self.heard.discard(store)
                 break
             found, names = more, names + more.names
@@ -109,7 +109,7 @@ class Copies:
         return names
 
     def _note_stored(self, found: Found) -> None:
-        for name, at_us in zip(found.names, found.sequences, strict=False):  # 0.5.0 gives none
+        for name, at_us in zip(found.names, found.sequences, strict=True):
             self._stored_us[name] = min(at_us, self._stored_us.get(name, at_us))
 
 

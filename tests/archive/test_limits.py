@@ -17,6 +17,7 @@ from swingwatch.archive.limits import PMU_BYTES_PER_S, needed_bytes, shares_byte
 from swingwatch.archive.messages import Done, Put
 from swingwatch.archive.shipper import Shipper
 from swingwatch.archive.spool import BatchSpool
+from swingwatch.cli.init import _disk_needed
 from swingwatch.cluster.readiness import _unready
 from swingwatch.config import ArchiveSettings
 from swingwatch.phasor.codec.configuration import Phasor
@@ -74,7 +75,7 @@ async def test_dropped_samples_are_told_with_their_span_and_fail_a_wait(rig):
     assert time.strftime("%H:%M:%S UTC for 3.0 s", time.gmtime(rig.origin_s - 1)) in str(
         area.problems()
     )
-    assert "lack samples of 1 areas, such as 4" in _unready([AreaStatus(4, True, backlog=backlog)])
+    assert "lack samples of area 4" in _unready([AreaStatus(4, True, backlog=backlog)])
     assert _unready([AreaStatus(4, True)]) is None
 
 
@@ -146,3 +147,30 @@ async def test_a_spool_that_release_0_6_0_wrote_is_stored_whole(rig):
     for stream, sent in {"a": (0, 6), "b": (-2, 4), "c": (2, 3)}.items():
         found = b"".join(run.frames for run in runs if run.stream == stream)
         assert found == pmu.frames(config, *sent, rig.origin_s)
+
+
+@pytest.mark.parametrize(
+    ("room", "words"), [(0.5, "they need"), (1.5, "areas [0] use up"), (3, None)]
+)
+async def test_a_store_says_what_a_day_needs_and_when_that_is_not_there(
+    rig, monkeypatch, room, words
+):
+    rig.config.archive.largest_share = 1.0
+    rig.origin_s += 300
+    rig.start()
+    await rig.store_three_copies(0, 60)
+    rig.skipped_s = 60
+    store = rig.stores[rig.homes()[0]]
+    needed = store.disk.samples.usage[0] / 60 * 25 * 3600
+    assert 0.6 * needed < store.status().needed_bytes <= needed
+    needed = store.status().needed_bytes
+    monkeypatch.setattr("swingwatch.archive.store.disk.room_bytes", lambda *_: room * needed)
+    store.disk.measure()
+    told = [problem for problem in store.status().problems if "at this rate" in problem]
+    assert [words in problem for problem in told] == [True] * bool(words)
+
+
+async def test_init_gives_the_disk_for_the_sizes_that_areas_state(rig):
+    rig.config.named("area-0").pmus = 1000
+    assert "0.36 GB of disk for a PMU" in _disk_needed(rig.config)
+    assert "360 GB for the 1,000" in _disk_needed(rig.config)

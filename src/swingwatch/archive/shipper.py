@@ -253,7 +253,8 @@ class Shipper:
         backlog = self.backlog()
         problems = [self._spool.problem] if self._spool.problem else []
         if backlog.dropped:
-            problems.append(f"samples were dropped, unacknowledged: {spans_text(backlog.dropped)}")
+            lost = f"{backlog.dropped_s:.1f} s of samples were dropped, unacknowledged"
+            problems.append(f"{lost}. The newest: {spans_text(backlog.dropped[-3:])}")
         if len(self._homes) < COPIES_TO_ACKNOWLEDGE:
             problems.append("no samples can be acknowledged: that needs stores on two machines")
         elif backlog.waiting_s > STEP_S:

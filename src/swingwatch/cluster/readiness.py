@@ -85,7 +85,8 @@ async def wait_until_restartable(
 
 def falling_behind(areas: list[AreaStatus]) -> str:
     behind = [area.area for area in areas if area.backlog.is_behind]
-    return f"the stores lack samples of {len(behind)} areas, such as {behind[0]}" if behind else ""
+    more = f" and of {len(behind) - 1} more" * (len(behind) > 1)
+    return f"the stores lack samples of area {behind[0]}{more}" if behind else ""
 
 
 def _unready(areas: list[AreaStatus]) -> str | None:

@@ -63,6 +63,7 @@ class Store:
         self.repairer, self.scrubber = Repairer(context, self.disk, self.peers), Scrubber(self.disk)
         self.trimmer = Trimmer(self.disk, self.peers, self.repairer)
         self._context, self._started_at_s = context, time.time()
+        self._empty_at_ms = 0 if self.disk.samples.slots else round(1000 * self._started_at_s)
         self._area_of = {node.name: node.number for node in context.config.with_role("area")}
         self._links: set[Link] = set()
         self._work: defaultdict[int, Allowance] = defaultdict(
@@ -300,7 +301,7 @@ class Store:
         slots = [slot for slot in states if now_ms - 2 * SLOT_MS < slot * SLOT_MS <= now_ms]
         since_ms = min(slots, default=0) * SLOT_MS
         if not any(slot * SLOT_MS < since_ms and state.tip for slot, state in states.items()):
-            since_ms = max(since_ms, round(1000 * self._started_at_s))
+            since_ms = max(since_ms, self._empty_at_ms)
         usage = sum((states[slot].usage for slot in slots), Counter[int]())
         span_s = (now_ms - since_ms) / 1000
         return {area: size / span_s for area, size in usage.items() if span_s > LEAST_MEASURED_S}

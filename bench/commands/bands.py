@@ -17,12 +17,13 @@ from swingwatch.phasor.codec.configuration import encode_configuration
 from swingwatch.phasor.raw import RawRun
 from swingwatch.simulator.scenario import GridSettings, Scenario
 from swingwatch.simulator.setup import Simulation
+from swingwatch.swing import FAST_ABOVE_HZ
 
 BANDS_HZ = {"0.1 to 5 Hz": (0.1, 5.0), "over 5 Hz": (5.0, 120.0)}
 RATES = (10, 25, 30, 50, 60, 120, 240)
 SIMULATED_RATES: tuple[Literal[30, 60], ...] = 30, 60
 SHAPES = ("steady", "growing", "noisy", "wandering", "beating")
-LEARNT_S, DAY_S, TIMES_AMBIENT = 120, 900, 5
+LEARNT_S, DAY_S, TIMES_AMBIENT = 300, 900, 5
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -44,7 +45,7 @@ def first_word(band: str, quantity: str, seed: int) -> tuple[bool, bool, bool, f
     shape = rng.choice(SHAPES)
     day.add(quantity, TIMES_AMBIENT * day.level(quantity, hz), hz, start_s, shape)
     named_s, quiet_s, warned_s = [np.inf], [0.0], [np.inf]
-    for end, fit in day.watch():
+    for end, fit in day.watch(WINDOW_S if high_hz <= FAST_ABOVE_HZ else LEARNT_S):
         near = fit.swings[abs(fit.swings["hz"] - hz) < max(0.05, 0.05 * hz)]
         if end > start_s:
             named_s += [end - start_s] * len(near)

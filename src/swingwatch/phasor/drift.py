@@ -8,7 +8,7 @@ from collections import deque
 
 import numpy as np
 
-SPAN_S, KEPT_S = 12, 24  # of one slope, and of the two stretches in which an island is told
+SPANS_S, KEPT_S = (6, 12), 24  # of the slopes, and of the two stretches in which an island is told
 LEAST_GAP_S, LEAST_FRAMES = 0.25, 6
 SURE_ERRORS = 5.0  # a link's jitter must not pass for drift, and so excuse a true island
 
@@ -17,8 +17,8 @@ class Drift:
     """One stream's."""
 
     def __init__(self) -> None:
-        self._lags: deque[tuple[float, float]] = deque(maxlen=round(SPAN_S / LEAST_GAP_S))
-        self._slopes: deque[tuple[float, float]] = deque(maxlen=2 * KEPT_S)
+        self._lags: deque[tuple[float, float]] = deque(maxlen=round(max(SPANS_S) / LEAST_GAP_S))
+        self._slopes: deque[tuple[float, float]] = deque(maxlen=KEPT_S)
 
     def add(self, stamp_s: float, arrival_s: float) -> None:
         """The arrival is on a clock that never steps."""
@@ -26,10 +26,11 @@ class Drift:
             self._lags.append((arrival_s, arrival_s - stamp_s))
 
     def share(self, now_s: float) -> float:
-        """By which it has lately run slow, at most. 0 unless that is sure. Call once a window."""
-        for span_s in SPAN_S, SPAN_S / 2:  # a large error soon shows, and soon makes an island
-            recent = [each for each in self._lags if each[0] > now_s - span_s]
-            self._slopes.append((now_s, _sure_slope(recent)))
+        """By which it has lately run slow, at most. 0 unless that is sure."""
+        if not self._slopes or now_s - self._slopes[-1][0] >= 1:
+            # A large error soon shows, and soon makes an island.
+            spans = ([each for each in self._lags if each[0] > now_s - own] for own in SPANS_S)
+            self._slopes.append((now_s, max(map(_sure_slope, spans), key=abs)))
         return max((slope for at_s, slope in self._slopes if at_s >= now_s - KEPT_S), key=abs)
 
 

@@ -25,7 +25,7 @@ FROM_HZ = FAST_ABOVE_HZ / tuning.BAND_MARGIN
 TOP_SHARE = 0.48  # of the rate. Nearer to half of it, a swing can be sampled at its zeros
 SPAN_S, TREND_S = 4, 12
 PADDING = 4  # of a spectrum that places a peak
-BAND_HZ, BAND_SHARE = 0.6, 0.03  # to each side of a peak: what is one swing
+BAND_HZ, BAND_SHARE = 0.6, 0.055  # to each side of a peak: what is one swing
 NOISE_HZ, NOISE_QUANTILE = 4.0, 0.7  # so high a rank takes a train of spikes for noise
 NOISE_LOOKS = 2.0  # ambient is what a look of 1 s reads, which is twice what one of 4 s does
 MOST_ROWS, MOST_SWINGS = 12, 2  # that are searched in a stream, and found in an area
@@ -214,7 +214,7 @@ class _Stream:
         count = self._changes.shape[1]
         powers = abs(fft.rfft(self._changes[row] * hann(count)) * (4 / (count + 1))) ** 2
         hz = fft.rfftfreq(count, 1 / self.rate)
-        near = (abs(hz - peak_hz) < NOISE_HZ) & ~_band(hz, peak_hz) & (hz > FROM_HZ / 2)
+        near = (abs(hz - peak_hz) < max(NOISE_HZ, 4 * BAND_SHARE * peak_hz)) & ~_band(hz, peak_hz) & (hz > FROM_HZ / 2)
         floor = np.quantile(powers[near], NOISE_QUANTILE) / -math.log(1 - NOISE_QUANTILE)
         noise = math.sqrt(floor) / float(gain(peak_hz / self.rate))
         return max(float(LEAST_AMBIENT[self._quantities[row]]), NOISE_LOOKS * noise)

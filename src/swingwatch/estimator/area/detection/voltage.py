@@ -12,7 +12,7 @@ from swingwatch.estimator.tuning.detection import LEAST_AMBIENT_VOLTAGE_PCT, SWI
 from swingwatch.resampling import resample
 
 MAX_VOLTAGES = 1000  # in one area
-LEAST_JUMPS = 4  # up and down by turns, in a swing that has no other shape
+UNEVEN = 0.08  # of a period. Four jumps that go up and down so evenly are a square wave
 JUMP_ROWS = 5  # over which a PMU's filter and resampling spread one
 
 
@@ -46,6 +46,7 @@ def drop_switching(changes: NDArray[Any], least_ambient: float) -> None:
     """Taps, capacitors and faults make the voltage and Mvar jump, and a few jumps in a row would
     pass for a slow swing."""
     sizes = abs(changes)
+    sizes[:, 1:-1] = abs(changes[:, :-2] + changes[:, 1:-1] + changes[:, 2:])  # a jump takes rows
     for row in np.flatnonzero(sizes.max(1) > SWITCHING_STEPS * sizes.mean(1)):
         # A jump dwarfs the changes of the second before it, and of the one after it.
         usual = np.median(sizes[row].reshape(-1, RATE_HZ), axis=1)
@@ -54,6 +55,7 @@ def drop_switching(changes: NDArray[Any], least_ambient: float) -> None:
         firsts = np.flatnonzero(np.diff(is_jump.astype(np.int8), prepend=0) > 0)
         jumps = np.add.reduceat(changes[row] * is_jump, firsts) if len(firsts) else firsts
         ratios = -jumps[1:] / (jumps[:-1] + 1e-12)
-        turns = (ratios > 0.5) & (ratios < 2)
-        if np.convolve(np.r_[turns, 0], np.ones(LEAST_JUMPS - 1)).max() < LEAST_JUMPS - 1:
+        turns, periods = (ratios > 0.5) & (ratios < 2), firsts[2:] - firsts[:-2]
+        is_even = abs(np.diff(periods)) <= UNEVEN * periods[1:] + 1
+        if not (turns[:-2] & turns[1:-1] & turns[2:] & is_even).any():
             changes[row, is_jump] = 0

@@ -23,3 +23,7 @@ This also restores the test of wrong clocks whose input had been changed (LT15).
 **Test.** `test_ad17_*` in `tests/estimator/test_under_attack.py`, and `test_so_do_those_that_follow_*` in `test_notices.py`. `test_ad17_*` in `tests/known/test_admitted_estimates.py` has the step.
 
 **Cost.** The memory has one more field, which 0.5.0 ignores.
+
+## In 0.7.0
+
+[The frames' arrivals](../clocks-and-islands.md) now tell such a clock from an island. The bug remains where they cannot: in recordings, on links with much jitter, and behind a concentrator that sends on by its own clock.

@@ -31,3 +31,10 @@ Those runs measured only the first warning. A swing that lasts also had its size
 **Open.** Wander that rises smoothly to a new height is, for those three cycles, the very signal of a growing swing. A switching load's tone is a real swing.
 
 **Test.** `test_ad18_*` in `tests/known/test_admitted_estimates.py`.
+
+## In 0.7.0
+
+The rule that was undone is back, but only for the beginning of a warning, so a lasting swing keeps its alert. Under 0.075 Hz, a warning needs five cycles if the signal had a third of its size before its trend began.
+
+On 32 new runs of 20 minutes, 3 had a warning, for 10, in 52 windows, for 243. On 24 true swings of 30 mHz, the median warning came after 3.0 cycles as before, and the latest after 7.7, for 6.1.
+Asking for five cycles of every such swing under 20 times ambient delayed a true warning by 100 s, and was dropped. Wander that rises from a calm remains. A switching load's tone is a real swing, and no bug.

@@ -21,3 +21,7 @@ On 30 made-up runs that were not tuned on, 6 of 40 clocks went wrong by 30 mHz f
 **Cost.** An island of f + 1 to 2f areas that stays within 40 mHz is confirmed 44 s after it forms, for 20 s. It has its unconfirmed notice as soon as before. One that is 100 mHz off is confirmed after 16 s, as before.
 
 **Still open.** An error that changes after its step is confirmed ([ES63](es63-changing-clock-error-splits-grid.md)). Clocks that step by over 40 mHz, or 670 ppm, are confirmed as before. Waiting as long for those would delay every true island's emergency by as much. `test_al30_*` in `tests/known/test_admitted_estimates.py` shows it.
+
+## In 0.7.0
+
+[The frames' arrivals](../clocks-and-islands.md) now tell such a clock from an island. The bug remains where they cannot: in recordings, on links with much jitter, and behind a concentrator that sends on by its own clock.

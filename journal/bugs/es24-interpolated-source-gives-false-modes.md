@@ -29,3 +29,7 @@ Lines between 4 values a second in 10 rows are found in 2 draws of 6. Lines that
 
 **Cost.** A calm recording of under five values a second now says `too_few_areas`, and not `quiet`. Of 3,000 made-up sensors, many without noise, 176 are taken for slow, where 150 were. All but 7 of them hold pulses, square waves or triangles.
 None was a calm grid or a ringdown. Such a sensor loses its vote, and still reports its swings.
+
+## In 0.7.0
+
+[New tests](../pace.md) replace the ones above, and run before resampling. They find most lines in four decimals. Lines in steps of 1 mHz on a calm grid are still missed, and `test_es24_*` in `tests/known/test_estimates.py` has those.

@@ -18,3 +18,7 @@ that freezes, and a swing had to exceed its whole step. The swing that this hid 
 **Cost.** In two decimals, a true swing of 5 mHz is named in 108 of 200 windows, for 119. From 6 mHz up, it is named at least as often as before.
 
 **Open.** A faint mode right at a step makes the sensor flicker in time with it, which gives the very samples of a swing of 5 mHz there.
+
+## In 0.7.0
+
+[A flicker must now last](../pace.md#flicker-es36). One run in 20 still has a notice, for four windows.

@@ -33,3 +33,7 @@ the two apart ([ES23](es23-coarse-sensors-look-frozen.md)). The same holds for a
 
 **Cost.** A simulation without noise that has settled for a whole window, and still drifts, can say `too_few_areas` in place of `quiet`.
 For 30 smooth sensors in steps of 1 mHz that have no angle, a window takes 1 to 2 ms more. For noisy ones it is under 0.2 ms, and for unrounded ones 0.04 ms. Passing over sensors that never climb five steps saved little.
+
+## In 0.7.0
+
+[New tests](../pace.md) replace the ones above, and run before resampling, so rounded lines are found at every rate. Steps of 2 mHz or more remain: of 12 sensors' freezes in two decimals, 7 are found after 10 s.

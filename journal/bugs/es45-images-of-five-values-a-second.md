@@ -32,3 +32,7 @@ given frequencies only, and both would have to move the swing to 5 − ν and no
 **Test.** `test_five_or_six_values_a_second_report_no_image_either` in `tests/estimator/test_pace.py`, and `test_es45_*` in `tests/known/test_estimates.py` for (a).
 
 **Cost.** None was seen.
+
+## In 0.7.0
+
+**Fixed.** The notice gives [both frequencies](../fast-and-voltage-swings.md). The test is in `tests/estimator/test_bands.py`. A certified mode has no `image_hz`, but its notice does.

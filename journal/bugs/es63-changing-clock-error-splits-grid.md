@@ -22,3 +22,7 @@ Each rule that spares these clocks loses true islands, and a missed emergency is
 That fix does keep the false notice of two steps confirmed for longer: for 42 windows or more, against 28.
 
 **Test.** `test_es63_*` in `tests/known/test_admitted_estimates.py`.
+
+## In 0.7.0
+
+[The frames' arrivals](../clocks-and-islands.md) now tell such a clock from an island. The bug remains where they cannot: in recordings, on links with much jitter, and behind a concentrator that sends on by its own clock.

@@ -24,11 +24,11 @@ def resample(values: Floats, rate: int, to: int = RATE_HZ) -> Floats:
     kernels = _kernels(rate, to)
     reach = (len(kernels) - rate) // 2
     missing = np.isnan(values)
-    filled = bridged(values, ~missing) if missing.any() else values.astype(np.float64, copy=False)
+    filled = bridged(values, ~missing) if missing.any() else values
     before, after = filled[:, reach:0:-1], filled[:, -2 : -reach - 2 : -1]
     padded = np.hstack([2 * filled[:, :1] - before, filled, 2 * filled[:, -1:] - after])
     seconds = sliding_window_view(padded, len(kernels), axis=1)[:, ::rate]
-    result = (seconds.reshape(-1, len(kernels)) @ kernels).reshape(
+    result = (seconds.reshape(-1, len(kernels)) @ kernels.astype(padded.dtype)).reshape(
         len(values), seconds.shape[1] * to
     )
     if missing.any():

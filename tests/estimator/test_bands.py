@@ -5,9 +5,12 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+import swingwatch
 from bench.detection.bands import Day
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.model import GROWING, HZ, OSCILLATING, SUSTAINED
+from swingwatch.simulator.metering import spoil
+from swingwatch.simulator.scenario import SensorFault
 
 SIZES = {"mhz": 30, "voltage_pct": 1, "mw": 20, "mvar": 20}
 
@@ -159,3 +162,22 @@ def test_es45_five_values_a_second_give_both_frequencies():
     samples = np.where(np.arange(840) % 6, np.nan, day.window(50)[0])
     swings = Monitor().observe(50, samples, None).swings
     assert swings[["hz", "image_hz"]].tolist() == [pytest.approx((0.5, 4.5), abs=0.05)]
+
+
+def test_an_npz_file_is_watched_at_its_own_rate(tmp_path):
+    day = calm(seconds=40)
+    day.add("mhz", 50, 19, 25)
+    hz = 60 + day.signals["mhz"] / 1000
+    np.savez(tmp_path / "a.npz", freq_hz=hz, area_of_sensor=[0, 1, 2], rate=60)
+    first, *_, last = swingwatch.analyze(tmp_path / "a.npz").records
+    assert (first.reason, first.watched.up_to_hz, first.watched.least_mw) == ("quiet", 28.8, None)
+    (notice,) = last.notices
+    assert (notice.kind, round(notice.frequency_hz), notice.areas) == ("sustained", 19, [0])
+
+
+@pytest.mark.parametrize("kind", ["frozen", "zeroed", "spiking", "quantised", "noisy", "flagged"])
+def test_a_faulty_sensor_has_no_fast_swing(kind):
+    day, rng = calm(seconds=120), np.random.default_rng(0)
+    hz = spoil(SensorFault(kind=kind), 60 + day.signals["mhz"][0, 1800:] / 1000, rng)
+    day.signals["mhz"][0, 1800:] = 1000 * (hz - 60)
+    assert not any((fit.swings["hz"] > 5).any() for _, fit in day.watch())

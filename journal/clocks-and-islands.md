@@ -1,0 +1,24 @@
+# Telling a wrong clock from an island
+
+**The problem.** A clock that runs slow by 500 ppm makes its sensors read 30 mHz high. In the means of frequency alone, a clock that starts to go wrong is an island that forms. Every rule on those means that
+spared such clocks also lost true islands ([AD17](bugs/ad17-small-island-notice-comes-and-goes.md), [AL30](bugs/al30-new-clock-error-is-an-island.md), [ES63](bugs/es63-changing-clock-error-splits-grid.md)).
+
+**New evidence.** Such a clock's frames arrive 0.5 ms later, against their stamps, in every second.
+
+- The time at which an area reads a frame is useless for that. It reads in bunches, so that time is uncertain by a frame's 33 ms, and the drift in 12 s is 6 ms. The kernel's own stamp of each packet is used
+  (`SO_TIMESTAMPNS`), which costs no further wake-up. A live area gets 15 of them in 12 s.
+- The median slope over a third of the span took a step of 20 ms in the link's delay for 2,500 ppm. Both halves must now show the slope.
+- A span of 12 s alone was too slow for 3,000 ppm, whose `split` comes after 6 s. There is a span of 6 s too.
+- The drift only excuses an area, and only by its own size and sign. The lack of drift proves nothing, because a concentrator can send on by a clock of its own. Nor can a liar gain by it, as it can excuse only itself.
+
+With 0.2 ms of jitter, none of five made-up clock faults gives any notice: a start, 1,000 ppm, 3,000 ppm that is put right, an error that eases off, and two steps. Islands with the same means keep their notices, also with 20 ms of
+jitter. That is one seed of each, in `tests/estimator/test_clocks_and_islands.py`.
+
+**A clear island sooner.** Two stretches of 12 s were needed because the simulator's trips shift angles enough to put one stretch off by up to 140 mHz. Such a shift is over within seconds, and an island goes on. So each area also
+reports its last 4 s, and one stretch is enough if both are over 80 mHz off. On p-SWAMP's simulated island from 20 to 40 s (`n44_line_trip_50hz.npz`), the first notice moved from 38 s to 28 s.
+
+## Open ends
+
+- No drifting clock has been tried on a live cluster. The simulator sends on ticks of 33 ms, which hide the drift.
+- On a link with over about 0.5 ms of jitter, and in recordings, the three bugs remain. The least delay in each second would stand more jitter, but needs every packet's stamp.
+- A notice outlasts its island by up to 10 s.

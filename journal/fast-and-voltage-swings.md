@@ -1,0 +1,55 @@
+# Fast swings, and swings in voltage
+
+**The problem.** Release 0.6.0 resampled every stream to 30 samples a second, searched up to 5 Hz, and never read a voltage's magnitude. A mock concentrator
+with 100 mHz and 60 MW at 19 Hz gave `quiet` (US1), and so did a swing of 4% in voltage at 0.63 Hz (US2). This design ends both, and also OS2, ES45 and AD15.
+
+## Choices
+
+**Each source's own rows go to detection,** as `arrays.Readings`, beside the samples at 30 a second. The fit still reads only those, so an audit needs nothing new.
+
+**The fast band learns nothing.** The slow bank needs a learnt level because the grid's modes are narrow peaks too. Above 5 Hz there are none, so the spectrum beside a
+peak is its ambient level. That needs no state, and works from the first 4 s. A third view of the filter bank was not built: it would have needed a level for each rate.
+
+- The noise is the 70th percentile of the spectrum of the signal's changes, in which a step is level. The median would take a spike in every half second for a row of tones.
+- A span of 2 s would name a faint swing sooner, but four times ambient is then only about 7 times a bin's noise at 6 Hz, with few bins to measure that. This was calculated, and not tried.
+- The size is the energy in a band, because a beat or a wander spreads it. With 3% to each side, 391 of 400 swings of five times ambient were named. The misses that were looked at were beats above 20 Hz. With 5.5%, all 400 were, on other seeds.
+- The least swing is 4 mHz, where the slow band has 0.8. The standard for PMUs allows them 5 mHz of error from harmonics, whose images are steady tones.
+
+**Its kind goes by time, and not by damping.** At 20 Hz, a ringing that halves in 2 s has a damping of 0.3%, so the rule of 3% would make every torsional ringdown a warning.
+One exponential is also too strict, as converter swings beat. `lasting_kind` asks only that it has lasted for 3 s and is not halving within 14 s. A slow swing that is far larger
+in voltage than a mode would be takes the same short way. Otherwise its warning would wait for 8 s of trend, and its alarm could not come within 10 s.
+
+**Voltages are further rows of the slow detector,** each with its own level. They do not stir an area, since every tap change would.
+
+| Change, in turn | Windows with a swing | With a warning | Of |
+|---|---|---|---|
+| Jumps are dropped from the voltage | 137 | 39 | 4 hours |
+| And from Mvar, which had been overlooked | about 13 | about 3 | the same |
+| The same, on new seeds | 149 | 99 | 24 hours |
+| Jumps that alternate are kept only if they are evenly spaced, and a jump is sought over three rows | 32 | 15 | 24 other hours |
+
+Those days have a run of taps, a capacitor or a fault every two minutes, which may overlap. The one remaining warning that was traced came from two runs of taps that made an even square wave.
+
+**A wrong guess:** that the spike filter of the powers could stay as it was. It took the first second of a fast swing for spikes, and its medians gave slow swings at 1.5, 3 and 4 Hz. A spike must now stand out from its own neighbourhood too.
+
+**Images.** Both frequencies are given. A faster stream in the same area settles it. An angle can show that the higher one is true, since it swings by A / f. It cannot show that the lower
+one is, because a PMU that filters its frequency, or derives it from the reported angles, gives the same ratio for an image. So `image_hz` stays even then.
+
+**The report keeps the layout of 0.6.0,** with the new figures behind it. A new format would have silenced every upgraded area for old coordinators. A fast swing has 5.5 Hz in the old place, which is the most that those
+accept. The larger report first cut the reports that an area hands over from 180 to 150, which lost a swing in a test of a long outage. Kept reports now end with their last swing.
+
+**`watched` is true of every area that it does not name.** The worst area's figures would let one liar or one slow stream empty it, and the median's would be untrue of half. A start's first window cannot hold two cycles of
+0.05 Hz, and now says that it covers 0.15 Hz and up (AD15). It also looks back through itself in steps of 2 s, for a swing that is already over (OS2).
+
+## Measured on a live cluster
+
+With `up --scenario converter --areas 12` on two cores, the alarms came 6.3, 6.3, 6.1 and 8.1 s after the swings at 8, 19 and 23 Hz and in voltage alone began. That is one run. `docs/detection.md` has the other figures.
+
+## Open ends
+
+- The limits for voltage rest on made-up days. No real recording of voltage magnitudes has been through them, and that should come first.
+- Swings of five times ambient in frequency, under 5 Hz, are still missed or lost for some windows. Those that were looked at were of 2 to 3.5 mHz, and under the size that `watched` gave.
+- Areas with different rates report one swing at two frequencies, and nothing joins those notices.
+- The fast band reads one peak as one swing, so two tones within 5.5% are one. A harmonic of a fast swing is reported at its image.
+- `up --play` streams 30 frames a second, and the drill's judge knows nothing of `[[converters]]`.
+- A growing mode can name a source although the scenario has none, for up to nine windows (`unstable`, 40 areas, seed 0, from 114 s). It has not been traced.

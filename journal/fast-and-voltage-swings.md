@@ -47,6 +47,7 @@ With `up --scenario converter --areas 12` on two cores, the alarms came 6.3, 6.3
 
 ## Open ends
 
+- Real recordings of sockets have fast tones that wander, and each move raises a new alarm ([SW1](bugs/sw1-wandering-fast-swing-repeats-its-alarm.md)). The made-up days had none such.
 - The limits for voltage rest on made-up days. No real recording of voltage magnitudes has been through them, and that should come first.
 - Swings of five times ambient in frequency, under 5 Hz, are still missed or lost for some windows. Those that were looked at were of 2 to 3.5 mHz, and under the size that `watched` gave.
 - Areas with different rates report one swing at two frequencies, and nothing joins those notices.

@@ -12,7 +12,7 @@ from swingwatch.estimator.model import GROWING, HZ, OSCILLATING, SUSTAINED
 from swingwatch.simulator.metering import spoil
 from swingwatch.simulator.scenario import SensorFault
 
-SIZES = {"mhz": 30, "voltage_pct": 1, "mw": 20, "mvar": 20}
+SIZES = {"mhz": 300, "voltage_pct": 1, "mw": 20, "mvar": 20}
 
 
 def calm(rate=60, seconds=50, seed=0, switching=False):
@@ -67,6 +67,14 @@ def test_a_fast_swing_is_never_fitted_as_a_mode(hz):
     for _, fit in day.watch(first_end=40):
         assert not (abs(fit.modes[:, HZ] - abs(hz - round(hz, -1))) < 0.02).any()
         assert fit.swings["hz"].tolist() == pytest.approx([hz], abs=0.05)
+
+
+def test_a_tiny_turn_of_the_angle_alone_is_named_but_is_no_warning():
+    day = calm()
+    day.add("mhz", 20, 11, 20)
+    assert observed(day).swings["kind"].tolist() == [OSCILLATING]
+    day.add("mw", 15, 11, 20)
+    assert observed(day).swings["kind"].tolist() == [SUSTAINED]
 
 
 def test_two_fast_swings_are_both_told():
@@ -166,7 +174,7 @@ def test_es45_five_values_a_second_give_both_frequencies():
 
 def test_an_npz_file_is_watched_at_its_own_rate(tmp_path):
     day = calm(seconds=40)
-    day.add("mhz", 50, 19, 25)
+    day.add("mhz", 60, 19, 25)
     hz = 60 + day.signals["mhz"] / 1000
     np.savez(tmp_path / "a.npz", freq_hz=hz, area_of_sensor=[0, 1, 2], rate=60)
     first, *_, last = swingwatch.analyze(tmp_path / "a.npz").records

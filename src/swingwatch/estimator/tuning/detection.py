@@ -42,6 +42,9 @@ LEAST_TREND_S = 8.0  # a healthy local mode often holds its size for less
 # A swing of converters or controls, which is fast or in voltage, needs no more to be a warning than
 # that it lasts. No healthy mode holds such a swing up. journal/fast-and-voltage-swings.md.
 LASTING_FRAMES, GROWING_FRAMES = 5, 9  # they overlap by half, so 3 s or cycles, and 5
+# A fast swing has many mHz for a tiny turn of the angle, as sockets' recordings show. In
+# frequency alone, a warning needs as much of the phasor as a noticeable swing in voltage has.
+LEAST_FAST_MRAD = 2.5
 DYING_PER_S = 0.05  # it halves in 14 s
 VOLTAGE_OVER_AMBIENT, VOLTAGE_FROM_HZ = 8.0, 0.2  # a slower one may be the wander of loads
 MODE_MHZ_A_PCT = 10.0  # a mode of the grid moves the frequency by more, for 1% of voltage

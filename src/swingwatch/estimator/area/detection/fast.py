@@ -16,7 +16,7 @@ from swingwatch.arrays import LATE_S, Floats, Readings, bridged, hann
 from swingwatch.estimator.area.detection.bank import gain
 from swingwatch.estimator.area.detection.envelope import UNKNOWN, SeenSwing, lasting_kind
 from swingwatch.estimator.area.detection.signals import Singles
-from swingwatch.estimator.model import FASTEST_SWING_HZ, Watch
+from swingwatch.estimator.model import FASTEST_SWING_HZ, OSCILLATING, Watch
 from swingwatch.estimator.tuning import detection as tuning
 from swingwatch.pace import steps_of, value_rates
 from swingwatch.swing import FAST_ABOVE_HZ
@@ -195,6 +195,12 @@ class _Stream:
         frequencies_hz = [peak_hz, rate - peak_hz]
         if self._is_image(peak_hz, rate, sizes, clear):
             frequencies_hz.reverse()
+        others = np.array([voltage_pct, mw, mvar]) / LEAST_AMBIENT[VOLTAGE:]
+        if (
+            mhz < tuning.LEAST_FAST_MRAD * peak_hz
+            and not (others > tuning.SWING_OVER_AMBIENT).any()
+        ):
+            kind = OSCILLATING
         swing = SeenSwing(
             hz=frequencies_hz[0],
             width_hz=1 / SPAN_S,
@@ -214,7 +220,11 @@ class _Stream:
         count = self._changes.shape[1]
         powers = abs(fft.rfft(self._changes[row] * hann(count)) * (4 / (count + 1))) ** 2
         hz = fft.rfftfreq(count, 1 / self.rate)
-        near = (abs(hz - peak_hz) < max(NOISE_HZ, 4 * BAND_SHARE * peak_hz)) & ~_band(hz, peak_hz) & (hz > FROM_HZ / 2)
+        near = (
+            (abs(hz - peak_hz) < max(NOISE_HZ, 4 * BAND_SHARE * peak_hz))
+            & ~_band(hz, peak_hz)
+            & (hz > FROM_HZ / 2)
+        )
         floor = np.quantile(powers[near], NOISE_QUANTILE) / -math.log(1 - NOISE_QUANTILE)
         noise = math.sqrt(floor) / float(gain(peak_hz / self.rate))
         return max(float(LEAST_AMBIENT[self._quantities[row]]), NOISE_LOOKS * noise)

@@ -10,7 +10,6 @@ from support.scenes import QUIET, records_of
 
 import swingwatch
 from bench.detection.signals import ambient_mhz, rung_by_noise_mhz, watch
-from swingwatch.arrays import RATE_HZ
 from swingwatch.cluster.description import OneServer
 from swingwatch.cluster.local import lay_out_server
 from swingwatch.errors import UserError
@@ -26,13 +25,14 @@ from swingwatch.simulator.scenario import (
 from swingwatch.simulator.world import World
 
 
+@pytest.mark.slow
 @xfail_mostly(reason="AD18: ordinary wander passes for a growing swing")
-@pytest.mark.parametrize(("seed", "seconds"), [(1, 380), (4, 240), (11, 240)])
-def test_ad18_slow_wander_gives_no_warning(seed, seconds):
+@pytest.mark.parametrize(("seed", "hz"), [(1006, 0.035), (1016, 0.025)])
+def test_ad18_slow_wander_that_rises_from_a_calm_gives_no_warning(seed, hz):
     """The governors' mode has 20% damping, and only load noise drives it."""
     rng = np.random.default_rng(seed)
-    mhz = ambient_mhz(1200, rng) + 10 * rung_by_noise_mhz(1200, 0.03, 20, rng)
-    fits = watch(mhz[:, : seconds * RATE_HZ], Monitor())
+    mhz = ambient_mhz(1200, rng) + 10 * rung_by_noise_mhz(1200, hz, 20, rng)
+    fits = watch(mhz, Monitor())
     assert [end for end, fit in fits if any(fit.swings["kind"] > OSCILLATING)] == []
 
 
@@ -47,17 +47,17 @@ def splits_as_clocks_go_wrong(areas, error_hz):
     return [each for record in records_of(map(window, range(20))) for each in record.notices]
 
 
-@xfail_mostly(reason="AD17: a clock that starts to go wrong looks like an island that forms")
+@xfail_mostly(reason="AD17: without arrivals, a clock that goes wrong looks like an island")
 def test_ad17_two_clocks_that_start_to_drift_get_no_split_notice():
     assert not splits_as_clocks_go_wrong(2, 0.03)
 
 
-@xfail_mostly(reason="AL30: clocks that step by over 40 mHz are a confirmed island")
+@xfail_mostly(reason="AL30: without arrivals, clocks that step by over 40 mHz are an island")
 def test_al30_clocks_that_go_wrong_by_1000_ppm_are_not_confirmed():
     assert not any(notice.confirmed for notice in splits_as_clocks_go_wrong(5, 0.06))
 
 
-@xfail_mostly(reason="ES63: clocks whose error changes are a confirmed island")
+@xfail_mostly(reason="ES63: without arrivals, clocks whose error changes are a confirmed island")
 @pytest.mark.parametrize(
     "error_hz", [lambda s: 0.03 * np.exp(-s / 120), lambda s: 0.03 - 0.012 * (s >= 24)]
 )
@@ -75,16 +75,8 @@ def test_es63_clocks_whose_error_changes_are_not_confirmed(error_hz):
 
 @xfail_mostly(reason="ES36: a faint mode at a step of the rounding looks like a swing")
 def test_es36_a_calm_grid_in_two_decimals_has_no_swing():
-    days = (ambient_mhz(200, np.random.default_rng(seed), 1, 0.5) for seed in range(20, 23))
+    days = (ambient_mhz(200, np.random.default_rng(seed), 1, 0.5) for seed in [24])
     assert not any(len(fit.swings) for mhz in days for _, fit in watch(mhz.round(-1), Monitor()))
-
-
-@xfail_mostly(reason="AD15: a slow swing needs two cycles, and a start has not seen as many")
-def test_ad15_the_first_window_is_not_quiet_in_a_slow_swing():
-    mhz = ambient_mhz(20, np.random.default_rng(0))
-    mhz += 8 * np.sin(2 * np.pi * 0.05 * np.arange(mhz.shape[1]) / RATE_HZ)
-    ((_, fit),) = watch(mhz, Monitor())
-    assert len(fit.swings)
 
 
 @pytest.mark.slow

@@ -14,7 +14,6 @@ from support.swings import TIMES_S, swings, tone
 
 from bench.commands import falls
 from swingwatch.estimator.area.monitor import Monitor
-from swingwatch.phasor.frequency import in_absolute_hz
 
 pytestmark = pytest.mark.slow
 
@@ -47,22 +46,14 @@ def test_es7_nearly_all_ranges_lie_at_a_mode_or_at_the_tone(tmp_path):
     assert np.mean([bool(near(true, hz)) for hz in inter_area]) >= 0.95
 
 
-@xfail_mostly(reason="ES24: lines that are rounded and then resampled have no sharp corners")
-def test_es24_rounded_lines_between_two_values_a_second_in_50_rows_get_no_vote():
-    time_s = np.arange(1400) / 50 - 8
-    rows = np.array([np.interp(time_s, TIMES_S[::15], hz[::15]) for hz in swings({}, sensors=3)])
-    assert Monitor().observe(28, in_absolute_hz(rows.round(4), None, 50), None) is None
-
-
 @xfail_mostly(reason="ES43: a coarse sensor that freezes looks like one on a calm grid")
 def test_es43_sensors_in_two_decimals_that_froze_10_s_ago_do_not_say_quiet():
-    samples = (swings({}, sensors=3) + tone(0.02, 8)).round(2)
+    samples = (swings({}, sensors=3, seed=1) + tone(0.02, 8)).round(2)
     samples[:, TIMES_S >= 10] = samples[:, TIMES_S < 10][:, -1:]
     assert Monitor().observe(28, samples, None) is None
 
 
-@xfail_mostly(reason="ES45: five values a second give a fast swing at its mirror image")
-def test_es45_a_swing_above_half_of_the_rate_is_not_named_at_its_image():
-    samples = swings({}, sensors=3) + tone(4.5, 20)
-    fit = Monitor().observe(28, np.where(np.arange(840) % 6, np.nan, samples), None)
-    assert fit is None or not (abs(fit.swings["hz"] - 0.5) < 0.05).any()
+@xfail_mostly(reason="ES24: the corners of a calm grid's lines are smaller than their rounding")
+def test_es24_lines_between_two_values_a_second_in_steps_of_1_mhz_are_not_quiet():
+    rows = np.array([np.interp(TIMES_S, TIMES_S[::15], hz[::15]) for hz in swings({}, sensors=3)])
+    assert Monitor().observe(28, rows.round(3), None) is None

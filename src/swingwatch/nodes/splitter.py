@@ -44,6 +44,7 @@ class Share(Struct, array_like=True):
     rulings: list[Ruling]
     problems: list[str]
     dropped: list[Span] = []  # of frames that the splitter had for the area, and could not give
+    drift: float = 0.0  # the share by which its clock runs slow
 
 
 class Splitter:
@@ -142,6 +143,7 @@ class Splitter:
             is_due = share.runs or share.rulings or share.problems != told.get(share.stream)
             if not (is_due or self._dropped[area]):
                 return
+            share.drift = self._sources[share.stream].drift.share(time.monotonic())
             if link.send(msgspec.msgpack.encode(replace(share, dropped=self._dropped[area]))):
                 told[share.stream], self._dropped[area] = share.problems, []
             else:
@@ -193,7 +195,7 @@ class AreaStreams(StreamReader):
         share = msgspec.msgpack.decode(payload, type=Share)
         self.on_dropped(share.dropped)
         if inbox := self.shared.get(share.stream):  # the two may differ while bundles are changed
-            inbox.said = share.problems
+            inbox.said, self.shared_drifts[share.stream] = share.problems, share.drift
             inbox.keep(share.runs, share.rulings)
             if inbox.undrained_bytes > MAX_UNDRAINED_BYTES:
                 self.on_full()

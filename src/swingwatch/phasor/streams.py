@@ -77,6 +77,7 @@ class StreamReader:
         self._ports = DatagramPorts()
         self.stations = {stream.name: stream.stations for stream in streams}
         self.shared = {s.name: Inbox(s.name) for s in streams if s.stations or s.name in relayed}
+        self.shared_drifts = dict.fromkeys(self.shared, 0.0)
         self._links = [StreamLink(s, self._ports) for s in streams if s.name not in self.shared]
         self._inboxes = [*self._links, *self.shared.values()]
         self.meters = {stream.name: DeliveryMeter(stream.name) for stream in streams}
@@ -93,9 +94,9 @@ class StreamReader:
             self._ports.close()
 
     def drift(self) -> float:
-        """The share by which the median stream's clock runs slow. A splitter's are not known."""
+        """The share by which the median stream's clock runs slow."""
         shares = [link.drift.share(time.monotonic()) for link in self._links]
-        return median([*shares, *[0.0] * len(self.shared)] or [0.0])
+        return median([*shares, *self.shared_drifts.values()] or [0.0])
 
     def drain(self, now_s: float) -> list[RawRun]:
         """What has become readable since the last call. Never blocks."""

@@ -67,6 +67,7 @@ def test_a_line_gives_its_power_once_whatever_else_is_measured(phasors):
 
 def test_os3_a_magnitude_that_may_be_a_current_needs_the_map():
     halves = {"L1MAG": "vm", "L1ANG": "va", "C1MAG": "im", "C1ANG": "ia"}
+    halves |= {name.replace("1", n): own for n in "23" for name, own in halves.items()}
     with pytest.raises(UserError, match=r"C1MAG.*a voltage or a current"):
         read({"time": T} | {name: ASH[own] for name, own in halves.items()}, unit="deg")
 
@@ -147,3 +148,18 @@ def test_an_npz_file_gives_its_samples_at_their_own_rate(tmp_path):
     np.savez(tmp_path / "a.npz", freq_hz=HZ, area_of_sensor=[0, 0, 1, 1], rate=120)
     (found,) = read(tmp_path / "a.npz").readings(1, 0, 15)
     assert found.rate == 120 and np.array_equal(found.hz, HZ[2:])
+
+
+@pytest.mark.parametrize("names", [["C1", "C2", "L1"], ["Ames IA", "Plant I", "V1"]], ids=str)
+@pytest.mark.parametrize(
+    "ends", [["theta (deg)"], ["VM", "Bus theta (deg)", "theta (deg)"]], ids=str
+)
+def test_each_station_of_a_table_of_angles_is_read(names, ends):
+    columns = {
+        f"{name}:{end}": ASH["va" if "deg" in end else "vm"] + n
+        for n, name in enumerate(names)
+        for end in ends
+    }
+    recording = read({"time": T} | columns)
+    assert set(names) <= set(recording.area_names.values())
+    assert np.isfinite(all_samples(recording, 10, 5)).all()

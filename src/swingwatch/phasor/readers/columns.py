@@ -179,18 +179,7 @@ def _stations(
     phasors = [c for c in columns if c.quantity not in ("frequency", "flag", "unused", UNCLEAR)]
     known = {c.label.station: c.signal.station for c in frequencies}
     known |= {c.signal.station: c.signal.station for c in frequencies}
-    lines = {c.signal.station for c in phasors if c.quantity == "current"}
-    lines -= {c.signal.station for c in phasors if c.quantity in ("voltage", "mw")}
-    for kinds in [("angle",), ("voltage", "mw")]:
-        owners = (c.signal.station for c in phasors if c.quantity in kinds)
-        owners = (owner for owner in owners if owner not in lines)
-        known = known or {(bus := _without_phase(owner)): bus for owner in owners}
-    if not frequencies:  # a micro-PMU's currents are C1 to C3, beside its voltages L1 to L3
-        known = {
-            k: k
-            for k in known
-            if not (k[-2:] in ("C1", "C2", "C3") and k[:-2].strip(" _.:/-") in known)
-        }
+    known = known or {bus: bus for bus in _buses(phasors)}
     homes = {"", *known, *(c.label.station for c in frequencies)}
     stations: dict[str, list[Column]] = {own or stand_in: [] for own in known.values()}
     for column in [*frequencies, *phasors]:
@@ -210,9 +199,24 @@ def _local_name(column: Column, station: str) -> str:
     return own.replace(station, "", 1).strip(" _.:/-") * (column.quantity != "frequency")
 
 
-def _without_phase(owner: str) -> str:
-    words = r"(?i)[ _.:/-]*(?:(?<![a-z])L[123]|phase[ _.-]*[abc]|(?:pos|neg|zero)\w*[ _.-]*seq\w*)$"
-    return re.sub(words, "", owner)
+def _buses(phasors: list[Column]) -> list[str]:
+    """The stations of a table without frequencies: what has a voltage angle, or else a size."""
+    lines = {c.signal.station for c in phasors if c.quantity == "current"}
+    lines -= {c.signal.station for c in phasors if c.quantity in ("voltage", "mw")}
+    owners = [c.signal.station for c in phasors if c.quantity == "angle"]
+    owners = [owner for owner in owners if owner not in lines]
+    owners = owners or [c.signal.station for c in phasors if c.quantity in ("voltage", "mw")]
+    names = set(owners)
+
+    def bus(owner: str) -> str:
+        is_phase = re.search("[LC][123]$", owner)  # as a micro-PMU names voltages and currents
+        if is_phase and {f"{owner[:-2]}L{n}" for n in "123"} <= names:
+            return owner[:-2].rstrip(" _.:/-")
+        return re.sub(
+            r"(?i)[ _.:-]*(?:phase[ _.-]*[abc]|(?:pos|neg|zero)\w*[ _.-]*seq\w*)$", "", owner
+        )
+
+    return list(map(bus, owners))
 
 
 def _check(name: str, columns: list[Column], wirings: list[Wiring]) -> None:
@@ -231,9 +235,11 @@ def _check(name: str, columns: list[Column], wirings: list[Wiring]) -> None:
     if not wirings:
         raise no_phasor_data([column.label for column in columns])
     left: dict[str, list[str]] = defaultdict(list)
-    for row in (c.signal for c in columns if c.signal.note and c.said.quantity != "unused"):
-        if row.quantity in ("frequency", "unused") or UNCLEAR not in row:
-            left[row.note].append(row.channel)
+    read = {column for terminal in terminals for column in terminal.columns()}
+    read |= {wiring.bus.magnitude for wiring in wirings if wiring.bus.magnitude}
+    for row in (c.signal for c in columns if c not in read and c.said.quantity != "unused"):
+        left[row.note] += [row.channel]
+    left.pop("", None)
     for note, channels in left.items():
         log.warning(
             "%s: left out %s (%d), as each %s", name, some_of(channels), len(channels), note

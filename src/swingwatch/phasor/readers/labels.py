@@ -10,7 +10,7 @@ from swingwatch.phasor.signal_map import UNIT_SIZES, units_of
 
 _MARK = "(?:[abc]1|pos|neg|[0-2abcp+])?"
 _V, _I = f"volt(?:age|s)?|[vu]{_MARK}", f"curr(?:ent)?|i{_MARK}"
-_MAGNITUDE, _ANGLE = "mag(?:nitude)?(?:[ _]rms)?", "angl?e?|phase[ _]?angle|theta|phi"
+_MAGNITUDE, _ANGLE = "mag(?:nitude)?(?:[ _]rms)?", "angl?e?|phase[ _]?angle|phi"
 # Historians' signal types, devices' channels and simulators' variables. The first match counts.
 # A phasor's name is its heading without the group, which says what half of it this is.
 _WORDS = {
@@ -24,7 +24,7 @@ _WORDS = {
         "|(?:frame|data|sampl(?:e|ing))[ _]?rate|(?:rotor|load)[ _]angle"
         "|(?:real|imag|imaginary)[ _.]*(?:voltage|current)"
     ),
-    "angle": f"(?:{_V}|{_I})[ _.:,]*({_ANGLE}|a|h|ph?a|ph|phase)|({_ANGLE})|p(a)\\d+"
+    "angle": f"(?:{_V}|{_I})[ _.:,]*({_ANGLE}|a|h|ph?a|ph|phase)|({_ANGLE}|theta)|p(a)\\d+"
     "|(?:m:)?(phi)[ _]?[ui]1?",
     "voltage": f"(?:{_V}|{_I})[ _.:,]*({_MAGNITUDE}|m|ph?m|rms)|({_MAGNITUDE})"
     "|volt|voltage|current|(?<=:)[vui]1?",
@@ -150,8 +150,8 @@ def _from_name(name: str, stem: str, unit: str) -> Label:
         half = match.lastindex if pattern is not _PHASOR_LAST else None
         start, end = match.span(half) if half else (0, 0)
         phasor = (text[:start].rstrip(" _.,") + text[end:]).strip(_SEPARATORS)
-        # Only a word beside it makes an angle a current's: Plant I Bus Angle is none.
-        said = phasor.removeprefix(station) or re.split(f"[{_SEPARATORS}]", phasor)[-1]
+        # Only a relay's name beside it makes an angle a current's: Plant I Bus Angle is none.
+        said = phasor.removeprefix(station) or "".join(re.findall(r"\bI\w*(?:\d|PM)$", phasor))
         if kind_named(phasor if quantity == "voltage" else said) == "current":
             quantity = {"voltage": "current", "angle": "current_angle"}.get(quantity, quantity)
         is_weak = not (unit or _NO_PLACE.search(text)) and bool(station)

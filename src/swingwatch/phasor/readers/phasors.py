@@ -95,7 +95,7 @@ def _angle_unit(columns: list[Column], frequencies: list[Column]) -> str:
     """Empty if nothing shows it. A table of angles alone must say."""
     angles = [column for column in columns if column.quantity in ANGLES]
     bare = [column for column in angles if not column.signal.unit]
-    if not (frequencies and bare):
+    if not bare or (not frequencies and bare[0].quantity == "angle"):
         return ""
     stations = {column.signal.station: column for column in frequencies}
     voltages = [column for column in bare if column.quantity == "angle"][:SLOPE_COLUMNS]
@@ -164,7 +164,9 @@ def wire_station(station: str, columns: list[Column]) -> tuple[Pair, list[Termin
         column.settle(
             quantity=UNCLEAR, unit=column.said.unit, note="may be of a voltage or a current"
         )
-    return Pair() if wiring.main is None else every[wiring.main], list(terminals.values())
+    best = [every[at] for at in (wiring.main, *wiring.buses) if at is not None]
+    halves = (next(filter(None, own), None) for own in zip(*best, strict=True))
+    return Pair(*halves), list(terminals.values())
 
 
 def _unnamed(voltages: list[Pair]) -> list[Pair]:

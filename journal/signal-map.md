@@ -72,6 +72,34 @@ The first plan left an unclear unit as a warning, as 0.6.0 did. But the record t
 
 A table's phasors are now paired by the streams' rules, in `codec/components.py`. The table adds one fact that a configuration lacks: whether three numbered phasors are 120° apart.
 
+## How it was checked
+
+| Check | Result |
+|---|---|
+| The mock concentrator, live, with 96 PMUs | Three commands and a map of four lines. A 20 MW swing raised an alert of 20 MW, and the area's `.c37` replay gave the same. |
+| Every table of the tests, proposed and read back through its own map | It found blank headings and foreign units that the map refused, and two files that gave one channel two codes. |
+| 1,200 made-up tables, against 0.6.0 | The first version lost stations of tables that have only angles, as did a real recording whose 95 columns share one heading. Both are fixed. |
+| 249 variants of a wide table, a long one, a workbook and a map | None was misread silently. In five, a station typed in another case lost its power, with a warning. That is fixed. |
+| Decoding 2 s of 500 PMUs of 12 phasors | 6 ms, against 16 ms in 0.6.0, as no stand-in is chosen. One run of five repeats on a busy machine. |
+
+## Size
+
+The aim was 1,000 lines fewer in `phasor/readers` and `phasor/codec`, counting the map. They grew by about 800, from 5,857. The modules that say what a table's columns
+are went from 1,277 lines to about 1,050. The map's file, its command and its use in streams added about 750, and new formats the rest.
+
+The estimate had assumed that odd exports would need a map. But every documented layout was to be read unaided, and most of the code serves that: 1,330 lines for layouts and times,
+1,410 for file formats, and 250 for fillers and overlapping exports. None of that says what a channel is.
+
+## Open ends
+
+- Three guesses remain, and the output names the first and the last: the order of a date such as 01/02/2024, the more even of two clocks, and a run of one value as a filler.
+- A stream's unclear current is unwatched while its station's buses differ by over 2%, which a large swing can cause on split buses. `status` names it, but the record does not count unwatched lines.
+- A map that was made from CFG-3's long names does not match while an area reads CFG-2's cut ones. A row whose station is misspelt is named by `map`, and not by `status`.
+- A map cannot turn an angle, so a voltage between phases gives no power. It cannot scale a stream's frequency, and it has no positions.
+- In a table that has frequencies, a station with only MW or kV is left out, with a warning.
+- `map` speaks only TCP. A change of map needs a restart of the area, which then learns its ambient levels again.
+- `--area-map` and `--lines` could become columns of the map, and `Recording` would then lose its own matching of names.
+
 ## Version 3 frames (OS13)
 
 The standard's text was not at hand, and two public implementations of C37.118.2-2024 disagree. One reads the old layouts under a new version number. The other has new

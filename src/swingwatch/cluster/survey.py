@@ -16,7 +16,7 @@ from swingwatch.config import ClusterConfig, Node, NodeContext, Role
 from swingwatch.ledger.members import leading_member
 from swingwatch.net.addresses import https_url, is_loopback
 from swingwatch.net.links import Limits, conversation
-from swingwatch.phasor.readers.source import printable
+from swingwatch.phasor.names import printable
 from swingwatch.protocol.status import AreaStatus, CoordinatorStatus
 
 ANSWER_S = 1.0

@@ -8,9 +8,10 @@ import msgspec
 from swingwatch.config import Line
 from swingwatch.errors import UserError
 from swingwatch.estimator.certify.sources import Lines
+from swingwatch.phasor.names import folded, shown
 from swingwatch.phasor.readers.csv_text import read_rows
 from swingwatch.phasor.readers.files import reading
-from swingwatch.phasor.readers.source import MAX_SENSORS, BadFile, folded, shown
+from swingwatch.phasor.readers.source import MAX_SENSORS, BadFile
 from swingwatch.phasor.recording import Recording
 
 COLUMNS = "terminal", "current", "to_area"

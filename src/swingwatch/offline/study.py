@@ -21,8 +21,9 @@ from swingwatch.offline import analysis
 from swingwatch.offline.lines import read_lines, recording_area
 from swingwatch.offline.pooled import Pooled, pool
 from swingwatch.offline.story import Story, pooled_lines
+from swingwatch.phasor.names import folded
 from swingwatch.phasor.readers.files import read_files, read_map, read_samples
-from swingwatch.phasor.readers.source import MAX_SPAN_S, Hints, folded, zone_named
+from swingwatch.phasor.readers.source import MAX_SPAN_S, Hints, zone_named
 from swingwatch.phasor.readers.timeline import moment
 from swingwatch.phasor.recording import Recording
 from swingwatch.phasor.signal_map import SignalMap

@@ -9,7 +9,7 @@ from swingwatch.phasor.codec.channels import WORD_BYTES, block_words
 from swingwatch.phasor.codec.configuration import NAME_BYTES, Station, keep_stations
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import CHECKSUM_BYTES, HEADER, Kind, checksum, kind_of
-from swingwatch.phasor.readers.source import folded, some_of
+from swingwatch.phasor.names import folded, some_of
 
 
 class Allotment:

@@ -17,6 +17,7 @@ import pandas as pd
 from swingwatch.arrays import Flags, Floats
 from swingwatch.phasor.export import comtrade_row
 from swingwatch.phasor.frequency import MAX_STREAM_RATE
+from swingwatch.phasor.names import shown
 from swingwatch.phasor.readers.columns import no_phasor_data
 from swingwatch.phasor.readers.labels import MAINS, Label, read_label
 from swingwatch.phasor.readers.scratch import Matrix, Scratch
@@ -27,7 +28,6 @@ from swingwatch.phasor.readers.source import (
     block_rows,
     open_binary,
     plain_name,
-    shown,
 )
 from swingwatch.phasor.readers.stamps import TimeColumn
 from swingwatch.phasor.readers.survey import columns_in

@@ -11,6 +11,7 @@ from typing import Any
 from zipfile import BadZipFile, ZipFile
 
 from swingwatch.errors import UserError
+from swingwatch.phasor.names import shown, some_of
 from swingwatch.phasor.readers import binary_tables
 from swingwatch.phasor.readers.capture import CAPTURE_MAGICS, read_capture
 from swingwatch.phasor.readers.comtrade_table import companion, read_comtrade
@@ -30,8 +31,6 @@ from swingwatch.phasor.readers.source import (
     SensorSource,
     open_binary,
     plain_name,
-    shown,
-    some_of,
 )
 from swingwatch.phasor.signal_map import load_map
 

@@ -9,6 +9,7 @@ import numpy as np
 import pandas as pd
 
 from swingwatch.arrays import Floats
+from swingwatch.phasor.names import folded, shown
 from swingwatch.phasor.readers.clocks import (
     is_arrival,
     keeps_pace,
@@ -17,7 +18,7 @@ from swingwatch.phasor.readers.clocks import (
     time_parts,
 )
 from swingwatch.phasor.readers.labels import Label, is_near, is_type, is_unit, read_label
-from swingwatch.phasor.readers.source import BadFile, NoRecording, folded, shown
+from swingwatch.phasor.readers.source import BadFile, NoRecording
 from swingwatch.phasor.readers.stamps import numbers
 from swingwatch.phasor.readers.timeline import TOLERATED_ROWS, TOLERATED_SHARE
 

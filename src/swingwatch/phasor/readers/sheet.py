@@ -9,6 +9,7 @@ import numpy as np
 import pandas as pd
 
 from swingwatch.arrays import UNIX_TIMES_S, Flags, Floats, Ints
+from swingwatch.phasor.names import folded, shown
 from swingwatch.phasor.readers.clocks import joined_stamps
 from swingwatch.phasor.readers.fillers import NINES
 from swingwatch.phasor.readers.flags import flag_values
@@ -30,8 +31,6 @@ from swingwatch.phasor.readers.source import (
     Hints,
     NoRecording,
     SensorSource,
-    folded,
-    shown,
 )
 from swingwatch.phasor.readers.stamps import (
     HOUR_S,

@@ -14,10 +14,7 @@ from zoneinfo import ZoneInfo
 from swingwatch.arrays import Floats, Readings
 from swingwatch.errors import UserError
 from swingwatch.phasor.frequency import MIN_RATE
-from swingwatch.phasor.names import folded as folded
-from swingwatch.phasor.names import printable as printable
-from swingwatch.phasor.names import shown as shown
-from swingwatch.phasor.names import some_of as some_of
+from swingwatch.phasor.names import shown
 from swingwatch.phasor.signal_map import SignalMap, load_map
 
 MAX_FILE_BYTES = 16 << 30  # also once unpacked

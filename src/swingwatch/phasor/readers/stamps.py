@@ -7,7 +7,8 @@ import numpy as np
 import pandas as pd
 
 from swingwatch.arrays import Floats
-from swingwatch.phasor.readers.source import ZONE_HOURS, BadFile, Hints, shown, zone_named
+from swingwatch.phasor.names import shown
+from swingwatch.phasor.readers.source import ZONE_HOURS, BadFile, Hints, zone_named
 from swingwatch.phasor.readers.timeline import moment
 
 _STAMP = re.compile(

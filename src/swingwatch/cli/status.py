@@ -24,7 +24,7 @@ from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.ledger.losses import warn_of_losses
 from swingwatch.net.certificates import first_expiry, renewal_notice
-from swingwatch.phasor.readers.source import printable
+from swingwatch.phasor.names import printable
 from swingwatch.protocol.status import AreaStatus
 
 log = logging.getLogger(__name__)

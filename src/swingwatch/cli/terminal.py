@@ -17,7 +17,7 @@ from swingwatch.events.lines import COLUMNS, earlier_warning, gist, moment, outl
 from swingwatch.gateway.follow import Late, Published, open_session
 from swingwatch.gateway.overdue import Overdue, has_samples
 from swingwatch.ledger.events import KEPT_EVENTS
-from swingwatch.phasor.readers.source import printable
+from swingwatch.phasor.names import printable
 from swingwatch.record import Record
 
 log = logging.getLogger(__name__)

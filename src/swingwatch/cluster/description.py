@@ -31,8 +31,8 @@ from swingwatch.config import (
     default_hostile_budget,
 )
 from swingwatch.errors import UserError
+from swingwatch.phasor.names import folded
 from swingwatch.phasor.ports import listen_port, relayed_streams
-from swingwatch.phasor.readers.source import folded
 
 API_CERTIFICATE, API_KEY = "certificates/api.pem", "certificates/api.key"
 # A store with this role takes no new samples, and hands over those that it has. Its gain was not

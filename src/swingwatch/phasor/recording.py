@@ -14,6 +14,7 @@ import numpy as np
 from swingwatch.arrays import RATE_HZ, Floats, Readings, Terminals
 from swingwatch.errors import UserError
 from swingwatch.phasor.area_notes import noted_areas
+from swingwatch.phasor.names import folded, shown, some_of
 from swingwatch.phasor.readers.line_ends import LineEnds
 from swingwatch.phasor.readers.overlaps import Overlaps
 from swingwatch.phasor.readers.source import (
@@ -22,10 +23,7 @@ from swingwatch.phasor.readers.source import (
     Sensor,
     SensorSource,
     Span,
-    folded,
     plain_name,
-    shown,
-    some_of,
 )
 from swingwatch.phasor.readers.timeline import joined, moment
 from swingwatch.phasor.resample import first_index

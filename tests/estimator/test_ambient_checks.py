@@ -100,6 +100,13 @@ def test_dy1_a_mode_that_slides_is_not_shown_as_over_5_percent_long_after_it_has
     assert np.median(late_s) <= 30 and max(late_s) < 120
 
 
+def test_a_fall_is_followed_while_the_grid_stays_restless_after_a_trip():
+    louder = np.where(TIMES_S < 1000, 1, np.where(TIMES_S < 1001, 30, 1.3))
+    for rng in map(np.random.default_rng, SEEDS):
+        traces = pair_with(rng, changing_swing(rng, 0.55, np.where(TIMES_S < 1000, 10, 1.5)))
+        assert reading(fit_trace(*(trace * louder for trace in traces)))[DAMPING_PCT] < 5
+
+
 def test_dy2_a_recovery_is_read_within_three_minutes():
     pct = np.where(abs(TIMES_S - 810) < 200, 2, 10)
     fits = [

@@ -63,7 +63,7 @@ class AreaAmbient:
             except Exception:  # whatever a partner sends, it must not cost the area its windows
                 log.exception("the ambient fit failed, so this area casts no vote for now")
                 return
-            number, parts = piece_of(due)
+            number, parts = piece_of(self._follower.part)
             sums = trace_sums(*self._follower.traces())
             traces = Traces(number, len(self.own.numbers(number)), sums, parts)
             self.traces = (self.traces[0], traces) if is_reused else (traces,)

@@ -72,6 +72,9 @@ def make_baseline(
     belief = Belief.first(len(rows)).after(pieces, predictor.decays)
     whole, logs = list(readings.values()), np.log(100) + model.rows[rows, LOG_RATIO]
     outlooks = _with_shapes(stretch, model, rows, newest)
+    # A resonance that may not be there has no sure side, however well its shape is fitted.
+    variances = np.square([each.error_pct / each.pct for each in whole])
+    outlooks["side_errors"] = np.minimum(outlooks["side_errors"], variances**-0.5)
     outlooks["was_pct"] = was_pct = _earlier_pct(stretch, whole, belief, before)
     is_hidden, rivals = [False] * len(rows), dict[int, Reading]()
     for mode, (row, reading) in enumerate(readings.items()):
@@ -91,7 +94,6 @@ def make_baseline(
         range(len(rows)), LOGS[:-1].searchsorted(logs)
     ]
     own_variances = 1 / (np.diag(pieces.sum(0))[1::2] * slopes**2)
-    variances = np.square([each.error_pct / each.pct for each in whole])
     baseline = Baseline(
         newest=newest,
         known_s=stretch.known_s,
@@ -146,7 +148,7 @@ def _with_shapes(stretch: Stretch, model: Model, rows: list[int], newest: int) -
         )
         outlook["phases"] = is_known * (np.rint(255 * np.nan_to_num(turns)) % 255 + 1)
         # An area that fits alone cannot part a mode's size from its sign.
-        error = model.errors.rows[row, TILT] / 2 * (len(stretch.signals) - 1)
+        error = tuning.SIDE_FACTOR * model.errors.rows[row, TILT] / 2 * (len(stretch.signals) - 1)
         outlook["side_errors"] = min(abs(np.cos(model.rows[row, TILT] / 2)) / (error + 0.01), 10)
     outlooks["last_piece"] = newest % 256
     return outlooks

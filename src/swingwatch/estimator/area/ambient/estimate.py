@@ -8,7 +8,7 @@ import numpy as np
 from swingwatch.arrays import Floats
 from swingwatch.estimator.area.ambient.baseline import Baseline, make_baseline
 from swingwatch.estimator.area.ambient.calm import Calm, find_calm
-from swingwatch.estimator.area.ambient.evidence import LAGS
+from swingwatch.estimator.area.ambient.evidence import LAGS, is_measured
 from swingwatch.estimator.area.ambient.readings import Reading
 from swingwatch.estimator.area.ambient.stretch import Stretch
 from swingwatch.estimator.area.ambient.trace import PARTS, PIECE_S, PIECE_TICKS, TICK_HZ, ticks
@@ -54,7 +54,7 @@ def fit_traces(
 def _fit_afresh(traces: Floats, part: int) -> AmbientFit:
     calms = [find_calm(trace) for trace in traces]
     stretch, tones = _chosen(*calms), calms[0].tones
-    if stretch.known_s < tuning.LEAST_CALM_S or not stretch.is_current:
+    if stretch.known_s < tuning.LEAST_CALM_S or stretch.is_drowned:
         is_drowned = np.isfinite(traces[0]).sum() > 2 * tuning.LEAST_CALM_S * TICK_HZ
         state: State = "disturbance_in_progress" if is_drowned else "too_uncertain"
         return AmbientFit(LocalFit(state, swings=as_swings([], tones)), stretch.span_s)
@@ -70,7 +70,8 @@ def _chosen(own: Calm, partner: Calm | None = None) -> Stretch:
     if partner is None:
         return alone
     pair = Stretch.of([own, partner])
-    return pair if pair.is_current and pair.known_s > tuning.MOST_SHARE * alone.known_s else alone
+    is_current = pair.is_current or not alone.is_current
+    return pair if is_current and pair.known_s > tuning.MOST_SHARE * alone.known_s else alone
 
 
 def _tracked(baseline: Baseline, traces: Floats, newest: int) -> Belief | None:
@@ -80,7 +81,7 @@ def _tracked(baseline: Baseline, traces: Floats, newest: int) -> Belief | None:
     if not 0 <= age_s < (1 - tuning.MOST_SHARE) * baseline.known_s or len(traces) < predictor.areas:
         return None
     traces = traces[: predictor.areas]
-    if age_s and not np.isfinite(traces[:, -ticks(tuning.CURRENT_S) :]).all(0).any():
+    if 3 * is_measured(traces[:, -ticks(tuning.CURRENT_S) - LAGS :]).mean() < 1:
         return None
     pieces, level = predictor.evidence(traces[:, -count:], baseline.level)
     belief = baseline.belief.after(pieces, predictor.decays)

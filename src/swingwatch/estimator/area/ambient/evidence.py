@@ -63,7 +63,7 @@ class Predictor:
         A part that is far louder than those before it was struck, and counts for next to nothing.
         """
         size, outputs, areas = self.filters.shape
-        usable = _throughout((np.isfinite(traces) & (np.diff(traces, prepend=np.inf) != 0)).all(0))
+        usable = is_measured(traces)
         filtered = _filtered(traces, self.filters.swapaxes(1, 2).reshape(size, -1))
         filtered[~usable] = 0
         parts = filtered.reshape(-1, PART_TICKS * areas, outputs)
@@ -74,6 +74,11 @@ class Predictor:
             weights[part] = min(tuning.STRUCK * level / powers[part], 1) ** 3 / level
         products *= weights[:, None, None]
         return products.reshape(-1, PARTS, outputs, outputs).sum(1), level
+
+
+def is_measured(traces: Floats) -> Flags:
+    """[tick], after the first LAGS: whether nothing that the predictor sees is lost or frozen."""
+    return _throughout((np.isfinite(traces) & (np.diff(traces, prepend=np.inf) != 0)).all(0))
 
 
 def prediction_errors(traces: Floats, calm: Flags) -> Floats:

@@ -25,6 +25,8 @@ class Follower:
 
     def refit(self, part: int) -> bool:
         """Returns whether the last baseline still served."""
+        if self.fit and not self.fit.baseline and 0 < part - self.part < PARTS:
+            return False  # with no mode to track, every fit is a costly one
         eras = {(each + self._turn) // PARTS_A_BASELINE for each in (part, self.part)}
         baseline = self.fit.baseline if self.fit and len(eras) == 1 else None
         self.fit, self.part = None, part

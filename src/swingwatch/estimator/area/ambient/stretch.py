@@ -11,6 +11,7 @@ from swingwatch.estimator.area.ambient.spectrum import BINS_HZ, Spectrum, binned
 from swingwatch.estimator.area.ambient.trace import TICK_HZ, ticks
 from swingwatch.estimator.tuning.ambient import (
     CURRENT_S,
+    DROWNED_NOW,
     LEAST_CALM_S,
     SHORTEST_RUN_S,
     TONE_REACH_HZ,
@@ -42,6 +43,12 @@ class Stretch:
     @property
     def is_current(self) -> bool:
         return bool(self.weights[-ticks(CURRENT_S) :].any())
+
+    @property
+    def is_drowned(self) -> bool:
+        """Whether its last minute is too loud to track. A fall after a trip must not count so."""
+        latest, usual = self.drive[-ticks(CURRENT_S) :], self.drive[self.weights > 0]
+        return not self.is_current and bool(np.median(latest) > DROWNED_NOW * np.median(usual))
 
     @property
     def span_s(self) -> float:

@@ -168,6 +168,13 @@ def test_us1_us2_any_one_size_makes_a_swing_large(hz, mhz, sizes, windows, words
     assert all(getattr(event, f"peak_{name}") == size for name, size in sizes.items())
 
 
+@pytest.mark.parametrize(("mhz", "level"), [(35, None), (100, "alert"), (160, "emergency")])
+def test_a_fast_swing_in_frequency_alone_goes_by_its_angle(mhz, level):
+    """Mains sockets show up to 35 mHz at 6 to 12 Hz for minutes."""
+    said = Shift().windows(30, notice("sustained", 8.0, mhz))
+    assert said == [f"raised sustained {level}"] * bool(level)
+
+
 def test_a_swing_in_megawatts_alone_has_its_peak_where_they_peak():
     shift = Shift()
     for mw in 20, 40, 90, 30:

@@ -40,7 +40,7 @@ async def test_pc41_the_outputs_are_current_while_the_log_takes_nothing(rig):
     freed = hold_writes(rig)
     for swings, state in ([mode()], "well"), ([mode(), SWING], "emergency"):
         rig.publish(*swings, count=4)
-        await rig.settled()
+        await rig.settled(logged=False)
         overview = (await rig.get("/v1/overview")).json
         assert (overview["state"], overview["window"]["window"]["end"]) == (state, rig.end)
         assert [each["id"] for each in overview["modes"]] == [1]
@@ -68,12 +68,12 @@ async def test_a_change_that_waits_undoes_no_acknowledgement_from_another_gatewa
     await start(rig, 0, 1)
     token = add_token(rig.root, "day", "operator")
     rig.publish(SWING, count=5)
-    await rig.settled()
+    await rig.settled(logged=False)
     (alarm_id,) = await until(lambda: list(book(rig, 1).alarms))
     await until(lambda: not rig.gateways[0].alarms.ahead.waiting)
     freed, rig.links[1].lagging = hold_writes(rig), True
     rig.publish(notice(hz=0.6, amplitude=120), count=3)
-    await rig.settled()
+    await rig.settled(logged=False)
     await acknowledge(rig, alarm_id, token, 1)
     await post(rig, "/v1/alarms/shelve?areas=2", token, 1)
     (shown,) = (await rig.get("/v1/alarms")).json["alarms"]
@@ -106,7 +106,7 @@ async def test_two_slow_gateways_log_what_one_prompt_judge_would(rig, seed):
         swings = chance.choice([[], [swing], [swing, tone], [SWING]])
         for _ in range(chance.randrange(12)):
             rig.publish(*swings)
-            await rig.settled()
+            await rig.settled(logged=False)
         for hold in holds:
             hold.set() if chance.random() < 0.3 else hold.clear()
     for hold in holds:

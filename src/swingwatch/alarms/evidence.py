@@ -4,6 +4,7 @@ from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from copy import copy
 from itertools import islice, takewhile
+from math import inf
 from statistics import median
 from typing import NamedTuple
 
@@ -29,6 +30,7 @@ from swingwatch.events.sightings import (
 from swingwatch.events.size import Size
 from swingwatch.events.tracker import Swing
 from swingwatch.record import Claim, Mode, Record, Series, Window
+from swingwatch.swing import WELL_DAMPED_PCT, same_swing
 
 REMEMBERED_RECORDS = 1200
 MOST_REMEMBERED = 4 * REMEMBERED_RECORDS  # while so many are missed that no alarm could lapse
@@ -243,8 +245,19 @@ class Evidence:
 
     def _is_main_mode(self, mode: Sighting, record: Record) -> bool:
         """An ordinary day holds faint, narrow peaks that come and go. A main mode is about as
-        loud as the loudest usually is."""
-        usual_mhz = median([look.loudest_mhz for look in self.ambient_readings()] or [0])
+        loud as the loudest usually is. One that has usually been well damped and surely is not now
+        may be of any size, since a slide can be too slow for its record to call it a fall."""
+        earlier = list(self.ambient_readings())
+        well_damped = sum(
+            same_swing(each.frequency_hz, mode.frequency_hz)
+            and (each.damping_range_pct or [0])[0] >= WELL_DAMPED_PCT
+            for each in (found.sighting for look in earlier for found in look.findings)
+        )
+        top_pct = (mode.damping_range_pct or (0, inf))[1]
+        is_sure = mode.damping_pct is not None or top_pct < WELL_DAMPED_PCT
+        if is_sure and 2 * well_damped > len(earlier):
+            return True
+        usual_mhz = median([look.loudest_mhz for look in earlier] or [0])
         loudest_mhz = max(usual_mhz, _loudest_mhz(record))
         own = (each for each in record.modes if each.frequency_hz == mode.frequency_hz)
         mhz = max([mode.size.mhz, *(_honest_mhz(each, record.hostile_budget)[1] for each in own)])

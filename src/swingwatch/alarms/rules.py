@@ -50,6 +50,8 @@ LARGE_DOUBT_PCT = 1.0  # how far above a threshold a large swing's interval may 
 SMALL_SHARE = 0.25  # of the noticeable size. An ordinary day's narrow peaks stay under it
 # The grid's modes lie well inside this band, so that liars cannot pull one out of it.
 SLOWEST_HZ, FASTEST_HZ = 0.075, 2.5
+# The same swing in angle has more mHz the faster it is. One motor gives a socket 30 mHz at 7 Hz.
+FAST_MHZ_FACTOR = 8
 PROMPT_WINDOWS = 2  # an area warns of a fast swing, or one in voltage, only once it has lasted
 LARGE, NOTICEABLE = "large_swing", "least_uncertified"  # begin the names of the settings for sizes
 AMBIENT_LASTS_S = 180  # areas renew an unchanged reading this often
@@ -199,7 +201,10 @@ class Finding(NamedTuple):
 
 
 def settings_at(frequency_hz: float, settings: GatewaySettings) -> GatewaySettings:
-    """Returns the settings with the thresholds of the named mode at that frequency, if any."""
+    """Returns the settings with the thresholds at that frequency, a named mode's own included."""
+    if frequency_hz > FAST_ABOVE_HZ:
+        names = f"{LARGE}_mhz", f"{NOTICEABLE}_mhz"
+        settings = replace(settings, **{n: FAST_MHZ_FACTOR * getattr(settings, n) for n in names})
     if (band := band_at(frequency_hz, settings.modes)) is None:
         return settings
     own = {k: v for k, v in asdict(band).items() if v is not None and hasattr(settings, k)}
@@ -390,4 +395,4 @@ def finding_in_ambient(seen: Sighting, settings: GatewaySettings) -> Finding | N
 def is_danger(notice: Notice, settings: GatewaySettings) -> bool:
     """Whether it is worth an operator's first glance."""
     kind, hz, size = notice.kind, notice.frequency_hz, Size.of(notice)
-    return kind != "oscillating" and level_by_size(kind, hz, size, settings) > NONE
+    return kind != "oscillating" and level_by_size(kind, hz, size, settings_at(hz, settings)) > NONE

@@ -25,7 +25,7 @@ JUST_SET_ASIDE = "this gateway's copy of the alarms has just been set aside"
 class AlarmCopy:
     def __init__(self, database: Database) -> None:
         self._database = database
-        self._looked_for: str | None = None  # in the whole log, and in vain
+        self._looked_for: str | None = ""  # in the whole log, and in vain
         self._copying = asyncio.Lock()
         self._set_asides = 0  # that the copy has been mended after
 
@@ -44,7 +44,7 @@ class AlarmCopy:
                 await self._database.run(_insert, history[ids.index(newest_id) + 1 :], newest_id)
             elif history and newest_id and newest_id == self._looked_for:
                 await self._database.run(_insert, history, newest_id)
-            elif history:
+            elif history or newest_id != self._looked_for:  # its newest entries may have no alarm
                 await self._database.run(_insert, await alarm_log.whole(), newest_id)
                 self._looked_for = newest_id
 

@@ -201,12 +201,13 @@ class Rig:
         self.now_s = max(self.now_s, self.end + 0.5)
         return entry
 
-    async def settled(self):
-        """Until every gateway that can has read and judged the newest window."""
+    async def settled(self, logged=True):
+        """Until every gateway that can has judged the newest window, and `logged` its changes."""
 
         def has_read(gateway):
             newest = gateway.recent.newest.get("window")
-            return newest is not None and newest.window.end == self.end
+            is_waiting = logged and gateway.alarms.ahead.waiting
+            return newest is not None and newest.window.end == self.end and not is_waiting
 
         for number, gateway in self.gateways.items():
             if not (self.links[number].cut or self.links[number].lagging):

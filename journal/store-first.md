@@ -53,7 +53,7 @@ A batch claims only what its own machine has completed, and the stores join clai
 ## Open ends
 
 - CL6 remains for windows that close between a change under a raised bit and the next configuration.
-- A new connection or process starts with no configuration. Frames that were unconfirmed then stay so, and stay in the windows, although the next configuration could often settle them.
+- A new process of an area or a splitter starts with no configuration. Frames that were unconfirmed then stay so, and stay in the windows, although the next configuration could often settle them.
 - A device that does not count its changes can hide a configuration between two that the area sees.
 - A `udp-listen` stream still leaves the windows from each break until its next configuration, although only one station may be in doubt.
 - A splitter cannot store first: frames that it never learns to divide are only in its own file. Its areas report them as dropped.

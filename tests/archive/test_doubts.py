@@ -270,6 +270,24 @@ async def test_an_answer_confirms_only_the_frames_from_before_its_request(rig, m
         await eventually(lambda: has_stored({0: OLD, 1: [2, 0], 2: RESCALED}))
 
 
+@pytest.mark.parametrize(("new", "expected"), [(OLD, OLD), (RESCALED, [2, 0])])
+async def test_cl53_a_new_connection_settles_the_last_frames_of_the_old_one(rig, new, expected):
+    device = pmu.Device(OLD)
+    async with (
+        device.on_tcp() as port,
+        running(rig, lambda sent: device.send(sent), port=port) as site,
+    ):
+        await eventually(lambda: Command.START in device.commands)
+        device.answers = []
+        await site.frames(new, 0, 1)
+        assert await site.stored() == {0: [1, 1]}
+        device.hang_up()
+        device.config, device.answers, device.commands = new, [Command.SEND_CFG2], []
+        await eventually(lambda: site.collect() and Command.START in device.commands)
+        assert await site.stored() == {0: expected}
+        assert site.missing(0, 1) == [[False, False], [new != OLD, False]]
+
+
 async def test_cl38_a_device_is_asked_again_if_its_answer_comes_between_frames(rig, monkeypatch):
     monkeypatch.setattr(streams, "ASK_AGAIN_S", 0.05)
     monkeypatch.setattr(streams, "SILENCE_S", 60)

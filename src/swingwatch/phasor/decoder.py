@@ -89,6 +89,13 @@ class StreamDecoder:
             self._is_interrupted = True
             self._doubt()
 
+    def conclude(self, configuration: bytes) -> list[Ruling]:
+        """Rules on this connection's last frames, by the first configuration of the next."""
+        self.interrupt()
+        self.requests = Requests()
+        self._on_configuration(configuration)
+        return self._rulings
+
     def note_request(self, kind: Kind) -> None:
         self.requests.add(kind, self.frames_seen)
         self._open = None

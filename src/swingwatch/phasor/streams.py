@@ -192,6 +192,7 @@ class StreamLink(Inbox):
         self._port: DatagramPort | None = None
         self._device: Address = ()
         self._decoder = self._new_decoder()
+        self._earlier: StreamDecoder | None = None  # of the last connection that had frames
         self._attention = asyncio.Event()
         self._failure: OSError | None = None
         self._outage = "not connected yet"
@@ -246,6 +247,7 @@ class StreamLink(Inbox):
 
     async def _open(self, resources: ExitStack) -> None:
         stream = self._stream
+        self._earlier = self._decoder if self._decoder.frames_seen else self._earlier
         self._decoder, self._failure, self._other_idcode = self._new_decoder(), None, None
         resources.callback(self._forget_sockets)
         family, self._device = await resolve(stream.host, stream.port)
@@ -392,6 +394,9 @@ class StreamLink(Inbox):
             self.drift.add(runs[-1].times_s[-1], arrival_s)
         if rulings or not all(run.is_unreadable for run in runs):
             self._heard_at, self._outage, self._other_idcode = time.monotonic(), "", None
+        if self._earlier and decoder.configuration:
+            self.keep([], self._earlier.conclude(decoder.configuration))
+            self._earlier = None
         if decoder.has_cfg3:
             self._cfg3_tries = CFG3_TRIES[self._stream.transport]
         if splitter.skipped_bytes > skipped:

@@ -33,3 +33,15 @@ It did not end the bug, and it lost the mode of the real trip at 95 stations, wh
 withhold a real trip that now reads 5.1 ± 6.4%. So it was not kept. A fix would give such a mode as a range alone, which changes the pooled record's format.
 
 **Test.** `test_ad25_*` in `tests/known/test_admitted_estimates.py`, which is expected to fail. It skips without those recordings.
+
+## In release 0.7.0
+
+A mode whose standard error is a point or more is now listed in `withheld`, with its interval and shape but no figure. The limit was chosen on all three sets below.
+
+| Figures over 0.03 Hz or 2 points from every true mode | Before | At a limit of 1.5 | At 1 |
+|---|---|---|---|
+| The eight outside ringdowns | 6 of 21 | 0 of 8 | 0 of 3 |
+| Twelve more | 4 of 39 | 1 of 22 | 0 of 15 |
+| 80 faint ringdowns of our simulator | 58 of 210 | 21 of 106 | 6 of 61 |
+
+It stays open for the last row: `test_ad25_*` in `tests/offline/test_pooled.py`.

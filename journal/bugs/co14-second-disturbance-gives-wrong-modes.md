@@ -28,3 +28,7 @@ The last would also withhold every rough mode whose onset was missed.
 **Test.** `tests/estimator/test_stories.py`, and the tests of sidebands and of very rough modes in `test_kind.py` and `test_findings.py`. `test_co14_*` in `tests/known/test_estimates.py` is still expected to fail.
 
 **Cost.** On the core grids about 4 in 100 published modes are lost, nearly all of them too rough to count as answerable.
+
+## In release 0.7.0
+
+Roughness replaces the rules for sidebands and stirs, and a vote's error takes in its pole's movement: see [the table of rules](../withholding-rules.md#roughness). On 50 tuning recordings, the wrong readings fell from 17 to 11 of about 2,000. A burst at a mode's own frequency still reads as a fall.

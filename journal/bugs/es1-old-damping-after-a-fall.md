@@ -94,3 +94,7 @@ An area's own memory of the load noise was not built. The replay that was told t
 **Test.** `tests/estimator/test_falls.py`. `test_even_in_four_times_the_load_noise` was an expected failure, and the second fix removed it. It is back unchanged, and passes. `test_es1_*` in `tests/known/test_estimates.py` has two falls that are still published after 7 s.
 
 **Cost.** The strong odds withhold about 3 in 100 answerable healthy modes. [ES44](es44-old-damping-behind-a-wide-interval.md) has the cost of the weak ones. A coordinator of 0.5.0 ignores both marks.
+
+## In release 0.7.0
+
+Each figure now [says what time it describes](../describes-until.md), and one statistic replaces the three gates above. What remains is a limit: a figure from before a fall can still be published after it, under its own date. `tests/estimator/test_falls.py` holds it to that.

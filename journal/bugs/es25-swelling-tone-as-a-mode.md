@@ -25,3 +25,7 @@ A tone with a mode's phases is also published if it is fading as the recording o
 **Test.** `tests/estimator/test_stories.py`, and `test_es25_*` in `tests/known/test_estimates.py` and one case of `tests/estimator/test_unsteady_tones.py` for what remains. A test in `test_findings.py` published a rough mode that only 15 of 50 areas saw. Its votes are now twice as precise.
 
 **Cost.** A rough mode that only a minority sees, with nothing else ringing, is withheld. A tone in the solve's memory has one more field, which 0.5.0 ignores.
+
+## In release 0.7.0
+
+Both remaining cases pass, and are ordinary tests. A vote's error now [takes in its pole's movement](../withholding-rules.md#the-votes-error), which is large for a swelling tone. A tone that fades as smoothly as a mode is [ES3](es3-tone-published-as-natural-mode.md).

@@ -17,3 +17,7 @@ Withholding those let one liar and one honest area take away a true emergency ([
 **Test.** `test_a_ringdown_over_a_tone_that_was_too_faint_to_fit_is_withheld` and the next, in `tests/estimator/test_tone_history.py`. A check there had required that the marks be ignored once a gap is over. It now requires that of marks with no place, which still count only after a gap.
 
 **Cost.** Such a ringdown has a range in place of a figure. The solve's memory has one more field, which 0.5.0 ignores.
+
+## In release 0.7.0
+
+It is fixed. A mark takes more than 2f areas, and then withholds a reading of any damping: see [the table of rules](../withholding-rules.md#tones). A tone that no more than 2f areas hear, and that no fit reads, is no longer allowed for.

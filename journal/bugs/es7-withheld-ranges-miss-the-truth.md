@@ -21,3 +21,7 @@ On 64 new seeds of second faults, bursts and forcings, the entries at no mode fe
 **Test.** `tests/estimator/test_stories.py`, and the tests of stray votes and local modes in `test_findings.py`. `test_es7_*` in `tests/known/test_estimates.py` has a case that remains.
 
 **Cost.** Rough ranges of healthy modes are listed less often, the true ones too. Two tests in `test_ranges.py` had relied on such entries, and keep their assertions: one has 350 trials for 250, and in the other the areas now see their mode swing. That one is narrower than it was, since its old input lists nothing. That input is now a case of [LT8](lt8-rough-reading-is-not-listed.md).
+
+## In release 0.7.0
+
+One statistic replaces the five kinds of unlisted candidate: see [the table of rules](../withholding-rules.md#listing-es7-and-lt8). Rough entries that warn of poor damping are still listed on purpose, and most entries at no mode are of that kind.

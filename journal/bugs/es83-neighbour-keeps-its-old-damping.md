@@ -11,3 +11,7 @@
 **Test.** `test_a_rough_peak_beside_a_louder_mode_is_withheld_however_many_read_it` in `tests/estimator/test_kind.py`. It replaces the test that asked for the exemption.
 
 **Cost.** With the fixes of ES80 to ES82, [44 core grids](../estimates-after-the-third-fixes.md) answer 92.1% under attack, for 92.5%.
+
+## In release 0.7.0
+
+The rule for sidebands is gone, and such a peak is published if most areas read it well enough. On 30 new recordings of this story, 4 of 259 windows from 5 s after the fall were stale, and 3 in release 0.6.0. `bench/traps/neighbours.py` has the story.

@@ -11,3 +11,7 @@ Five to eight areas of 40 read a local mode at 13 to 19%, and it is not listed e
 Both are trade-offs, and neither shows the old test to be wrong.
 
 **Test.** `test_lt8_*` in `tests/known/test_loosened.py` have the old inputs, and are expected to fail.
+
+## In release 0.7.0
+
+It is unchanged. Listing [goes by one statistic](../withholding-rules.md#listing-es7-and-lt8) now, and these readings are several times too vague for it. To list them is to bring [ES7](es7-withheld-ranges-miss-the-truth.md) back.

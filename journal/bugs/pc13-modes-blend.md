@@ -14,3 +14,7 @@
 With an error over 1.5 points as well, it marked 92, with 3 wrong. Votes that lie 0.015 Hz from their peak in the median marked 16 inter-area modes, of which 2 were wrong and 2 answerable. None was kept.
 
 **Test.** `tests/estimator/test_stories.py`. `test_pc13_*` in `tests/known/test_estimates.py` has a case that remains.
+
+## In release 0.7.0
+
+The remaining case on our simulator passes, and is an ordinary test: see [the table of rules](../withholding-rules.md#roughness). On the outside grids a few readings in 100 are still wrong, and the open test is now one of two modes 0.03 Hz apart.

@@ -62,6 +62,14 @@ def test_a_fall_is_missed_hardly_more_often_than_by_a_fit_that_is_told_the_truth
     assert not [each for each in windows if each.is_stale and each.separation > 6]
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", [104, 113])
+def test_an_old_damping_that_outlasts_a_fall_is_dated_before_it(seed):
+    windows = falls.drawn_fall(seed)
+    assert any(each.is_stale for each in windows)
+    assert not any(each.is_misdated for each in windows)
+
+
 def marked(fits, areas, mark=FALLING):
     for area in areas:
         fits[area].modes[:, MODEL_HOLDS] = mark

@@ -142,7 +142,7 @@ def test_a_mode_that_few_areas_see_is_trusted_less():
 
 
 def test_a_rough_reading_is_withheld_if_most_areas_read_nothing_at_all():
-    few = everyone(LocalFit("quiet")) | everyone(fit_of([(0.3, 9, 1)]), 15)
+    few = everyone(LocalFit("quiet")) | everyone(fit_of([(0.3, 9, 1.3)]), 15)
     assert [mode.reason for mode in verdict_of(few, HOSTILE).withheld] == ["too_uncertain"]
 
 
@@ -226,8 +226,8 @@ def test_a_well_damped_local_mode_that_few_areas_place_roughly_is_not_listed(pct
 @pytest.mark.parametrize(
     ("vote", "seen_by", "published"),
     [
-        ((0.3, 9, 1.2), 20, 0),
-        ((0.3, 9, 1.2), 30, 1),
+        ((0.3, 9, 1.8), 20, 0),
+        ((0.3, 9, 1.8), 30, 1),
         ((0.3, 9, 0.7), 20, 1),
         ((1.15, 12, 0.85), 15, 0),
         ((1.15, 12, 0.2), 15, 1),

@@ -6,22 +6,17 @@ from support.known import xfail_mostly
 from support.stories import (
     false_modes_after,
     forcing_that_stops,
+    grid,
     near,
     played,
+    recorded,
     tone_passes_after_fault,
 )
 from support.swings import TIMES_S, swings, tone
 
-from bench.commands import falls
 from swingwatch.estimator.area.monitor import Monitor
 
 pytestmark = pytest.mark.slow
-
-
-@xfail_mostly(reason="ES1: the old damping is published after a fall")
-@pytest.mark.parametrize("seed", [104, 113])
-def test_es1_the_old_damping_is_gone_7_s_after_a_fall(seed):
-    assert not [each for each in falls.drawn_fall(seed) if each.age_s >= 7 and each.is_unchanged]
 
 
 @xfail_mostly(reason="ES3: a fading tone is published as a natural mode")
@@ -36,6 +31,18 @@ def test_es3_a_fading_tone_between_two_modes_is_no_natural_mode(tmp_path, seed, 
 @pytest.mark.parametrize(("story", "seed"), [("fault", 0), ("burst", 7)])
 def test_co14_a_second_disturbance_gives_no_mode_that_the_grid_lacks(tmp_path, story, seed):
     assert false_modes_after(tmp_path, story, seed) == []
+
+
+@xfail_mostly(reason="PC13: two close modes are published as one")
+def test_pc13_a_mode_between_two_close_ones_does_not_stand_for_both(tmp_path):
+    world = grid(44)
+    world.main.damping_pct = 6
+    world.add_mode(world.main.mean_hz + 0.03, 3, world.main.shape)
+    world.blow(22, 60)
+    for record in recorded(tmp_path, world):
+        for mode in near(record.modes, world.main.mean_hz + 0.015):
+            allowed_pct = max(1, 3 * mode.standard_error_pct)
+            assert min(abs(mode.damping_pct - pct) for pct in (3, 6)) <= allowed_pct
 
 
 @xfail_mostly(reason="ES7: withheld ranges lie at no mode")

@@ -9,10 +9,11 @@ import math
 import numpy as np
 
 from swingwatch.estimator.certify.candidate import ERRORS_IN_95, ERRORS_IN_QUARTILES
-from swingwatch.estimator.certify.witness import TOLERANCE_PCT, Peak
+from swingwatch.estimator.certify.witness import TOLERANCE_HZ, TOLERANCE_PCT, Peak
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT
 from swingwatch.estimator.tuning.certify import (
     BROAD_ERROR_PCT,
+    MAX_ERROR_PCT,
     SHARED_SCATTER,
     SKEW,
     UNSEEN_FACTOR,
@@ -30,6 +31,11 @@ def standard_error_pct(peak: Peak, roster_size: int, hostile: int) -> float:
     unseen = 1 - (len(peak.areas) - hostile) / (roster_size - hostile)
     broad = BROAD_ERROR_PCT * (peak.median_pct / 10) ** 2
     return math.hypot(_shared_pct(peak, hostile), scatter, broad) * (1 + UNSEEN_FACTOR * unseen)
+
+
+def useful_error_pct(hz: float) -> float:
+    """The largest. Load noise moves a pole as far in frequency, which has no interval."""
+    return min(MAX_ERROR_PCT, 100 * TOLERANCE_HZ / hz)
 
 
 def margins_pct(error_pct: float) -> tuple[float, float]:

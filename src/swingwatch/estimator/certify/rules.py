@@ -14,7 +14,7 @@ import numpy as np
 from swingwatch.estimator.certify import kind, tones
 from swingwatch.estimator.certify.backing import backed
 from swingwatch.estimator.certify.candidate import Candidate, open_below
-from swingwatch.estimator.certify.errors import margins_pct
+from swingwatch.estimator.certify.errors import margins_pct, useful_error_pct
 from swingwatch.estimator.certify.witness import TOLERANCE_PCT
 from swingwatch.estimator.consensus.memory import SwingHistory, SwingTrack
 from swingwatch.estimator.model import fall_doubts
@@ -51,8 +51,15 @@ def _roughness(it: Evidence) -> float:
     A narrow peak needs a smaller error, since a fit that lacks a mode reads too little damping.
     """
     peak, least_pct = it.candidate.peak, min(reading.error_pct for reading in it.track.readings)
-    share = (len(peak.areas) - it.hostile) / (it.areas - it.hostile)
-    return float(least_pct * math.sqrt(peak.hz) / (share**3 * max(peak.median_pct, 1)) ** 0.25)
+    honest = len(peak.areas) - it.hostile
+    share = honest / (it.areas - it.hostile)
+    support = min(honest / tuning.ENOUGH_WITNESSES, 1) * share * math.sqrt(share)
+    return least_pct * math.sqrt(peak.hz / support / max(peak.median_pct, 1))
+
+
+def _imprecision(it: Evidence) -> float:
+    """Its error, as a share of what is of use in damping or in frequency."""
+    return it.candidate.error_pct / useful_error_pct(it.candidate.peak.hz)
 
 
 def _doubt(it: Evidence) -> float:
@@ -89,7 +96,7 @@ RULES = {
     "rough": Rule("too_uncertain", _roughness, tuning.ROUGHEST),
     "died away": Rule("too_uncertain", lambda it: it.has_died_away),
     "over a tone": Rule("near_forced_tone", _is_over_a_tone, no_damping="warned of"),
-    "imprecise": Rule("too_uncertain", lambda it: it.candidate.error_pct, tuning.MAX_ERROR_PCT),
+    "imprecise": Rule("too_uncertain", _imprecision, 1),
     "falling": Rule("model_fails", _doubt, 2 * tuning.MOST_DOUBT, "warned of"),
     "may be falling": Rule("too_uncertain", _doubt, tuning.MOST_DOUBT, "possible"),
     "beside a tone": Rule("near_forced_tone", _error_beside_a_tone, TOLERANCE_PCT),
@@ -113,7 +120,7 @@ def ruled(evidence: Evidence) -> Candidate:
     lacks_votes = objection in ("witnesses_disagree", "too_few_areas")
     if not objection or (lacks_votes and "imprecise" in broken):
         candidate = replace(candidate, objection=next(iter(broken.values())).reason)
-    if "rough" in broken and candidate.objection == "too_uncertain":
+    if broken.keys() & {"rough", "imprecise"} and candidate.objection == "too_uncertain":
         margins = margins_pct(candidate.error_pct * tuning.ROUGH_SHARE)
         candidate = replace(candidate, margins_pct=margins)
     chances = {rule.no_damping for rule in broken.values()} - {"ruled out"}

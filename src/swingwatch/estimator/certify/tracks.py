@@ -12,6 +12,7 @@ from msgspec import structs
 
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.estimator.certify.candidate import ERRORS_IN_95, Candidate
+from swingwatch.estimator.certify.errors import useful_error_pct
 from swingwatch.estimator.certify.shape import amplitude_mhz, quadrature
 from swingwatch.estimator.certify.tones import (
     RESOLUTION_HZ,
@@ -19,7 +20,7 @@ from swingwatch.estimator.certify.tones import (
     has_faded,
     tones_at_a_disturbance,
 )
-from swingwatch.estimator.certify.witness import TOLERANCE_HZ, TOLERANCE_PCT
+from swingwatch.estimator.certify.witness import TOLERANCE_PCT
 from swingwatch.estimator.consensus.memory import Reading, SwingHistory, SwingTrack
 from swingwatch.estimator.tuning.certify import (
     FAINT_MHZ,
@@ -153,7 +154,7 @@ def faded_error_pct(track: SwingTrack, candidate: Candidate) -> float:
 
 
 def has_died_away(track: SwingTrack, candidate: Candidate) -> bool:
-    useful_pct = min(MAX_ERROR_PCT, 100 * TOLERANCE_HZ / candidate.peak.hz)
+    useful_pct = useful_error_pct(candidate.peak.hz)
     has_strayed = strayed_pct(track, candidate) > candidate.error_pct
     return has_strayed and faded_error_pct(track, candidate) > useful_pct
 

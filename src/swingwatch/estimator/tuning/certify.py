@@ -17,7 +17,8 @@ ROUGH_SHARE = 0.8  # of its interval: the range of a mode that is too rough to p
 
 # The limits of the rules, and of listing. Set on `bench replay`: journal/withholding-rules.md.
 MAX_ERROR_PCT = 3.0
-ROUGHEST = 1.15  # the least error, in points, of a mode at 1 Hz and 1% that every area reads
+ROUGHEST = 1.1  # the least error, in points, of a mode at 1 Hz and 1% that every area reads
+ENOUGH_WITNESSES = 10  # honest ones. Fewer often agree on a false peak by chance
 MOST_DOUBT = 3.5  # points: about even odds of a fall, for a mode of 7% whose pole moves by 2
 # The error, in hundredths of a hertz, of a peak that every area has read once; and of one that
 # lacks a quorum, or whose neighbour more areas read.

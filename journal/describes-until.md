@@ -1,0 +1,24 @@
+# A figure says what time it describes
+
+This is the honest end of [ES1](bugs/es1-old-damping-after-a-fall.md).
+
+## The problem
+
+A fit weighs each moment by the mode's energy. A mode of 8% at 0.5 Hz has spent 80% of it after 3.2 s, so its figure is about those seconds, while the record carried only the window's end.
+When the damping fell later, the figure was stale. No test can tell a fall at once: a fall Δσ lies 2 Δσ √(∫ω² dt / q) standard errors from none, for a modal speed ω and load noise of density q, and no sensor adds to that.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| Withhold until the tail rules out a fall | It cost 42 points of the answered share, and still left stale figures. |
+| A better test | [Five statistics and boosted trees](withholding-rules.md#the-doubt-of-a-fall) lay on nearly one curve. |
+| A wider interval | It hides the stale figure, which is still too safe ([ES44](bugs/es44-old-damping-behind-a-wide-interval.md)). |
+| **Date the figure, and keep the test** | On 240 tuning falls, 179 of 1,793 windows were stale, and 3 of those within their date. |
+
+The date is the time by which 80% of the fitted energy had passed: start − ln(1 − 0.8 (1 − e^(−2σT))) / 2σ, for a span T. It is 4 s before the end for a steady swing.
+The span is the coordinator's own count since the last disturbance. If it missed the onset, it takes the whole window, so the date errs toward earlier. Areas do not send their spans, so liars cannot move it.
+
+## Open ends
+
+A withheld mode's range has no date. `bench falls` counts the stale figures within and beyond their dates.

@@ -185,7 +185,7 @@ def _travel(reading: Reading) -> float:
 def _rules_out_a_tone(reading: Reading, hz: float) -> bool:
     """The more its phases travel, the more of its interval must lie to one side of zero."""
     pct, travel = reading.damping_pct, _travel(reading)
-    if travel > 1 and _is_slow(reading, hz):
+    if travel > 1 and _is_slow(reading, hz) and abs(pct) < CLEAN_ERRORS * reading.error_pct:
         return False
     share = 1 if reading.error_pct > SHARP_ERROR_PCT else min(max(travel, LEAST_MARGIN), 1)
     share = max(share, travel / FAR_TRAVEL)

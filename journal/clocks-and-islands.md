@@ -19,6 +19,6 @@ reports its last 4 s, and one stretch is enough if both are over 80 mHz off. On 
 
 ## Open ends
 
-- No drifting clock has been tried on a live cluster. The simulator sends on ticks of 33 ms, which hide the drift.
+- No drifting clock has been tried on a whole cluster, as the simulator sends on ticks of 33 ms, which hide the drift. A stream reader on loopback read mock clocks of 500, 0 and -1,000 ppm as 521, 0 and -1,071 at most.
 - On a link with over about 0.5 ms of jitter, and in recordings, the three bugs remain. The least delay in each second would stand more jitter, but needs every packet's stamp.
 - A notice outlasts its island by up to 10 s.

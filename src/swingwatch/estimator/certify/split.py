@@ -28,7 +28,8 @@ LONG_STRAYED, KEPT_STRAYED = 9, 39
 
 def _from_median_hz(estimates: LocalEstimates) -> Floats:
     """[area, stretch]. 0 where it is unknown."""
-    means_hz = estimates.means_hz
+    if not len(means_hz := estimates.means_hz):
+        return means_hz
     middles = np.isfinite(means_hz).sum(0) // 2
     return np.asarray(np.nan_to_num(means_hz - np.sort(means_hz, axis=0)[middles, [0, 1]]))
 

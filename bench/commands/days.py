@@ -8,9 +8,10 @@ from multiprocessing import get_context
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 from bench.accuracy.report import table
-from bench.days import cluster, peer
+from bench.days import bound, cluster, peer
 from bench.days.score import Score, score, summary
 from bench.days.script import WATCHED_S, make_day
 from swingwatch.config import EstimatorSettings
@@ -20,7 +21,13 @@ from swingwatch.record import Record
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
-    add("kind", nargs="?", default="ordinary", choices=list(WATCHED_S), help="default: ordinary")
+    add(
+        "kind",
+        nargs="?",
+        default="ordinary",
+        choices=[*WATCHED_S, "bound"],
+        help="default: ordinary",
+    )
     add("--areas", type=int, default=20, help="a tenth lie; default: 20")
     add("--grids", type=int, default=8, help="default: 8")
     add("--seed", type=int, default=1000, help="of the first grid. Those under 1000 are for tuning")
@@ -37,6 +44,10 @@ def run(options: argparse.Namespace) -> int:
         raise UserError("--outside must name a folder of grids: see bench/days/plant.py")
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # for the workers, which start afresh
     seeds = range(options.seed, options.seed + options.grids)
+    if options.kind == "bound":
+        half, most = np.quantile(bound.delays_s(seeds, options.areas), [0.5, 0.9])
+        print(f"the ideal test warns after a median of {half:.0f} s, and 9 in 10 by {most:.0f} s")
+        return 0
     with ProcessPoolExecutor(len(os.sched_getaffinity(0)), get_context("spawn")) as pool:
         scores = list(pool.map(partial(_score, options), seeds))
     print(table(["", options.kind], [list(row) for row in summary(scores).items()]))

@@ -91,6 +91,10 @@ def _plant(kind: str, seed: int, areas: int, outside: Path | None) -> Plant:
     if kind == "outside" and outside:
         paths = sorted(outside.glob("*.npz"))
         return outside_plant(paths[seed % len(paths)])
+    return healthy_plant(seed, areas)
+
+
+def healthy_plant(seed: int, areas: int) -> Plant:
     settings = {
         "family": FAMILIES[seed % len(FAMILIES)],
         "damping_range_pct": HEALTHY_PCT,

@@ -46,21 +46,25 @@ FIRST_SHIFT, SHIFT_A_PIECE = 0.03, 0.01  # of a frequency, in rad/s
 LEVEL_PACE, STRUCK = 0.25, 2.0  # how fast load noise is followed; a part that is so much louder
 LEAST_SPREAD = 0.03  # of a damping's logarithm, for all that the model leaves out
 DROWNED_NOW = 6.0  # times the usual load noise, up to which a minute that is not calm is tracked
-SIDE_FACTOR = 1.4  # on the error of an area's share in a mode
 CURRENT_S = 60  # unless a third of so long a time is usable, an area casts no vote
-SURPRISE_S = 36  # the model is fitted again so often while something is changing
-BREAK_GAIN, BREAK_GAIN_S = 28.0, 0.03  # that a new grid must gain, and each second over drift
-SHIFT_GAIN, SHIFT_BY_DRIFT, LONE_SHIFT_S = 12.0, 0.03, 600
-WAS_SHARE = 0.2  # by which a frequency may move at such a break, and be the same mode
 SURELY_SINCE = 0.85  # of the expected time since a change
 BURST_CHANCE = 0.7  # that what looks like bursts is a tone's, and not the mode's own swelling
+
+# A break: the log likelihood that it must gain, and what drift alone gains each second.
+BREAK_GAIN, BREAK_GAIN_S = 28.0, 0.03
+# One in the frequencies: its gain, their drift in rad/s, and when one mode's move is enough.
+SHIFT_GAIN, SHIFT_BY_DRIFT, LONE_SHIFT_S = 12.0, 0.03, 600
+WAS_SHARE = 0.2  # by which a frequency may move at a break, and be the same mode
+
 # A pair calls for a warning at these log odds that a mode is under each damping. Healthy modes
 # often lie just over 5%, so a deep fall needs less. Within the margin, no figure is published.
 WARNING_ODDS, DOUBT_MARGIN = ((5.0, 3.0), (3.7, 0.5)), -4.0
 DOUBT_SHARE = 0.65  # of its earlier damping, which its interval must reach for that
-RANK_SHARE, MARGIN_FACTORS = 0.1, (0.7, 0.9)
 
-# Publishing. The checks need LEAST_SPAN_S to see a drift or a tone, and twice that after a change.
+# Publishing. The checks need LEAST_SPAN_S to see a drift or a tone.
 BLUNTEST_PCT, MAX_ERROR_SHARE, LEAST_SPAN_S = 40.0, 0.35, 280.0
-SCATTER_SHARE = 0.5  # so that 95% of the intervals hold
+# So that 95% of the intervals hold: the rank of the pair whose margins count, the factors on those
+# below and above (readings run low), and the share of the votes' scatter that is added.
+RANK_SHARE, MARGIN_FACTORS, SCATTER_SHARE = 0.1, (0.7, 0.9), 0.5
+SIDE_FACTOR = 1.4  # on the error of an area's share in a mode
 STRAY_SHARE = 1 / 16  # of the areas: honest votes that may err together with the liars

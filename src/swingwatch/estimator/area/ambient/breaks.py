@@ -29,7 +29,7 @@ def find_break(traces: Floats, calm: Flags) -> int:
 
 
 def find_shift(pieces: Floats) -> int:
-    """The same from a predictor's evidence, which shows a move of the frequencies far sooner."""
+    """The same, from a predictor's evidence, which shows a move of the frequencies far sooner."""
     pulls, owns = pieces[:, 0, 2::2].cumsum(0), np.diagonal(pieces, 0, 1, 2)[:, 2::2].cumsum(0) + 1
     known = np.cumsum(pieces[:, 0, 0] > 0)
     splits = np.flatnonzero((known >= LEAST_PIECES) & (known <= known[-1] - LEAST_PIECES))

@@ -29,12 +29,13 @@ class AmbientFit:
     local: LocalFit
     span_s: float = 0.0  # from the first known sample to the traces' end
     baseline: Baseline | None = None
+    is_stale: bool = True  # the model should be fitted again soon
 
 
 def fit_traces(
     own: Floats, partner: Floats | None = None, baseline: Baseline | None = None, part: int = -1
 ) -> AmbientFit | None:
-    """None if the area knows nothing. It only tracks the modes of a baseline that still suits.
+    """None if the area knows nothing. With a baseline, it only tracks its modes if it can.
 
     The traces end with the piece that holds that part.
     """
@@ -44,9 +45,8 @@ def fit_traces(
     traces = np.array([own] if partner is None else [own, partner])[:, -pieces * PIECE_TICKS :]
     with np.errstate(all="ignore"):  # a step that overflows is not taken
         try:
-            if baseline and (belief := _tracked(baseline, traces, part // PARTS)):
-                return _voting(baseline, belief, pieces, part)
-            return _fit_afresh(traces, part)
+            tracked = baseline and _tracked(baseline, traces, part)
+            return tracked or _fit_afresh(traces, part)
         except np.linalg.LinAlgError:
             return AmbientFit(LocalFit("too_uncertain"), pieces * PIECE_S)
 
@@ -59,9 +59,10 @@ def _fit_afresh(traces: Floats, part: int) -> AmbientFit:
         state: State = "disturbance_in_progress" if is_drowned else "too_uncertain"
         return AmbientFit(LocalFit(state, swings=as_swings([], tones)), stretch.span_s)
     baseline, tones = make_baseline(stretch, traces[: len(stretch.signals)], tones, part // PARTS)
-    if baseline and (belief := _tracked(baseline, traces, part // PARTS)):
-        return _voting(baseline, belief, traces.shape[1] // PIECE_TICKS, part)
-    return AmbientFit(LocalFit("too_uncertain", swings=as_swings([], tones)), stretch.span_s)
+    tracked = baseline and _tracked(baseline, traces, part)
+    return tracked or AmbientFit(
+        LocalFit("too_uncertain", swings=as_swings([], tones)), stretch.span_s
+    )
 
 
 def _chosen(own: Calm, partner: Calm | None = None) -> Stretch:
@@ -74,27 +75,29 @@ def _chosen(own: Calm, partner: Calm | None = None) -> Stretch:
     return pair if is_current and pair.known_s > tuning.MOST_SHARE * alone.known_s else alone
 
 
-def _tracked(baseline: Baseline, traces: Floats, newest: int) -> Belief | None:
-    """None if the model must be fitted again: the span has grown much, or the grid has changed."""
-    age_s, predictor = (newest - baseline.newest) * PIECE_S, baseline.predictor
+def _tracked(baseline: Baseline, traces: Floats, part: int) -> AmbientFit | None:
+    """None if the traces do not reach back to the baseline, or say too little of the present."""
+    age_s, predictor = (part // PARTS - baseline.newest) * PIECE_S, baseline.predictor
     count = ticks(age_s) + PIECE_TICKS + LAGS
-    if not 0 <= age_s < (1 - tuning.MOST_SHARE) * baseline.known_s or len(traces) < predictor.areas:
+    if age_s < 0 or count > traces.shape[1] or len(traces) < predictor.areas:
         return None
     traces = traces[: predictor.areas]
     if 3 * is_measured(traces[:, -ticks(tuning.CURRENT_S) - LAGS :]).mean() < 1:
         return None
     pieces, level = predictor.evidence(traces[:, -count:], baseline.level)
     belief = baseline.belief.after(pieces, predictor.decays)
-    is_new = (belief.has_dropped & (belief.ages_s < tuning.LEAST_SPAN_S)).any()
-    is_changed = is_new or not 1 / tuning.LOUD < level / baseline.level < tuning.LOUD
-    return None if is_changed and age_s >= tuning.SURPRISE_S else belief
+    # The span has grown much, or a tone or a disturbance may have begun.
+    is_stale = age_s > (1 - tuning.MOST_SHARE) * baseline.known_s
+    is_stale |= bool((belief.has_dropped & (belief.ages_s < tuning.LEAST_SPAN_S)).any())
+    is_stale |= not 1 / tuning.LOUD < level / baseline.level < tuning.LOUD
+    return AmbientFit(_votes(baseline, belief, part), traces.shape[1] / TICK_HZ, baseline, is_stale)
 
 
 def _bell(reading: Reading, factor: float) -> Floats:
     return np.asarray(bells(np.log([reading.pct]), factor * reading.error_pct / reading.pct)[0])
 
 
-def _voting(baseline: Baseline, belief: Belief, pieces: int, part: int) -> AmbientFit:
+def _votes(baseline: Baseline, belief: Belief, part: int) -> LocalFit:
     chances = belief.blurred(baseline.spreads, baseline.offsets)
     ages_s = belief.ages_s
     for mode, whole in enumerate(baseline.readings):
@@ -128,11 +131,10 @@ def _voting(baseline: Baseline, belief: Belief, pieces: int, part: int) -> Ambie
     ]
     is_kept = in_range(votes := as_votes(readings)) & ~np.array(baseline.is_hidden)
     readings, votes = list(compress(readings, is_kept)), votes[is_kept]
-    local = LocalFit(
+    return LocalFit(
         "too_uncertain",
         modes=votes,
         swings=as_swings(readings, baseline.tones),
         problem=MeasuredPoles(votes) if len(votes) else None,
         outlooks=encode_outlooks(outlooks[is_kept]),
     )
-    return AmbientFit(local, pieces * PIECE_S, baseline)

@@ -10,7 +10,8 @@ from swingwatch.estimator.model import LocalFit
 from swingwatch.estimator.tuning.ambient import CURRENT_S
 
 WAIT_S = 2  # for late frames, and again for the partner's piece
-PARTS_A_BASELINE = 40
+# A model is costly. It is fitted again after so many parts, or at the next turn if it is stale.
+PARTS_A_BASELINE, PARTS_A_TURN = 40, 5
 
 
 class Follower:
@@ -25,10 +26,15 @@ class Follower:
 
     def refit(self, part: int) -> bool:
         """Returns whether the last baseline still served."""
-        if self.fit and not self.fit.baseline and 0 < part - self.part < PARTS:
-            return False  # with no mode to track, every fit is a costly one
-        eras = {(each + self._turn) // PARTS_A_BASELINE for each in (part, self.part)}
-        baseline = self.fit.baseline if self.fit and len(eras) == 1 else None
+        is_due, is_turn = (
+            (part + self._turn) // parts != (self.part + self._turn) // parts
+            for parts in (PARTS_A_BASELINE, PARTS_A_TURN)
+        )
+        baseline = self.fit and self.fit.baseline
+        if self.fit and (is_due or (is_turn and self.fit.is_stale)):
+            baseline = None
+        elif self.fit and not baseline:
+            return False  # there is no mode to track
         self.fit, self.part = None, part
         self.fit = fit_traces(*self.traces(), baseline, part)
         return bool(baseline and self.fit and self.fit.baseline is baseline)

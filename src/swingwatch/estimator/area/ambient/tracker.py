@@ -5,7 +5,6 @@ Shiryaev's test for a change either way, and also a mean over as long a time as 
 """
 
 from dataclasses import dataclass
-from functools import cache
 
 import numpy as np
 
@@ -30,9 +29,8 @@ def bells(means: Floats, spreads: Floats | float) -> Floats:
     return _normalised(np.exp(-0.5 * ((LOGS - means[:, None]) / spreads) ** 2) + 1e-30)
 
 
-@cache
 def _chain() -> tuple[Floats, Floats]:
-    """From one piece's state to the next's, without a change and by one.
+    """From one piece's state to the next's, in any way and without a change.
 
     The states are each damping while it only drifts, and then each while it slides.
     """
@@ -49,15 +47,18 @@ def _chain() -> tuple[Floats, Floats]:
     stays = np.block(
         [[(1 - jumps - begins) * drift, none], [ends * drift, slides * KEPT_IN_A_SLIDE]]
     )
-    return stays, np.block(
-        [[after_jump, begins * slide], [after_jump, slides * (1 - KEPT_IN_A_SLIDE)]]
-    )
+    changes = [[after_jump, begins * slide], [after_jump, slides * (1 - KEPT_IN_A_SLIDE)]]
+    return stays + np.block(changes), stays
 
 
-@cache
 def _prior() -> Floats:
     usual = bells(np.log([tuning.USUAL_PCT]), tuning.USUAL_SPREAD)[0]
     return np.append((1 - tuning.ODD_SHARE) * usual + tuning.ODD_SHARE / len(PCTS), 0 * usual)
+
+
+# Made once, so that forked areas share them.
+PRIOR, (CHAIN, STAYS) = _prior(), _chain()
+RECOVERS = np.tile(IS_POOR, 2) * PIECE_S / tuning.RECOVERY_EVERY_S
 
 
 @dataclass(frozen=True)
@@ -77,15 +78,14 @@ class Belief:
 
     def after(self, pieces: Floats, decays: Floats) -> "Belief":
         """`pieces` are the products of `Predictor.evidence`, and `decays` are its own too."""
-        (stays, changes), decays = _chain(), np.tile(decays, 2)
-        whole, halves = stays + changes, decays * decays / 2
+        decays = np.tile(decays, 2)
+        halves = decays * decays / 2
         chances, ages, shifts, variances = (
             self.chances,
             self.ages,
             self.shifts,
             self.shift_variances,
         )
-        recovers, prior = np.tile(IS_POOR, 2) * PIECE_S / tuning.RECOVERY_EVERY_S, _prior()
         span_s = self.span_s
         owns = np.diagonal(pieces, 0, 1, 2)[:, 1:].reshape(len(pieces), -1, 2)
         for piece, own in zip(pieces, owns, strict=True):
@@ -95,8 +95,8 @@ class Belief:
             gains = np.exp(gains - gains.max(1, keepdims=True)) + tuning.FLUKE
             # A mode that has lost its damping is likelier to regain it than one that never had it.
             is_fresh = ages.sum(1) < tuning.MOST_SHARE * span_s
-            chances = chances + np.outer(is_fresh * (chances @ recovers), prior)
-            chances, ages = chances @ whole * gains, (ages @ stays) * gains
+            chances = chances + np.outer(is_fresh * (chances @ RECOVERS), PRIOR)
+            chances, ages = chances @ CHAIN * gains, (ages @ STAYS) * gains
             total = chances.sum(1, keepdims=True)
             chances = chances / total
             ages, span_s = ages / total + PIECE_S * chances, span_s + PIECE_S

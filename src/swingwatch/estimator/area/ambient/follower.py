@@ -30,7 +30,7 @@ class Follower:
             (part + self._turn) // parts != (self.part + self._turn) // parts
             for parts in (PARTS_A_BASELINE, PARTS_A_TURN)
         )
-        baseline = self.fit and self.fit.baseline
+        baseline = self.fit.baseline if self.fit else None
         if self.fit and (is_due or (is_turn and self.fit.is_stale)):
             baseline = None
         elif self.fit and not baseline:

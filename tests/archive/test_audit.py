@@ -27,7 +27,7 @@ from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.raw import UNCONFIRMED, UNREADABLE, Ruling
 from swingwatch.phasor.streams import Taken
 from swingwatch.protocol.messages import Subject
-from swingwatch.record import Window
+from swingwatch.record import Notice, Window
 
 AREAS = 6
 
@@ -198,8 +198,13 @@ async def test_areas_that_were_quiet_are_given_no_votes_afterwards(tmp_path, mon
             await eventually(lambda area=area: rig.ranges(area))
         respondents = dict.fromkeys(range(AREAS), Participant(LocalFit("quiet")))
         verdict = solve_in_process("window", range(AREAS), 1, respondents)
-        audit = await audit_record(rig.archive, verdict.as_record(Window(end - 20, end)))
+        record = verdict.as_record(Window(end - 20, end))
+        audit = await audit_record(rig.archive, record)
         assert (audit.areas_replayed, audit.recomputed_reason) == (AREAS, "quiet")
+
+        tone = Notice(kind="sustained", frequency_hz=8, amplitude_mhz=50, witnesses=1)
+        swinging = replace(record, reason="unmeasured_swing", notices=[tone])
+        assert (await audit_record(rig.archive, swinging)).recomputed_reason == "unmeasured_swing"
 
 
 @pytest.mark.parametrize(("old_areas", "proven"), [(1, True), (2, False)])

@@ -104,11 +104,13 @@ async def audit_record(
     # Another fit can explain a small difference, and not a match.
     if not all(mode.agrees for mode in modes) and not any(map(_is_far_off, modes)):
         changed += len(refitted | inexact)
+    # Only the fits are repeated, and they cannot show that nothing was swinging.
+    is_swinging = verdict.reason == "quiet" and record.notices
     return Audit(
         window_end=record.window.end,
         version=record.version,
         published_reason=record.reason,
-        recomputed_reason=verdict.reason,
+        recomputed_reason="unmeasured_swing" if is_swinging else verdict.reason,
         modes=modes,
         unpublished=[mode for mode in map(_plain, verdict.modes) if mode not in matched],
         areas_replayed=len(respondents),

@@ -23,8 +23,6 @@ A probe that is no event only moves the question: a receiver may fail on probes 
 for a receiver that reads it. But the event inside may break the receiver just as it did alone. To post the escalation under a new alarm id would keep each id's order, and make two alarms of one.
 A model that tested the alarms checked this argument. It holds for single events under one id.
 
-**Test.** `tests/gateway/test_alarm_webhook.py`. The case that remains is `test_al6_*` in `tests/known/test_alarms.py`.
+**The second fix** [carries the earlier event inside the later one](../alarm-delivery.md#the-webhook), and the probing is gone.
 
-**Open.** One case remains, and it breaks the promise of order. The receiver fails on everything, there is nothing to repeat or the outage is over five minutes long,
-a change is allowed to pass, and the receiver recovers between just those two requests. It then gets the later
-change twice, before the earlier event and after it.
+**Test.** `test_al6_*` in `tests/gateway/test_alarm_webhook.py`.

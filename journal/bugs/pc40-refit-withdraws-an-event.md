@@ -8,9 +8,8 @@
 
 **Fix.** A confirmed swing that was an event before a revision stays one, with the figures of the standing versions. `TRACKER_VERSION` is 7.
 
-**Still open.** If revisions withdraw the swing from every one of its windows, the event goes. No standing record then has figures for it, and `test_only_the_standing_version_of_a_window_counts` requires that it is not listed.
-Keeping its id needs a way to mark an event as withdrawn, which the API lacks. That was not tried. Neither of the two cases that were seen was of this kind.
+If revisions take the swing out of every one of its windows, the event stays listed and is marked `withdrawn`. A later revision can bring it back.
 
-**Tests.** `test_pc40_*` in `tests/events/test_tracker.py`, and in `tests/known/test_alarms.py` for the open part.
+**Tests.** `test_pc40_*` in `tests/events/test_tracker.py`.
 
-**Cost.** A few faint swings stay listed without a certified damping. Gateways work out their index of events again, as they already do after an upgrade from 0.5.0.
+**Cost.** A few faint swings stay listed without a certified damping.

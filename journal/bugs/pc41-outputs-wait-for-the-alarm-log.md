@@ -10,7 +10,6 @@
 But it caused [PC57](pc57-old-level-with-a-fresh-age.md), an old alarm level under a fresh age. It also left modes without an age while `ALARMS` was invalid, which failed the promise rig's `c37-differs`.
 Its tester advised keeping it. It was undone all the same, since a blank that says so misleads nobody.
 
-`/v1/swings`, the console's overview and `/metrics` wait for the judge too. They give alarm levels and mode identities, which the gateways agree on through those writes.
-A fix needs a judge that runs ahead of its writes, which was not tried.
+**Fix.** The judge [runs ahead of its writes](../alarm-delivery.md).
 
-**Test.** `test_pc41_*` in `tests/known/test_alarms.py`, which is expected to fail.
+**Test.** `tests/gateway/test_alarm_slow_log.py`.

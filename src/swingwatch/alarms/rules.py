@@ -50,8 +50,8 @@ LARGE_DOUBT_PCT = 1.0  # how far above a threshold a large swing's interval may 
 SMALL_SHARE = 0.25  # of the noticeable size. An ordinary day's narrow peaks stay under it
 # The grid's modes lie well inside this band, so that liars cannot pull one out of it.
 SLOWEST_HZ, FASTEST_HZ = 0.075, 2.5
-# The same swing in angle has more mHz the faster it is. One motor gives a socket 30 mHz at 7 Hz.
-FAST_MHZ_FACTOR = 8
+# The same swing in angle has more mHz the faster it is. Mains sockets reach 83 mHz at 11 Hz.
+FAST_MHZ_FACTOR = 18
 PROMPT_WINDOWS = 2  # an area warns of a fast swing, or one in voltage, only once it has lasted
 LARGE, NOTICEABLE = "large_swing", "least_uncertified"  # begin the names of the settings for sizes
 AMBIENT_LASTS_S = 180  # areas renew an unchanged reading this often

@@ -22,7 +22,7 @@ function sightOf(overview) {
   const lacks = [
     record.silent > 0 && `${record.silent} silent`,
     record.excluded > 0 && `${record.excluded} excluded`,
-    record.unwatched_sensors > 0 && `${counted(record.unwatched_sensors, "sensor")} not watched`,
+    record.unwatched_sensors > 0 && `${counted(record.unwatched_sensors, "sensor")} not watched in this window`,
   ].filter(Boolean);
   const seen = record.reason ? capital(overview.grid_reasons[record.reason]) : `${counted(record.modes, "mode")} measured`;
   const used = lacks.length ? el("a", { href: href("areas") }, `${record.contributing} of ${areas} areas, ${lacks.join(", ")}`) : `All ${areas} areas report`;

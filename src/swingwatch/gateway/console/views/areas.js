@@ -33,7 +33,7 @@ function areaTable(roster, filter, chosen) {
         [whyOf(area), area.problems?.[0]].filter(Boolean).join(" "),
       ],
     }));
-  return rows.length ? table(["Area", "State", "Since", "Usable sensors", "Why"], rows) : empty("No area matches.");
+  return rows.length ? table(["Area", "State", "Since", "Sensors usable now", "Why"], rows) : empty("No area matches.");
 }
 
 function sensorTable({ sensors: listed, whole }) {

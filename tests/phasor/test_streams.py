@@ -101,7 +101,7 @@ async def test_a_device_that_never_answers_is_named_and_dialled_again(monkeypatc
     device = Device(CONFIG, answers=[])
     async with device.on_tcp() as port, reading({"port": port}) as reader:
         await until(lambda: device.connections >= 2)
-        await until(lambda: reader.problems() == [f"127.0.0.1:{port}/7: no data for 0.1 s"])
+        await until(lambda: reader.problems() == [f"127.0.0.1:{port}/7: no data for 0.1 s or more"])
 
 
 async def test_a_slow_configuration_is_waited_for_on_the_same_connection(monkeypatch):

@@ -373,7 +373,7 @@ class StreamLink(Inbox):
             return "it sends data, but no configuration that fits it"
         if self._other_idcode is not None:
             return f"the device there sends idcode {self._other_idcode}"
-        return f"no data for {SILENCE_S:g} s"
+        return f"no data for {SILENCE_S:g} s or more"
 
     def _on_bytes(
         self, splitter: FrameSplitter, received: bytes, arrival_s: float | None = None

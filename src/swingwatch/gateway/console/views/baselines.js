@@ -22,7 +22,7 @@ function summary([series, history], quantity, endS) {
   const latest = history.starts.length ? `latest ${figure(value)}${unit}` : "none in this span";
   const band = usual ? `usually ${usual.map(figure).join(" to ")}${unit}` : "too few readings for a usual band";
   const ageS = endS - history.latest_start;
-  const when = history.starts.length ? ` (latest: ${hertz(history.frequency_hz.latest, 2)}, ${ageS < PERIOD_S ? `in the last ${age(PERIOD_S)}` : `${age(ageS)} ago`})` : "";
+  const when = history.starts.length ? ` (latest: ${hertz(history.frequency_hz.latest, 2)}, ${ageS < 2 * PERIOD_S ? `in the last ${age(Math.max(ageS, PERIOD_S))}` : `over ${age(ageS - PERIOD_S)} ago`})` : "";
   return el("span", { key: series }, el("i", { style: { background: themed(COLOURS[series]) } }), `${SERIES_NAMES[series]}: ${latest}, ${band}${when}`);
 }
 

@@ -30,7 +30,7 @@ Seeds 50 to 57 were then run once. In their 48 cycles, each emergency had one ev
 |---|---|---|
 | A window's size is its notice's, if it has one | A fit reckons back to the start of its span, and gave a peak of 287 mHz for a swing of 239. | |
 | A tone's size is the median of five windows, for the event and the alarm alike | 116 MW beside a peak of 73 | Seven windows leave out more faults. But a real step then showed a window later than the excuse for a fault's moment ends, and raised an unconfirmed alarm. |
-| A source needs three namings in 20 s, or seven if no neighbour backs it, and then stays | Stray namings, and gaps | With three for all, 7 of 45 `unstable` cycles named someone. Windows overlap, so one fault misleads up to six in a row. Seven left one, and cost two right sources of 37. |
+| A source needs three namings in 20 s, or seven if no neighbour backs it, and then stays | Stray namings, and gaps | With three for all, 7 of 45 `unstable` cycles named someone. Windows overlap, so one fault misleads up to six in a row. Seven left one, and cost two right sources of 37. It names ISO New England's source at 76 s in place of 68. |
 | A swing that has shown nothing steady for 20 s is a ringdown again | One event for three emergencies | |
 | A swing keeps a fit's frequency for 14 s, and two steady swings that meet are one | Notices stray by 0.03 Hz after a fault, which split 3 events in 250. | |
 | A harmonic is excused by its own area's claims | A harmonic's emergency | See below. |

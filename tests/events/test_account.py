@@ -81,6 +81,13 @@ def test_sn6_the_source_stays_in_the_headline_with_its_age():
     assert events(shift)[0].source_named_at == shown(shift)[0].source_named_at == shift.end - 20
 
 
+def test_sn6_the_source_stays_when_the_swings_damping_is_certified():
+    shift = Shift()
+    shift.windows(10, notice("poorly_damped", 0.7, 30, source_areas=[2]))
+    shift.windows(5, mode(0.7, 1.0, amplitude=30))
+    assert [(each.kind, each.source_areas) for each in shown(shift)] == [("low_damping", [2])]
+
+
 def test_sn7_a_harmonic_belongs_to_its_swing():
     shift, swing = Shift(), notice(hz=0.447, amplitude=220, amplitude_mw=277, amplitude_mvar=34)
     harmonic = notice(hz=0.894, amplitude=19, amplitude_mw=3, amplitude_mvar=39)

@@ -260,7 +260,7 @@ class Conditions:
             now = max(swing.recent.get(seen.end) or [seen], key=present_size)
             size = seen.size.at_most(now.loudest)
             seen = replace(seen, size=size, loudest=size)
-        naming = swing.totals.source if swing and kind != "low_damping" else None
+        naming = swing.totals.source if swing and swing.series == "window" else None
         statement = statement_of(kind, seen, naming, self._names, self._evidence.settings, fitted)
         statement.event = swing.id if swing else None
         if swing and swing.totals.harmonics:

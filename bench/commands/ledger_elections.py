@@ -35,9 +35,10 @@ from swingwatch.ledger.members import leading_member
 from swingwatch.linux import die_with
 
 CUTS = ("deaf", "mute", "isolated")
-KINDS = (*CUTS, "paused", "killed", "stopped", "delayed")
+KINDS = (*CUTS, "paused", "killed", "stopped", "delayed", "lossy")
 SITES = 3
 WRITE_EVERY_S, FAULT_S = 0.05, 5.0
+LOSS, LOSSY_S = 0.2, 20.0  # of the leader's packets, each way
 DELAYED_S = 0.5  # the round trip of all links between sites, in that fault
 SETTLING_S = 1.0
 MENDING_S = 4.0  # after a cut, TCP's back-off keeps some of etcd's streams stalled
@@ -78,6 +79,7 @@ class Network:
     def __init__(self, round_trips_ms: Sequence[float]) -> None:
         self._round_trips_ms = round_trips_ms
         self.deaf, self.mute, self.client_site = (multiprocessing.Value("i", -1) for _ in range(3))
+        self.lossy = multiprocessing.Value("i", -1)
         self.is_delayed = multiprocessing.Value("i", 0)
         self._tunnels = [_tunnel(site) for site in range(SITES + 1)]
         router = multiprocessing.get_context("fork").Process(target=self._route, daemon=True)
@@ -94,6 +96,8 @@ class Network:
         packet = os.read(self._tunnels[source], 1 << 16)
         target = packet[19] - 1  # the last byte of its IPv4 destination
         if packet[0] >> 4 != 4 or source == self.mute.value or target == self.deaf.value:
+            return
+        if self.lossy.value in (source, target) and random.random() < LOSS:
             return
         a, b = (max(0, self.client_site.value) if s == SITES else s for s in (source, target))
         delay_s = 0 if a == b else self._round_trips_ms[a + b - 1] / 2000
@@ -175,7 +179,9 @@ async def _fail(kind: str, rig: LedgerRig, network: Network, site: int) -> None:
     elif kind == "stopped":
         rig.processes[name].terminate()
     network.is_delayed.value = kind == "delayed"
-    await asyncio.sleep(FAULT_S)
+    network.lossy.value = site if kind == "lossy" else -1
+    await asyncio.sleep(LOSSY_S if kind == "lossy" else FAULT_S)
+    network.lossy.value = -1
     network.is_delayed.value = False
     network.deaf.value = network.mute.value = -1
     if kind in CUTS:

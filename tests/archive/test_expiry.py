@@ -9,6 +9,7 @@ from support.archive import eventually, open_rig
 from swingwatch.archive.backup import ArchiveCopy
 from swingwatch.archive.restore import fill_stores
 from swingwatch.archive.saved import SavedArchive
+from swingwatch.archive.store.expiry import Backlogs
 from tests.archive.test_wrong_clocks import HOUR_S, upkeep
 
 OTHERS, LIAR = (1, 2), 3  # f is 1
@@ -192,3 +193,11 @@ async def test_a_restore_keeps_what_the_stores_had_for_as_long_as_they_would_hav
     if hours < 24:
         assert await lasts(rig, span, 24 - hours, slack_hours=2.5)
     assert not await rig.replayed(*span)
+
+
+@pytest.mark.parametrize(("retention_s", "due"), [(200, 1003), (24 * HOUR_S, 1008)])
+def test_a_note_from_a_clock_that_is_ahead_costs_little_of_a_retention(tmp_path, retention_s, due):
+    backlogs = Backlogs(tmp_path, retention_s)
+    backlogs.latest_due = 1003
+    backlogs.merge([(0, 1153, 1002)])
+    assert backlogs.notes() == [(0, due, 1002)]

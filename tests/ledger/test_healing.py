@@ -3,6 +3,7 @@
 import asyncio
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -54,6 +55,25 @@ async def test_an_etcd_with_no_quorum_is_restarted_early_only_after_a_cut(
         done, _ = await asyncio.wait([stall], timeout=20 if restarts else 0.5)
         stall.cancel()
     assert bool(done) == restarts
+
+
+@pytest.mark.parametrize(
+    ("hosts", "leads", "restarts"), [("ab", True, True), ("a", True, False), ("ab", False, False)]
+)
+async def test_a_leader_steps_aside_only_if_it_loses_packets_to_most_members(
+    tmp_path, monkeypatch, hosts, leads, restarts
+):
+    context = NodeContext(tmp_path, create_local(tmp_path, 4, 1), "ledger-0")
+    monkeypatch.setattr(leadership, "_resending_to", lambda _: set(hosts))
+    monkeypatch.setattr(leadership, "PROBE_S", 0.01)
+    monkeypatch.setattr(leadership, "LOSS_LASTS_S", (0.03, 6))
+    keeper = leadership.Leadership(context, Etcd(context))
+    keeper._asked_at_s = time.monotonic() - 2
+    for is_due in (restarts, False):  # not twice in a row
+        loss = asyncio.create_task(keeper.until_lossy(lambda: leads))
+        done, _ = await asyncio.wait([loss], timeout=20 if is_due else 0.2)
+        loss.cancel()
+        assert bool(done) == is_due
 
 
 def storm(*arguments):

@@ -391,9 +391,10 @@ class Keeper:
         stall = asyncio.create_task(
             self.leadership.until_stalled(lambda: self._upkeep.is_defragmenting)
         )
+        loss = asyncio.create_task(self.leadership.until_lossy(self._leads))
         scrub = asyncio.create_task(self._scrub.run())
         try:
-            while self.process.is_alive() and not health.done() and not stall.done():
+            while self.process.is_alive() and not (health.done() or stall.done() or loss.done()):
                 if scrub.done():
                     scrub.result()
                 alive_at_s, identity = time.monotonic(), identity or self.disk.identity()
@@ -412,7 +413,7 @@ class Keeper:
             self._watched = identity if is_watched and not self._scrub.damage else None
             raise
         finally:
-            for task in (health, stall, scrub):
+            for task in (health, stall, loss, scrub):
                 task.cancel()
             self._status = None
             failed = self.process.failed_by_itself() and time.monotonic() - started_s < STEADY_S
@@ -423,10 +424,13 @@ class Keeper:
             self._failed_starts = 0
         return await self._log_stays_intact(identity) and self._failed_starts < FAILED_STARTS
 
+    def _leads(self) -> bool:
+        return self._status is not None and self._status.is_leader
+
     async def _log_stays_intact(self, identity: int | None) -> bool:
         fingerprint = self.disk.fingerprint()
         log_end, _ = await asyncio.to_thread(self.disk.inspect)
-        await asyncio.sleep(SETTLE_S)
+        await asyncio.gather(asyncio.sleep(SETTLE_S), self.leadership.wait_for_a_successor())
         return (
             self.disk.has_room()
             and log_end is not None

@@ -19,7 +19,7 @@ from swingwatch.config import ArchiveSettings
 from swingwatch.files import OWNER_ONLY, read_at_most, write_durably
 
 TIMELY_MS = 3_600_000  # release 0.6.0 took no older backlog by default, and noted none
-SLOTS_A_NOTE = 6  # an area's backlog of one hour's acknowledgements shares a note
+NOTES_A_RETENTION = 24  # for one area. Each may keep its samples longer by that part of one
 MOST_FILE_BYTES = 16 << 20
 Note = tuple[int, int, int]  # an area, the slot that they expire with, and its first such slot
 
@@ -54,7 +54,8 @@ class Backlogs:
     A damaged file counts as empty: a store deletes nothing before it has heard the others.
     """
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, retention_s: int = 0) -> None:
+        self._step = max(1, 1000 * retention_s // NOTES_A_RETENTION // SLOT_MS)  # in slots
         self._path = folder / "backlogs"
         self._slots: dict[tuple[int, int], int] = {}
         self.first_slots: dict[int, int] = {}  # by area: none of its samples from there on expire
@@ -68,7 +69,7 @@ class Backlogs:
 
     def merge(self, notes: Iterable[Note]) -> None:
         for area, due, slot in notes:
-            key = area, -(-min(due, self.latest_due) // SLOTS_A_NOTE) * SLOTS_A_NOTE
+            key = area, -(-min(due, self.latest_due) // self._step) * self._step
             if key[1] >= self.earliest_due and slot < self._slots.get(key, key[1]):
                 self._slots[key], self._is_saved = slot, False
                 self.first_slots[area] = min(slot, self.first_slots.get(area, slot))

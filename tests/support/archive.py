@@ -175,6 +175,8 @@ class Rig:
         return (
             disk.expired_before_ms > (self.origin_s + 3600) * 1000
             and disk.holds.is_confirmed
+            and disk.samples.is_surveyed
+            and all(map(store.trimmer._is_trimmed, disk.samples.slots))
             and disk.held_usage.total() == disk.samples.usage.total()
         )
 

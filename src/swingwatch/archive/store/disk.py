@@ -45,7 +45,7 @@ class StoreFolder:
         self.promises = Promises(folder / "promises.sqlite", retention_s)
         self.sealed = SealedFiles(folder / "sealed")
         self.holds = Holds(folder / "holds")
-        self.backlogs = Backlogs(folder)
+        self.backlogs = Backlogs(folder, retention_s)
 
     def close(self) -> None:
         self.samples.close()

@@ -89,6 +89,7 @@ With the new vote's error, the three features give fewer wrong readings than the
 | **Over the root of up to 10 witnesses, and of the damping** | 55; 66 | 11; 4 |
 
 The third row would hardly have acted on a true roster of 400, where every quorum has over 30, and a replay of 40 voters cannot show that. So the fourth was taken. The limit of 0.02 Hz on the error came back with it, for local modes.
+The looser limit let faint tails through, so a row withholds a swing under 4 mHz that was never read to 1.5 points. It removed 2 wrong readings, for 3 of the controls' 466 answers.
 
 ## Tones
 

@@ -17,4 +17,4 @@ With an error over 1.5 points as well, it marked 92, with 3 wrong. Votes that li
 
 ## In release 0.7.0
 
-The remaining case on our simulator passes, and is an ordinary test: see [the table of rules](../withholding-rules.md#roughness). On the outside grids a few readings in 100 are still wrong, and the open test is now one of two modes 0.03 Hz apart.
+The remaining case on our simulator passes, and is an ordinary test: see [the table of rules](../withholding-rules.md#roughness). On the outside grids a few readings in 100 are still wrong, and the open test is a blend after two faults.

@@ -8,6 +8,7 @@ from support.stories import (
     crowded_modes,
     false_modes_after,
     false_modes_after_a_forcing,
+    forcing_that_stops,
     modes_of_a_swelling_tone,
     near,
     played,
@@ -115,3 +116,8 @@ def test_the_onset_of_a_forced_swing_is_no_ringdown(tmp_path, areas, seed):
 @pytest.mark.parametrize("seed", [0, 2])
 def test_no_mode_is_published_between_two_true_ones_after_a_forcing_has_stopped(tmp_path, seed):
     assert false_modes_after_a_forcing(tmp_path, seed) == []
+
+
+def test_a_tone_that_begins_just_before_a_fault_is_never_a_natural_mode(tmp_path):
+    _, records = forcing_that_stops(tmp_path, 0)
+    assert {mode.kind for each in records for mode in near(each.modes, 0.708)} == {"forced"}

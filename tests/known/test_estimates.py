@@ -6,10 +6,8 @@ from support.known import xfail_mostly
 from support.stories import (
     false_modes_after,
     forcing_that_stops,
-    grid,
     near,
     played,
-    recorded,
     tone_passes_after_fault,
 )
 from support.swings import TIMES_S, swings, tone
@@ -33,16 +31,9 @@ def test_co14_a_second_disturbance_gives_no_mode_that_the_grid_lacks(tmp_path, s
     assert false_modes_after(tmp_path, story, seed) == []
 
 
-@xfail_mostly(reason="PC13: two close modes are published as one")
-def test_pc13_a_mode_between_two_close_ones_does_not_stand_for_both(tmp_path):
-    world = grid(44)
-    world.main.damping_pct = 6
-    world.add_mode(world.main.mean_hz + 0.03, 3, world.main.shape)
-    world.blow(22, 60)
-    for record in recorded(tmp_path, world):
-        for mode in near(record.modes, world.main.mean_hz + 0.015):
-            allowed_pct = max(1, 3 * mode.standard_error_pct)
-            assert min(abs(mode.damping_pct - pct) for pct in (3, 6)) <= allowed_pct
+@xfail_mostly(reason="PC13: a mode is published between two true ones")
+def test_pc13_every_published_mode_is_one_that_the_grid_has(tmp_path):
+    assert false_modes_after(tmp_path, "fault", 700012) == []
 
 
 @xfail_mostly(reason="ES7: withheld ranges lie at no mode")

@@ -57,6 +57,12 @@ def _roughness(it: Evidence) -> float:
     return least_pct * math.sqrt(peak.hz / support / max(peak.median_pct, 1))
 
 
+def _least_error_if_faint(it: Evidence) -> float:
+    """Load noise sustains such a swing as much as the disturbance does."""
+    is_faint = it.track.readings[-1].start_mhz < tuning.FAINT_MHZ
+    return is_faint * min(reading.error_pct for reading in it.track.readings)
+
+
 def _imprecision(it: Evidence) -> float:
     """Its error, as a share of what is of use in damping or in frequency."""
     return it.candidate.error_pct / useful_error_pct(it.candidate.peak.hz)
@@ -94,6 +100,7 @@ def _error_without_a_kind(it: Evidence) -> float:
 
 RULES = {
     "rough": Rule("too_uncertain", _roughness, tuning.ROUGHEST),
+    "faint": Rule("too_uncertain", _least_error_if_faint, tuning.MAX_ERROR_PCT / 2),
     "died away": Rule("too_uncertain", lambda it: it.has_died_away),
     "over a tone": Rule("near_forced_tone", _is_over_a_tone, no_damping="warned of"),
     "imprecise": Rule("too_uncertain", _imprecision, 1),

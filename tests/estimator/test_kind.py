@@ -342,6 +342,12 @@ def test_a_mode_is_judged_by_its_sharpest_reading_while_later_ones_agree():
     assert kinds_after(FAULT, [rung(0.25, lag_rad=0.3), *wobble]) == ["natural"] * 4
 
 
+def test_a_faint_rough_mode_is_withheld_since_load_noise_may_sustain_it():
+    assert not kinds_after(FAULT, [rung(5.6, mhz=2.8, error=1.6)])
+    assert told(*FAULT, rung(5.6, mhz=2.8, error=0.5)) == "natural"
+    assert told(*FAULT, rung(5.6, mhz=8, error=1.3), rung(5.6, mhz=2.8, error=1.6)) == "natural"
+
+
 def test_a_burst_that_grows_out_of_nothing_after_a_fault_is_not_a_mode_that_it_rang():
     assert not kinds_after(FAULT, [rung(-5.6, mhz=0.01, error=0.4)])
 

@@ -124,8 +124,8 @@ def ruled(evidence: Evidence) -> Candidate:
     if certificate and not objection and all(rule.statistic is _doubt for rule in broken.values()):
         certified_pct = float(np.clip(candidate.peak.median_pct, *certificate.box.pct))
         candidate = replace(candidate, falling_from_pct=round(certified_pct, 3))
-    lacks_votes = objection in ("witnesses_disagree", "too_few_areas")
-    if not objection or (lacks_votes and "imprecise" in broken):
+    is_noise = objection == "witnesses_disagree" and candidate.error_pct > tuning.MAX_ERROR_PCT
+    if not objection or is_noise or (objection == "too_few_areas" and "imprecise" in broken):
         candidate = replace(candidate, objection=next(iter(broken.values())).reason)
     if broken.keys() & {"rough", "imprecise"} and candidate.objection == "too_uncertain":
         margins = margins_pct(candidate.error_pct * tuning.ROUGH_SHARE)

@@ -181,7 +181,7 @@ def test_a_long_quiet_recording_gets_the_ambient_series(tmp_path, monkeypatch):
     path = as_npz(tmp_path / "quiet.npz", ringdown(amplitude_hz=0, areas=4, seconds=610) + swing_hz)
     recording = open_recording([path])
     jobs = [job for job in analysis.plan_jobs(recording) if job.series == "ambient"]
-    assert [job.window.end for job in jobs] == [*range(120, 601, 60), 610]
+    assert [job.window.end for job in jobs] == [*range(120, 610, 8), 610]
     results = list(analysis.analyze(recording, jobs, recording.area_ids, 0))
     monkeypatch.setattr(analysis, "FITS_WORTH_A_PROCESS", 1)
     assert list(analysis.analyze(recording, jobs, recording.area_ids, 0, processes=3)) == results

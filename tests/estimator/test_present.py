@@ -90,5 +90,7 @@ def test_a_recording_gives_no_ambient_mode_after_its_samples_have_ended(tmp_path
     hz[:, 645 * RATE_HZ :] = hz[:, 645 * RATE_HZ, None]
     np.savez(tmp_path / "calm.npz", freq_hz=hz, area_of_sensor=[0], rate=RATE_HZ)
     records = swingwatch.analyze(tmp_path / "calm.npz").records
-    *_, before, after = (record for record in records if record.series == "ambient")
-    assert before.modes and (after.window.end, after.reason) == (660, "too_few_areas")
+    ambient = {record.window.end: record for record in records if record.series == "ambient"}
+    assert (
+        ambient[640].modes and [ambient[end].reason for end in (656, 660)] == ["too_few_areas"] * 2
+    )

@@ -41,6 +41,8 @@ With those mended, 1,000 new seeds passed. Its devices that do not count their c
 ## Measured
 
 - On a live cluster, a station's scale changed twice under its raised bit. None of 1,830 replayed voltages was wrong. The 2 s around the second change had that station's values left out, and the other station's given. The acknowledged range had no gap.
+- The promise rig ran `chores`, `long` and `full` once each, with 20 areas on two or three cores. None of 2,476 replays failed, none differed from what was sent, and no range shrank. `long` and `full` found samples that had not expired when the rig expected it.
+- `drill upgrade` from 0.6.0 with 12 areas kept P5 in 685 replays. A spool that 0.6.0 wrote is in the tests.
 - Reading and packing a window of 30 sensors took about 290 µs, against 245 in 0.6.0 at best.
 - `archive` and `phasor` lost 234 lines by this change, where I aimed at 500. The decoder still needs its rules for CFG-2 and CFG-3, for stale answers and for stray stamps, and labels in files are new.
 

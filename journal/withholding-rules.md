@@ -95,6 +95,7 @@ The looser limit let faint tails through, so a row withholds a swing under 4 mHz
 
 - **Marks need more than 2f areas (ES65).** They needed f + 1, so liars and one hum could take away an emergency, and readings under 3% had to be exempt. A quorum has f + 1 honest areas, so it may withhold anything. Two mechanisms became one.
 - **One reading needs its whole margin (SN8).** A tone that began 3 s before a fault was called a mode on its first precise reading, such as 0.2 ± 0.5%. A travelling swing now also counts as slow if it keeps 12% of its size for a window, and not 25%, unless it decays by 20 errors. Without that exception, a clean ringdown of 4% at 0.4 Hz was lost for its travelling phases. On 12 runs of `forced`, the steady tone was published as a mode in 2 windows, and now in none. It costs about 5 core answers, of nearly undamped slow modes.
+- **A tone that has just stopped still counts as beside a mode,** for 10 s. A live run published 0.77 Hz in four windows, after a tone at 0.74 Hz had stopped 6 s into a ringdown. Release 0.6.0 does so in two. Now none does, and the 12 runs of `forced` have no wrong reading, for 7 in 0.6.0. It cost 1 answer of 2,400.
 - **A level swing at a multiple of a level one is forced (ES3's harmonic).** The earlier attempt ([ES80](bugs/es80-mode-taken-for-a-harmonic.md)) went by one reading. This one asks that all were level.
 - **A fading tone (ES3) is no better.** 18 recordings give 64 wrong readings, as before. A looser test of quickening left 62 to 68, and lost up to 45 of 595 answers after second disturbances. A phase that is out of line with the onset marked about half of these tones and few modes, but votes do not carry it.
 

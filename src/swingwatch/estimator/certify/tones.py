@@ -83,6 +83,8 @@ def aged(
             kept.append(structs.replace(tone, windows_unseen=unseen))
         elif not all(_has_stopped(tone, track) for track in hiding):
             kept.append(structs.replace(tone, windows_unseen=0))
+        else:  # it has no size any more, but its end is still in the window
+            kept.append(structs.replace(tone, mhz=0.0, windows_unseen=tone.windows_unseen + 1))
     return kept
 
 
@@ -94,7 +96,8 @@ def is_over_a_tone(track: SwingTrack, history: SwingHistory) -> bool:
 
 
 def is_beside_a_tone(track: SwingTrack, history: SwingHistory) -> bool:
-    return any(tone.is_sure and 1 <= _apart(tone, track) < 2 for tone in history.tones)
+    """One that has just stopped counts too."""
+    return any(tone.is_sure and _apart(tone, track) < 2 for tone in history.tones)
 
 
 def tone_bias_pct(track: SwingTrack, history: SwingHistory) -> float:
@@ -149,4 +152,5 @@ def _has_stopped(tone: Tone, track: SwingTrack) -> bool:
     # What the fit took for noise could be the tone, and the error tells how large that is.
     noise_mhz = last.start_mhz * last.error_pct / max(last.damping_pct, 1e-9)
     was_rung = last.start_s == 0 and (not tone.wanders or last.start_mhz > RISEN * tone.mhz)
-    return was_rung and track.end_mhz + noise_mhz < FADED_SHARE * tone.mhz
+    is_over = tone.is_sure and not tone.mhz
+    return is_over or (was_rung and track.end_mhz + noise_mhz < FADED_SHARE * tone.mhz)

@@ -306,6 +306,12 @@ def test_a_rough_mode_beside_a_tone_that_may_have_stopped_is_withheld():
     assert told(tone, *FAULT, rung(6.3, 40, error=0.6)) == "natural"
 
 
+def test_and_so_is_one_where_a_tone_has_just_stopped():
+    stopped = swing(0, 40), *FAULT, *[rung(6, error=0.5)] * 3
+    assert told(*stopped) == "natural"
+    assert told(*stopped, rung(6, error=1.3)) == "near_forced_tone"
+
+
 def test_a_tone_too_faint_to_be_sure_of_widens_the_interval_of_the_ringdown_over_it():
     ringdown = [*FAULT, rung(6.6, 14, error=0.6)]
     (alone,), (over,) = listed(*ringdown), listed(swing(0.2, 2.5, error=2), *ringdown)

@@ -1,5 +1,7 @@
 """When a confirmed alarm stands for an area's own claim, which then raises no alarm itself."""
 
+from msgspec.structs import replace
+
 from swingwatch.alarms.alarm import Alarm, Statement
 from swingwatch.alarms.conditions import is_beside
 from swingwatch.alarms.evidence import Evidence, Look
@@ -48,6 +50,8 @@ class Cover:
         return abs(self._hz - hz)
 
     def _dwarfs(self, size: Size, other: Size) -> bool:
+        """A swing in MW moves Mvar in a few areas, and that is no swing of their own."""
+        other = replace(other, mvar=max(other.mvar or 0, other.mw or 0))
         return exceeds(size, other, DISPUTED_FACTOR, self._evidence.settings)
 
     def _size_at(self, own_end: int | None) -> Size:

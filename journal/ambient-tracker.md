@@ -70,7 +70,7 @@ To the tracker, a narrow peak that was absent reads as a mode that was well damp
 | A resonance over 5% in a fit of the earlier samples, with an error under 60% | 7 |
 | **One that could have been published:** 280 s, and an error under 35% | 0 |
 
-Those recordings last ten minutes each, which flatters the last rule. A narrow peak that comes on top of a real, well damped mode still looks like its fall.
+Those counts are from records every 18 s. The whole of `bench mains` at 8 s raises one alert, which is [DY5](bugs/dy5-tone-beside-a-mode-warns.md). The recordings last ten minutes each, which flatters the last rule.
 
 We deleted the search for bursts, expecting the tracker to see each burst come and go. Readings were then up to 7 errors low, so it is back, as a rival reading. It once explained a slide away, so it never applies to a mode that has fallen from health.
 
@@ -95,8 +95,10 @@ A model of an hour takes 60 to 100 ms, against 15 to 26 ms for 20 minutes in rel
 
 ## Open ends
 
+The manual's figures were taken just before areas began to take turns for stale models, which moves such a fit by under 30 s.
+
 1. **A tenth of the modes are not listed,** and that is most of the time that is not covered. They are close pairs that two traces blur, and modes that few areas see. No constant changed it. A third signal in each pair, such as a line's flow, keeps the budget at 2f, and is the next thing to try.
 2. **On outside grids the readings run low,** and too few intervals hold. Find out how much of that is a neighbouring mode.
-3. A week without a false warning has not been simulated. It costs about two core-hours.
+3. **Tones beside a mode set the rate of false warnings,** at two in 32 hours, and no useful threshold stops them (DY5). Mend that before simulating a week, which costs about two core-hours.
 4. The ambient fit does not use ringdowns as data. Only `GET /v1/modes` and the console choose between the series. The metrics and the C37.118 output do not yet.
 5. `bench delay` has not been run with the costlier model. The newest piece is cleaned three times as often, which matters for an area of 1,000 sensors.

@@ -29,3 +29,13 @@ def test_dy4_a_frequency_that_has_moved_is_right_a_minute_later():
     for rng in map(np.random.default_rng, range(8)):
         found_hz.append(vote_near(pair_with(rng, changing_swing(rng, hz, 10.0)), 0.5)[HZ])
     assert np.median(found_hz) < 0.51
+
+
+@xfail_mostly(reason="DY5: a faint tone that starts beside a mode reads as its fall")
+def test_dy5_a_faint_tone_beside_a_mode_is_no_fall():
+    readings_pct = []
+    for rng in map(np.random.default_rng, range(8)):
+        forced = 2 * np.sin(2 * np.pi * 0.56 * TIMES_S) * (TIMES_S > 1080)
+        traces = pair_with(rng, changing_swing(rng, 0.55, 10.0) + forced)
+        readings_pct.append(vote_near(traces, 0.55)[DAMPING_PCT])
+    assert np.median(readings_pct) > 5

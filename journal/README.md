@@ -1,0 +1,130 @@
+# The journal
+
+Each file records one design decision: the problem, the options with their numbers, and what failed. Its figures are those of the day on which it was written,
+and [the manual](../README.md#manual) has today's. The files on single bugs are in [`bugs/`](bugs), named by their ids.
+
+## Finding swings
+
+- [Detection that needs no model](detection.md)
+- [Fast swings, and swings in voltage](fast-and-voltage-swings.md)
+- [What a signal really measures](pace.md)
+- [Telling a wrong clock from an island](clocks-and-islands.md)
+- [Watching every sensor](every-sensor.md)
+- [From the areas' swings to notices](notices.md)
+- [When a swing is a warning](warnings.md)
+- [False alarms on real grids, at any pace](false-alarms.md)
+- [Naming a swing's source](source-location.md)
+- [Forced or natural](forced-oscillations.md)
+- [Judging a swing by its history](swing-history.md)
+
+## Ringdowns
+
+- [The local estimator](local-estimator.md)
+- [The fit in Python, with three kernels](python-fit.md)
+- [Finding where a disturbance began](onsets.md)
+- [Tying the modes' phases to one disturbance](disturbance-phases.md)
+- [Checking that the model holds](model-check.md)
+- [The witness rule](witness-rule.md)
+- [The standard error, the gates and the range](witness-gates.md)
+- [One table of withholding rules](withholding-rules.md)
+- [A figure says what time it describes](describes-until.md)
+- [Telling a second camp from honest disagreement](second-camp.md)
+- [Naming liars without blaming honest areas](reputation.md)
+- [The consensus solver](consensus-solver.md)
+- [Fitting ringdowns over pairs of areas](pairs-for-ringdowns.md)
+- [What the remaining misses and wrong answers share](remaining-misses.md)
+- [The analyst's pooled fit](pooled-fit.md)
+- [Deciding what counts as answerable](accuracy-measure.md)
+- [A simulator that can be asked about any moment](simulator.md)
+
+## The ambient series
+
+- [Tracking each mode's damping](ambient-tracker.md)
+- [Shapes in the ambient series](ambient-shapes.md)
+- [The ambient estimator](ambient-estimator.md)
+- [Checking the ambient model over time](ambient-checks.md)
+- [Humps that passed for ambient modes](ambient-humps.md)
+- [Pairs of areas in the ambient series](ambient-pairs.md)
+- [Baselines from a digest of each ten minutes](baselines.md)
+
+## Events, alarms and the gateway
+
+- [One account of each swing](one-account.md)
+- [From a decision to the screens, the log and the webhook](alarm-delivery.md)
+- [One tracker, and alarms that liars cannot bend](tracker.md)
+- [Events that every gateway agrees on](events.md)
+- [Alarms that two gateways agree on, and that stay quiet on a quiet grid](alarms.md)
+- [Swings that nobody heard](outages.md)
+- [An estimate that lands after its deadline](late-estimates.md)
+- [Getting a record to the operator, or saying that there is none](gateway-stream.md)
+- [Why reads of history were slow](gateway-reads.md)
+- [A smaller gateway, by fewer mechanisms](gateway-source.md)
+- [Nine faults in the console, and their three causes](console.md)
+- [Colour means "act"](console-colour.md)
+
+## Streams and recordings
+
+- [One signal map, in place of guesses](signal-map.md)
+- [Which phasors to read, and how to ask for them](choosing-phasors.md)
+- [Trusting a stream's configuration and its clock](configuration-changes.md)
+- [When to read frequency from the angle](frequency-from-angle.md)
+- [Resampling without delay](resampling.md)
+- [One concentrator for many areas](shared-concentrator.md)
+- [Reading and analyzing long recordings](reading-recordings.md)
+
+## Raw samples
+
+- [Store first, and rule on the layout later](store-first.md)
+- [The limits of an area: rate, room and spool](limits-of-an-area.md)
+- [Samples expire by the samples that follow them](expiry.md)
+- [When areas talk to stores](shipping.md)
+- [Knowing what is missing](acknowledged-ranges.md)
+- [How a store files samples](sample-files.md)
+- [Keeping an event's samples beyond the day](held-samples.md)
+- [Backing up a cluster whose disks must never go back in time](backup.md)
+
+## Coordination, the ledger and time
+
+- [The coordinator's core, and what a round costs](protocol-core.md)
+- [Who leads, and when a standby takes over](failover.md)
+- [When a window is solved again](revisions.md)
+- [One follower of the time, with two bounds](time-follower.md)
+- [Whose clock closes a window](cluster-time.md)
+- [Short gaps between etcd's leaders](ledger-elections.md)
+- [Which etcd, and reads that do not depend on it](ledger-etcd-release.md)
+- [Hedged requests to etcd, without flooding it](ledger-client.md)
+- [Sealing in two steps](ledger-sealing.md)
+- [The start gate, and the rule for restarting with no quorum](start-gate.md)
+- [`recover` works on a copy, and the log is read by etcd's rules](last-disk.md)
+- [One supervisor that forks, and has no event loop](supervisor.md)
+
+## Cost and delay
+
+- [The baseline](baseline.md)
+- [What is left of an area's cost, and of the delay](cost-and-delay.md)
+- [What an area and a store spend outside the fit](area-cpu.md)
+- [An area's memory: from 15 MiB to 12, against a target of 10](area-memory.md)
+- [Where native kernels pay, and where they do not](kernels.md)
+- [A draft of the fit, confirmed at the close](drafts.md)
+- [Fitting before the window closes](early-fit.md)
+- [Confirming a fit in place of repeating it](turns.md)
+- [Rounds that the leader works out by itself](foreseen-rounds.md)
+- [Two round trips, and a leader for 4,000 areas](two-trips.md)
+- [Waiting, relays and the number of rounds](stragglers.md)
+- [Answering when machines are too slow](overload.md)
+- [One process for many areas](shared-process.md)
+- [Where one leader stops](four-thousand-areas.md)
+
+## Checks and upkeep
+
+- [What the fixes cost](cost-of-the-fixes.md)
+- [How the drill aims, cuts and judges](drill.md)
+- [The estimator after the fixes, beside 0.5.0](estimates-after-the-fixes.md)
+- [The estimator after the second fixes](estimates-after-the-second-fixes.md)
+- [The estimator after the third fixes](estimates-after-the-third-fixes.md)
+- [The final check of 0.6.0](final-check.md)
+- [Finds whose write-ups were lost](finds-without-write-ups.md)
+- [The loosened tests that let a wrong answer pass](loosened-tests.md)
+- [Loosened tests of modes and of their alarms](loosened-tests-of-modes.md)
+- [Making the source smaller](smaller-source.md)
+- [Switches that are off by default](switches.md)

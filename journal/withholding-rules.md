@@ -105,6 +105,32 @@ Five kinds of unlisted candidate became one statistic: the error in hertz, over 
 Entries at no mode fell from about 7 in 100 to about 4. Dropping vague warnings too gave under 3 in 100, but hid poorly damped modes that few areas read, which is LT8. The two bugs pull against each other, and warnings won.
 A first version went by the root of the frequency. It no longer listed the real trip at 98 stations, whose 0.19 Hz mode is rough in points but not in hertz. So that recording has now been tuned on.
 
+## What each rule is worth
+
+Each was taken away alone. The first two columns are from the tuning set, with 100 falls: 14,416 published readings, of which 94 are wrong, and 65 of those are fading tones.
+The last is from `bench replay CACHE core --areas 400 --grids 100 --seed 5200000 --without`, with 1,503 answerable modes. No column is from seeds that were never looked at.
+
+| Rule | Wrong readings prevented | Answers lost: core, of 722; controls, of 466 | At 400 areas: prevented; lost |
+|---|---|---|---|
+| Rough | 18 | 1; 1 | 0; 9 |
+| Faint | 2 | 0; 3 | 0; 0 |
+| Over a tone | 13 | 0; 0 | 4; 0 |
+| Imprecise | 13 | 1; 14 | 2; 7 |
+| Both rows for a fall | 14, and 177 stale windows | 5; 60 | 0; 8 |
+| Beside a tone | 5 | 0; 0 | 0; 1 |
+| Onset of a tone | 0 | 0; 0 | 0; 0 |
+| The three rows for no kind | 1,716 | 5; 0 | 0; 2 |
+
+A row for a swing that has died away changed nothing, as such a swing is also imprecise. It was deleted.
+
+## On new seeds
+
+[The manual](../docs/accuracy.md#figures) has them. The core at 40 areas and the close pairs were measured before the exception for a clean decay or the row "faint". Those and the tones were also measured before the rule for a tone that has just stopped.
+Together these moved one core answer at most on the tuning set. On a live cluster of 20 areas, with stragglers and three failures of the leader's machine, 74 of 74 answerable modes were answered (`bench delay --areas 20 --clients 5 --duration 90 --stragglers --fail-every 30 --seed 57`).
+
+A live run seemed to breach P4 by 1.09 points, on a mode with an error of 2.6. Its reference was the honest areas' drafts, and the version was a refit of the whole window. Against the same fits it was 0.18 point away.
+So **a rough mode can move by over a point between two versions,** with no liar at all.
+
 ## What was measured and not built
 
 The *loss* is the mean distance of 9 areas' median from the truth, in points, and 2 at most. About 0.02 is noise.
@@ -128,5 +154,6 @@ The *loss* is the mean distance of 9 areas' median from the truth, in points, an
 2. **`damped` holds the other misses, and no rule can mend them:** the medians are wrong. Give each area its ambient frequencies as a prior. `audit` must be able to repeat that, so the prior belongs in what the area stores, and the benchmark needs minutes of ambient data before its fault.
 3. **Faint modes and stale figures trade against each other.** The traps' controls cannot answer 94% while falls are no staler than in 0.6.0. Now that a figure has [its date](describes-until.md), raising `MOST_DOUBT` is a choice for the operator's sake, and no longer a wrong answer.
 4. **After a fall, the new damping is published later,** and ranges alarm less often. Nobody has measured the first alarm after a fall from end to end.
-5. The simulator still changes a damping by moving the pole, and not through the power balance.
-6. The constants of `kind.py` and `tones.py` remain. Ambient frequencies could replace many of them, since a tone lies at no known mode.
+5. On new outside cases, 20 of 29 modes are found, for 23, with 1 wrong reading for 3. Listing and the faint row are the likely causes.
+6. The simulator still changes a damping by moving the pole, and not through the power balance.
+7. The constants of `kind.py` and `tones.py` remain. Ambient frequencies could replace many of them, since a tone lies at no known mode.

@@ -1,7 +1,7 @@
 """The rules that withhold a mode whose votes agree, in the order in which their reasons are given.
 
 They only withhold, so P4 does not rest on them. `bench replay --without` takes each away in turn,
-and docs/method.md has what each prevents and costs.
+and journal/withholding-rules.md has what each prevents and costs.
 """
 
 import math
@@ -28,7 +28,6 @@ class Evidence:
     candidate: Candidate  # its error allows for its history, and for any tone beneath it
     track: SwingTrack  # with this window's reading
     kind: kind.Kind
-    has_died_away: bool
     others: list[Candidate]
     history: SwingHistory
     areas: int
@@ -101,7 +100,6 @@ def _error_without_a_kind(it: Evidence) -> float:
 RULES = {
     "rough": Rule("too_uncertain", _roughness, tuning.ROUGHEST),
     "faint": Rule("too_uncertain", _least_error_if_faint, tuning.MAX_ERROR_PCT / 2),
-    "died away": Rule("too_uncertain", lambda it: it.has_died_away),
     "over a tone": Rule("near_forced_tone", _is_over_a_tone, no_damping="warned of"),
     "imprecise": Rule("too_uncertain", _imprecision, 1),
     "falling": Rule("model_fails", _doubt, 2 * tuning.MOST_DOUBT, "warned of"),

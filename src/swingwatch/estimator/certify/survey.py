@@ -133,7 +133,6 @@ def _follow(
         candidate=candidate,
         track=track,
         kind=kind,
-        has_died_away=is_gone,
         others=measured,
         history=history,
         areas=len(estimates.valid),

@@ -81,7 +81,8 @@ The memory of which ambient modes were well damped was deleted once records said
 ## Open ends
 
 - `bench alarms` finds no alarm without a cause in its five scenarios. But `unstable` has three unconfirmed alarms on one grid where 0.6.0 had one in all, and its first alarm comes up to 10 s later. 0.6.0's judge gives the same on those records, so the estimator changed them.
-- `bench adversary` was last run before the limits of fast swings were raised, and before MW stood for Mvar.
+- A last run of `bench adversary`, of 576 trials from seed 200, found AL60 in 6 of them. Liars spend a window's first revisions, so the witness that would confirm a swing waits for the fourth, and the emergency rises at 22 s in place of 14.
+  0.6.0 does the same on that seed. It is in the turns of `protocol/revisions.py`, and a revision that would confirm a notice could go out of turn.
 - The alarms' code is about 500 lines larger than in 0.6.0. A smaller judge must give up some of the behaviour above, and the table says what that costs.
 - A mode whose damping is negative everywhere has no source, but the records can name its largest machine for seven windows or more, with a margin of 3 to 5. That is `certify/sources.py`'s to mend.
 - An earlier swing is in no event, as the index takes an event for final after 12 minutes (PC7, TM24). A gateway that starts remembers only the last hour's witnesses.

@@ -128,6 +128,8 @@ A row for a swing that has died away changed nothing, as such a swing is also im
 [The manual](../docs/accuracy.md#figures) has them. The core at 40 areas and the close pairs were measured before the exception for a clean decay or the row "faint". Those and the tones were also measured before the rule for a tone that has just stopped.
 Together these moved one core answer at most on the tuning set. On a live cluster of 20 areas, with stragglers and three failures of the leader's machine, 74 of 74 answerable modes were answered (`bench delay --areas 20 --clients 5 --duration 90 --stragglers --fail-every 30 --seed 57`).
 
+On four traps of 100 areas (seed 5601), the controls answered 493 of 586, as in 0.6.0, and neither had a wrong reading. In one of the 91 dangerous windows of a tone on a mode, the record named nothing, where 0.6.0 did. That was not traced.
+
 A live run seemed to breach P4 by 1.09 points, on a mode with an error of 2.6. Its reference was the honest areas' drafts, and the version was a refit of the whole window. Against the same fits it was 0.18 point away.
 So **a rough mode can move by over a point between two versions,** with no liar at all.
 

@@ -180,18 +180,22 @@ At 500 ms a vote cannot return before the next election, so seven faults took 35
 We had expected etcd to handle every single fault. The promises' rig showed one that it does not: a fifth of the leader's packets were lost for 30 s, enough heartbeats came through, and ten windows in a row were late or missed.
 The keepers' elections had deposed such a leader at once.
 
-Now a leader's keeper stops its etcd for four timeouts if a read has waited 1.2 s, and TCP has been sending again to most members for 1.5 s. It does so at most once a minute. Slow disks and starved processors delay reads too, but cause no resending.
+This was LG56. Now a leader's keeper stops its etcd for four timeouts if TCP has had to send over 5% of its packets again to most members, in four of the last six looks, which are 0.4 s apart.
+It does so at most once a minute. Slow disks and starved processors cause no resending, and a sudden long round trip causes only a burst.
 
-| `bench ledger_elections --kinds lossy --round-trips-ms 2 2 2 --each 5 --seed 55` | Longest append: median, worst |
-|---|---|
-| The keepers' elections | 0.42, 0.93 |
-| etcd alone | 2.72, 5.18 |
-| The first form of this rule | 1.51, 3.44 |
+| A fifth of the leader's packets are lost | Longest append in 5 faults: median, worst | Windows late or missed in the rig |
+|---|---|---|
+| The keepers' elections | 0.42, 0.93 | 0 in 2 faults |
+| etcd alone | 2.72, 5.18 | 10 in 1 fault, and 4 in 2 more |
+| Restart once a read has waited 1.2 s while TCP is resending | 1.51, 3.44 | 5 in 6 faults |
+| The same, but stay down for two timeouts | 1.71, 1.82 | 11 in 6 |
+| The same, for four | not run | 4 in 6 |
+| **By TCP's counters alone** | 2.04, 2.49 | 1 in 6 |
 
-The first form restarted etcd at once, and it was often elected again, as an etcd that starts stands early. It also took a sudden long round trip for loss, since TCP then sends again for a moment.
+The appends are from `bench ledger_elections --kinds lossy --round-trips-ms 2 2 2`. Each row had its own seeds for the rig, and the samples are small.
 
-The rule narrows the fault, and does not end it (LG56). In the rig, six such faults of 30 s cost 5 windows with the first form. They cost 11 with a pause of two timeouts, of which 10 came in one run, in which the old leader seems to have been elected again.
-The pause is now four timeouts, which has not been measured in the rig.
+Waiting for a slow read was the mistake: by then windows were already at stake, and it could take ten seconds to come. `/proc/net/tcp` shows only a resend that is under way, which is rare even at that loss.
+The counters show the loss within about 2 s. An etcd that restarted at once was often elected again, as one that starts stands early. A hand-over was not tried, since it must cross the same bad links, and blocks writes meanwhile.
 
 ### What stays
 
@@ -203,6 +207,6 @@ The lead is no longer moved away from the leading coordinator's machine, so the 
 
 ### Open ends
 
-- LG56: a leader that loses packets can still cost windows before it steps aside. Followers that lose packets restart their own etcd, which helps nobody.
+- A leader that loses packets still costs a window now and then, and is not replaced if it was within the last minute. Followers that lose packets restart their own etcd, which helps nobody.
 - If the goal of 1 s matters, the cheapest way back is probably a hint and not a second authority: a keeper that sees its own etcd die could tell the others at once.
 - AD6 is unchanged. With syncs of 0.7 or 1 s, both designs miss most windows, and neither holds an election. AD51 and AD54 cannot be shortened while the start gate stays.

@@ -3,7 +3,7 @@
 import asyncio
 import subprocess
 import sys
-import time
+from itertools import accumulate
 from pathlib import Path
 
 import pytest
@@ -12,7 +12,7 @@ from support.ledger import eventually, live_ledger, operate
 from swingwatch.cluster.local import create_local
 from swingwatch.config import NodeContext
 from swingwatch.drill import sandbox
-from swingwatch.ledger import leadership, members
+from swingwatch.ledger import leadership, members, packet_loss
 from swingwatch.ledger.etcd import Etcd
 from swingwatch.ledger.gate import Report
 
@@ -58,22 +58,24 @@ async def test_an_etcd_with_no_quorum_is_restarted_early_only_after_a_cut(
 
 
 @pytest.mark.parametrize(
-    ("hosts", "leads", "restarts"), [("ab", True, True), ("a", True, False), ("ab", False, False)]
+    ("resent", "sent", "is_lossy"),
+    [([1, 0, 2, 1, 0, 1], 8, True), ([3, 4, 1, 0, 0, 0], 8, False), ([1] * 6, 100, False)],
+    ids=["a fifth is lost", "the round trip jumps", "one in a hundred is lost"],
 )
-async def test_a_leader_steps_aside_only_if_it_loses_packets_to_most_members(
-    tmp_path, monkeypatch, hosts, leads, restarts
-):
-    context = NodeContext(tmp_path, create_local(tmp_path, 4, 1), "ledger-0")
-    monkeypatch.setattr(leadership, "_resending_to", lambda _: set(hosts))
-    monkeypatch.setattr(leadership, "PROBE_S", 0.01)
-    monkeypatch.setattr(leadership, "LOSS_LASTS_S", (0.03, 6))
-    keeper = leadership.Leadership(context, Etcd(context))
-    keeper._asked_at_s = time.monotonic() - 2
-    for is_due in (restarts, False):  # not twice in a row
-        loss = asyncio.create_task(keeper.until_lossy(lambda: leads))
-        done, _ = await asyncio.wait([loss], timeout=20 if is_due else 0.2)
-        loss.cancel()
-        assert bool(done) == is_due
+def test_only_a_heavy_and_lasting_loss_of_packets_counts(monkeypatch, resent, sent, is_lossy):
+    totals = enumerate(accumulate(resent, initial=50))
+    looks = iter([[(b"host", 7, (again, 99 + sent * look))] for look, again in totals])
+    monkeypatch.setattr(packet_loss, "_connections", lambda _: next(looks))
+    loss = packet_loss.PacketLoss(1)
+    assert any(loss.lossy_hosts() for _ in range(7)) == is_lossy
+
+
+@pytest.mark.slow
+def test_lg56_a_leader_that_loses_a_fifth_of_its_packets_is_replaced():
+    printed = bench(
+        "ledger_elections", "--kinds", "lossy", "--each", "1", "--round-trips-ms", *"222"
+    )
+    assert " terms" in printed and "; 0 terms" not in printed
 
 
 def storm(*arguments):

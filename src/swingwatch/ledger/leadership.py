@@ -14,26 +14,25 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from math import inf
-from pathlib import Path
 
 from swingwatch.config import NodeContext
 from swingwatch.ledger import members
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.connections import LINGER_S
 from swingwatch.ledger.etcd import Etcd
+from swingwatch.ledger.packet_loss import PacketLoss
 from swingwatch.ledger.process import election_ms
 from swingwatch.ledger.reports import ask_keepers, first_keeper
 
 log = logging.getLogger(__name__)
 
-PROBE_S = 0.15
+PROBE_S = 0.25
 # How long a member may lack a quorum, in election timeouts.
 AFTER_A_CUT = 3  # an election on connections that work takes up to two
 WHILE_RUNNING = 12  # on slow disks or long links it can take nine
 AT_A_START = 30  # doubled at each restart that brings none, as a large copy may be on its way
-WHILE_LOSING_PACKETS = 1.5  # a leader
-LOSS_LASTS_S = (1.5, 6.0)  # at least, unlike a sudden long round trip; and how long it counts
-ASIDE = 4  # timeouts for which it then stays down, or it would be the first to stand
+LOSS_LOOK_S = 0.4
+ASIDE = 4  # timeouts for which a lossy leader stays down, or it would be the first to stand
 STEPS_ASIDE_EVERY_S = 60.0  # at most, as every link may be losing packets
 
 
@@ -42,7 +41,6 @@ class Leadership:
         self._context, self._node, self._etcd = context, context.node, etcd
         self._others = [member for member in etcd.members if member != self._node]
         self._stalls = 0  # in a row
-        self._asked_at_s = inf  # of the read that waits for a quorum
         self._stepped_aside_at_s = -inf
         self._timeout_s = election_ms(context.config.ledger) / 1000
 
@@ -69,23 +67,13 @@ class Leadership:
         self._stalls += 1
 
     async def until_lossy(self, leads: Callable[[], bool]) -> None:
-        """Beside `until_stalled`. A slow disk or processor makes reads wait too, but only a bad
-        link makes TCP send again."""
-        seen: list[tuple[float, str]] = []
-        while True:
-            await asyncio.sleep(PROBE_S)
-            waited_s = (now_s := time.monotonic()) - self._asked_at_s
-            is_due = now_s - self._stepped_aside_at_s > STEPS_ASIDE_EVERY_S
-            if not (is_due and leads() and waited_s > PROBE_S):
-                continue
-            seen = [each for each in seen if now_s - each[0] < LOSS_LASTS_S[1]]
-            seen += [(now_s, host) for host in _resending_to(self._node.peer_port)]
-            is_most = len({host for _, host in seen}) > len(self._others) // 2
-            has_lasted = is_most and seen[-1][0] - seen[0][0] > LOSS_LASTS_S[0]
-            if has_lasted and waited_s > WHILE_LOSING_PACKETS * self._timeout_s:
-                log.warning("%s: the leader's packets are being lost", self._node.name)
-                self._stepped_aside_at_s = now_s
-                return
+        """Returns if this member leads, and is losing packets to most of the others."""
+        await asyncio.sleep(self._stepped_aside_at_s + STEPS_ASIDE_EVERY_S - time.monotonic())
+        loss = PacketLoss(self._node.peer_port)
+        while loss.lossy_hosts() <= len(self._others) // 2 or not leads():
+            await asyncio.sleep(LOSS_LOOK_S)
+        log.warning("%s: the leader's packets are being lost", self._node.name)
+        self._stepped_aside_at_s = time.monotonic()
 
     async def wait_for_a_successor(self) -> None:
         await asyncio.sleep(self._stepped_aside_at_s + ASIDE * self._timeout_s - time.monotonic())
@@ -94,10 +82,8 @@ class Leadership:
         async def read() -> None:
             while not await members.has_quorum(self._etcd, self._node, LINGER_S):
                 await asyncio.sleep(PROBE_S)
-            self._asked_at_s = inf
 
         reading, since_s, absent = asyncio.create_task(read()), time.monotonic(), set[str]()
-        self._asked_at_s = since_s
         try:
             while not (await asyncio.wait([reading], timeout=PROBE_S))[0]:
                 if time.monotonic() - since_s > patience * self._timeout_s:
@@ -112,15 +98,3 @@ class Leadership:
             return True
         finally:
             reading.cancel()
-            self._asked_at_s = inf
-
-
-def _resending_to(port: int) -> set[str]:
-    """The hosts to which TCP is now sending again, on connections to this local port."""
-    tables = (path.read_text() for path in Path("/proc/net").glob("tcp*"))
-    rows = (line.split() for table in tables for line in table.splitlines()[1:])
-    return {
-        row[2].partition(":")[0]
-        for row in rows
-        if row[1].endswith(f":{port:04X}") and int(row[6], 16)
-    }

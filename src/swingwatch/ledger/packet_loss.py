@@ -1,0 +1,68 @@
+"""How many packets etcd has had to send again to each member, by Linux's own counters."""
+
+import socket
+import struct
+from collections import Counter, deque
+from collections.abc import Iterator
+from contextlib import suppress
+
+LOOKS = 6  # that are remembered
+LOSSY_LOOKS = 4  # of those. A sudden long round trip makes TCP send again too, but only briefly
+LEAST_LOSS = 0.05
+
+# From Linux's sock_diag.h, inet_diag.h and tcp.h. No privilege is needed.
+_SOCK_DIAG, _BY_FAMILY, _DUMP, _INFO, _ESTABLISHED = 4, 20, 0x301, 2, 1
+_REQUEST = struct.Struct("IHH8xBBBxIH46x")
+_HEADER, _ATTRIBUTE = struct.Struct("IH10x"), struct.Struct("HH")
+_SOCKET = struct.Struct("=24x16s4xQ20x")  # the remote host, and a number that is never used again
+_COUNTS = struct.Struct("100xI32xI")  # tcpi_total_retrans, tcpi_segs_out
+
+
+class PacketLoss:
+    """On the connections that a local port has accepted, on which a leader sends to the others."""
+
+    def __init__(self, port: int) -> None:
+        self._port = port
+        self._totals: dict[int, tuple[int, int]] = {}
+        self._looks: deque[tuple[Counter[bytes], Counter[bytes]]] = deque(maxlen=LOOKS)
+
+    def lossy_hosts(self) -> int:
+        """Takes another look. Call it at a steady pace."""
+        resent, sent, before, self._totals = Counter[bytes](), Counter[bytes](), self._totals, {}
+        for host, number, totals in _connections(self._port):
+            self._totals[number] = totals
+            resent[host] += totals[0] - before.get(number, totals)[0]
+            sent[host] += totals[1] - before.get(number, totals)[1]
+        self._looks.append((resent, sent))
+        return sum(
+            sum(again[host] > 0 for again, _ in self._looks) >= LOSSY_LOOKS
+            and sum(again[host] - LEAST_LOSS * every[host] for again, every in self._looks) > 0
+            for host in sent
+        )
+
+
+def _connections(port: int) -> Iterator[tuple[bytes, int, tuple[int, int]]]:
+    """None where the kernel or a sandbox does not tell."""
+    for family in (socket.AF_INET, socket.AF_INET6):
+        with (
+            suppress(OSError, struct.error),
+            socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, _SOCK_DIAG) as kernel,
+        ):
+            wanted = socket.IPPROTO_TCP, 1 << (_INFO - 1), 1 << _ESTABLISHED, socket.htons(port)
+            kernel.send(_REQUEST.pack(_REQUEST.size, _BY_FAMILY, _DUMP, family, *wanted))
+            for message in _messages(kernel):
+                at = _SOCKET.size
+                while (attribute := _ATTRIBUTE.unpack_from(message, at))[1] != _INFO:
+                    at += -(-attribute[0] // 4) * 4
+                host, number = _SOCKET.unpack_from(message)
+                yield host, number, _COUNTS.unpack_from(message, at + _ATTRIBUTE.size)
+
+
+def _messages(kernel: socket.socket) -> Iterator[bytes]:
+    while reply := kernel.recv(1 << 16):
+        while reply:
+            size, kind = _HEADER.unpack_from(reply)
+            if kind != _BY_FAMILY:  # the end, or an error
+                return
+            yield reply[_HEADER.size : size]
+            reply = reply[size:]

@@ -45,9 +45,42 @@ accept. The larger report first cut the reports that an area hands over from 180
 
 With `up --scenario converter --areas 12` on two cores, the alarms came 6.3, 6.3, 6.1 and 8.1 s after the swings at 8, 19 and 23 Hz and in voltage alone began. That is one run. `docs/detection.md` has the other figures.
 
+## Fast tones in mains sockets
+
+With the slow swings' limits, `bench mains` on the test set of the Signal Processing Cup gave 124 alarms in 10 hours, where 0.6.0 gave 7. Of those, 118 were fast, in 18 of 60 files, and up to 19 in one.
+They were real tones at 5 to 12 Hz, of 14 to 78 mHz (median 27), which is 2.5 to 7.2 mrad (median 3.7). There were 82 emergencies, 30 alerts and 6 advisories: 101 `sustained`, 13 `unconfirmed` and 4 `growing`.
+
+That had two causes. The limits were too low for such tones, and a tone that moved by 4% was a new swing (SW1). From one window to the next, the tones that wander move by up to 13%.
+
+The table counts fast alarms. The records were made once, at the default pace and with a tolerance of 4%, and replayed through the alarms. The training set chose nothing, but it is from the same grids as the others, and probably the same sockets.
+
+| Limits in mHz above 5 Hz | Tolerance | Test set, 10 h, tuned on | Practice set, 5 h | Training set, 19 h |
+|---|---|---|---|---|
+| As below 5 Hz | 4% | 118 | 26 | 241 |
+| | 8% | 73 | | |
+| | 12% | 56 | | |
+| | **15%** | 47 | 17 | 92 |
+| | 25% | 44 | | |
+| | 15%, as a step at 5 Hz | 43 | 16 | 62 |
+| | 15%, reached only at 6.4 Hz | 56 | 17 | 103 |
+| 8 times as high | 4% | 35 | | |
+| [18 times as high](one-account.md#four-sizes) | 4% | 0 | 0 | 0 |
+| **18 times as high** | **15%** | 0 | 0 | 0 |
+
+**The limits end the excess, and the tolerance ends the repeats of a swing that is large enough to alarm.** A made-up swing of 120 mHz that wanders between 8 and 10 Hz raised five alarms in two minutes, and now raises one.
+A tolerance of 25% gains little more, and would join swings at 19 and 23 Hz. The price of 15% is that nearer swings share an alarm, and that liars can misplace a fast notice by that much.
+
+**The step lost, although it did best.** The proof of P6 needs a centre within half a swing's tolerance to be the same swing as its whole group. With a step, that fails just above 5 Hz.
+It holds while the tolerance grows by under about 0.85 Hz for each Hz, so the tolerance widens from 5 to 5.8 Hz.
+
+**A limit in angle was not built.** The sockets reach 7.6 mrad, and 100 mHz at 19 Hz, which must alarm, is only 5.3 mrad. No angle parts them, but 90 mHz does.
+An area does ask for 2.5 mrad before it warns of a swing in frequency alone, which had taken 191 alarms to the 124.
+
 ## Open ends
 
-- Real recordings of sockets have fast tones that wander, and each move raises a new alarm ([SW1](bugs/sw1-wandering-fast-swing-repeats-its-alarm.md)). The made-up days had none such.
+- The limit of 90 mHz has little margin: the loudest socket reads 85. It is also a cliff, since 20 mHz at 4.9 Hz is an emergency, and 89 mHz at 5.1 Hz, in frequency alone, is only an event. No recording of a real PMU has tested it.
+- A fast swing that jumps by over 15%, or that pauses, still raises a new alarm. So can one that wanders near 5 Hz.
+- From 0.75 to 0.78 Hz, where the tolerance starts to grow, the proof's step about half the tolerance falls short by up to 0.0003 Hz. That was calculated, and no violation has been seen.
 - The limits for voltage rest on made-up days. No real recording of voltage magnitudes has been through them, and that should come first.
 - Swings of five times ambient in frequency, under 5 Hz, are still missed or lost for some windows. Those that were looked at were of 2 to 3.5 mHz, and under the size that `watched` gave.
 - Areas with different rates report one swing at two frequencies, and nothing joins those notices.

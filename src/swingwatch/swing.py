@@ -13,14 +13,26 @@ FAST_ABOVE_HZ = 5.0
 # A frequency read from 20 s without a model is this uncertain, and real swings wander.
 SAME_SWING_HZ, SAME_SWING_SHARE = 0.03, 0.04
 SLOW_SWING_SHARE = 0.25  # the tolerance is never more than this share of the frequency
+# No inertia holds a fast swing's frequency, so its tolerance widens to this share. A steeper start
+# would break the proof of P6. journal/fast-and-voltage-swings.md.
+FAST_SWING_SHARE, WIDENING = 0.15, 0.8
+
+
+def wander_hz(hz: float) -> float:
+    """The part of the tolerance that grows with the frequency."""
+    if hz <= FAST_ABOVE_HZ:
+        return SAME_SWING_SHARE * hz
+    return min(SAME_SWING_SHARE * hz + WIDENING * (hz - FAST_ABOVE_HZ), FAST_SWING_SHARE * hz)
 
 
 def same_swing(one_hz: float, other_hz: float) -> bool:
     gap_hz, hz = abs(one_hz - other_hz), one_hz if one_hz < other_hz else other_hz
-    is_near = gap_hz <= SAME_SWING_HZ or gap_hz <= SAME_SWING_SHARE * hz
+    is_near = gap_hz <= SAME_SWING_HZ or gap_hz <= wander_hz(hz)
     return is_near and gap_hz <= SLOW_SWING_SHARE * hz
 
 
 def same_swing_up_to_hz(hz: Floats) -> Floats:
     """For each frequency, the highest one that is the same swing."""
-    return hz + np.minimum(np.maximum(SAME_SWING_HZ, SAME_SWING_SHARE * hz), SLOW_SWING_SHARE * hz)
+    widened = SAME_SWING_SHARE * hz + WIDENING * np.maximum(hz - FAST_ABOVE_HZ, 0)
+    usual = np.minimum(widened, FAST_SWING_SHARE * hz)
+    return hz + np.minimum(np.maximum(SAME_SWING_HZ, usual), SLOW_SWING_SHARE * hz)

@@ -67,6 +67,8 @@ The table counts fast alarms. The records were made once, at the default pace an
 | [18 times as high](one-account.md#four-sizes) | 4% | 0 | 0 | 0 |
 | **18 times as high** | **15%** | 0 | 0 | 0 |
 
+One team's own recordings for the Cup, 5.5 hours that chose nothing either, raise no fast alarm.
+
 **The limits end the excess, and the tolerance ends the repeats of a swing that is large enough to alarm.** A made-up swing of 120 mHz that wanders between 8 and 10 Hz raised five alarms in two minutes, and now raises one.
 A tolerance of 25% gains little more, and would join swings at 19 and 23 Hz. The price of 15% is that nearer swings share an alarm, and that liars can misplace a fast notice by that much.
 

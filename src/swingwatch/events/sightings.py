@@ -11,9 +11,9 @@ from swingwatch.record import Claim, Mode, Notice, Record, Source, Withheld
 from swingwatch.swing import (
     POORLY_DAMPED_PCT,
     SAME_SWING_HZ,
-    SAME_SWING_SHARE,
     WELL_DAMPED_PCT,
     same_swing,
+    wander_hz,
 )
 
 # From the mildest to the gravest.
@@ -151,7 +151,7 @@ def witnesses_among(listed: Listed, seen: Sighting, areas: set[int]) -> Iterator
 
 def witness_reach_hz(hz: float) -> float:
     """No witness of a notice is further from it."""
-    return max(SAME_SWING_HZ, SAME_SWING_SHARE * hz) + 2 * ROUNDING_HZ
+    return max(SAME_SWING_HZ, wander_hz(hz)) + 2 * ROUNDING_HZ
 
 
 def _towards(hz: float, rounded_hz: float) -> float:

@@ -120,3 +120,23 @@ On 288 windows of 36 cases that were generated after all this (right, wrong):
 **Still wrong.** In one case a forced governor's own plant absorbs energy, while a neighbour supplies more than all the
 rest. Where exciters are forced, a neighbour's regulator can supply energy as well. No rule on flows can tell those
 from a source, because they do supply the swing.
+
+## Bystanders after a short circuit
+
+Two runs of a faulted cluster had three windows that named a wrong area, each 1 to 13 s after a short circuit. We took them for new, but the rule and the flows were those of 0.6.0,
+and the one window that a replay reproduces is wrong in 0.6.0 too. Each had its own cause.
+
+**The source had no flows.** It was silent on the cluster. In the replay its far ends contradicted it, so it was set aside. An area two lines away then won with a supply of 0.45 kW rad/s,
+while the source's neighbours read 3.1 coming out of it. Now nobody is named if more comes out of an area without flows than the winner supplies. This rule can only take a name away.
+A liar can use it to hide a source, as it already could by claiming to absorb. It cost no right window in the replays below.
+
+**One clear flow vouched for a whole supply.** A neighbour of the short circuit sent out 69 with an error of 22, while its line from the fault read 0 with an error of 612.
+Now the supply itself must be twice its standard error, which is that of all the area's flows together. A replay of that window fell just short of the margin, so the test holds its figures.
+
+| Rule | Right windows in ten replays | Right outside windows, of 112 | ISO New England is first named at |
+|---|---|---|---|
+| Before | 270 | 92 | 60 s |
+| **Both rules, with two standard errors** | 264 | 92 | 60 s |
+| Three standard errors | not compared | 84 | 68 s |
+
+The third window is [SO60](bugs/so60-short-circuit-misleads-the-source.md), which is open, as is [SO61](bugs/so61-unstable-mode-gets-a-source.md).

@@ -220,6 +220,23 @@ def test_a_source_that_denies_it_or_says_nothing_leaves_nobody_named():
     assert find_source(flows, lines) is None
 
 
+@pytest.mark.parametrize("is_silent", [True, False])
+def test_no_bystander_is_named_while_more_comes_out_of_a_silent_or_contradicted_area(is_silent):
+    """Area 4 is no neighbour of the source, and seems to supply less than it."""
+    lies = {"a0_1": 9, "a0_2": 9, "a0_3": 9, "a1_4": -1.5, "a4_1": 1.5}
+    flows, lines = star(**lies, a2_4=0, a4_2=0, a3_4=0, a4_3=0)
+    if is_silent:
+        del flows[0]
+    assert find_source(flows, lines, {0} if is_silent else set()) is None
+
+
+@pytest.mark.parametrize(("error", "is_named"), [(20, True), (600, False)])
+def test_a_supply_within_the_error_of_the_areas_other_lines_names_nobody(error, is_named):
+    """Beside a short circuit, a line that reads 0 may bring in all that another sends on."""
+    flows = {0: (Flow("on", 69, False, 22), Flow("from the fault", 0, False, error))}
+    assert bool(find_source(flows, {})) == is_named
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_any_number_of_liars_frame_no_honest_area(seed):
     random = np.random.default_rng(seed)

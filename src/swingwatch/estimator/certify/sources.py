@@ -48,7 +48,7 @@ class _Balance:
     far_end: dict[int, float] = field(default_factory=dict)  # the same, by that area's reading
     sent: float = 0.0  # on terminals whose far end is not known
     received: float = 0.0
-    is_measurable: bool = False  # some outward flow stands clear of its noise
+    error: float = 0.0  # the standard error of the sum of its own readings
 
     @property
     def outflow(self) -> float:
@@ -200,7 +200,7 @@ def _clear_winner(
         # If the others absorb much more than it supplies, the true source is not metered.
         absorbed = sum(balances[other].absorbed for other in others)
         is_clear = supply > LEAST_SHARE * absorbed and supply >= CLEAR_MARGIN * rival
-        if not (is_clear and winner.is_measurable):
+        if not (is_clear and supply > CLEAR_ERRORS * winner.error):
             return None
         return Source(
             area=area,
@@ -209,7 +209,11 @@ def _clear_winner(
             corroborated=2 * winner.corroborated_supply() >= supply,
         )
 
-    if (source := standing_out(0)) is None or source.corroborated:
+    # An area without flows cannot be named, but its neighbours may read more coming out of it.
+    hidden = (sum(b.far_end.values()) for area, b in balances.items() if area not in flows)
+    if (source := standing_out(0)) is None or max(hidden, default=0) > supplies[source.area]:
+        return None
+    if source.corroborated:
         return source
     # One area's word, however large, does not displace a source that others confirm.
     below = (standing_out(place) for place, a in enumerate(ranked) if place and supplies[a] > 0)
@@ -229,7 +233,7 @@ def _balances(flows: Mapping[int, Flows], lines: Lines, inwards: Set[int]) -> di
             if line.to_area == area:  # a line within the area supplies nothing
                 continue
             outwards = flow.mw_rad_s * _SIGN["in" if area in inwards else line.current]
-            balance.is_measurable |= outwards > CLEAR_ERRORS * flow.error_mw_rad_s
+            balance.error = math.hypot(balance.error, flow.error_mw_rad_s)
             if line.to_area is not None:
                 balance.own[line.to_area] = balance.own.get(line.to_area, 0.0) + outwards
             elif outwards > 0:

@@ -1,0 +1,21 @@
+# SO60: a short circuit in the span gets a wrong area named
+
+**Found by** the model that checked a faulted cluster's records against every promise.
+
+**How it shows.** For one to three windows, 9 to 17 s after a short circuit, a record names an honest area that does not force the swing. It may be corroborated.
+An alarm needs three such windows in 20 s, or seven if they are not corroborated, so few of them reach an alarm.
+
+- On a grid of 40 areas, area 4 began to force 2.17 Hz a second after a short circuit in area 6. Twelve seconds later the record named area 5.
+  In a replay of that window, area 5 read 46 in from area 4 and 66 out, in kW rad/s with errors of 3. Fourteen seconds later it read 581 in and 270 out.
+  The replay named nobody, by a narrow margin, and area 4 does not meter that line.
+- In the scenario `forced` with 12 areas and seed 704, area 9 forces the swing and a short circuit strikes area 5 at 79 s. The records at 88, 90 and 96 s name area 2, corroborated.
+
+**Cause, as far as it is known.** Each line's flow is the smaller of its flows over 28 s and over 7 s, and 0 if their signs differ. The longer span holds the short circuit's own energy,
+and each line chooses for itself, so an area's flows need not balance. The standard error is from the last 7 s, and does not show this. That code is the same as in 0.6.0.
+
+**Tried.** Asking for a supply of three standard errors, or of half the area's outflow, did not mend the second case. Two related causes
+[were mended](../source-location.md#bystanders-after-a-short-circuit).
+
+**Not tried.** All of an area's lines could use one span, or the gap between the two spans could count as error.
+
+**Test.** `test_so60_*` in `tests/known/test_sources.py`.

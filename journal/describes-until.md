@@ -19,6 +19,22 @@ When the damping fell later, the figure was stale. No test can tell a fall at on
 The date is the time by which 80% of the fitted energy had passed: start − ln(1 − 0.8 (1 − e^(−2σT))) / 2σ, for a span T. It is 4 s before the end for a steady swing.
 The span is the coordinator's own count since the last disturbance. If it missed the onset, it takes the whole window, so the date errs toward earlier. Areas do not send their spans, so liars cannot move it.
 
+## The first alarm after a fall
+
+Both releases ran `analyze --alarms` on the same 48 recordings, which `bench falls` draws for seeds 5700000 to 5700047. None was used in tuning. Each has 12 areas, and a ringing mode that falls to between -1 and 3%.
+The time runs from the fall to the end of the window that raised an alarm within 0.05 Hz of the mode. A recording ends 29 to 30 s after its fall.
+
+| | First alert or emergency | First emergency |
+|---|---|---|
+| Falls with one: 0.6.0; 0.7.0 | 33; 32 | 18; 16 |
+| Median time where both have one: 0.6.0; 0.7.0 | 19.3 s; 19.8 s | 19.8 s; 20.0 s |
+| Sooner in 0.7.0 | 0 | 0 |
+| At the same time | 23 | 11 |
+| Later by 2 s; by 4 s; by 6 s | 6; 3; 0 | 2; 1; 2 |
+
+So alarms do come later, by 0.75 s on average. That is [ES91](bugs/es91-later-alarm-after-a-fall.md), and its main cause is the wider error of a vote.
+Both releases are slow here, and on 15 falls neither raises an alarm within the recording. Those were not traced.
+
 ## Open ends
 
 A withheld mode's range has no date. `bench falls` counts the stale figures within and beyond their dates.

@@ -128,7 +128,9 @@ A row for a swing that has died away changed nothing, as such a swing is also im
 [The manual](../docs/accuracy.md#figures) has them. The core at 40 areas and the close pairs were measured before the exception for a clean decay or the row "faint". Those and the tones were also measured before the rule for a tone that has just stopped.
 Together these moved one core answer at most on the tuning set. On a live cluster of 20 areas, with stragglers and three failures of the leader's machine, 74 of 74 answerable modes were answered (`bench delay --areas 20 --clients 5 --duration 90 --stragglers --fail-every 30 --seed 57`).
 
-On four traps of 100 areas (seed 5601), the controls answered 493 of 586, as in 0.6.0, and neither had a wrong reading. In one of the 91 dangerous windows of a tone on a mode, the record named nothing, where 0.6.0 did. That was not traced.
+On four traps of 100 areas (seed 5601), the controls answered 493 of 586, as in 0.6.0, and neither had a wrong reading. In one of the 91 dangerous windows of a tone on a mode, the record named nothing, where 0.6.0 did.
+That window ended at 82 s on the third grid, 22 s after a blow. The ringdown had died away, so its rough peak was not listed, and the areas did not yet see the tone of 5.5 mHz again. Release 0.6.0 happened to list another rough peak there.
+What is left of a ringdown is now listed if it lies over a known tone, has a quorum and may be poorly damped. On that grid, this lists the tone in 18 more windows, changes no published mode, and leaves no dangerous window silent.
 
 A live run seemed to breach P4 by 1.09 points, on a mode with an error of 2.6. Its reference was the honest areas' drafts, and the version was a refit of the whole window. Against the same fits it was 0.18 point away.
 So **a rough mode can move by over a point between two versions,** with no liar at all.
@@ -155,7 +157,7 @@ The *loss* is the mean distance of 9 areas' median from the truth, in points, an
 1. **The goal of 97% is missed at 400 areas.** Most misses there are faint modes beside a loud tone or neighbour, in the first windows. Why so few areas read them was not traced: look at the onsets under a tone first.
 2. **`damped` holds the other misses, and no rule can mend them:** the medians are wrong. Give each area its ambient frequencies as a prior. `audit` must be able to repeat that, so the prior belongs in what the area stores, and the benchmark needs minutes of ambient data before its fault.
 3. **Faint modes and stale figures trade against each other.** The traps' controls cannot answer 94% while falls are no staler than in 0.6.0. Now that a figure has [its date](describes-until.md), raising `MOST_DOUBT` is a choice for the operator's sake, and no longer a wrong answer.
-4. **After a fall, the new damping is published later,** and ranges alarm less often. Nobody has measured the first alarm after a fall from end to end.
+4. **After a fall, the new damping is published later,** and ranges alarm less often. So some alarms come later ([ES91](bugs/es91-later-alarm-after-a-fall.md)).
 5. On new outside cases, 20 of 29 modes are found, for 23, with 1 wrong reading for 3. Listing and the faint row are the likely causes.
 6. The simulator still changes a damping by moving the pole, and not through the power balance.
 7. The constants of `kind.py` and `tones.py` remain. Ambient frequencies could replace many of them, since a tone lies at no known mode.

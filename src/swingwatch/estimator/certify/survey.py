@@ -117,7 +117,7 @@ def _follow(
     peak = candidate.peak
     track = track_of(history, peak.hz, [other.peak.hz for other in measured])
     error_pct, is_gone = faded_error_pct(track, candidate), has_died_away(track, candidate)
-    is_listed = _is_worth_listing(candidate, track, measured, estimates, hostile)
+    is_listed = _is_worth_listing(candidate, track, measured, history, estimates, hostile)
     if candidate.objection in UNMEASURED:
         return _with_error(replace(candidate, is_listed=is_listed), widening * error_pct), None
     track = extended(track, candidate, history, hostile)
@@ -147,6 +147,7 @@ def _is_worth_listing(
     candidate: Candidate,
     track: SwingTrack,
     measured: list[Candidate],
+    history: SwingHistory,
     estimates: LocalEstimates,
     hostile: int,
 ) -> bool:
@@ -162,8 +163,8 @@ def _is_worth_listing(
     swings, warns = estimates.swinging_at(peak.hz) > hostile, candidate.may_be_poorly_damped
     if candidate.objection == "second_camp" or (swings and (is_chief or warns)):
         return True
-    if has_died_away(track, candidate):
-        return False
+    if has_died_away(track, candidate):  # what is left is load noise, or a tone that it hid
+        return warns and candidate.objection not in UNMEASURED and is_over_a_tone(track, history)
     # Load noise that happens to swell fits as a rough, poorly damped mode, but is never loud.
     is_loud = pct < POORLY_DAMPED_PCT and amplitude_mhz(peak, hostile) > 2 * FAINT_MHZ
     is_low = is_loud or pct + error_pct < WELL_DAMPED_PCT

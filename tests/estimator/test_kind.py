@@ -277,6 +277,13 @@ def test_the_range_of_a_ringdown_over_a_tone_reaches_down_to_zero():
     assert blend.damping_range_pct[0] <= 0 and blend.damping_range_pct[1] > 2
 
 
+def test_a_ringdown_that_dies_away_stays_listed_only_over_a_tone():
+    ringdown = [*FAULT, *[rung(9, mhz=60, error=0.8)] * 3, swing(3, mhz=6, error=4)]
+    (rest,) = listed(swing(0, mhz=5), *ringdown)
+    assert rest.may_be_poorly_damped and rest.damping_range_pct[0] <= 0
+    assert not listed(QUIET, *ringdown)
+
+
 def kinds_after(before, windows):
     """The kind of each mode that is published at the swing's frequency."""
     verdicts = verdicts_of([*before, *windows], HOSTILE)[len(before) :]

@@ -97,7 +97,7 @@ Three small changes were not listed by their authors, and are harmless: a wait i
 
 | Test | What now passes | Evidence for it |
 |---|---|---|
-| Two neighbours that fade into one peak (deleted) | Its made-up votes are published as a mode that the grid lacks. | Its author rebuilt the story as a benchmark, with no wrong reading in 482. No test guards it. |
+| Two neighbours that fade into one peak (deleted) | Its made-up votes are published as a mode that the grid lacks. | Its author rebuilt the story as a benchmark, with no wrong reading in 482. The test has since been put back as an expected failure of PC13. |
 | A rough peak beside a louder mode (ES83) | All three old cases are published. | Likewise, with no wrong reading in 488. Stale figures went from 3 to 4 in 259 windows. |
 | A faint, rough mode; two tests of rough modes that most areas lack | The errors that are withheld went from 1.3 to 1.6, from 1.0 to 1.3, and from 1.2 to 1.8 points. | The stricter limit cost answers, and prevented no wrong one in its author's runs. |
 | Weak signs of a fall; the hold of three windows; the veto of a failed check | Weak signs carry no warning flag, and a mode returns as soon as its signs end. | It is the new design of the rules. |

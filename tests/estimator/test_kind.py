@@ -419,3 +419,11 @@ def test_a_mode_at_a_multiple_of_a_tone_stays_natural_after_a_level_reading():
 def test_so_does_an_unstable_one_that_levels_off_and_grows_again():
     windows = [swing(pct, beside=[HALF]) for pct in (0, 0, -0.8, -0.8)]
     assert kinds_after([QUIET, *[swing(-1.7)] * 12], windows) == ["natural"] * 4
+
+
+@pytest.mark.xfail(reason="PC13: a blur of two modes is published as a third", strict=True)
+def test_two_neighbours_that_fade_into_one_peak_make_no_mode_between_them():
+    pair = [(HZ - 0.06, 6, 0.3), (HZ + 0.06, 7, 0.3)]
+    apart = dict.fromkeys(range(AREAS), fit_of(pair))
+    blur = swing(6.5, error=1.2, lag_rad=STANDING)
+    assert not listed(*FAULT, apart, apart, blur)

@@ -64,6 +64,7 @@ Side by side in `lossy-etcd`, the median delay was 0.74 s for 0.6.0 and 1.07 s f
 | Trial | Commit | Result |
 |---|---|---|
 | `drill upgrade` from 0.6.0, with 10 areas | 44f2e188 | It passed. The upgrade in turn lost no window, and that of many machines at once lost 6. |
+| The same | aa753d5c | It passed. They lost 0 and 2. |
 | `drill pause-both-leaders --areas 10 --faults 8 --seed 61` | 458b3194 | It passed. An earlier report of a P4 breach in its first window was not reproduced, and is not explained. |
 | `up` with the scenario `converter` | 458b3194 | The swings at 8, 19 and 23 Hz and in voltage alone each raised an alarm. The two events that were read had the true sizes. |
 | The same, killed, with two ledger disks, a store's and a gateway's deleted; then `ledger recover` | 458b3194 | It had a quorum in 5 s. The records and the replay that were compared were the same, byte for byte. |

@@ -44,3 +44,14 @@ In the first windows after a disturbance no area has a fit to confirm. 400 areas
 
 Turns gave each worker an uneven share of each window's fits, so workers now run up to three windows ahead. They also keep freed memory, and do not collect
 inherited objects. Together these took it from 3.6 to 4.1 times real time, in runs on different machines. The goal is 5. What remains is the estimator itself, at 10 ms an area and window.
+
+## What the redesigns of 0.7.0 cost, before any speed work
+
+`bench delay --duration 72 --seed 8101` ran at 400 areas on 12 cores, in turn with 0.6.0, twice each. Other work ran on the machine's other cores, so only the comparison counts.
+
+| | Cores | Median delay, s | p99, s | Answered |
+|---|---|---|---|---|
+| 0.6.0 | 6.17, 5.68 | 0.50, 0.38 | 0.93, 0.65 | 83 of 83 in both |
+| With fast and voltage swings, the ambient tracker and the new log of frames | 7.32, 7.49 | 0.76, 0.71 | 1.12, 1.08 | 83 of 83 in both |
+
+In the first pair, all but 0.06 of the extra cores were the areas'. The share of each change was not measured.

@@ -79,7 +79,8 @@ def test_in67_an_export_of_every_other_row_is_the_same_station(tmp_path):
 @pytest.mark.parametrize("heading", ["Tie MW", "Tie_Mvar", "MW Tie"])
 @pytest.mark.parametrize("others", [WIDE, LABELLED], ids=["bare", "labelled"])
 def test_in68_a_unit_of_power_names_no_place(heading, others):
-    assert_holds(read({"time": T} | others | {heading: 60 + 0.3 * np.sin(7 * T)}))
+    hz = all_samples(read({"time": T} | others | {heading: 60 + 0.3 * np.sin(7 * T)}), 0, 60)
+    np.testing.assert_allclose(hz[~np.isnan(hz).all(axis=1)], HZ, rtol=0, atol=1e-5)
 
 
 def test_in68_noise_does_not_bring_a_far_column_near():

@@ -6,6 +6,7 @@ import pytest
 from support.forms import EPOCH, SOURCE, SWING_HZ, T, comtrade, metered, write_csv
 from support.recordings import all_samples, save, table
 
+import swingwatch
 from swingwatch.errors import UserError
 from swingwatch.offline.study import Options, Study
 
@@ -163,3 +164,29 @@ def test_each_station_of_a_table_of_angles_is_read(names, ends):
     recording = read({"time": T} | columns)
     assert set(names) <= set(recording.area_names.values())
     assert np.isfinite(all_samples(recording, 10, 5)).all()
+
+
+def calm_stations(count):
+    noise = np.random.default_rng(3).normal(0, 2e-4, (count, len(T)))
+    return {"time": T} | {f"PMU{n} Freq": 60 + own for n, own in enumerate(noise)}
+
+
+@pytest.mark.parametrize(
+    ("heading", "level", "size", "field", "expected"),
+    [
+        ("Path 66 (MW)", 900, 40, "amplitude_mw", 40),
+        ("Malin (kV)", 300, 12, "amplitude_voltage_pct", 4),
+    ],
+)
+def test_a_swing_is_seen_at_a_station_that_has_no_frequency(heading, level, size, field, expected):
+    noise = np.random.default_rng(4).normal(0, size / 200, len(T))
+    swing = level + noise + size * np.sin(2 * np.pi * 0.63 * T) * (T > 30)
+    last = swingwatch.analyze(calm_stations(4) | {heading: swing}).records[-1]
+    assert getattr(last.notices[0], field) == pytest.approx(expected, rel=0.15)
+
+
+def test_many_lines_without_a_frequency_do_not_raise_the_hostile_budget():
+    lines = {f"Line {n} (MW)": ASH["mw"] + n for n in range(30)}
+    study = Study([calm_stations(4) | lines], Options())
+    assert study.hostile_budget == 0
+    assert study.recording.terminal_names(4) == tuple(f"Line {n}" for n in range(30))

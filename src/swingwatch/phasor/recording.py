@@ -31,6 +31,7 @@ from swingwatch.phasor.twins import without_stream
 
 WEEK_S = 7 * 86400
 SOURCES_DESCRIBED = 4
+EXTRAS = "other channels"  # one area, as many would raise f without adding a witness of any mode
 COMPARED_S = 1.0  # less time in common shows nothing of whether two sensors are one
 
 log = logging.getLogger(__name__)
@@ -176,12 +177,12 @@ class Recording:
         start_s, end_s = max(self.spans, key=lambda span: span[1] - span[0])
         midway_s = (start_s + end_s) // 2
         dead = [
-            name
+            row.station
             for area in self.area_ids
-            for name, samples in zip(
-                self.sensor_names(area), self.samples(area, midway_s - 2, midway_s + 2), strict=True
+            for row, samples in zip(
+                self._rows[area], self.samples(area, midway_s - 2, midway_s + 2), strict=True
             )
-            if np.isnan(samples).all()
+            if np.isnan(samples).all() and not row.sensor.is_extra
         ]
         causes = "missing, flagged, frozen or implausible"
         return [f"{causes} around {moment(midway_s)} ({len(dead)}): {some_of(dead)}"] * bool(dead)
@@ -320,9 +321,12 @@ def _group(rows: list[_Row], mapping: dict[str, str] | None) -> dict[str, list[_
     has_areas = bool(mapping) or any(row.sensor.area for row in rows)
     noted = {} if has_areas else noted_areas({row.path for row in rows})
     stations = {row.station for row in rows}
+    with_frequency = {folded(row.station) for row in rows if not row.sensor.is_extra}
     for row in rows:
         # One replay may name a station's stream, and another not.
         own = plain if (plain := without_stream(row.station)) in stations else row.station
+        if row.sensor.is_extra and folded(own) not in with_frequency:
+            own = EXTRAS
         told = (mapping and _mapped(row, mapping)) or row.sensor.area
         if area := told if has_areas else noted.get(row.path, own):
             areas[area].append(row)

@@ -6,6 +6,8 @@ import re
 from collections import Counter, defaultdict
 from dataclasses import dataclass, replace
 
+import numpy as np
+
 from swingwatch.phasor.names import folded, numbered, printable, shown, some_of
 from swingwatch.phasor.readers.flags import set_flags
 from swingwatch.phasor.readers.frequencies import find_frequencies
@@ -24,6 +26,7 @@ from swingwatch.phasor.readers.thousands import MOST
 from swingwatch.phasor.signal_map import UNCLEAR, Signal
 from swingwatch.phasor.twins import SENDER
 
+MOVING_SHARE = 0.05  # of the rows. A value from SCADA changes every few seconds at most
 _IN_A_MAP = {"speed": "frequency", "current_angle": "angle"}
 
 log = logging.getLogger(__name__)
@@ -73,7 +76,7 @@ def wire(name: str, station: str, columns: list[Column], hints: Hints) -> list[W
 def _sensors(
     stations: dict[str, list[Column]], frequencies: list[Column], hints: Hints
 ) -> list[Wiring]:
-    """One for each frequency. A table that has none has one for each station."""
+    """One for each frequency, or else for each angle, and one for each station with neither."""
     wired = {name: wire_station(name, columns) for name, columns in stations.items()}
     headings = {name: bus.angle.label.name for name, (bus, _) in wired.items() if bus.angle}
     angles = [  # columns under one heading are several sensors, and no phases
@@ -82,9 +85,15 @@ def _sensors(
         for column in stations[name]
         if column.quantity == "angle" and column.label.name == heading
     ]
-    others = (bus.magnitude or next((t.mw for t in own), None) for bus, own in wired.values())
+    mains = frequencies or angles
+    timed = {main.signal.station for main in mains}
+    others = [
+        bus.magnitude or next((terminal.mw for terminal in terminals), None)
+        for name, (bus, terminals) in wired.items()
+        if name not in timed
+    ]
     wirings, seen = [], Counter[str]()
-    for main in frequencies or angles or filter(None, others):
+    for main in filter(None, mains + others):
         bus, terminals = wired[station := main.signal.station]
         wired[station] = bus, []  # a station's first sensor has them all
         seen[heading := main.label.name] += 1
@@ -96,6 +105,8 @@ def _sensors(
         channel, names = f"{heading} {seen[heading]}", tuple(own.name for own in terminals)
         step_hz = main.step * abs(main.scale) if frequencies else 0
         sensor = Sensor(printable(station), channel, main.digest, names, step_hz, area=area)
+        if timed and station not in timed:
+            sensor, bus = replace(sensor, is_extra=True), bus._replace(angle=None)
         bus = bus._replace(angle=main) if main.quantity == "angle" else bus
         wirings.append(Wiring(sensor, main, bus, terminals))
     return wirings
@@ -180,6 +191,10 @@ def _stations(
     known = {c.label.station: c.signal.station for c in frequencies}
     known |= {c.signal.station: c.signal.station for c in frequencies}
     known = known or {bus: bus for bus in _buses(phasors)}
+    strays = [
+        c for c in phasors if c.said.station or parent_of(c.signal.station, known) not in known
+    ]
+    known = {bus: bus for bus in _buses(list(filter(_stands_alone, strays))) if bus} | known
     homes = {"", *known, *(c.label.station for c in frequencies)}
     stations: dict[str, list[Column]] = {own or stand_in: [] for own in known.values()}
     for column in [*frequencies, *phasors]:
@@ -192,6 +207,14 @@ def _stations(
         else:
             column.settle(quantity="unused", note="belongs to no station")
     return stations
+
+
+def _stands_alone(column: Column) -> bool:
+    """Whether it is a PMU's power or voltage. One from SCADA would only add a silent area."""
+    has_unit = (column.said.unit or column.label.unit) and UNCLEAR not in column.signal
+    if column.quantity not in ("voltage", "mw") or not has_unit:
+        return False
+    return bool(np.mean(np.abs(np.diff(column.early(column), prepend=0)) > 0) > MOVING_SHARE)
 
 
 def _local_name(column: Column, station: str) -> str:

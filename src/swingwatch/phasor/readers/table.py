@@ -79,7 +79,8 @@ def tables(
             timings[series] = grid, [grid.span(*span) for span in spans]
     rates = ", ".join(dict.fromkeys(str(grid) for grid, _ in timings.values()))
     found: list[SensorSource] = []
-    for grid, alike in groupby(wirings, lambda wiring: timings[wiring.main.series][0]):
+    runs = groupby(wirings, lambda own: (timings[own.main.series][0], own.sensor.is_extra))
+    for (grid, _), alike in runs:
         table = Table(name, own := list(alike), grid, hints)
         table.spans = joined({span for wiring in own for span in timings[wiring.main.series][1]})
         table.summary = "; ".join([summary(columns), rates, *notes])

@@ -90,13 +90,44 @@ are went from 1,277 lines to about 1,050. The map's file, its command and its us
 The estimate had assumed that odd exports would need a map. But every documented layout was to be read unaided, and most of the code serves that: 1,330 lines for layouts and times,
 1,410 for file formats, and 250 for fillers and overlapping exports. None of that says what a channel is.
 
+### The strict design
+
+The other design believes only what a heading or a map states. `bench/strict_readers.py` builds it by cutting each kind of inference out of
+the readers, and then runs the 1,464 cases of `tests/phasor` that need no live stream. The lines are those of the functions and modules that could then go, and
+leave out their callers' few lines.
+
+| Cut out | Lines saved | Cases refused | Cases with another result or message |
+|---|---|---|---|
+| Fillers, such as a run of zeros for lost samples | 150 | 0 | 59 |
+| Marks for thousands | 52 | 0 | 28 |
+| Comparing files that overlap | 138 | 0 | 16 |
+| Finding the time and tag columns by their values | 185 | 27 | 23 |
+| Rounded, counted and uneven times | 243 | 66 | 25 |
+| Units and frequencies by their values | 118 | 307 | 37 |
+| A flag's code by its values | 44 | 148 | 15 |
+| Phases and voltages by their names | 101 | 55 | 79 |
+| **All of them** | **1,031** | **490** | **198** |
+
+So the strict design would end about 200 lines under 0.6.0, and still 800 short of the aim, while it fails 47% of the cases. The first three cuts refuse
+nothing: they read the file differently with no word. A strict reader would need most of that code anyway, to know when to refuse. The aim for the size
+and the rule that ordinary files need no map cannot both hold, and the rule was kept.
+
+## Powers and voltages of no station
+
+A path's MW beside the stations' frequencies was left out with a warning, and the record said `quiet` while it swung by 40 MW.
+
+| Option | Outcome |
+|---|---|
+| An area for each such column | Not built. Thirty lines beside four frequencies would make f 3, and no mode could be certified. |
+| One area for all of them | A PMU's power cost the example ringdown none of its 45 readings. A load from SCADA that changes every 4 s or 50 s made that area silent, and left 42 or 39. |
+| **The same, for columns that change in over 1 row in 20** | Chosen. Slower ones are still left out, and named. |
+
 ## Open ends
 
 - Three guesses remain, and the output names the first and the last: the order of a date such as 01/02/2024, the more even of two clocks, and a run of one value as a filler.
 - A stream's unclear current is unwatched while its station's buses differ by over 2%, which a large swing can cause on split buses. `status` names it, but the record does not count unwatched lines.
 - A map that was made from CFG-3's long names does not match while an area reads CFG-2's cut ones. A row whose station is misspelt is named by `map`, and not by `status`.
 - A map cannot turn an angle, so a voltage between phases gives no power. It cannot scale a stream's frequency, and it has no positions.
-- In a table that has frequencies, a station with only MW or kV is left out, with a warning.
 - `map` speaks only TCP. A change of map needs a restart of the area, which then learns its ambient levels again.
 - `--area-map` and `--lines` could become columns of the map, and `Recording` would then lose its own matching of names.
 

@@ -155,7 +155,7 @@ class _Cluster:
 
     def _ledger(self, request: LedgerRequest) -> LedgerAnswer:
         if isinstance(request, ReadRecent):
-            return list(self._records)
+            return [record for record in self._records if record.series == "window"]
         if isinstance(request, Claim):
             epoch = self._head.epoch + 1
             self._head = structs.replace(self._head, epoch=epoch, leader=self._leader.name)

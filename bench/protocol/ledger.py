@@ -6,7 +6,8 @@ from math import inf
 from msgspec.structs import replace
 
 from bench.protocol.network import Network
-from swingwatch.ledger.chain import Entry, Head, Slot, plan_append
+from swingwatch.arrays import STEP_S
+from swingwatch.ledger.chain import MAX_VERSIONS, Entry, Head, Slot, plan_append
 from swingwatch.protocol.ready import AppendRecords, Claim, LedgerAnswer, LedgerRequest, ReadHead
 
 NAME = "ledger"
@@ -60,12 +61,13 @@ class MemoryLedger:
             return self.head
         if isinstance(request, AppendRecords):
             return self._append(request)
-        return [
-            entry.record()
-            for _, entry in self.written[-400:]
-            if entry.slot.series == "window"
-            and request.from_end <= entry.slot.end <= request.to_end
-        ]
+        ends = range(request.from_end, request.to_end + 1, STEP_S)
+        slots = (Slot("window", end, n + 1) for end in ends for n in range(MAX_VERSIONS))
+        return [self._slots[slot].record() for slot in slots if slot in self._slots]
+
+    def seal(self, last_end: float) -> None:
+        """As when it is short of room. Those windows can be neither read nor revised."""
+        self._slots = {slot: each for slot, each in self._slots.items() if slot.end > last_end}
 
     def _append(self, request: AppendRecords) -> Head | None:
         append = plan_append(request.head, request.records, request.reputation)

@@ -47,6 +47,11 @@ def test_it_finds_a_confirmed_size_that_does_not_allow_for_liars(monkeypatch):
     assert finds("P7")
 
 
+@pytest.mark.slow
+def test_al60_liars_do_not_delay_an_emergency_by_spending_a_windows_first_revisions():
+    assert [trial.violations for trial in Search(204, 40).run(8)] == [[]] * 8
+
+
 def test_it_finds_a_late_swing_that_is_left_out(monkeypatch):
     monkeypatch.setattr(Heard, "notices", lambda *_: [])
     assert finds("P6")

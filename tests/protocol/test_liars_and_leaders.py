@@ -158,13 +158,15 @@ def test_no_step_after_an_outage_lists_more_than_its_share_of_notices(listed, ne
     site = lying_site()
     faults.lose_quorum(site.cluster, None, 40)
     site.wait(39.5)
-    assert sum(map(len, listed)) >= 17, "the refusals are worked out during the outage"
     if new_leader:
         faults.crash(site.cluster, site.cluster.leader(), 20)
     site.wait(6)
     assert max(max(step, default=0) for step in listed) >= 30
     assert max(sum(step[:-1]) for step in listed) < 100
     assert site.standing()[latest_end(site.network.now_s - 1)].reason != "missed_deadline"
+    gap = [each for each in site.records() if (each.reason, each.version) == ("missed_deadline", 1)]
+    assert len(gap) >= 17 and sum(bool(each.notices) for each in gap) <= 5, "no gap waits for them"
+    assert all(site.standing()[each.window.end].notices for each in gap)
 
 
 def test_decoys_do_not_let_a_gap_outrun_the_revisions_that_were_owed_before_it():

@@ -1,13 +1,15 @@
+from itertools import product
+
 import msgspec
-import pytest
 
 from bench.notices.cluster import fit_of
 from swingwatch.estimator.model import SUSTAINED
-from swingwatch.estimator.report import MAX_REPORT_BYTES, LocalEstimates, encode_report, shortened
+from swingwatch.estimator.report import MAX_REPORT_BYTES, LocalEstimates, encode_report
 from swingwatch.nodes.coordinator import LIMITS_BY_ROLE
 from swingwatch.phasor import delivery
 from swingwatch.protocol import messages
 from swingwatch.protocol.messages import FromArea, Health, WindowClosed
+from swingwatch.protocol.owed import MAX_OWED, Owed
 
 
 def test_an_honest_areas_largest_message_does_not_get_it_dropped():
@@ -26,11 +28,12 @@ def test_an_honest_areas_largest_message_does_not_get_it_dropped():
     assert len(sent) <= LIMITS_BY_ROLE["area"].message_bytes
 
 
-@pytest.mark.parametrize(("swings", "fitting"), [(1, 180), (4, 165)])
-def test_the_reports_that_an_area_keeps_fit_in_one_message(swings, fitting):
-    report = shortened(encode_report(fit_of([(19, 30, SUSTAINED)] * swings)))
-    assert LocalEstimates.read([0], {0: report}).swings["hz"].sum() == 19 * swings
-    kept = [(1_800_000_000 + n, True, report) for n in range(messages.MAX_KEPT_REPORTS)]
-    message = messages.handed_over(kept)
-    assert message.reports == kept[-fitting:]
-    assert len(msgspec.msgpack.encode(message)) <= LIMITS_BY_ROLE["area"].message_bytes
+def test_an_area_that_owes_all_it_can_keep_offers_it_in_turn_within_its_links_allowance():
+    owed, ends = Owed(), range(1_800_000_000, 1_800_000_000 + MAX_OWED, 2)
+    for end, is_first in product(ends, (True, False)):
+        owed.add(end, is_first, encode_report(fit_of([(19, 30, SUSTAINED)] * 4)))
+    offers = [owed.offer(ends[-1] + 10) for _ in range(21)]
+    reports = {(end, is_first): report for each in offers for end, is_first, report in each.reports}
+    assert len(reports) == MAX_OWED and owed.offer(ends[-1] + 10) == offers[0]
+    assert LocalEstimates.read([0], {0: reports[ends[0], True]}).swings["hz"].sum() == 4 * 19
+    assert len(msgspec.msgpack.encode(offers[0])) <= LIMITS_BY_ROLE["area"].bytes_per_s / 2

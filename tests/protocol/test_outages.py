@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import pytest
+from support.revisions import revising
 from support.scenes import alarms_of, records_of, swinging
 
 from bench.notices.cluster import QUIET, fit_of
@@ -13,7 +14,6 @@ from swingwatch.estimator.model import GROWING
 from swingwatch.ledger.chain import MAX_VERSIONS
 from swingwatch.protocol.attempt import refusal
 from swingwatch.protocol.messages import Subject
-from swingwatch.protocol.revisions import Revisions
 from swingwatch.protocol.roster import Roster
 from swingwatch.protocol.timing import latest_end, report_pace
 
@@ -163,7 +163,7 @@ def test_liars_that_use_up_every_turn_only_delay_a_long_cut_off_areas_swing(refi
     roster = Roster(list(range(100)), 10, report_pace(0.5))
     first = refusal(Subject("window", 1000), "quiet", roster)
     first.version += refitted
-    revisions, written = Revisions(roster, [first]), []
+    revisions, written = revising(roster, [first]), []
     for now_s in range(1001, 1600):
         if (liar := len(written)) < 10:
             lie = Participant(fit_of([(0.2 + 0.07 * liar, 50, GROWING)]))

@@ -5,12 +5,12 @@ from itertools import pairwise
 import msgspec
 import pytest
 from msgspec.structs import replace
+from support.revisions import revising
 
 from bench.notices.cluster import QUIET, fit_of
 from bench.protocol import faults
 from bench.protocol.trial import warmed_up
 from swingwatch.alarms.judge import alarm_events
-from swingwatch.arrays import HEARD_FOR_S
 from swingwatch.config import GatewaySettings
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import GROWING, OSCILLATING, SUSTAINED
@@ -25,7 +25,6 @@ from swingwatch.protocol.messages import (
     WindowClosed,
 )
 from swingwatch.protocol.owed import MAX_APART, MAX_CARRIED, MAX_OWED, Owed, Receipts
-from swingwatch.protocol.revisions import Revisions
 from swingwatch.protocol.roster import Roster
 from swingwatch.protocol.timing import latest_end, report_pace
 from swingwatch.record import EarlierSwing
@@ -102,18 +101,39 @@ def test_every_window_of_a_swing_that_is_too_long_to_hand_over_is_told(cut_s):
     assert sorted([*in_own, *later]) == list(ends)
 
 
-@pytest.mark.slow
-def test_a_swing_of_a_window_that_was_sealed_early_is_listed():
+def test_tm24_a_swing_of_a_window_that_was_sealed_early_is_listed_at_once():
     cluster, ends = swinging({3}, 16)
     ledger = cluster.ledger
     cut_off(cluster, 100)
     run(cluster, 90)
-    ledger.written = [each for each in ledger.written if each[1].slot.end > ends[3]]
-    ledger._slots = {slot: each for slot, each in ledger._slots.items() if slot.end > ends[3]}
-    records = run(cluster, HEARD_FOR_S - 60)
+    ledger.seal(ends[3])
+    records = run(cluster, 20)
     later = ends_carried(records)
     assert later == list(ends[:4])
     assert {record.window.end for record in records if record.notices} == set(ends[4:])
+
+
+def test_ck2_windows_that_are_sealed_while_their_revisions_wait_lose_no_swing():
+    """The ledger stalls as the cut ends, and is sealed as soon as the next leader has begun."""
+    cluster, ends = swinging({3}, 84)
+    cut_off(cluster, 90)
+    run(cluster, 90.4)
+    no_ledger(cluster, 25)
+    run(cluster, 24)
+    faults.crash(cluster, cluster.leader(), 5)
+    cluster.ledger.seal(ends[12])
+    records = run(cluster, 15)
+    assert ends_carried(records) == list(ends[:13])
+    assert {record.window.end for record in records if record.notices} == set(ends[13:])
+
+
+def test_an_area_that_reaches_only_the_standbys_has_its_old_swing_listed_once():
+    cluster, ends = swinging({3}, 16)
+    cut_off(cluster, 90)
+    deaf_leader(cluster, 200)
+    run(cluster, 85)
+    cluster.ledger.seal(ends[-1])
+    assert ends_carried(run(cluster, 25)) == list(ends)
 
 
 @pytest.mark.slow
@@ -124,8 +144,7 @@ def test_a_swing_that_misses_its_records_raises_one_alarm(is_sealed):
     cut_off(cluster, 100 if is_sealed else 720)
     run(cluster, 90)
     if is_sealed:
-        ledger.written = [each for each in ledger.written if each[1].slot.end > ends[-1]]
-        ledger._slots = {slot: each for slot, each in ledger._slots.items() if slot.end > ends[-1]}
+        ledger.seal(ends[-1])
     events = alarm_events(run(cluster, 800), GatewaySettings(), {})
     own = [each for each in events if each.alarm.frequency_hz == 1.13]
     assert [each.event for each in own] == ["raised", "cleared"]
@@ -138,7 +157,7 @@ def test_a_swing_that_reached_its_own_records_gets_its_receipts(fault):
     cluster, _ = swinging({2, 3}, 16)
     fault(cluster, 24)
     run(cluster, 22)
-    assert fault is failover or cluster.areas[3].machine._owed.since() is not None
+    assert fault in (failover, deaf_leader) or cluster.areas[3].machine._owed.since() is not None
     run(cluster, 50)
     assert [each.machine._owed.since() for each in cluster.areas.values()] == [None] * 10
 
@@ -146,7 +165,11 @@ def test_a_swing_that_reached_its_own_records_gets_its_receipts(fault):
 def test_no_receipt_is_given_for_a_swing_that_the_ledger_lacks():
     roster = Roster(list(range(10)), 1, report_pace(0.5))
     first = replace(refusal(Subject("window", 1000), "quiet", roster), silent=[3, 4])
-    revisions, asking = Revisions(roster, [first]), dict.fromkeys(range(10), 1000)
+    revisions = revising(roster, [first])
+
+    def receipts():
+        revisions.with_late_swings(1001)
+        return {area: each.reports for area, each in roster.receipts.take().items()}
 
     def hear(area, is_first):
         report = Participant(fit_of([(0.3 + area / 5, 50, GROWING)])).report
@@ -154,22 +177,21 @@ def test_no_receipt_is_given_for_a_swing_that_the_ledger_lacks():
 
     hear(3, True)
     hear(5, False)
-    assert revisions.written(asking) == {}
     [second] = revisions.with_late_swings(1001)
-    assert revisions.written(asking) == {}
+    assert receipts() == {}
     hear(4, True)
     hear(6, False)
     revisions.published(second)
-    assert revisions.written(asking) == {3: [(1000, True)], 5: [(1000, False)]}
+    assert receipts() == {3: [(1000, True)], 5: [(1000, False)]}
 
 
 def test_a_revision_keeps_the_earlier_swings_of_the_version_before():
     roster = Roster(list(range(10)), 1, report_pace(0.5))
-    roster.receipts.heard(3, offering(OldSwing(100, 120, "growing", 1.13, 200)))
+    roster.receipts.heard(3, OldSwing(100, 120, "growing", 1.13, 200))
     solved = refusal(Subject("window", 1000), "too_few_areas", roster)
     first = replace(solved, earlier_swings=roster.receipts.to_carry(1000))
     better = replace(solved, reason="quiet", silent=[])
-    second = Revisions(roster, [first]).after_refit(better, {}, 1010)
+    second = revising(roster, [first]).after_refit(better, {}, 1010)
     assert second.reason == "quiet" and second.earlier_swings == first.earlier_swings != []
 
 
@@ -181,11 +203,11 @@ def test_liars_only_delay_an_honest_areas_old_swing_and_cannot_swell_a_record():
     roster, receipts, liars = Roster([0], 0, report_pace(0.5)), Receipts(), range(100)
     for end in range(1000, 1000 + 2 * (len(liars) // MAX_CARRIED + 1), 2):
         for liar in liars:
-            receipts.heard(liar, offering(OldSwing(0, end - 2, "growing", 0.5, 1e4)))
-        receipts.heard(500, offering(OldSwing(100, 120, "oscillating", 1.13, 2)))
+            receipts.heard(liar, OldSwing(0, end - 2, "growing", 0.5, 1e4))
+        receipts.heard(500, OldSwing(100, 120, "oscillating", 1.13, 2))
         record = refusal(Subject("window", end), "quiet", roster)
         record.earlier_swings = receipts.to_carry(end)
-        receipts.published([record])
+        receipts.published(record)
         assert len(record.earlier_swings) == MAX_CARRIED
     assert 500 in [each.area for each in record.earlier_swings]
 
@@ -193,7 +215,7 @@ def test_liars_only_delay_an_honest_areas_old_swing_and_cannot_swell_a_record():
 @pytest.mark.parametrize("ends", [(100, 1000), (100, 5000), (120, 100)])
 def test_an_earlier_swing_is_earlier(ends):
     receipts = Receipts()
-    receipts.heard(3, offering(OldSwing(*ends, "growing", 1.13, 200)))
+    receipts.heard(3, OldSwing(*ends, "growing", 1.13, 200))
     assert receipts.to_carry(1000) == []
 
 
@@ -207,17 +229,17 @@ def test_a_size_that_no_record_can_hold_is_a_malformed_message(size):
 def test_a_lost_receipt_is_sent_again_and_the_swing_is_not_listed_again():
     roster, swing = Roster([3], 0, report_pace(0.5)), OldSwing(100, 120, "growing", 1.13, 200)
     receipts, record = roster.receipts, refusal(Subject("window", 1000), "quiet", roster)
-    receipts.heard(3, offering(swing))
-    receipts.published([replace(record, earlier_swings=receipts.to_carry(1000))])
+    receipts.heard(3, swing)
+    receipts.published(replace(record, earlier_swings=receipts.to_carry(1000)))
     for end in (1000, 1002):
-        assert receipts.take(end, lambda since: {}) == [(3, Receipt([], swing))]
-        receipts.heard(3, offering(swing))
+        assert receipts.take() == {3: Receipt([], swing)}
+        receipts.heard(3, swing)
         assert receipts.to_carry(end + 2) == []
 
 
 def all_offered(area, now_s):
     swings = []
-    while swing := area.offer(now_s):
+    while swing := area.old_swing(now_s):
         sent = msgspec.msgpack.encode(offering(swing))
         swings.append(msgspec.msgpack.decode(sent, type=FromArea).old_swing)
         area.settle(Receipt([], swings[-1]))
@@ -230,7 +252,7 @@ def test_an_area_keeps_all_the_swings_of_a_long_cut_in_bounded_room():
         swing = 0.2 + number % 7 / 5, 1 + number % 11, (OSCILLATING, SUSTAINED)[number % 2]
         said.append((end, *swing))
         area.add(end, True, Participant(fit_of([swing])).report)
-        area.offer(end)
+        area.old_swing(end)
     area.add(40_000, False, Participant(fit_of([(9, 1e9, GROWING)])).report)
     gravest, *swings = all_offered(area, 50_000)
     assert (gravest.frequency_hz, gravest.amplitude_mhz) == (9, SWING_LIMITS["mhz"][1])

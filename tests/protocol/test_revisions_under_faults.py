@@ -2,6 +2,7 @@
 
 import pytest
 from msgspec.structs import replace
+from support.revisions import revising
 
 from bench.notices import cluster
 from bench.notices.cluster import QUIET, START, Conduct, fit_of
@@ -9,7 +10,6 @@ from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import GROWING, OSCILLATING, LocalFit
 from swingwatch.protocol.attempt import refusal
 from swingwatch.protocol.messages import Subject
-from swingwatch.protocol.revisions import Revisions
 from swingwatch.protocol.roster import Roster
 from swingwatch.protocol.timing import report_pace
 from swingwatch.record import Record, Window
@@ -31,7 +31,7 @@ def test_a_swing_that_comes_while_a_revision_is_being_written_goes_into_the_next
         hostile_budget=HOSTILE,
         silent=[0, 1],
     )
-    revisions = Revisions(roster, [first])
+    revisions = revising(roster, [first])
     hear(0, 0.5, 2.0)
     [being_written] = revisions.with_late_swings(START + 2.75)
     hear(1, 1.1, 2.8)
@@ -46,7 +46,7 @@ def test_a_new_leader_works_through_a_minute_of_late_swings_a_few_at_a_time():
     records = [refusal(Subject("window", end), "missed_deadline", roster) for end in ends]
     for end in ends:
         roster.heard.add(0, end, True, Participant(fit_of([(0.5, 200, GROWING)])).report, 150)
-    revisions, revised = Revisions(roster, records), []
+    revisions, revised = revising(roster, records), []
     while offered := revisions.with_late_swings(150):
         assert len(offered) <= 4
         revisions.published(offered[0])

@@ -1,6 +1,7 @@
 """Areas that return one by one do not use up a window's turns, and no failover loses the last."""
 
 import pytest
+from support.revisions import revising
 
 from bench.notices.cluster import QUIET, fit_of
 from bench.protocol import faults
@@ -11,7 +12,6 @@ from swingwatch.ledger.chain import MAX_VERSIONS
 from swingwatch.protocol import heard
 from swingwatch.protocol.attempt import refusal
 from swingwatch.protocol.messages import HandedOver, Subject
-from swingwatch.protocol.revisions import Refits, Revisions
 from swingwatch.protocol.roster import Roster
 from swingwatch.protocol.timing import latest_end, report_pace
 
@@ -26,14 +26,16 @@ def versions_after(arrivals, failovers_s=()):
     """Of one window, each with its age. An arrival is an age, an area and its first report."""
     roster = Roster(list(range(100)), HOSTILE, report_pace(0.5))
     written = [refusal(Subject("window", END), "quiet", roster)]
-    revisions = Revisions(roster, written, {END: Refits()})
+    revisions = revising(roster, written)
     waiting = sorted(arrivals, key=lambda each: -each[0])
     for age_s in (tenths / 10 for tenths in range(6500)):
         while waiting and waiting[-1][0] <= age_s:
             _, area, report = waiting.pop()
             roster.heard.add(area, END, True, report, END + age_s)
         if age_s in failovers_s:
-            revisions = Revisions(roster, written)
+            revisions = revising(roster, written)
+            for _, area, report in (each for each in arrivals if each[0] <= age_s):
+                roster.heard.add(area, END, True, report, END + age_s)  # a standby heard them too
         roster.heard.rest()
         for record in revisions.with_late_swings(END + age_s):
             record.decided_at = END + age_s
@@ -70,6 +72,30 @@ def test_the_last_to_return_waits_under_a_minute(from_s, apart_s):
 def test_a_recent_window_spends_a_saved_turn_on_a_confirmation_at_once():
     versions = versions_after(returning(15, 0.5))
     assert first_age_s(versions, lambda n: n.confirmed) <= 15 + HOSTILE * 0.5 + 0.7
+
+
+def test_al60_a_confirmation_needs_no_turn():
+    lies = [(age_s, n, swing(1.5 + n / 10)) for n, age_s in enumerate((0.5, 2))]
+    versions = versions_after([*lies, *returning(0, 0, HOSTILE), (4, 50, swing())])
+    assert first_age_s(versions, lambda n: n.confirmed) <= 4.5
+
+
+def test_a_confirmation_that_finds_every_version_spent_is_turned_away_to_be_listed():
+    roster = Roster(list(range(100)), HOSTILE, report_pace(0.5))
+    spent = refusal(Subject("window", END), "quiet", roster)
+    spent.version, spent.decided_at = 4, END + 3
+    for area in range(HOSTILE + 1):
+        roster.heard.add(area, END, True, swing(), END + 4)
+    assert revising(roster, [spent]).with_late_swings(END + 4) == []
+    assert roster.receipts.take()[HOSTILE].turned_away == [(END, True)]
+
+
+def test_areas_that_joined_after_a_window_are_no_witnesses_of_it():
+    record = refusal(Subject("window", END), "quiet", Roster(list(range(10)), 1, report_pace(0.5)))
+    roster = Roster(list(range(20)), 2, report_pace(0.5))
+    for liar in (18, 19):
+        roster.heard.add(liar, END, False, swing(), END + 4)
+    assert revising(roster, [record]).with_late_swings(END + 4) == []
 
 
 def test_a_failover_does_not_let_the_turns_be_spent_faster():
@@ -133,8 +159,7 @@ def test_a_late_swing_of_a_sealed_window_holds_up_no_other_record():
     network, ledger, end = cluster.network, cluster.ledger, latest_end(cluster.network.now_s) + 4
     cluster.respondent = lambda area, end: QUIET
     network.run_until(end + 90)
-    ledger.written = [each for each in ledger.written if each[1].slot.end > end]
-    ledger._slots = {slot: each for slot, each in ledger._slots.items() if slot.end > end}
+    ledger.seal(end)
     for name in cluster.coordinators:
         cluster.areas[3]._send(name, HandedOver([(at, False, swing()) for at in (end, end + 2)]))
     network.run_until(end + 101)

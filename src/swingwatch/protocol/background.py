@@ -6,7 +6,7 @@ from math import inf
 from swingwatch.arrays import DEADLINE_S, STEP_S
 from swingwatch.ledger.chain import Head
 from swingwatch.protocol.attempt import Attempt
-from swingwatch.protocol.messages import Ask, Receipt, Reported, Subject
+from swingwatch.protocol.messages import Ask, Reported, Subject
 from swingwatch.protocol.ready import AppendRecords, LedgerAnswer, LedgerRequest, ReadRecent
 from swingwatch.protocol.revisions import Refits, Revisions, lacked_votes
 from swingwatch.protocol.roster import Roster
@@ -15,22 +15,21 @@ from swingwatch.record import Record
 
 AMBIENT_EVERY_S = 8  # under 10, so that a slow solve still refreshes it within 10 s
 GIVE_UP_S = 4.0
-OLD_READ_S = 30  # of windows at once, so that no window waits long behind the read
-READ_TRIES = 3  # then a gap is filled without the revisions that were owed before it
+READ_S = 30  # of windows at once, so that no window waits long behind the read
 
 
 class Background:
     def __init__(self, roster: Roster) -> None:
         self.attempt: Attempt | None = None
         self._roster, self._numbers = roster, count()
-        self._revisions: Revisions | None = None  # None until read from the ledger
         self._memory_before: dict[int, bytes] = {}  # by the end of each window that it recorded
         self._refits: dict[int, Refits] = {}  # likewise
+        self._revisions = Revisions(roster, self._refits)
         self._without_votes: set[int] = set()
         self._give_up_at_s = inf
-        self._ambient_tried_end = self._failed_reads = 0
+        self._ambient_tried_end = 0
         self._prompt_end: int | None = None  # of the last window that left time before the next
-        self._may_read_old = True  # false from a failed read until the next append
+        self._may_read = False  # an append comes first, in a new term and after a failed read
         self.is_late = False  # the attempt began late, and goes on beside the next window's
 
     @property
@@ -40,18 +39,11 @@ class Background:
         return max(self.attempt.due_at_s, self.attempt.reports.quorum.closes_at_s)
 
     def unread(self, head: Head) -> ReadRecent | None:
-        """What revisions need from the ledger. A new leader records a window first."""
-        end = head.last_window_end
-        if self._revisions is None and self._memory_before and end is not None:
-            return ReadRecent(max(end - REVISABLE_S, (head.lost_after or 0) + STEP_S), end)
-        return None
-
-    def unread_old(self, head: Head) -> ReadRecent | None:
-        """Older windows are read only if areas report swings in them."""
-        first = (head.lost_after or 0) + STEP_S
-        if self._revisions and self._may_read_old and (end := self._revisions.unread_end(first)):
-            return ReadRecent(max(end - OLD_READ_S, first), end, is_old=True)
-        return None
+        """What revisions need from the ledger."""
+        end = self._revisions.unread_end(head.last_window_end or 0) if self._may_read else None
+        if end is None:
+            return None
+        return ReadRecent(max(end - READ_S, (head.lost_after or 0) + STEP_S), end)
 
     def choose(self, head: Head, now_s: float) -> Ask | None:
         """What must be asked of the areas to begin the next, if there is one."""
@@ -64,9 +56,7 @@ class Background:
         if end >= max(head.last_ambient_end or 0, self._ambient_tried_end) + AMBIENT_EVERY_S:
             self._ambient_tried_end = end
             subject = Subject("ambient", end, 1, number)
-        elif (
-            self._revisions and (old := self._revisions.next_refit(now_s)) and self._can_refit(old)
-        ):
+        elif (old := self._revisions.next_refit(now_s)) and self._can_refit(old):
             subject = Subject("window", old.window.end, old.version + 1, number)
         else:
             return None
@@ -121,10 +111,9 @@ class Background:
         attempt, self.attempt = self.attempt, None
         record = attempt.record if attempt else None
         if attempt and record and record.series == "window":
-            revisions = self._revisions
             solved, reports = record, attempt.reports.by_area
-            record = revisions.after_refit(solved, reports, now_s) if revisions else None
-            if revisions and revisions.is_well_attended(solved):
+            record = self._revisions.after_refit(solved, reports, now_s)
+            if self._revisions.is_well_attended(solved):
                 self._hand_on(attempt.subject.end, attempt.reputation)
         return [record] if record else []
 
@@ -137,37 +126,23 @@ class Background:
                 break
 
     def late_swings(self, now_s: float) -> list[Record]:
-        return self._revisions.with_late_swings(now_s) if self._revisions else []
-
-    def receipts(self, end: int) -> list[tuple[int, Receipt]]:
-        return self._roster.receipts.take(end, self._revisions.written) if self._revisions else []
-
-    def last_safe_end(self, first_end: int, now_s: float) -> float:
-        """A later record would put a window beyond revision that is still owed one."""
-        if self._revisions is None:  # the first record is what lets it read them
-            return first_end if self._failed_reads < READ_TRIES else inf
-        due_end = self._revisions.oldest_due_end(now_s)
-        return inf if due_end is None else due_end + REVISABLE_S
+        return self._revisions.with_late_swings(now_s)
 
     def answered(self, request: LedgerRequest, answer: LedgerAnswer) -> None:
-        if isinstance(request, AppendRecords):
-            self._remember(request)
-            self._may_read_old = True
-            self._roster.receipts.published(request.records if answer else [])
-        if isinstance(request, ReadRecent) and request.is_old:
-            self._may_read_old = isinstance(answer, list)
-            if self._revisions and isinstance(answer, list):
-                self._revisions.read(answer, range(request.from_end, request.to_end + 1, STEP_S))
-            return
         if isinstance(request, ReadRecent):
-            self._failed_reads = self._failed_reads + 1 if answer is None else 0
-        if isinstance(request, ReadRecent) and isinstance(answer, list):
-            self._revisions = Revisions(self._roster, answer, self._refits)
-        elif isinstance(request, AppendRecords) and answer is None:
-            self._revisions = None  # it may have landed, or may yet
-        elif isinstance(request, AppendRecords) and self._revisions:
-            for record in request.records:
-                self._revisions.published(record)
+            self._may_read = answer is not None
+            if isinstance(answer, list):
+                last = request.to_end
+                self._revisions.read(answer, range(last - READ_S, last + 1, STEP_S))
+        elif isinstance(request, AppendRecords):
+            self._remember(request)
+            self._may_read = True
+            if answer is None:
+                self._revisions.forget_the_ledger()
+            for record in request.records if answer else []:
+                if record.series == "window":
+                    self._revisions.published(record)
+                    self._roster.receipts.published(record)
 
     def _remember(self, request: AppendRecords) -> None:
         for record in request.records:

@@ -23,10 +23,7 @@ Safety rests on the ledger alone. The other rules decide only how soon an answer
    standby for LEDGER_GRACE_S, or longer if reads are slow. The ledger is no leader's fault.
 8. While live areas' votes are missing, the leader may wait for them until LAST_CALL_S. Then, or at
    once if more than f areas are short of processor time, it publishes what the votes certify.
-9. On each new link, an area hands over its recent reports of swings. They go into the records of
-   an outage, or into revisions. If it is too late to revise, the areas get time to link first.
-   Standbys pass on the swings of areas that the leader does not hear. A swing that misses all of
-   this goes into a later window's record (`owed.py`).
+9. Swings that come late go into revisions, or into a later window's record (`owed.py`).
 10. It does not lead until its time is confirmed (`clock.py`). If that time steps, it is STARTING
    again from any state, as all its waits were by the old time.
 11. A takeover after LAST_CALL_S saves no estimate, and on starved machines it costs the next one.
@@ -44,6 +41,7 @@ from msgspec.structs import replace
 
 from swingwatch.arrays import DEADLINE_S, STEP_S
 from swingwatch.config import ClusterConfig
+from swingwatch.estimator.report import has_swing
 from swingwatch.estimator.solve import after_missed
 from swingwatch.ledger.chain import MAX_APPEND, Head
 from swingwatch.protocol.attempt import Attempt
@@ -77,15 +75,13 @@ from swingwatch.protocol.timing import (
     LAST_CALL_S,
     LAST_RESORT_S,
     LEDGER_GRACE_S,
-    OLD_READ_EVERY_S,
+    READ_EVERY_S,
     READS_AN_APPEND,
-    REVISABLE_S,
     ROUND_PACE,
     SLOW_LEDGER_S,
     WHOLE_SOLVE_S,
     Pace,
     latest_end,
-    relink_s,
     report_pace,
 )
 from swingwatch.record import Record
@@ -113,7 +109,6 @@ TRANSITIONS = {
     State.SOLVING: {State.STANDBY, State.WAITING, State.RECORDING},
     State.RECORDING: {State.STANDBY, State.WAITING},
 }
-PASS_ON_AGAIN_S = 10  # as a message to the leader may be lost
 AGAIN = -inf  # as a time to poll at: the state has changed, and the new one has yet to run
 
 
@@ -126,7 +121,7 @@ class Term:
     background: Background
     attempt: Attempt | None = None
     idle_at_s: float = -inf  # when it last had nothing to append between windows
-    read_old_at_s: float = -inf  # when it last asked the ledger for old windows
+    read_at_s: float = -inf  # when it last asked the ledger for windows to revise
     weights: dict[int, float] = field(default_factory=dict)  # of the last window's solve
 
     def attempts(self) -> list[Attempt]:
@@ -159,11 +154,11 @@ class Coordinator:
         self._ledger = LedgerView()
         self._term: Term | None = None
         self._missed = Missed(self._roster)
-        self._passing_on_for: tuple[int, float] | None = None
+        self._passing_on: dict[int, str] = {}  # the leader, for each area that it does not hear
         self._ready = Ready()
         self._relaying_for: str | None = None
         self._to_relay: list[tuple[int, Reply]] = []
-        self._beat_at_s = self._relinked_at_s = -inf
+        self._beat_at_s = -inf
         self._ready_since_s = inf
         self._area_clocks = AreaClocks()
 
@@ -197,7 +192,6 @@ class Coordinator:
     def _run_state(self, now_s: float) -> float:
         match self.state, self._term:
             case State.STARTING, _:
-                self._relinked_at_s = now_s + relink_s(len(self._roster.ids))
                 self._ready_since_s = inf
                 return self._go(State.STANDBY)
             case State.STANDBY, _:
@@ -219,13 +213,10 @@ class Coordinator:
 
     def _stand_by(self, now_s: float) -> float:
         if not self._clock.is_confirmed:
-            self._relinked_at_s = max(self._relinked_at_s, now_s + WHOLE_SOLVE_S)
             self._ledger.confirm(now_s - STEP_S, now_s)
             return inf
         end = self._next_end(now_s)
         due_s = end - EARLY_S if now_s < end - EARLY_S else self._take_over_at_s(end, now_s)
-        if now_s - end > REVISABLE_S / 2 and not self._roster.have_all_handed_over:
-            due_s = max(due_s, self._relinked_at_s)
         # It reads ahead, since the claim fails if the ledger has changed after the read.
         if now_s < (read_at_s := max(due_s - BEAT_S, end - EARLY_S)):
             self._ledger.confirm(now_s - 1.5 * STEP_S, now_s)  # keeps its connections warm
@@ -282,8 +273,12 @@ class Coordinator:
 
     def _wait(self, term: Term, now_s: float) -> float:
         background = term.background
-        if (read := background.unread(term.head)) and self._ledger.confirm(-inf, now_s):
+        is_in_the_way = now_s + self._ledger.read_s > term.end - EARLY_S
+        may_read = not is_in_the_way or now_s >= term.read_at_s + READ_EVERY_S
+        read = background.unread(term.head) if may_read else None
+        if read and self._ledger.confirm(-inf, now_s):
             self._ledger.request(read)
+            term.read_at_s = now_s
         if ask := background.choose(term.head, now_s):
             self._ready.to_areas += [(area, ask) for area in self._roster.linked]
         if now_s >= term.end - EARLY_S:
@@ -292,12 +287,6 @@ class Coordinator:
         is_slow = self._ledger.read_s > SLOW_LEDGER_S
         if not background.has_results(now_s):
             term.idle_at_s = now_s
-            is_in_the_way = is_slow and now_s + self._ledger.read_s > term.end
-            may_read = not is_in_the_way or now_s >= term.read_old_at_s + OLD_READ_EVERY_S
-            read = background.unread_old(term.head) if may_read else None
-            if read and self._ledger.confirm(-inf, now_s):
-                self._ledger.request(read)
-                term.read_old_at_s = now_s
         elif is_slow and background.is_late and background.attempt:
             pass  # the results go with the next window's record
         elif self._may_append(now_s) and (records := background.take_results(now_s)):
@@ -336,7 +325,6 @@ class Coordinator:
         if now_s < term.end:
             return term.end
         if not self._may_append(now_s):
-            self._missed.prepare(range(term.end, int(now_s - LAST_APPEND_S) + 1, STEP_S))
             return inf
         # Late swings delay the record, but a leader that is behind has no other time for them.
         attempt, is_behind = term.attempt, now_s - term.idle_at_s > STEP_S / 2
@@ -351,13 +339,13 @@ class Coordinator:
             self._append(term, [run], after_missed(term.head.state, MAX_APPEND), now_s)
             return inf
         last_end = max(now_s - LAST_APPEND_S, term.end)  # time may have stepped back
-        last_end = min(last_end, term.background.last_safe_end(term.end, now_s))
-        ends = range(term.end, int(last_end) + 1, STEP_S)[: MAX_APPEND - MAX_UNWRITTEN]
-        missed = self._missed.next_append(ends)
-        if records := missed + term.background.late_swings(now_s):
-            self._append(term, records, after_missed(term.head.state, len(missed)), now_s)
-            return inf
-        return now_s  # this step's work added nothing, and there is more
+        ends = range(term.end, int(last_end) + 1, STEP_S)
+        missed = self._missed.next_append(ends[: MAX_APPEND - MAX_UNWRITTEN])
+        if len(missed) == len(ends):  # in an older record, their alarms would lapse at once
+            missed[-1].earlier_swings = self._roster.receipts.to_carry(ends[-1])
+        records = missed + term.background.late_swings(now_s)
+        self._append(term, records, after_missed(term.head.state, len(missed)), now_s)
+        return inf
 
     def from_ledger(self, answer: LedgerAnswer, steady_s: float) -> None:
         now_s = self._clock.now(steady_s)
@@ -442,6 +430,9 @@ class Coordinator:
             beat.waits_for_ledger = self.state == State.RECORDING and hears_peers
             if self._term:
                 beat.unheard = sorted(set(self._roster.ids) - self._roster.live(now_s))
+                receipts = self._roster.receipts.take()
+                self._ready.to_areas += receipts.items()
+                beat.receipts = {area: receipts[area] for area in beat.unheard if area in receipts}
                 beat.awaits_reports = self._awaits_reports(self._term, now_s)
         self._ready.to_all_peers.append(beat)
 
@@ -473,9 +464,7 @@ class Coordinator:
                 roster.tell_time(area, steady_s, now_s, clock.is_confirmed) for area in owed
             ]
         if is_due:
-            roster.heard.forget_old(self._peers.last_window_end or 0, now_s)
-        if is_due and self._term:
-            self._ready.to_areas += self._term.background.receipts(latest_end(now_s))
+            roster.heard.forget_old(self._peers.last_window_end or 0, now_s, leads=bool(self._term))
 
     def _are_samples_ahead(self, now_s: float) -> bool:
         self._area_clocks = self._roster.clocks()
@@ -510,6 +499,8 @@ class Coordinator:
     def from_area(self, area: int, message: FromArea, steady_s: float) -> bool:
         """False if it can wait for the next `poll`, as most reports and replies can."""
         now_s = self._clock.now(steady_s)
+        if area in self._passing_on and not self._term:
+            self._pass_on(area, message)
         if isinstance(message, WindowClosed):
             return self._roster.closed(area, message, steady_s, now_s)
         if isinstance(message, Reply):
@@ -518,7 +509,8 @@ class Coordinator:
             self._to_relay.append((area, message))
             return len(self._to_relay) == 1
         if isinstance(message, HandedOver) and now_s is not None:
-            self._roster.handed_over(area, message, now_s)
+            for report in message.reports:
+                self._roster.heard.add(area, *report, now_s)
         elif isinstance(message, Reported) and self._term and now_s is not None:
             return self._term.background.reported(area, message, now_s)
         return True
@@ -536,22 +528,25 @@ class Coordinator:
             self._ready.to_areas += message.targets.items()
         elif now_s is not None and isinstance(message, Beat | Checkpoint):
             self._peers.heard(peer, message, now_s)
-            if isinstance(message, Beat) and message.unheard:
-                self._pass_on(peer, message, now_s)
+            if isinstance(message, Beat) and message.leading_epoch >= max(self._peers.epoch, 1):
+                self._passing_on = dict.fromkeys(message.unheard, peer)
+                self._ready.to_areas += message.receipts.items()
         elif now_s is not None and isinstance(message, PassedOn):
-            self._roster.passed_on(message, now_s)
+            for report in message.reports:
+                self._roster.heard.add(*report, now_s)
+            for area, swing in message.old_swings.items():
+                self._roster.receipts.heard(area, swing)
         elif now_s is not None and isinstance(message, Relayed) and self._term:
             self._replied(self._term, message.replies, now_s)
 
-    def _pass_on(self, leader: str, beat: Beat, now_s: float) -> None:
-        if beat.leading_epoch < self._peers.epoch:
-            return
-        if self._passing_on_for != (spell := (beat.leading_epoch, now_s // PASS_ON_AGAIN_S)):
-            is_new = not self._passing_on_for or self._passing_on_for[0] != beat.leading_epoch
-            self._passing_on_for = spell
-            self._roster.heard.pass_on_afresh(old_too=is_new)
-        if reports := self._roster.heard.pass_on(set(beat.unheard)):
-            self._ready.to_one_peer.append((leader, PassedOn(reports)))
+    def _pass_on(self, area: int, said: FromArea) -> None:
+        reports, old = said.reports if isinstance(said, HandedOver) else [], {}
+        if isinstance(said, WindowClosed):
+            late = ((end, False, report) for end, report in said.late_reports)
+            reports = [(said.end, True, said.report), *late]
+            old = {area: said.old_swing} if said.old_swing else {}
+        if (swings := [(area, *each) for each in reports if has_swing(each[-1])]) or old:
+            self._ready.to_one_peer.append((self._passing_on[area], PassedOn(swings, old)))
 
     def peer_unlinked(self, peer: str, steady_s: float) -> None:
         if (now_s := self._clock.now(steady_s)) is not None:

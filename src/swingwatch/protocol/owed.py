@@ -1,65 +1,93 @@
-"""An area answers for each swing that it reports until a leader says that the ledger has it.
+"""The route of a late swing. An area answers for each swing until the ledger has it.
 
-1. While it lacks such a receipt, it says so with every report. The leader answers twice a minute.
-2. A swing that has none by the time that its window can no longer be revised is old, whatever kept
-   it from its record. The area offers its old swings one at a time, each until it has a receipt.
-3. The leader lists them in the next window's `earlier_swings`. Areas take turns, so liars can only
-   delay one another's.
+1. With every window, the area offers its reports that have no receipt, to every coordinator.
+   A standby passes them on, and the answers back, if the leader does not hear that area.
+2. The leader adds them to their own windows (`revisions.py`), and answers each time that it is
+   asked. So nothing is lost with a message, a link or a leader.
+3. A swing is old once the leader turns it away, or its window can no longer be revised. The area
+   sums its old swings up, and offers them one at a time. The leader lists them in the next
+   record's `earlier_swings`. Areas take turns there, so liars can only delay one another's.
 
-A receipt that is lost is sent again. At worst, a swing is told twice.
+At worst, a swing is told twice.
 """
 
-from collections.abc import Callable, Iterable, Mapping
+from math import inf
 
 from msgspec.structs import asdict, replace
 
 from swingwatch.arrays import HEARD_FOR_S, STEP_S, WINDOW_S
 from swingwatch.estimator.certify.notices import list_notices
 from swingwatch.estimator.model import SWING_KINDS
-from swingwatch.estimator.report import LocalEstimates
-from swingwatch.protocol.messages import OldSwing, Receipt, WindowClosed
+from swingwatch.estimator.report import LocalEstimates, has_swing, shortened
+from swingwatch.protocol.messages import HandedOver, OldSwing, Receipt
 from swingwatch.record import EarlierSwing, Notice, Record
 from swingwatch.swing import same_swing
 
 MAX_OWED = 2 * (HEARD_FOR_S // STEP_S + 1)  # reports, of which a window has two at most
 MAX_APART = 100  # old swings. Further ones join one of their kind and frequency, if there is any
 MAX_CARRIED = 20  # by one record
-RECEIPT_EVERY_WINDOWS = 15
+OFFERED_AT_ONCE = 32  # about 12 kB, which is a fifth of what a link may carry in a window
 
-# For some areas and the first end that each asks about, their reports that the ledger has.
-Written = Callable[[Mapping[int, int]], Mapping[int, list[tuple[int, bool]]]]
+Key = tuple[int, bool]  # a window's end, and whether this is the report that closed it
 
 
 class Owed:
     """An area's side."""
 
     def __init__(self) -> None:
-        self._reports: dict[tuple[int, bool], bytes] = {}  # by end, and whether it is the first
+        self._reports: dict[Key, bytes] = {}  # while their windows can be revised
+        self._owed: set[Key] = set()  # those that await a receipt
+        self._offered: set[Key] = set()  # in this round through them
+        self._untold: set[Key] = set()  # those that never had one, and are in no old swing
         self._old: list[OldSwing] = []
 
     def add(self, end: int, is_first: bool, report: bytes) -> None:
-        self._reports.setdefault((end, is_first), report)
+        if (key := (end, is_first)) not in self._reports and has_swing(report):
+            self._reports[key] = shortened(report)
+            self._owed.add(key)
+            self._untold.add(key)
 
     def since(self) -> int | None:
-        return min(self._reports)[0] if self._reports else None
+        return min(self._owed)[0] if self._owed else None
 
-    def offer(self, now_s: float) -> OldSwing | None:
-        """The gravest of the old swings."""
+    def offer(self, last_end: float) -> HandedOver:
+        """The next few reports up to that window, from the newest round to the oldest."""
+        due = {key for key in self._owed if key[0] <= last_end}
+        keys = sorted(due - self._offered or due, reverse=True)
+        self._offered = due.difference(keys[OFFERED_AT_ONCE:]) if keys[OFFERED_AT_ONCE:] else set()
+        return HandedOver([(*key, self._reports[key]) for key in keys[:OFFERED_AT_ONCE]])
+
+    def offer_afresh(self) -> HandedOver:
+        """A coordinator that has restarted needs them all, as witnesses beside later ones."""
+        self._owed, self._offered = set(self._reports), set()
+        return self.offer(inf)
+
+    def old_swing(self, now_s: float) -> OldSwing | None:
+        """The gravest."""
         while self._reports:
             end, _ = oldest = min(self._reports)
             if end >= now_s - HEARD_FOR_S and len(self._reports) <= MAX_OWED:
                 break
-            estimates = LocalEstimates.read([0], {0: self._reports.pop(oldest)})
-            for notice in list_notices(estimates, [0], hostile=1):
-                self._add_old(end, notice)
+            self._sum_up(oldest)
+            self._owed.discard(oldest)
+            del self._reports[oldest]
         past = (each for each in self._old if each.last_end < now_s)  # a clock may step back
         return max(past, key=lambda s: (SWING_KINDS.index(s.kind), s.amplitude_mhz), default=None)
 
     def settle(self, receipt: Receipt) -> None:
-        for each in receipt.reports:
-            self._reports.pop(each, None)
+        self._owed.difference_update(receipt.reports)
+        self._untold.difference_update(receipt.reports)
+        for key in sorted(receipt.turned_away):
+            self._sum_up(key)
         if receipt.old_swing in self._old:
             self._old.remove(receipt.old_swing)
+
+    def _sum_up(self, key: Key) -> None:
+        if key in self._untold:
+            self._untold.remove(key)
+            estimates = LocalEstimates.read([0], {0: self._reports[key]})
+            for notice in list_notices(estimates, [0], hostile=1):
+                self._add_old(key[0], notice)
 
     def _add_old(self, end: int, notice: Notice) -> None:
         def gap_s(swing: OldSwing) -> int:
@@ -91,39 +119,34 @@ class Receipts:
     """A coordinator's side."""
 
     def __init__(self) -> None:
-        self._owed_since: dict[int, int] = {}  # by area, like the next two
-        self._offered: dict[int, OldSwing] = {}  # the longest waiting area first
-        self._carried: dict[int, OldSwing] = {}  # the last
+        self._offered: dict[int, OldSwing] = {}  # by area, the longest waiting first
+        self._carried: dict[int, OldSwing] = {}  # each area's last
         self._to_send: dict[int, Receipt] = {}
 
-    def heard(self, area: int, said: WindowClosed) -> None:
-        if said.owed_since is not None:
-            self._owed_since[area] = said.owed_since
-        if said.old_swing is None:
+    def for_area(self, area: int) -> Receipt:
+        """The next that it will be sent."""
+        return self._to_send.setdefault(area, Receipt([], None))
+
+    def take(self) -> dict[int, Receipt]:
+        receipts, self._to_send = self._to_send, {}
+        return receipts
+
+    def heard(self, area: int, swing: OldSwing | None) -> None:
+        if swing is None:
             self._offered.pop(area, None)
-        elif said.old_swing == self._carried.get(area):
+        elif swing == self._carried.get(area):
             self._offered.pop(area, None)
-            self._to_send[area] = Receipt([], said.old_swing)
+            self.for_area(area).old_swing = swing
         else:
-            self._offered[area] = said.old_swing
+            self._offered[area] = swing
 
     def to_carry(self, end: int) -> list[EarlierSwing]:
         """For the record of that window."""
         past = [(a, s) for a, s in self._offered.items() if s.first_end <= s.last_end < end]
         return [EarlierSwing(area=area, **asdict(swing)) for area, swing in past[:MAX_CARRIED]]
 
-    def published(self, records: Iterable[Record]) -> None:
-        for each in (s for record in records if record.version == 1 for s in record.earlier_swings):
-            figures = asdict(each)
+    def published(self, record: Record) -> None:
+        for figures in map(asdict, record.earlier_swings if record.version == 1 else []):
             area = figures.pop("area")
-            self._offered.pop(area, None)
             self._carried[area] = OldSwing(**figures)
-            self._to_send[area] = Receipt([], self._carried[area])
-
-    def take(self, end: int, written: Written) -> list[tuple[int, Receipt]]:
-        """Call once a window. It looks up only some areas' reports, to keep the step short."""
-        asking = [a for a in self._owed_since if (a + end // STEP_S) % RECEIPT_EVERY_WINDOWS == 0]
-        receipts, self._to_send = self._to_send, {}
-        for area, reports in written({a: self._owed_since.pop(a) for a in asking}).items():
-            receipts[area] = Receipt(reports, self._carried.get(area))
-        return list(receipts.items())
+            self.heard(area, self._carried[area])

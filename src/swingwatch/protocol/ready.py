@@ -27,11 +27,10 @@ class AppendRecords:
 
 @dataclass(frozen=True)
 class ReadRecent:
-    """At least the highest version of each 20 s window that ends then or later."""
+    """At least the highest version of each 20 s window of the span, unless it has been sealed."""
 
     from_end: int
     to_end: int
-    is_old: bool = False  # then those are left out that are sealed, as they cannot be revised
 
 
 LedgerRequest = ReadHead | Claim | AppendRecords | ReadRecent

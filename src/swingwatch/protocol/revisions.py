@@ -1,38 +1,39 @@
-"""Which recent windows get another version, and what it holds.
+"""Which windows get another version, and what it holds.
 
-Revisions only add: every notice of a version is in the next one, unchanged. There are two kinds,
-and each has its own limit, so that neither can use up the other.
+Revisions only add: every notice of a version is in the next one, unchanged.
 
-1. Late swings. In each of a window's turns (`TURNS_S`), whatever any area has reported of it since
-   is added. That needs no solve and no refit, so one area's word is enough.
-2. Refits, `MAX_REFITS` at most. Every area fits again, so liars' news alone orders none.
+1. Late swings are added at the window's next turn. That needs no solve, so one area's word will do.
+2. A refit, or reports that confirm a swing, take a spare version out of turn. Both need more than
+   f areas, so liars alone spend none.
 
-Turns that were saved up are spent as far apart as they came, or areas that return one by one would
-use them all in seconds. Only reports that confirm a swing need not wait, once for each window.
-Those of an old window need no turn either: they get a version that no refit can use any more.
-
-A window's version is never above 1 + `MAX_REFITS` + its turns so far, whoever wrote the earlier
-ones. So no failover renews a limit. The last version of all is kept for the last turn.
+Turns and spare versions are worked out from the standing version, so no failover renews any.
+Every report of a swing is answered, as `owed.py` describes.
 """
 
 from bisect import bisect_right
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from math import inf
 
 from msgspec.structs import replace
 
-from swingwatch.arrays import HEARD_FOR_S
+from swingwatch.arrays import DEADLINE_S, HEARD_FOR_S
 from swingwatch.ledger.chain import MAX_VERSIONS
-from swingwatch.protocol.heard import TURNS_S
+from swingwatch.protocol.heard import Sender
 from swingwatch.protocol.roster import Roster
 from swingwatch.protocol.timing import REVISABLE_S
 from swingwatch.record import Record
 
-MAX_REFITS = 2
+# A window's turns, after its end. Liars can use one up, but not the next. The third is for samples
+# that are 10 s late, and the last two for areas that were cut off. The last leaves a minute in
+# which the reports are still kept, for a failover or an election.
+TURNS_S = (0.9, 2.9, 12.9, REVISABLE_S - 3.1, HEARD_FOR_S - 63.1)
+LONGEST_WAIT_S = 45  # for a turn. A swing that would wait longer is listed in the next record too
+MAX_REFITS = 2  # and as many spare versions
 MAX_UNWRITTEN = 4  # one append must hold them, however many notices liars add
 FEW_NOTICES = 10  # a look at a window that has no more costs little
-CONFIRMED_WITHIN_S = 0.5  # how often a window's new reports are asked whether they confirm a swing
+CHECK_EVERY_S = 0.5  # a window whose reports wait
 NOTABLE_HZ, NOTABLE_PCT = 0.005, 0.25
 WITHOUT_VOTES = ("quiet", "unmeasured_swing")  # reasons that a report with no vote would not change
 
@@ -46,153 +47,112 @@ class Refits:
 
 
 @dataclass
-class _Window:
-    """Invariant: every report that was `counted` has its swings in `unwritten`, or in `standing`
-    if there is none. `unwritten` is the version after `standing`, and has all of its notices."""
+class _Late:
+    """A window's late reports. A leader that forgets this loses nothing, as areas offer again."""
 
-    standing: Record
-    unwritten: Record | None = None
-    counted: tuple[set[int], int] = field(default_factory=lambda: (set(), 0))
-    turns_used: int = 0
-    turn_at_s: float = -inf  # when the last was used
-    idle_turns: int = 0  # they found nothing and cost little, so an old window gets them back
-    has_hurried: bool = False
-    may_confirm: bool = False
-    asked: tuple[int, float] = (0, -inf)  # its count of reports and the time, when that was found
-    settled_at: int = 0  # its count of reports, when those last had nothing that was not counted
-
-    def has_room(self, now_s: float) -> bool:
-        turns = self._turns(now_s)
-        most = MAX_VERSIONS if turns == len(TURNS_S) else MAX_VERSIONS - 1
-        return self.standing.version < min(1 + MAX_REFITS + turns, most)
-
-    def has_turn(self, now_s: float) -> bool:
-        turns, used = self._turns(now_s), self._used(now_s)
-        if used >= turns or not self.has_room(now_s):
-            return False
-        is_new = turns > self._turns(self.turn_at_s) or turns == len(TURNS_S)
-        return is_new or now_s - self.turn_at_s >= TURNS_S[used] - TURNS_S[max(used - 1, 0)]
-
-    def can_hurry(self, now_s: float) -> bool:
-        has_version = self._is_old(now_s) or self.turns_used < self._turns(now_s)
-        return has_version and not self.has_hurried and self.has_room(now_s)
-
-    def look(self, unwritten: Record | None, now_s: float) -> None:
-        is_hurried = not self.has_turn(now_s)
-        self.unwritten, self.may_confirm = unwritten, False
-        self.has_hurried |= is_hurried
-        if not (is_hurried and self._is_old(now_s)):
-            self.turns_used, self.turn_at_s = self.turns_used + 1, now_s
-        if not (unwritten or self._is_old(now_s)) and len(self.standing.notices) <= FEW_NOTICES:
-            self.idle_turns += 1
-
-    def _is_old(self, now_s: float) -> bool:
-        return now_s - self.standing.window.end >= REVISABLE_S
-
-    def _used(self, now_s: float) -> int:
-        return self.turns_used - self.idle_turns * self._is_old(now_s)
-
-    def _turns(self, now_s: float) -> int:
-        return bisect_right(TURNS_S, now_s - self.standing.window.end)
-
-    def published(self, record: Record) -> None:
-        if self.unwritten and self.unwritten is not record:  # a refit took its version
-            assert self.unwritten.version == record.version, "P1: versions come one at a time"
-            self.counted, self.turns_used = (set(), 0), self.turns_used - 1
-            self.turn_at_s = -inf
-        self.standing, self.unwritten, self.settled_at = record, None, 0
-        self.may_confirm = False
+    waiting: set[Sender] = field(default_factory=set)
+    written: set[Sender] = field(default_factory=set)  # the ledger has their swings
+    confirms: bool = False  # those that wait would confirm a swing
+    check_at_s: float = -inf
+    in_vain_at_s: float = -inf  # of the last look that cost much, and added nothing
+    may_hurry: bool = True  # until a look out of turn adds nothing
 
 
 class Revisions:
-    def __init__(
-        self, roster: Roster, records: list[Record], refits: Mapping[int, Refits] | None = None
-    ) -> None:
+    def __init__(self, roster: Roster, refits: Mapping[int, Refits] | None = None) -> None:
         """`refits` has the windows that this leader recorded, by their ends."""
         self._roster, self._refits = roster, {} if refits is None else refits
-        self._windows: dict[int, _Window] = {}  # by end
-        self._sought: set[int] = set()  # old windows that the ledger was asked for
+        self._standing: dict[int, Record | None] = {}  # by end; None if it cannot be revised
+        self._unwritten: dict[int, tuple[Record, set[Sender]]] = {}  # and whose reports it adds
+        self._late: defaultdict[int, _Late] = defaultdict(_Late)
+        self._waiting_ends: set[int] = set()
         self._newest_end = 0
-        self.read(records)
+
+    def unread_end(self, last_end: int) -> int | None:
+        """The newest recorded window that it needs from the ledger."""
+        unread = (self._asked_ends() | self._refits.keys()) - self._standing.keys()
+        return max((end for end in unread if end <= last_end), default=None)
 
     def read(self, records: list[Record], sought: Iterable[int] = ()) -> None:
-        """Takes windows from the ledger. Any `sought` that it left out are not asked for again."""
-        self._sought = {end for end in (*self._sought, *sought) if self._is_kept(end)}
-        for record in sorted(records, key=lambda record: -record.version):
-            if record.series == "window" and (end := record.window.end) not in self._windows:
-                # Unknown refits count as one, or failovers would give liars the last two turns.
-                ordered = self._refits[end].ordered if end in self._refits else MAX_REFITS - 1
-                window = self._windows[end] = _Window(record)
-                window.turns_used = max(0, record.version - 1 - ordered)
-                window.turn_at_s = (record.decided_at or 0) if window.turns_used else -inf
-                self._newest_end = max(self._newest_end, end)
-
-    def unread_end(self, first_end: int) -> int | None:
-        """The newest old window from there on in which areas report a swing, and that it lacks."""
-        ends = (e for e in self._roster.heard.ends() if first_end <= e and self._is_old(e))
-        unread = (end for end in ends if end not in self._windows and end not in self._sought)
-        return max(filter(self._is_kept, unread), default=None)
+        """Any `sought` window that the ledger left out is sealed or lost."""
+        found: dict[int, Record | None] = dict.fromkeys(sought)
+        found |= {r.window.end: r for r in sorted(records, key=lambda record: record.version)}
+        self._standing = found | self._standing
 
     def published(self, record: Record) -> None:
-        if record.series == "window":
-            self._windows.setdefault(record.window.end, _Window(record)).published(record)
-            self._newest_end = max(self._newest_end, record.window.end)
-            self._windows = {e: w for e, w in self._windows.items() if self._is_kept(e)}
+        end = record.window.end
+        self._standing[end], late = record, self._late[end]
+        unwritten, senders = self._unwritten.pop(end, (None, set()))
+        if unwritten is record:  # or else a refit took its version
+            late.written |= senders
+        late.confirms, late.check_at_s = False, -inf
+        if end > self._newest_end:
+            self._newest_end = end
+            for old in [e for e in self._standing.keys() | self._late if end - e > HEARD_FOR_S]:
+                self._standing.pop(old, None)
+                self._late.pop(old, None)
+                self._waiting_ends.discard(old)
+
+    def forget_the_ledger(self) -> None:
+        """An append failed. It may have landed, or one of its windows may have been sealed."""
+        self._standing, self._unwritten = {}, {}
+
+    def with_late_swings(self, now_s: float) -> list[Record]:
+        """They are offered again until they are published. Old windows hold up no recent one."""
+        ends = (self._asked_ends() & self._standing.keys()) - self._unwritten.keys()
+        for end in sorted(ends, key=lambda end: (self._is_old(end), end)):
+            if len(self._unwritten) >= MAX_UNWRITTEN or self._roster.heard.needs_rest:
+                break
+            if now_s >= max(end + TURNS_S[0], (late := self._late[end]).check_at_s):
+                self._check(end, late, now_s)
+                (self._waiting_ends.add if late.waiting else self._waiting_ends.discard)(end)
+        return [record for record, _ in self._unwritten.values()]
+
+    def _asked_ends(self) -> set[int]:
+        return self._waiting_ends | self._roster.heard.unanswered.keys()
 
     def _is_old(self, end: int) -> bool:
         return self._newest_end - end > REVISABLE_S
 
-    def _is_kept(self, end: int) -> bool:
-        return self._newest_end - end <= HEARD_FOR_S
+    def _check(self, end: int, late: _Late, now_s: float) -> None:
+        """Each report is in the ledger, goes into the next version, waits, or is turned away."""
+        heard, record = self._roster.heard, self._standing[end]
+        offered = heard.take_unanswered(end)
+        before, late.waiting = late.waiting, late.waiting | offered
+        if record is None:
+            self._answer(end, late.waiting, is_written=False)
+            return late.waiting.clear()
+        written = late.waiting & late.written | _solved_with(record, late.waiting)
+        self._answer(end, written, is_written=True)
+        late.waiting -= written
+        if not late.waiting:
+            return None
+        turn_at_s = max(_turn_at_s(record), _turn_after_s(end, late.in_vain_at_s))
+        late.check_at_s, wait_s = min(now_s + CHECK_EVERY_S, turn_at_s), turn_at_s - now_s
+        if wait_s > 0 and not late.waiting <= before:
+            late.confirms = heard.may_confirm(record)
+        spare = 1 + _was_refitted(record)  # one is kept for the first refit
+        if wait_s <= 0 or (late.confirms and late.may_hurry and _has_room(record, spare, now_s)):
+            self._look(record, late, now_s, is_in_turn=wait_s <= 0)
+        elif late.confirms and wait_s > DEADLINE_S:
+            self._answer(end, late.waiting, is_written=False)
+        elif wait_s > LONGEST_WAIT_S:
+            self._answer(end, late.waiting & offered, is_written=False)
+        return None
 
-    def with_late_swings(self, now_s: float) -> list[Record]:
-        """They are offered again until they are published. Old windows hold up no recent one."""
-        ends = sorted(self._windows, key=lambda end: (self._is_old(end), end))
-        heard, windows = self._roster.heard, [self._windows[end] for end in ends]
-        unwritten = sum(window.unwritten is not None for window in windows)
-        for window in windows:
-            if unwritten < MAX_UNWRITTEN and not heard.needs_rest and self._is_due(window, now_s):
-                window.counted = heard.uncounted(window.standing)
-                window.asked = heard.count(window.standing.window.end), -inf
-                window.look(self._next_version(window.standing, window.standing), now_s)
-                unwritten += window.unwritten is not None
-        return [window.unwritten for window in windows if window.unwritten]
+    def _look(self, record: Record, late: _Late, now_s: float, *, is_in_turn: bool) -> None:
+        if version := self._next_version(record, record):
+            self._unwritten[record.window.end] = version, set(late.waiting)
+            return
+        late.written |= late.waiting
+        late.confirms, late.may_hurry = False, late.may_hurry and is_in_turn
+        if len(record.notices) > FEW_NOTICES:  # or liars would have it look again and again
+            late.in_vain_at_s = now_s
 
-    def written(self, since: Mapping[int, int]) -> dict[int, list[tuple[int, bool]]]:
-        """Each of these areas' reports, from the end that it has here, that the ledger has."""
-        found: dict[int, list[tuple[int, bool]]] = {}
-        for end, window in self._windows.items():
-            if areas := {area for area, first_end in since.items() if first_end <= end}:
-                counted = (set(), 0) if window.unwritten else window.counted
-                for area, is_first in self._roster.heard.told_by(window.standing, counted, areas):
-                    found.setdefault(area, []).append((end, is_first))
-        return found
-
-    def oldest_due_end(self, now_s: float) -> int | None:
-        """Of the recent windows whose late reports have not been looked at, or not been written."""
-        windows = sorted(each for each in self._windows.items() if not self._is_old(each[0]))
-        return next((e for e, w in windows if w.unwritten or self._is_due(w, now_s)), None)
-
-    def _is_due(self, window: _Window, now_s: float) -> bool:
-        heard = self._roster.heard
-        count = heard.count(window.standing.window.end)
-        if window.unwritten or count == window.settled_at:
-            return False
-        if not (window.has_turn(now_s) or self._must_hurry(window, count, now_s)):
-            return False
-        areas, late_reports = heard.uncounted(window.standing)
-        if areas <= window.counted[0] and late_reports <= window.counted[1]:
-            window.settled_at = count
-        return window.settled_at != count
-
-    def _must_hurry(self, window: _Window, count: int, now_s: float) -> bool:
-        heard, (asked_count, asked_at_s) = self._roster.heard, window.asked
-        is_time = count != asked_count and now_s - asked_at_s >= CONFIRMED_WITHIN_S
-        if not (is_time or window.may_confirm) or not window.can_hurry(now_s):
-            return False
-        if not (window.may_confirm or heard.needs_rest):
-            window.may_confirm, window.asked = heard.may_confirm(window.standing), (count, now_s)
-        return window.may_confirm
+    def _answer(self, end: int, senders: set[Sender], *, is_written: bool) -> None:
+        for area, is_first in self._roster.heard.with_swings(end, senders):
+            receipt = self._roster.receipts.for_area(area)
+            (receipt.reports if is_written else receipt.turned_away).append((end, is_first))
 
     def next_refit(self, now_s: float) -> Record | None:
         """The oldest record that more than f honest areas have something new to say about.
@@ -200,10 +160,10 @@ class Revisions:
         Fewer cannot move a certified number out of tolerance, and so liars cannot order work.
         Where a record lacked votes, any f + 1 areas will do. Each needs the history of the last.
         """
-        for end, window in sorted(self._windows.items()):
-            refits = self._refits.get(end)
-            if refits and refits.ordered < MAX_REFITS and now_s - end < REVISABLE_S:
-                record, late = window.standing, self._roster.late_by_end.get(end, set())
+        for end, refits in sorted(self._refits.items()):
+            record = self._standing.get(end)
+            if record and refits.ordered < MAX_REFITS and now_s - end < REVISABLE_S:
+                late = self._roster.late_by_end.get(end, set())
                 too_few = self._roster.hostile_budget * (1 if lacked_votes(record) else 2)
                 if len(record.silent) + len(late) <= too_few:
                     continue
@@ -219,15 +179,15 @@ class Revisions:
         self, solved: Record, reports: Mapping[int, bytes], now_s: float
     ) -> Record | None:
         """The next version, if the refit is better than the standing one or shows a new swing."""
-        if (window := self._windows.get(solved.window.end)) is None or not window.has_room(now_s):
+        old = self._standing.get(solved.window.end)
+        if old is None or not _has_room(old, MAX_REFITS, now_s):
             return None
-        old = window.standing
         return self._next_version(old, solved if _supersedes(solved, old) else old, reports)
 
     def is_well_attended(self, solved: Record) -> bool:
         """Whether a refit knows as much as the standing version, even if it says nothing new."""
-        window = self._windows.get(solved.window.end)
-        return window is not None and not _has_fewer_areas(solved, window.standing)
+        old = self._standing.get(solved.window.end)
+        return old is not None and not _has_fewer_areas(solved, old)
 
     def _next_version(
         self, old: Record, estimate: Record, refits: Mapping[int, bytes] | None = None
@@ -252,9 +212,40 @@ class Revisions:
 
     def _were_warning(self, areas: set[int]) -> bool:
         """Silence ends no alarm, so it is news that such an area has been heard and is calm."""
-        recent = (each for end, each in self._windows.items() if not self._is_old(end))
-        notices = (notice for each in recent for notice in each.standing.notices)
+        recent = (each for end, each in self._standing.items() if each and not self._is_old(end))
+        notices = (notice for each in recent for notice in each.notices)
         return any(n.kind != "oscillating" and not areas.isdisjoint(n.areas) for n in notices)
+
+
+def _turn_after_s(end: int, time_s: float) -> float:
+    return next((end + age_s for age_s in TURNS_S if end + age_s > time_s), inf)
+
+
+def _turn_at_s(standing: Record) -> float:
+    """Turns that were saved up are spent as far apart as they came, or areas that return one by
+    one would use them all in seconds. The last version is kept for the last turn."""
+    end, used = standing.window.end, standing.version - 1
+    last_s, written_s = end + TURNS_S[-1], standing.decided_at or end
+    if used >= len(TURNS_S):
+        return last_s if standing.version < MAX_VERSIONS else inf
+    saved_s = max(end + TURNS_S[used], written_s + TURNS_S[used] - TURNS_S[max(used - 1, 0)])
+    return min(saved_s, _turn_after_s(end, written_s), last_s)
+
+
+def _has_room(standing: Record, spare: int, now_s: float) -> bool:
+    turns = bisect_right(TURNS_S, now_s - standing.window.end)
+    return standing.version < min(1 + turns + spare, MAX_VERSIONS - 1)
+
+
+def _was_refitted(record: Record) -> bool:
+    return record.solver is not None and (record.solver.fits_version or 1) > 1
+
+
+def _solved_with(record: Record, senders: set[Sender]) -> set[Sender]:
+    """A refit has reports of its own, which need not show what the first ones did."""
+    silent = set(record.silent)
+    firsts = {(area, True) for area, is_first in senders if is_first and area not in silent}
+    return set() if _was_refitted(record) else firsts
 
 
 def lacked_votes(record: Record) -> bool:

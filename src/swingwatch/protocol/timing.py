@@ -13,7 +13,7 @@ BACK_OFF_S = 60  # for which a takeover is remembered
 READS_AN_APPEND = 4  # in time: a slow ledger must answer a read first, and a write takes longer
 HEAD_LASTS_S = 0.5
 SLOW_LEDGER_S = 0.25  # for a read: requests that can wait must then not come before a window's
-OLD_READ_EVERY_S = 10  # how often a read of old windows may do so all the same
+READ_EVERY_S = 10  # how often a read of windows to revise may do so all the same
 LAST_REPORTS_S = 0.08  # how much longer a solve with no rounds waits for every live area
 # Measured from a window's end.
 EARLY_S = 0.1  # its last frame is stamped before the end, so reports may be too
@@ -39,11 +39,6 @@ BACKGROUND_PACE = Pace(grace_s=0.1, patience_s=0.5)
 
 def report_pace(sample_wait_s: float) -> Pace:
     return Pace(grace_s=0.005, patience_s=sample_wait_s + 0.1)
-
-
-def relink_s(areas: int) -> float:
-    """How long the areas may take to find a coordinator that has just started."""
-    return 3.0 + 0.005 * areas  # a handshake costs it that
 
 
 def latest_end(time_s: float) -> int:

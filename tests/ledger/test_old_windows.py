@@ -11,7 +11,7 @@ from swingwatch.protocol.ready import ReadRecent
 
 async def test_only_the_standing_versions_that_can_be_revised_are_read(ledger):
     async def read(first, last):
-        request = ReadRecent(FIRST_END + 2 * first, FIRST_END + 2 * last, is_old=True)
+        request = ReadRecent(FIRST_END + 2 * first, FIRST_END + 2 * last)
         records = await _perform(ledger, request, leads=True)
         return [((each.window.end - FIRST_END) // 2, each.version) for each in records]
 
@@ -21,3 +21,4 @@ async def test_only_the_standing_versions_that_can_be_revised_are_read(ledger):
     await ledger.etcd.transact([delete(key) for key in sealed])
     assert await read(-5, 4) == [(2, 1), (3, 2), (4, 1)]
     assert await read(-5, 1) == []
+    assert await read(6, 4) == [], "as for windows from before a loss"

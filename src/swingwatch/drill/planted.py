@@ -20,7 +20,7 @@ from swingwatch.ledger.gate import Report
 from swingwatch.ledger.keeper import Keeper
 from swingwatch.ledger.wal import log_files
 from swingwatch.phasor.raw import RawRun
-from swingwatch.protocol.roster import Roster
+from swingwatch.protocol.owed import Owed
 from swingwatch.record import Notice, Record
 
 EVERY = 5  # records
@@ -136,9 +136,7 @@ PLANTS = {
     "biased-estimate": _verdicts(_result(_bias), faults=4),
     "altered-frame": Plant("area", Shipper, "add", _argument(_flip_a_bit)),
     "always-refuses": _verdicts(_result(_refuse), faults=6),
-    "no-hand-over": Plant(
-        "coordinator", Roster, "handed_over", lambda _: lambda *_: None, "no-coordinator"
-    ),
+    "no-hand-over": Plant("area", Owed, "add", lambda _: lambda *_: None, "no-coordinator"),
     "lost-notice": _notices(_result(_drop_notice)),
     "trusted-notice": _notices(_result(_trust_notices)),
     "lost-alarm": _alarms(_argument(_overlook_swings)),

@@ -225,8 +225,7 @@ async def _perform(ledger: Ledger, request: LedgerRequest, leads: bool) -> Ledge
         return await ledger.append(
             request.head, request.records, request.reputation, timeout_s=wait_s
         )
-    read = _read_unsealed if request.is_old else _read_standing
-    return await read(ledger, request.from_end, request.to_end)
+    return await _read_unsealed(ledger, request.from_end, request.to_end)
 
 
 async def _read_unsealed(ledger: Ledger, from_end: int, to_end: int) -> list[Record]:
@@ -235,13 +234,11 @@ async def _read_unsealed(ledger: Ledger, from_end: int, to_end: int) -> list[Rec
     try:
         slots = index_in((await ledger.etcd.range(start, stop)).kvs, "window", start, stop)
         first = min((slot.end for slot in slots if slot.version == 1), default=None)
-        return [] if first is None else await _read_standing(ledger, first, to_end)
+        if first is None:
+            return []
+        entries = await ledger.between("window", first, to_end, RECENT_RECORDS)
     except BrokenChain as error:
         raise Unavailable(str(error)) from None
-
-
-async def _read_standing(ledger: Ledger, from_end: int, to_end: int) -> list[Record]:
-    entries = await ledger.between("window", from_end, to_end, RECENT_RECORDS)
     highest = {entry.slot.end: entry for entry in entries}
     return [entry.record() for entry in highest.values()]
 

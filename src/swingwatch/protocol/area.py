@@ -1,6 +1,5 @@
 """An area's state machine. It returns what to send. Call `poll` again when it says."""
 
-from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from math import inf
@@ -8,13 +7,11 @@ from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
 
-from swingwatch.arrays import RATE_HZ, STEP_S
+from swingwatch.arrays import DEADLINE_S, RATE_HZ, STEP_S
 from swingwatch.estimator.consensus.participant import Respondent, answer
-from swingwatch.estimator.report import has_swing, shortened
 from swingwatch.phasor.clock import EARLY_S
 from swingwatch.protocol.follower import AreaClock, Bounds
 from swingwatch.protocol.messages import (
-    MAX_KEPT_REPORTS,
     MAX_PROBLEMS,
     Ask,
     ClusterTime,
@@ -27,7 +24,6 @@ from swingwatch.protocol.messages import (
     Target,
     ToArea,
     WindowClosed,
-    handed_over,
 )
 from swingwatch.protocol.owed import Owed
 from swingwatch.protocol.timing import BEHIND_S, latest_end
@@ -85,7 +81,6 @@ class Area:
         self._closed_end: int | None = None
         self._windows: dict[Subject, Respondent] = {}
         self._asked: dict[Subject, Fitted | None] = {}
-        self._with_swings: deque[tuple[int, bool, bytes]] = deque(maxlen=MAX_KEPT_REPORTS)
         self._owed = Owed()
         self._newest_epoch = 0
         self._kept_offset_s: float | None = None  # confirmed time, less the monotonic clock
@@ -137,10 +132,10 @@ class Area:
             )
             if message.is_confirmed:
                 self._kept_offset_s = message.time_s - steady_s
-            if (since_s := message.hand_over_since_s) is None:
+            if message.hand_over_since_s is None:
                 return None
             self._newest_epoch = 0  # the link is new, and a recovered ledger's epoch may be lower
-            return handed_over([kept for kept in self._with_swings if kept[0] >= since_s])
+            return self._owed.offer_afresh()
         if isinstance(message, Receipt):
             self._owed.settle(message)
             return None
@@ -181,21 +176,16 @@ class Area:
             closed.kept_s = None if self._kept_offset_s is None else steady_s + self._kept_offset_s
             closed.steady_s = steady_s + max(0.0, wall_s - began_s)
             messages.append((coordinator, closed))
-        self._keep(end, True, report)
+        self._owed.add(end, True, report)
         for late_end, late_report in late_reports:
-            self._keep(late_end, False, late_report)
-        old_swing = self._owed.offer(now_s)
+            self._owed.add(late_end, False, late_report)
+        old_swing = self._owed.old_swing(now_s)
         for _, closed in messages:
             closed.owed_since, closed.old_swing = self._owed.since(), old_swing
         is_timely = newest_s is not None and newest_s <= now_s + EARLY_S
         self._timely_reports, self._glanced_at_s = messages if is_timely else [], now_s
-        return [*messages]
-
-    def _keep(self, end: int, is_first: bool, report: bytes) -> None:
-        """No coordinator may have got it, and a swing must reach the record all the same."""
-        if has_swing(report):
-            self._with_swings.append((end, is_first, shortened(report)))
-            self._owed.add(*self._with_swings[-1])
+        offer = self._owed.offer(end - DEADLINE_S)  # later receipts are not due yet
+        return [*messages, *((name, offer) for name in self._coordinators if offer.reports)]
 
     def _stopwatch(self, so_far_s: float) -> Callable[[], float]:
         from_s = self._read_wall_s() - so_far_s

@@ -141,7 +141,9 @@ class Attempt:
         self.record, self.reputation, self.weights = record, verdict.reputation, verdict.weights
 
 
-def refusal(subject: Subject, reason: str, roster: Roster, span_s: int = WINDOW_S) -> Record:
+def refusal(
+    subject: Subject, reason: str, roster: Roster, span_s: int = WINDOW_S, with_notices: bool = True
+) -> Record:
     """It still has the window's notices, which need no solve."""
     record = Record(
         series=subject.series,
@@ -151,6 +153,6 @@ def refusal(subject: Subject, reason: str, roster: Roster, span_s: int = WINDOW_
         hostile_budget=roster.hostile_budget,
         silent=roster.ids,
     )
-    if subject.series == "window":
+    if subject.series == "window" and with_notices:
         record.notices = roster.heard.notices(record, roster.lines)
     return record

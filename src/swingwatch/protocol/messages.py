@@ -5,7 +5,6 @@ Tags and the order of fields are the wire format. A new field goes last, and has
 
 from typing import Annotated
 
-import msgspec
 from msgspec import Meta, Struct
 
 from swingwatch.archive.backlog import Backlog
@@ -18,8 +17,7 @@ End = Annotated[int, Meta(ge=0, le=10**11)]
 Figure = Annotated[float, Meta(ge=0, le=1e6)]
 MAX_PROBLEMS, MAX_PROBLEM_CHARS = 8, 200
 MAX_LATE_REPORTS = 6
-MAX_KEPT_REPORTS = 180  # with one swing each and no flows, these fit in one message
-MAX_MESSAGE_BYTES = 1 << 16  # from an area
+MAX_HANDED_OVER = 180  # reports in one message, as an area of 0.6.0 sends so many
 MAX_AILING, MAX_NAME_CHARS = 32, 32
 MAX_STREAMS = 32
 Name = Annotated[str, Meta(max_length=MAX_NAME_CHARS)]
@@ -75,30 +73,24 @@ class WindowClosed(Message):
     late_reports: Annotated[list[tuple[int, bytes]], Meta(max_length=MAX_LATE_REPORTS)] = []
     is_behind: bool = False  # its machine was too busy for it to do all its work in time
     kept_s: Time | None = None  # the last confirmed time that it was told, run on since
-    owed_since: int | None = None  # the first end of its reports of swings that have no `Receipt`
-    old_swing: OldSwing | None = None  # one that got none in time
+    owed_since: int | None = None  # its oldest report with no `Receipt`; a leader of 0.6.0 asks
+    old_swing: OldSwing | None = None  # one that its own windows cannot take
     steady_s: Time | None = None  # its monotonic clock, for `ClusterTime.most_offset_s`
 
 
 class Receipt(Message):
-    """The ledger has these swings. Only an area that asks gets one, as 0.5.0 cannot read it."""
+    """The ledger has these swings."""
 
     reports: list[tuple[int, bool]]  # as in `HandedOver`
     old_swing: OldSwing | None
+    turned_away: list[tuple[int, bool]] = []  # reports that their windows cannot take, or not soon
 
 
 class HandedOver(Message):
-    """An area's earlier reports that had a swing, for a coordinator that may have missed them."""
+    """An area's earlier reports that had a swing, and have no `Receipt` yet."""
 
     # The window's end, whether it is the report that closed the window, and the report.
-    reports: Annotated[list[tuple[int, bool, bytes]], Meta(max_length=MAX_KEPT_REPORTS)]
-
-
-def handed_over(reports: list[tuple[int, bool, bytes]]) -> HandedOver:
-    """The newest that fit. The others reach the record as old swings."""
-    while len(msgspec.msgpack.encode(message := HandedOver(reports))) > MAX_MESSAGE_BYTES:
-        reports = reports[1:]
-    return message
+    reports: Annotated[list[tuple[int, bool, bytes]], Meta(max_length=MAX_HANDED_OVER)]
 
 
 class Ask(Message):
@@ -149,6 +141,7 @@ class Beat(Message):
     unheard: list[int] = []  # from the leader: the areas whose swings it wants `PassedOn`
     awaits_reports: bool = False  # a leader lacks more than f, but no more than liars can explain
     keeps_earlier_swings: bool = True  # always. A coordinator of 0.6.0 asks
+    receipts: dict[int, Receipt] = {}  # for the standbys to give to `unheard` areas
 
 
 class Checkpoint(Message):
@@ -172,6 +165,7 @@ class PassedOn(Message):
     """A standby's reports with swings, from areas that the leader does not hear."""
 
     reports: list[tuple[int, int, bool, bytes]]  # the area, and then as in `HandedOver`
+    old_swings: dict[int, OldSwing] = {}  # by area
 
 
 FromArea = WindowClosed | HandedOver | Reported | Reply

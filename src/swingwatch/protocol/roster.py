@@ -9,7 +9,7 @@ from swingwatch.arrays import DEADLINE_S, STEP_S, WINDOW_S
 from swingwatch.estimator.certify.sources import Lines
 from swingwatch.protocol.clock import MAX_LINK_DELAY_S, AreaClocks, Ratchet
 from swingwatch.protocol.heard import Heard
-from swingwatch.protocol.messages import ClusterTime, HandedOver, Health, PassedOn, WindowClosed
+from swingwatch.protocol.messages import ClusterTime, Health, WindowClosed
 from swingwatch.protocol.owed import Receipts
 from swingwatch.protocol.quorum import Quorum
 from swingwatch.protocol.status import AreaStatus
@@ -71,7 +71,6 @@ class Roster:
         self.late_by_end: defaultdict[int, set[int]] = defaultdict(set)
         self._windows: dict[int, Reports] = {}
         self._heard_at_s: OrderedDict[int, float] = OrderedDict()  # the oldest first
-        self._handed_over: set[int] = set()
         self._clocks_end = 0
         self.have_samples_jumped = False  # in some area, since `clocks` was called
         self._recorded_end = 0
@@ -128,7 +127,7 @@ class Roster:
         presence.health, newest_s = said.health, said.newest_sample_s
         presence.newest_sample_s = inf if newest_s is None else newest_s
         presence.spoke_at_s = steady_s
-        self.receipts.heard(area, said)
+        self.receipts.heard(area, said.old_swing)
         presence.wall.add(said.wall_s - steady_s)
         if said.steady_s is not None:
             presence.steady.add(said.steady_s - steady_s)
@@ -156,19 +155,6 @@ class Roster:
         moved_s = 0.0 if offset_s is None or before_s is None else offset_s - before_s
         presence.has_stalled = moved_s < -MAX_LINK_DELAY_S
         self.have_samples_jumped |= moved_s > STEP_S
-
-    def handed_over(self, area: int, said: HandedOver, now_s: float) -> None:
-        self._handed_over.add(area)
-        for end, is_first, report in said.reports:
-            self.heard.add(area, end, is_first, report, now_s)
-
-    def passed_on(self, said: PassedOn, now_s: float) -> None:
-        for area, end, is_first, report in said.reports:
-            self.heard.add(area, end, is_first, report, now_s)
-
-    @property
-    def have_all_handed_over(self) -> bool:
-        return len(self._handed_over) == len(self.ids)
 
     def tell_time(
         self, area: int, steady_s: float, now_s: float, is_confirmed: bool
@@ -201,7 +187,7 @@ class Roster:
         """Cluster time has stepped, so every area must be told, and hand over again."""
         for presence in self.linked.values():
             presence.told_time_at_s = presence.behind_at_s = -inf
-        for by_time in (self._windows, self._heard_at_s, self.late_by_end, self._handed_over):
+        for by_time in (self._windows, self._heard_at_s, self.late_by_end):
             by_time.clear()
 
     def owed_the_time(self, steady_s: float, now_s: float) -> list[int]:

@@ -58,6 +58,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--play", type=Path, nargs="+", metavar="FILE", help="stream a recording in real time")
     add("--area-map", type=Path, metavar="CSV", help="the recording's areas, as for `analyze`")
     add("--streams", type=Path, metavar="FILE", help="read the real PMUs that this TOML file lists")
+    add("--standbys", action="store_true", default=None, help="give each area a standby")
     add("--json", action="store_true", help="print each whole record, as one JSON object a line")
     add_hints(parser)
 
@@ -70,7 +71,7 @@ def run(options: argparse.Namespace) -> int:
     areas = len(recording.area_ids) if recording else options.areas
     root = options.dir or Path("swingwatch-data", f"{areas or DEFAULT_AREAS}-areas")
     claim_folder(root)
-    config = _configure(root, areas, options.port)
+    config = _configure(root, areas, options.port, bool(options.standbys))
     check_targets(scenario.faults if scenario else [], config)
     with check_machine(root, config, config.nodes):
         was_replay = has_simulation(root) and load_simulation(root).replay
@@ -88,7 +89,7 @@ def run(options: argparse.Namespace) -> int:
 
 
 def _run_on_streams(options: argparse.Namespace) -> int:
-    for name in ("areas", "scenario", "seed", "play", "area_map", "map"):
+    for name in ("areas", "scenario", "seed", "play", "area_map", "map", "standbys"):
         if getattr(options, name) is not None:
             raise UserError(f"--{name.replace('_', '-')} does not go with --streams")
     root = options.dir or Path("swingwatch-data", options.streams.stem)
@@ -125,9 +126,9 @@ def _open_recording(options: argparse.Namespace) -> Recording | None:
     return recording
 
 
-def _configure(root: Path, areas: int | None, port: int | None) -> ClusterConfig:
+def _configure(root: Path, areas: int | None, port: int | None, standbys: bool) -> ClusterConfig:
     if (config := load_local(root)) is None:
-        return create_local(root, areas or DEFAULT_AREAS, port or API_PORT)
+        return create_local(root, areas or DEFAULT_AREAS, port or API_PORT, standbys)
     if not config.with_role("sensors"):
         raise UserError(f"{root} reads real PMUs: name their file with --streams")
     present = len(config.area_ids())
@@ -135,6 +136,8 @@ def _configure(root: Path, areas: int | None, port: int | None) -> ClusterConfig
         raise UserError(
             f"{root} holds a cluster of {present} areas, not {areas}: use another --dir"
         )
+    if standbys and not config.with_role("standby"):
+        raise UserError(f"{root} holds a cluster without standbys: use another --dir")
     return resume_local(root, config, port)
 
 
@@ -146,7 +149,7 @@ def _describe_areas(
     was_replay: bool,
 ) -> None:
     """A recording names its areas for as long as it is the source. A simulated grid has lines."""
-    for node in config.with_role("area"):
+    for node in config.with_role("area", "standby"):
         node.lines = simulation.line_settings(node.number)
         if play or was_replay:
             node.label = play.area_names[play.area_ids[node.number]] if play else ""

@@ -15,7 +15,7 @@ CPU_QUOTA = Path("/sys/fs/cgroup/cpu.max")  # of the container, if this is one
 
 
 def cores_needed(nodes: Iterable[Node]) -> int:
-    a_core = (AREAS_A_CORE if node.role == "area" else SERVICES_A_CORE for node in nodes)
+    a_core = (AREAS_A_CORE if node.is_area_or_standby else SERVICES_A_CORE for node in nodes)
     return math.ceil(sum(1 / count for count in a_core))
 
 

@@ -45,9 +45,9 @@ ONE_SERVER_ROLES: list[list[MachineRole]] = [  # the fewest that outlast any one
 AREAS_PER_SENSORS_NODE = 250
 
 
-def create_local(root: Path, areas: int, port: int) -> ClusterConfig:
+def create_local(root: Path, areas: int, port: int, standbys: bool = False) -> ClusterConfig:
     """Writes the configuration and certificates. The first gateway is at 127.0.0.1:`port`."""
-    return install_local(root, lay_out(areas, private_loopback_subnet(), port))
+    return install_local(root, lay_out(areas, private_loopback_subnet(), port, standbys))
 
 
 def install_local(root: Path, config: ClusterConfig) -> ClusterConfig:
@@ -64,7 +64,7 @@ def load_local(root: Path) -> ClusterConfig | None:
 
 
 def resume_local(root: Path, config: ClusterConfig, port: int | None) -> ClusterConfig:
-    gateways, areas = config.with_role("gateway"), config.with_role("area")
+    gateways, areas = config.with_role("gateway"), config.with_role("area", "standby")
     for gateway in gateways:
         gateway.port = port or gateway.port
     Ports(config.with_role("coordinator")[0].port, gateways[0].port).give_to_areas(areas, areas)
@@ -118,8 +118,9 @@ def private_loopback_subnet() -> str:
     raise UserError("no loopback addresses could be reserved")
 
 
-def lay_out(areas: int, subnet: str, gateway_port: int) -> ClusterConfig:
-    return configure(describe_local(Simulated(areas=areas), subnet, gateway_port), before=None)
+def lay_out(areas: int, subnet: str, gateway_port: int, standbys: bool = False) -> ClusterConfig:
+    simulation = Simulated(areas=areas, standbys=standbys)
+    return configure(describe_local(simulation, subnet, gateway_port), before=None)
 
 
 def describe_local(simulation: Simulated, subnet: str, api_port: int) -> Description:

@@ -13,7 +13,9 @@ from msgspec import Struct
 from swingwatch.errors import UserError
 from swingwatch.files import write_durably
 
-Role = Literal["area", "coordinator", "ledger", "store", "gateway", "sensors", "splitter"]
+Role = Literal[
+    "area", "standby", "coordinator", "ledger", "store", "gateway", "sensors", "splitter"
+]
 SixteenBits = Annotated[int, msgspec.Meta(ge=0, le=65535)]
 CONFIG_FORMAT = 1
 CONFIG_FILE = "cluster.json"
@@ -58,7 +60,7 @@ class Line(Settings, kw_only=True):
 class Node(Settings, kw_only=True):
     name: str  # ROLE-NUMBER, as in its certificate
     role: Role
-    number: int  # for an area, the id that records use
+    number: int  # for an area and for its standby, the id that records use
     machine: str
     host: str
     port: int = 0  # coordinator, store: links. ledger: etcd clients. gateway: HTTP. sensors: frames
@@ -71,6 +73,10 @@ class Node(Settings, kw_only=True):
     pmus: int = 0  # area: the size for which the stores keep room, if the description says
     latitude_deg: Annotated[float, msgspec.Meta(ge=-90, le=90)] | None = None
     longitude_deg: Annotated[float, msgspec.Meta(ge=-180, le=180)] | None = None
+
+    @property
+    def is_area_or_standby(self) -> bool:
+        return self.role in ("area", "standby")
 
 
 class LedgerSettings(Settings, kw_only=True):
@@ -192,8 +198,8 @@ class ClusterConfig(Settings, kw_only=True):
     archive: ArchiveSettings = msgspec.field(default_factory=ArchiveSettings)
     gateway: GatewaySettings = msgspec.field(default_factory=GatewaySettings)
 
-    def with_role(self, role: Role) -> list[Node]:
-        return [node for node in self.nodes if node.role == role]
+    def with_role(self, *roles: Role) -> list[Node]:
+        return [node for node in self.nodes if node.role in roles]
 
     def named(self, name: str) -> Node:
         for node in self.nodes:

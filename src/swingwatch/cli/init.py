@@ -17,6 +17,7 @@ from swingwatch.cluster.placement import (
     check_placement,
     cost_of_losing,
     shared_source_warning,
+    unpaired_warning,
 )
 from swingwatch.cluster.preflight import claim_folder
 from swingwatch.config import CONFIG_FILE, ClusterConfig, load_config, load_toml
@@ -52,8 +53,9 @@ def run(options: argparse.Namespace) -> None:
     if description.simulation:
         _simulate(root, description.simulation, options.description.parent)
         simulation = load_simulation(root)
-        for node in config.with_role("area")[: simulation.areas]:
-            node.lines = simulation.line_settings(node.number)
+        for node in config.with_role("area", "standby"):
+            if node.number < simulation.areas:
+                node.lines = simulation.line_settings(node.number)
     revoked = deploy(root, config, before, renew=options.renew, rekey=options.rekey)
     _report(root, config, revoked)
     rekeyed = sorted({node.machine for node in config.nodes if node.name in options.rekey})
@@ -102,9 +104,13 @@ def _report(root: Path, config: ClusterConfig, revoked: list[str]) -> None:
         print(f"Warning: {warning}.")
     machines = dict.fromkeys(node.machine for node in config.nodes)
     for machine in machines:
-        services = [n.name for n in config.nodes if n.machine == machine and n.role != "area"]
+        services = [
+            n.name for n in config.nodes if n.machine == machine and not n.is_area_or_standby
+        ]
         print(f"{machine}: {', '.join(services) or 'areas only'}")
         print(f"  if it is lost: {cost_of_losing(config, machine)}")
+    if warning := unpaired_warning(config):
+        print(f"Warning: {warning}.")
     cores = {m: cores_needed(n for n in config.nodes if n.machine == m) for m in machines}
     needs = ", ".join(f"{machine} {count}" for machine, count in cores.items())
     print(f"Cores that each machine needs in a ringdown: {needs}.")

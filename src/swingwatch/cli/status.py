@@ -153,7 +153,7 @@ def _table(nodes: list[NodeStatus]) -> str:
     rows += [
         (node.name, node.machine, str(node.pid or "-"), _LEADS[node.leader], node.url or "")
         for node in nodes
-        if node.role != "area"
+        if node.role not in ("area", "standby")
     ]
     if all(node.pid is None for node in nodes):  # they run elsewhere, or not at all
         rows = [(*row[:2], *row[3:]) for row in rows]

@@ -79,12 +79,16 @@ class LocalArea(Settings, kw_only=True):
 
 class PlacedArea(LocalArea, kw_only=True):
     machine: str
+    # A second machine that reads the same streams. The loss of either then costs no sample and no
+    # window. It is off since the streams must reach both. Set it where they do: journal/standby.md.
+    standby: str | None = None
 
 
 class Simulated(Settings, kw_only=True):
     areas: Annotated[int, Meta(ge=1, le=65535)]
     scenario: str = "default"  # a name, or a path from the description's folder
     seed: Annotated[int, Meta(ge=0)] = 0
+    standbys: bool = False  # gives each area a `standby`, on the next machine of simulated areas
 
 
 class _Common(Settings, kw_only=True):
@@ -146,9 +150,10 @@ def configure(description: Description, before: ClusterConfig | None) -> Cluster
     gateway, budget = description.gateway, description.hostile_budget
     if description.api == "network" and gateway.tls_certificate is None:
         gateway = replace(gateway, tls_certificate=API_CERTIFICATE, tls_key=API_KEY)
+    voters = sum(node.role == "area" for node in areas)
     return ClusterConfig(
         nodes=nodes + splitters + areas,
-        hostile_budget=default_hostile_budget(len(areas)) if budget is None else budget,
+        hostile_budget=default_hostile_budget(voters) if budget is None else budget,
         revoked=list(before.revoked) if before else [],
         estimator=description.estimator,
         ledger=description.ledger,
@@ -174,10 +179,13 @@ def _check(description: Description) -> None:
             raise UserError(f"area {area.id} has a line to area {strays.pop()}, not listed")
         if area.machine not in machines:
             raise UserError(f"area {area.id} is on {area.machine!r}, which is not in [machines]")
+        if area.standby is not None and area.standby not in machines.keys() - {area.machine}:
+            raise UserError(f"the standby of area {area.id} must be another of the [machines]")
         if area.id in simulated:
             raise UserError(f"area {area.id} has the id of a simulated area")
     _check_stations(description.areas)
-    _check_streams(description.areas)
+    standbys = [replace(area, machine=area.standby) for area in description.areas if area.standby]
+    _check_streams(description.areas + standbys)
     _check_settings(description)
     for role in ("sensors", "simulated-areas"):
         if bool(description.having(role)) != bool(description.simulation):
@@ -266,16 +274,28 @@ def _numbered(machines: list[str], before: list[Node]) -> list[tuple[int, str]]:
 
 
 def _areas(description: Description, ports: Ports, sensors: list[Node]) -> list[Node]:
+    """Then their standbys."""
     machines, areas = description.machines, []
+    standby_of = {area.id: area.standby for area in description.areas if area.standby}
     if description.simulation:
         places = [(name, machines[name].host) for name in description.having("simulated-areas")]
         areas = simulated_areas(description.simulation.areas, places, sensors)
+        if description.simulation.standbys:
+            if len(places) < 2:
+                raise UserError("standbys need two machines with the role 'simulated-areas'")
+            standby_of |= {n: places[(n + 1) % len(places)][0] for n in range(len(areas))}
     for area in sorted(description.areas, key=lambda area: area.id):
         node = ports.node("area", area.id, area.machine, machines[area.machine].host)
         fields = asdict(area)
-        del fields["id"]
+        del fields["id"], fields["standby"]
         areas.append(replace(node, **fields))
-    return areas
+    return areas + [
+        replace(
+            area, name=f"standby-{area.number}", role="standby", machine=m, host=machines[m].host
+        )
+        for area in areas
+        if (m := standby_of.get(area.number))
+    ]
 
 
 def _repeated(values: Iterable[str]) -> str | None:

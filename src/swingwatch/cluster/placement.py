@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from swingwatch.archive.spans import ranges_of
 from swingwatch.config import ClusterConfig, Node, Role
 from swingwatch.errors import UserError
 from swingwatch.ledger.gate import SIZES as LEDGER_SIZES
@@ -50,6 +51,20 @@ def shared_source_warning(config: ClusterConfig) -> str | None:
     return None
 
 
+def _unpaired(config: ClusterConfig) -> list[Node]:
+    paired = {node.number for node in config.with_role("standby")}
+    return [node for node in config.with_role("area") if node.number not in paired]
+
+
+def unpaired_warning(config: ClusterConfig) -> str | None:
+    runs = ranges_of(node.number for node in _unpaired(config))
+    ids = ", ".join(
+        f"{first} to {stop - 1}" if stop > first + 1 else str(first) for first, stop in runs
+    )
+    cost = "lose their samples whenever their machine is down"
+    return f"areas with no `standby` {cost}: {ids}" if ids else None
+
+
 def leaving(before: ClusterConfig, after: ClusterConfig) -> list[Node]:
     """The nodes that are removed or moved. A machine with a new host may be another machine."""
     staying = {(node.name, node.machine, node.host) for node in after.nodes}
@@ -87,7 +102,12 @@ def cost_of_losing(config: ClusterConfig, machine: str) -> str:
         "sensors": "its simulated areas get no samples",
     }
     costs = [effect for role, effect in effects.items() if role in roles]
-    if silent := sum(node.role == "area" for node in nodes):
+    silent = sum(node.machine == machine for node in _unpaired(config))
+    if paired := sum(node.is_area_or_standby for node in nodes) - silent:
+        costs.insert(
+            0, f"{paired} of {len(config.area_ids())} areas go on from their other machine"
+        )
+    if silent:
         costs.insert(0, _cost_of_silence(silent, len(config.area_ids()), config.hostile_budget))
     return "; ".join(costs) or "nothing"
 

@@ -56,7 +56,7 @@ def check_machine(root: Path, config: ClusterConfig, nodes: Sequence[Node]) -> E
     for node in nodes:
         for port in filter(None, (node.port, node.peer_port, node.keeper_port)):
             with ExitStack() as briefly:  # each fork would inherit an area's two descriptors
-                _reserve(node, port, briefly if node.role == "area" else reserved)
+                _reserve(node, port, briefly if node.is_area_or_standby else reserved)
     if any(node.role == "ledger" for node in nodes):
         find_etcd()
         check_address_space(config.ledger)

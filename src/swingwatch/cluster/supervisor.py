@@ -83,7 +83,7 @@ class Supervisor:
         self._fork_servers = _share_out(nodes, self._replaced) if delegates else {}
         delegated = {node.name for share in self._fork_servers.values() for node in share}
         own = [node for node in nodes if node.name not in delegated]
-        own.sort(key=lambda node: node.role == "area")
+        own.sort(key=lambda node: node.is_area_or_standby)
         self._runners = {n.name: self._replaced.get(n.name) or role_runner(n.role) for n in own}
         keepers = [n.name for n in own if n.role == "ledger" and n.name not in self._replaced]
         self._legacies = {
@@ -234,7 +234,7 @@ def _share_out(nodes: Sequence[Node], replaced: Container[str]) -> dict[str, lis
     """Each fork server's areas. Those whose `run` is replaced need what this process has loaded."""
     shares: list[list[Node]] = []
     for is_replaced in (False, True):
-        areas = [n for n in nodes if n.role == "area" and (n.name in replaced) == is_replaced]
+        areas = [n for n in nodes if n.is_area_or_standby and (n.name in replaced) == is_replaced]
         if len(areas) >= FEWEST_FOR_A_FORK_SERVER:
             count = math.ceil(len(areas) / AREAS_PER_FORK_SERVER)
             shares += [areas[first::count] for first in range(count)]
@@ -285,7 +285,7 @@ def _become_node(context: NodeContext) -> None:
     logs.write_aside()
     if not claim(context.root, context.name):
         raise UserError(f"{context.name} is already running")
-    if context.node.role == "area":
+    if context.node.is_area_or_standby:
         linux.keep_freed_memory()
 
 

@@ -63,6 +63,11 @@ class Receiver:
     def link_down(self, link: "Link") -> None: ...
 
 
+def _role_of(node: Node) -> str:
+    """On a link, a standby may do what an area may."""
+    return "area" if node.is_area_or_standby else node.role
+
+
 class Gate:
     """Decides which certified peers may hold a link, and within what limits."""
 
@@ -70,7 +75,7 @@ class Gate:
         self, context: NodeContext, limits_by_role: Mapping[str, Limits], only: Collection[str] = ()
     ) -> None:
         nodes = [node for node in context.config.nodes if not only or node.name in only]
-        roles: dict[str, str] = {node.name: node.role for node in nodes}
+        roles: dict[str, str] = {node.name: _role_of(node) for node in nodes}
         self._roles = roles | {"operator": "operator"}
         self._limits_by_role = limits_by_role
         self._revoked = {int(serial, 16) for serial in context.config.revoked}
@@ -290,7 +295,7 @@ async def dial(
     context: NodeContext, node: Node, handler: Handler, limits: Limits, port: int | None = None
 ) -> Link:
     """Raises OSError (TimeoutError is one) if `node` cannot be reached."""
-    gate = Gate(context, {node.role: limits}, {node.name})
+    gate = Gate(context, {_role_of(node): limits}, {node.name})
     tls = tls_context(context.credentials(), server=False)
     link, loop = Link(gate, handler, Session(tls, node.name)), asyncio.get_running_loop()
     try:

@@ -57,7 +57,10 @@ class Splitter:
         self._wanted: dict[str, dict[str, list[str | int]]] = defaultdict(dict)
         self._owners: dict[str, str] = {}  # of the streams that are not divided
         self._unread = UnreadFile(context.data_dir / "unread.c37")
-        for area, streams in relayed_streams(context.config.with_role("area")).items():
+        nodes = {node.number: node for node in context.config.with_role("area")}
+        standbys = context.config.with_role("standby")  # here, each takes its area's place
+        nodes |= {node.number: node for node in standbys if node.machine == context.node.machine}
+        for area, streams in relayed_streams(nodes.values()).items():
             is_here = context.config.named(area).machine == context.node.machine
             for stream in streams:
                 if stream.stations:
@@ -175,7 +178,7 @@ class AreaStreams(StreamReader):
     def __init__(self, context: NodeContext) -> None:
         config, machine = context.config, context.node.machine
         splitters = [node for node in config.with_role("splitter") if node.machine == machine]
-        relayed = relayed_streams(config.with_role("area")) if splitters else {}
+        relayed = relayed_streams(config.with_role("area", "standby")) if splitters else {}
         super().__init__(context.node.streams, {s.name for s in relayed.get(context.node.name, [])})
         self.on_full: Callable[[], object] = lambda: None  # it should `take` what has come
         self.on_dropped: Callable[[list[Span]], object] = len

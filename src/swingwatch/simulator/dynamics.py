@@ -38,15 +38,20 @@ def gather(of_block: Callable[[int], np.ndarray], first: int, last: int) -> np.n
 
 
 class Oscillators:
-    """States with dx/dt = pole x + drive. `drive` gives each sample's impulse, [state, time]."""
+    """States with dx/dt = pole x + drive. `drive` gives each sample's impulse, [state, time].
+
+    With a `grid`, a pole moves from the grid's own as a real one does: through a power that follows
+    the mode's speed and angle. So neither of those jumps when the damping changes.
+    """
 
     def __init__(
         self,
         poles: Callable[[Floats], Complexes] | Complexes,
         drive: Callable[[int], np.ndarray],
         memory_s: float,
+        grid: Grid | None = None,
     ) -> None:
-        self._drive = drive
+        self._poles, self._drive, self._grid = poles, drive, grid
         self._memory = math.ceil(memory_s / BLOCK_S)
         self._growth: Callable[[int], Complexes]
         if callable(poles):
@@ -61,19 +66,37 @@ class Oscillators:
         """[state, time]"""
         start = np.zeros(1, np.complex128)
         for earlier in range(block - self._memory, block):
-            kept, added = self._carry_over(earlier)
-            start = kept * start + added
-        growth, response = self._from_rest(block)
-        return growth * start[:, None] + response
+            of_real, of_imaginary, added = self._carry_over(earlier)
+            start = of_real * start.real + of_imaginary * start.imag + added
+        of_real, of_imaginary, added = self._from_rest(block)
+        return np.asarray(of_real * start.real[:, None] + of_imaginary * start.imag[:, None] + added)
 
-    def _make_from_rest(self, block: int) -> tuple[Complexes, Complexes]:
-        growth = self._growth(block)
-        return growth, growth * (self._drive(block) / growth).cumsum(1)
+    def _make_from_rest(self, block: int) -> Complexes:
+        """[part, state, time]: what becomes of a state of 1, of a state of j, and of the drive."""
+        growth, drive = self._growth(block), self._drive(block)
+        parts = np.array([growth, 1j * growth, growth * (drive / growth).cumsum(1)])
+        if self._grid and callable(self._poles):
+            poles = self._poles(block_times_s(block))
+            for mode in np.flatnonzero((poles != self._grid.poles[:, None]).any(1)).tolist():
+                parts[:, mode] = _fed_back(self._grid, mode, poles[mode], drive[mode])
+        return parts
 
-    def _make_carry_over(self, block: int) -> tuple[Complexes, Complexes]:
-        """What a block keeps of the state before it, and what it adds."""
-        growth, response = self._from_rest(block)
-        return growth[:, -1].copy(), response[:, -1].copy()
+    def _make_carry_over(self, block: int) -> Complexes:
+        return self._from_rest(block)[..., -1].copy()
+
+
+def _fed_back(grid: Grid, mode: int, poles: Complexes, drive: Complexes) -> Complexes:
+    """[part, time] of a mode that a real power, Re(gain x), moves from its own pole to `poles`."""
+    own, turn = grid.poles[mode], np.exp(poles / RATE_HZ)
+    gain = 2 * (poles - own).real - (abs(poles) ** 2 - abs(own) ** 2) / own
+    response, step_s = own / (2j * own.imag), turn.imag / poles.imag
+    twice_phase = np.sign(np.sum(grid.outputs[:, mode] ** 2))  # of the mode's shape
+    kept = turn.real + step_s * (own + response * gain - poles.real)
+    mirrored = step_s * response * np.conj(gain * twice_phase)
+    parts = [np.array([1, 1j, 0])]
+    for same, mirror, added in zip(kept, mirrored, np.outer(drive, [0, 0, 1]), strict=True):
+        parts.append(same * parts[-1] + mirror * parts[-1].conj() + added)
+    return np.array(parts[1:]).T
 
 
 class Dynamics:
@@ -83,7 +106,7 @@ class Dynamics:
         self._grid, self._events, self._seed = grid, events, seed
         inter_area_variance = grid.ambient_variance[:, : grid.modes].sum(1).mean()
         self.noise_density = float((ambient_mhz / 1000) ** 2 / inter_area_variance)
-        coupled = Oscillators(events.poles, self._coupled_drive, COUPLED_MEMORY_S)
+        coupled = Oscillators(events.poles, self._coupled_drive, COUPLED_MEMORY_S, grid)
         slowest = np.min(-grid.local_poles.real, initial=MEMORY_TIME_CONSTANTS)
         local = Oscillators(grid.local_poles, self._local_drive, MEMORY_TIME_CONSTANTS / slowest)
         blocks = max(8, (cache_mib << 20) // (8 * BLOCK * (2 * grid.areas + 2 * len(grid.poles))))

@@ -75,9 +75,9 @@ def _fit_span(signals: Signals, span: slice, onset: int | None) -> LocalFit:
         return LocalFit("too_uncertain")
     misfits, drifts_pct = check.drifts(fitted.ringdown)
     estimates[:, MODEL_HOLDS] = checked(misfits < 1, check.fall_doubts(fitted.ringdown, drifts_pct))
-    # A mode is uncertain by as much as its pole moves, so far as that is more than noise.
-    moved_pct = drifts_pct * misfits.clip(max=1) ** 2
-    estimates[:, ERROR_PCT] = np.hypot(estimates[:, ERROR_PCT], moved_pct)
+    # A mode that fails the check is uncertain by as much as its pole moves. Widening the others
+    # too would delay the alarm after a fall.
+    estimates[:, ERROR_PCT] = np.fmax(estimates[:, ERROR_PCT], drifts_pct * (misfits >= 1))
     votes = estimates[voting]
     votes = votes[votes[:, ERROR_PCT].argsort()[:MAX_LOCAL_MODES]]
     problem = PronyProblem(fitted.ringdown)

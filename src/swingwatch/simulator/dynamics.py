@@ -69,7 +69,9 @@ class Oscillators:
             of_real, of_imaginary, added = self._carry_over(earlier)
             start = of_real * start.real + of_imaginary * start.imag + added
         of_real, of_imaginary, added = self._from_rest(block)
-        return np.asarray(of_real * start.real[:, None] + of_imaginary * start.imag[:, None] + added)
+        return np.asarray(
+            of_real * start.real[:, None] + of_imaginary * start.imag[:, None] + added
+        )
 
     def _make_from_rest(self, block: int) -> Complexes:
         """[part, state, time]: what becomes of a state of 1, of a state of j, and of the drive."""

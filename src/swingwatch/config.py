@@ -1,11 +1,14 @@
 """A cluster's configuration, and one node's view of it."""
 
+import asyncio
 import ipaddress
 import tomllib
+from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
 from typing import Annotated, Literal, TypeVar
+from zlib import crc32
 
 import msgspec
 from msgspec import Struct
@@ -28,6 +31,15 @@ class Settings(Struct, kw_only=True, forbid_unknown_fields=True):
     """Base of every settings table: a misspelt key is an error."""
 
 
+class Address(Settings, kw_only=True, omit_defaults=True):
+    """A further concentrator of a stream. The keys that it leaves out are as for the first."""
+
+    host: str
+    port: SixteenBits | None = None
+    idcode: SixteenBits | None = None
+    listen_port: SixteenBits | None = None
+
+
 class Stream(Settings, kw_only=True, omit_defaults=True):
     """A PMU or concentrator that an area reads."""
 
@@ -43,6 +55,10 @@ class Stream(Settings, kw_only=True, omit_defaults=True):
     stations: list[str | SixteenBits] = []  # names or IDCODEs. Default: all, on its own connection
     map: str = ""  # a signal map's file, from the description's folder: docs/signal-map.md
     signal_map: str = ""  # what `init` took from that file for this area
+    # With a second concentrator, the loss of one costs no sample. Both are stored, which doubles
+    # the disk. Only you know whether there is one. List it if so: journal/two-concentrators.md.
+    also: list[Address] = []
+    copy_of: str = ""  # `init` makes a stream of each of those, and names the first one here
 
     @property
     def name(self) -> str:
@@ -77,6 +93,15 @@ class Node(Settings, kw_only=True):
     @property
     def is_area_or_standby(self) -> bool:
         return self.role in ("area", "standby")
+
+    @property
+    def acts_as(self) -> Role:
+        """A standby may do what an area may, and needs the same settings."""
+        return "area" if self.is_area_or_standby else self.role
+
+    def sources(self) -> set[str]:
+        """Each station that it lists, and each stream that it reads whole."""
+        return {f"{s.name}/{station}" for s in self.streams for station in s.stations or [""]}
 
 
 class LedgerSettings(Settings, kw_only=True):
@@ -190,13 +215,16 @@ class EstimatorSettings(Settings, kw_only=True):
 
 class ClusterConfig(Settings, kw_only=True):
     format: int = CONFIG_FORMAT
+    version: int = 0  # `init` raises it with each change. It is 0 in the folders of 0.6.0
     nodes: list[Node]
     hostile_budget: int
     revoked: list[str] = []  # serial numbers, in hex, of certificates that are refused
+    ledger_rekeys: int = 0  # how often some of those were for etcd
     estimator: EstimatorSettings = msgspec.field(default_factory=EstimatorSettings)
     ledger: LedgerSettings = msgspec.field(default_factory=LedgerSettings)
     archive: ArchiveSettings = msgspec.field(default_factory=ArchiveSettings)
     gateway: GatewaySettings = msgspec.field(default_factory=GatewaySettings)
+    checksums: dict[str, str] = {}  # of the keys in each machine's bundle
 
     def with_role(self, *roles: Role) -> list[Node]:
         return [node for node in self.nodes if node.role in roles]
@@ -209,6 +237,9 @@ class ClusterConfig(Settings, kw_only=True):
 
     def area_ids(self) -> list[int]:
         return sorted(node.number for node in self.with_role("area"))
+
+    def roster_checksum(self) -> int:
+        return crc32(msgspec.json.encode(self.area_ids()))
 
 
 class _Versioned(Struct):
@@ -262,13 +293,52 @@ class Credentials:
     key: Path
 
 
-@dataclass
 class NodeContext:
-    """What a process needs to act as `name`: a node, or `operator` for a command."""
+    """What a process needs to act as `name`: a node, or `operator` for a command.
 
-    root: Path
-    config: ClusterConfig
-    name: str
+    A running node's `config` and `node` are replaced when its machine gets a new bundle.
+    `cluster/changes.py` lists the settings that a role need not follow, since it is restarted.
+    """
+
+    def __init__(
+        self, root: Path, config: ClusterConfig, name: str, bundle: Path | None = None
+    ) -> None:
+        """`bundle` is the folder with the configuration and the keys, if that is not `root`."""
+        self.root, self.config, self.name, self.bundle = root, config, name, bundle or root
+        self._followers: list[Callable[[], object]] = []
+
+    def adopt(self, config: ClusterConfig) -> None:
+        self.config = config
+        vars(self).pop("node", None)
+        for follower in list(self._followers):
+            follower()
+
+    def follow(self, follower: Callable[[], object]) -> None:
+        """Calls it now, and after each change of the settings."""
+        self._followers.append(follower)
+        follower()
+
+    async def rerun(
+        self, run: Callable[[], Coroutine[None, None, None]], basis: Callable[[], object]
+    ) -> None:
+        """Runs it until cancelled, and afresh whenever new settings change what `basis` gives."""
+        outdated = asyncio.Event()
+
+        def compare() -> None:
+            if basis() != used:
+                outdated.set()
+
+        self._followers.append(compare)
+        try:
+            while True:
+                used = basis()
+                outdated.clear()
+                async with asyncio.TaskGroup() as tasks:
+                    task = tasks.create_task(run())
+                    await outdated.wait()
+                    task.cancel()
+        finally:
+            self._followers.remove(compare)
 
     @cached_property
     def node(self) -> Node:
@@ -280,7 +350,7 @@ class NodeContext:
 
     def credentials(self, trust: Literal["cluster", "ledger"] = "cluster") -> Credentials:
         """etcd admits whoever its authority signed, so it has its own, which signs no area."""
-        folder = self.root / "certificates" / trust
+        folder = self.bundle / "certificates" / trust
         return Credentials(
             folder / "authority.pem", folder / f"{self.name}.pem", folder / f"{self.name}.key"
         )

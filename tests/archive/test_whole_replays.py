@@ -132,7 +132,8 @@ def test_a_wide_table_is_built_a_few_rows_at_a_time():
     configuration = encode_configuration(SENSORS)
     store.add("sound", configuration, pmu.frames(SENSORS, 0, 10))
     for number in range(1500):
-        store.add(f"garbage-{number}", configuration, pmu.frames(SENSORS, 0, 1 / 30))
+        frame = pmu.frames(SENSORS, 0, 1 / 30, frequency_hz=np.full((3, 1), 61.0))
+        store.add(f"garbage-{number}", configuration, frame)
     sizes = [len(content) for suffix, content in as_comtrade(store) if suffix == ".dat"]
     assert sum(sizes) > 20e6 > 5e6 > max(sizes)
 

@@ -242,7 +242,8 @@ def test_a_machine_that_is_no_gateway_any_more_loses_a_gateways_secrets(init, ro
     with pytest.raises(UserError, match=r"198\.51\.100\.1"):  # it is not this machine's address
         dispatch(["node", f"--dir={installed}"])
     assert secrets.isdisjoint(path.name for each in (bundle, installed) for path in each.iterdir())
-    assert keys_in(installed) == {"certificates/cluster/area-3.key"}
+    own = "certificates/cluster/area-3.key"
+    assert keys_in(installed) == {own, f"in-force/machine/{own}", "in-force/machine.bundle"}
 
 
 @pytest.mark.parametrize(
@@ -349,7 +350,7 @@ def test_op34_machines_that_get_new_keys_together_are_to_restart_together(init, 
     init(EXAMPLE, "--rekey=store-1")
     assert "without waiting" not in capsys.readouterr().out
     init(EXAMPLE, "--rekey=store-1", "--rekey=store-2")
-    assert "Restart east, south first, without waiting" in capsys.readouterr().out
+    assert "Copy to east, south first, without waiting" in capsys.readouterr().out
 
 
 def test_ad30_a_concentrator_that_feeds_more_than_f_areas_is_named(init, capsys):

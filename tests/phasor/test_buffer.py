@@ -13,6 +13,7 @@ from swingwatch.phasor.codec.framing import FrameError
 CONFIG = configuration()
 TIMES_S = np.arange(600) / 30
 TRUTH = 60 + swing(TIMES_S)[0]
+OTHERS = configuration(first_idcode=4)
 ABSENT = [(f"PMU {number}", "absent") for number in range(3)]
 NEW_YEAR_S = 1_483_228_800  # a second was inserted before it
 
@@ -206,7 +207,7 @@ def test_a_sensor_far_noisier_than_those_of_other_streams_is_named(rate, times, 
 
 
 def test_the_sensors_of_a_stream_that_stopped_or_never_came_are_counted_as_absent():
-    stopped = run_of(CONFIG, frames(CONFIG, 0, 5), "b")
+    stopped = run_of(OTHERS, frames(CONFIG, 0, 5), "b")
     buffer = buffer_of(run_of(CONFIG, frames(CONFIG, 0, 40)), stopped)
     assert buffer.absent_sensors(dict.fromkeys("abc", ()), ORIGIN_S + 12, ORIGIN_S + 40) == 3 + 1
 
@@ -276,9 +277,9 @@ def test_a_window_waits_for_live_streams_only():
     assert buffer.newest_s is None and not buffer.complete_until(ORIGIN_S)
     assert buffer.samples(ORIGIN_S, ORIGIN_S + 20).shape == (0, 600)
     buffer.add(run_of(CONFIG, frames(CONFIG, 0, 10), "a"))
-    buffer.add(run_of(CONFIG, frames(CONFIG, 0, 10 - 1 / 30), "b"))
+    buffer.add(run_of(OTHERS, frames(CONFIG, 0, 10 - 1 / 30), "b"))
     assert not buffer.complete_until(ORIGIN_S + 10)
-    buffer.add(run_of(CONFIG, frames(CONFIG, 10 - 1 / 30, 10), "b"))
+    buffer.add(run_of(OTHERS, frames(CONFIG, 10 - 1 / 30, 10), "b"))
     assert buffer.complete_until(ORIGIN_S + 10)
     buffer.add(run_of(CONFIG, frames(CONFIG, 10, 14), "a"))
     assert buffer.complete_until(ORIGIN_S + 14)

@@ -18,8 +18,8 @@ from swingwatch.phasor.waiting import Waiting
 ORIGIN_S = 1_800_000_000
 
 
-def configuration(stations=3, rate=30, idcode=7, **station):
-    members = (Station(f"PMU {number}", number + 1, **station) for number in range(stations))
+def configuration(stations=3, rate=30, idcode=7, first_idcode=1, **station):
+    members = (Station(f"PMU {n}", first_idcode + n, **station) for n in range(stations))
     return Configuration(idcode, tuple(members), rate)
 
 

@@ -2,17 +2,14 @@
 
 import argparse
 import logging
-import os
 from collections.abc import Mapping
-from datetime import UTC, datetime
 from pathlib import Path
 
-from swingwatch.cluster.bundles import remove_stale_secrets
-from swingwatch.cluster.certificates import trusts_of
-from swingwatch.cluster.layout import MACHINE_FILE, own_machine
+from swingwatch.cluster.in_force import InForce
+from swingwatch.cluster.layout import MACHINE_FILE
 from swingwatch.cluster.preflight import check_machine, claim_folder
 from swingwatch.cluster.supervisor import Runner, Supervisor
-from swingwatch.config import ClusterConfig, Node, NodeContext, load_config
+from swingwatch.config import ClusterConfig, Node, load_config
 from swingwatch.errors import UserError
 from swingwatch.net.certificates import first_expiry, renewal_notice
 from swingwatch.simulator.setup import load_simulation
@@ -28,42 +25,30 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(options: argparse.Namespace) -> int:
-    root, config = options.dir, load_config(options.dir)
-    name = options.name or own_machine(root)
-    # A machine may be named like a node that runs elsewhere.
-    nodes = [node for node in config.nodes if node.name == options.name and _is_here(root, node)]
-    nodes = nodes or [node for node in config.nodes if node.machine == name]
-    nodes = nodes or [node for node in config.nodes if node.name == options.name]
-    if (root / MACHINE_FILE).exists():
-        remove_stale_secrets(root, config)
-    if not nodes and not options.name:
-        raise UserError(f"the machine {name} has no nodes any more: disable its service")
-    if not nodes:
-        raise UserError(f"the cluster has no node or machine named {name!r}")
-    _check_certificates(root, config, nodes)
-    claim_folder(root, f"supervisor-of-{name}")
-    os.sync()  # a bundle that was just copied here would not survive a power cut
-    with check_machine(root, config, nodes):
-        supervisor = Supervisor(root, config, nodes, _simulated_liars(root, config))
-        log.info("starting %s, with logs in %s", name, root / "logs")
-        return supervisor.run()
+    root, name = options.dir, options.name
+    in_force = InForce(root, name) if (root / MACHINE_FILE).exists() or not name else None
+    bundle = in_force and in_force.start()
+    config, machine = (bundle.config, bundle.machine) if bundle else (load_config(root), None)
+    name = name or machine
 
+    def chosen(config: ClusterConfig) -> list[Node]:
+        """A machine may be named like a node that runs elsewhere."""
+        here = [node for node in config.nodes if machine in (None, node.machine)]
+        return [n for n in here if n.name == name] or [n for n in here if n.machine == name]
 
-def _is_here(root: Path, node: Node) -> bool:
-    return not (root / MACHINE_FILE).exists() or node.machine == own_machine(root)
-
-
-def _check_certificates(root: Path, config: ClusterConfig, nodes: list[Node]) -> None:
-    certified = [(node, trust) for node in nodes for trust in trusts_of(node.role)]
-    for node, trust in certified:
-        if not NodeContext(root, config, node.name).credentials(trust).key.exists():
+    if not (nodes := chosen(config)):
+        if name == machine:
+            raise UserError(f"the machine {name} has no nodes any more: disable its service")
+        for node in (node for node in config.nodes if name in (node.name, node.machine)):
             raise UserError(f"{root} has no key for {node.name}: use the bundle of {node.machine}")
-    if not certified:
-        return
-    if notice := renewal_notice(expiry := first_expiry(root)):
-        if expiry < datetime.now(UTC):
-            raise UserError(f"a certificate in {root} {notice}")
+        raise UserError(f"the cluster has no node or machine named {name!r}")
+    if notice := renewal_notice(first_expiry(folder := in_force.folder if in_force else root)):
         log.warning("a certificate %s", notice)
+    claim_folder(root, f"supervisor-of-{name}")
+    with check_machine(root, config, nodes):
+        supervisor = Supervisor(root, config, chosen, _simulated_liars(root, config), folder)
+        log.info("starting %s with version %d, and logs in %s", name, config.version, root / "logs")
+        return supervisor.run(renew=in_force.renew if in_force else None)
 
 
 def _simulated_liars(root: Path, config: ClusterConfig) -> Mapping[str, Runner]:

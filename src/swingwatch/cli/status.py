@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import logging
+from collections import Counter
 from pathlib import Path
 
 import msgspec
@@ -10,7 +11,9 @@ import msgspec
 from swingwatch.archive.client import Archive
 from swingwatch.archive.messages import StoreStatus
 from swingwatch.cli.arguments import between
+from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.cores import shortage
+from swingwatch.cluster.in_force import InForce
 from swingwatch.cluster.layout import own_machine
 from swingwatch.cluster.preflight import operator_of
 from swingwatch.cluster.readiness import (
@@ -31,6 +34,7 @@ log = logging.getLogger(__name__)
 
 _LEADS = {True: "yes", False: "", None: "?"}
 MOST_STREAMS = 20
+MANY = "area", "standby"
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -45,22 +49,21 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="first wait this long until the cluster can afford to lose a machine, or fail",
     )
     # Without it, no wait can pass in the middle of a move. It has no gain to measure, and is off as
-    # it excuses a store that is behind. Use it while a store or a coordinator moves:
-    # journal/bugs/op21-loop-cannot-replace-a-dead-machine.md.
+    # it excuses a store that is behind. Use it while you install bundles: journal/live-settings.md.
     parser.add_argument(
         "--not-yet",
         nargs="*",
-        default=[],
         metavar="MACHINE",
-        help="with --wait: these still have their bundles from before a node moved",
+        help="with --wait: all machines but these must have the new bundle in force",
     )
 
 
 def run(options: argparse.Namespace) -> None:
-    context = operator_of(options.dir)
-    if notice := renewal_notice(first_expiry(options.dir)):
+    kept = (in_force := InForce(options.dir)).kept()
+    context = NodeContext(options.dir, kept.config, OPERATOR) if kept else operator_of(options.dir)
+    if notice := renewal_notice(first_expiry(in_force.folder if kept else options.dir)):
         log.warning("a certificate %s", notice)
-    if unknown := set(options.not_yet) - {node.machine for node in context.config.nodes}:
+    if unknown := set(options.not_yet or ()) - {node.machine for node in context.config.nodes}:
         raise UserError(f"the cluster has no machine named {min(unknown)!r}")
     if options.wait is not None:
         require_operator(context)
@@ -139,22 +142,36 @@ def _streams(areas: list[AreaStatus]) -> list[str]:
 
 def _own_nodes(context: NodeContext, nodes: list[NodeStatus]) -> str:
     """A machine's bundle has no key with which to ask the other machines."""
-    machine = own_machine(context.root)
+    in_force, refusal = InForce(context.root), ""
+    machine = kept.machine if (kept := in_force.kept()) else own_machine(context.root)
     own = [node for node in nodes if node.machine == machine]
+    for node in own:
+        node.settings_version = kept.config.version if kept and node.pid else None
+    try:
+        in_force.offered()
+    except UserError as error:
+        refusal = f"\nThe bundle that was last copied here is refused: {error}"
     running = sum(node.pid is not None for node in own)
     return (
         f"{_table(own)}\n{running} of the {len(own)} nodes of {machine} are running. "
-        "For the whole cluster, use the operator's bundle."
+        f"For the whole cluster, use the operator's bundle.{refusal}"
     )
 
 
 def _table(nodes: list[NodeStatus]) -> str:
-    rows: list[tuple[str, ...]] = [("NODE", "MACHINE", "PID", "LEADS", "URL")]
+    """A machine's areas share a row for each version of the settings."""
+
+    def version(node: NodeStatus) -> str:
+        return "-" if node.settings_version is None else str(node.settings_version)
+
+    rows: list[tuple[str, ...]] = [("NODE", "MACHINE", "PID", "VERSION", "LEADS", "URL")]
     rows += [
-        (node.name, node.machine, str(node.pid or "-"), _LEADS[node.leader], node.url or "")
-        for node in nodes
-        if node.role not in ("area", "standby")
+        (n.name, n.machine, str(n.pid or "-"), version(n), _LEADS[n.leader], n.url or "")
+        for n in nodes
+        if n.role not in MANY
     ]
+    alike = Counter((n.role, n.machine, version(n)) for n in nodes if n.role in MANY)
+    rows += [(f"{n} {r}{'s' * (n > 1)}", at, "", own, "", "") for (r, at, own), n in alike.items()]
     if all(node.pid is None for node in nodes):  # they run elsewhere, or not at all
         rows = [(*row[:2], *row[3:]) for row in rows]
     return _aligned(rows)

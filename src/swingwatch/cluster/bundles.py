@@ -1,9 +1,12 @@
 """One folder a machine, with the configuration and only the keys that it needs."""
 
+import hashlib
 import re
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import get_args
+
+import msgspec
 
 from swingwatch.cluster.certificates import OPERATOR, certify_all, revoke, trusts_of
 from swingwatch.cluster.description import API_CERTIFICATE, API_KEY
@@ -41,6 +44,7 @@ def deploy(
     if config.gateway.tls_certificate and not (_has_token(root) or (root / TOKEN_FILE).exists()):
         token = add_token(root, OPERATOR, "operator")
         write_durably(root / TOKEN_FILE, f"{token}\n".encode(), mode=OWNER_ONLY)
+    _number(root, config, before, revoked)
     save_config(root, config)
     machines = {node.machine for node in config.nodes} | {OPERATOR}
     secrets = [*_named_files(config), *(_named_files(before) if before else ())]
@@ -51,6 +55,36 @@ def deploy(
             # With its old configuration, the machine would start its former nodes again.
             _write_bundle(root, left.name, {Path(CONFIG_FILE): root / CONFIG_FILE}, secrets)
     return revoked
+
+
+def _number(
+    root: Path, config: ClusterConfig, before: ClusterConfig | None, revoked: list[str]
+) -> None:
+    """Gives the configuration its checksums, and the next version unless nothing has changed."""
+    keys: dict[str, dict[str, bytes]] = {node.machine: {} for node in config.nodes}
+    for machine, own in keys.items():
+        sources = _contents(root, config, machine)
+        own |= {place: sources[Path(place)].read_bytes() for place in key_files(config, machine)}
+    last, rekeys = (before.version, before.ledger_rekeys) if before else (0, 0)
+    config.ledger_rekeys = rekeys + any("ledger" in trusts_of(n.split("-")[0]) for n in revoked)
+    for config.version in (last, last + 1):
+        config.checksums = {name: checksum(config.version, own) for name, own in keys.items()}
+        if config == before:
+            break
+
+
+def checksum(version: int, keys: Mapping[str, bytes]) -> str:
+    return hashlib.sha256(msgspec.msgpack.encode([version, sorted(keys.items())])).hexdigest()
+
+
+def key_files(config: ClusterConfig, machine: str) -> set[str]:
+    """The places of the keys and certificates in that machine's bundle."""
+    roles: dict[str, str] = {n.name: n.role for n in config.nodes if n.machine == machine}
+    places = _named_files(config) if "gateway" in roles.values() else []
+    for name, role in [(OPERATOR, OPERATOR)] if machine == OPERATOR else roles.items():
+        for files in map(NodeContext(Path(), config, name).credentials, trusts_of(role)):
+            places += [files.authority, files.certificate, files.key]
+    return set(map(str, places))
 
 
 def _revoke_operators_token(root: Path) -> None:
@@ -100,20 +134,14 @@ def gateway_files(root: Path, config: ClusterConfig) -> list[Path]:
 
 def _contents(root: Path, config: ClusterConfig, machine: str) -> dict[Path, Path]:
     """Each file's place in the bundle, and its source."""
-    holders: dict[str, str] = {n.name: n.role for n in config.nodes if n.machine == machine}
-    holders = holders or {OPERATOR: OPERATOR}
     sources, renamed = [root / CONFIG_FILE, *(root / SIMULATION_FOLDER).glob("[!.]*")], {}
-    for name, role in holders.items():
-        context = NodeContext(root, config, name)
-        for files in map(context.credentials, trusts_of(role)):
-            sources += [files.authority, files.certificate, files.key]
-        if role == "gateway":
-            sources += [*root.glob(TOKENS_FILE), *(root / p for p in gateway_files(root, config))]
-        if role == "gateway" and config.gateway.tls_certificate == API_CERTIFICATE:
-            own = context.credentials()
+    sources += [root / place for place in key_files(config, machine)]
+    sources += root.glob(TOKEN_FILE) if machine == OPERATOR else []
+    for gateway in (node for node in config.with_role("gateway") if node.machine == machine):
+        sources += root.glob(TOKENS_FILE)
+        if config.gateway.tls_certificate == API_CERTIFICATE:
+            own = NodeContext(root, config, gateway.name).credentials()
             renamed = {Path(API_CERTIFICATE): own.certificate, Path(API_KEY): own.key}
-        if role == OPERATOR:
-            sources += root.glob(TOKEN_FILE)
     return {source.relative_to(root): source for source in sources} | renamed
 
 

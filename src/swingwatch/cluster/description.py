@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from itertools import count
 from typing import Annotated, Literal
 
@@ -128,7 +128,8 @@ class Description(_Common, kw_only=True):
 
 def configure(description: Description, before: ClusterConfig | None) -> ClusterConfig:
     """A node that stays on its machine keeps the name that it had `before`."""
-    _check(description)
+    placed = [replace(area, streams=list(_by_address(area.streams))) for area in description.areas]
+    _check(description := replace(description, areas=placed))
     ports = Ports(description.first_port, description.api_port)
     nodes = []
     roles: list[Role] = ["coordinator", "ledger", "store", "gateway", "sensors"]
@@ -160,6 +161,15 @@ def configure(description: Description, before: ClusterConfig | None) -> Cluster
         archive=replace(description.archive, retiring=retiring),
         gateway=gateway,
     )
+
+
+def _by_address(streams: list[Stream]) -> Iterator[Stream]:
+    for stream in streams:
+        yield (first := replace(stream, also=[]))
+        for address in stream.also:
+            if (other := replace(first, **msgspec.to_builtins(address))).name == first.name:
+                raise UserError(f"{first.name} has its own address in `also`")
+            yield replace(other, copy_of=first.name)
 
 
 def _check(description: Description) -> None:

@@ -6,18 +6,15 @@ from pathlib import Path
 
 import msgspec
 
-from swingwatch import linux
 from swingwatch.cluster import logs
-from swingwatch.cluster.supervisor import Orders, Supervisor
+from swingwatch.cluster.supervisor import Orders, serve_forks
 
 
 def main() -> None:
     logs.configure()
     with os.fdopen(int(sys.argv[1]), "rb") as file:
         orders = msgspec.msgpack.decode(file.read(), type=Orders)
-    linux.name_process(orders.name)
-    areas = [node for node in orders.config.nodes if node.name in orders.areas]
-    Supervisor(Path(sys.argv[2]), orders.config, areas, delegates=False).run()
+    serve_forks(Path(sys.argv[2]), orders)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,8 @@
-"""Forks nodes from one preloaded process, restarts those that die, and outlives none."""
+"""Forks nodes from one preloaded process, restarts those that die, and outlives none.
+
+When the configuration changes, it starts, stops and restarts the nodes that need it, and tells the
+others to read the new one.
+"""
 
 import asyncio
 import logging
@@ -14,6 +18,7 @@ from contextlib import suppress
 from functools import partial
 from importlib import import_module
 from pathlib import Path
+from signal import SIGCONT, SIGKILL, SIGTERM
 from typing import TYPE_CHECKING, NoReturn
 
 import msgspec
@@ -22,10 +27,14 @@ import uvloop
 from swingwatch import linux
 from swingwatch.archive.store.legacy import Legacy as StoreLegacy
 from swingwatch.cluster import logs
+from swingwatch.cluster.changes import must_restart
 from swingwatch.cluster.presence import claim
 from swingwatch.cluster.sharing import prepare_to_fork
-from swingwatch.config import ClusterConfig, Node, NodeContext
+from swingwatch.config import CONFIG_FILE, ClusterConfig, Node, NodeContext, load_config
 from swingwatch.errors import UserError
+from swingwatch.files import Watch
+from swingwatch.net.links import close_unwelcome_links
+from swingwatch.net.tls import reload_certificates
 
 if TYPE_CHECKING:
     from swingwatch.ledger.legacy import Legacy
@@ -33,11 +42,14 @@ if TYPE_CHECKING:
 log = logging.getLogger(__name__)
 
 Runner = Callable[[NodeContext], Awaitable[None]]
+Choice = Callable[[ClusterConfig], Sequence[Node]]
 RESTART_S = 2.0
 TRIM_LOGS_S = 5.0
 STOP_GRACE_S = 4.0
 STOP_SIGNALS = {signal.SIGINT, signal.SIGTERM}
 SIGNALS = STOP_SIGNALS | {signal.SIGCHLD}
+NEW_SETTINGS = signal.SIGUSR1  # blocked until a node can handle it
+LOOK_EVERY_S = 0.5  # for new settings
 STOPPED_LAST = {"ledger", "store", "gateway"}  # the others may have something to hand to these
 AREAS_PER_FORK_SERVER = 250  # a fork takes up to 10 ms, so several processes share them out
 FEWEST_FOR_A_FORK_SERVER = 32  # with fewer areas, it takes more memory than it saves
@@ -53,6 +65,11 @@ class Orders(msgspec.Struct):
     name: str
     config: ClusterConfig
     areas: set[str]
+    bundle: str
+
+
+def named(names: Container[str]) -> Choice:
+    return lambda config: [node for node in config.nodes if node.name in names]
 
 
 def role_runner(role: str) -> Runner:
@@ -73,32 +90,48 @@ class Supervisor:
         self,
         root: Path,
         config: ClusterConfig,
-        nodes: Sequence[Node],
+        nodes: Sequence[Node] | Choice,
         runners: Mapping[str, Runner] | None = None,
+        bundle: Path | None = None,
         delegates: bool = True,
     ) -> None:
         """`runners` replaces the `run` of the nodes that it names."""
-        self._root, self._config = root.resolve(), config
-        self._replaced = runners or {}
-        self._fork_servers = _share_out(nodes, self._replaced) if delegates else {}
-        delegated = {node.name for share in self._fork_servers.values() for node in share}
-        own = [node for node in nodes if node.name not in delegated]
-        own.sort(key=lambda node: node.is_area_or_standby)
-        self._runners = {n.name: self._replaced.get(n.name) or role_runner(n.role) for n in own}
-        keepers = [n.name for n in own if n.role == "ledger" and n.name not in self._replaced]
-        self._legacies = {
-            name: _legacy_of(NodeContext(self._root, config, name)) for name in keepers
-        }
-        stores = [n.name for n in own if n.role == "store" and n.name not in self._replaced]
-        for name, legacy in [*self._legacies.items(), *((name, StoreLegacy()) for name in stores)]:
-            keep: Callable[..., Awaitable[None]] = self._runners[name]
-            self._runners[name] = partial(keep, legacy=legacy)
-        self._roles = {node.name: node.role for node in own}
-        self._start_at_s = dict.fromkeys([*self._fork_servers, *self._roles], 0.0)
+        self._root, self._config, self._bundle = root.resolve(), config, (bundle or root).resolve()
+        self._choose = nodes if callable(nodes) else named({node.name for node in nodes})
+        self._replaced, self._saved = runners or {}, Watch(self._bundle / CONFIG_FILE)
+        if delegates:  # a fork server's orders may be outdated already, so it looks at once
+            self._saved.has_changed()
+        self._fork_servers = _share_out(self._choose(config), self._replaced) if delegates else {}
+        self._start_at_s = dict.fromkeys(self._fork_servers, 0.0)
+        self._kill_at_s: dict[str, float] = {}  # those that were asked to stop for a change
+        self._runners: dict[str, Runner] = {}
+        self._legacies: dict[str, Legacy] = {}
+        self._roles: dict[str, str] = {}
+        for node in self._own_nodes():
+            self._take_on(node)
         self._running: dict[int, str] = {}
         self._companion_status: int | None = None
         self._restarts_companion = False
         self._untold: deque[str] = deque(maxlen=MOST_UNTOLD)
+
+    def _own_nodes(self) -> list[Node]:
+        """The services come first."""
+        delegated = {name for share in self._fork_servers.values() for name in share}
+        own = (node for node in self._choose(self._config) if node.name not in delegated)
+        return sorted(own, key=lambda node: node.is_area_or_standby)
+
+    def _context(self, name: str) -> NodeContext:
+        return NodeContext(self._root, self._config, name, self._bundle)
+
+    def _take_on(self, node: Node) -> None:
+        name = node.name
+        run: Callable[..., Awaitable[None]] = self._replaced.get(name) or role_runner(node.role)
+        if node.role == "ledger" and name not in self._replaced:
+            self._legacies[name] = _legacy_of(self._context(name))
+            run = partial(run, legacy=self._legacies[name])
+        elif node.role == "store" and name not in self._replaced:
+            run = partial(run, legacy=StoreLegacy())
+        self._runners[name], self._roles[name], self._start_at_s[name] = run, node.role, 0.0
 
     def run(
         self,
@@ -106,24 +139,26 @@ class Supervisor:
         companion: Runner | None = None,
         *,
         only_shows: bool = False,
+        renew: Callable[[], None] | None = None,
     ) -> int:
         """Returns an exit status after SIGINT, SIGTERM, the duration or the companion's end.
 
         The companion is a process that acts as the operator, and keeps our standard output.
         One that `only_shows` is restarted as a node is, unless its reader has left.
+        `renew` is called before each look at the configuration, and may replace it.
         """
         self._restarts_companion = only_shows
-        signal.pthread_sigmask(signal.SIG_BLOCK, SIGNALS)
+        signal.pthread_sigmask(signal.SIG_BLOCK, {*SIGNALS, NEW_SETTINGS})
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         linux.adopt_orphans()
         os.umask(0o077)  # grid measurements are sensitive
         area = next((name for name, role in self._roles.items() if role == "area"), None)
-        prepare_to_fork(NodeContext(self._root, self._config, area) if area else None)
+        prepare_to_fork(self._context(area) if area else None)
         try:
             if companion:
                 self._runners[COMPANION] = companion
                 self._fork(COMPANION)
-            self._supervise(time.monotonic() + duration_s)
+            self._supervise(time.monotonic() + duration_s, renew)
             return self._companion_status or 0
         finally:
             self._stop(n for n in self._running.values() if self._roles.get(n) not in STOPPED_LAST)
@@ -132,19 +167,56 @@ class Supervisor:
                 while True:
                     os.wait()  # an etcd whose keeper was killed
 
-    def _supervise(self, until_s: float) -> None:
-        trim_at_s = 0.0
+    def _supervise(self, until_s: float, renew: Callable[[], None] | None) -> None:
+        trim_at_s = look_at_s = 0.0
         while self._companion_status is None and (now_s := time.monotonic()) < until_s:
+            if now_s >= look_at_s:
+                look_at_s = now_s + LOOK_EVERY_S
+                if renew:
+                    renew()
+                if self._saved.has_changed():
+                    self._follow_settings()
+                self._signal({n for n, at_s in self._kill_at_s.items() if at_s < now_s}, SIGKILL)
             self._start_due(now_s)
             self._tell()
             if now_s >= trim_at_s:
                 trim_at_s = now_s + TRIM_LOGS_S
                 for name in self._roles:
                     logs.trim(logs.log_path(self._root, name))
-            if _wait_for_signal(min(until_s, trim_at_s, *self._start_at_s.values())):
+            if _wait_for_signal(min(until_s, look_at_s, *self._start_at_s.values())):
                 return
             for name, status in self._reap():
                 self._note_death(name, status)
+
+    def _follow_settings(self) -> None:
+        try:
+            before, self._config = self._config, load_config(self._bundle)
+        except (UserError, OSError) as error:
+            return self._untold.append(f"the settings stay as they are: {error}")
+        if self._config == before:
+            return None
+        own = {node.name: node for node in self._own_nodes()}
+        added, removed = own.keys() - self._roles.keys(), self._roles.keys() - own.keys()
+        restarted = must_restart(before, self._config) & own.keys() - added
+        for name in removed:
+            del self._roles[name]
+            self._start_at_s.pop(name, None)
+        for name in added:
+            self._take_on(own[name])
+        stopped = (removed | restarted).intersection(self._running.values())
+        self._kill_at_s |= dict.fromkeys(stopped, time.monotonic() + STOP_GRACE_S)
+        self._signal(stopped, SIGTERM, SIGCONT)
+        self._signal(own.keys() - self._kill_at_s.keys(), NEW_SETTINGS)
+        steps = {"starting": added, "stopping": removed, "restarting": restarted}
+        told = [f"{step} {', '.join(sorted(names))}" for step, names in steps.items() if names]
+        return self._untold.append(
+            "; ".join([f"version {self._config.version} is in force", *told])
+        )
+
+    def _signal(self, names: Container[str], *signals: int) -> None:
+        for pid, name in self._running.items():
+            for number in signals if name in names else ():
+                os.kill(pid, number)
 
     def _start_due(self, now_s: float) -> None:
         for name in [name for name, at_s in self._start_at_s.items() if at_s <= now_s][
@@ -163,6 +235,10 @@ class Supervisor:
             return
         if name in self._legacies:
             self._legacies[name].note_death()
+        if self._kill_at_s.pop(name, None):
+            if name in self._roles:
+                self._start_at_s[name] = 0.0
+            return
         path = logs.log_path(self._root, name)
         cause = signal.strsignal(-status) if status < 0 else "it was told to stop"
         if status > 0:
@@ -193,15 +269,11 @@ class Supervisor:
     def _stop(self, names: Iterable[str]) -> None:
         """Asks first. A second Ctrl-C ends the wait."""
         wanted = set(names)
-        pids = {pid for pid, name in self._running.items() if name in wanted}
-        for pid in pids:
-            os.kill(pid, signal.SIGTERM)
-            os.kill(pid, signal.SIGCONT)
+        self._signal(wanted, SIGTERM, SIGCONT)
         until_s = time.monotonic() + STOP_GRACE_S
-        while pids & self._running.keys():
+        while not wanted.isdisjoint(self._running.values()):
             if time.monotonic() >= until_s or _wait_for_signal(until_s):
-                for pid in pids & self._running.keys():
-                    os.kill(pid, signal.SIGKILL)
+                self._signal(wanted, SIGKILL)
                 until_s = time.monotonic() + STOP_GRACE_S
             self._reap()
 
@@ -213,31 +285,37 @@ class Supervisor:
         elif name in self._fork_servers:
             self._be_fork_server(parent_pid, name)
         else:
-            _be_child(parent_pid, NodeContext(self._root, self._config, name), self._runners[name])
+            _be_child(parent_pid, self._context(name), self._runners[name])
 
     def _be_fork_server(self, parent_pid: int, name: str) -> NoReturn:
         try:
             linux.die_with(parent_pid)
             os.setpgid(0, 0)  # Ctrl-C is for the supervisor, which passes it on
-            areas = self._fork_servers[name]
-            if areas[0].name not in self._replaced:
-                _start_afresh(self._root, Orders(name, self._config, {a.name for a in areas}))
-            linux.name_process(name)
-            Supervisor(self._root, self._config, areas, self._replaced, delegates=False).run()
+            orders = Orders(name, self._config, self._fork_servers[name], str(self._bundle))
+            if orders.areas.isdisjoint(self._replaced):
+                _start_afresh(self._root, orders)
+            serve_forks(self._root, orders, self._replaced)
         except Exception:
             log.exception("%s failed", name)
         finally:
             os._exit(0)
 
 
-def _share_out(nodes: Sequence[Node], replaced: Container[str]) -> dict[str, list[Node]]:
+def serve_forks(root: Path, orders: Orders, runners: Mapping[str, Runner] | None = None) -> None:
+    linux.name_process(orders.name)
+    areas, bundle = named(orders.areas), Path(orders.bundle)
+    Supervisor(root, orders.config, areas, runners, bundle, delegates=False).run()
+
+
+def _share_out(nodes: Sequence[Node], replaced: Container[str]) -> dict[str, set[str]]:
     """Each fork server's areas. Those whose `run` is replaced need what this process has loaded."""
-    shares: list[list[Node]] = []
+    shares: list[set[str]] = []
+    names = [node.name for node in nodes if node.is_area_or_standby]
     for is_replaced in (False, True):
-        areas = [n for n in nodes if n.is_area_or_standby and (n.name in replaced) == is_replaced]
+        areas = [name for name in names if (name in replaced) == is_replaced]
         if len(areas) >= FEWEST_FOR_A_FORK_SERVER:
             count = math.ceil(len(areas) / AREAS_PER_FORK_SERVER)
-            shares += [areas[first::count] for first in range(count)]
+            shares += [set(areas[first::count]) for first in range(count)]
     return {f"areas-{number}": share for number, share in enumerate(shares, 1)}
 
 
@@ -292,5 +370,17 @@ def _become_node(context: NodeContext) -> None:
 async def run_until_told(context: NodeContext, runner: Runner) -> None:
     work = asyncio.ensure_future(runner(context))
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, work.cancel)
+    asyncio.get_running_loop().add_signal_handler(NEW_SETTINGS, _adopt, context, work)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, {NEW_SETTINGS})
     with suppress(asyncio.CancelledError):
         await work
+
+
+def _adopt(context: NodeContext, work: asyncio.Future[None]) -> None:
+    try:
+        reload_certificates()
+        context.adopt(load_config(context.bundle))
+        close_unwelcome_links()
+    except Exception:
+        log.exception("restarting, since the new settings could not be taken up")
+        work.cancel()

@@ -2,18 +2,25 @@
 
 import asyncio
 import re
+import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Sequence
 from contextlib import suppress
 
 import msgspec
 import psutil
 from msgspec import Struct
 
+from swingwatch.archive.messages import GetStatus, StoreStatus, encode, reply_decoder
 from swingwatch.arrays import STEP_S
 from swingwatch.cluster.presence import holder
 from swingwatch.config import ClusterConfig, Node, NodeContext, Role
+from swingwatch.gateway.health import MISSED_AFTER_S
+from swingwatch.ledger.chain import Unavailable
+from swingwatch.ledger.etcd import Etcd
 from swingwatch.ledger.members import leading_member
+from swingwatch.ledger.presence import read_heartbeats
+from swingwatch.ledger.reports import ask_keeper
 from swingwatch.net.addresses import https_url, is_loopback
 from swingwatch.net.links import Limits, conversation
 from swingwatch.phasor.names import printable
@@ -36,12 +43,14 @@ class NodeStatus(Struct):
     leader: bool | None  # None in a machine's bundle, which has no operator's key to ask with
     data_dir: str
     url: str | None
+    settings_version: int | None  # None if it does not say
 
 
 async def survey(context: NodeContext) -> list[NodeStatus]:
-    leaders = None
+    leaders, versions = None, dict[str, int]()
     if context.credentials().key.exists():
-        leaders = await asyncio.gather(leading_coordinator(context), leading_member(context))
+        asked = asyncio.gather(leading_coordinator(context), leading_member(context))
+        leaders, versions = await asyncio.gather(asked, settings_versions(context))
     root, config = context.root.resolve(), context.config
     return [
         NodeStatus(
@@ -52,9 +61,48 @@ async def survey(context: NodeContext) -> list[NodeStatus]:
             leader=None if leaders is None else node.name in leaders,
             data_dir=str(NodeContext(root, config, node.name).data_dir),
             url=url_of(config, node),
+            settings_version=versions.get(node.name),
         )
         for node in config.nodes
     ]
+
+
+async def settings_versions(context: NodeContext) -> dict[str, int]:
+    """Of the nodes that say within ANSWER_S. A splitter's is that of its machine's areas."""
+    found: dict[str, int] = {}
+
+    async def ask_coordinator(node: Node) -> None:
+        if status := await _ask(context, node):
+            found.update({n: v for n, v in status.settings_versions.items() if v is not None})
+
+    async def ask_member(node: Node) -> None:
+        if report := await ask_keeper(context, node):
+            found[node.name] = report.settings_version
+
+    async def ask_store(node: Node) -> None:
+        async with conversation(context, node, _STATUS_LIMITS) as (link, inbox):
+            link.send(encode(GetStatus(id=1)))
+            while not isinstance(reply := reply_decoder.decode(await inbox.get()), StoreStatus):
+                pass
+            found[node.name] = reply.settings_version
+
+    async def ask_gateways() -> None:
+        async with Etcd(context) as etcd:
+            for name, beat in (await read_heartbeats(etcd)).items():
+                if time.time() - beat.at < MISSED_AFTER_S:
+                    found[name] = beat.settings_version
+
+    ways = {"coordinator": ask_coordinator, "ledger": ask_member, "store": ask_store}
+    asks = [ask_gateways(), *(ways[n.role](n) for n in context.config.nodes if n.role in ways)]
+
+    async def briefly(ask: Awaitable[None]) -> None:
+        with suppress(OSError, Unavailable):
+            await asyncio.wait_for(ask, ANSWER_S)
+
+    await asyncio.gather(*map(briefly, asks))
+    by_machine = {n.machine: found[n.name] for n in context.config.nodes if n.name in found}
+    splitters = (n for n in context.config.with_role("splitter") if n.machine in by_machine)
+    return found | {node.name: by_machine[node.machine] for node in splitters}
 
 
 def gateway_urls(config: ClusterConfig) -> list[str]:

@@ -92,6 +92,7 @@ class ClusterHealth:
         others = [n.name for n in self._context.config.with_role("gateway") if n.name != name]
         try:
             own = Heartbeat(now_s, self._started_at, is_serving)
+            own.settings_version = self._context.config.version
             beats = await exchange_heartbeats(self._feed.ledger.etcd, name, own, TIMEOUT_S)
         except Unavailable:
             self.gateways, self._exchanging_since_s = {}, None

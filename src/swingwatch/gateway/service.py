@@ -8,7 +8,7 @@ from functools import partial
 
 from swingwatch.alarms.alarm import AlarmEvent
 from swingwatch.archive.client import Archive
-from swingwatch.config import C37Output, NodeContext
+from swingwatch.config import NodeContext
 from swingwatch.events import Event
 from swingwatch.gateway.alarms.service import AlarmService
 from swingwatch.gateway.c37.frames import Snapshot
@@ -40,9 +40,6 @@ RESTART_AFTER_S = 5.0
 class Gateway:
     def __init__(self, context: NodeContext, ledger: Ledger, archive: Archive) -> None:
         self.context, self.archive = context, archive
-        self.settings = context.config.gateway
-        self.areas = {node.number: node for node in context.config.with_role("area")}
-        self.names = {area: node.label for area, node in self.areas.items()}
         self.clock = ClusterClock()
         self.coordinators = Coordinators(context, self.clock)
         self.database = Database(context.data_dir / "history.sqlite")
@@ -51,15 +48,21 @@ class Gateway:
         self.alarms = AlarmService(context, self.feed, self.coordinators)
         self.events = EventIndex(self.feed, self.database)
         self.digest = Digest(self.feed, self.database)
-        read = partial(read_baselines, self.digest, self.clock, self.settings.modes)
-        # However many consoles ask, each span is worked out once at a time.
-        self.baselines = {days: SharedRead(partial(read, days)) for days in STEP_S_BY_DAYS}
         self.waveforms = WaveformReader(archive)
         self.reporter = Reporter(context, self.feed, self.waveforms)
         self._alarm_copy = AlarmCopy(self.database)
-        self.expiry = first_expiry(context.root)
         self._failures: dict[str, str] = {}
         self.is_hidden = False  # it has TLS for the network, but listens only on loopback
+        context.follow(self._take_settings)
+
+    def _take_settings(self) -> None:
+        self.settings = self.context.config.gateway
+        self.areas = {node.number: node for node in self.context.config.with_role("area")}
+        self.names = {area: node.label for area, node in self.areas.items()}
+        self.expiry = first_expiry(self.context.bundle)
+        read = partial(read_baselines, self.digest, self.clock, self.settings.modes)
+        # However many consoles ask, each span is worked out once at a time.
+        self.baselines = {days: SharedRead(partial(read, days)) for days in STEP_S_BY_DAYS}
 
     async def run(self) -> None:
         with closing(self.database):
@@ -71,9 +74,8 @@ class Gateway:
                 tasks.create_task(self._keep_running("alarms", self._run_alarms))
                 tasks.create_task(self._keep_running("events", self._run_events))
                 tasks.create_task(self._keep_running("baselines", self.digest.run))
-                if output := self.settings.c37:
-                    run = partial(self._run_c37, output)
-                    tasks.create_task(self._keep_running("C37.118 frames", run))
+                run = partial(self.context.rerun, self._run_c37, self._c37_settings)
+                tasks.create_task(self._keep_running("C37.118 frames", run))
 
     async def _keep_running(self, part: str, run: Callable[[], Awaitable[None]]) -> None:
         """A fault in one part must not stop the records, or another part."""
@@ -91,27 +93,35 @@ class Gateway:
             await asyncio.sleep(RESTART_AFTER_S)
             del self._failures[part]
 
-    async def _run_c37(self, output: C37Output) -> None:
+    def _c37_settings(self) -> object:
+        return self.settings.c37, [(m.name, m.from_hz, m.to_hz) for m in self.settings.modes]
+
+    async def _run_c37(self) -> None:
         def snapshot() -> Snapshot:
             records = self.current("window"), self.current("ambient")
             return Snapshot(*records, self.alarms.listed(), self.feed.doubt() is not None)
 
-        server = ResultServer(output, self.settings.modes, self.clock.now_s, snapshot)
-        await server.run(self.context.node.host)
+        if output := self.settings.c37:
+            server = ResultServer(output, self.settings.modes, self.clock.now_s, snapshot)
+            await server.run(self.context.node.host)
 
     async def _run_alarms(self) -> None:
-        try:
-            await self.alarms.run()
-        except Exception:
-            self.alarms = AlarmService(self.context, self.feed, self.coordinators)
-            raise
+        async def run() -> None:
+            try:
+                await self.alarms.run()
+            finally:
+                self.alarms = AlarmService(self.context, self.feed, self.coordinators)
+
+        await self.context.rerun(run, lambda: self.context.config)
 
     async def _run_events(self) -> None:
-        config = self.context.config
+        async def retain() -> None:
+            await keep_retaining(self.events, self.archive, self.clock, self.context.config)
+
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.events.run())
             tasks.create_task(self._alarm_copy.keep_copying(lambda: self.alarms.log))
-            tasks.create_task(keep_retaining(self.events, self.archive, self.clock, config))
+            tasks.create_task(self.context.rerun(retain, lambda: self.settings))
 
     async def alarms_of(self, event: Event) -> list[AlarmEvent]:
         if not self.knows_alarms():

@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from math import inf
 from typing import Any, Protocol, cast
 
-from swingwatch.config import Node, NodeContext
+from swingwatch.config import ClusterConfig, Node, NodeContext
 from swingwatch.net.tls import Session, tls_context
 
 log = logging.getLogger(__name__)
@@ -33,6 +33,7 @@ DEAD_PEER_MS = 3000
 OFFENDER_PAUSE_S = 5.0
 _SIOCOUTQNSD = 0x894B  # from Linux's sockios.h
 _MIN_RTT_US = struct.Struct("148xI")  # tcpi_min_rtt in Linux's tcp_info
+_admitted: dict["Link", "Gate"] = {}  # this process's open links
 
 
 @dataclass(frozen=True)
@@ -63,30 +64,30 @@ class Receiver:
     def link_down(self, link: "Link") -> None: ...
 
 
-def _role_of(node: Node) -> str:
-    """On a link, a standby may do what an area may."""
-    return "area" if node.is_area_or_standby else node.role
-
-
 class Gate:
     """Decides which certified peers may hold a link, and within what limits."""
 
     def __init__(
         self, context: NodeContext, limits_by_role: Mapping[str, Limits], only: Collection[str] = ()
     ) -> None:
-        nodes = [node for node in context.config.nodes if not only or node.name in only]
-        roles: dict[str, str] = {node.name: _role_of(node) for node in nodes}
-        self._roles = roles | {"operator": "operator"}
-        self._limits_by_role = limits_by_role
-        self._revoked = {int(serial, 16) for serial in context.config.revoked}
+        self._context, self._limits_by_role, self._only = context, limits_by_role, only
+        self._config: ClusterConfig | None = None
         self._barred_until_s: dict[str, float] = {}
         self.links: dict[str, Link] = {}
 
-    def admit(self, link: "Link", serial: int) -> Limits | None:
-        link.role = self._roles.get(link.peer, "")
-        barred = time.monotonic() < self._barred_until_s.get(link.peer, 0)
+    def role_of(self, link: "Link") -> str:
+        """Empty if the present settings do not know that peer, or have revoked its key."""
+        if (config := self._context.config) is not self._config:
+            nodes = [node for node in config.nodes if not self._only or node.name in self._only]
+            roles: dict[str, str] = {node.name: node.acts_as for node in nodes}
+            self._config, self._roles = config, roles | {"operator": "operator"}
+            self._revoked = {int(serial, 16) for serial in config.revoked}
+        return "" if link.serial in self._revoked else self._roles.get(link.peer, "")
+
+    def admit(self, link: "Link") -> Limits | None:
+        link.role = self.role_of(link)
         limits = self._limits_by_role.get(link.role)
-        if limits is None or barred or serial in self._revoked:
+        if limits is None or time.monotonic() < self._barred_until_s.get(link.peer, 0):
             return None
         if link.role == "area":  # one link each, or an area could multiply its allowance
             if older := self.links.get(link.peer):
@@ -103,7 +104,7 @@ class Link(asyncio.Protocol):
     """One connection. `peer` is the name in its certificate, never one that it claims."""
 
     def __init__(self, gate: Gate, handler: Handler, session: Session) -> None:
-        self.peer = self.role = ""
+        self.peer, self.role, self.serial = "", "", 0
         self.is_open = self._connected = False
         self.spent_bytes = 0.0
         self._gate, self._handler, self._session = gate, handler, session
@@ -217,14 +218,14 @@ class Link(asyncio.Protocol):
 
     def _open(self, certificate: dict[str, Any]) -> None:
         self.peer = dict(part[0] for part in certificate["subject"]).get("commonName", "")
-        limits = self._gate.admit(self, int(certificate["serialNumber"], 16))
-        if limits is None:
+        self.serial = int(certificate["serialNumber"], 16)
+        if (limits := self._gate.admit(self)) is None:
             self.close()
             return
         self._limits = limits
         self._transport.set_write_buffer_limits(limits.unsent_bytes)
         _notice_dead_peers(self._transport.get_extra_info("socket"))
-        self.is_open = True
+        self.is_open, _admitted[self] = True, self._gate
         self._handler.link_up(self)
         self.data_received(b"")  # messages may have come with the handshake's end
 
@@ -250,6 +251,7 @@ class Link(asyncio.Protocol):
         self._closed.set()
         self._writable.set()
         if was_open:
+            del _admitted[self]
             self._handler.link_down(self)
 
     def pause_writing(self) -> None:
@@ -263,6 +265,12 @@ class Link(asyncio.Protocol):
         left_over = max(0.0, self.spent_bytes - rate * (now_s - self.charged_at_s))
         self.spent_bytes, self.charged_at_s = left_over + size + MESSAGE_COST_BYTES, now_s
         return self.spent_bytes <= rate * BURST_S + self._limits.message_bytes
+
+
+def close_unwelcome_links() -> None:
+    """After a change of settings, which may have removed a node or revoked a key."""
+    for link in [link for link, gate in _admitted.items() if not gate.role_of(link)]:
+        link.close()
 
 
 def _notice_dead_peers(connection: socket.socket) -> None:
@@ -295,7 +303,7 @@ async def dial(
     context: NodeContext, node: Node, handler: Handler, limits: Limits, port: int | None = None
 ) -> Link:
     """Raises OSError (TimeoutError is one) if `node` cannot be reached."""
-    gate = Gate(context, {_role_of(node): limits}, {node.name})
+    gate = Gate(context, {node.acts_as: limits}, {node.name})
     tls = tls_context(context.credentials(), server=False)
     link, loop = Link(gate, handler, Session(tls, node.name)), asyncio.get_running_loop()
     try:

@@ -3,7 +3,6 @@
 import ssl
 from contextlib import suppress
 from dataclasses import astuple
-from functools import cache
 from itertools import chain
 from pathlib import Path
 from typing import Any
@@ -11,10 +10,23 @@ from typing import Any
 from swingwatch.config import Credentials
 
 RECORD_BYTES = 1 << 14  # the most that TLS puts in one
+_contexts: dict[tuple[Credentials, bool], ssl.SSLContext] = {}
 
 
-@cache
 def tls_context(credentials: Credentials, *, server: bool) -> ssl.SSLContext:
+    """The same one each time, so that `reload_certificates` reaches all who hold it."""
+    if (key := (credentials, server)) not in _contexts:
+        _contexts[key] = new_tls_context(credentials, server=server)
+    return _contexts[key]
+
+
+def reload_certificates() -> None:
+    """Connections that are open stay so."""
+    for (credentials, _), context in _contexts.items():
+        context.load_cert_chain(credentials.certificate, credentials.key)
+
+
+def new_tls_context(credentials: Credentials, *, server: bool) -> ssl.SSLContext:
     for path in astuple(credentials):
         path.open("rb").close()  # the errors of `ssl` name no file
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if server else ssl.PROTOCOL_TLS_CLIENT)

@@ -23,29 +23,31 @@ def source_since_s(context: NodeContext) -> float:
         return 0.0
 
 
-def forget_other_map(context: NodeContext, levels: Path) -> None:
-    """A power's ambient level was learnt with the last map's scales and voltages."""
-    maps = "".join(stream.signal_map for stream in context.node.streams)
+def forget_other_map(context: NodeContext, levels: Path) -> bool:
+    """True if the maps have changed. A power's ambient level holds only for one map's scales."""
+    maps = "".join(dict.fromkeys(stream.signal_map for stream in context.node.streams))
     digest = hashlib.sha256(maps.encode()).digest() if maps else b""
-    if read_at_most(marker := levels.with_suffix(".map"), MAX_FILE_BYTES) != digest:
+    marker = levels.with_suffix(".map")
+    if has_changed := read_at_most(marker, MAX_FILE_BYTES) != digest:
         with suppress(OSError):
             levels.unlink(missing_ok=True)
             marker.write_bytes(digest)
+    return has_changed
 
 
 def forget_other_source(context: NodeContext, learnt: Sequence[Path]) -> None:
-    """Deletes `learnt` if a stream or station is gone, or the simulation is another."""
-    plan, marker = context.root / SIMULATION_PLAN, context.data_dir / SOURCE_FILE
-    grid = read_at_most(plan, MAX_FILE_BYTES)
-    names = (f"{s.name}/{station}" for s in context.node.streams for station in s.stations or [""])
+    """Deletes `learnt` if no stream or station is left, or the simulation is another."""
+    marker = context.data_dir / SOURCE_FILE
+    grid = read_at_most(context.root / SIMULATION_PLAN, MAX_FILE_BYTES)
+    names = context.node.sources()
     sources = {hashlib.sha256(name.encode() + grid).hexdigest().encode() for name in names}
     if (before := set(read_at_most(marker, MAX_FILE_BYTES).split())) == sources:
         return
     try:
         for path in filter(Path.exists, learnt):
             # Release 0.5.0 left no marker.
-            is_older = not before and grid and path.stat().st_mtime < plan.stat().st_mtime
-            if before - sources or is_older:
+            is_older = path.stat().st_mtime < source_since_s(context)
+            if before.isdisjoint(sources) if before else is_older:
                 log.info("the area's source has changed, so %s is learnt again", path.name)
                 path.unlink()
         marker.parent.mkdir(mode=0o700, parents=True, exist_ok=True)

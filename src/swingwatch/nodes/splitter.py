@@ -9,7 +9,7 @@ import logging
 import time
 from collections import defaultdict
 from collections.abc import Callable
-from functools import partial
+from zlib import crc32
 
 import msgspec
 from msgspec import Struct
@@ -25,8 +25,7 @@ from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.excerpt import Allotment, Excerpt
 from swingwatch.phasor.ports import relayed_streams
 from swingwatch.phasor.raw import RawRun, Ruling
-from swingwatch.phasor.streams import MAX_UNDRAINED_BYTES, StreamLink, StreamReader
-from swingwatch.phasor.transport import DatagramPorts
+from swingwatch.phasor.streams import MAX_UNDRAINED_BYTES, Connections, StreamLink, StreamReader
 
 log = logging.getLogger(__name__)
 
@@ -49,47 +48,49 @@ class Share(Struct, array_like=True):
 
 class Splitter:
     def __init__(self, context: NodeContext) -> None:
-        self._context, self._ports = context, DatagramPorts()
+        self._context, self._connections = context, Connections(self._lacks_names)
         self._links: dict[str, Link] = {}
-        self._sources: dict[str, StreamLink] = {}
         self._told: dict[str, dict[str, list[str]]] = {}  # problems, by area and stream
+        self._dropped = defaultdict[str, list[Span]](list)  # which each area is yet to hear of
+        self._unread = UnreadFile(context.data_dir / "unread.c37")
+        # By stretch and then by its part's own number: who got it, and which stations it has.
+        self._parts = defaultdict[int, dict[tuple[str, int], Excerpt]](dict)
         self._areas: set[str] = set()
+        context.follow(self._plan)
+
+    def _plan(self) -> None:
+        config, streams = self._context.config, []
+        self._areas.clear()  # the server holds this very set
         self._wanted: dict[str, dict[str, list[str | int]]] = defaultdict(dict)
         self._owners: dict[str, str] = {}  # of the streams that are not divided
-        self._unread = UnreadFile(context.data_dir / "unread.c37")
-        nodes = {node.number: node for node in context.config.with_role("area")}
-        standbys = context.config.with_role("standby")  # here, each takes its area's place
-        nodes |= {node.number: node for node in standbys if node.machine == context.node.machine}
-        for area, streams in relayed_streams(nodes.values()).items():
-            is_here = context.config.named(area).machine == context.node.machine
-            for stream in streams:
+        self._newest: dict[str, Allotment] = {}
+        nodes = {node.number: node for node in config.with_role("area")}
+        standbys = config.with_role("standby")  # here, each takes its area's place
+        nodes |= {n.number: n for n in standbys if n.machine == self._context.node.machine}
+        for area, own in relayed_streams(nodes.values()).items():
+            if is_here := config.named(area).machine == self._context.node.machine:
+                self._areas.add(area)
+                streams += own
+            for stream in own:
                 if stream.stations:
                     self._wanted[stream.name][area] = stream.stations
                 elif is_here:
                     self._owners[stream.name] = area
-                if is_here:
-                    self._areas.add(area)
-                    link = StreamLink(stream, self._ports, partial(self._lacks_names, stream.name))
-                    self._sources.setdefault(stream.name, link)
-        self._dropped: dict[str, list[Span]] = defaultdict(
-            list
-        )  # which each area is yet to hear of
-        self._newest: dict[str, Allotment] = {}
+        self._connections.follow(streams)
+        self._sources = self._connections.links
 
     async def run(self) -> None:
         port, limits = self._context.node.port, {"area": AREA_LIMITS}
         server = await serve(self._context, port, self, limits, self._areas)
         try:
             async with asyncio.TaskGroup() as tasks:
-                for source in self._sources.values():
-                    tasks.create_task(source.keep_connected())
+                tasks.create_task(self._connections.run())
                 while True:
                     for source in self._sources.values():
                         self._pass_on(source)
                     await asyncio.sleep(POLL_S)
         finally:
             server.close()
-            self._ports.close()
             for link in list(self._links.values()):
                 link.close()
 
@@ -105,23 +106,27 @@ class Splitter:
         # Without their configuration, nobody can tell whose stations frames hold.
         self._unread.add(b"".join(run.frames for run in runs if run.is_unreadable))
         runs = [replace(run, arrival_s=time.monotonic()) for run in runs]
-        earlier = [run for run in source.waiting.runs if not run.is_unreadable] if rulings else []
         readable, _, settled = source.waiting.add(runs, rulings)
         if undivided := [run for run in settled if run.is_unreadable]:
             for area in self._areas & self._wanted[source.name].keys():
                 self._note_dropped(area, undivided)
-        given = {run.stretch: run.configuration for run in earlier + readable}
         shares = defaultdict[str, Share](lambda: Share(source.name, [], [], []))
         for run in readable:
             for area, excerpt in self._excerpts(source.name, run.configuration):
                 frames, doubts = excerpt.frames(run.frames), _own(run.doubts, excerpt)
                 part = replace(run, configuration=excerpt.configuration, frames=frames)
-                shares[area].runs.append(replace(part, doubts=doubts))
+                # An area's `stations` may change in mid-stretch, and a ruling fits only one layout.
+                if stretch := run.stretch and run.stretch ^ crc32(repr(excerpt.places).encode()):
+                    self._parts[run.stretch][area, stretch] = excerpt
+                shares[area].runs.append(replace(part, doubts=doubts, stretch=stretch))
         for ruling in rulings:
-            if configuration := given.get(ruling.stretch):
-                for area, excerpt in self._excerpts(source.name, configuration):
-                    doubts = _own(ruling.doubts, excerpt)
-                    shares[area].rulings.append(replace(ruling, configuration=b"", doubts=doubts))
+            for (area, stretch), excerpt in self._parts[ruling.stretch].items():
+                doubts = _own(ruling.doubts, excerpt)
+                shares[area].rulings.append(
+                    replace(ruling, stretch=stretch, configuration=b"", doubts=doubts)
+                )
+        for stretch in self._parts.keys() - self._awaited() if rulings else ():
+            del self._parts[stretch]
         allotment, of_stream = self._newest.get(source.name), source.problems()
         for area in self._links.keys() & self._wanted[source.name].keys():
             own = allotment.problems[area] if allotment else []
@@ -129,6 +134,9 @@ class Splitter:
                 area, replace(shares[area], problems=of_stream + self._unread.problems + own)
             )
         return None
+
+    def _awaited(self) -> set[int]:
+        return {run.stretch for source in self._sources.values() for run in source.waiting.runs}
 
     def _excerpts(self, stream: str, configuration: bytes) -> list[tuple[str, Excerpt]]:
         allotment = self._newest.get(stream)
@@ -176,20 +184,30 @@ class AreaStreams(StreamReader):
     """The area's side: its own connections, and its stations from its machine's splitter."""
 
     def __init__(self, context: NodeContext) -> None:
-        config, machine = context.config, context.node.machine
-        splitters = [node for node in config.with_role("splitter") if node.machine == machine]
-        relayed = relayed_streams(config.with_role("area", "standby")) if splitters else {}
-        super().__init__(context.node.streams, {s.name for s in relayed.get(context.node.name, [])})
+        super().__init__([])
         self.on_full: Callable[[], object] = lambda: None  # it should `take` what has come
         self.on_dropped: Callable[[list[Span]], object] = len
-        self._context, self._splitters = context, splitters if self.shared else []
+        self.before_change: Callable[[], object] = lambda: None  # it must `take` at once
+        self._context = context
+        context.follow(self._plan)
         self._note_absence()
+
+    def _plan(self) -> None:
+        config, own = self._context.config, self._context.node
+        splitters = [node for node in config.with_role("splitter") if node.machine == own.machine]
+        relayed = relayed_streams(config.with_role("area", "standby")) if splitters else {}
+        self.before_change()
+        self.follow(own.streams, {stream.name for stream in relayed.get(own.name, [])})
+        self._splitters = splitters if self.shared else []
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            for node in self._splitters:
-                tasks.create_task(keep_linked(self._context, node, self, SPLITTER_LIMITS))
+            tasks.create_task(self._context.rerun(self._keep_linked, lambda: self._splitters))
             await super().run()
+
+    async def _keep_linked(self) -> None:
+        for node in self._splitters:  # a machine has one at most
+            await keep_linked(self._context, node, self, SPLITTER_LIMITS)
 
     def link_up(self, link: Link) -> None:
         pass

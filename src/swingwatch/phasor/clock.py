@@ -1,7 +1,7 @@
 """Judges the streams' timestamps against the area's own clock, either of which may be wrong."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -81,6 +81,9 @@ class ClockCheck:
             if abs(self._offsets_s[run.stream]) <= AGREEMENT_S:
                 self._vouched_at_s = now_s
         return [part for run in runs for part in self._parts(replace(run, arrival_s=now_s))]
+
+    def forget_all_but(self, streams: Container[str]) -> None:
+        self._offsets_s = {name: own for name, own in self._offsets_s.items() if name in streams}
 
     def problems(self) -> list[str]:
         quarantined = {

@@ -35,7 +35,7 @@ class DeliveryMeter:
         self._counted: dict[int, int] = defaultdict(int)  # a bit for each instant of the second
         self._ages_s: dict[int, float] = {}
         self._first_second = math.inf
-        self._newest_s = self._arrival_s = -math.inf
+        self._newest_s = self.arrival_s = -math.inf
         self._front = 0.0, 0.0  # the last stamp that began a new second, and its arrival
 
     def add(self, run: RawRun) -> None:
@@ -58,9 +58,9 @@ class DeliveryMeter:
             ):
                 self._good[second] += share / rate
                 self._counted[second] |= 1 << instant
-        self._newest_s, self._arrival_s = run.times_s[-1], run.arrival_s
+        self._newest_s, self.arrival_s = run.times_s[-1], run.arrival_s
         self._first_second = min(self._first_second, int(run.times_s[0]) + 1)
-        self._ages_s[int(self._newest_s)] = self._arrival_s - self._newest_s
+        self._ages_s[int(self._newest_s)] = self.arrival_s - self._newest_s
         for by_second in (self._good, self._counted, self._ages_s):
             if len(by_second) > 2 * SPAN_S:
                 for second in [s for s in by_second if abs(s - self._newest_s) > SPAN_S + 1]:
@@ -69,13 +69,13 @@ class DeliveryMeter:
     def read(self, now_s: float) -> Delivery:
         if not self._ages_s:
             return Delivery(self._name, None, 0.0)
-        silent_s = now_s - self._arrival_s
+        silent_s = now_s - self.arrival_s
         is_stalled = silent_s > STALLED_S
         end = int(self._newest_s + silent_s * is_stalled)
         ages_s = [age_s for second, age_s in self._ages_s.items() if second > end - SPAN_S]
         front_s, reached_s = self._front
-        if self._arrival_s - reached_s > STALLED_S:  # frames come, but their stamps do not move on
-            end, ages_s = int(front_s + now_s - reached_s), [self._arrival_s - self._newest_s]
+        if self.arrival_s - reached_s > STALLED_S:  # frames come, but their stamps do not move on
+            end, ages_s = int(front_s + now_s - reached_s), [self.arrival_s - self._newest_s]
         seconds = range(int(max(self._first_second, end - SPAN_S)), end)
         shares = [min(self._good.get(second, 0), 1) for second in seconds] or [1]
         latency_ms = None if is_stalled else round(1000 * min(max(median(ages_s), -1e4), 1e4))

@@ -4,7 +4,7 @@ import asyncio
 import os
 import socket
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from contextlib import ExitStack, suppress
 from functools import partial
 from itertools import groupby
@@ -66,6 +66,39 @@ class Taken(NamedTuple):
     revised: list[RawRun]  # those that have, and may now be in more doubt
 
 
+class Connections:
+    """A link for each stream. When the list changes, the links that stay are not disturbed."""
+
+    def __init__(self, lacks_names: Callable[[str, bytes], bool] = lambda *_: False) -> None:
+        self.links: dict[str, StreamLink] = {}
+        self._ports, self._lacks_names = DatagramPorts(), lacks_names
+        self._changed = asyncio.Event()
+
+    def follow(self, streams: Iterable[Stream]) -> None:
+        def link_to(stream: Stream) -> StreamLink:
+            if (link := self.links.get(stream.name)) and link.leads_to(stream):
+                return link
+            return StreamLink(stream, self._ports, partial(self._lacks_names, stream.name))
+
+        self.links = {stream.name: link_to(stream) for stream in streams}
+        self._changed.set()
+
+    async def run(self) -> None:
+        running: dict[StreamLink, asyncio.Task[None]] = {}
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                while await self._changed.wait():
+                    self._changed.clear()
+                    for link in running.keys() - self.links.values():
+                        running[link].cancel()
+                        await asyncio.wait([running.pop(link)])
+                        self._ports.close_unused()
+                    for link in (link for link in self.links.values() if link not in running):
+                        running[link] = tasks.create_task(link.keep_connected())
+        finally:
+            self._ports.close_unused()
+
+
 class StreamReader:
     """Keeps the streams connected. Frames stay in the kernel until `drain` asks for them.
 
@@ -74,24 +107,33 @@ class StreamReader:
     """
 
     def __init__(self, streams: list[Stream], relayed: Collection[str] = ()) -> None:
-        self._ports = DatagramPorts()
-        self.stations = {stream.name: stream.stations for stream in streams}
-        self.shared = {s.name: Inbox(s.name) for s in streams if s.stations or s.name in relayed}
-        self.shared_drifts = dict.fromkeys(self.shared, 0.0)
-        self._links = [StreamLink(s, self._ports) for s in streams if s.name not in self.shared]
+        self._connections, self._clock = Connections(), ClockCheck()
+        self.shared: dict[str, Inbox] = {}
+        self.meters: dict[str, DeliveryMeter] = {}
+        self.follow(streams, relayed)
+
+    def follow(self, streams: list[Stream], relayed: Collection[str] = ()) -> None:
+        """Reads these from now on. Call `take` first, for the last frames of those that go."""
+        shared = [s.name for s in streams if s.stations or s.name in relayed]
+        self._streams = streams
+        self.shared = {name: self.shared.get(name) or Inbox(name) for name in shared}
+        self.shared_drifts = dict.fromkeys(shared, 0.0)
+        self._connections.follow(stream for stream in streams if stream.name not in shared)
+        self._links = list(self._connections.links.values())
         self._inboxes = [*self._links, *self.shared.values()]
-        self.meters = {stream.name: DeliveryMeter(stream.name) for stream in streams}
+        self.meters = {s.name: self.meters.get(s.name) or DeliveryMeter(s.name) for s in streams}
         self._maps = {s.name: s.signal_map for s in streams}
-        self._clock = ClockCheck()
+        self._clock.forget_all_but(self.meters)
+
+    @property
+    def stations(self) -> dict[str, list[str | int]]:
+        """Those that each stream lists. Of a stream's addresses, the one that was heard last."""
+        by_arrival = sorted(self._streams, key=lambda stream: self.meters[stream.name].arrival_s)
+        chosen = {stream.copy_of or stream.name: stream for stream in by_arrival}
+        return {stream.name: stream.stations for stream in chosen.values()}
 
     async def run(self) -> None:
-        try:
-            async with asyncio.TaskGroup() as tasks:
-                for link in self._links:
-                    tasks.create_task(link.keep_connected())
-                await asyncio.Event().wait()
-        finally:
-            self._ports.close()
+        await self._connections.run()
 
     def drift(self) -> float:
         """The share by which the median stream's clock runs slow."""
@@ -204,6 +246,10 @@ class StreamLink(Inbox):
     @property
     def configuration(self) -> bytes:
         return self._decoder.configuration
+
+    def leads_to(self, stream: Stream) -> bool:
+        own = self._stream
+        return (own.transport, own.listen_port) == (stream.transport, stream.listen_port)
 
     async def keep_connected(self) -> None:
         retry_s = FIRST_RETRY_S

@@ -68,7 +68,7 @@ class DatagramPort:
 
     def __init__(self, family: socket.AddressFamily, address: Address) -> None:
         self.socket = socket.socket(family, socket.SOCK_DGRAM)
-        self._listeners: dict[tuple[str, int], Receiver] = {}
+        self.listeners: dict[tuple[str, int], Receiver] = {}
         try:
             self.socket.setblocking(False)
             self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, DATAGRAM_BUFFER_BYTES)
@@ -80,19 +80,19 @@ class DatagramPort:
 
     @contextmanager
     def listening(self, host: str, idcode: int, receive: Receiver) -> Iterator[None]:
-        if (host, idcode) in self._listeners:
+        if (host, idcode) in self.listeners:
             raise OSError("another stream has the same address, IDCODE and `listen_port`")
-        self._listeners[host, idcode] = receive
+        self.listeners[host, idcode] = receive
         try:
             yield
         finally:
-            del self._listeners[host, idcode]
+            del self.listeners[host, idcode]
 
     def read(self) -> None:
         with suppress(BlockingIOError):
             for _ in range(MAX_DATAGRAMS):
                 datagram, notes, _, source = self.socket.recvmsg(READ_BYTES, NOTE_BYTES)
-                for (host, _), receive in self._listeners.items():
+                for (host, _), receive in self.listeners.items():
                     if host == source[0]:
                         receive(datagram, _arrival_s(notes))
 
@@ -112,7 +112,7 @@ class DatagramPorts:
             self._open[key] = DatagramPort(family, address)
         return self._open[key]
 
-    def close(self) -> None:
-        for port in self._open.values():
-            port.socket.close()
-        self._open.clear()
+    def close_unused(self) -> None:
+        """Another process may need them."""
+        for key in [key for key, port in self._open.items() if not port.listeners]:
+            self._open.pop(key).socket.close()

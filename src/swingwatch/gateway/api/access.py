@@ -27,12 +27,18 @@ class Access:
 
     def __init__(self, context: NodeContext) -> None:
         self.tls = _tls_context(context)
+        context.follow(lambda: self._present(_tls_context(context)))
         self.host = context.node.host
         self._root = context.root
         self._running: dict[int, web.Request] = {}
         if not is_loopback(self.host) and not (self.tls and load_holders(context.root)):
             log.warning("listening on loopback, not %s: that needs TLS and a token", self.host)
             self.host = "127.0.0.1"
+
+    def _present(self, newest: ssl.SSLContext | None) -> None:
+        """New connections get that certificate."""
+        if self.tls:
+            self.tls.sni_callback = lambda connection, *_: setattr(connection, "context", newest)
 
     def _check_read(self, request: web.Request) -> None:
         if self.tls is None:
@@ -104,7 +110,7 @@ def _tls_context(context: NodeContext) -> ssl.SSLContext | None:
         return None
     tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
     try:
-        tls.load_cert_chain(context.root / certificate, context.root / key, password="")
+        tls.load_cert_chain(context.bundle / certificate, context.bundle / key, password="")
     except OSError as error:
         raise UserError(f"cannot use {certificate} and {key} for the API: {error}") from None
     return tls

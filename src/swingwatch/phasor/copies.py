@@ -1,0 +1,125 @@
+"""Counts a PMU once, although several streams carry it. Windows, audits and tables all use this."""
+
+from collections import Counter
+from collections.abc import Hashable, Iterable, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from swingwatch.phasor.codec.configuration import NAME_BYTES
+from swingwatch.phasor.track import SensorKey, Stations, Track
+
+# One concentrator may round to whole numbers what the other sends in floating point.
+STATION_SLACK = 0.0011, 0.001, 0.0  # Hz, radians and kV
+POWER_SLACK = 0.1, 0.1  # MW and Mvar
+RELATIVE_SLACK = 0.001
+MOST_APART = 0.02  # of the instants that both have: half a second of a window
+
+
+class Rows(NamedTuple):
+    stream: str
+    keys: Sequence[Hashable]
+    values: NDArray[Any]  # [quantity, row, instant]. The first quantity is NaN where it is unusable
+
+
+def pmu_of(key: SensorKey) -> Hashable:
+    """The same whether or not a CFG-2 frame has cut its name short."""
+    (idcode, name, nominal_hz, rate), repeat = key
+    return idcode, name.encode()[:NAME_BYTES].rstrip(), nominal_hz, rate, repeat
+
+
+def in_several(streams: Iterable[tuple[str, Iterable[Hashable]]]) -> list[Hashable]:
+    """The keys that more than one stream has."""
+    pairs = {(stream, key) for stream, keys in streams for key in keys}
+    return [key for key, count in Counter(key for _, key in pairs).items() if count > 1]
+
+
+class Copies:
+    """Rows with one key are copies, unless their values differ. Two PMUs may have been left with
+    the factory's name and IDCODE, and a concentrator that goes wrong must not hide the other."""
+
+    def __init__(self) -> None:
+        self.distinct: set[Hashable] = set()  # the keys whose rows differed when last compared
+
+    def merge(self, parts: Sequence[Rows], slack: Sequence[float]) -> list[list[int]]:
+        """Fills each first copy with the first usable values of each instant, and returns the rows
+        that remain of each part. `slack` is for the first quantities, which are compared."""
+        shared = {key: at for at, key in enumerate(in_several(part[:2] for part in parts))}
+        quantities, _, instants = parts[0].values.shape
+        best = np.full((quantities, len(shared), instants), np.nan, parts[0].values.dtype)
+        compared, apart = np.zeros((2, len(shared)), np.bool_)
+        for _, keys, values in parts:
+            rows = [row for row, key in enumerate(keys) if key in shared]
+            places = [shared[keys[row]] for row in rows]
+            old, new = best[:, places], values[:, rows]
+            if (both := np.isfinite(old[0]) & np.isfinite(new[0])).any():
+                compared[places] |= both.any(1)
+                apart[places] |= (both & _differ(old, new, slack)).sum(1) > MOST_APART * both.sum(1)
+            is_better = np.isnan(old[0]) & (np.isfinite(new[0]) | np.isnan(old).all(0))
+            best[:, places] = np.where(is_better, new, old)
+        self.distinct -= {key for key, at in shared.items() if compared[at]}
+        self.distinct |= {key for key, at in shared.items() if apart[at]}
+        kept, filled = [], set[Hashable]()
+        for _, keys, values in parts:
+            kept.append([row for row, key in enumerate(keys) if key not in filled])
+            firsts = [n for n in kept[-1] if keys[n] in shared and keys[n] not in self.distinct]
+            values[:, firsts] = best[:, [shared[keys[row]] for row in firsts]]
+            filled.update(keys[row] for row in firsts)
+        return kept
+
+    def once_each(
+        self, tracks: Sequence[tuple[str, Track]], start_s: float, end_s: float
+    ) -> Sequence[tuple[str, Stations]]:
+        """What each stream's track adds to that span."""
+        if not in_several((stream, map(pmu_of, track.keys)) for stream, track in tracks):
+            return tracks
+        found = []
+        for rate in sorted({track.rate for _, track in tracks}):
+            alike = [(stream, track) for stream, track in tracks if track.rate == rate]
+            pmus = [Rows(s, [*map(pmu_of, t.keys)], t.values(start_s, end_s)) for s, t in alike]
+            lines = [Rows(s, _lines_of(t), t.power(start_s, end_s)) for s, t in alike]
+            rows, line_rows = self.merge(pmus, STATION_SLACK), self.merge(lines, POWER_SLACK)
+            found += [
+                (stream, _Rest(track, pmus[n].values, rows[n], lines[n].values, line_rows[n]))
+                for n, (stream, track) in enumerate(alike)
+                if rows[n] or line_rows[n]
+            ]
+        return sorted(found, key=lambda each: each[0])
+
+
+def _differ(one: NDArray[Any], other: NDArray[Any], slack: Sequence[float]) -> NDArray[Any]:
+    with np.errstate(invalid="ignore", over="ignore"):
+        pairs = zip(one, other, slack, strict=False)
+        beyond = [abs(a - b) > most + RELATIVE_SLACK * abs(a) for a, b, most in pairs]
+    return np.asarray(np.any(beyond, axis=0))
+
+
+def _lines_of(track: Track) -> list[Hashable]:
+    stations = track.layout.terminal_stations.tolist()
+    return [
+        (pmu_of(track.keys[at]), key) for at, key in zip(stations, track.terminal_keys, strict=True)
+    ]
+
+
+class _Rest(Stations):
+    """Some of a track's rows, for one span only."""
+
+    def __init__(
+        self,
+        of: Track,
+        values: NDArray[Any],
+        rows: list[int],
+        power: NDArray[Any],
+        lines: list[int],
+    ) -> None:
+        self.rate, self.newest_s, self.nominal_hz = of.rate, of.newest_s, of.nominal_hz[rows]
+        self.keys = [of.keys[row] for row in rows]
+        self.terminal_keys = [of.terminal_keys[line] for line in lines]
+        self._values, self._power = values.take(rows, axis=1), power.take(lines, axis=1)
+
+    def values(self, start_s: float, end_s: float, quantities: int = 3) -> NDArray[Any]:
+        return self._values[:quantities].copy()
+
+    def power(self, start_s: float, end_s: float) -> NDArray[Any]:
+        return self._power.copy()

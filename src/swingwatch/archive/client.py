@@ -48,7 +48,7 @@ from swingwatch.archive.spans import (
     unmet,
     without,
 )
-from swingwatch.config import NodeContext
+from swingwatch.config import ClusterConfig, NodeContext
 from swingwatch.errors import UserError
 from swingwatch.phasor.raw import RawRun
 
@@ -78,10 +78,12 @@ class Inventory:
 
 class Archive:
     def __init__(self, context: NodeContext) -> None:
-        self._config = context.config
-        self._areas = set(context.config.area_ids())
+        context.follow(lambda: self._take_settings(context.config))
         self._links = StoreLinks(context, unsent_bytes=1 << 20)
         self._prompt = set(self._links.stores)  # those that `batches` waits for
+
+    def _take_settings(self, config: ClusterConfig) -> None:
+        self._config, self._areas = config, set(config.area_ids())
 
     async def __aenter__(self) -> Self:
         self._links.dial(self._links.stores.values())

@@ -207,6 +207,7 @@ class StoreStatus(_StatusAsReleased, kw_only=True):
     clock_s: float | None = None  # its machine's wall clock
     alarm_copies: list[bytes] | None = None  # only a store of 0.6.0 has any. It keeps its place
     needed_bytes: int = 0  # for a whole retention at the samples' present rate, once it knows that
+    settings_version: int = 0
 
 
 Request = (

@@ -59,6 +59,9 @@ class Packer:
         self._claimed: list[Span] = [] if streams else [ALL_TIME]
         self._due_until_ms = 0  # no stream that agrees with the area's clock can be further
 
+    def expect(self, streams: int) -> None:
+        self._count = streams
+
     def pack(self, runs: list[RawRun], notes: Sequence[Ruling | Mark]) -> list[Batch]:
         """Frames that are just ahead of the slowest stream are held back until the next call.
         Those of a stream that is further ahead go at once, as a crash would lose them."""

@@ -89,6 +89,7 @@ class Shipper:
         self._homes = [node.name for node in homes(self._area, self._stores)]
         self._links = AreaLinks(context, unsent_bytes=1 << 19, unasked=self._heard)
         self._packer = Packer(self._area, len(context.node.streams))
+        context.follow(lambda: self._packer.expect(len(context.node.streams)))
         self._spool = BatchSpool(context.data_dir / "spool", settings)
         self._ranges = Ranges(self._spool.sizes, self._spool.read_gaps())
         rate = 0.9 * settings.area_bytes_per_s  # a store drops the link of an area that exceeds it

@@ -61,7 +61,7 @@ def run(options: argparse.Namespace) -> None:
     rekeyed = sorted({node.machine for node in config.nodes if node.name in options.rekey})
     if len(rekeyed) > 1:
         print(
-            f"Restart {', '.join(rekeyed)} first, without waiting in between: "
+            f"Copy to {', '.join(rekeyed)} first, without waiting in between: "
             "a machine with a new bundle refuses the others until they have theirs."
         )
 
@@ -120,4 +120,5 @@ def _report(root: Path, config: ClusterConfig, revoked: list[str]) -> None:
     if config.gateway.tls_certificate and any(name.startswith("gateway-") for name in revoked):
         print("Give each client the new authority.pem, which lists the revoked certificates.")
     print(f"The first certificate expires on {first_expiry(root):%Y-%m-%d}.")
-    print(f"Copy each folder in {root / BUNDLES} to its machine, and run `swingwatch node` there.")
+    print(f"Copy each folder in {root / BUNDLES} to its machine. This is version {config.version}.")
+    print("Where `swingwatch node` is running, it takes the new bundle. Elsewhere, start it.")

@@ -23,6 +23,7 @@ from swingwatch.cluster.local import (
 from swingwatch.cluster.maps import attach_maps
 from swingwatch.cluster.placement import shared_source_warning
 from swingwatch.cluster.preflight import check_machine, claim_folder, reserve_c37_port
+from swingwatch.cluster.presence import holder
 from swingwatch.cluster.supervisor import Supervisor
 from swingwatch.cluster.survey import changes_in_trouble, gateway_urls
 from swingwatch.config import ClusterConfig, NodeContext, load_config, load_toml, save_config
@@ -59,6 +60,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--area-map", type=Path, metavar="CSV", help="the recording's areas, as for `analyze`")
     add("--streams", type=Path, metavar="FILE", help="read the real PMUs that this TOML file lists")
     add("--standbys", action="store_true", default=None, help="give each area a standby")
+    # It changes settings with no sample lost. It is off so that a second `up` by mistake changes
+    # nothing. Use it after you have edited the file: journal/live-settings.md.
+    add("--apply", action="store_true", help="give the --streams file to the `up` that is running")
     add("--json", action="store_true", help="print each whole record, as one JSON object a line")
     add_hints(parser)
 
@@ -66,6 +70,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(options: argparse.Namespace) -> int:
     if options.streams:
         return _run_on_streams(options)
+    if options.apply:
+        raise UserError("--apply needs --streams")
     scenario = load_playable(options.scenario) if options.scenario else None
     recording = _open_recording(options)
     areas = len(recording.area_ids) if recording else options.areas
@@ -95,6 +101,12 @@ def _run_on_streams(options: argparse.Namespace) -> int:
     root = options.dir or Path("swingwatch-data", options.streams.stem)
     config = lay_out_server(load_toml(options.streams, OneServer), load_local(root), options.port)
     attach_maps(config, options.streams.parent)
+    if options.apply:
+        if not holder(root, "supervisor"):
+            raise UserError(f"`up` is not running in {root}: start it without --apply")
+        claim_folder(root, "init")
+        log.info("the running nodes now take version %d", install_local(root, config).version)
+        return 0
     claim_folder(root)
     with check_machine(root, install_local(root, config), config.nodes) as reserved:
         reserve_c37_port(config, reserved)
@@ -104,7 +116,8 @@ def _run_on_streams(options: argparse.Namespace) -> int:
         if warning := shared_source_warning(config):
             log.warning("%s", warning)
         show = partial(_show, Terminal(options.json))
-        return Supervisor(root, config, config.nodes).run(options.duration, show, only_shows=True)
+        supervisor = Supervisor(root, config, lambda newest: newest.nodes)
+        return supervisor.run(options.duration, show, only_shows=True)
 
 
 def _announce(root: Path, config: ClusterConfig) -> None:

@@ -93,6 +93,7 @@ def lay_out_server(
         machines=_machines(subnet, ONE_SERVER_ROLES),
     )
     config = configure(description, before)
+    config.version = before.version + 1 if before else 1
     check_hostile_budget(config)
     return config
 

@@ -10,7 +10,7 @@ from swingwatch.archive.client import Archive
 from swingwatch.cluster.description import API_CERTIFICATE
 from swingwatch.cluster.gateway_check import gateway_problems
 from swingwatch.cluster.layout import TOKEN_FILE
-from swingwatch.cluster.survey import area_statuses, coordinator_statuses
+from swingwatch.cluster.survey import area_statuses, coordinator_statuses, settings_versions
 from swingwatch.config import ClusterConfig, Node, NodeContext
 from swingwatch.errors import UserError
 from swingwatch.gateway.follow import open_session
@@ -18,7 +18,7 @@ from swingwatch.ledger.etcd import Etcd
 from swingwatch.ledger.members import has_quorum, status_of
 from swingwatch.ledger.reports import ask_keeper
 from swingwatch.net.addresses import is_loopback
-from swingwatch.protocol.status import AreaStatus
+from swingwatch.protocol.status import AreaStatus, CoordinatorStatus
 
 PATIENCE_S = 90.0
 POLL_S = 0.2
@@ -70,14 +70,19 @@ async def wait_until_healthy(
 
 
 async def wait_until_restartable(
-    context: NodeContext, patience_s: float, not_yet: Collection[str]
+    context: NodeContext, patience_s: float, not_yet: Collection[str] | None
 ) -> str | None:
-    """As `wait_until_healthy`, and until every area can vote and its samples are being kept."""
+    """As `wait_until_healthy`, and until every area can vote and its samples are being kept.
+
+    If `not_yet` is given, all other machines must also have our version of the settings.
+    """
     give_up_s = time.monotonic() + patience_s
     while True:
-        left_s = give_up_s - time.monotonic()
-        problems = await wait_until_healthy(context, left_s, not_yet=not_yet)
-        problems = problems or _unready(await area_statuses(context))
+        problems = None if not_yet is None else await _outdated(context, not_yet)
+        problems = problems or await wait_until_healthy(context, 0, not_yet=not_yet or ())
+        if not problems:
+            known = {n.number for n in _known_areas(context, await coordinator_statuses(context))}
+            problems = _unready([a for a in await area_statuses(context) if a.area in known])
         if not problems or time.monotonic() > give_up_s:
             return problems
         await asyncio.sleep(POLL_S)
@@ -87,6 +92,21 @@ def falling_behind(areas: list[AreaStatus]) -> str:
     behind = [area.area for area in areas if area.backlog.is_behind]
     more = f" and of {len(behind) - 1} more" * (len(behind) > 1)
     return f"the stores lack samples of area {behind[0]}{more}" if behind else ""
+
+
+async def _outdated(context: NodeContext, not_yet: Collection[str]) -> str | None:
+    versions, wanted = await settings_versions(context), context.config.version
+    for node in context.config.nodes if wanted else ():
+        is_due = node.role != "sensors" and node.machine not in not_yet
+        if is_due and versions.get(node.name, wanted) != wanted:
+            return f"{node.name} lacks version {wanted}: `status` on {node.machine} says why"
+    return None
+
+
+def _known_areas(context: NodeContext, statuses: Collection[CoordinatorStatus]) -> list[Node]:
+    """An area that is being added is awaited only once every coordinator has it in its roster."""
+    rosters = [status.settings_versions for status in statuses if status.settings_versions]
+    return [n for n in context.config.with_role("area") if all(n.name in own for own in rosters)]
 
 
 def _unready(areas: list[AreaStatus]) -> str | None:
@@ -100,9 +120,10 @@ def _unready(areas: list[AreaStatus]) -> str | None:
 
 async def _coordinators(context: NodeContext, unaware: set[str]) -> list[str]:
     statuses = {status.name: status for status in await coordinator_statuses(context)}
-    leaders, areas = sum(s.leading for s in statuses.values()), len(context.config.area_ids())
+    known = _known_areas(context, statuses.values() if unaware else ())
+    leaders, areas = sum(s.leading for s in statuses.values()), len(known)
     problems = [] if leaders == 1 else [f"{leaders} coordinators lead"]
-    aware_areas = sum(node.name not in unaware for node in context.config.with_role("area"))
+    aware_areas = sum(node.name not in unaware for node in known)
     for node in context.config.with_role("coordinator"):
         if node.name not in statuses:
             problems.append(f"{node.name} does not answer")

@@ -12,7 +12,7 @@ from importlib import import_module
 from typing import Any
 
 from swingwatch.config import NodeContext
-from swingwatch.net.tls import tls_context
+from swingwatch.net.tls import new_tls_context
 
 LOADED_ON_FIRST_USE = ("numpy.ma", "numpy.fft", "encodings.idna", "concurrent.futures.thread")
 HANDSHAKE_FLIGHTS = 2
@@ -41,12 +41,11 @@ def _warm_up_tls(area: NodeContext) -> None:
     """OpenSSL builds its tables of algorithms during the first one."""
     with suppress(OSError):  # the area will report a bad certificate itself
         up, down, credentials = ssl.MemoryBIO(), ssl.MemoryBIO(), area.credentials()
-        client = tls_context(credentials, server=False).wrap_bio(down, up, False, area.name)
-        server = tls_context(credentials, server=True).wrap_bio(up, down, True)
+        client = new_tls_context(credentials, server=False).wrap_bio(down, up, False, area.name)
+        server = new_tls_context(credentials, server=True).wrap_bio(up, down, True)
         for end in (client, server) * HANDSHAKE_FLIGHTS:
             with suppress(ssl.SSLWantReadError):
                 end.do_handshake()
-    tls_context.cache_clear()  # a node that restarts must read its certificate afresh
 
 
 def _clear_method_cache() -> None:

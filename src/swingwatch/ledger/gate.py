@@ -53,6 +53,7 @@ class Report(Struct, kw_only=True):
     keeps_turn: bool = False  # its rejoin was interrupted a moment ago, and it tries again
     plan: StartPlan | None = None  # that it started under
     problem: str = ""
+    settings_version: int = 0
     outlook: Outlook | None = None
     witness_of: list[str] = []  # the members that stopped in order, and left it their logs' digests
     may_resume: bool = False  # in answer to one of those

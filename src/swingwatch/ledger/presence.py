@@ -17,6 +17,7 @@ class Heartbeat(Struct):
     started_at: float
     is_serving: bool | None = None  # as /healthz says. Releases before 0.6.0 leave it out
     checksum: int | None = None  # likewise
+    settings_version: int = 0
 
 
 def _summed(name: str, beat: Heartbeat) -> Heartbeat:

@@ -54,7 +54,8 @@ async def serve_reports(
         may_resume = link.role == "ledger" and witness(link.peer, order)
         wanted = order.entries_after if link.role == "ledger" else None
         entries = lend(*wanted) if wanted else []
-        link.send(msgspec.msgpack.encode(replace(report(), may_resume=may_resume, entries=entries)))
+        own = replace(report(), settings_version=context.config.version)
+        link.send(msgspec.msgpack.encode(replace(own, may_resume=may_resume, entries=entries)))
 
     roles = {"ledger": LENDER, "operator": LIMITS}
     return await serve(context, context.node.keeper_port, Receiver(answer), roles)

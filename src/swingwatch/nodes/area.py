@@ -16,7 +16,7 @@ from swingwatch.nodes.area_partner import exchange_traces
 from swingwatch.nodes.area_samples import AreaSamples
 from swingwatch.nodes.poller import Poller
 from swingwatch.protocol.area import Area
-from swingwatch.protocol.messages import ClusterTime, FromArea, ToArea
+from swingwatch.protocol.messages import Ask, ClusterTime, FromArea, Subject, ToArea
 
 COORDINATOR_LIMITS = Limits(message_bytes=1 << 16, bytes_per_s=1e6, unsent_bytes=1 << 16)
 TIME_WAIT_S = 0.5
@@ -37,6 +37,10 @@ class AreaNode:
         self._area = Area(names, wait_s, self._samples, time.time)
         self._poller = Poller(self._poll)
         self._told_time = asyncio.Event()
+        context.follow(self._note_roster)
+
+    def _note_roster(self) -> None:
+        self._roster_checksum = self.context.config.roster_checksum()
 
     async def run(self) -> None:
         _yield_to_services(len(self.context.config.area_ids()))
@@ -78,6 +82,10 @@ class AreaNode:
 
     def received(self, link: Link, payload: bytes) -> None:
         message = _decode(payload)
+        match message:
+            case Ask(subject=Subject("ambient"), roster_checksum=int(leaders)):
+                if leaders != self._roster_checksum:
+                    return  # two rosters give a liar two readers, and the votes allow for one
         if answer := self._area.received(link.peer, message, time.monotonic(), time.time()):
             self.send(link.peer, answer)
         if isinstance(message, ClusterTime):

@@ -7,7 +7,7 @@ opens, and then each new piece, so the reader keeps nothing on disk and never ne
 import asyncio
 import logging
 
-from swingwatch.config import NodeContext
+from swingwatch.config import Node, NodeContext
 from swingwatch.estimator.area.ambient.history import SLOT
 from swingwatch.estimator.area.ambient.pairs import partners
 from swingwatch.estimator.area.ambient.trace import PIECE_S
@@ -25,15 +25,30 @@ REDIAL_S = 3.0
 
 async def exchange_traces(context: NodeContext, ambient: AreaAmbient) -> None:
     """Runs until cancelled. An area without a port is read by nobody, and its reader fits alone."""
-    nodes = {node.number: node for node in context.config.with_role("area")}
-    pairs, own = partners(nodes), context.node
-    readers = [nodes[reader].name for reader, giver in pairs.items() if giver == own.number]
+
+    def neighbours() -> tuple[list[str], list[Node]]:
+        """Its reader and its partner, if it has them."""
+        nodes = {node.number: node for node in context.config.with_role("area")}
+        pairs, own = partners(nodes).items(), context.node.number
+        readers = [nodes[reader].name for reader, giver in pairs if giver == own]
+        return readers, [nodes[giver] for reader, giver in pairs if reader == own]
+
+    async def give() -> None:
+        for reader in neighbours()[0] if context.node.port else ():
+            await _give(context, ambient, reader)
+
+    async def read() -> None:
+        ambient.partner.clear()
+        reading = Receiver(lambda _, slots: ambient.partner.take(slots))
+        for partner in (node for node in neighbours()[1] if node.port):
+            await keep_linked(context, partner, reading, GIVER_LIMITS, pause=_pause)
+
+    def partners_address() -> object:
+        return [(node.name, node.host, node.port) for node in neighbours()[1]]
+
     async with asyncio.TaskGroup() as tasks:
-        if readers and own.port:
-            tasks.create_task(_give(context, ambient, readers[0]))
-        if pairs and (partner := nodes[pairs[own.number]]).port:
-            reading = Receiver(lambda _, slots: ambient.partner.take(slots))
-            tasks.create_task(keep_linked(context, partner, reading, GIVER_LIMITS, pause=_pause))
+        tasks.create_task(context.rerun(give, lambda: neighbours()[0]))
+        tasks.create_task(context.rerun(read, partners_address))
 
 
 async def _pause(seconds: float) -> None:

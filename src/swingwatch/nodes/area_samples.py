@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
+from pathlib import Path
 
 from swingwatch.archive.shipper import Shipper
 from swingwatch.arrays import GOLDEN_RATIO, LEAD_S, STEP_S, WINDOW_S, Floats
@@ -64,7 +65,7 @@ class AreaSamples:
         self._buffer = SampleBuffer(keep_s=REVISABLE_S + FIT_SPAN_S + OLDEST_FIT_S)
         self.reader.on_full = self.shipper.ship_early
         self.reader.on_dropped = self.shipper.tell_dropped
-        self._configured = {line.terminal for line in context.node.lines}
+        self.reader.before_change = lambda: self._collect(now_s())
         trace, levels = context.data_dir / "ambient.trace", context.data_dir / "ambient.levels"
         unshipped = context.data_dir / "unshipped"
         forget_other_source(context, [trace, levels, unshipped])
@@ -92,6 +93,15 @@ class AreaSamples:
         self._health = Health()
         self._all_decoded = False  # true just after a fit, when assessing the sensors costs least
         self._late_span_s: tuple[float, float] | None = None
+        context.follow(partial(self._take_settings, context, levels))
+
+    def _take_settings(self, context: NodeContext, levels: Path) -> None:
+        self._configured = {line.terminal for line in context.node.lines}
+        self._settings_version = context.config.version
+        self._buffer.expect_only(self.reader.meters)
+        forget_other_source(context, [])  # it notes them for the next start
+        if forget_other_map(context, levels):
+            self._monitor = Monitor(areas=len(context.config.area_ids()))
 
     def between_windows(self, now_s: float) -> None:
         """Work that must not add to a window's delay."""
@@ -220,6 +230,7 @@ class AreaSamples:
 
     def health(self) -> Health:
         self._health.backlog = self.shipper.backlog()
+        self._health.settings_version = self._settings_version
         return self._health
 
     def _assess(self) -> Health:

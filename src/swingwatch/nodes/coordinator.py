@@ -20,7 +20,7 @@ from swingwatch.net.links import Limits, Link, keep_linked, serve
 from swingwatch.nodes.poller import Poller
 from swingwatch.protocol.clock import AGREEMENT_S, Ratchet
 from swingwatch.protocol.coordinator import Coordinator, State
-from swingwatch.protocol.messages import FromArea, FromPeer, ToArea
+from swingwatch.protocol.messages import Ask, FromArea, FromPeer, ToArea, WindowClosed
 from swingwatch.protocol.ready import AppendRecords, Claim, LedgerAnswer, LedgerRequest, ReadHead
 from swingwatch.protocol.status import GatewayAnswer
 from swingwatch.protocol.timing import Pace
@@ -78,6 +78,9 @@ class CoordinatorNode:
         self._watchers: dict[Link, Ratchet] = {}  # its monotonic clock, less this machine's
         self._doubts = False
         self._ledger_requests: asyncio.Queue[LedgerRequest] = asyncio.Queue(maxsize=1)
+        self._roster_checksum = context.config.roster_checksum()
+        self._versions: dict[str, int | None] = dict.fromkeys(self._area_of)
+        context.follow(lambda: self._coordinator.set_lines(context.config))
 
     async def run(self) -> None:
         context = self._context
@@ -112,6 +115,8 @@ class CoordinatorNode:
         return ready.poll_at_s
 
     def to_area(self, area: int, message: ToArea) -> None:
+        if isinstance(message, Ask):
+            message.roster_checksum = self._roster_checksum
         if link := self._areas.get(area):
             link.send(_encode(message))
 
@@ -132,6 +137,7 @@ class CoordinatorNode:
 
     def link_down(self, link: Link) -> None:
         if link.role == "area":
+            self._versions[link.peer] = None
             del self._areas[self._area_of[link.peer]]
             self._coordinator.area_unlinked(self._area_of[link.peer], time.monotonic())
         elif link.role == "coordinator":
@@ -145,6 +151,8 @@ class CoordinatorNode:
                 message = _from_area(payload)
             except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
                 return link.expel(f"a malformed message: {error!s:.200}")
+            if isinstance(message, WindowClosed):
+                self._versions[link.peer] = message.health.settings_version
             return self.from_area(self._area_of[link.peer], message)
         if link.role == "gateway":
             return self._from_gateway(link, msgspec.msgpack.decode(payload, type=GatewayAnswer))
@@ -210,6 +218,8 @@ class CoordinatorNode:
             for link in links:
                 lead_s = self._watchers[link].offset_s
                 status.most_offset_s = inf if lead_s is None else offset_s - lead_s
+                own = {self._context.name: self._context.config.version}
+                status.settings_versions = self._versions | own if link.role == "operator" else {}
                 link.send(_encode(status))
 
 

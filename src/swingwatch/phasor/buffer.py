@@ -1,7 +1,7 @@
 """An area's recent samples, from all its streams, on one time base."""
 
 import math
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Container, Hashable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import groupby
 from statistics import median
@@ -14,6 +14,7 @@ from swingwatch.phasor.clock import AGREEMENT_S, EARLY_S
 from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import Layout, layout_of
 from swingwatch.phasor.codec.excerpt import count_missing
+from swingwatch.phasor.copies import Copies, pmu_of
 from swingwatch.phasor.frequency import MAX_STREAM_RATE, MIN_RATE, SNAP_TOLERANCE
 from swingwatch.phasor.quality import (
     RECENT_S,
@@ -25,7 +26,7 @@ from swingwatch.phasor.quality import (
 )
 from swingwatch.phasor.raw import SCALE_IN_DOUBT, UNREADABLE, RawRun
 from swingwatch.phasor.resample import first_index
-from swingwatch.phasor.track import SensorKey, Track, renames
+from swingwatch.phasor.track import SensorKey, Stations, Track, renames, sensor_keys
 from swingwatch.resampling import reach_s, resample
 
 MAX_CONFIGURATIONS = 4  # kept for one stream
@@ -58,6 +59,18 @@ class SampleBuffer:
     def __init__(self, keep_s: float) -> None:
         self._keep_s = keep_s
         self._feeds: dict[str, _Feed] = {}
+        self._former: dict[str, _Feed] = {}  # no longer read, but recent windows have their samples
+        self._copies = Copies()
+        self._merged: dict[
+            tuple[float, float], Sequence[tuple[str, Stations]]
+        ] = {}  # the last span
+
+    def expect_only(self, streams: Container[str]) -> None:
+        since_s = (self.newest_s or 0) - self._keep_s
+        feeds = {name: own for name, own in self._former.items() if own.newest_s > since_s}
+        feeds |= self._feeds
+        self._feeds = {name: own for name, own in feeds.items() if name in streams}
+        self._former = {name: own for name, own in feeds.items() if name not in streams}
 
     def add(self, run: RawRun) -> None:
         """A frame that came well before its own stamp is left out. Whichever clock is wrong, it
@@ -80,6 +93,7 @@ class SampleBuffer:
 
     def forget_doubted(self, run: RawRun) -> None:
         """Drops the values that may have been read with a wrong layout."""
+        self._merged = {}
         if max(run.doubts, default=0) >= SCALE_IN_DOUBT and (feed := self._feeds.get(run.stream)):
             track, levels = feed.tracks.get(layout_of(run.configuration).configuration), run.levels
             if track:
@@ -89,7 +103,7 @@ class SampleBuffer:
         """[sensor, sample] in absolute Hz at RATE_HZ, NaN where missing or flagged.
 
         It depends only on the frames stamped in the span, and not on their order of arrival. It
-        has a row for each sensor of each stream that has a frame in the span.
+        has a row for each sensor that has a frame in the span, however many streams carry it.
         """
         return self.keyed_samples(start_s, end_s)[1]
 
@@ -100,6 +114,7 @@ class SampleBuffer:
         parts = [
             (stream, keys, track.samples(start_s, end_s))
             for stream, keys, track in self._keyed_tracks(start_s, end_s)
+            if keys
         ]
         if not parts:
             return [], np.empty((0, first_index(end_s, RATE_HZ) - first_index(start_s, RATE_HZ)))
@@ -115,7 +130,7 @@ class SampleBuffer:
         """The same, with each row's stream and terminal."""
         parts = [
             (stream, track.terminal_keys, track.terminals(start_s, end_s))
-            for stream, track in self._tracks_in(start_s, end_s)
+            for stream, track in self._stations_in(start_s, end_s)
             if track.terminal_keys
         ]
         if not parts:
@@ -125,14 +140,14 @@ class SampleBuffer:
 
     def readings(self, start_s: float, end_s: float) -> list[Readings]:
         """Of each stream and configuration that has a frame in the span."""
-        return [track.readings(start_s, end_s) for _, track in self._tracks_in(start_s, end_s)]
+        return [track.readings(start_s, end_s) for _, track in self._stations_in(start_s, end_s)]
 
     def traces(self, start_s: int, end_s: int, rate: int) -> tuple[Floats, Floats]:
         """For pictures, at any rate: [Hz or kV, sensor, sample], and [MW or Mvar, terminal,
         sample]. The rows are those of `keyed_samples` and `keyed_terminals`."""
         sensors, terminals = [], []
         for stream, keys, track in self._keyed_tracks(start_s, end_s):
-            own, nominal_hz = track.readings(start_s, end_s), track.layout.nominal_hz[:, None]
+            own, nominal_hz = track.readings(start_s, end_s), track.nominal_hz[:, None]
             assert own.voltage_kv is not None
             given = track.deviations(start_s, end_s), own.voltage_kv, own.mw, own.mvar
             hz, kv, mw, mvar = (resample(each, own.rate, rate) for each in given)
@@ -164,12 +179,12 @@ class SampleBuffer:
 
         A stream that lists none, and was never heard, counts as one.
         """
-        tracks, absent = self._tracks_in(start_s, end_s), 0
+        tracks, absent, unheard = self._tracks_in(start_s, end_s), 0, set[Hashable]()
         for stream, names in listed.items():
             layouts = [track.layout for own, track in tracks if own == stream]
             if not layouts and (feed := self._feeds.get(stream)):
                 layouts = [feed.layout]
-                absent += len(feed.layout.configuration.stations)
+                unheard.update(self._sensors(stream, feed.layout))
             if names:
                 stations = {
                     (s.idcode, s.name): s for x in layouts for s in x.configuration.stations
@@ -177,7 +192,14 @@ class SampleBuffer:
                 absent += count_missing(tuple(stations.values()), tuple(names))
             elif not layouts:
                 absent += 1
-        return absent
+        for stream, track in tracks if unheard else ():
+            unheard.difference_update(self._sensors(stream, track.layout))
+        return absent + len(unheard)
+
+    def _sensors(self, stream: str, layout: Layout) -> list[Hashable]:
+        """The same for the copies of a PMU in all streams."""
+        pmus = map(pmu_of, sensor_keys(layout))
+        return [(stream, pmu) if pmu in self._copies.distinct else pmu for pmu in pmus]
 
     @property
     def newest_s(self) -> float | None:
@@ -189,23 +211,33 @@ class SampleBuffer:
 
     def quality(self, now_s: float = -math.inf) -> Quality:
         """`now_s` is on the clock of the runs' arrivals."""
-        sensors, problems, ailing = 0, [], []
+        problems, usable, ailing = [], set[Hashable](), dict[Hashable, tuple[str, SensorState]]()
         newest_s = self.newest_s or 0.0
+        self._stations_in(newest_s - RECENT_S, newest_s)  # finds which PMUs only share a name
         absences = {name: _absence(feed, newest_s, now_s) for name, feed in self._feeds.items()}
         states = {
             stream: station_states(feed.tracks[feed.layout.configuration], feed.end_s)
             for stream, feed in self._feeds.items()
-            if not absences[stream]
+            if absences[stream] is None
         }
         usual_hz = usual_noise_hz(list(states.values()))
         for stream, feed in self._feeds.items():
-            own = absences[stream] or _assess(feed, states[stream].beside(usual_hz))
-            sensors += own.sensors
+            stations = feed.layout.configuration.stations
+            faults: dict[int, SensorState] = dict.fromkeys(range(len(stations)), "absent")
+            if (own := absences[stream]) is None:
+                own = _problems(feed, faults := states[stream].beside(usual_hz))
             if (behind_s := newest_s - feed.newest_s) > LIVE_S:
-                own.problems.append(f"its newest frame is {behind_s:.0f} s behind the others")
-            problems += [f"{stream}: {problem}" for problem in own.problems]
-            ailing += own.ailing
-        return Quality(sensors, problems, ailing)
+                own.append(f"its newest frame is {behind_s:.0f} s behind the others")
+            problems += [f"{stream}: {problem}" for problem in own]
+            for at, sensor in enumerate(self._sensors(stream, feed.layout)):
+                if feed.layout.mapped[at].frequency.quantity == "unused":
+                    continue
+                if at in faults:
+                    ailing[sensor] = stations[at].name, faults[at]
+                else:
+                    usable.add(sensor)
+        unusable = [fault for sensor, fault in ailing.items() if sensor not in usable]
+        return Quality(len(usable) + len(unusable), problems, unusable)
 
     def _track(self, feed: _Feed, layout: Layout) -> Track:
         tracks, configuration = feed.tracks, layout.configuration
@@ -220,9 +252,9 @@ class SampleBuffer:
 
     def _keyed_tracks(
         self, start_s: float, end_s: float
-    ) -> Iterator[tuple[str, list[SensorKey], Track]]:
+    ) -> Iterator[tuple[str, list[SensorKey], Stations]]:
         """A station that was renamed has its newest key in every track."""
-        for stream, own in groupby(self._tracks_in(start_s, end_s), lambda each: each[0]):
+        for stream, own in groupby(self._stations_in(start_s, end_s), lambda each: each[0]):
             tracks = [track for _, track in own]
             layouts = [track.keys for track in sorted(tracks, key=lambda track: track.newest_s)]
             renamed = renames(layouts) if len(tracks) > 1 else {}
@@ -230,10 +262,17 @@ class SampleBuffer:
                 keys = [renamed.get(key, key) for key in track.keys] if renamed else track.keys
                 yield stream, keys, track
 
+    def _stations_in(self, start_s: float, end_s: float) -> Sequence[tuple[str, Stations]]:
+        if len(tracks := self._tracks_in(start_s, end_s)) < 2:
+            return tracks
+        if (start_s, end_s) not in self._merged:
+            self._merged = {(start_s, end_s): self._copies.once_each(tracks, start_s, end_s)}
+        return self._merged[start_s, end_s]
+
     def _tracks_in(self, start_s: float, end_s: float) -> list[tuple[str, Track]]:
         return [
             (stream, feed.tracks[configuration])
-            for stream, feed in sorted(self._feeds.items())
+            for stream, feed in sorted((self._former | self._feeds).items())
             for configuration in sorted(feed.tracks)
             if feed.tracks[configuration].has_frames_in(start_s, end_s)
         ]
@@ -273,20 +312,15 @@ def _has_usable_rate(layout: Layout) -> bool:
     return MIN_RATE <= layout.configuration.rate <= MAX_STREAM_RATE
 
 
-def _absence(feed: _Feed, newest_s: float, now_s: float) -> Quality | None:
-    names = [station.name for station in feed.layout.configuration.stations]
-    track = feed.tracks.get(feed.layout.configuration)
-
-    def absent(*problems: str) -> Quality:
-        return Quality(len(names), list(problems), [(name, "absent") for name in names])
-
-    if track is None:
-        return absent(f"its rate is outside {MIN_RATE} to {MAX_STREAM_RATE} frames a second")
+def _absence(feed: _Feed, newest_s: float, now_s: float) -> list[str] | None:
+    """None if it delivers. Otherwise the problems to report, besides those that its reader sees."""
+    if feed.layout.configuration not in feed.tracks:
+        return [f"its rate is outside {MIN_RATE} to {MAX_STREAM_RATE} frames a second"]
     too_late = feed.newest_s < newest_s - LATE_S - 1
-    return absent() if too_late or feed.arrival_s < now_s - LIVE_S else None  # its reader says why
+    return [] if too_late or feed.arrival_s < now_s - LIVE_S else None
 
 
-def _assess(feed: _Feed, states: dict[int, SensorState]) -> Quality:
+def _problems(feed: _Feed, states: dict[int, SensorState]) -> list[str]:
     names = [station.name for station in feed.layout.configuration.stations]
     track, end_s = feed.tracks[feed.layout.configuration], feed.end_s
     dropped = [own.frequency.quantity == "unused" for own in feed.layout.mapped]  # by the map
@@ -301,7 +335,7 @@ def _assess(feed: _Feed, states: dict[int, SensorState]) -> Quality:
         problems.append(f"clock fault: timestamps are not evenly spaced at {track.rate} a second")
     if track.clash_at_s >= end_s - RECENT_S:
         problems.append("timestamps repeat: a leap second, or its clock stepped back")
-    return Quality(len(names) - sum(dropped), problems, ailing)
+    return problems
 
 
 def _some(names: list[str]) -> str:

@@ -4,7 +4,7 @@ import csv
 import io
 import math
 from collections import Counter
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Hashable, Iterator
 from datetime import UTC, datetime
 from functools import reduce
 from typing import Any
@@ -13,13 +13,16 @@ import numpy as np
 
 from swingwatch.arrays import Floats, Ints
 from swingwatch.phasor.codec.configuration import Configuration
-from swingwatch.phasor.codec.data import layout_of
+from swingwatch.phasor.codec.data import Layout, layout_of
 from swingwatch.phasor.codec.framing import idcode_of
+from swingwatch.phasor.copies import STATION_SLACK, Copies, Rows, in_several, pmu_of
 from swingwatch.phasor.doubts import labelled
 from swingwatch.phasor.names import spreadsheet_text
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.readers.frames import FrameStore, station_names
+from swingwatch.phasor.track import sensor_keys
 from swingwatch.phasor.twins import SENDER, twin_header, with_stream
+from swingwatch.phasor.validity import STAT_MODIFIED, faults, filled_in
 
 SLICE_S = 10
 ROWS_AT_ONCE, VALUES_AT_ONCE = 600, 1 << 20
@@ -108,33 +111,69 @@ class _WideTable:
         columns: dict[tuple[str, str], int] = {}
         stored = list(store.parts.values())
         self._parts = []
+        # Of each stream's columns. The streams are in the same order as in a window.
+        self._pmus = {stream: dict[int, Hashable]() for stream in sorted(p.stream for p in stored)}
         for part in stored:
             keys = [(part.stream, name) for name in station_names(part.layout.configuration)]
-            self._parts.append((part, [columns.setdefault(key, len(columns)) for key in keys]))
-        names = Counter(name for _, name in columns)
+            self._parts.append((part, own := [columns.setdefault(k, len(columns)) for k in keys]))
+            for column, pmu in zip(own, map(pmu_of, sensor_keys(part.layout)), strict=True):
+                self._pmus[part.stream].setdefault(column, pmu)
+        every_s = np.concatenate([np.empty(0), *(part.times_s for part in stored)])
+        self._slices, self._width = np.unique(every_s // SLICE_S).tolist(), len(columns)
+        self._shown = self._first_copies()
+        shown = [key for key, column in columns.items() if self._shown[column]]
+        names = Counter(name for _, name in shown)
         # A twin that is silent throughout this file may be in the next.
         twins = {p.stream for p in stored if p.layout.configuration.idcode in _repeated(idcodes)}
         self.stations = [
-            with_stream(name, at) if names[name] > 1 or at in twins else name
-            for at, name in columns
+            with_stream(name, at) if names[name] > 1 or (at in twins and all(self._shown)) else name
+            for at, name in shown
         ]
         self.channels = [
             (f"{s}:{c}", unit, form) for s in self.stations for c, unit, form in CHANNELS
         ]
         # A station of a stream that is silent in this file may have the same name.
         senders = {part.stream: part.layout.configuration.idcode for part in stored}
-        self._senders = [senders[stream] for stream, _ in columns] * (len(set(idcodes)) > 1)
+        self._senders = [senders[stream] for stream, _ in shown] * (len(set(idcodes)) > 1)
         self.channels += [(f"{s}:{SENDER}", "", "%.0f") for s in self.stations if self._senders]
-        every_s = np.concatenate([np.empty(0), *(part.times_s for part in stored)])
-        self._slices = np.unique(every_s // SLICE_S).tolist()
         self.first_s, self.last_s = map(float, (every_s.min(), every_s.max()) if stored else (0, 0))
         rates = {part.layout.configuration.rate for part in stored}
         self.rate: int = max(rates.pop(), 0) if len(rates) == 1 else 0
         self.nominal_hz = stored[0].layout.configuration.stations[0].nominal_hz if stored else 60
 
+    def _first_copies(self) -> list[bool]:
+        """For each column. A PMU whose copies differ anywhere in the table has one for each."""
+        distinct, shown, seen = set[Hashable](), [False] * self._width, set[Hashable]()
+        if in_several((stream, own.values()) for stream, own in self._pmus.items()):
+            for _, values in self._as_sent():
+                distinct |= self._merge(values)
+        for own in self._pmus.values():
+            own |= {column: column for column, pmu in own.items() if pmu in distinct}
+            for column, pmu in own.items():
+                shown[column] = pmu not in seen
+            seen.update(own.values())
+        return shown
+
+    def _merge(self, values: Floats) -> set[Hashable]:
+        """Fills the first copies, and returns the PMUs whose copies differ."""
+        parts = [Rows(name, [*own.values()], values[:, [*own]]) for name, own in self._pmus.items()]
+        (copies := Copies()).merge(parts, STATION_SLACK)
+        for own, part in zip(self._pmus.values(), parts, strict=True):
+            values[:, [*own]] = part.values
+        return copies.distinct
+
     def slices(self) -> Iterator[tuple[Floats, Floats]]:
         """Times, and [time, channel]."""
-        step = max(1, min(ROWS_AT_ONCE, VALUES_AT_ONCE // (len(CHANNELS) * len(self.stations) + 1)))
+        for times_s, values in self._as_sent():
+            if not all(self._shown):
+                self._merge(values)
+            shown = values[-len(CHANNELS) :, self._shown].T.reshape(len(times_s), -1)
+            yield times_s, np.hstack([shown, np.tile(self._senders, (len(times_s), 1))])
+
+    def _as_sent(self) -> Iterator[tuple[Floats, Floats]]:
+        """Times, and [quantity, column, time]: what copies are compared by, and then CHANNELS."""
+        step = max(1, min(ROWS_AT_ONCE, VALUES_AT_ONCE // (len(CHANNELS) * self._width + 1)))
+        quantities = len(STATION_SLACK) + len(CHANNELS)
         for number in self._slices:
             edges_s = [number * SLICE_S, (number + 1) * SLICE_S]
             places = [np.searchsorted(part.times_s, edges_s) for part, _ in self._parts]
@@ -146,16 +185,22 @@ class _WideTable:
             )
             for top in range(0, len(times_s), step):
                 shown_s = times_s[top : top + step]
-                values = np.full((len(shown_s), len(self.stations), len(CHANNELS)), np.nan)
+                values = np.full((quantities, self._width, len(shown_s)), np.nan)
                 for (part, columns), (at, _), own in zip(self._parts, places, rows, strict=True):
                     first, stop = np.searchsorted(own, [top, top + step])
                     if first < stop:
-                        sent = part.layout.decode(part.in_time_order(at + first, at + stop))
-                        angle_deg = np.degrees(sent.angle_rad)
-                        channels = sent.frequency_hz, sent.magnitude_v, angle_deg, sent.status
-                        values[own[first:stop, None] - top, columns] = np.stack(channels).T
-                senders = np.tile(self._senders, (len(shown_s), 1))
-                yield shown_s, np.hstack([values.reshape(len(shown_s), -1), senders])
+                        sent = _quantities(part.layout, part.in_time_order(at + first, at + stop))
+                        values[:, np.array(columns)[:, None], own[first:stop] - top] = sent
+                yield shown_s, values
+
+
+def _quantities(layout: Layout, frames: bytes) -> Floats:
+    sent = layout.decode(frames)
+    is_usable = faults(sent, layout.time_quality(frames)) == 0
+    is_usable &= ~filled_in(sent.status & STAT_MODIFIED != 0, is_usable)
+    deviation_hz = np.where(is_usable, sent.frequency_hz - layout.nominal_hz[:, None], np.nan)
+    channels = sent.frequency_hz, sent.magnitude_v, np.degrees(sent.angle_rad), sent.status
+    return np.stack([deviation_hz, sent.angle_rad, sent.magnitude_v / 1000, *channels])
 
 
 def _rows(parts: list[tuple[str, Floats]]) -> tuple[Floats, list[Ints]]:

@@ -2,6 +2,7 @@
 
 import math
 import time
+from abc import ABC, abstractmethod
 from array import array
 from collections import Counter
 from collections.abc import Iterable
@@ -30,7 +31,48 @@ SensorKey = tuple[tuple[int, str, int, int], int]
 Identity = TypeVar("Identity")
 
 
-class Track:
+class Stations(ABC):
+    """The ways to read some stations, and the terminals that they meter."""
+
+    rate: int
+    newest_s: float
+    nominal_hz: Floats
+    keys: list[SensorKey]
+    terminal_keys: list[tuple[str, int]]
+
+    @abstractmethod
+    def values(self, start_s: float, end_s: float, quantities: int = 3) -> NDArray[Any]:
+        """[Hz or rad or kV, station, sample], over the whole seconds that cover the span."""
+
+    @abstractmethod
+    def power(self, start_s: float, end_s: float) -> NDArray[Any]:
+        """[4, terminal, sample] over the same seconds, as `power_of` orders them."""
+
+    def deviations(self, start_s: float, end_s: float) -> Floats:
+        """[station, sample] at the stream's rate, over the whole seconds that cover the span."""
+        deviation_hz, angle_rad = self.values(start_s, end_s, 2)
+        return believable(deviation_hz, angle_rad, self.rate, self.nominal_hz)
+
+    def samples(self, start_s: float, end_s: float) -> Floats:
+        """[station, sample] in absolute Hz at RATE_HZ."""
+        values = resampled_hz(self.deviations(start_s, end_s), self.rate, self.nominal_hz)
+        return values[:, columns_of(start_s, end_s)]
+
+    def terminals(self, start_s: float, end_s: float) -> Floats:
+        """[4, terminal, sample] at RATE_HZ, as `power_of` orders them."""
+        readings = believable_terminals(self.power(start_s, end_s), self.rate)
+        return readings[..., columns_of(start_s, end_s)]
+
+    def readings(self, start_s: float, end_s: float) -> Readings:
+        """In single precision, as frames hold them."""
+        names = tuple([name for (_, name, _, _), _ in self.keys])
+        terminals = tuple([name for name, _ in self.terminal_keys])
+        hz, angle_rad, kv = self.values(start_s, end_s)
+        mw, mvar, *_ = self.power(start_s, end_s)
+        return Readings(self.rate, names, terminals, hz, angle_rad, kv, mw, mvar)
+
+
+class Track(Stations):
     """A ring of samples. What it holds does not depend on the order in which frames come.
 
     Frames are decoded only once their values are wanted, as 60 cost little more than one.
@@ -38,7 +80,7 @@ class Track:
 
     def __init__(self, layout: Layout, keep_s: float) -> None:
         self.layout = layout
-        self.rate = layout.configuration.rate
+        self.rate, self.nominal_hz = layout.configuration.rate, layout.nominal_hz
         self.keys = sensor_keys(layout)
         self.terminal_keys = _numbered(layout.terminal_names)
         self.newest_s = -math.inf
@@ -90,35 +132,16 @@ class Track:
         has_the_last = first < end and self._index[(end - 1) % self._slots] == end - 1
         return has_the_last or self.frames_in(start_s, end_s) > 0
 
-    def deviations(self, start_s: float, end_s: float) -> Floats:
-        """[station, sample] at the stream's rate, over the whole seconds that cover the span."""
-        deviation_hz, angle_rad = self._held(self._values[:2], start_s, end_s)
-        return believable(deviation_hz, angle_rad, self.rate, self.layout.nominal_hz)
-
     def sent_hz(self, start_s: float, end_s: float) -> Floats:
         """As `deviations`, with what is frozen or implausible left in."""
         return self._held(self._values[0], start_s, end_s).astype(np.float64)
 
-    def samples(self, start_s: float, end_s: float) -> Floats:
-        """[station, sample] in absolute Hz at RATE_HZ."""
-        values = resampled_hz(self.deviations(start_s, end_s), self.rate, self.layout.nominal_hz)
-        return values[:, columns_of(start_s, end_s)]
+    def values(self, start_s: float, end_s: float, quantities: int = 3) -> NDArray[Any]:
+        return self._held(self._values[:quantities], start_s, end_s)
 
-    def terminals(self, start_s: float, end_s: float) -> Floats:
-        """[4, terminal, sample] at RATE_HZ, as `power_of` orders them."""
+    def power(self, start_s: float, end_s: float) -> NDArray[Any]:
         power = self._held(self._power, start_s, end_s, self.layout.power_stations)
-        readings = believable_terminals(with_spares(power, self.layout.spared), self.rate)
-        return readings[..., columns_of(start_s, end_s)]
-
-    def readings(self, start_s: float, end_s: float) -> Readings:
-        """In single precision, as frames hold them."""
-        layout, names = self.layout, tuple([name for (_, name, _, _), _ in self.keys])
-        values: NDArray[Any] = self._held(self._values, start_s, end_s)
-        power = self._held(self._power, start_s, end_s, layout.power_stations)
-        mw, mvar, *_ = with_spares(power, layout.spared)
-        return Readings(
-            self.rate, names, layout.terminal_names, values[0], values[1], values[2], mw, mvar
-        )
+        return with_spares(power, self.layout.spared)
 
     def unread_since(self, time_s: float) -> Flags:
         """The terminals whose current has come without a voltage to read it with."""

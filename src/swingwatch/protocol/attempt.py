@@ -6,6 +6,7 @@ from math import inf
 from statistics import median_low
 
 from swingwatch.arrays import WINDOW_S
+from swingwatch.estimator.consensus.checkpoint import decode_events
 from swingwatch.estimator.solve import Solve
 from swingwatch.ledger.chain import Head
 from swingwatch.protocol.messages import Checkpoint, Relay, Subject, Target
@@ -111,10 +112,14 @@ class Attempt:
 
     def _begin(self) -> Solve:
         self._span_s = max(WINDOW_S, median_low(self.reports.spans_s.values() or [0]))
+        roster = self._roster
         try:
+            started, _ = decode_events(self._inherited[:1])
+            if (started.roster, started.hostile_budget) != (roster.ids, roster.hostile_budget):
+                raise ValueError("the last leader had other settings")
             solve = Solve.resume(self._inherited)
-        except ValueError:  # there are none, or another release wrote them
-            self._inherited, roster = [], self._roster
+        except ValueError:  # or there are none, or another release wrote them
+            self._inherited = []
             reports = {area: body for area, body in sorted(self.reports.by_area.items()) if body}
             series = self.subject.series
             return Solve(series, roster.ids, roster.hostile_budget, reports, self.reputation)

@@ -145,7 +145,7 @@ class Coordinator:
         self.nearby_peers: Sequence[str] = ()  # a detour through these costs less than it saves
         usual = report_pace(wait_s := config.estimator.sample_wait_s)
         self._roster = Roster(config.area_ids(), config.hostile_budget, pace or usual)
-        self._roster.lines = {node.number: node.lines for node in config.with_role("area")}
+        self.set_lines(config)
         self._round_pace = pace or ROUND_PACE
         self._peers = Peers(len(self._roster.ids))
         self._clock = VotedClock(
@@ -476,6 +476,9 @@ class Coordinator:
         return self._clock.is_confirmed or self._clock.is_unanimous
 
     # These events only add to what is known. The next `poll` acts on it.
+
+    def set_lines(self, config: ClusterConfig) -> None:
+        self._roster.lines = {node.number: node.lines for node in config.with_role("area")}
 
     def recall_time(self, offset_s: float) -> None:
         """Its last run's confirmed time, less the monotonic clock."""

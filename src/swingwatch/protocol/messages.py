@@ -45,6 +45,7 @@ class Health(Struct, array_like=True):
     ailing: Annotated[list[tuple[Name, Name]], Meta(max_length=MAX_AILING)] = []  # sensor, state
     streams: Annotated[list[Delivery], Meta(max_length=MAX_STREAMS)] = []  # the worst first
     backlog: Backlog = Backlog()
+    settings_version: Count = 0
 
 
 class OldSwing(Struct, array_like=True, frozen=True):
@@ -98,6 +99,7 @@ class Ask(Message):
 
     epoch: int
     subject: Subject
+    roster_checksum: int | None = None
 
 
 class Reported(Message, tag="Opened"):

@@ -27,7 +27,7 @@ from swingwatch.archive.store.holds import Holds
 from swingwatch.archive.store.promises import Promises, Row
 from swingwatch.archive.store.sealed import SealedFiles
 from swingwatch.archive.store.slots import Slots
-from swingwatch.config import NodeContext
+from swingwatch.config import ClusterConfig, NodeContext
 from swingwatch.errors import UserError
 from swingwatch.files import OWNER_ONLY, make_private, open_private, sync_folder
 
@@ -55,9 +55,7 @@ class StoreFolder:
 class StoreDisk(StoreFolder):
     def __init__(self, context: NodeContext, clock: StoreClock) -> None:
         self.folder, self.clock, self.settings = context.data_dir, clock, context.config.archive
-        self.pmus = {node.number: node.pmus for node in context.config.with_role("area")}
-        self.areas = set(self.pmus)
-        self._hostile_budget = context.config.hostile_budget
+        context.follow(lambda: self._take_areas(context.config))
         make_private(self.folder)
         self._lock = open(self.folder / "lock", "a", opener=open_private)  # noqa: SIM115
         try:
@@ -76,6 +74,10 @@ class StoreDisk(StoreFolder):
         self._counted_at: object = None
         self._newest_ms: int | None = None
         self.measure()
+
+    def _take_areas(self, config: ClusterConfig) -> None:
+        self.pmus = {node.number: node.pmus for node in config.with_role("area")}
+        self.areas, self._hostile_budget = set(self.pmus), config.hostile_budget
 
     def close(self) -> None:
         super().close()

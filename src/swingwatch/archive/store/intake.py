@@ -54,7 +54,7 @@ class Intake:
         size is known gets twice its rate besides."""
         self._taken[area] += size_bytes
         rate = SHARED_BYTES_PER_S / (len(self._turns) + 1)
-        wait_s = self._taken[area] / (rate + 2 * PMU_BYTES_PER_S * self._disk.pmus[area])
+        wait_s = self._taken[area] / (rate + 2 * PMU_BYTES_PER_S * self._disk.pmus.get(area, 0))
         if wait_s > TURN_S[0] and link not in self._turns:
             del self._taken[area]
             self._turns[link] = asyncio.create_task(link.hold_off(min(wait_s, TURN_S[1])))

@@ -64,13 +64,17 @@ class Store:
         self.trimmer = Trimmer(self.disk, self.peers, self.repairer)
         self._context, self._started_at_s = context, time.time()
         self._empty_at_ms = 0 if self.disk.samples.slots else round(1000 * self._started_at_s)
-        self._area_of = {node.name: node.number for node in context.config.with_role("area")}
+        self._area_of: dict[str, int] = {}
+        context.follow(self._take_areas)
         self._links: set[Link] = set()
         self._work: defaultdict[int, Allowance] = defaultdict(
             lambda: Allowance(AREA_WORK_PER_S, 5 * AREA_WORK_PER_S)
         )
         self._reading: defaultdict[int, Allowance] = defaultdict(lambda: Allowance(*AREA_READING))
         self._listing: defaultdict[int, Allowance] = defaultdict(lambda: Allowance(*AREA_LISTING_S))
+
+    def _take_areas(self) -> None:
+        self._area_of |= {node.name: node.number for node in self._context.config.with_role("area")}
 
     async def run(self) -> None:
         context = self._context
@@ -293,6 +297,7 @@ class Store:
             held_bytes=self.disk.held_usage.total(),
             clock_s=self.disk.clock.wall(),
             needed_bytes=round(needed_bytes(self.disk.settings, sum(self._rates().values()))),
+            settings_version=self._context.config.version,
         )
 
     def _rates(self) -> dict[int, float]:

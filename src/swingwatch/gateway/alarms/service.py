@@ -306,6 +306,6 @@ def _webhook_token(context: NodeContext) -> str | None:
     if name is None:
         return None
     try:
-        return (context.root / name).read_text(encoding="utf-8-sig").strip()
+        return (context.bundle / name).read_text(encoding="utf-8-sig").strip()
     except (OSError, UnicodeDecodeError) as error:
         raise UserError(f"cannot read the webhook's token from {name}: {error}") from None

@@ -28,6 +28,9 @@ class History:
             if slot["format"] == TRACE_FORMAT and slot["check"] == _check(slot.tobytes()):
                 self._slots[slot["number"] % len(self._slots)] = slot
 
+    def clear(self) -> None:
+        self._slots = np.zeros_like(self._slots)
+
     def numbers(self, newest: int) -> range:
         """The pieces of a whole span."""
         return range(newest + 1 - len(self._slots), newest + 1)

@@ -1,6 +1,7 @@
 """Which stores hold an area's samples. Everyone works it out alike, so nobody has to be asked."""
 
 import hashlib
+from collections import Counter
 from collections.abc import Iterable
 from typing import Final
 
@@ -25,6 +26,53 @@ def failure_domains(config: ClusterConfig) -> dict[str, str]:
     sites = {node.site for node in writable_stores(config)}
     by_site = len(sites) > COPIES_TO_ACKNOWLEDGE and all(node.site for node in stores)
     return {node.name: node.site if by_site else node.machine for node in stores}
+
+
+def centres(config: ClusterConfig) -> list[str]:
+    """The two control centres, if the layout lets either be lost. Otherwise none."""
+    stores, members = config.with_role("store"), config.with_role("ledger")
+    sites = sorted({node.site for node in stores})
+    writable = Counter(node.site for node in writable_stores(config))
+    votes = Counter(node.site for node in members)
+    can_go_on = all(writable[site] >= COPIES_TO_ACKNOWLEDGE and votes[site] for site in sites)
+    is_even = all(site and 2 * count <= len(members) for site, count in votes.items())
+    return sites if len(sites) == 2 and can_go_on and is_even else []
+
+
+def has_witness(config: ClusterConfig) -> bool:
+    """Whether a ledger member stands outside the two centres."""
+    return len({node.site for node in config.with_role("ledger")}) > 2
+
+
+class CopyRule:
+    """Which stores are enough to acknowledge samples, and so which a reader cannot do without."""
+
+    def __init__(self, config: ClusterConfig) -> None:
+        self.alone: set[str] = set()  # the stores that say they go on without the other centre
+        self._domains = failure_domains(config)
+        stores = config.with_role("store") if centres(config) else []
+        self._centres = {node.name: node.site for node in stores}
+
+    def may_acknowledge(self, stores: Iterable[str]) -> bool:
+        names = set(stores)
+        return _are_apart(names, self._centres or self._domains) or self._go_on_alone(names)
+
+    def may_hide(self, stores: Iterable[str]) -> bool:
+        """Whether they could hold an acknowledgement that no other store has. Two of one centre
+        could, unless the other centre is known to be the one that is alone."""
+        names, domains = set(stores), self._domains
+        if self._go_on_alone(others := self.alone - names):
+            survivor = self._centres[min(others)]
+            domains = domains | {n: site for n, site in self._centres.items() if site != survivor}
+        return _are_apart(names, domains)
+
+    def _go_on_alone(self, stores: set[str]) -> bool:
+        known = stores & self.alone & self._centres.keys()
+        return _are_apart(known, self._domains) and not _are_apart(known, self._centres)
+
+
+def _are_apart(stores: set[str], domains: dict[str, str]) -> bool:
+    return len({domains.get(name, name) for name in stores}) >= COPIES_TO_ACKNOWLEDGE
 
 
 def homes(area: int, stores: Iterable[Node]) -> list[Node]:

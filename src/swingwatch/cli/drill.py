@@ -16,6 +16,7 @@ from swingwatch.cluster.preflight import operator_of
 from swingwatch.cluster.readiness import require_operator, serves_others
 from swingwatch.config import load_config
 from swingwatch.drill import sandbox, upgrade
+from swingwatch.drill.centres import LAYOUTS
 from swingwatch.drill.faults import KINDS
 from swingwatch.drill.judge import judge
 from swingwatch.drill.observations import HistoryFile, load_history
@@ -36,10 +37,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add(
         "name",
         nargs="?",
-        choices=["short", "full", *KINDS, "upgrade", "record", "check"],
+        choices=["short", "full", *KINDS, *LAYOUTS, "upgrade", "record", "check"],
         metavar="NAME",
-        help="short (the default), full, one kind of fault, or upgrade; for a deployed cluster, "
-        "`record` and then `check`",
+        help="short (the default), full, one kind of fault, witness, no-witness or upgrade; "
+        "for a deployed cluster, `record` and then `check`",
     )
     add("--areas", type=between(10, MAX_AREAS), default=40, metavar="N")
     add("--seed", type=between(0, 2**32 - 1), default=0, metavar="N", help="of grid and faults")

@@ -16,6 +16,7 @@ from swingwatch.cluster.placement import (
     check_change,
     check_placement,
     cost_of_losing,
+    cost_of_losing_a_site,
     shared_source_warning,
     unpaired_warning,
 )
@@ -111,6 +112,8 @@ def _report(root: Path, config: ClusterConfig, revoked: list[str]) -> None:
         print(f"  if it is lost: {cost_of_losing(config, machine)}")
     if warning := unpaired_warning(config):
         print(f"Warning: {warning}.")
+    for cost in cost_of_losing_a_site(config):
+        print(cost)
     cores = {m: cores_needed(n for n in config.nodes if n.machine == m) for m in machines}
     needs = ", ".join(f"{machine} {count}" for machine, count in cores.items())
     print(f"Cores that each machine needs in a ringdown: {needs}.")

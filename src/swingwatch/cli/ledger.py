@@ -5,18 +5,23 @@ import asyncio
 import hashlib
 import shlex
 import time
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
+from swingwatch.archive.placement import centres
 from swingwatch.cluster.preflight import operator_of
 from swingwatch.config import Node, NodeContext
 from swingwatch.errors import UserError
 from swingwatch.ledger import binary, release
+from swingwatch.ledger.chain import Unavailable
+from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.etcd import Etcd
-from swingwatch.ledger.gate import Report, StartPlan, decide, superseded
+from swingwatch.ledger.gate import Report, StartPlan, decide, promotion, superseded
 from swingwatch.ledger.losses import warn_of_losses
 from swingwatch.ledger.members import has_quorum, status_of
 from swingwatch.ledger.reports import Order, ask_keeper, ask_keepers
@@ -32,6 +37,11 @@ RECOVER = (
     "running. Records that only the lost disks held are gone, and their windows stay without "
     "a record."
 )
+PROMOTE = (
+    "Lets one of two control centres with no witness publish without the other. No record is "
+    "lost, and the other centre rejoins by itself."
+)
+FENCED = "the other centre is stopped, and has not been promoted since the two last worked together"
 FOUND = (
     "Starts an empty ledger in place of one that is gone from every disk and has no backup. All "
     "keepers must be running. Sequence numbers start from 1 again, and no earlier record is served."
@@ -53,10 +63,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     lost = actions.add_parser("lost", help="stop waiting for members", description=LOST)
     recover = actions.add_parser("recover", help="start from the last disk", description=RECOVER)
     found = actions.add_parser("found", help="start an empty ledger", description=FOUND)
-    for action in (recover, found):
+    promote = actions.add_parser("promote", help="go on in one centre", description=PROMOTE)
+    promote.add_argument("centre", help="its `site`")
+    promote.add_argument("--fenced", action="store_true", help=f"your word that {FENCED}")
+    for action in (recover, found, promote):
         # It lets the ledger go on without records that are gone, so it is off. It has no gain to
         # measure. Give it only if the disks cannot be brought back: journal/start-gate.md.
-        action.add_argument("--accept-loss", action="store_true", help="required")
+        action.add_argument("--accept-loss", action="store_true", help="go on without lost records")
     download = actions.add_parser("download", help="save etcd to a file", description=DOWNLOAD)
     download.add_argument("archive", type=Path, help="the file to write")
     download.add_argument("--processor", choices=release.UPSTREAM_SHA256, help="default: as here")
@@ -66,7 +79,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     install.add_argument("--sha256", help="of the archive, as `ledger download` printed it")
     lost.add_argument("members", nargs="+", metavar="member", help="such as ledger-2")
     recover.add_argument("members", nargs=1, metavar="member", help="such as ledger-0")
-    for action in (show, lost, recover, found):
+    for action in (show, lost, recover, found, promote):
         action.add_argument("--dir", type=Path, required=True, help="the cluster's folder")
 
 
@@ -101,6 +114,10 @@ async def perform(options: argparse.Namespace) -> int:
     async with Etcd(context) as etcd:
         if options.action == "status":
             return await _show(context, etcd, as_json=options.json)
+        if options.action == "promote":
+            await _promote(context, options.centre, options.fenced, options.accept_loss)
+            print(f"{options.centre} is promoted, and publishes without the other centre.")
+            return 0
         named = [context.config.named(name) for name in getattr(options, "members", [])]
         if others := [node.name for node in named if node.role != "ledger"]:
             raise UserError(f"{others[0]} is not a ledger member")
@@ -175,7 +192,9 @@ async def _declare_lost(context: NodeContext, etcd: Etcd, lost: set[str]) -> Non
             f"the keeper of {min(absent)} does not answer either. If it is gone too, name both: "
             f"`swingwatch ledger lost {' '.join(sorted(lost | absent))}`"
         )
-    await _order_until_quorum(context, etcd, others, Order(lost=" ".join(sorted(lost))))
+    await _order_until(
+        partial(_any_quorum, etcd), context, others, Order(lost=" ".join(sorted(lost)))
+    )
 
 
 async def _all_reports(context: NodeContext, etcd: Etcd) -> dict[str, Report]:
@@ -191,7 +210,7 @@ async def _found(context: NodeContext, etcd: Etcd, *, accept_loss: bool) -> None
         raise UserError(f"the disk of {' and '.join(holders)} may still hold the ledger")
     if not accept_loss:
         raise UserError("all earlier records would be lost; add --accept-loss")
-    await _order_until_quorum(context, etcd, etcd.members[:1], Order(found=True))
+    await _order_until(partial(_any_quorum, etcd), context, etcd.members[:1], Order(found=True))
 
 
 async def _recover(context: NodeContext, etcd: Etcd, member: Node, *, accept_loss: bool) -> None:
@@ -212,20 +231,67 @@ async def _recover(context: NodeContext, etcd: Etcd, member: Node, *, accept_los
         )
     if not accept_loss:
         raise UserError(f"records that {member.name} lacks would be lost; add --accept-loss")
-    await _order_until_quorum(context, etcd, [member], Order(recover=True))
+    await _order_until(partial(_any_quorum, etcd), context, [member], Order(recover=True))
 
 
-async def _order_until_quorum(
-    context: NodeContext, etcd: Etcd, nodes: list[Node], order: Order
+async def _promote(context: NodeContext, centre: str, is_fenced: bool, accept_loss: bool) -> None:
+    config, members = context.config, context.config.with_role("ledger")
+    own = [node for node in members if node.site == centre]
+    others = {node.name for node in members if node not in own}
+    if not config.first_centre:
+        raise UserError("only two centres with no witness need a promotion: see docs/centres.md")
+    if not own:
+        raise UserError(f"the centres are {' and '.join(centres(config))}, and not {centre!r}")
+    if await _publishes(context):
+        raise UserError("the ledger is publishing, so no centre is to be promoted")
+    reports = await ask_keepers(context, members)
+    if absent := [node.name for node in own if node.name not in reports]:
+        raise UserError(f"first start the keeper of {' and '.join(absent)}, even on an empty disk")
+    # The other centre can have been promoted only while the first was stopped.
+    if centre != config.first_centre or not any(reports[node.name].has_voted for node in own):
+        if alive := others & reports.keys():
+            raise UserError(f"the other centre is not fenced: {min(alive)} answers")
+        if not is_fenced:
+            raise UserError(f"both centres could publish. Add --fenced once you know that {FENCED}")
+
+    async def have_stopped() -> bool:
+        reports.update(await ask_keepers(context, own))
+        return all(reports[node.name].phase == "waiting" for node in own)
+
+    order = Order(lost=" ".join(sorted(others)), stop=True)
+    await _order_until(have_stopped, context, own, order)
+    plan = promotion({node.name: reports[node.name] for node in own}, accepts_loss=accept_loss)
+    if not isinstance(plan, StartPlan):
+        raise UserError(f"cannot promote {centre}: {plan}")
+    for node in sorted(own, key=lambda node: node.name in plan.starters):
+        stay = reports[node.name].stay
+        await ask_keeper(
+            context, node, replace(order, stay=stay, promote=True, recover=accept_loss)
+        )
+    await _order_until(partial(_publishes, context), context, own, None)
+
+
+async def _publishes(context: NodeContext) -> bool:
+    with suppress(Unavailable):
+        async with Ledger(context) as ledger:
+            return bool(await ledger.peek_head())
+    return False
+
+
+async def _order_until(
+    is_done: Callable[[], Awaitable[bool]],
+    context: NodeContext,
+    nodes: list[Node],
+    order: Order | None,
 ) -> None:
     give_up_s = time.monotonic() + PATIENCE_S
-    while not await _any_quorum(etcd):
+    while not await is_done():
         reports = await ask_keepers(context, nodes)
         if time.monotonic() > give_up_s:
             problems = {report.problem for report in reports.values()}
             raise UserError(f"still no quorum after {PATIENCE_S} s: {'; '.join(sorted(problems))}")
         for node in nodes:
-            if report := reports.get(node.name):
+            if order and (report := reports.get(node.name)):
                 await ask_keeper(context, node, replace(order, stay=report.stay))
         await asyncio.sleep(POLL_S)
 

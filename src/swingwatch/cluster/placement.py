@@ -1,7 +1,9 @@
 """Whether a placement survives the loss of any one machine, and what that loss would cost."""
 
 from collections import Counter
+from collections.abc import Iterator
 
+from swingwatch.archive.placement import centres, failure_domains, has_witness
 from swingwatch.archive.spans import ranges_of
 from swingwatch.config import ClusterConfig, Node, Role
 from swingwatch.errors import UserError
@@ -22,11 +24,21 @@ def check_placement(config: ClusterConfig) -> None:
             raise UserError(
                 f"the role {role} needs {fewest} machines, not {found}: when one fails, {why}"
             )
-    if (members := len(config.with_role("ledger"))) not in LEDGER_SIZES:
+    members = len(config.with_role("ledger"))
+    promotable = [] if has_witness(config) else centres(config)
+    if members not in LEDGER_SIZES or (members % 2 == 0 and not promotable):
         raise UserError(
             f"the role ledger needs 3 or 5 machines, not {members}: "
-            "when one fails, the others must be a quorum"
+            "when one fails, the others must be a quorum. Two centres with no witness need 2 "
+            "members and 2 stores each"
         )
+    if promotable and config.first_centre not in promotable:
+        raise UserError(
+            "two centres with no witness need `first_centre`, which can be promoted unaided: "
+            + " or ".join(promotable)
+        )
+    if config.first_centre and not promotable:
+        raise UserError("`first_centre` is for two centres that have 2 ledger members each")
     check_hostile_budget(config)
 
 
@@ -85,9 +97,14 @@ def check_change(before: ClusterConfig, after: ClusterConfig) -> None:
         )
     if len(after.with_role("ledger")) < len(before.with_role("ledger")):
         raise UserError("a ledger can grow from 3 members to 5, but cannot shrink")
-    members = [node.name for node in before.with_role("ledger") if node not in after.nodes]
+    staying = set(map(_address, after.with_role("ledger")))
+    members = [node.name for node in before.with_role("ledger") if _address(node) not in staying]
     if len(members) > 1:
         raise UserError(f"this moves {' and '.join(members)}: move one ledger member at a time")
+
+
+def _address(node: Node) -> tuple[object, ...]:
+    return node.name, node.machine, node.host, node.port
 
 
 def cost_of_losing(config: ClusterConfig, machine: str) -> str:
@@ -110,6 +127,37 @@ def cost_of_losing(config: ClusterConfig, machine: str) -> str:
     if silent:
         costs.insert(0, _cost_of_silence(silent, len(config.area_ids()), config.hostile_budget))
     return "; ".join(costs) or "nothing"
+
+
+def cost_of_losing_a_site(config: ClusterConfig) -> Iterator[str]:
+    services = [node for node in config.nodes if node.role in (*_FEWEST, "ledger")]
+    if len({node.site for node in services}) < 2:
+        return
+    for role in ("coordinator", "gateway"):
+        if len(sites := {node.site for node in services if node.role == role}) == 1:
+            yield f"Warning: every {role} is in one site, {min(sites)!r}, and is lost with it."
+    if config.first_centre:
+        yield (
+            "Every record and sample is in both centres. With no witness, if one is lost or cut "
+            "off, NOTHING IS RECORDED until you run `swingwatch ledger promote`. Only "
+            f"{config.first_centre} can be promoted unaided. A ledger member in a third site would "
+            "need no operator."
+        )
+    elif both := centres(config):
+        yield f"Every record and sample is in {' and '.join(both)}. Either can be lost."
+    else:
+        [(largest, votes)] = Counter(n.site for n in config.with_role("ledger")).most_common(1)
+        costs = []
+        if 2 * votes > len(config.with_role("ledger")):
+            costs.append(f"the loss of {largest!r} STOPS ALL RECORDS, and can lose the newest")
+        if not set(failure_domains(config).values()) <= {node.site for node in services}:
+            costs.append("a site's loss can lose acknowledged samples")
+        if costs:
+            yield (
+                f"Warning: {'; '.join(costs)}. To have everything in two centres, give each 2 "
+                "stores and 2 ledger members. Then put a fifth member in a third site, or set "
+                "`first_centre`: see docs/centres.md."
+            )
 
 
 def _cost_of_silence(silent: int, areas: int, budget: int) -> str:

@@ -43,7 +43,7 @@ class Coordinators:
         return {status.area: status for status in areas} if fresh else {}
 
     def unrecorded(self) -> list[Notice]:
-        """Returns the warnings that areas give now to coordinators that have no confirmed time."""
+        """Returns the warnings that areas give now to coordinators that can record nothing."""
         since_s = time.monotonic() - AREAS_LIFETIME_S
         return [each for at_s, said in self._unrecorded.values() if at_s > since_s for each in said]
 

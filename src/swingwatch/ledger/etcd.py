@@ -15,9 +15,10 @@ from msgspec import Struct, field
 
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import Node, NodeContext
+from swingwatch.ledger.centres import BothCentres, Header
 from swingwatch.ledger.chain import BrokenChain, RecordsLost, Unavailable
 from swingwatch.ledger.connections import Attempt, Connections
-from swingwatch.ledger.keys import ALONE, NOTHING
+from swingwatch.ledger.keys import ALONE, NOTHING, PROMOTED
 
 log = logging.getLogger(__name__)
 
@@ -46,12 +47,6 @@ class Pair(Struct):
     version: int = 0
     create_revision: int = 0
     mod_revision: int = 0
-
-
-class Header(Struct):
-    cluster_id: int = 0
-    member_id: int = 0
-    revision: int = 0
 
 
 class Range(Struct):
@@ -84,6 +79,7 @@ class _Event(Struct):
 
 
 class _Changes(Struct):
+    header: Header = field(default_factory=Header)
     canceled: bool = False
     events: list[_Event] = []
 
@@ -129,6 +125,7 @@ class Etcd:
         self.members = context.config.with_role("ledger")
         self._context = context
         self._is_keeper = any(node.name == context.name for node in self.members)
+        self._both = BothCentres(context, self._probe)
         self._preferred = self._logged_revision = 0
         self._took_s: dict[str, deque[float]] = defaultdict(lambda: deque([0.0], TIMES_KEPT))
 
@@ -137,6 +134,7 @@ class Etcd:
         return self
 
     async def __aexit__(self, *_: object) -> None:
+        self._both.close()
         await self._connections.close()
 
     async def ask(
@@ -149,8 +147,18 @@ class Etcd:
         self, path: str, body: Json, reply: type[Reply], timeout_s: float = TIMEOUT_S
     ) -> Reply:
         """Only for requests that are harmless when they land twice."""
-        answer = await self._hedge(f"v3/{path}", msgspec.json.encode(body), timeout_s)
-        return msgspec.json.decode(answer, type=reply, strict=False)
+        payload = await self._hedge(f"v3/{path}", msgspec.json.encode(body), timeout_s)
+        answer = msgspec.json.decode(payload, type=reply, strict=False)
+        if isinstance(answer, Range | Outcome):
+            await self._both.confirm(answer.header, timeout_s)
+        return answer
+
+    async def _probe(self, member: Node) -> None:
+        """It needs no quorum. It is a transaction, so that a learner refuses it."""
+        body = {"success": [read(PROMOTED, serializable=True)]}
+        answer = await self.ask(member, "kv/txn", body, Outcome)
+        is_promoted = any(pair.value == member.site.encode() for pair in answer.all_pairs())
+        self._both.hear(member.site, answer.header, is_promoted=is_promoted)
 
     async def range(
         self, key: bytes, range_end: bytes = b"", timeout_s: float = TIMEOUT_S, **options: object
@@ -293,7 +301,9 @@ class Etcd:
     ) -> AsyncGenerator[Answer]:
         async def ask(member: Node) -> Answer | None:
             with suppress(Unavailable):
-                return await self.ask(member, path, body, reply, timeout_s)
+                answer = await self.ask(member, path, body, reply, timeout_s)
+                await self._both.confirm(answer.header, timeout_s)
+                return answer
             return None
 
         asks = [asyncio.create_task(ask(member)) for member in self.members]
@@ -377,7 +387,7 @@ class Etcd:
         request = {"key": prefix, "range_end": past(prefix), "filters": ["NODELETE"]}
         payload = msgspec.json.encode({"create_request": request})
         while not self._connections.is_closed:
-            with suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
+            with suppress(aiohttp.ClientError, OSError, msgspec.DecodeError, Unavailable):
                 await self._watch(member, payload, batches)
             await asyncio.sleep(REWATCH_S)
 
@@ -389,6 +399,8 @@ class Etcd:
                 changes = msgspec.json.decode(line, type=_WatchLine, strict=False).result
                 if changes.canceled:
                     return
+                self._both.hear(member.site, changes.header)
+                await self._both.confirm(changes.header, TIMEOUT_S)
                 await batches.put([event.kv for event in changes.events])
 
 

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from swingwatch.ledger.wal import LogEnd, Membership, Voters
 
-SIZES = (3, 5)
+SIZES = (3, 4, 5)  # 4 is for two control centres with no witness
 MOST_VOTER_SETS = 64  # in a report
 
 
@@ -58,6 +58,7 @@ class Report(Struct, kw_only=True):
     witness_of: list[str] = []  # the members that stopped in order, and left it their logs' digests
     may_resume: bool = False  # in answer to one of those
     entries: list[bytes] = []  # in answer to a keeper that asks for the end of its log
+    has_voted: bool = False  # since this keeper started, so its machine has not been stopped since
 
     @property
     def votes(self) -> bool:
@@ -125,6 +126,21 @@ def decide(
         f"{too_few}, but there has been one: bring the disks back, restore a backup, or see "
         "`swingwatch ledger found --help`"
     )
+
+
+def promotion(reports: Mapping[str, Report], *, accepts_loss: bool) -> StartPlan | str:
+    """From the reports of one control centre. Each published record is on one of its disks."""
+    if busy := sorted(name for name, report in reports.items() if report.phase != "waiting"):
+        return f"waiting for {' and '.join(busy)} to stop"
+    logs = [(log, n) for n, r in reports.items() if (log := r.log or r.set_aside)]
+    if not (sound := [(log, name) for log, name in logs if not reports[name].is_failing]):
+        return "none of its disks holds the ledger"
+    best, name = max(sound)
+    for other, report in sorted(reports.items()):
+        end = report.log or report.left_at
+        if not (accepts_loss or (end and end.cluster == best.cluster and end <= best)):
+            return f"{other} may have held records that {name} lacks; add --accept-loss"
+    return StartPlan("recover", {name: reports[name].stay})
 
 
 def superseded(reports: Mapping[str, Report]) -> list[str]:

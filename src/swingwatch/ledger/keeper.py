@@ -33,6 +33,7 @@ from swingwatch.ledger.gate import (
     is_stranded,
     lenders_to,
     plan_for,
+    promotion,
     small_quorums,
 )
 from swingwatch.ledger.leadership import Leadership
@@ -67,7 +68,7 @@ class Keeper:
     ) -> None:
         self._size = len(ledger.etcd.members)
         if self._size not in SIZES:
-            raise UserError(f"the ledger needs 3 or 5 members, not {self._size}")
+            raise UserError(f"the ledger needs 3 to 5 members, not {self._size}")
         self.context, self.node, self.etcd = context, context.node, ledger.etcd
         self.others = [node for node in self.etcd.members if node.name != context.name]
         self.disk, self._binary = Disk(context), binary
@@ -83,6 +84,7 @@ class Keeper:
         self._last_words = ""  # of etcd, at the last of those
         self._turn_ends_s = 0.0  # 0 unless a rejoin was interrupted since this member last voted
         self._status: members.Status | None = None  # of the voter that runs now, if it answers
+        self._has_voted = False
         self._seen_index = 0  # the last that this etcd called committed
         self._witness, self._legacy = Witness(), legacy or Legacy(context)
         self._watched: int | None = None  # the identity of the log that a voter was stopped on
@@ -131,6 +133,7 @@ class Keeper:
             self.report,
             outlook=own and Outlook(own.header.member_id, not own.leader, bool(damage)),
             problem=problem,
+            has_voted=self._has_voted,
             witness_of=list(self._witness.digests),
             keeps_turn=time.monotonic() < self._turn_ends_s,
         )
@@ -169,8 +172,10 @@ class Keeper:
         self._seen_index, self._order = 0, Order()
         hopeful_at_s, asked = time.monotonic(), dict[str, str]()
         while True:
-            reports = await ask_keepers(self.context, self._expected())
+            order, reports = self._order, await ask_keepers(self.context, self._expected())
             plan = await self._plan(reports)
+            if order != self._order:
+                continue
             if self.disk.fingerprint() != fingerprint:
                 raise OSError(f"{self.disk.etcd} changed while etcd was stopped")
             if isinstance(plan, StartPlan) and self.node.name in plan.starters:
@@ -291,8 +296,9 @@ class Keeper:
 
     async def _sponsor(self) -> Node | None:
         """A member of a quorum that does without this one."""
-        answers = await asyncio.gather(*(members.has_quorum(self.etcd, n) for n in self.others))
-        return next((node for node, ok in zip(self.others, answers, strict=True) if ok), None)
+        others = self._expected()
+        answers = await asyncio.gather(*(members.has_quorum(self.etcd, node) for node in others))
+        return next((node for node, ok in zip(others, answers, strict=True) if ok), None)
 
     async def _plan(self, reports: Mapping[str, Report]) -> StartPlan | str | None:
         """Or why there is none."""
@@ -301,13 +307,12 @@ class Keeper:
             return plan
         if absent := [node.name for node in expected if node.name not in reports]:
             return f"waiting for a quorum, or for the keeper of {' and '.join(absent)}"
-        recover_from = self.node.name if self._order.recover else None
-        decision = decide(
-            {**reports, self.node.name: self.report},
-            self._size,
-            recover_from=recover_from,
-            found=self._order.found,
-        )
+        order, everyone = self._order, {**reports, self.node.name: self.report}
+        if order.promote:
+            decision = promotion(everyone, accepts_loss=order.recover)
+        else:
+            recover_from = self.node.name if order.recover else None
+            decision = decide(everyone, self._size, recover_from=recover_from, found=order.found)
         if isinstance(decision, str):
             return decision
         # Unchanged stays show that all were stopped at one instant, between the two questions.
@@ -342,7 +347,9 @@ class Keeper:
             raise Unavailable(f"{disk.lack_of_room()}: a start alone needs room for a second copy")
         has_lost = self._order.recover or disk.restored.exists() or disk.recovering.exists()
         try:
-            await make_only_voter(self.context, self._binary, has_lost=has_lost)
+            await make_only_voter(
+                self.context, self._binary, has_lost=has_lost, promotes=self._order.promote
+            )
         except (Unavailable, OSError) as error:
             self._note_failed_start(str(error))
             raise
@@ -441,7 +448,8 @@ class Keeper:
     async def _until_it_must_stop(self) -> None:
         """To rejoin, or for a new plan."""
         quorum_at_s, has_address = time.monotonic(), False
-        while True:
+        stay = self.report.stay = secrets.token_hex(8)
+        while not (self._order.stop and self._order.stay == stay):
             await asyncio.sleep(PROBE_S)
             before, status = self._status, await members.status_of(self.etcd, self.node)
             self._status, now_s = status, time.monotonic()
@@ -450,7 +458,8 @@ class Keeper:
                     leader = "this member" if status.is_leader else f"member {status.leader:x}"
                     log.info("%s: %s leads", self.node.name, leader)
                 self._seen_index, quorum_at_s = status.raft_index, now_s
-                self._order, self.report = Order(), Report(phase="running", plan=self.report.plan)
+                self._order, self._has_voted = replace(self._order, lost=""), True
+                self.report = Report(phase="running", stay=stay, plan=self.report.plan)
                 if status.raft_term > FOUNDING_TERM:
                     self._note_founded()
                 with suppress(Unavailable):
@@ -491,7 +500,6 @@ class Keeper:
         return is_first and len(voters) > max(self._size // 2, len(damaged))
 
     async def _should_give_way(self, leaderless_s: float) -> bool:
-        self.report.stay = self.report.stay or secrets.token_hex(8)
         self.report.problem = "no quorum"
         expected = self._expected()
         reports = await ask_keepers(self.context, expected)

@@ -14,12 +14,18 @@ SEALED = b"1/sealed"  # the last sequence in the catalogue
 EVENTS = b"1/event/"
 LAST_EVENT = b"1/last-event"  # put with each event
 SUMS = b"1/sum/"  # followed by the key of an event or of a segment
+PROMOTED = b"1/promoted"  # names the centre that publishes without the other, until that rejoins
 NOTHING = b"1/nothing"  # never put
 LAST_END = 10**12 - 2
 
 
 def record(sequence: int) -> bytes:
     return RECORDS + b"%016d" % sequence
+
+
+def behind(store: str) -> bytes:
+    """Present while that store may lack samples which the other centre has acknowledged."""
+    return b"1/behind/" + store.encode()
 
 
 def segment(last_sequence: int) -> bytes:

@@ -9,8 +9,9 @@ from msgspec import Struct, field
 
 from swingwatch.config import Node, NodeContext
 from swingwatch.ledger import keys
+from swingwatch.ledger.centres import Header
 from swingwatch.ledger.chain import Unavailable
-from swingwatch.ledger.etcd import Etcd, Header, Json
+from swingwatch.ledger.etcd import Etcd, Json
 from swingwatch.ledger.process import peer_url
 
 PROBE_TIMEOUT_S = 2.0  # a read can wait for four syncs

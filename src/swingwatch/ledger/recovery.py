@@ -64,7 +64,9 @@ async def starts_when_empty(context: NodeContext, binary: Path, folder: Path) ->
         shutil.rmtree(folder, ignore_errors=True)
 
 
-async def make_only_voter(context: NodeContext, binary: Path, *, has_lost: bool) -> None:
+async def make_only_voter(
+    context: NodeContext, binary: Path, *, has_lost: bool, promotes: bool = False
+) -> None:
     """Every member must be stopped. It works on a copy, which takes the disk's place only once
     etcd has started on it in the ordinary way. Raises Unavailable or OSError."""
     disk, pause = Disk(context), asyncio.create_task(asyncio.sleep(PAUSE_S * has_lost))
@@ -73,11 +75,14 @@ async def make_only_voter(context: NodeContext, binary: Path, *, has_lost: bool)
         log = await asyncio.to_thread(Log, folder)
         # The time also orders it after recoveries that this disk has never heard of.
         generation = max(log.end.generation + 1, min(int(time.time()), LATEST_S))
-        log.commit_all(generation * GENERATION_TERMS if has_lost else log.end.term + UNHEARD_TERMS)
+        is_new = has_lost or promotes
+        log.commit_all(generation * GENERATION_TERMS if is_new else log.end.term + UNHEARD_TERMS)
         size_bytes = (folder / "member" / "snap" / "db").stat().st_size
         quota_bytes = max(size_bytes, hard_quota_bytes(context.config.ledger)) + SPARE_BYTES
         flags = {"quota-backend-bytes": quota_bytes}
         async with run_apart(context, binary, folder, flags | {"force-new-cluster": 1}) as etcd:
+            if promotes:
+                await _mark_promotion(etcd)
             await (_mark_loss if has_lost else _hold_writes)(etcd)
         newest = (await asyncio.to_thread(disk.holdings)).newest
         async with run_apart(context, binary, folder, flags) as etcd:
@@ -93,6 +98,13 @@ async def make_only_voter(context: NodeContext, binary: Path, *, has_lost: bool)
     finally:
         pause.cancel()
         disk.settle_draft()
+
+
+async def _mark_promotion(etcd: Etcd) -> None:
+    [node] = etcd.members
+    await members.allow_writes(etcd, node)
+    mark = {"key": keys.PROMOTED, "value": node.site.encode()}
+    await etcd.ask(node, "kv/put", mark, Json, PATIENCE_S)
 
 
 async def _hold_writes(etcd: Etcd) -> None:

@@ -27,6 +27,13 @@ class Peer:
     complete_in: str = ""  # and the one that has had all of them
     vouched_in: str = ""  # and the one that has had them while the peer was current
     is_unsaved: bool = False  # its last promises could not be written, so `latest` is out of date
+    copied: Polled | None = None  # the last poll of which all was copied that belongs here
+
+    def is_copied(self, after_id: int) -> bool:
+        """As of a later poll than that one, at which it took nothing alone any more."""
+        if (poll := self.copied) is None or poll.id < after_id:
+            return False
+        return poll.current and not (poll.wants_to_be_alone or poll.more_promises)
 
 
 class StorePeers:
@@ -34,6 +41,7 @@ class StorePeers:
         self.links = StoreLinks(context, unsent_bytes=1 << 20)
         self.all = [Peer(node) for node in self.links.stores.values() if node.name != context.name]
         self._disk, self._legacy = disk, legacy
+        self.wants_to_be_alone = self.may_be_marked = False  # as in `nodes/store_marks.py`
         if legacy:
             disk.promises.inherit(legacy)
 
@@ -45,7 +53,7 @@ class StorePeers:
         given it to all but one machine, so one of those two has it. It needs no such two if its
         disk has the very ranges that its last process vouched for.
         """
-        promises, are_independent = self._disk.promises, self.links.are_independent
+        promises, are_independent = self._disk.promises, self.links.rule.may_hide
         unheard = [p.node.name for p in self.all if p.complete_in != promises.incarnation]
         vouching = [p.node.name for p in self.all if p.vouched_in == promises.incarnation]
         is_backed = promises.were_vouched_for or are_independent(vouching)

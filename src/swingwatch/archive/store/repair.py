@@ -46,7 +46,7 @@ class Repairer:
             self._place()
             self._notice_losses()
             for peer in self._peers.all:
-                name, was_unsaved = peer.node.name, peer.is_unsaved
+                name, was_unsaved, poll = peer.node.name, peer.is_unsaved, peer.settled
                 try:
                     await self._copy_holds(peer)
                     done = await self._copy_samples(peer) & await self._copy_sealed(peer)
@@ -56,6 +56,7 @@ class Repairer:
                     )
                     done = False
                 done &= not (was_unsaved or peer.is_unsaved)
+                peer.copied = poll if done else None
                 (self.caught_up_with.add if done else self.caught_up_with.discard)(name)
                 self._notice_losses()
                 self._confirm_holds()

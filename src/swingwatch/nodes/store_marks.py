@@ -1,0 +1,62 @@
+"""Lets one control centre's stores acknowledge without the other's: journal/centres.md.
+
+Before a store goes on alone, it marks the other centre's stores as behind, in the ledger. A store
+that is marked cannot do that, so only one centre is ever alone. A store removes its own mark, once
+the others have stopped going alone and it has copied what they took.
+"""
+
+import asyncio
+import logging
+import time
+from contextlib import suppress
+
+from swingwatch.archive.store.server import Store
+from swingwatch.config import NodeContext
+from swingwatch.ledger import keys
+from swingwatch.ledger.chain import Unavailable
+from swingwatch.ledger.etcd import Etcd, delete, put, written
+
+log = logging.getLogger(__name__)
+
+SILENT_S = 5.0  # of all the other centre's stores, each of which is polled every second
+ROUND_S = 0.5
+
+
+class Marks:
+    def __init__(self, context: NodeContext, store: Store) -> None:
+        self._etcd, self._store, self._peers = Etcd(context), store, store.peers
+        self._others = [each for each in store.peers.all if each.node.site != context.node.site]
+        self._key = keys.behind(context.name)
+        self._marked_at = self._seen_at = 0  # the mark's revision, and the next poll's id by then
+        self._peers.may_be_marked = True
+
+    async def run(self) -> None:
+        async with self._etcd:
+            while True:
+                await asyncio.sleep(ROUND_S)
+                with suppress(Unavailable):
+                    if any(time.monotonic() - each.heard_s < SILENT_S for each in self._others):
+                        self._store.go_alone(False)
+                        self._peers.wants_to_be_alone = False
+                        await self._remove_own_mark()
+                    elif not self._store.is_alone:
+                        await self._mark_the_others()
+
+    async def _mark_the_others(self) -> None:
+        self._peers.wants_to_be_alone = self._peers.may_be_marked = True
+        marks = [put(keys.behind(each.node.name), b"") for each in self._others]
+        if (await self._etcd.transact(marks, [written(self._key, 0)])).succeeded:
+            log.warning("the other centre's stores are silent, so this centre goes on alone")
+            self._store.go_alone(True)
+
+    async def _remove_own_mark(self) -> None:
+        marks = (await self._etcd.range(self._key)).kvs
+        self._peers.may_be_marked = bool(marks)
+        if not marks:
+            return
+        if self._marked_at != marks[0].mod_revision:
+            self._marked_at, self._seen_at = marks[0].mod_revision, next(self._peers.links.ids)
+        lacking = [each.node.name for each in self._others if not each.is_copied(self._seen_at)]
+        if not self._peers.links.rule.may_hide(lacking):
+            unchanged = {"key": self._key, "target": "MOD", "mod_revision": self._marked_at}
+            await self._etcd.transact([delete(self._key)], [unchanged | {"result": "EQUAL"}])

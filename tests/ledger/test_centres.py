@@ -1,0 +1,224 @@
+"""Two control centres on real etcd and real stores. Even numbers are in `main`."""
+
+import asyncio
+import signal
+from contextlib import aclosing, asynccontextmanager
+
+import pytest
+from support import archive
+from support.ledger import append_refusals, live_ledger, operate, refusal, stop_in_a_rejoin
+
+from swingwatch.archive.client import Archive
+from swingwatch.archive.errors import UncertainRanges
+from swingwatch.archive.placement import CopyRule
+from swingwatch.cluster.certificates import certify_all
+from swingwatch.cluster.description import Simulated, configure
+from swingwatch.cluster.local import describe_local, private_loopback_subnet
+from swingwatch.cluster.placement import check_change, check_placement, cost_of_losing_a_site
+from swingwatch.config import save_config
+from swingwatch.drill.centres import place
+from swingwatch.errors import UserError
+from swingwatch.ledger.chain import Unavailable
+from swingwatch.ledger.members import has_quorum
+from swingwatch.nodes.store_marks import Marks
+
+MAIN, BACKUP = ("ledger-0", "ledger-2"), ("ledger-1", "ledger-3")
+
+
+def described(kind):
+    description = describe_local(Simulated(areas=5), private_loopback_subnet(), 1)
+    place(description, kind)
+    return description
+
+
+def two_centres(root, *, witness):
+    certify_all(
+        root, config := configure(described("lose-main" if witness else "cut-and-wait"), None)
+    )
+    save_config(root, config)
+    return live_ledger(root, config)
+
+
+def test_us5_init_says_what_two_sites_with_three_members_cost():
+    description = described("cut-and-wait")
+    even = configure(description, None)
+    description.machines["machine-3"].roles.remove("ledger")
+    description.first_centre = None
+    check_placement(uneven := configure(description, None))
+    [warning] = cost_of_losing_a_site(uneven)
+    assert "'main' STOPS ALL RECORDS" in warning and "2 ledger members" in warning
+    check_change(uneven, even)
+    [cost] = cost_of_losing_a_site(even)
+    assert "ledger promote" in cost
+
+
+@pytest.mark.parametrize(("kind", "first"), [("cut-and-wait", None), ("lose-main", "main")])
+def test_a_first_centre_is_named_exactly_when_there_is_no_witness(kind, first):
+    description = described(kind)
+    check_placement(configure(description, None))
+    description.first_centre = first
+    with pytest.raises(UserError, match="first_centre"):
+        check_placement(configure(description, None))
+
+
+def test_one_store_that_is_alone_excuses_nothing():
+    rule = CopyRule(configure(described("lose-main"), None))
+    main, backup = ["store-0", "store-2"], ["store-1", "store-3"]
+    rule.alone = {"store-0"}
+    assert not rule.may_acknowledge(main) and rule.may_hide(backup)
+    rule.alone = set(main)
+    assert rule.may_acknowledge(main) and not rule.may_hide(backup)
+    assert not rule.may_acknowledge(backup) and rule.may_hide([*backup, "store-0"])
+
+
+@pytest.mark.slow
+async def test_a_gateway_shows_no_record_that_only_one_centre_and_the_witness_have(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr("swingwatch.ledger.centres.AWAY_S", 60)
+    async with (
+        two_centres(tmp_path, witness=True) as cluster,
+        cluster.client() as writer,
+        cluster.client("gateway-0") as gateway,
+        aclosing(gateway.follow(0)) as stream,
+    ):
+        await append_refusals(writer, 1)
+        await anext(stream)
+        for name in BACKUP:
+            cluster.signal(name, signal.SIGSTOP)
+        head = await append_refusals(writer, 1)
+        reads = [asyncio.ensure_future(each) for each in (anext(stream), gateway.head())]
+        assert not (await asyncio.wait(reads, timeout=1))[0]
+        cluster.signal(BACKUP[0], signal.SIGCONT)
+        assert [each.hash for each in await asyncio.gather(*reads)] == [head.hash] * 2
+
+
+@pytest.mark.slow
+async def test_a_centre_with_two_of_three_votes_publishes_only_once_it_is_promoted(
+    tmp_path, monkeypatch
+):
+    async with two_centres(tmp_path, witness=False) as cluster, cluster.client() as ledger:
+        head = await append_refusals(ledger, 5, batch=1)
+        await stop_in_a_rejoin(cluster, MAIN[0], monkeypatch)
+        await cluster.stop(MAIN[1])
+        await cluster.voting(*BACKUP)
+        with pytest.raises(Unavailable, match="the centre main"):
+            await ledger.append(head, [refusal(5)], b"")
+        with pytest.raises(Unavailable, match="the centre main"):
+            await ledger.page(0)
+        with pytest.raises(UserError, match="--fenced"):
+            await operate(cluster, "promote", "backup")
+        await operate(cluster, "promote", "backup", "--fenced")
+        assert await ledger.holds(head.newest)
+        head = await append_refusals(ledger, 5)
+        assert head.lost_after is None
+        cluster.start(*MAIN)
+        await cluster.voting()
+        assert await ledger.verify_chain() == head
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("laggard", MAIN)
+async def test_a_promotion_keeps_the_records_that_only_one_of_its_disks_has(tmp_path, laggard):
+    async with two_centres(tmp_path, witness=False) as cluster, cluster.client() as ledger:
+        with pytest.raises(UserError, match="is publishing"):
+            await operate(cluster, "promote", "main")
+        await cluster.stop(laggard)
+        head = await append_refusals(ledger, 20, batch=5)
+        await cluster.stop(*BACKUP)
+        cluster.start(laggard)
+        await operate(cluster, "promote", "main")
+        assert await ledger.verify_chain() == head
+
+
+@pytest.mark.slow
+async def test_a_restarted_first_centre_needs_the_word_and_an_empty_disk_a_loss(tmp_path):
+    async with two_centres(tmp_path, witness=False) as cluster, cluster.client() as ledger:
+        await append_refusals(ledger, 5, batch=1)
+        await cluster.stop(*MAIN, *BACKUP)
+        cluster.wipe(MAIN[0])
+        cluster.start(*MAIN)
+        await archive.eventually(lambda: all(name in cluster.keepers for name in MAIN))
+        with pytest.raises(UserError, match="--fenced"):
+            await operate(cluster, "promote", "main")
+        with pytest.raises(UserError, match="--accept-loss"):
+            await operate(cluster, "promote", "main", "--fenced")
+        assert not await has_quorum(ledger.etcd, cluster.config.named(MAIN[1]))
+        await operate(cluster, "promote", "main", "--fenced", "--accept-loss")
+        assert (await ledger.head()).follows_loss
+
+
+@asynccontextmanager
+async def marking(rig, *names):
+    rig.start(*names)
+    tasks = [asyncio.create_task(Marks(rig.context(n), rig.stores[n]).run()) for n in names]
+    try:
+        yield
+    finally:
+        for task in tasks:
+            task.cancel()
+        await rig.stop(*names)
+
+
+@pytest.fixture
+async def rig(tmp_path, monkeypatch):
+    monkeypatch.setattr("swingwatch.archive.links.ANSWER_S", 0.5)
+    monkeypatch.setattr("swingwatch.nodes.store_marks.SILENT_S", 1)
+    monkeypatch.setattr("swingwatch.nodes.store_marks.ROUND_S", 0.05)
+    async with (
+        archive.open_rig(tmp_path, monkeypatch) as rig,
+        two_centres(tmp_path, witness=True) as rig.ledger,
+    ):
+        rig.config = rig.ledger.config
+        async with Archive(rig.context("operator")) as rig.archive:
+            yield rig
+
+
+def are_level(rig):
+    return all(store.status().current for store in rig.stores.values())
+
+
+async def acknowledges_nothing(rig, start_s):
+    rig.feed(start_s, start_s + 1)
+    await archive.eventually(lambda: all(s.peers.wants_to_be_alone for s in rig.stores.values()))
+    for _ in range(10):
+        await asyncio.sleep(0.1)
+        rig.shipper().ship()
+    with pytest.raises(UncertainRanges):
+        await rig.ranges()
+    return rig.shipper().waiting
+
+
+@pytest.mark.slow
+async def test_what_a_survivor_acknowledged_is_in_the_other_centre_once_that_is_back(rig):
+    main = marking(rig, "store-0", "store-2")
+    await main.__aenter__()
+    async with marking(rig, "store-1", "store-3"):
+        await archive.eventually(lambda: are_level(rig))
+        await rig.store(0, 3)
+    await rig.store(3, 6)
+    async with marking(rig, "store-1", "store-3"):
+        await archive.eventually(lambda: are_level(rig))
+        await main.__aexit__(None, None, None)
+        await rig.store(6, 9)
+        assert await rig.ranges() == [(0, 9)]
+        assert await rig.replayed(0, 9) == rig.frames(0, 9)
+
+
+@pytest.mark.slow
+async def test_a_centre_that_has_missed_samples_does_not_go_on_alone(rig):
+    async with marking(rig, "store-0", "store-2"):
+        async with marking(rig, "store-1", "store-3"):
+            await archive.eventually(lambda: are_level(rig))
+        await rig.store(0, 3)
+    async with marking(rig, "store-1", "store-3"):
+        assert await acknowledges_nothing(rig, 3)
+
+
+@pytest.mark.slow
+async def test_a_centre_with_no_quorum_does_not_go_on_alone(rig):
+    async with marking(rig, "store-0", "store-2"):
+        async with marking(rig, "store-1", "store-3"):
+            await archive.eventually(lambda: are_level(rig))
+            await rig.ledger.stop(*BACKUP, "ledger-4")
+        assert await acknowledges_nothing(rig, 0)

@@ -82,7 +82,7 @@ class Node(Settings, kw_only=True):
     port: int = 0  # coordinator, store: links. ledger: etcd clients. gateway: HTTP. sensors: frames
     peer_port: int = 0  # ledger: etcd peers
     keeper_port: int = 0  # ledger: the other keepers
-    site: str = ""  # store: where its machine stands, if the description says
+    site: str = ""  # where its machine stands, if the description says
     label: str = ""  # the operator's name for it
     streams: list[Stream] = []
     lines: list[Line] = []
@@ -218,6 +218,7 @@ class ClusterConfig(Settings, kw_only=True):
     version: int = 0  # `init` raises it with each change. It is 0 in the folders of 0.6.0
     nodes: list[Node]
     hostile_budget: int
+    first_centre: str = ""  # of two with no witness: the one that can be promoted unaided
     revoked: list[str] = []  # serial numbers, in hex, of certificates that are refused
     ledger_rekeys: int = 0  # how often some of those were for etcd
     estimator: EstimatorSettings = msgspec.field(default_factory=EstimatorSettings)

@@ -242,8 +242,10 @@ class Archive:
         if not acknowledging:
             problems.append(
                 "no raw samples are being acknowledged: that needs stores on two machines "
-                "(in two sites, if there are three) that are up and have room"
+                "(in two sites, unless one centre goes on alone) that are up and have room"
             )
+        if alone := sorted(self._links.rule.alone):
+            problems.append(f"going on without the other centre: {', '.join(alone)}")
         problems += [f"{name} does not answer" for name in unreachable]
         problems += [f"{store.name}: {problem}" for store in stores for problem in store.problems]
         for name in sorted(retiring):
@@ -374,7 +376,7 @@ class Archive:
     def _silence(self, heard: Iterable[str]) -> str:
         """Names the other stores, if they are enough to have something that these have not."""
         silent = sorted(self._links.stores.keys() - set(heard))
-        is_enough = self._links.are_independent(silent) or len(silent) == len(self._links.stores)
+        is_enough = self._links.rule.may_hide(silent) or len(silent) == len(self._links.stores)
         return f"no answer from {', '.join(silent)}" if is_enough else ""
 
     def _doubt(self, descriptions: dict[str, Described]) -> str:
@@ -384,7 +386,7 @@ class Archive:
         behind = sorted(
             name for name, r in descriptions.items() if not r.current or r.areas is None
         )
-        if not self._links.are_independent(silent + behind):
+        if not self._links.rule.may_hide(silent + behind):
             return ""
         causes = [f"no answer from {', '.join(silent)}"] if silent else []
         causes += [f"{', '.join(behind)} not caught up since starting"] if behind else []

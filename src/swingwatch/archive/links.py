@@ -11,7 +11,7 @@ from typing import TypeVar
 
 from swingwatch.archive import messages
 from swingwatch.archive.messages import GetSealed, PutSealed, Reply, Request
-from swingwatch.archive.placement import COPIES_TO_ACKNOWLEDGE, failure_domains
+from swingwatch.archive.placement import CopyRule
 from swingwatch.config import Node, NodeContext
 from swingwatch.net.links import Limits, Link, keep_linked
 
@@ -44,7 +44,7 @@ class StoreLinks:
         unasked: Callable[[str, Reply | None], None] = lambda store, reply: None,
     ) -> None:
         self.stores = {node.name: node for node in context.config.with_role("store")}
-        self._domains = failure_domains(context.config)
+        self.rule = CopyRule(context.config)
         self.up: dict[str, Link] = {}
         self.ids = itertools.count(1)
         self._context, self._unasked = context, unasked
@@ -69,7 +69,7 @@ class StoreLinks:
 
     def are_independent(self, stores: Iterable[str]) -> bool:
         """Whether they are on two machines, or in two sites where a whole site may be lost."""
-        return len({self._domains.get(name, name) for name in stores}) >= COPIES_TO_ACKNOWLEDGE
+        return self.rule.may_acknowledge(stores)
 
     def tell(self, store: str, payload: bytes) -> bool:
         return store in self.up and self.up[store].send(payload)
@@ -143,6 +143,10 @@ class StoreLinks:
 
     def received(self, link: Link, payload: bytes) -> None:
         reply = messages.reply_decoder.decode(payload)
+        if isinstance(reply, messages.Alone):
+            (self.rule.alone.add if reply.is_alone else self.rule.alone.discard)(link.peer)
+            self._unasked(link.peer, None)  # as on a new link, so that what waits is sent again
+            return
         for number, asked in self._waiting.items():
             if number < reply.id and asked.link is link:
                 asked.overtaken_s = min(asked.overtaken_s, link.heard_at_s)
@@ -153,6 +157,7 @@ class StoreLinks:
 
     def link_down(self, link: Link) -> None:
         self.up.pop(link.peer, None)
+        self.rule.alone.discard(link.peer)
         for asked in self._waiting.values():
             if asked.link is link and not asked.answer.done():
                 asked.answer.set_result(None)

@@ -36,6 +36,12 @@ class Refused(StoreMessage):
     reason: Refusal
 
 
+class Alone(StoreMessage):
+    """Unasked: whether the store goes on without the other control centre."""
+
+    is_alone: bool
+
+
 class Put(StoreMessage):
     blob: bytes
 
@@ -123,6 +129,7 @@ class Polled(_PolledAsReleased, kw_only=True):
     greedy_areas: list[int] = []  # they have used up their share of its disk
     current: bool = False  # as in `Described`
     backlogs: list[tuple[int, int, int]] = []  # likewise, for all areas
+    wants_to_be_alone: bool = False  # or is: it may have samples that the other centre has not
 
 
 class Tail(StoreMessage):
@@ -216,7 +223,7 @@ Request = (
 )  # fmt: skip
 Reply = (
     Done | Refused | Described | Found | Fetched | Polled | Tailed
-    | Sealed | SealedNames | StoreStatus | Held
+    | Sealed | SealedNames | StoreStatus | Held | Alone
 )  # fmt: skip
 
 encode = msgspec.msgpack.Encoder().encode

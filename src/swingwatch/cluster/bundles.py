@@ -66,7 +66,8 @@ def _number(
         sources = _contents(root, config, machine)
         own |= {place: sources[Path(place)].read_bytes() for place in key_files(config, machine)}
     last, rekeys = (before.version, before.ledger_rekeys) if before else (0, 0)
-    config.ledger_rekeys = rekeys + any("ledger" in trusts_of(n.split("-")[0]) for n in revoked)
+    trusts = {trust for name in revoked for trust in trusts_of(name.split("-")[0], before)}
+    config.ledger_rekeys = rekeys + ("ledger" in trusts)
     for config.version in (last, last + 1):
         config.checksums = {name: checksum(config.version, own) for name, own in keys.items()}
         if config == before:
@@ -82,7 +83,7 @@ def key_files(config: ClusterConfig, machine: str) -> set[str]:
     roles: dict[str, str] = {n.name: n.role for n in config.nodes if n.machine == machine}
     places = _named_files(config) if "gateway" in roles.values() else []
     for name, role in [(OPERATOR, OPERATOR)] if machine == OPERATOR else roles.items():
-        for files in map(NodeContext(Path(), config, name).credentials, trusts_of(role)):
+        for files in map(NodeContext(Path(), config, name).credentials, trusts_of(role, config)):
             places += [files.authority, files.certificate, files.key]
     return set(map(str, places))
 

@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from swingwatch.archive.placement import centres
 from swingwatch.config import ClusterConfig, Credentials, NodeContext
 from swingwatch.files import OWNER_ONLY, write_durably
 from swingwatch.net.certificates import read_certificate, revocation_list
@@ -30,11 +31,12 @@ LEDGER_CLIENT_ROLES = {"ledger", "coordinator", "gateway", OPERATOR}
 KNOWN_BY_HOST: dict[Trust, str] = {"cluster": "gateway", "ledger": "ledger"}
 
 
-def trusts_of(role: str) -> list[Trust]:
+def trusts_of(role: str, config: ClusterConfig | None = None) -> list[Trust]:
     """etcd lets in anyone whom its authority signed, so that one never signs an area."""
     if role == "sensors":
         return []
-    return ["cluster", "ledger"] if role in LEDGER_CLIENT_ROLES else ["cluster"]
+    uses_ledger = role in LEDGER_CLIENT_ROLES or (role == "store" and config and centres(config))
+    return ["cluster", "ledger"] if uses_ledger else ["cluster"]
 
 
 @dataclass(frozen=True)
@@ -97,7 +99,7 @@ def certify_all(
         write_durably(path, authority.published(config.revoked if trust == "cluster" else []))
 
     def certify(name: str, role: str, own_host: str | None) -> None:
-        for trust in trusts_of(role):
+        for trust in trusts_of(role, config):
             host = own_host if KNOWN_BY_HOST[trust] == role else None
             files = NodeContext(root, config, name).credentials(trust)
             span = authorities[trust].span if lasting else None

@@ -6,6 +6,7 @@ from typing import get_args
 
 from msgspec.structs import asdict
 
+from swingwatch.archive.placement import centres
 from swingwatch.config import ClusterConfig, Role, Settings
 
 EVERY_ROLE = " ".join(get_args(Role))
@@ -43,7 +44,9 @@ def must_restart(before: ClusterConfig, after: ClusterConfig) -> set[str]:
         is_another = "streams" in keys and old[name].sources().isdisjoint(new[name].sources())
         if keys & ADDRESS or is_another:
             names.add(name)
-    roles = restarted_roles(changed)
+    roles = restarted_roles(changed | ({"centres"} if centres(before) != centres(after) else set()))
+    if "ledger" in roles and centres(after):  # then the stores use the ledger too
+        roles.add("store")
     return names | {name for name in staying if new[name].acts_as in roles}
 
 

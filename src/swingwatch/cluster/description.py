@@ -51,7 +51,7 @@ class Machine(Settings, kw_only=True):
     host: Host
     # With sites, samples are acknowledged only once two sites have them. With one site cut off, all
     # 30 areas' ranges then came, in place of 503. It is off since it costs a round trip between
-    # sites, and needs three. Set it if you have them: journal/acknowledged-ranges.md.
+    # sites. Set it if you have two or more: journal/acknowledged-ranges.md, journal/centres.md.
     site: Name | None = None
     roles: list[MachineRole] = msgspec.field(default_factory=list)
 
@@ -116,6 +116,7 @@ class Description(_Common, kw_only=True):
     api: Literal["loopback", "network"] = "loopback"
     api_port: Port = API_PORT
     first_port: Port = FIRST_PORT
+    first_centre: Name | None = None
     machines: dict[Name, Machine]
     areas: list[PlacedArea] = msgspec.field(default_factory=list)
     # Simulated sensors, for a trial without PMUs. It has no gain to measure, and is off since its
@@ -137,8 +138,8 @@ def configure(description: Description, before: ClusterConfig | None) -> Cluster
         machines = description.having(role, f"retiring-{role}")
         numbers = _numbered(machines, before.with_role(role) if before else [])
         nodes += [ports.node(role, n, m, description.machines[m].host) for n, m in numbers]
-    for store in (node for node in nodes if node.role == "store"):
-        store.site = description.machines[store.machine].site or ""
+    for node in nodes:
+        node.site = description.machines[node.machine].site or ""
     areas = _areas(description, ports, [node for node in nodes if node.role == "sensors"])
     relayed = relayed_streams(areas)
     sharing = dict.fromkeys(area.machine for area in areas if area.name in relayed)
@@ -155,6 +156,7 @@ def configure(description: Description, before: ClusterConfig | None) -> Cluster
     return ClusterConfig(
         nodes=nodes + splitters + areas,
         hostile_budget=default_hostile_budget(voters) if budget is None else budget,
+        first_centre=description.first_centre or "",
         revoked=list(before.revoked) if before else [],
         estimator=description.estimator,
         ledger=description.ledger,

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import random
 import time
+from collections import ChainMap
 from collections.abc import Sequence
 from contextlib import closing, suppress
 from functools import partial
@@ -18,9 +19,8 @@ from swingwatch.cluster.preflight import allow_descriptors
 from swingwatch.cluster.readiness import wait_until_healthy
 from swingwatch.cluster.supervisor import STOP_SIGNALS, Runner
 from swingwatch.config import NodeContext
-from swingwatch.drill import lying_area, sandbox, tapped_area
+from swingwatch.drill import centres, faults, lying_area, sandbox, tapped_area
 from swingwatch.drill.cluster import DrillCluster
-from swingwatch.drill.faults import KINDS
 from swingwatch.drill.observations import Fault, HistoryFile
 from swingwatch.drill.planted import Plant
 from swingwatch.drill.recorder import Recorder
@@ -32,6 +32,7 @@ from swingwatch.simulator.setup import load_simulation, save_simulation
 log = logging.getLogger(__name__)
 
 HISTORY_FILE = "history.jsonl"
+KINDS = ChainMap(faults.KINDS, *centres.LAYOUTS.values())
 # Those that need no solve come first, while the first window fills.
 SHORT = [
     "pause-etcd-leader",
@@ -47,7 +48,9 @@ SHORT = [
 
 def schedule(name: str, count: int | None, seed: int, *, sandboxed: bool) -> list[str]:
     """`full` deals every kind once, in a seeded order, before it deals any again."""
-    wanted = {"short": SHORT, "full": list(KINDS)}.get(name, [name])
+    wanted = centres.LAYOUTS.get(name) or {"short": SHORT, "full": [*faults.KINDS]}.get(
+        name, [name]
+    )
     usable = [kind for kind in wanted if sandboxed or not KINDS[kind].needs_sandbox]
     if skipped := [kind for kind in wanted if kind not in usable]:
         log.warning("skipping %s", ", ".join(skipped))
@@ -68,6 +71,7 @@ def run_drill(
         grid, sandbox.SUBNET if sandboxed else private_loopback_subnet(), API_PORT
     )
     description.api = "network"
+    centres.place(description, kinds[0])
     config, scenario = configure(description, None), load_scenario(grid.scenario)
     allow_descriptors(config)
     find_etcd()

@@ -571,8 +571,10 @@ class Coordinator:
         status.samples_ahead_s = self._clock.samples_ahead_s
         status.may_be_behind = self._clock.may_be_behind
         is_lull = 1.0 <= now_s % STEP_S < 1.6  # the long form waits for one
-        if is_lull and (self._term or not self._clock.is_confirmed):  # then nobody leads
+        is_overdue = now_s - (self._peers.last_window_end or 0) > DEADLINE_S + STEP_S
+        is_unrecorded = is_overdue or not self._clock.is_confirmed  # then perhaps nobody leads
+        if is_lull and (self._term or is_unrecorded):
             weights = self._term.weights if self._term else {}
             status.areas = self._roster.statuses(weights, steady_s, now_s)
-            status.unrecorded = [] if self._clock.is_confirmed else self._missed.warnings(now_s)
+            status.unrecorded = self._missed.warnings(now_s) if is_unrecorded else []
         return status

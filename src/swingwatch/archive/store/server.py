@@ -67,6 +67,7 @@ class Store:
         self._area_of: dict[str, int] = {}
         context.follow(self._take_areas)
         self._links: set[Link] = set()
+        self.is_alone = False
         self._work: defaultdict[int, Allowance] = defaultdict(
             lambda: Allowance(AREA_WORK_PER_S, 5 * AREA_WORK_PER_S)
         )
@@ -104,6 +105,14 @@ class Store:
 
     def link_up(self, link: Link) -> None:
         self._links.add(link)
+        if self.is_alone:
+            link.send(messages.encode(messages.Alone(True)))
+
+    def go_alone(self, is_alone: bool) -> None:
+        for link in list(self._links) if is_alone != self.is_alone else []:
+            if not link.send(messages.encode(messages.Alone(is_alone))):
+                link.close()
+        self.is_alone = is_alone
 
     def link_down(self, link: Link) -> None:
         self._links.discard(link)
@@ -282,7 +291,7 @@ class Store:
         unexpired = [slot for slot in samples.slots if slot >= self.disk.first_slot]
         return messages.StoreStatus(
             name=self._context.name,
-            current=self.peers.current,
+            current=self.peers.current and not self.peers.may_be_marked,
             linked_areas=sum(link.role == "area" for link in self._links),
             stored_bytes=samples.usage.total(),
             room_bytes=self.disk.room_bytes,

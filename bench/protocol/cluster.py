@@ -9,6 +9,7 @@ from bench.protocol.network import Network, Process
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.config import ClusterConfig
 from swingwatch.estimator.consensus.participant import Respondent
+from swingwatch.halves import area_of, half_of, name_of
 from swingwatch.phasor.clock import EARLY_S
 from swingwatch.protocol.area import Area, Fitted
 from swingwatch.protocol.coordinator import Coordinator
@@ -34,15 +35,18 @@ class Cluster:
             node.name: SimulatedCoordinator(node.name, self)
             for node in config.with_role("coordinator")
         }
-        self.areas = {number: SimulatedArea(number, self) for number in config.area_ids()}
+        self.areas = {
+            half: SimulatedArea(half, self)
+            for half in sorted(map(half_of, config.with_role("area", "standby")))
+        }
         self.nearby = [name for name in self.coordinators if network.chance.random() < 0.5]
         self._links: set[tuple[str, int]] = set()
 
     def window_number(self, end: int) -> int:
         return end // STEP_S % len(self._fits)
 
-    def respondent(self, area: int, end: int) -> Respondent | None:
-        return self._fits[self.window_number(end)].get(area)
+    def respondent(self, half: int, end: int) -> Respondent | None:
+        return (fits := self._fits[self.window_number(end)]).get(half, fits.get(area_of(half)))
 
     def start(self, process: Process) -> None:
         if not process.alive:
@@ -66,6 +70,8 @@ class Cluster:
                 if up != ((name, number) in self._links):
                     self._links ^= {(name, number)}
                     coordinator.link_changed(number, up)
+                if area.alive and not up:
+                    area.machine.unlinked(name)
 
     def leader(self) -> "SimulatedCoordinator | None":
         return self.coordinators.get(self.ledger.head.leader)
@@ -128,7 +134,7 @@ class SimulatedCoordinator(Process):
 
 class SimulatedArea(Process):
     def __init__(self, number: int, cluster: Cluster) -> None:
-        super().__init__(f"area-{number}", cluster.network)
+        super().__init__(name_of(number), cluster.network)
         self._number, self._cluster = number, cluster
         self.held_back_s = (inf, inf)  # samples from the first time on arrive at the second
         self.stamps_error_s: float | None = 0.0  # of its sensors' clocks; None if they are down
@@ -157,6 +163,9 @@ class SimulatedArea(Process):
         usable = subject.series == "window" and self.complete_until(subject.end, now_s)
         respondent = self._cluster.respondent(self._number, subject.end) if usable else None
         return Fitted(respondent, WINDOW_S) if respondent else None
+
+    def rest(self, end: int, now_s: float) -> bool:
+        return self.complete_until(end, now_s)
 
     def newest_s(self) -> float | None:
         return None if self.stamps_error_s is None else self.network.now_s + self.stamps_error_s

@@ -10,6 +10,7 @@ from bench.protocol.ledger import MemoryLedger
 from bench.protocol.network import Network
 from swingwatch.arrays import DEADLINE_S, LEAD_S, STEP_S, WINDOW_S
 from swingwatch.cluster.local import lay_out
+from swingwatch.config import ClusterConfig
 from swingwatch.drill import observations as seen
 from swingwatch.drill.history import Violation, check_records, window_ends
 from swingwatch.drill.scoring import judge_against_honest
@@ -51,10 +52,10 @@ def fits() -> list[tuple[dict[int, Respondent], Verdict]]:
     return found
 
 
-def warmed_up(seed: int, fencing: bool = True) -> Cluster:
+def warmed_up(seed: int, fencing: bool = True, config: ClusterConfig | None = None) -> Cluster:
     network = Network(Random(seed), START_S)
     ledger = MemoryLedger(network, fencing)
-    cluster = Cluster(CONFIG, [respondents for respondents, _ in fits()], network, ledger)
+    cluster = Cluster(config or CONFIG, [respondents for respondents, _ in fits()], network, ledger)
     for process in (*cluster.coordinators.values(), *cluster.areas.values()):
         cluster.start(process)
     network.run_until(START_S + WARM_UP_S)

@@ -320,6 +320,7 @@ async def test_op40_an_event_just_before_a_long_stop_is_held_while_its_samples_l
     rig.publish(gap_after=stopped)
     rig.publish(count=20)
     figures = dict.fromkeys(StoreStatus.__struct_fields__, 0) | {"problems": [], "clock_s": None}
+    figures["differing_areas"] = []
     rig.stores.state.stores = [
         StoreStatus(**figures | {"name": name, "oldest_s": oldest_s, "alarm_copies": None})
         for name, oldest_s in [("store-0", None), ("store-1", rig.end), ("store-2", start - 100)]

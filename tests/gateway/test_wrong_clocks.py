@@ -154,7 +154,7 @@ def test_a_record_from_a_time_that_has_stepped_back_does_not_hold_the_clock(monk
 
 async def test_with_no_coordinator_it_names_windows_by_the_stores_clocks(rig, monkeypatch):
     async def health():
-        status = {"clock_s": time.time(), "started_at": 0, "alarm_copies": None}
+        status = {"clock_s": time.time(), "started_at": 0, "differing_areas": []}
         stores = [SimpleNamespace(name=name, **status) for name in "ab"]
         return SimpleNamespace(stores=stores, unreachable=[], problems=[])
 

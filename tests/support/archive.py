@@ -20,6 +20,7 @@ from swingwatch.archive.store.server import Store
 from swingwatch.archive.store.slots import Slots
 from swingwatch.cluster.local import create_local
 from swingwatch.config import NodeContext, save_config
+from swingwatch.halves import name_of
 
 SENSORS = pmu.configuration()
 QUICK = {
@@ -32,6 +33,7 @@ QUICK = {
     "archive.shipper.SPARE_AFTER_S": 0.05,
     "archive.shipper.SPOOL_AFTER_S": 0.05,
     "archive.shipper.HAND_OVER_S": 0.02,
+    "archive.shipper.ECHO_AFTER_S": 0.05,
     "archive.shipper.RESEND_S": 0.3,
     "archive.store.server.AREA_WORK_PER_S": 2000,
     "net.links.REDIAL_S": (0.01, 0.03),
@@ -58,8 +60,8 @@ def flip(path, offset):
 class Rig:
     """Sample times are seconds from `origin_s`, which is a little in the past."""
 
-    def __init__(self, root, areas=2):
-        self.root, self.config = root, create_local(root, areas, 1)
+    def __init__(self, root, areas=2, standbys=False):
+        self.root, self.config = root, create_local(root, areas, 1, standbys)
         self.config.archive.backlog_s = 3600  # on which the times in the tests of expiry rest
         self.origin_s = int(time.time()) - 300
         self.stores, self.shippers = {}, {}
@@ -90,8 +92,8 @@ class Rig:
             self._count_as_busy(self.stores[name].disk)
             self._tasks[name] = asyncio.create_task(self.stores[name].run())
 
-    def shipper(self, area=0):
-        name = f"area-{area}"
+    def shipper(self, half=0):
+        name = name_of(half)
         if name not in self._tasks:
             self.shippers[name] = Shipper(self.context(name))
             self._tasks[name] = asyncio.create_task(self.shippers[name].run())
@@ -209,9 +211,9 @@ class Rig:
     def relative(self, span):
         return tuple(round(time_s - self.origin_s, 1) for time_s in span)
 
-    async def replayed(self, start_s, end_s, area=0):
+    async def replayed(self, start_s, end_s, area=0, side=None):
         span = (self.origin_s + start_s, self.origin_s + end_s)
-        return b"".join([run.frames async for run in self.archive.replay(area, *span)])
+        return b"".join([run.frames async for run in self.archive.replay(area, *span, side=side)])
 
     async def frames_found(self, from_s, to_s, area=0):
         """How many frames a replay gives, whether or not it then says that some are missing."""
@@ -246,10 +248,10 @@ class Rig:
 
 
 @contextlib.asynccontextmanager
-async def open_rig(root, monkeypatch, areas=2):
+async def open_rig(root, monkeypatch, areas=2, standbys=False):
     for name, value in QUICK.items():
         monkeypatch.setattr(f"swingwatch.{name}", value)
-    rig = Rig(root, areas)
+    rig = Rig(root, areas, standbys)
     async with Archive(rig.context("operator")) as rig.archive:
         try:
             yield rig

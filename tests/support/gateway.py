@@ -154,7 +154,7 @@ class Stores:
     async def retain(self, name, from_s, to_s, areas, rank):
         self.holds[name] = from_s, to_s, areas, rank
 
-    async def replay(self, area, from_s, to_s, quarantined=False):
+    async def replay(self, area, from_s, to_s, quarantined=False, side=None):
         for run in self.runs_of(area, from_s, to_s):
             if run.quarantined == quarantined:
                 yield run

@@ -1,7 +1,7 @@
 """A batch: about a second of one area's frames, immutable and named by its content.
 
-Stored and sent as one byte of format, 16 of SHA-256, and the msgpack that they cover. Stores read
-only the header, so what an area compresses can cost a store nothing.
+Stored and sent as one byte of format, 16 of SHA-256, and the msgpack that they cover. Stores need
+only the header, so what an area compresses cannot hold them up.
 """
 
 import hashlib
@@ -15,11 +15,15 @@ import zstandard
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from swingwatch.archive.spans import ALL_TIME, Claim
+from swingwatch.archive.spans import ALL_TIME, STANDBY_LANES, Claim
+from swingwatch.halves import area_of, is_standby
+from swingwatch.phasor.codec.data import layout_of
+from swingwatch.phasor.codec.framing import FrameError
 from swingwatch.phasor.raw import RawRun, Ruling
 
 FORMAT: Final = b"\x01"
 DIGEST_BYTES: Final = 16
+BY_STANDBY: Final = b"s"  # follows the digest in a name, so that a listing shows whose each is
 MAX_BATCH_BYTES: Final = 4 << 20
 MAX_CONTENT_BYTES: Final = 16 << 20
 MAX_EXTENT_MS: Final = 300_000
@@ -28,7 +32,7 @@ AMBIENT: Final = 0  # as a mark's version, for a vote in the ambient series
 SLOT_MS: Final = 600_000  # batches that start in one slot share a file, and expire together
 
 Millisecond = Annotated[int, Meta(ge=ALL_TIME[0], le=ALL_TIME[1])]
-Lane = Annotated[int, Meta(ge=0, lt=1 << 32)]
+Lane = Annotated[int, Meta(ge=0, lt=2 * STANDBY_LANES)]
 Claims = Annotated[list[tuple[Lane, Millisecond, Millisecond]], Meta(max_length=MAX_CLAIMS)]
 
 
@@ -45,6 +49,11 @@ class BatchName(Struct, frozen=True, array_like=True, gc=False):
     @property
     def slot(self) -> int:
         return self.start_ms // SLOT_MS
+
+    @property
+    def half(self) -> int:
+        """The one that wrote it."""
+        return ~self.area if self.digest[DIGEST_BYTES:] == BY_STANDBY else self.area
 
 
 class Traces(Struct, frozen=True, array_like=True):
@@ -74,10 +83,21 @@ class Mark(Struct, frozen=True, array_like=True):
         return None if self.fit_age_s is None else self.fit_age_s + self.fit_ahead_s
 
 
+class Echo(Struct, frozen=True, array_like=True):
+    """Stands for frames that came to this half of a pair just as the other has stored them."""
+
+    source: BatchName
+    stream: str
+    first_s: Annotated[float, Meta(ge=0, le=1e11)]
+    last_s: Annotated[float, Meta(ge=0, le=1e11)]
+    arrival_s: float
+
+
 class Contents(Struct, array_like=True):
     runs: list[RawRun]
     marks: list[Mark]
     rulings: list[Ruling] = []
+    echoes: list[Echo] = []
 
     def extend(self, more: "Contents") -> None:
         self.runs += more.runs
@@ -92,11 +112,15 @@ class Batch(Struct):
 
 
 class _Body(Struct, array_like=True):
-    area: int
+    half: int
     start_ms: Millisecond
     end_ms: Millisecond
     claims: Claims
     compressed: memoryview
+
+    def name(self, digest: bytes) -> BatchName:
+        digest += BY_STANDBY * is_standby(self.half)
+        return BatchName(area_of(self.half), self.start_ms, self.end_ms, digest)
 
 
 _compressor = zstandard.ZstdCompressor(level=1)
@@ -120,14 +144,14 @@ def checked(stored: bytes) -> bytes | None:
 
 
 def make_batch(
-    area: int, start_ms: int, end_ms: int, claims: Sequence[Claim], contents: Contents
+    half: int, start_ms: int, end_ms: int, claims: Sequence[Claim], contents: Contents
 ) -> Batch:
     runs = [replace(run, frames=to_columns(run)) for run in contents.runs]
     compressed = _compressor.compress(msgspec.msgpack.encode(replace(contents, runs=runs)))
-    body = _Body(area, start_ms, end_ms, list(claims), memoryview(compressed))
+    body = _Body(half, start_ms, end_ms, list(claims), memoryview(compressed))
     encoded = msgspec.msgpack.encode(body)
-    name = BatchName(area, start_ms, end_ms, digest_of(encoded))
-    return Batch(name, body.claims, FORMAT + name.digest + encoded)
+    digest = digest_of(encoded)
+    return Batch(body.name(digest), body.claims, FORMAT + digest + encoded)
 
 
 def verify(blob: bytes, expected: BatchName | None = None) -> Batch:
@@ -139,7 +163,7 @@ def verify(blob: bytes, expected: BatchName | None = None) -> Batch:
         body = _decode_body(encoded)
     except msgspec.DecodeError as error:
         raise DamagedBatch(str(error)) from None
-    name = BatchName(body.area, body.start_ms, body.end_ms, digest)
+    name = body.name(digest)
     if not 0 < name.end_ms - name.start_ms <= MAX_EXTENT_MS:
         raise DamagedBatch("its time span is empty or too long")
     if not all(name.start_ms <= start < end <= name.end_ms for _, start, end in body.claims):
@@ -163,6 +187,32 @@ def contents_of(batch: Batch) -> Contents:
     except (zstandard.ZstdError, ValueError) as error:
         raise DamagedBatch(str(error)) from None
     return contents
+
+
+def unpack(batch: Batch) -> Contents:
+    """As `contents_of`, for a batch that another node wrote."""
+    contents, by_standby = contents_of(batch), is_standby(batch.name.half)
+    entries: list[RawRun | Ruling] = [*contents.runs, *contents.rulings]
+    try:
+        sizes = {c: layout_of(c).frame_bytes for each in entries if (c := each.configuration)}
+    except FrameError as error:
+        raise DamagedBatch(str(error)) from None
+    sign = -1 if by_standby else 1  # so that neither half can rule on the other's frames
+    for run in contents.runs:
+        if run.configuration and len(run.frames) != sizes[run.configuration] * len(run.times_s):
+            raise DamagedBatch("its frames do not fit their configuration")
+        run.by_standby, run.stretch = by_standby, sign * abs(run.stretch)
+    contents.rulings = [
+        replace(each, stretch=sign * abs(each.stretch)) for each in contents.rulings if each.stretch
+    ]
+    return contents
+
+
+def memory_bytes(contents: Contents) -> int:
+    frames = sum(len(run.frames) + 32 * len(run.times_s) for run in contents.runs)
+    entries: list[RawRun | Ruling] = [*contents.runs, *contents.rulings]
+    layouts = sum(len(each.configuration) + len(each.doubts) + 256 for each in entries)
+    return 128 * (len(contents.marks) + len(contents.echoes)) + frames + layouts
 
 
 def to_columns(run: RawRun) -> bytes:

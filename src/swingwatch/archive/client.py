@@ -24,6 +24,7 @@ from swingwatch.archive.batch import (
 from swingwatch.archive.copies import Copies
 from swingwatch.archive.errors import (
     ArchiveUnavailable,
+    HalvesDiffer,
     MissingSpans,
     SealedGone,
     UncertainRanges,
@@ -43,6 +44,7 @@ from swingwatch.archive.spans import (
     clipped,
     common,
     in_seconds,
+    is_lane_of,
     joined,
     merged,
     unmet,
@@ -50,6 +52,7 @@ from swingwatch.archive.spans import (
 )
 from swingwatch.config import ClusterConfig, NodeContext
 from swingwatch.errors import UserError
+from swingwatch.halves import Side
 from swingwatch.phasor.raw import RawRun
 
 HEALTH_S = 2.5  # a store that is down costs all of it
@@ -118,14 +121,16 @@ class Archive:
         from_s: float,
         to_s: float,
         quarantined: bool = False,
+        side: Side | None = None,
     ) -> AsyncGenerator[RawRun]:
         """All that can be had, and then MissingSpans if that was not all that is acknowledged.
 
         Frames whose layout is in doubt say so. With `quarantined`, gives instead the frames with
-        absurd times that arrived in the span.
+        absurd times that arrived in the span. With a `side`, gives only what that half of a pair
+        had. Without one, it raises HalvesDiffer at the end if the two had different frames.
         """
         sorter, given = Sorter(), set[tuple[str, float, int]]()
-        async with aclosing(self._parts(area, from_s, to_s)) as parts:
+        async with aclosing(self._parts(area, from_s, to_s, side)) as parts:
             async for start_s, settled_s, end_s, part in parts:
                 if not quarantined:
                     for run in sorter.add(part, start_s, settled_s, end_s):
@@ -137,33 +142,40 @@ class Archive:
                     if run.quarantined and start_s <= run.arrival_s < end_s and key not in given:
                         given.add(key)
                         yield run
+        if spans := clipped(sorter.differing, _span_of(from_s, to_s)):
+            raise HalvesDiffer(area, in_seconds(spans))
 
-    async def check(self, area: int, from_s: float, to_s: float) -> list[str]:
+    async def check(
+        self, area: int, from_s: float, to_s: float, side: Side | None = None
+    ) -> list[str]:
         """Raises what a replay would, for those who must know before they start to answer.
         Gives the first few streams with frames whose layout is in doubt."""
         doubted: list[str] = []
-        async with aclosing(self.replay(area, from_s, to_s)) as runs:
+        async with aclosing(self.replay(area, from_s, to_s, side=side)) as runs:
             async for run in runs:
                 if run.doubts:
                     doubted = sorted({*doubted, run.stream})[:DOUBTED_NAMED]
         return doubted
 
     async def pages(
-        self, area: int, from_s: float, to_s: float
+        self, area: int, from_s: float, to_s: float, side: Side | None = None
     ) -> AsyncGenerator[tuple[float, float, Contents]]:
         """For each minute, the whole of each batch that touches it. A large minute comes in
         several parts. Raises as `replay` does."""
-        async with aclosing(self._parts(area, from_s, to_s)) as parts:
+        async with aclosing(self._parts(area, from_s, to_s, side)) as parts:
             async for start_s, _, end_s, contents in parts:
                 yield start_s, end_s, contents
 
     async def _parts(
-        self, area: int, from_s: float, to_s: float
+        self, area: int, from_s: float, to_s: float, side: Side | None
     ) -> AsyncGenerator[tuple[float, float, float, Contents]]:
         """Each has its page's start, the time until which that page is now whole, and its end."""
         asked = _span_of(from_s, to_s)
         descriptions = await self._describe(area, asked)
-        inventory = _inventory(descriptions)
+        inventory, half = _inventory(descriptions), None
+        if side:
+            half = ~area if side == "standby" else area
+            inventory.promised = [c for c in inventory.promised if is_lane_of(c[0], half != area)]
 
         def unproven(page: Span, copies: Copies) -> list[Claim]:
             """Earlier releases kept no ranges of held samples, so only the listings vouch there."""
@@ -179,7 +191,7 @@ class Archive:
         expected, found = list(inventory.promised), list[Claim]()
         if doubt := self._doubt(descriptions):
             expected.append((AREA_LANE, *asked))
-        scan = Scan(self._links, area, set(descriptions), lacks)
+        scan = Scan(self._links, area, half, set(descriptions), lacks)
         async with aclosing(scan.over(_pages(asked, inventory.slots))) as parts:
             async for page, reader in parts:
                 start_s, end_s = max(from_s, page[0] / 1000), min(to_s, page[1] / 1000)

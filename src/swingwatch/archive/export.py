@@ -14,6 +14,7 @@ from zipfile import ZIP_DEFLATED, ZipFile
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import MissingSpans
 from swingwatch.errors import UserError
+from swingwatch.halves import Side
 from swingwatch.phasor.doubts import blanked
 from swingwatch.phasor.export import FrameCopy, Piece, as_comtrade, as_csv
 from swingwatch.phasor.raw import RawRun
@@ -64,6 +65,7 @@ async def stream_export(
     kind: Format,
     scratch: Scratch | None = None,
     quarantined: bool = False,
+    side: Side | None = None,
 ) -> AsyncGenerator[bytes]:
     """COMTRADE comes as a zip of its two files. NoSamples is raised before the first chunk, and
     MissingSpans after the last: call `archive.check` first to know of it beforehand."""
@@ -72,7 +74,7 @@ async def stream_export(
         return _zipped(as_comtrade(store, idcodes), f"area-{area}")
 
     table = {"c37": None, "csv": as_csv, "comtrade": as_zip}[kind]
-    runs = archive.replay(area, from_s, to_s, quarantined)
+    runs = archive.replay(area, from_s, to_s, quarantined, side)
     pieces = _pieces(runs, table, scratch or Scratch(), archive.idcodes(area))
     async with aclosing(pieces):
         async for _, content in pieces:

@@ -2,13 +2,15 @@
 
 import shutil
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 
 from swingwatch.config import ArchiveSettings
+from swingwatch.halves import area_of
 
 PMU_BYTES_PER_S = 4000  # stored for 12 phasors at 60 frames a second. Measured: 3,560
 ITEMS_PER_MESSAGE = 4  # claims or names that cost a store as much as a message does
+AREA_NAMES = 256  # in one listing for an area, which is plenty for a window
 SLACK_S = 3600  # beyond the retention, since samples expire ten minutes at a time
 
 
@@ -61,6 +63,18 @@ def shares_bytes(
         area: (capacity - rest) * count / total if count else min(part, used(area) + left)
         for area, count in pmus.items()
     }
+
+
+def with_standbys(
+    shares: dict[int, float], paired: Collection[int], capacity: float, hostile_budget: int
+) -> dict[int, float]:
+    """By half. Either half may have to store all the samples, so each has the whole share.
+
+    Only a pair with a liar uses both. All shares shrink by enough to leave room for those.
+    """
+    twice = sum(sorted((shares[area] for area in paired), reverse=True)[: hostile_budget or 1])
+    scale = capacity / (capacity + twice) if twice > 0 else 1.0
+    return {half: scale * shares[area_of(half)] for half in (*shares, *(~area for area in paired))}
 
 
 def backlog_ms(settings: ArchiveSettings) -> int:

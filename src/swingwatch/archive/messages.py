@@ -215,6 +215,7 @@ class StoreStatus(_StatusAsReleased, kw_only=True):
     alarm_copies: list[bytes] | None = None  # only a store of 0.6.0 has any. It keeps its place
     needed_bytes: int = 0  # for a whole retention at the samples' present rate, once it knows that
     settings_version: int = 0
+    differing_areas: list[int] = []  # their two halves have lately stored different frames
 
 
 Request = (

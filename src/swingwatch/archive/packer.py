@@ -11,7 +11,17 @@ from functools import lru_cache
 
 from swingwatch.archive.batch import MAX_CLAIMS, Batch, Contents, Mark, make_batch
 from swingwatch.archive.restart import Restart
-from swingwatch.archive.spans import ALL_TIME, AREA_LANE, Claim, Span, clipped, merged, without
+from swingwatch.archive.spans import (
+    ALL_TIME,
+    AREA_LANE,
+    STANDBY_LANES,
+    Claim,
+    Span,
+    clipped,
+    merged,
+    without,
+)
+from swingwatch.halves import is_standby
 from swingwatch.phasor.clock import AGREEMENT_S
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.raw import RawRun, Ruling
@@ -50,8 +60,8 @@ class Packer:
     With no `streams`, it claims nothing in the area's lane.
     """
 
-    def __init__(self, area: int, streams: int = 1) -> None:
-        self._area, self._count, self._restart = area, streams, Restart(streams)
+    def __init__(self, half: int, streams: int = 1) -> None:
+        self._half, self._count, self._restart = half, streams, Restart(streams)
         self._streams: defaultdict[str, _Stream] = defaultdict(_Stream)
         self.held: list[RawRun] = []
         self._lanes: set[str] = set()  # a stream that has had one keeps it, so that its claims join
@@ -108,7 +118,7 @@ class Packer:
         marks = [entry for entry in draft.entries if isinstance(entry, Mark)]
         rulings = [entry for entry in draft.entries if isinstance(entry, Ruling)]
         extent = min(span[0] for span in spans), max(span[1] for span in spans)
-        return make_batch(self._area, *extent, claims[:MAX_CLAIMS], Contents(runs, marks, rulings))
+        return make_batch(self._half, *extent, claims[:MAX_CLAIMS], Contents(runs, marks, rulings))
 
     def _in_lanes(self, by_stream: dict[str, list[Span]]) -> list[Claim]:
         """Only as many streams need a lane as it takes to cover the batch's times."""
@@ -117,7 +127,8 @@ class Packer:
             spans = merged(by_stream[name])
             if name in self._lanes or without(spans, merged(claim[1:] for claim in claims)):
                 self._lanes.add(name)
-                claims += [(zlib.crc32(name.encode()) or 1, *span) for span in spans]
+                lane = (zlib.crc32(name.encode()) or 1) + STANDBY_LANES * is_standby(self._half)
+                claims += [(lane, *span) for span in spans]
         return claims
 
     def _whole_until_ms(self) -> int:

@@ -9,14 +9,21 @@ from collections.abc import AsyncGenerator, Callable, Iterable
 
 from msgspec.structs import replace
 
-from swingwatch.archive.batch import MAX_CONTENT_BYTES, Batch, Contents, DamagedBatch, contents_of
+from swingwatch.archive.batch import (
+    MAX_CONTENT_BYTES,
+    Batch,
+    Contents,
+    DamagedBatch,
+    memory_bytes,
+    unpack,
+)
 from swingwatch.archive.copies import Copies
+from swingwatch.archive.echoes import Sources, differing
 from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.messages import Found
-from swingwatch.archive.spans import Claim, Span, joined
-from swingwatch.phasor.codec.data import layout_of
-from swingwatch.phasor.codec.framing import FrameError
-from swingwatch.phasor.raw import RawRun, Ruling, ruled
+from swingwatch.archive.spans import ALL_TIME, Claim, Span, claims_within, joined, merged, without
+from swingwatch.halves import name_of
+from swingwatch.phasor.raw import RawRun, ruled
 
 log = logging.getLogger(__name__)
 
@@ -25,22 +32,17 @@ PAGE_BYTES = 8 << 30  # bounds the work that a liar can cause. An area cannot re
 # After this much, the rest is read in the order in which it was stored, so that an area that has
 # been taken over cannot bury what it stored before.
 SOUND_BYTES = PAGE_BYTES // 4
-
-
-def memory_bytes(contents: Contents) -> int:
-    frames = sum(len(run.frames) + 32 * len(run.times_s) for run in contents.runs)
-    entries: list[RawRun | Ruling] = [*contents.runs, *contents.rulings]
-    layouts = sum(len(each.configuration) + len(each.doubts) + 256 for each in entries)
-    return 128 * len(contents.marks) + frames + layouts
+FETCH_COST_BYTES = 1 << 20  # what asking for one more batch counts as
 
 
 class PageReader:
     """The union of the stores' copies for a span of a minute or less."""
 
-    def __init__(self, links: StoreLinks, area: int) -> None:
+    def __init__(self, links: StoreLinks, area: int, half: int | None = None) -> None:
+        """With a `half`, it reads only what that half of a pair had."""
         self.copies = Copies(links, area)
         self.claims: list[Claim] = []
-        self._area, self._part = area, Contents([], [])
+        self._half, self._span, self._part = half, ALL_TIME, Contents([], [])
         self._part_bytes = self._page_bytes = self._bad_batches = 0
 
     @property
@@ -54,7 +56,8 @@ class PageReader:
 
     async def read(self, span: Span, enough: Callable[[dict[str, Found]], bool]) -> None:
         """Adds to the part. A store that is slower than `enough` others is not waited for."""
-        await self.copies.look(span, enough)
+        self._span = span
+        await self.copies.look(span, enough, lambda name: self._half in (None, name.half))
         await self.read_on()
 
     async def read_on(self) -> None:
@@ -65,7 +68,7 @@ class PageReader:
                 copies.unfetched.add(copies.pending.popleft())
             elif batch := await copies.take():
                 was_sound = self._page_bytes <= SOUND_BYTES
-                self._unpack(batch)
+                await self._unpack(batch)
                 if was_sound and self._page_bytes > SOUND_BYTES:
                     copies.put_first_stored_first()
                 await asyncio.sleep(0)
@@ -75,28 +78,42 @@ class PageReader:
         part, self._part, self._part_bytes = self._part, Contents([], []), 0
         return part
 
-    def _unpack(self, batch: Batch) -> None:
+    async def _unpack(self, batch: Batch) -> None:
         """A bad batch accounts for no time, so a span that rests on it is reported as missing."""
         try:
-            contents = contents_of(batch)
-            for run in contents.runs:
-                if not run.configuration:
-                    continue
-                if len(run.frames) != layout_of(run.configuration).frame_bytes * len(run.times_s):
-                    raise DamagedBatch("its frames do not fit their configuration")
-            for ruling in contents.rulings:
-                if ruling.configuration:
-                    layout_of(ruling.configuration)
-        except (DamagedBatch, FrameError) as error:
+            contents = unpack(batch)
+            lost = await self._fill_in(contents, ~batch.name.half) if contents.echoes else []
+        except DamagedBatch as error:
             if not self._bad_batches:
-                log.warning("area %d stored a bad batch: %s", self._area, error)
+                log.warning("%s stored a bad batch: %s", name_of(batch.name.half), error)
             self._bad_batches += 1
             self._page_bytes += MAX_CONTENT_BYTES
             return
         self._part.extend(contents)
         self._part_bytes += (size_bytes := memory_bytes(contents))
         self._page_bytes += size_bytes
-        self.claims += batch.claims
+        self.claims += (
+            claims_within(batch.claims, without([ALL_TIME], lost)) if lost else batch.claims
+        )
+
+    async def _fill_in(self, contents: Contents, other_half: int) -> list[Span]:
+        """Adds the frames that its echoes stand for. Gives the times of any that are lost."""
+        sources, lost, size_bytes = Sources(), list[Span](), 0
+        from_s, to_s = (edge_ms / 1000 for edge_ms in self._span)
+        echoes = [e for e in contents.echoes if e.last_s >= from_s and e.first_s < to_s]
+        for name in {echo.source for echo in echoes}:
+            self._page_bytes += FETCH_COST_BYTES
+            may_read = name.half == other_half and not (sources.is_full or self.is_overfull)
+            if may_read and (source := await self.copies.peek(name)):
+                sources.add(source)
+        self._page_bytes += sources.read_bytes
+        for echo in echoes:
+            contents.runs += (runs := sources.runs_of(echo))
+            if not runs:
+                lost.append((math.floor(echo.first_s * 1000), math.floor(echo.last_s * 1000) + 1))
+            if (size_bytes := size_bytes + memory_bytes(Contents(runs, []))) > PART_BYTES:
+                raise DamagedBatch("its echoes stand for more than a batch can hold")
+        return merged(lost)
 
 
 class Scan:
@@ -107,11 +124,12 @@ class Scan:
         self,
         links: StoreLinks,
         area: int,
+        half: int | None,
         prompt: set[str],
         lacks: Callable[[Span, PageReader], bool],
     ) -> None:
         self._links, self._area, self._prompt, self._lacks = links, area, prompt, lacks
-        self._patient = True
+        self._half, self._patient = half, True
 
     async def over(self, pages: Iterable[Span]) -> AsyncGenerator[tuple[Span, PageReader]]:
         """Once for each part, which the caller takes. A page's last part leaves nothing pending."""
@@ -135,7 +153,7 @@ class Scan:
                 task.cancel()
 
     async def _read(self, page: Span) -> PageReader:
-        reader = PageReader(self._links, self._area)
+        reader = PageReader(self._links, self._area, self._half)
         await reader.read(page, self._prompt.issubset)
         await self._look_again(page, reader)
         return reader
@@ -154,12 +172,14 @@ class Sorter:
 
     def __init__(self) -> None:
         self._waiting = Contents([], [])
+        self.differing: list[Span] = []  # where the halves of a pair do
 
     def add(self, part: Contents, start_s: float, settled_s: float, end_s: float) -> list[RawRun]:
         """No later part of the page has a frame from before `settled_s`, or a ruling on one."""
         self._waiting.extend(part)
         rulings = [each for each in self._waiting.rulings if each.seconds[1] + 1 > settled_s]
         runs = ruled(self._waiting.runs, self._waiting.rulings)
+        self.differing = merged(self.differing + differing(runs))
         if settled_s >= end_s:
             self._waiting = Contents([], [])
             return in_time_order(runs, start_s, end_s)

@@ -1,4 +1,8 @@
-"""The area's side: sends each batch to three stores, and acknowledges it once two have synced."""
+"""The area's side: sends each batch to three stores, and acknowledges it once two have synced.
+
+A standby first compares each batch with what its area has stored (`echoes.py`), and so does that
+area with its backlog.
+"""
 
 import asyncio
 import contextlib
@@ -21,11 +25,14 @@ from swingwatch.archive.batch import (
     Mark,
     Traces,
     contents_of,
+    unpack,
 )
-from swingwatch.archive.limits import ITEMS_PER_MESSAGE, Allowance, backlog_ms
+from swingwatch.archive.copies import Copies
+from swingwatch.archive.echoes import Sources
+from swingwatch.archive.limits import AREA_NAMES, ITEMS_PER_MESSAGE, Allowance, backlog_ms
 from swingwatch.archive.links import AreaLinks
 from swingwatch.archive.messages import Done, Promise, Put, Refusal, Refused, Reply, encode
-from swingwatch.archive.packer import Packer, filed_spans
+from swingwatch.archive.packer import CONTENT_BYTES, Packer, filed_spans
 from swingwatch.archive.placement import COPIES_TO_ACKNOWLEDGE, homes, writable_stores
 from swingwatch.archive.ranges import Ranges
 from swingwatch.archive.reader import PageReader, in_time_order
@@ -33,6 +40,7 @@ from swingwatch.archive.spans import AREA_LANE, Claim, Span, in_seconds, joined,
 from swingwatch.archive.spool import BatchSpool
 from swingwatch.arrays import GOLDEN_RATIO, STEP_S
 from swingwatch.config import NodeContext
+from swingwatch.halves import half_of, is_standby
 from swingwatch.phasor.raw import RawRun, Ruling, ruled
 
 log = logging.getLogger(__name__)
@@ -55,6 +63,10 @@ SPOOL_ROUNDS = 4  # and for as many rounds, since a pause of the process is no f
 INBOX_BYTES = 32 << 20
 RELOAD_PAUSE_S = 0.7  # keeps within what a store lets an area ask of it
 HAND_OVER_S = 1.0
+ECHO_AFTER_S = 3.2  # by when an area has stored the frames that its standby has just packed
+RESTING_S = 10  # a standby that rests packs this seldom, unless it has a batch's worth
+COMPARED_MS = 300_000  # of samples at once, which is about as much as a store lists
+COMPARE_S = 3.0  # after which the frames that are not matched yet are sent as they are
 PROMISES_REPEATED = 40
 CLAIMS_PROMISED = 128  # in one message, which keeps within what a store lets an area ask of it
 BEHIND_S = 10.0  # of samples that wait. With slow disks they are acknowledged after 8 s
@@ -76,6 +88,7 @@ class _Shipment:
     sent_s: dict[str, float] = field(default_factory=dict)
     synced: set[str] = field(default_factory=set)
     refusals: dict[str, Refusal] = field(default_factory=dict)
+    shortened: bytes = b""  # what is sent instead, once it has been compared
 
     @property
     def out_of_time(self) -> list[str]:
@@ -85,11 +98,12 @@ class _Shipment:
 class Shipper:
     def __init__(self, context: NodeContext) -> None:
         settings, self._area = context.config.archive, context.node.number
+        self._half, self.is_resting = half_of(context.node), False
         self._stores = writable_stores(context.config)
         self._homes = [node.name for node in homes(self._area, self._stores)]
         self._links = AreaLinks(context, unsent_bytes=1 << 19, unasked=self._heard)
-        self._packer = Packer(self._area, len(context.node.streams))
-        context.follow(lambda: self._packer.expect(len(context.node.streams)))
+        self._packer = Packer(self._half, len(context.node.streams))
+        context.follow(lambda: self._take_settings(context))
         self._spool = BatchSpool(context.data_dir / "spool", settings)
         self._ranges = Ranges(self._spool.sizes, self._spool.read_gaps())
         rate = 0.9 * settings.area_bytes_per_s  # a store drops the link of an area that exceeds it
@@ -117,7 +131,13 @@ class Shipper:
         if oldest := next(iter(self._spool.sizes), None):  # the last process may have told nobody
             self.tell_dropped([s for s in self._ranges.lost if s[1] > oldest.start_ms - SLOT_MS])
         self._struggling = self._stopping = False
+        self._shipped_at_s = -math.inf
+        self._comparing: asyncio.Task[None] | None = None
         self._spool_work, self._due = asyncio.Event(), asyncio.Event()
+
+    def _take_settings(self, context: NodeContext) -> None:
+        self._packer.expect(len(context.node.streams))
+        self._is_paired = any(n.number == self._area for n in context.config.with_role("standby"))
 
     def add(self, *entries: RawRun | Ruling) -> None:
         for entry in entries:
@@ -131,7 +151,7 @@ class Shipper:
             self.ship_early()
 
     def _keep_soon(self) -> None:
-        if self._loop and not self._keeping:
+        if self._loop and not self._keeping and not self.is_resting:
             self._keeping = self._loop.call_later(KEEP_AFTER_S, self._keep)
 
     def _keep(self) -> None:
@@ -157,7 +177,7 @@ class Shipper:
         of those times, so they are not acknowledged."""
         since_s = time.time() - self._backlog_ms / 1000
         timely = [r for r in runs if (r.arrival_s if r.quarantined else min(r.times_s)) > since_s]
-        for batch in Packer(self._area, 0).pack(timely, []):
+        for batch in Packer(self._half, 0).pack(timely, []):
             self._take_on(batch, time.monotonic())
 
     def mark(
@@ -189,6 +209,7 @@ class Shipper:
             while not tending.done():
                 # Waking costs an area more than its frames do. A backlog is worth it.
                 every_s = 1 if self._struggling or self._spool.sizes else STEP_S
+                every_s = RESTING_S if self.is_resting else every_s  # its windows wake it
                 least_s = every_s - 0.9
                 wait_s = (phase_s - time.time() - least_s) % every_s + least_s
                 timer = asyncio.get_running_loop().call_later(wait_s, self._due.set)
@@ -196,7 +217,9 @@ class Shipper:
                 timer.cancel()
                 self._due.clear()
                 collect()
-                self.ship()
+                is_due = time.monotonic() - self._shipped_at_s > RESTING_S - 1
+                if is_due or not self.is_resting or self._inbox_bytes > CONTENT_BYTES:
+                    self.ship()
         except asyncio.CancelledError:
             collect()
             await self._hand_over()
@@ -204,10 +227,17 @@ class Shipper:
         finally:
             self._stopping = True  # cancelling it would lose track of files that are being written
             self._spool_work.set()
+            if self._comparing:
+                self._comparing.cancel()
             try:
                 await tending
             finally:
                 await self._links.close()
+
+    def rest(self, is_resting: bool) -> None:
+        if self.is_resting and not is_resting:
+            self.ship_early()
+        self.is_resting = is_resting
 
     def ship_early(self) -> None:
         """Ships this window's frames while the area is awake anyway."""
@@ -219,10 +249,12 @@ class Shipper:
         if self._keeping:
             self._keeping.cancel()
             self._keeping = None
-        self._struggling = bool(self._shipments)
+        now_s = self._shipped_at_s = time.monotonic()
+        held_s = ECHO_AFTER_S if is_standby(self._half) and self._is_paired else 0.0
+        self._struggling = any(not held_s or s.since_s < now_s for s in self._shipments.values())
         self._links.urgent = self._struggling or len(self._links.up) < COPIES_TO_ACKNOWLEDGE
         for batch in self._packer.pack(runs, notes):
-            self._take_on(batch, time.monotonic())
+            self._take_on(batch, now_s + held_s)
         self._send()
         if self._packer.held or self._unsent():
             self._keep_soon()
@@ -279,9 +311,9 @@ class Shipper:
         spooled, found = [n for n in self._spool.sizes if n.end_ms > span[0]], Contents([], [])
         for batch in await self._spool.load(spooled):
             with contextlib.suppress(DamagedBatch):
-                found.extend(contents_of(batch))
+                found.extend(unpack(batch))
         yield in_time_order(ruled(found.runs, found.rulings), start_s, end_s)
-        reader = PageReader(self._links, self._area)
+        reader = PageReader(self._links, self._area, self._half)
         needed = min(COPIES_TO_ACKNOWLEDGE, len(self._homes))
         while True:
             await reader.read(span, lambda replies: len(replies) >= needed)
@@ -295,6 +327,7 @@ class Shipper:
 
     async def _hand_over(self) -> None:
         """On an orderly stop, what is in memory goes to the stores. The spool takes the rest."""
+        self._is_paired = False  # there is no time to compare
         self.ship()
         give_up_s = time.monotonic() + HAND_OVER_S
         while self._shipments and self._links.up and time.monotonic() < give_up_s:
@@ -310,17 +343,20 @@ class Shipper:
         now_s, busy, spooled = time.monotonic(), set[str](), self._spool.sizes
         due = self._shipments.items()
         for number, shipment in sorted(due, key=lambda entry: entry[1].batch.name in spooled):
-            payload = b""
+            if self._is_uncompared(shipment):
+                if not self._comparing or self._comparing.done():
+                    self._comparing = asyncio.create_task(self._compare())
+                continue
+            payload, blob = b"", shipment.shortened or shipment.batch.blob
             for store in self._targets(shipment, now_s):
                 if store in busy or not self._is_owed(store, shipment, now_s):
                     continue
                 if self._links.up[store].unsent_bytes() > BUSY_BYTES or not (
-                    self._work[store].spend(0)
-                    and self._allowances[store].spend(len(shipment.batch.blob))
+                    self._work[store].spend(0) and self._allowances[store].spend(len(blob))
                 ):
                     busy.add(store)
                     continue
-                payload = payload or encode(Put(shipment.batch.blob, id=number))
+                payload = payload or encode(Put(blob, id=number))
                 if self._links.tell(store, payload):
                     shipment.sent_s[store] = now_s
                     self._work[store].spend(1, is_owed=True)
@@ -328,6 +364,44 @@ class Shipper:
             self._sending_on.cancel()
         if busy:
             self._sending_on = asyncio.get_running_loop().call_later(BUSY_PAUSE_S, self._send)
+
+    def _is_uncompared(self, shipment: _Shipment) -> bool:
+        if not self._is_paired or shipment.shortened or shipment.sent_s:
+            return False
+        return is_standby(self._half) or shipment.batch.name in self._spool.sizes
+
+    async def _compare(self) -> None:
+        """The newest first, and those near to it in time."""
+        while waiting := list(filter(self._is_uncompared, self._shipments.values())):
+            wait_s = min(each.since_s for each in waiting) - time.monotonic()
+            may_ask = all(work.spend(0) for work in self._work.values())
+            if wait_s > 0 or not (may_ask and self._links.are_independent(self._links.up)):
+                await asyncio.sleep(max(wait_s, 10 * BUSY_PAUSE_S))
+                continue
+            due = [each for each in waiting if each.since_s <= time.monotonic()]
+            newest_ms = max(each.batch.name.start_ms for each in due)
+            due = [each for each in due if each.batch.name.start_ms > newest_ms - COMPARED_MS]
+            sources = await self._read_other_half([each.batch.name for each in due])
+            for each in filter(self._is_uncompared, due):
+                each.shortened = each.batch.blob  # whatever goes wrong, the frames are sent
+                each.shortened, each.since_s = sources.shorten(each.batch).blob, time.monotonic()
+            self._send()
+
+    async def _read_other_half(self, near: list[BatchName]) -> Sources:
+        span = min(name.start_ms for name in near), max(name.end_ms for name in near)
+        copies, sources = Copies(self._links, self._area), Sources()
+        for work in self._work.values():
+            work.spend(1 + AREA_NAMES / ITEMS_PER_MESSAGE, is_owed=True)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(COMPARE_S):
+                await copies.look(span, self._links.are_independent, lambda n: n.half != self._half)
+                copies.keep_only_safe()
+                while copies.pending and not sources.is_full:
+                    if batch := await copies.take():
+                        sources.add(batch)
+        for work in self._work.values():
+            work.spend(copies.names_asked / ITEMS_PER_MESSAGE, is_owed=True)
+        return sources
 
     def _is_owed(self, store: str, shipment: _Shipment, now_s: float) -> bool:
         """TCP delivers a batch or breaks the link, so waiting alone is no reason to send again."""

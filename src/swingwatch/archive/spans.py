@@ -11,6 +11,7 @@ Span = tuple[int, int]
 # them is noticed too.
 Claim = tuple[int, int, int]
 AREA_LANE: Final = 0
+STANDBY_LANES: Final = 1 << 32  # the lanes of a standby's streams start here
 ALL_TIME: Final[Span] = (0, 1 << 53)
 
 
@@ -60,6 +61,11 @@ def ranges_of(numbers: Iterable[int]) -> list[Span]:
 def includes(spans: list[Span], number: int) -> bool:
     at = bisect_right(spans, (number, ALL_TIME[1]))
     return at > 0 and number < spans[at - 1][1]
+
+
+def is_lane_of(lane: int, of_standby: bool) -> bool:
+    """The two halves of a pair share only the area's lane."""
+    return lane == AREA_LANE or (lane >= STANDBY_LANES) == of_standby
 
 
 def by_lane(claims: Iterable[Claim]) -> defaultdict[int, list[Span]]:

@@ -7,16 +7,23 @@ import sys
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 from pathlib import Path
+from typing import get_args
 
 from tqdm import tqdm
 
 from swingwatch.archive.client import Archive
-from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans, UncertainRanges
+from swingwatch.archive.errors import (
+    ArchiveUnavailable,
+    HalvesDiffer,
+    MissingSpans,
+    UncertainRanges,
+)
 from swingwatch.archive.export import NoSamples, export, partial_name
 from swingwatch.cli.arguments import instant
 from swingwatch.cluster.preflight import operator_of
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
+from swingwatch.halves import Side
 from swingwatch.phasor.area_notes import note_area
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.readers.timeline import moment
@@ -44,6 +51,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         action="store_true",
         help="instead, the frames of that span that had absurd timestamps",
     )
+    parser.add_argument("--half", choices=get_args(Side), help="only what that half of a pair had")
 
 
 def run(options: argparse.Namespace) -> None:
@@ -61,7 +69,7 @@ async def _replay(context: NodeContext, options: argparse.Namespace) -> None:
     async def counted(archive: Archive, last_s: float) -> AsyncGenerator[RawRun]:
         nonlocal frames
         first_s = None
-        replay = archive.replay(area, from_s, to_s, options.quarantined)
+        replay = archive.replay(area, from_s, to_s, options.quarantined, options.half)
         async with aclosing(replay) as runs:
             with tqdm(unit=" s of samples", leave=False, disable=None) as bar:
                 async for raw in runs:
@@ -92,7 +100,8 @@ async def _replay(context: NodeContext, options: argparse.Namespace) -> None:
         except MissingSpans as missing:
             if frames:
                 note_area(partial_name(options.out), area)
-            rest = f"; the rest is in {partial_name(options.out)}" if frames else ""
+            what = "both are" if isinstance(missing, HalvesDiffer) else "the rest is"
+            rest = f"; {what} in {partial_name(options.out)}" if frames else ""
             raise UserError(f"{missing}{rest}") from None
         finally:
             oddities.report()

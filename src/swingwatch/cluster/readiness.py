@@ -114,6 +114,8 @@ def _unready(areas: list[AreaStatus]) -> str | None:
         return "no coordinator lists the areas"
     if behind := falling_behind(areas):
         return behind
+    if absent := [area.absent_half for area in areas if area.absent_half]:
+        return f"{len(absent)} areas run on one machine of their two, as {absent[0]} is not ready"
     count = sum(area.is_starting or not area.connected for area in areas)
     return f"{count} areas have only just started, and cannot vote yet" if count else None
 

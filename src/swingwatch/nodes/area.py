@@ -16,7 +16,7 @@ from swingwatch.nodes.area_partner import exchange_traces
 from swingwatch.nodes.area_samples import AreaSamples
 from swingwatch.nodes.poller import Poller
 from swingwatch.protocol.area import Area
-from swingwatch.protocol.messages import Ask, ClusterTime, FromArea, Subject, ToArea
+from swingwatch.protocol.messages import Ask, ClusterTime, Duty, FromArea, Subject, ToArea
 
 COORDINATOR_LIMITS = Limits(message_bytes=1 << 16, bytes_per_s=1e6, unsent_bytes=1 << 16)
 TIME_WAIT_S = 0.5
@@ -69,6 +69,7 @@ class AreaNode:
             link.send(msgspec.msgpack.encode(message))
 
     def _poll(self, steady_s: float, wall_s: float) -> float:
+        self._samples.shipper.rest(self._area.is_resting)
         ready = self._area.poll(steady_s, wall_s)
         for coordinator, message in ready.to_coordinators:
             self.send(coordinator, message)
@@ -79,6 +80,8 @@ class AreaNode:
 
     def link_down(self, link: Link) -> None:
         del self.links[link.peer]
+        self._area.unlinked(link.peer)
+        self._poller.wake()
 
     def received(self, link: Link, payload: bytes) -> None:
         message = _decode(payload)
@@ -90,6 +93,7 @@ class AreaNode:
             self.send(link.peer, answer)
         if isinstance(message, ClusterTime):
             self._told_time.set()
+        if isinstance(message, ClusterTime | Duty):
             self._poller.wake()
 
 

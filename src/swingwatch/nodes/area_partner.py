@@ -6,12 +6,15 @@ opens, and then each new piece, so the reader keeps nothing on disk and never ne
 
 import asyncio
 import logging
+import random
+from contextlib import closing, suppress
+from itertools import cycle
 
 from swingwatch.config import Node, NodeContext
 from swingwatch.estimator.area.ambient.history import SLOT
 from swingwatch.estimator.area.ambient.pairs import partners
 from swingwatch.estimator.area.ambient.trace import PIECE_S
-from swingwatch.net.links import Limits, Link, Receiver, keep_linked, serve
+from swingwatch.net.links import Limits, Link, Receiver, dial, serve
 from swingwatch.nodes.area_ambient import AreaAmbient
 
 log = logging.getLogger(__name__)
@@ -27,21 +30,19 @@ async def exchange_traces(context: NodeContext, ambient: AreaAmbient) -> None:
     """Runs until cancelled. An area without a port is read by nobody, and its reader fits alone."""
 
     def neighbours() -> tuple[list[str], list[Node]]:
-        """Its reader and its partner, if it has them."""
-        nodes = {node.number: node for node in context.config.with_role("area")}
-        pairs, own = partners(nodes).items(), context.node.number
-        readers = [nodes[reader].name for reader, giver in pairs if giver == own]
-        return readers, [nodes[giver] for reader, giver in pairs if reader == own]
+        """Its reader and its partner, if it has them, and their standbys."""
+        nodes, own = context.config.with_role("area", "standby"), context.node.number
+        pairs = partners(context.config.area_ids())
+        readers = [node.name for node in nodes if pairs.get(node.number) == own]
+        return readers, [node for node in nodes if node.number == pairs.get(own) and node.port]
 
     async def give() -> None:
-        for reader in neighbours()[0] if context.node.port else ():
-            await _give(context, ambient, reader)
+        if (readers := neighbours()[0]) and context.node.port:
+            await _give(context, ambient, readers)
 
     async def read() -> None:
         ambient.partner.clear()
-        reading = Receiver(lambda _, slots: ambient.partner.take(slots))
-        for partner in (node for node in neighbours()[1] if node.port):
-            await keep_linked(context, partner, reading, GIVER_LIMITS, pause=_pause)
+        await _read(context, ambient, neighbours()[1])
 
     def partners_address() -> object:
         return [(node.name, node.host, node.port) for node in neighbours()[1]]
@@ -51,23 +52,28 @@ async def exchange_traces(context: NodeContext, ambient: AreaAmbient) -> None:
         tasks.create_task(context.rerun(read, partners_address))
 
 
-async def _pause(seconds: float) -> None:
-    await asyncio.sleep(seconds + REDIAL_S)
+async def _read(context: NodeContext, ambient: AreaAmbient, givers: list[Node]) -> None:
+    """From the partner or from its standby, whichever answers."""
+    reading = Receiver(lambda _, slots: ambient.partner.take(slots))
+    for giver in cycle(givers):
+        with suppress(OSError), closing(await dial(context, giver, reading, GIVER_LIMITS)) as link:
+            await link.wait_closed()
+        await asyncio.sleep((REDIAL_S + random.random()) / len(givers))
 
 
-async def _give(context: NodeContext, ambient: AreaAmbient, reader: str) -> None:
+async def _give(context: NodeContext, ambient: AreaAmbient, readers: list[str]) -> None:
     """A port that is taken costs the pair's vote, and must not cost the area's windows."""
     giving, warned = _Giving(ambient), False
     while True:
         try:
             server = await serve(
-                context, context.node.port, giving, {"area": READER_LIMITS}, {reader}
+                context, context.node.port, giving, {"area": READER_LIMITS}, readers
             )
         except OSError as error:
             if not warned:
-                log.warning("cannot give the ambient trace to %s: %s", reader, error)
+                log.warning("cannot give the ambient trace to %s: %s", readers[0], error)
             warned = True
-            await _pause(0)
+            await asyncio.sleep(REDIAL_S)
         else:
             try:
                 await asyncio.Event().wait()
@@ -78,24 +84,25 @@ async def _give(context: NodeContext, ambient: AreaAmbient, reader: str) -> None
 
 class _Giving:
     def __init__(self, ambient: AreaAmbient) -> None:
-        self._ambient = ambient
-        self._link: Link | None = None
-        ambient.share = self._send
+        self._ambient, self._links = ambient, set[Link]()
+        ambient.share = lambda slots: _send(self._links, slots)
 
     def link_up(self, link: Link) -> None:
-        self._link = link
-        self._send(self._ambient.own.to_bytes())
+        self._links.add(link)
+        _send({link}, self._ambient.own.to_bytes())
 
     def received(self, link: Link, payload: bytes) -> None:
         """Its limits admit no message."""
 
     def link_down(self, link: Link) -> None:
-        self._link = None
+        self._links.discard(link)
 
     def close(self) -> None:
-        if self._link:
-            self._link.close()
+        for link in list(self._links):
+            link.close()
 
-    def _send(self, slots: bytes) -> None:
-        if self._link and not self._link.send(slots):
-            self._link.close()  # the reader gets what it missed when it dials again
+
+def _send(links: set[Link], slots: bytes) -> None:
+    for link in list(links):
+        if not link.send(slots):
+            link.close()  # the reader gets what it missed when it dials again

@@ -8,14 +8,14 @@ from functools import partial
 from pathlib import Path
 
 from swingwatch.archive.shipper import Shipper
-from swingwatch.arrays import GOLDEN_RATIO, LEAD_S, STEP_S, WINDOW_S, Floats
+from swingwatch.arrays import GOLDEN_RATIO, LATE_S, LEAD_S, STEP_S, WINDOW_S, Floats
 from swingwatch.config import NodeContext
 from swingwatch.estimator.area.ambient.trace import is_measuring
 from swingwatch.estimator.area.conditioning import Conditioned
 from swingwatch.estimator.area.local import fit_conditioned
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.consensus.participant import Respondent
-from swingwatch.estimator.model import ESTIMATOR, LocalFit
+from swingwatch.estimator.model import ESTIMATOR, OSCILLATING, LocalFit
 from swingwatch.estimator.turns import (
     AHEAD_S,
     OLDEST_FIT_S,
@@ -48,6 +48,7 @@ from swingwatch.protocol.timing import REVISABLE_S
 
 FIT_SPAN_S = LEAD_S + WINDOW_S
 ASSESS_EVERY_S = 9.5
+RESTING_LOOK_S = 10  # these windows also get the fine spectrum, and teach the floor
 TRIM_EVERY_S = 60  # freed memory is kept, but what a rare window needed should not be for ever
 DRAFTS_SPREAD_S = 0.28  # areas that all work at once slow each other down by a third
 SHORTEST_WAIT_S = 0.005  # less is the rounding of a frame's time
@@ -88,6 +89,8 @@ class AreaSamples:
         self._fitted_until_s = self._collected_at_s = self._assessed_at_s = 0.0
         self._ages_s: deque[tuple[int, float | None]] = deque(maxlen=REVISABLE_S // STEP_S + 1)
         self._draft_end: int | None = None
+        self._windows_on_duty = math.inf  # since a standby last rested
+        self._newest_look: tuple[int, LocalFit | None] = 0, None
         self._number = context.node.number
         self._draft_delay_s = self._number * GOLDEN_RATIO * TURNS % 1 * DRAFTS_SPREAD_S
         self._health = Health()
@@ -110,7 +113,7 @@ class AreaSamples:
         self._all_decoded = False
         self._collect(now_s)
         self._late.tend(now_s)
-        self.ambient.tend(now_s)
+        self.ambient.tend(now_s, may_fit=self._windows_on_duty > 1)
         self._monitor.detector.learn()
         self._levels.tend(now_s, self._monitor.detector.stored_levels)
         if (now_s + self._number) % TRIM_EVERY_S < STEP_S:
@@ -161,6 +164,8 @@ class AreaSamples:
         if is_first:
             self._ages_s.append((subject.end, age_s))
             self._late.closed(subject.end, fit)
+            self._newest_look = subject.end, fit
+            self._windows_on_duty += 1
             next_end = subject.end + STEP_S
             # Where cores are short, a draft would hold up the next window's detection.
             may_draft = self._turns.wants_draft(next_end) and late_s() < PROMPT_S
@@ -174,9 +179,23 @@ class AreaSamples:
             self.shipper.ship_early()
         return None if fit is None else Fitted(self._respondent(fit), WINDOW_S, age_s is None)
 
+    def rest(self, end: int, now_s: float) -> bool:
+        """Looks at a few windows, which keeps its levels and its slow history. It follows a
+        warning through every window, since the next one's kind depends on that."""
+        self._collect(now_s)
+        looked_end, fit = self._newest_look
+        is_calm = fit is not None and (fit.swings["kind"] == OSCILLATING).all()
+        if end != looked_end and (end % RESTING_LOOK_S == 0 or not is_calm):
+            fit = self._observe(end, self._refit)
+            self._newest_look, self._all_decoded = (end, fit), True
+        self._late.rested(end)
+        self._windows_on_duty, self._draft_end = 0, None
+        self.shipper.ship_early()
+        return fit is not None and (self._buffer.newest_s or 0.0) > end - LATE_S
+
     def fit_ahead(self, now_s: float) -> float:
         """Drafts the next window's fit once its samples are in. Returns the time to wait."""
-        if (end := self._draft_end) is None:
+        if (end := self._draft_end) is None or self.shipper.is_resting:
             return math.inf
         if (wait_s := end - AHEAD_S + self._draft_delay_s - now_s) > SHORTEST_WAIT_S:
             return wait_s
@@ -212,6 +231,9 @@ class AreaSamples:
     def _fit_ambient(self, end: int) -> Fitted | None:
         if not is_measuring(self._buffer.samples, end):
             return None
+        if self._windows_on_duty <= 2:  # it has made no fit while it rested
+            self.ambient.tend(self._now_s(), may_fit=False)
+            self.ambient.tend(self._now_s())
         found = self.ambient.fit(end)
         traces = self.ambient.traces if found else ()
         self.shipper.mark_ambient(end, self._collected_at_s, ESTIMATOR, traces)

@@ -8,10 +8,10 @@ from functools import cache
 
 from msgspec import Struct
 
-from swingwatch.archive.batch import Contents, Mark
+from swingwatch.archive.batch import Contents, Mark, memory_bytes
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import MissingSpans, UnknownArea
-from swingwatch.archive.reader import in_time_order, memory_bytes
+from swingwatch.archive.reader import in_time_order
 from swingwatch.arrays import LEAD_S, WINDOW_S, Floats
 from swingwatch.estimator.certify.verdict import OwnEstimate, Verdict
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ, TOLERANCE_PCT
@@ -19,7 +19,7 @@ from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import ESTIMATOR, LocalFit
 from swingwatch.estimator.turns import OLDEST_FIT_S, replay
-from swingwatch.offline.audit_traces import AREA_BYTES, MARK_S, AmbientAudit, Unrepeatable
+from swingwatch.offline.audit_traces import AREA_BYTES, MARK_S, AmbientAudit, Unrepeatable, side_in
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.framing import FrameError
 from swingwatch.phasor.raw import ruled
@@ -163,7 +163,9 @@ async def _participant(archive: Archive, area: int, record: Record) -> tuple[Par
     stored, gaps = Contents([], []), []
     try:
         from_s = end - WINDOW_S - LEAD_S - OLDEST_FIT_S
-        async with aclosing(archive.pages(area, from_s, end + MARK_S)) as pages:
+        async with aclosing(
+            archive.pages(area, from_s, end + MARK_S, side_in(record, area))
+        ) as pages:
             async for _, _, page in pages:
                 stored.extend(page)
                 if memory_bytes(stored) > AREA_BYTES:

@@ -15,6 +15,7 @@ from swingwatch.protocol.messages import (
     MAX_PROBLEMS,
     Ask,
     ClusterTime,
+    Duty,
     FromArea,
     Health,
     Receipt,
@@ -33,6 +34,7 @@ LOOK_AGAIN_S = 0.008
 LONGEST_WAIT_S = 1.9  # for samples: the next window is then due, and the leader's wait is over
 GLANCE_S = 0.4  # between windows, at the streams' stamps: no clock shows that a machine was paused
 KEPT_WINDOWS = 3
+RESTING_PHASE_S = 1.0
 
 
 @dataclass(frozen=True)
@@ -53,6 +55,9 @@ class Samples(Protocol):
 
     def fit(self, subject: Subject, now_s: float, late_s: Callable[[], float]) -> Fitted | None:
         """`late_s` tells how long ago this work was due, so that a fit can be left out."""
+
+    def rest(self, end: int, now_s: float) -> bool:
+        """What a standby does in place of a fit. True if it has the samples for one."""
 
     def newest_s(self) -> float | None:
         """The time by its streams' stamps, right or wrong. None if they have stopped."""
@@ -82,10 +87,20 @@ class Area:
         self._windows: dict[Subject, Respondent] = {}
         self._asked: dict[Subject, Fitted | None] = {}
         self._owed = Owed()
+        self._may_rest: dict[str, bool] = {}  # a standby's last `Duty` on each link
+        self._rested_end: int | None = None
         self._newest_epoch = 0
         self._kept_offset_s: float | None = None  # confirmed time, less the monotonic clock
         self._awaited_samples_until_s = self._glanced_at_s = 0.0
         self._timely_reports: list[tuple[str, WindowClosed]] = []  # the last, unless it was early
+
+    @property
+    def is_resting(self) -> bool:
+        """Not while any coordinator wants its reports, or none can say."""
+        return bool(self._may_rest) and all(self._may_rest.values())
+
+    def unlinked(self, coordinator: str) -> None:
+        self._may_rest.pop(coordinator, None)
 
     def poll(self, steady_s: float, wall_s: float) -> AreaReady:
         """Closes a window if one is due."""
@@ -96,6 +111,10 @@ class Area:
         end = latest_end(now_s + FIRST_LOOK_S)
         if self._closed_end is None:  # an earlier run of this area may have reported it already
             self._closed_end = end
+        if self.is_resting:
+            return self._rest(now_s, steady_s, wall_s)
+        if self._rested_end is not None:  # its work is due only from now
+            self._rested_end, self._awaited_samples_until_s = None, now_s
         messages = self._glance(now_s, wall_s)
         if end != self._closed_end:
             complete = self._samples.complete_until(end, now_s)
@@ -109,6 +128,20 @@ class Area:
         if self._timely_reports and self._glanced_at_s + 1.25 * GLANCE_S < due_s:
             due_s = self._glanced_at_s + GLANCE_S
         return AreaReady(messages, steady_s + due_s - now_s)
+
+    def _rest(self, now_s: float, steady_s: float, wall_s: float) -> AreaReady:
+        """It wakes once a window, when the other areas on its machine are idle."""
+        end, messages = latest_end(now_s - RESTING_PHASE_S + LOOK_AGAIN_S), []
+        if self._rested_end not in (None, end):
+            has_samples = self._samples.rest(end, now_s)
+            messages = self._say_closed(end, None, now_s, steady_s, wall_s)
+            for _, closed in messages:
+                closed.is_resting = has_samples
+        self._rested_end, self._timely_reports = end, []
+        due_s = end + STEP_S + RESTING_PHASE_S
+        return AreaReady(
+            self._with_offer(end, messages) if messages else [], steady_s + due_s - now_s
+        )
 
     def _glance(self, now_s: float, wall_s: float) -> list[tuple[str, FromArea]]:
         """If the stamps have jumped ahead, it says so at once, by sending its last report again."""
@@ -136,6 +169,9 @@ class Area:
                 return None
             self._newest_epoch = 0  # the link is new, and a recovered ledger's epoch may be lower
             return self._owed.offer_afresh()
+        if isinstance(message, Duty):
+            self._may_rest[coordinator] = message.may_rest
+            return None
         if isinstance(message, Receipt):
             self._owed.settle(message)
             return None
@@ -157,7 +193,18 @@ class Area:
             self._windows[subject] = fitted.respondent
         if len(self._windows) > KEPT_WINDOWS:
             del self._windows[next(iter(self._windows))]
-        newest_s = samples.newest_s()
+        messages = self._say_closed(end, fitted, now_s, steady_s, began_s)
+        is_behind = late_s() > BEHIND_S or bool(fitted and fitted.is_overloaded)
+        for _, closed in messages:
+            closed.is_behind = is_behind
+        is_timely = (newest_s := closed.newest_sample_s) is not None and newest_s <= now_s + EARLY_S
+        self._timely_reports, self._glanced_at_s = messages if is_timely else [], now_s
+        return self._with_offer(end, messages)
+
+    def _say_closed(
+        self, end: int, fitted: Fitted | None, now_s: float, steady_s: float, began_s: float
+    ) -> list[tuple[str, WindowClosed]]:
+        samples, newest_s = self._samples, self._samples.newest_s()
         late_span_s, health = samples.take_late_span_s(), samples.health()
         if doubt_s := self.clock.doubt_s:
             problems = [
@@ -167,12 +214,11 @@ class Area:
             health = replace(health, problems=problems[:MAX_PROBLEMS])
         late_reports = samples.take_late_reports()
         wall_s = self._read_wall_s()  # afresh, or the fit's time would read as an offset
-        is_behind = late_s() > BEHIND_S or bool(fitted and fitted.is_overloaded)
         messages: list[tuple[str, WindowClosed]] = []
         for coordinator in self._coordinators:
             report = fitted.respondent.report if fitted else b""  # a liar's differ each time
             closed = WindowClosed(end, report, wall_s, newest_s, late_span_s, health)
-            closed.late_reports, closed.is_behind = late_reports, is_behind
+            closed.late_reports = late_reports
             closed.kept_s = None if self._kept_offset_s is None else steady_s + self._kept_offset_s
             closed.steady_s = steady_s + max(0.0, wall_s - began_s)
             messages.append((coordinator, closed))
@@ -182,8 +228,11 @@ class Area:
         old_swing = self._owed.old_swing(now_s)
         for _, closed in messages:
             closed.owed_since, closed.old_swing = self._owed.since(), old_swing
-        is_timely = newest_s is not None and newest_s <= now_s + EARLY_S
-        self._timely_reports, self._glanced_at_s = messages if is_timely else [], now_s
+        return messages
+
+    def _with_offer(
+        self, end: int, messages: list[tuple[str, WindowClosed]]
+    ) -> list[tuple[str, FromArea]]:
         offer = self._owed.offer(end - DEADLINE_S)  # later receipts are not due yet
         return [*messages, *((name, offer) for name in self._coordinators if offer.reports)]
 

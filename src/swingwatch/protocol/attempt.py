@@ -58,9 +58,9 @@ class Attempt:
     def resume(self, checkpoints: list[bytes]) -> None:
         self._inherited = checkpoints
 
-    def link_down(self, area: int, now_s: float) -> None:
+    def link_down(self, half: int, now_s: float) -> None:
         if self.rounds:
-            self.rounds.link_down(area, now_s)
+            self.rounds.link_down(half, now_s)
 
     def step(self, now_s: float, pace: Pace, relays: int) -> Step:
         try:
@@ -142,6 +142,7 @@ class Attempt:
             rounds_sent=verdict.rounds_sent,
             resumed_from_round=self._resumed_from_round,
             fits_version=self.version,
+            standbys=sorted(self.reports.standbys.difference(record.silent)) or None,
         )
         self.record, self.reputation, self.weights = record, verdict.reputation, verdict.weights
 

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from math import inf
 
-from swingwatch.protocol.timing import Pace
+from swingwatch.protocol.timing import STANDBY_WAIT_S, Pace
 
 
 class Quorum:
@@ -13,10 +13,19 @@ class Quorum:
         self, asked: int, expected: Iterable[int], hostile_budget: int, pace: Pace
     ) -> None:
         self.missing = set(expected)
-        self.closes_at_s = inf
+        self._closes_at_s = inf
+        self._called, self._called_until_s = set[int](), -inf
         self.lacked_until_s = -inf
         self._until_majority = asked // 2 + 1
         self._hostile_budget, self._pace = hostile_budget, pace
+
+    @property
+    def closes_at_s(self) -> float:
+        return max(self._closes_at_s, self._called_until_s) if self._called else self._closes_at_s
+
+    def wait_for_standbys(self, areas: set[int], now_s: float) -> None:
+        self._called = areas & self.missing
+        self._called_until_s = now_s + STANDBY_WAIT_S[self.is_lacking]
 
     def heard(self, area: int, now_s: float) -> bool:
         """Call this once an area. Both return whether the wait has changed."""
@@ -28,8 +37,9 @@ class Quorum:
         if was_lacking and area in self.missing:
             self.lacked_until_s = now_s
         self.missing.discard(area)
+        self._called.discard(area)
         if self._until_majority <= 0:
-            self.closes_at_s = min(closed_at_s, now_s + self._wait_s())
+            self._closes_at_s = min(self._closes_at_s, now_s + self._wait_s())
         return self.closes_at_s < closed_at_s or was_lacking != self.is_lacking or not self.missing
 
     @property

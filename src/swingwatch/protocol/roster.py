@@ -1,19 +1,22 @@
 """What a coordinator knows of the areas: who is there, and what each has reported."""
 
 from collections import OrderedDict, defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from math import inf
 from statistics import median_low
 
 from swingwatch.arrays import DEADLINE_S, STEP_S, WINDOW_S
 from swingwatch.estimator.certify.sources import Lines
+from swingwatch.halves import area_of, name_of
 from swingwatch.protocol.clock import MAX_LINK_DELAY_S, AreaClocks, Ratchet
 from swingwatch.protocol.heard import Heard
-from swingwatch.protocol.messages import ClusterTime, Health, WindowClosed
+from swingwatch.protocol.messages import ClusterTime, Duty, Health, Receipt, WindowClosed
 from swingwatch.protocol.owed import Receipts
+from swingwatch.protocol.pairs import Pair
 from swingwatch.protocol.quorum import Quorum
 from swingwatch.protocol.status import AreaStatus
-from swingwatch.protocol.timing import EARLY_S, REVISABLE_S, Pace, latest_end
+from swingwatch.protocol.timing import BEHIND_S, EARLY_S, REVISABLE_S, Pace, latest_end
 
 LIVE_FOR_S = STEP_S + 1.0
 TELL_TIME_EVERY_S = 30.0
@@ -53,20 +56,34 @@ class Reports:
     quorum: Quorum
     by_area: dict[int, bytes] = field(default_factory=dict)
     spans_s: dict[int, int] = field(default_factory=dict)  # given only when they were asked for
+    standbys: set[int] = field(default_factory=set)  # the areas whose report is their standby's
 
-    def add(self, area: int, report: bytes, now_s: float) -> bool:
+    def add(self, half: int, report: bytes, now_s: float, span_s: int | None = None) -> bool:
         """True if the wait has changed."""
-        if area in self.by_area:
+        if (area := area_of(half)) in self.by_area:
             return False
         self.by_area[area] = report
+        if half != area:
+            self.standbys.add(area)
+        if report and span_s is not None:
+            self.spans_s[area] = span_s
         return self.quorum.heard(area, now_s)
+
+    def half_of(self, area: int) -> int:
+        return ~area if area in self.standbys else area
 
 
 class Roster:
-    def __init__(self, ids: list[int], hostile_budget: int, pace: Pace) -> None:
+    def __init__(
+        self, ids: list[int], hostile_budget: int, pace: Pace, paired: Iterable[int] = ()
+    ) -> None:
         self.ids, self.hostile_budget, self._pace = ids, hostile_budget, pace
         self.lines: Lines = {}
-        self.linked: dict[int, LinkedArea] = {}
+        self.halves: dict[int, LinkedArea] = {}  # every process that is linked
+        self.linked: dict[int, LinkedArea] = {}  # by area, so a pair has only its speaker here
+        self._pairs = {area: Pair(area) for area in paired}
+        self._duties: list[tuple[int, Duty]] = []
+        self._called_end = 0
         self.heard, self.receipts = Heard(), Receipts()
         self.late_by_end: defaultdict[int, set[int]] = defaultdict(set)
         self._windows: dict[int, Reports] = {}
@@ -75,16 +92,63 @@ class Roster:
         self.have_samples_jumped = False  # in some area, since `clocks` was called
         self._recorded_end = 0
 
-    def link_up(self, area: int, now_s: float | None) -> None:
-        self.linked[area] = LinkedArea()
+    def link_up(self, half: int, now_s: float | None) -> None:
+        self.halves[half] = self.linked[area := area_of(half)] = LinkedArea()
         if now_s is not None:
             self._hear(area, now_s)
+        if pair := self._pairs.get(area):
+            pair.link_up(half)
+            self._review(area, None, now_s)
 
-    def link_down(self, area: int, now_s: float | None) -> None:
-        self.linked.pop(area, None)
-        if now_s is not None:
+    def link_down(self, half: int, now_s: float | None) -> None:
+        self.halves.pop(half, None)
+        self.linked.pop(area := area_of(half), None)
+        if pair := self._pairs.get(area):
+            pair.link_down(half)
+            self._review(area, max(self._windows, default=None), now_s)
+        if now_s is not None and area not in self.linked:
             for reports in self._windows.values():
                 reports.quorum.excuse(area, now_s)
+
+    def _review(self, area: int, end: int | None, now_s: float | None) -> bool:
+        """After any news of a pair. True if the wait for that window has changed."""
+        pair = self._pairs[area]
+        pair.choose(now_s)
+        if pair.speaker in self.halves:
+            self.linked[area] = self.halves[pair.speaker]
+        if duty := pair.new_duty():
+            self._duties.append((~area, duty))
+        if end is None or now_s is None or area in self.reports_of(end, now_s).by_area:
+            return False
+        standing = pair.standing(end)
+        return standing is not None and self._count(*standing, now_s)
+
+    def call_at_s(self, now_s: float) -> float:
+        """When the standbys of the areas that have not reported the newest window are due."""
+        end = latest_end(now_s + EARLY_S)
+        if not self._pairs or end == self._called_end:
+            return inf
+        latest_s = end + min(self._pace.patience_s, BEHIND_S)
+        return min(self.reports_of(end, now_s).quorum.closes_at_s, latest_s)
+
+    def take_duties(self, now_s: float | None) -> list[tuple[int, Duty]]:
+        if now_s is not None and now_s >= self.call_at_s(now_s):
+            end = self._called_end = latest_end(now_s + EARLY_S)
+            quorum = self.reports_of(end, now_s).quorum
+            overdue = self._pairs.keys() - self._windows[end].by_area.keys()
+            awaited = {area for area in overdue if self._pairs[area].call(end)}
+            quorum.wait_for_standbys(awaited, now_s)
+            for area in overdue:
+                self._review(area, end, now_s)
+        duties, self._duties = self._duties, []
+        return duties
+
+    def to_ask(self) -> list[int]:
+        """One half of each area."""
+        return [self._pairs[a].to_ask() if a in self._pairs else a for a in self.linked]
+
+    def to_both_halves(self, receipts: dict[int, Receipt]) -> list[tuple[int, Receipt]]:
+        return [*receipts.items(), *((~a, receipts[a]) for a in receipts if a in self._pairs)]
 
     def live(self, now_s: float) -> set[int]:
         return self.linked.keys() & self._heard_lately(now_s).keys()
@@ -119,36 +183,51 @@ class Roster:
             self._windows[end] = self.gather(self._pace, now_s)
         return self._windows[end]
 
-    def closed(self, area: int, said: WindowClosed, steady_s: float, now_s: float | None) -> bool:
+    def closed(self, half: int, said: WindowClosed, steady_s: float, now_s: float | None) -> bool:
         """True if the wait for its window has changed."""
-        presence = self.linked.get(area) or self.linked.setdefault(area, LinkedArea())
+        if half not in self.halves:
+            self.link_up(half, None)
+        presence, area = self.halves[half], area_of(half)
         presence.has_data = bool(said.report) and said.end > self._recorded_end
-        presence.starting_windows = 0 if said.report else max(presence.starting_windows - 1, 0)
+        has_samples = said.report or said.is_resting
+        presence.starting_windows = 0 if has_samples else max(presence.starting_windows - 1, 0)
         presence.health, newest_s = said.health, said.newest_sample_s
         presence.newest_sample_s = inf if newest_s is None else newest_s
         presence.spoke_at_s = steady_s
-        self.receipts.heard(area, said.old_swing)
         presence.wall.add(said.wall_s - steady_s)
         if said.steady_s is not None:
             presence.steady.add(said.steady_s - steady_s)
         self._note_samples(presence, None if newest_s is None else newest_s - steady_s)
         presence.kept_offset_s = None if said.kept_s is None else said.kept_s - steady_s
         if now_s is not None:
-            self.heard.add(area, said.end, True, said.report, now_s)
             for end, report in said.late_reports:
                 self.heard.add(area, end, False, report, now_s)
             presence.behind_at_s = now_s if said.is_behind else presence.behind_at_s
         presence.is_out_of_step = now_s is None or not -DEADLINE_S < said.end - now_s < 1
-        if now_s is None or said.end % STEP_S or presence.is_out_of_step:
+        is_current, pair = not (said.end % STEP_S or presence.is_out_of_step), self._pairs.get(area)
+        if pair and is_current and now_s is not None:
+            pair.closed(half, said, now_s)
+        self.receipts.heard(area, said.old_swing or (pair.old_swing() if pair else None))
+        if now_s is None:
+            return False
+        if not is_current:
+            self.heard.add(area, said.end, True, said.report, now_s)
             return False
         self._hear(area, now_s)
+        if pair:
+            return self._review(area, said.end, now_s) or bool(self._duties)
+        return self._count(half, said, now_s)
+
+    def _count(self, half: int, said: WindowClosed, now_s: float) -> bool:
+        presence, area = self.halves[half], area_of(half)
+        self.heard.add(area, said.end, True, said.report, now_s)
         if said.late_span_s:
             first_s, last_s = said.late_span_s
             oldest = latest_end(max(first_s, now_s - REVISABLE_S)) + STEP_S
             for end in range(oldest, min(said.end, int(last_s) + WINDOW_S + 1), STEP_S):
                 if presence.has_all_of(end):
                     self.late_by_end[end].add(area)
-        return self.reports_of(said.end, now_s).add(area, said.report, now_s)
+        return self.reports_of(said.end, now_s).add(half, said.report, now_s)
 
     def _note_samples(self, presence: LinkedArea, offset_s: float | None) -> None:
         before_s, presence.sample_offset_s = presence.sample_offset_s, offset_s
@@ -157,16 +236,16 @@ class Roster:
         self.have_samples_jumped |= moved_s > STEP_S
 
     def tell_time(
-        self, area: int, steady_s: float, now_s: float, is_confirmed: bool
+        self, half: int, steady_s: float, now_s: float, is_confirmed: bool
     ) -> tuple[int, ClusterTime]:
         """The first time on a link, it also asks for the reports that may have been lost."""
-        presence = self.linked[area]
+        presence = self.halves[half]
         since_s = self.heard.wanted_since_s(now_s) if presence.told_time_at_s == -inf else None
         presence.told_time_at_s = now_s
         told = ClusterTime(now_s, since_s, is_confirmed)
         if (lead_s := presence.steady.offset_s) is not None:
             told.most_offset_s, presence.is_told_the_most = now_s - steady_s - lead_s, True
-        return area, told
+        return half, told
 
     def is_time_for_clocks(self, now_s: float) -> bool:
         """True once a window, between solves: that is how often the areas say their time."""
@@ -185,7 +264,9 @@ class Roster:
 
     def forget_times(self) -> None:
         """Cluster time has stepped, so every area must be told, and hand over again."""
-        for presence in self.linked.values():
+        for pair in self._pairs.values():
+            pair.forget_times()
+        for presence in self.halves.values():
             presence.told_time_at_s = presence.behind_at_s = -inf
         for by_time in (self._windows, self._heard_at_s, self.late_by_end):
             by_time.clear()
@@ -193,13 +274,13 @@ class Roster:
     def owed_the_time(self, steady_s: float, now_s: float) -> list[int]:
         """One whose clock is wrong is told once a window."""
         owed = []
-        for area, presence in self.linked.items():
+        for half, presence in self.halves.items():
             offset_s = presence.wall.offset_s
             right = offset_s is not None and abs(steady_s + offset_s - now_s) < WRONG_CLOCK_S
             right &= not presence.is_out_of_step
             right &= presence.is_told_the_most or presence.steady.offset_s is None
             if abs(now_s - presence.told_time_at_s) > (TELL_TIME_EVERY_S if right else 0):
-                owed.append(area)
+                owed.append(half)
         return owed
 
     def statuses(
@@ -219,7 +300,18 @@ class Roster:
                 status.is_behind = presence.behind_at_s >= now_s - BEHIND_SHOWN_S
                 if (offset_s := presence.wall.offset_s) is not None:
                     status.clock_offset_s = round(steady_s + offset_s - now_s, 3)
+            if pair := self._pairs.get(status.area):
+                self._add_other_half(status, pair, now_s)
         return statuses
+
+    def _add_other_half(self, status: AreaStatus, pair: Pair, now_s: float) -> None:
+        status.absent_half = pair.absent(now_s)
+        if other := self.halves.get(~pair.speaker):
+            status.is_starting |= other.starting_windows > 0 or pair.is_filling(now_s)
+            own = (each for each in other.health.problems if each not in status.problems)
+            status.problems = status.problems + [f"{name_of(~pair.speaker)}: {p}" for p in own]
+            backlogs = status.backlog, other.health.backlog
+            status.backlog = max(backlogs, key=lambda each: (each.is_behind, each.dropped[-1:]))
 
     def _hear(self, area: int, now_s: float) -> None:
         self._heard_at_s[area] = now_s

@@ -6,6 +6,7 @@ from math import ceil, inf
 
 from swingwatch.arrays import STEP_S
 from swingwatch.estimator.solve import Solve
+from swingwatch.halves import area_of
 from swingwatch.protocol.messages import Reply, Subject, Target
 from swingwatch.protocol.quorum import Quorum
 from swingwatch.protocol.roster import Reports, Roster
@@ -49,8 +50,10 @@ class Rounds:
     def replied(self, replies: Iterable[tuple[int, Reply]], now_s: float) -> bool:
         """True if the wait has changed."""
         quorum, current, has_changed = self._quorum, self.solve.round, False
-        for area, reply in replies:
+        for half, reply in replies:
             if not quorum or reply.epoch != self._epoch or reply.subject != self.subject:
+                continue
+            if half != self._reports.half_of(area := area_of(half)):
                 continue
             if 0 <= reply.round <= current:
                 self.solve.accept(area, reply.round, reply.reply)
@@ -61,8 +64,8 @@ class Rounds:
                 self._replied_at_s = now_s
         return has_changed
 
-    def link_down(self, area: int, now_s: float) -> None:
-        if self._quorum:
+    def link_down(self, half: int, now_s: float) -> None:
+        if self._quorum and half == self._reports.half_of(area := area_of(half)):
             self._quorum.excuse(area, now_s)
 
     def advance(self, now_s: float) -> bool:
@@ -76,7 +79,8 @@ class Rounds:
             targets = list(self.solve.targets().items())
             turns = 1 if self.solve.round else ceil(len(targets) / MOST_IN_FIRST_ROUND) or 1
             self._unanswered = dict(targets[self.subject.end // STEP_S % turns :: turns])
-            expected = (self._unanswered.keys() & self._roster.linked.keys()) - self._mute
+            linked, half_of = self._roster.halves, self._reports.half_of
+            expected = {area for area in self._unanswered if half_of(area) in linked} - self._mute
             hostile = self._roster.hostile_budget
             self._quorum = Quorum(len(self._unanswered), expected, hostile, self._pace)
             self._is_prepared = False
@@ -93,9 +97,9 @@ class Rounds:
         """For those that have not replied. They are due again if they still have not."""
         self._repeat_after_s = now_s + (REPEAT_RELAYED_S if is_relayed else REPEAT_S)
         common = self._epoch, self.subject, self.solve.round, self.solve.plan
-        probes = self.solve.probes
+        probes, half_of = self.solve.probes, self._reports.half_of
         return [
-            (area, Target(*common, target, b"" if area in self._probed else probes))
+            (half_of(area), Target(*common, target, b"" if area in self._probed else probes))
             for area, target in self._unanswered.items()
         ]
 

@@ -11,7 +11,7 @@ from functools import cache
 from pathlib import Path
 
 from swingwatch.archive.batch import SLOT_MS, Batch, BatchName, digest_of
-from swingwatch.archive.limits import backlog_ms, room_bytes, shares_bytes
+from swingwatch.archive.limits import backlog_ms, room_bytes, shares_bytes, with_standbys
 from swingwatch.archive.messages import Refusal
 from swingwatch.archive.spans import ALL_TIME, Span, common, merged
 from swingwatch.archive.store.clock import StoreClock
@@ -30,6 +30,7 @@ from swingwatch.archive.store.slots import Slots
 from swingwatch.config import ClusterConfig, NodeContext
 from swingwatch.errors import UserError
 from swingwatch.files import OWNER_ONLY, make_private, open_private, sync_folder
+from swingwatch.halves import area_of
 
 EXPIRED_PREFIX = "first-slot."  # a file's name, where no flipped bit in the data can reach it
 FUTURE_MS = 1_200_000
@@ -64,7 +65,7 @@ class StoreDisk(StoreFolder):
             self._lock.close()
             raise UserError(f"another store is using {self.folder}") from None
         super().__init__(self.folder, self.settings.retention_s)
-        self.held_usage: Counter[int] = Counter()  # by area, in slots that have expired
+        self.held_usage: Counter[int] = Counter()  # by half, in slots that have expired
         for folder in (self.folder, self.folder.parent, self.folder.parent.parent):
             sync_folder(folder)
         marked = (int(each.suffix[1:]) for each in self.folder.glob(f"{EXPIRED_PREFIX}*"))
@@ -77,6 +78,7 @@ class StoreDisk(StoreFolder):
 
     def _take_areas(self, config: ClusterConfig) -> None:
         self.pmus = {node.number: node.pmus for node in config.with_role("area")}
+        self.paired = {node.number for node in config.with_role("standby")}
         self.areas, self._hostile_budget = set(self.pmus), config.hostile_budget
 
     def close(self) -> None:
@@ -86,7 +88,8 @@ class StoreDisk(StoreFolder):
     def measure(self) -> None:
         self.room_bytes = room_bytes(self.folder, self.settings)
         capacity = self.samples.usage.total() - self.held_usage.total() + max(0, self.room_bytes)
-        self._shares = shares_bytes(self.settings, self.pmus, capacity, self.used_bytes)
+        shares = shares_bytes(self.settings, self.pmus, capacity, self._used_by_larger_half)
+        self._shares = with_standbys(shares, self.paired, capacity, self._hostile_budget)
         with suppress(OSError):  # the ranges are copied again, and nothing expires early meanwhile
             ends_ms = sorted(self.promises.newest_ms(self.areas), reverse=True)
             self._newest_ms = ends_ms[: self._hostile_budget + 1][-1] if ends_ms else None
@@ -125,15 +128,21 @@ class StoreDisk(StoreFolder):
             return "out_of_time"
         if self.room_bytes <= 0:
             return "full"
-        return "over_share" if self.used_bytes(name.area) >= self.share_bytes(name.area) else None
+        return "over_share" if self.used_bytes(name.half) >= self.share_bytes(name.half) else None
 
-    def share_bytes(self, area: int) -> float:
+    def share_bytes(self, half: int) -> float:
         """An area that has left the cluster adds no samples, and keeps its copies."""
-        return self._shares.get(area, math.inf)
+        return self._shares.get(half, math.inf)
 
-    def used_bytes(self, area: int) -> int:
+    def used_bytes(self, half: int) -> int:
         """Of its share. What is held has a budget of its own."""
-        return self.samples.usage[area] - self.held_usage[area]
+        return self.samples.usage[half] - self.held_usage[half]
+
+    def _used_by_larger_half(self, area: int) -> int:
+        return max(self.used_bytes(area), self.used_bytes(~area))
+
+    def sampled_areas(self) -> set[int]:
+        return set(map(area_of, self.samples.usage))
 
     def greedy_areas(self) -> list[int]:
         return sorted(a for a in self.samples.usage if self.used_bytes(a) >= self.share_bytes(a))
@@ -172,11 +181,11 @@ class StoreDisk(StoreFolder):
     def may_repair(self, name: BatchName, beyond_share: bool) -> bool:
         if self.has_expired(name):
             return self.holds.covers(name)
-        return beyond_share or self.has_room_for(name.area)
+        return beyond_share or self.has_room_for(name.half)
 
-    def has_room_for(self, area: int) -> bool:
+    def has_room_for(self, half: int) -> bool:
         """To repair its samples."""
-        return self.used_bytes(area) < REPAIR_SHARE * self.share_bytes(area)
+        return self.used_bytes(half) < REPAIR_SHARE * self.share_bytes(half)
 
     async def expire(self) -> None:
         first_slot = await self._count_samples()

@@ -13,6 +13,7 @@ from swingwatch.archive.limits import PMU_BYTES_PER_S
 from swingwatch.archive.messages import Done, Refused, encode
 from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.promises import Row
+from swingwatch.halves import area_of
 from swingwatch.net.links import Link
 
 log = logging.getLogger(__name__)
@@ -49,14 +50,15 @@ class Intake:
         else:
             self._waiting.set()
 
-    def take_turns(self, link: Link, area: int, size_bytes: int) -> None:
+    def take_turns(self, link: Link, half: int, size_bytes: int) -> None:
         """Shares the store's time, so that backlogs and floods slow only one another. An area whose
         size is known gets twice its rate besides."""
-        self._taken[area] += size_bytes
+        self._taken[half] += size_bytes
         rate = SHARED_BYTES_PER_S / (len(self._turns) + 1)
-        wait_s = self._taken[area] / (rate + 2 * PMU_BYTES_PER_S * self._disk.pmus.get(area, 0))
+        pmus = self._disk.pmus.get(area_of(half), 0)
+        wait_s = self._taken[half] / (rate + 2 * PMU_BYTES_PER_S * pmus)
         if wait_s > TURN_S[0] and link not in self._turns:
-            del self._taken[area]
+            del self._taken[half]
             self._turns[link] = asyncio.create_task(link.hold_off(min(wait_s, TURN_S[1])))
             self._turns[link].add_done_callback(lambda _: self._turns.pop(link))
 

@@ -4,23 +4,26 @@ import asyncio
 import logging
 import time
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 
 import msgspec
 
 from swingwatch.archive import messages
 from swingwatch.archive.batch import MAX_BATCH_BYTES, SLOT_MS, DamagedBatch, digest_of, verify
-from swingwatch.archive.limits import ITEMS_PER_MESSAGE, Allowance, needed_bytes
+from swingwatch.archive.limits import AREA_NAMES, ITEMS_PER_MESSAGE, Allowance, needed_bytes
 from swingwatch.archive.messages import Done, Refused, Reply, Request
-from swingwatch.archive.spans import clipped, ranges_of
+from swingwatch.archive.spans import clipped, is_lane_of, ranges_of
 from swingwatch.archive.store.clock import StoreClock
 from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.intake import Intake
 from swingwatch.archive.store.legacy import Legacy
 from swingwatch.archive.store.peers import StorePeers
+from swingwatch.archive.store.referee import Referee
 from swingwatch.archive.store.repair import Repairer
 from swingwatch.archive.store.scrub import Scrubber
 from swingwatch.archive.store.trim import Trimmer
 from swingwatch.config import NodeContext
+from swingwatch.halves import area_of, half_of, is_standby
 from swingwatch.net.links import Limits, Link, serve
 
 log = logging.getLogger(__name__)
@@ -31,7 +34,6 @@ REPAIR_BYTES = 4 << 20  # larger, as the store that asks syncs twice for each re
 PROMISES_PER_POLL = 5000
 AREA_WORK_PER_S = 100  # messages, and fractions of one for each claim or name in them
 AREA_READING = (500_000, 256 << 20)  # bytes: in each second, and to reload the largest window
-AREA_NAMES = 256  # in one listing, which is plenty for a window
 AREA_LISTING_S = (0.001, 0.005)  # of the processor's time: in each second, and at once
 CLOCK_ERROR_S = 60.0
 LEAST_MEASURED_S = 30.0
@@ -54,6 +56,10 @@ REQUESTS_BY_ROLE: dict[str, tuple[type, ...]] = {
 }
 
 
+def _areas(halves: Iterable[int]) -> list[int]:
+    return sorted(set(map(area_of, halves)))
+
+
 class Store:
     def __init__(
         self, context: NodeContext, clock: StoreClock | None = None, legacy: Legacy | None = None
@@ -64,8 +70,9 @@ class Store:
         self.trimmer = Trimmer(self.disk, self.peers, self.repairer)
         self._context, self._started_at_s = context, time.time()
         self._empty_at_ms = 0 if self.disk.samples.slots else round(1000 * self._started_at_s)
-        self._area_of: dict[str, int] = {}
+        self._half_of: dict[str, int] = {}
         context.follow(self._take_areas)
+        self._referee = Referee(self.disk.samples)
         self._links: set[Link] = set()
         self.is_alone = False
         self._work: defaultdict[int, Allowance] = defaultdict(
@@ -75,7 +82,8 @@ class Store:
         self._listing: defaultdict[int, Allowance] = defaultdict(lambda: Allowance(*AREA_LISTING_S))
 
     def _take_areas(self) -> None:
-        self._area_of |= {node.name: node.number for node in self._context.config.with_role("area")}
+        nodes = self._context.config.with_role("area", "standby")
+        self._half_of |= {node.name: half_of(node) for node in nodes}
 
     async def run(self) -> None:
         context = self._context
@@ -136,18 +144,20 @@ class Store:
         return None
 
     def _offence(self, link: Link, request: Request) -> str:
-        area, items = self._area_of[link.peer], 0
+        half, items = self._half_of[link.peer], 0
         if isinstance(request, messages.Fetch):
             items, areas = len(request.names), {name.area for name in request.names}
         elif isinstance(request, messages.Promise):
             items, areas = len(request.claims), {request.area}
+            if not all(is_lane_of(claim[0], is_standby(half)) for claim in request.claims):
+                return "it named a lane of the other half"
         elif isinstance(request, messages.Find):
             items, areas = AREA_NAMES, {request.area}
         else:
             areas = set()
-        if areas - {area}:
+        if areas - {area_of(half)}:
             return "it named another area"
-        return "" if self._work[area].spend(1 + items / ITEMS_PER_MESSAGE) else "it asks too often"
+        return "" if self._work[half].spend(1 + items / ITEMS_PER_MESSAGE) else "it asks too often"
 
     def _answer(self, link: Link, request: Request) -> Reply | None:
         """None for a write, which is answered once it is synced."""
@@ -206,11 +216,12 @@ class Store:
 
     def _put(self, link: Link, request: messages.Put) -> Reply | None:
         batch = verify(request.blob)
-        if batch.name.area != self._area_of[link.peer]:
+        if batch.name.half != self._half_of[link.peer]:
             raise DamagedBatch("the batch is another area's")
-        self.intake.take_turns(link, batch.name.area, len(batch.blob))
+        self.intake.take_turns(link, batch.name.half, len(batch.blob))
         if reason := self.disk.refusal(batch.name):
             return Refused(reason)
+        self._referee.look_at(batch)
         self.intake.add_batch(batch, (link, request.id))
         return None
 
@@ -231,12 +242,12 @@ class Store:
     def _find(self, link: Link, request: messages.Find) -> Reply:
         """An area pays for the time that its listings take, which tiny batches can make long."""
         area, is_area = request.area, link.role == "area"
-        if is_area and not self._listing[area].spend(0):
+        if is_area and not self._listing[self._half_of[link.peer]].spend(0):
             return Refused("busy")
         started_s, limit = time.thread_time(), AREA_NAMES if is_area else messages.MAX_NAMES
         found = self.disk.samples.find(area, request.span, limit, request.after)
         if is_area:
-            self._listing[area].spend(time.thread_time() - started_s)
+            self._listing[self._half_of[link.peer]].spend(time.thread_time() - started_s)
         return messages.Found(list(found), sequences=list(found.values()))
 
     def _fetch(self, link: Link, request: messages.Fetch) -> Reply:
@@ -249,7 +260,9 @@ class Store:
             batch = self.disk.samples.get(name)
             blobs.append(batch.blob if batch else b"")
             size += len(blobs[-1])
-            if link.role == "area" and not self._reading[name.area].spend(len(blobs[-1])):
+            if link.role == "area" and name.area in self.disk.paired:  # it reads all of them
+                self.intake.take_turns(link, self._half_of[link.peer], len(blobs[-1]))
+            elif link.role == "area" and not self._reading[name.area].spend(len(blobs[-1])):
                 return Refused("busy")
             if size >= (REPAIR_BYTES if link.role == "store" else FETCH_BYTES):
                 break
@@ -270,7 +283,7 @@ class Store:
             surveyed=disk.samples.is_surveyed,
             sealed_digest=disk.sealed.digest(),
             holds_digest=disk.holds.digest,
-            sampled_areas=ranges_of(disk.samples.usage),
+            sampled_areas=ranges_of(disk.sampled_areas()),
             retiring=disk.settings.retiring,
             held_bytes=disk.settings.held_bytes,
             backlogs=disk.backlogs.notes(),
@@ -307,6 +320,7 @@ class Store:
             clock_s=self.disk.clock.wall(),
             needed_bytes=round(needed_bytes(self.disk.settings, sum(self._rates().values()))),
             settings_version=self._context.config.version,
+            differing_areas=self._referee.differing_areas(),
         )
 
     def _rates(self) -> dict[int, float]:
@@ -335,14 +349,14 @@ class Store:
                 f"at this rate its disk is full before samples expire: they need "
                 f"{needed / 1e9:.1f} GB, and it has {capacity / 1e9:.1f} GB"
             )
-        elif large := sorted(area for area in needs if needs[area] > disk.share_bytes(area)):
+        elif large := _areas(half for half in needs if needs[half] > disk.share_bytes(half)):
             problems.append(
                 f"at this rate areas {large} use up their share of its disk before samples expire. "
                 "Give their `pmus` in the description, or raise it"
             )
-        if greedy := disk.greedy_areas():
+        if greedy := _areas(disk.greedy_areas()):
             problems.append(f"areas {greedy} have used up their share of its disk")
-        if short := sorted(set().union(*self.repairer.short_of_room.values())):
+        if short := _areas(set().union(*self.repairer.short_of_room.values())):
             problems.append(
                 f"it cannot copy all the samples of areas {short}, which so lack a copy. "
                 "Give it more space, or give those areas' `pmus`"

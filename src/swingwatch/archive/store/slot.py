@@ -61,7 +61,7 @@ class SlotFile:
     def add(
         self, batches: Sequence[Batch], cursors: Cursors, unreadable: Container[BatchName]
     ) -> Counter[int]:
-        """Syncs the log and then the index. Returns the bytes that each area has gained.
+        """Syncs the log and then the index. Returns the bytes that each half has gained.
 
         A batch that it already has is written again only if that copy is `unreadable`.
         """
@@ -76,7 +76,7 @@ class SlotFile:
         for sequence, (batch, offset) in enumerate(zip(new, offsets, strict=True), first):
             rows.append((sequence, *_key(batch.name), offset, len(batch.blob)))
             if batch.name in absent:
-                gained[batch.name.area] += len(batch.blob) + ROW_COST_BYTES
+                gained[batch.name.half] += len(batch.blob) + ROW_COST_BYTES
         with self._db:
             replaced = (_key(batch.name) for batch in new if batch.name not in absent)
             self._db.executemany(f"DELETE FROM batches WHERE {NAMED}", replaced)

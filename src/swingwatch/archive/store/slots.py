@@ -50,7 +50,7 @@ class Slots:
         stems = (name.removesuffix(".sqlite").removesuffix(".log") for name in self._listing())
         self.slots = {int(stem) for stem in stems if stem.isdecimal()}
         self.states: dict[int, SlotState] = {}
-        self.usage: Counter[int] = Counter()
+        self.usage: Counter[int] = Counter()  # by half, as `halves.py` numbers them
         self.damaged_batches = 0
         self.losses = 0  # counts the times that something was dropped, which repair must make good
         self.unreadable: dict[int, dict[BatchName, float]] = {}  # by slot, and since when

@@ -25,6 +25,7 @@ from swingwatch.gateway.api.routes import (
 )
 from swingwatch.gateway.service import Gateway
 from swingwatch.gateway.waveforms import LONGEST_SPAN_S, MOST_TRACES, TOPS_HZ, spread_over
+from swingwatch.halves import Side
 
 routes = Routes()
 
@@ -65,10 +66,12 @@ async def samples(
     to: Instant,
     format: Format = "c37",
     quarantined: Annotated[int, Meta(ge=0, le=1)] = 0,
+    half: Side | None = None,
 ) -> object:
     """Up to 24 h of raw samples in [from, to): C37.118 frames, CSV, or COMTRADE in a zip file.
     The header Swingwatch-Unread-Streams names streams with frames whose layout is in doubt.
-    `quarantined=1` gives the frames with absurd timestamps instead."""
+    `quarantined=1` gives the frames with absurd timestamps instead. `half` gives only what that
+    machine had, of an area with a standby."""
     check_span(from_, to, LONGEST_EXPORT_S)
     if quarantined and format != "c37":
         raise Problem(400, "quarantined frames have no place in time, so the format must be c37")
@@ -76,11 +79,11 @@ async def samples(
     headers: dict[str, str] = {}
 
     async def whole_or_nothing() -> AsyncGenerator[bytes]:
-        if (unread := await gateway.archive.check(area, from_, to)) and not quarantined:
+        if (unread := await gateway.archive.check(area, from_, to, half)) and not quarantined:
             headers[UNREAD_HEADER] = ", ".join(quote(name)[:UNREAD_CHARS] for name in unread)
         with request.app[DOWNLOADS].spool() as spool:
             chunks = stream_export(
-                gateway.archive, area, from_, to, format, spool, bool(quarantined)
+                gateway.archive, area, from_, to, format, spool, bool(quarantined), half
             )
             async with aclosing(chunks):
                 async for chunk in chunks:

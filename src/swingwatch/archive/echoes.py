@@ -1,0 +1,128 @@
+"""How a pair stores its frames once, and how it shows where its halves differ.
+
+Each half keeps a whole log of its own. Where the other has already stored the very same frames, an
+echo takes their place. A batch never changes, so a liar can do nothing to frames that are echoed.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+from functools import lru_cache
+
+from swingwatch.archive.batch import (
+    MAX_CONTENT_BYTES,
+    Batch,
+    BatchName,
+    DamagedBatch,
+    Echo,
+    contents_of,
+    make_batch,
+    memory_bytes,
+    unpack,
+)
+from swingwatch.archive.spans import Span, merged
+from swingwatch.phasor.codec.data import layout_of
+from swingwatch.phasor.codec.framing import kind_of
+from swingwatch.phasor.raw import RawRun
+
+SOURCE_BYTES = 64 << 20  # read for one comparison, which bounds what a lying half can cost
+
+
+class Sources:
+    """The frames of some batches that may be echoed: those that no ruling can change."""
+
+    def __init__(self) -> None:
+        self.read_bytes = 0
+        self._runs: defaultdict[str, dict[BatchName, list[RawRun]]] = defaultdict(dict)
+
+    @property
+    def is_full(self) -> bool:
+        return self.read_bytes > SOURCE_BYTES
+
+    def add(self, batch: Batch) -> None:
+        try:
+            contents = unpack(batch)
+        except DamagedBatch:
+            self.read_bytes += MAX_CONTENT_BYTES
+            return
+        self.read_bytes += memory_bytes(contents)
+        for run in filter(_is_plain, contents.runs):
+            self._runs[run.stream].setdefault(batch.name, []).append(run)
+
+    def runs_of(self, echo: Echo) -> list[RawRun]:
+        """As the half that wrote the echo had them."""
+        runs = self._runs[echo.stream].get(echo.source, [])
+        parts = [part for run in runs if (part := _part(run, echo)).times_s]
+        for part in parts:
+            part.arrival_s, part.by_standby = echo.arrival_s, not part.by_standby
+        return parts
+
+    def shorten(self, batch: Batch) -> Batch:
+        """The same batch, with echoes wherever they give its very frames."""
+        if not self._runs:
+            return batch
+        contents, name = contents_of(batch), batch.name
+        rests = [self._rest(run, contents.echoes) for run in contents.runs]
+        contents.runs = [run for run in rests if run.times_s]
+        return make_batch(name.half, name.start_ms, name.end_ms, batch.claims, contents)
+
+    def _rest(self, run: RawRun, echoes: list[Echo]) -> RawRun:
+        """Adds to `echoes`, and gives the frames that they do not stand for."""
+        for name, others in self._runs[run.stream].items() if _is_plain(run) else ():
+            # A source is kept for as long as the times in its name are.
+            first_s = max(min(min(each.times_s) for each in others), name.start_ms / 1000)
+            last_s = min(max(max(each.times_s) for each in others), name.end_ms / 1000)
+            if shared := [time_s for time_s in run.times_s if first_s <= time_s <= last_s]:
+                echo = Echo(name, run.stream, min(shared), max(shared), run.arrival_s)
+                if _are_same(_part(run, echo), self.runs_of(echo)):
+                    echoes.append(echo)
+                    rest = (i for i, t in enumerate(run.times_s) if not first_s <= t <= last_s)
+                    run = run.only(list(rest))
+        return run
+
+
+def _is_plain(run: RawRun) -> bool:
+    return bool(run.configuration) and not (run.doubts or run.stretch or run.quarantined)
+
+
+def _part(run: RawRun, echo: Echo) -> RawRun:
+    return run.between(echo.first_s, math.nextafter(echo.last_s, math.inf))
+
+
+def _are_same(run: RawRun, parts: list[RawRun]) -> bool:
+    return (
+        run.times_s == [time_s for part in parts for time_s in part.times_s]
+        and run.frames == b"".join(part.frames for part in parts)
+        and all(_read_alike(run.configuration, part.configuration) for part in parts)
+    )
+
+
+@lru_cache(maxsize=1024)
+def _read_alike(configuration: bytes, other: bytes) -> bool:
+    """Each answer of a device has another timestamp."""
+    return layout_of(configuration).configuration == layout_of(other).configuration
+
+
+def differing(runs: Iterable[RawRun]) -> list[Span]:
+    """The whole seconds in which the two halves have different frames for one stream and time."""
+    usable = [run for run in runs if run.configuration and not run.quarantined]
+    if len({run.by_standby for run in usable}) < 2:
+        return []
+    first, standby = (defaultdict[tuple[str, float], dict[bytes, RawRun]](dict) for _ in range(2))
+    for run in usable:
+        size, own = len(run.frames) // len(run.times_s), standby if run.by_standby else first
+        for place, time_s in enumerate(run.times_s):
+            own[run.stream, time_s][run.frames[place * size : (place + 1) * size]] = run
+    shared = first.keys() & standby.keys()
+    seconds = {math.floor(key[1]) for key in shared if _disagree(first[key], standby[key])}
+    return merged((1000 * second, 1000 * second + 1000) for second in seconds)
+
+
+def _disagree(frames: dict[bytes, RawRun], others: dict[bytes, RawRun]) -> bool:
+    """Another scale changes what a frame means. A CFG-3 only says more than a CFG-2."""
+    return frames.keys() != others.keys() or any(
+        not _read_alike(run.configuration, (other := others[frame]).configuration)
+        and not (run.doubts or other.doubts)
+        and kind_of(run.configuration) == kind_of(other.configuration)
+        for frame, run in frames.items()
+    )

@@ -1,0 +1,111 @@
+"""Which half of a pair has its one vote. The halves never talk, and each coordinator chooses alone.
+
+1. The first half reports every window. Its standby does too, unless it is told to rest.
+2. The speaker is the half that has had whole windows for longer, then the one with more usable
+   sensors, and then the first. Only its clocks and its health count for the area.
+3. The speaker's report stands. Once that is overdue the standby is called, and either's may.
+4. All of a solve's targets go to the half whose report stood, and only its replies count.
+
+A half that lies can take the vote, so its pair is then one of the hostile areas.
+"""
+
+from dataclasses import dataclass
+from math import inf
+
+from swingwatch.arrays import LEAD_S, STEP_S, WINDOW_S
+from swingwatch.halves import name_of
+from swingwatch.protocol.messages import Duty, OldSwing, WindowClosed
+from swingwatch.protocol.timing import EARLY_S
+
+WHOLE_S = LEAD_S + WINDOW_S
+FRESH_S = 2 * STEP_S - EARLY_S  # after a window's end: until the next but one closes
+ABSENT_S = 10.0
+
+
+@dataclass
+class _Half:
+    said: WindowClosed | None = None  # the newest
+    # The first and last ends of its unbroken run of windows with samples.
+    first_end: float = inf
+    last_end: float = -inf
+
+
+class Pair:
+    def __init__(self, area: int) -> None:
+        self.speaker = self._area = area
+        self._linked: dict[int, _Half] = {}
+        self._called_end = -inf
+        self._is_resting = False  # as the standby was last told on this link
+        self._sound_at_s: dict[int, float] = {}
+
+    def link_up(self, half: int) -> None:
+        self._linked[half] = _Half()
+        self._is_resting &= half == self._area
+
+    def link_down(self, half: int) -> None:
+        self._linked.pop(half, None)
+
+    def forget_times(self) -> None:
+        self._linked = {half: _Half() for half in self._linked}
+        self._called_end, self._sound_at_s = -inf, {}
+
+    def closed(self, half: int, said: WindowClosed, now_s: float) -> None:
+        own = self._linked.setdefault(half, _Half())
+        is_repeat = own.said is not None and own.said.end == said.end
+        own.said = own.said if is_repeat and said.is_resting else said
+        if said.report or said.is_resting:
+            is_unbroken = said.end - own.last_end <= STEP_S
+            own.first_end, own.last_end = own.first_end if is_unbroken else said.end, said.end
+            self._sound_at_s = {~half: now_s} | self._sound_at_s | {half: now_s}
+        else:
+            own.first_end, own.last_end = inf, -inf
+
+    def choose(self, now_s: float | None) -> None:
+        def rank(half: int) -> tuple[float, int, int]:
+            own = self._linked[half]
+            if now_s is None or own.said is None or now_s - own.last_end > FRESH_S:
+                return -inf, 0, half
+            return min(now_s - own.first_end, WHOLE_S), own.said.health.usable_sensors, half
+
+        self.speaker = max(self._linked, key=rank, default=self._area)
+
+    def call(self, end: int) -> bool:
+        """The speaker's report is overdue. True if the other half's is worth waiting for."""
+        self._called_end, other = end, self._linked.get(~self.speaker)
+        return other is not None and other.last_end >= end - STEP_S
+
+    def standing(self, end: int) -> tuple[int, WindowClosed] | None:
+        """The half whose report of that window may stand now, and what it said."""
+        for half in self.speaker, ~self.speaker:
+            said = self._linked[half].said if half in self._linked else None
+            if said is None or said.end != end or said.is_resting:
+                continue
+            if half == self.speaker or (said.report and end <= self._called_end):
+                return half, said
+        return None
+
+    def new_duty(self) -> Duty | None:
+        """What the standby must be told, if anything."""
+        first, was_resting = self._linked.get(self._area), self._is_resting
+        is_awaited = not (first and first.said) or first.said.end < self._called_end
+        self._is_resting = self.speaker == self._area and not is_awaited
+        is_news = self._is_resting != was_resting and ~self._area in self._linked
+        return Duty(self._is_resting) if is_news else None
+
+    def to_ask(self) -> int:
+        """For a revision or an ambient vote. The speaker may have failed just now."""
+        return max(self._linked, key=lambda h: (self._linked[h].last_end, h == self.speaker))
+
+    def old_swing(self) -> OldSwing | None:
+        offered = (own.said.old_swing for own in self._linked.values() if own.said)
+        return next(filter(None, offered), None)
+
+    def is_filling(self, now_s: float) -> bool:
+        """Whether a half has samples, but not yet a whole window of them."""
+        return any(now_s - WHOLE_S < own.first_end < inf for own in self._linked.values())
+
+    def absent(self, now_s: float) -> str:
+        """The name of the half that the area goes on without."""
+        sound = {half for half, at_s in self._sound_at_s.items() if now_s - at_s < ABSENT_S}
+        sound &= self._linked.keys()
+        return name_of(~sound.pop()) if len(sound) == 1 else ""

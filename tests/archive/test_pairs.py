@@ -1,0 +1,202 @@
+"""An area and its standby ship the same frames, and one of the two may lie."""
+
+import time
+
+import pytest
+from msgspec.structs import replace
+from support.archive import SENSORS, eventually, open_rig
+
+from swingwatch.archive import messages
+from swingwatch.archive.batch import Contents, Echo, make_batch
+from swingwatch.archive.errors import HalvesDiffer, MissingSpans
+from swingwatch.archive.limits import with_standbys
+from swingwatch.phasor.codec.configuration import encode_configuration
+from swingwatch.phasor.codec.framing import Kind
+from swingwatch.phasor.raw import UNCONFIRMED, UNREADABLE, Ruling
+
+FIRST, STANDBY = 0, ~0
+SIDES = {FIRST: "first", STANDBY: "standby"}
+
+
+@pytest.fixture
+async def rig(tmp_path, monkeypatch):
+    monkeypatch.setattr("swingwatch.archive.shipper.MESSAGES_PER_S", 1600)
+    async with open_rig(tmp_path, monkeypatch, standbys=True) as opened:
+        opened.start()
+        await opened.settled()
+        yield opened
+
+
+async def ship(rig, half, *entries):
+    rig.shipper(half).add(*entries)
+    await rig.deliver(half)
+
+
+async def has_ranges(rig, ranges):
+    async def shown():
+        return await rig.ranges() == ranges
+
+    await eventually(shown)
+
+
+def used(rig, half):
+    return max(store.disk.used_bytes(half) for store in rig.stores.values())
+
+
+def forged(run):
+    frames, size = bytearray(run.frames), len(run.frames) // len(run.times_s)
+    for at in range(20, len(frames), size):
+        frames[at] ^= 1
+    return replace(run, frames=bytes(frames))
+
+
+def rescaled(run):
+    station = replace(SENSORS.stations[0], nominal_hz=50)
+    other = replace(SENSORS, stations=(station, *SENSORS.stations[1:]))
+    return replace(run, configuration=encode_configuration(other, Kind.CFG2, 0))
+
+
+def batch_of(rig, half, contents, start_s=0, end_s=5):
+    span = (rig.origin_s + start_s) * 1000 - 1, (rig.origin_s + end_s) * 1000 - 1
+    return make_batch(half, *span, [(0, *span)], contents)
+
+
+async def test_identical_frames_are_stored_once_however_the_halves_cut_them_up(rig):
+    await rig.store(0, 30, step_s=2)
+    asked_later = encode_configuration(SENSORS, Kind.CFG2, rig.origin_s + 7)
+    for start_s in (0, 15):
+        run = replace(rig.run_of(start_s, start_s + 15), configuration=asked_later, arrival_s=7.0)
+        await ship(rig, STANDBY, run)
+    assert 0 < used(rig, STANDBY) < used(rig, FIRST) / 10
+    for side in (None, "first", "standby"):
+        assert await rig.replayed(3, 28, side=side) == rig.frames(3, 28)
+    span = rig.origin_s, rig.origin_s + 30
+    runs = [run async for run in rig.archive.replay(0, *span, side="standby")]
+    assert {(run.by_standby, run.arrival_s) for run in runs} == {(True, 7.0)}  # as an audit needs
+
+
+async def test_either_halfs_frames_are_acknowledged_and_join_up(rig):
+    await ship(rig, FIRST, rig.run_of(0, 4))
+    await rig.stop("area-0")
+    await ship(rig, STANDBY, rig.run_of(2, 20))
+    await ship(rig, FIRST, rig.run_of(18, 22))
+    await has_ranges(rig, [(0, 22)])
+    assert await rig.replayed(0, 22) == rig.frames(0, 22)
+    assert not any(store.status().differing_areas for store in rig.stores.values())
+    with pytest.raises(MissingSpans) as missing:
+        await rig.replayed(0, 22, side="first")
+    assert list(map(rig.relative, missing.value.spans)) == [(4, 18)]
+
+
+@pytest.mark.parametrize("late", [FIRST, STANDBY])
+async def test_a_backlog_that_the_other_half_has_stored_is_not_stored_again(rig, late):
+    await rig.stop()
+    rig.feed(0, 60, late, step_s=20)
+    await rig.stop()
+    rig.start()
+    await ship(rig, ~late, rig.run_of(0, 60))
+    assert rig.shipper(late).waiting == 3
+    await rig.deliver(late)
+    assert 0 < used(rig, late) < used(rig, ~late) / 5
+    assert await rig.replayed(0, 60, side=SIDES[late]) == rig.frames(0, 60)
+
+
+@pytest.mark.parametrize("lie", [forged, rescaled])
+@pytest.mark.parametrize("is_sooner", [True, False])
+@pytest.mark.parametrize("liar", [FIRST, STANDBY])
+async def test_frames_that_differ_are_both_kept_labelled_and_told(rig, liar, is_sooner, lie):
+    runs = {liar: lie(rig.run_of(0, 5)), ~liar: rig.run_of(0, 5)}
+    for half in runs if is_sooner else reversed(runs):
+        await ship(rig, half, runs[half])
+    for half, run in runs.items():
+        assert await rig.replayed(0, 5, side=SIDES[half]) == run.frames
+    with pytest.raises(HalvesDiffer, match="ask for one `half`") as differ:
+        await rig.replayed(0, 5)
+    assert list(map(rig.relative, differ.value.spans)) == [(0, 5)]
+    assert any(store.status().differing_areas == [0] for store in rig.stores.values())
+
+
+async def test_a_half_that_turns_later_cannot_change_what_the_other_has_echoed(rig):
+    await ship(rig, FIRST, rig.run_of(0, 5))
+    doubted = replace(rig.run_of(5, 6), doubts=bytes([UNCONFIRMED]), stretch=77)
+    await ship(rig, STANDBY, rig.run_of(0, 5), doubted)
+    seconds = rig.origin_s, rig.origin_s + 5
+    rulings = [
+        Ruling(n, seconds, b"", bytes([UNREADABLE]), True, time.time()) for n in (0, 77, -77)
+    ]
+    await ship(rig, FIRST, forged(rig.run_of(0, 5)), *rulings)
+    span = rig.origin_s, rig.origin_s + 6
+    runs = [run async for run in rig.archive.replay(0, *span, side="standby")]
+    assert b"".join(run.frames for run in runs) == rig.frames(0, 6)
+    with pytest.raises(HalvesDiffer):
+        async for run in rig.archive.replay(0, *span):
+            assert not run.is_unreadable
+
+
+async def test_frames_that_only_one_store_has_are_not_echoed(rig, monkeypatch):
+    for store in rig.stores.values():
+        monkeypatch.setattr(store.disk, "may_repair", lambda *_: False)
+    async with rig.links_of("area-0") as links:
+        put = messages.Put(batch_of(rig, FIRST, Contents([rig.run_of(0, 5)], [])).blob)
+        assert isinstance(await links.ask(rig.homes()[0], put), messages.Done)
+    await ship(rig, STANDBY, rig.run_of(0, 5))
+    await rig.wipe(rig.homes()[0])
+    assert await rig.replayed(0, 5) == rig.frames(0, 5)
+
+
+async def test_an_echo_does_not_hide_the_loss_of_its_frames(rig):
+    await rig.store(0, 6, step_s=2)
+    await ship(rig, STANDBY, rig.run_of(0, 6))
+    for store in rig.stores.values():
+        for name in rig.held(store.status().name):
+            if name.half == FIRST and name.start_ms < (rig.origin_s + 3) * 1000 < name.end_ms:
+                with store.disk.samples.using(name.slot) as file:
+                    file.forget([file.get(name)[0]])
+    for side in (None, "standby"):
+        with pytest.raises(MissingSpans) as missing:
+            await rig.replayed(0, 6, side=side)
+        assert list(map(rig.relative, missing.value.spans)) == [(2, 4)]
+
+
+async def test_neither_half_can_write_or_promise_as_the_other(rig):
+    for name, other, lane in (("area-0", STANDBY, 1 << 32 | 5), ("standby-0", FIRST, 5)):
+        batch = batch_of(rig, other, Contents([rig.run_of(0, 5)], []))
+        promise = messages.Promise(0, [(lane, batch.name.start_ms, batch.name.end_ms)])
+        async with rig.links_of(name) as links:
+            assert await links.ask("store-0", messages.Put(batch.blob)) is None
+            assert await links.ask("store-1", promise) is None
+    assert not used(rig, FIRST) and not used(rig, STANDBY)
+
+
+async def test_echoes_cannot_multiply_into_more_than_a_reader_holds(rig, monkeypatch):
+    monkeypatch.setattr("swingwatch.archive.reader.PART_BYTES", 1 << 20)
+    await rig.store_three_copies(0, 1)
+    [source], run = rig.held(rig.homes()[0]), rig.run_of(0, 1)
+    echoes = [Echo(source, run.stream, run.times_s[0], run.times_s[-1], 0.0)] * 100_000
+    async with rig.links_of("standby-0") as links:
+        put = messages.Put(batch_of(rig, STANDBY, Contents([], [], [], echoes), 0, 1).blob)
+        await links.ask(rig.homes()[0], put)
+    pages = [page async for *_, page in rig.archive.pages(0, rig.origin_s, rig.origin_s + 1)]
+    assert sum(len(page.runs) for page in pages) == 1
+
+
+@pytest.mark.parametrize("liar", [FIRST, STANDBY])
+async def test_a_lying_half_uses_up_only_its_own_room(rig, monkeypatch, liar):
+    monkeypatch.setattr("swingwatch.archive.store.disk.shares_bytes", lambda *_: {0: 2e4, 1: 2e4})
+    for store in rig.stores.values():
+        store.disk.measure()
+    async with rig.links_of("standby-0" if liar else "area-0") as links:
+        for second in range(0, 200, 5):
+            junk = Contents([forged(rig.run_of(second, second + 5))], [])
+            put = messages.Put(batch_of(rig, liar, junk, second, second + 5).blob)
+            refusals = await links.ask_all(put, messages.Refused)
+    assert [each.reason for each in refusals.values()] == ["over_share"] * 4
+    await ship(rig, ~liar, rig.run_of(0, 2))
+    await has_ranges(rig, [(0, 2)])
+    assert await rig.replayed(0, 2, side=SIDES[~liar]) == rig.frames(0, 2)
+
+
+def test_the_disk_holds_every_share_and_a_second_for_each_pair_that_may_lie():
+    shares = with_standbys({0: 500.0, 1: 300.0, 2: 200.0}, [1, 2], 1000.0, hostile_budget=1)
+    assert shares[1] == shares[~1] and ~0 not in shares
+    assert shares[0] + 2 * shares[1] + shares[2] == pytest.approx(1000)

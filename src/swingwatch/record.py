@@ -164,6 +164,7 @@ class Solver(Struct, kw_only=True):
     rounds_sent: int | None = None  # to the areas
     resumed_from_round: int | None = None
     fits_version: int | None = None  # the version for which the areas made the fits
+    standbys: list[int] | None = None  # the areas whose reports came from their standby machines
 
 
 class Record(Struct, kw_only=True):

@@ -30,7 +30,7 @@ from swingwatch.swing import FAST_ABOVE_HZ
 
 # A swing has one alarm, whose kind follows what is known of it. From the mildest to the gravest.
 SwingKind = Literal["withheld", "poorly_damped", "low_damping", "sustained", "forced", "growing"]
-StatusKind = Literal["samples_dropped", "stream_lost"]  # by an area's own word
+StatusKind = Literal["samples_dropped", "stream_lost", "half_lost", "halves_differ"]
 MonitorKind = Literal["areas_excluded", "unseen", "overloaded", "blind", "no_records", StatusKind]
 Kind = Literal[SwingKind, "split", "unconfirmed", MonitorKind]
 LevelName = Literal["advisory", "alert", "emergency"]
@@ -178,6 +178,19 @@ RULES: dict[Kind, Rule] = {
         1,
         ALWAYS,
         "Open Areas to see which. Call telecoms or the concentrator's owner before another fails.",
+    ),
+    "half_lost": Rule(
+        "An area runs on one of its two machines",
+        1,
+        ALWAYS,
+        "Nothing is lost yet. Bring the other machine or its streams back before this one fails.",
+    ),
+    "halves_differ": Rule(
+        "An area and its standby store different frames",
+        1,
+        ALWAYS,
+        "One of the two machines, or what feeds it, is faulty or taken over. Replay each half, and"
+        " compare both with the concentrator's archive.",
     ),
 }
 # For a swing of any kind that was too late for its own records.

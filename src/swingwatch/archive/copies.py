@@ -45,6 +45,7 @@ class Copies:
         self.heard: set[str] = set()  # stores that listed all theirs, and have answered ever since
         self.pending: deque[BatchName] = deque()
         self.unfetched: set[BatchName] = set()  # listed, but then no store gave them
+        self.names_asked = 0  # in all its fetches
         self._links, self._area = links, area
         self._failed: set[str] = set()
         self._holders: dict[BatchName, list[str]] = {}
@@ -70,6 +71,21 @@ class Copies:
     def put_first_stored_first(self) -> None:
         self.pending = deque(sorted(self.pending, key=lambda name: self._stored_us.get(name, 0)))
 
+    def keep_only_safe(self) -> None:
+        """Those that are on enough stores to be acknowledged."""
+        safe = (name for name in self.pending if self._links.are_independent(self._holders[name]))
+        self.pending = deque(safe)
+
+    async def peek(self, name: BatchName) -> Batch | None:
+        """Any batch, pending or not."""
+        for store in sorted(self.heard) if name not in self._arrived else ():
+            try:
+                if batches := (await _fetch_some(self._links, store, [name]))[0]:
+                    return batches[0]
+            except OSError:
+                self.heard.discard(store)
+        return self._arrived.get(name)
+
     async def take(self) -> Batch | None:
         """The first of `pending`, or None if no store gives it."""
         name = self.pending[0]
@@ -85,6 +101,7 @@ class Copies:
     async def _fetch_from(self, store: str) -> None:
         soon = islice(self.pending, NAMES_A_FETCH)
         names = [n for n in soon if store in self._holders[n] and n not in self._arrived]
+        self.names_asked += len(names)
         try:
             batches, answered = await _fetch_some(self._links, store, names)
         except OSError:

@@ -22,6 +22,7 @@ _LIMITS = Limits(message_bytes=8 << 20, bytes_per_s=16 << 20, unsent_bytes=1 << 
 class Coordinators:
     def __init__(self, context: NodeContext, clock: ClusterClock) -> None:
         self._context, self._clock = context, clock
+        self.differing: set[int] = set()  # the areas whose halves differ, as the stores say
         self._statuses: dict[str, tuple[float, CoordinatorStatus]] = {}
         self._areas: tuple[float, list[AreaStatus]] = (0.0, [])
         self._unrecorded: dict[str, tuple[float, list[Notice]]] = {}
@@ -60,6 +61,8 @@ class Coordinators:
         self._statuses[link.peer] = (time.monotonic(), status)
         self._note_dispute()
         if status.areas is not None:
+            for area in status.areas:
+                area.halves_differ = area.area in self.differing
             self._areas = (time.monotonic(), status.areas)
             self._unrecorded[link.peer] = (time.monotonic(), status.unrecorded)
         link.send(msgspec.msgpack.encode(GatewayAnswer(steady_s=time.monotonic())))

@@ -73,9 +73,9 @@ class ClusterHealth:
             states |= {s.name: NodeState(True, False, s.started_at) for s in self.archive.stores}
         areas = self._coordinators.areas()
         states |= {
-            node.name: NodeState(areas[node.number].is_reporting)
-            for node in config.with_role("area")
-            if node.number in areas
+            node.name: NodeState(area.is_reporting and area.absent_half != node.name)
+            for node in config.with_role("area", "standby")
+            if (area := areas.get(node.number))
         }
         return states | self.gateways
 
@@ -121,6 +121,7 @@ class ClusterHealth:
 
     async def _ask_stores(self) -> None:
         self.archive = await self._archive.health()
+        self._coordinators.differing = {a for s in self.archive.stores for a in s.differing_areas}
         for store in self.archive.stores:
             if store.clock_s is not None:
                 self._feed.clock.guess(store.name, store.clock_s)

@@ -42,10 +42,10 @@ class AreaAmbient:
         self._pieces_saved: int | None = None  # as of the last write that left the file whole
         self.traces: tuple[Traces, ...] = ()  # from which the newest fit was made, for an audit
 
-    def tend(self, now_s: float) -> None:
+    def tend(self, now_s: float, may_fit: bool = True) -> None:
         """Call once a window, or more often. A call makes one piece or one fit at most."""
         # However long a partner's trace makes a fit, it is over before the next window closes.
-        is_early = (now_s + EARLY_S) % STEP_S < STEP_S / 2
+        is_early = may_fit and (now_s + EARLY_S) % STEP_S < STEP_S / 2
         part, whole = newest_part(now_s - WAIT_S), newest_piece(now_s - WAIT_S)
         last = (whole + 1) * PARTS - 1
         if self._part is None and whole in self.own:  # from before a restart

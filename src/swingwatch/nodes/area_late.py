@@ -38,6 +38,10 @@ class LateWatch:
         # While it still skips windows, catching up would cost it more of them.
         self._last_end, self._may_catch_up = end, 0 if first < end else MAX_LATE_REPORTS
 
+    def rested(self, end: int) -> None:
+        """The other half of the pair has reported that window, so it was not skipped."""
+        self._last_end = end
+
     def came_late(self, time_s: float) -> None:
         self._lacking |= {end for end in self._told if end > time_s}
 

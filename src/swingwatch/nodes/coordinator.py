@@ -12,6 +12,7 @@ import msgspec
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import NodeContext
 from swingwatch.files import read_at_most, write_durably
+from swingwatch.halves import half_of
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import BrokenChain, Fenced, Slot, Unavailable
 from swingwatch.ledger.client import Ledger
@@ -72,14 +73,14 @@ class CoordinatorNode:
             self._coordinator.recall_time(msgspec.json.decode(saved, type=float))
         self._poller = Poller(self._poll)
         self._started_at_s = time.time()
-        self._area_of = {node.name: node.number for node in context.config.with_role("area")}
+        self._half_of = {n.name: half_of(n) for n in context.config.with_role("area", "standby")}
         self._areas: dict[int, Link] = {}
         self._peers = PeerLinks()
         self._watchers: dict[Link, Ratchet] = {}  # its monotonic clock, less this machine's
         self._doubts = False
         self._ledger_requests: asyncio.Queue[LedgerRequest] = asyncio.Queue(maxsize=1)
         self._roster_checksum = context.config.roster_checksum()
-        self._versions: dict[str, int | None] = dict.fromkeys(self._area_of)
+        self._versions: dict[str, int | None] = dict.fromkeys(self._half_of)
         context.follow(lambda: self._coordinator.set_lines(context.config))
 
     async def run(self) -> None:
@@ -128,8 +129,8 @@ class CoordinatorNode:
 
     def link_up(self, link: Link) -> None:
         if link.role == "area":
-            self._areas[self._area_of[link.peer]] = link
-            self._coordinator.area_linked(self._area_of[link.peer], time.monotonic())
+            self._areas[self._half_of[link.peer]] = link
+            self._coordinator.area_linked(self._half_of[link.peer], time.monotonic())
             self._poller.wake()
         elif link.role != "coordinator":
             self._watchers[link] = Ratchet(memory=2)
@@ -138,8 +139,8 @@ class CoordinatorNode:
     def link_down(self, link: Link) -> None:
         if link.role == "area":
             self._versions[link.peer] = None
-            del self._areas[self._area_of[link.peer]]
-            self._coordinator.area_unlinked(self._area_of[link.peer], time.monotonic())
+            del self._areas[self._half_of[link.peer]]
+            self._coordinator.area_unlinked(self._half_of[link.peer], time.monotonic())
         elif link.role == "coordinator":
             self._coordinator.peer_unlinked(link.peer, time.monotonic())
         self._watchers.pop(link, None)
@@ -153,7 +154,7 @@ class CoordinatorNode:
                 return link.expel(f"a malformed message: {error!s:.200}")
             if isinstance(message, WindowClosed):
                 self._versions[link.peer] = message.health.settings_version
-            return self.from_area(self._area_of[link.peer], message)
+            return self.from_area(self._half_of[link.peer], message)
         if link.role == "gateway":
             return self._from_gateway(link, msgspec.msgpack.decode(payload, type=GatewayAnswer))
         if link.role == "coordinator":

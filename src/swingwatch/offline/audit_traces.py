@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 from contextlib import aclosing, suppress
+from functools import partial
 
 import numpy as np
 
@@ -25,6 +26,7 @@ from swingwatch.estimator.area.ambient.trace import (
 )
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import LocalFit
+from swingwatch.halves import Side
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.framing import FrameError
 from swingwatch.record import Record
@@ -40,11 +42,16 @@ class Unrepeatable(Exception):
     pass
 
 
+def side_in(record: Record, area: int) -> Side:
+    """The half of a pair whose report the record used."""
+    return "standby" if record.solver and area in (record.solver.standbys or ()) else "first"
+
+
 class AmbientAudit:
     """Read the voters' marks first, as they say how far back each history must reach."""
 
     def __init__(self, archive: Archive, record: Record) -> None:
-        self._archive, self._window = archive, record.window
+        self._archive, self._window, self._side = archive, record.window, partial(side_in, record)
         # Areas that are left out keep their places in the ring, and their readers cast no vote.
         excluded = (exclusion.area for exclusion in record.excluded)
         self._partners = partners([*record.contributing, *excluded, *record.silent])
@@ -58,7 +65,9 @@ class AmbientAudit:
         """An area of release 0.5.0 has none. One that voted twice may have several."""
         end, found = self._window.end, dict[object, Mark]()
         with suppress(UnknownArea, MissingSpans):
-            async with aclosing(self._archive.pages(area, end, end + MARK_S)) as pages:
+            async with aclosing(
+                self._archive.pages(area, end, end + MARK_S, self._side(area))
+            ) as pages:
                 async for _, _, page in pages:
                     own = (m for m in page.marks if (m.window_end, m.version) == (end, AMBIENT))
                     found |= {mark.traces: mark for mark in own}
@@ -94,7 +103,9 @@ class AmbientAudit:
         from_s = (parts[0] + 1) * PART_S - PIECE_S - MARGIN_S
         to_s = (parts[-1] + 1) * PART_S + MARGIN_S
         buffer, size_bytes = SampleBuffer(keep_s=2 * (to_s - from_s)), 0
-        async with aclosing(self._archive.replay(area, from_s, to_s)) as runs:
+        async with aclosing(
+            self._archive.replay(area, from_s, to_s, side=self._side(area))
+        ) as runs:
             async for run in runs:
                 if (size_bytes := size_bytes + len(run.frames)) > AREA_BYTES:
                     raise Unrepeatable("it stored too much to be read at once")

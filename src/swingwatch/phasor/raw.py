@@ -30,6 +30,7 @@ class RawRun(Struct, omit_defaults=True):
     quarantined: bool = False  # its timestamps cannot be right, so it is filed by its arrival
     doubts: bytes = b""  # one of the levels above for each station. Empty if all are sure
     stretch: int = 0  # by which a ruling finds it, if one is to come
+    by_standby: bool = False  # which half of a pair stored it. Its batch says so, not the run
 
     @property
     def is_unreadable(self) -> bool:

@@ -83,13 +83,11 @@ class Background:
         end = old.window.end
         return end in self._memory_before and not self._roster.is_overloaded(since_s=end)
 
-    def reported(self, area: int, said: Reported, now_s: float) -> bool:
+    def reported(self, half: int, said: Reported, now_s: float) -> bool:
         """True if the wait for the reports has changed."""
         if not self.attempt or said.subject != self.attempt.subject:
             return False
-        if said.report:
-            self.attempt.reports.spans_s.setdefault(area, said.span_s)
-        return self.attempt.reports.add(area, said.report, now_s)
+        return self.attempt.reports.add(half, said.report, now_s, said.span_s)
 
     def has_results(self, now_s: float) -> bool:
         return bool(self.late_swings(now_s) or (self.attempt and self.attempt.record))

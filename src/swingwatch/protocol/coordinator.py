@@ -43,6 +43,7 @@ from swingwatch.arrays import DEADLINE_S, STEP_S
 from swingwatch.config import ClusterConfig
 from swingwatch.estimator.report import has_swing
 from swingwatch.estimator.solve import after_missed
+from swingwatch.halves import area_of
 from swingwatch.ledger.chain import MAX_APPEND, Head
 from swingwatch.protocol.attempt import Attempt
 from swingwatch.protocol.background import Background
@@ -144,7 +145,8 @@ class Coordinator:
         self.name, self.state = name, State.STARTING
         self.nearby_peers: Sequence[str] = ()  # a detour through these costs less than it saves
         usual = report_pace(wait_s := config.estimator.sample_wait_s)
-        self._roster = Roster(config.area_ids(), config.hostile_budget, pace or usual)
+        paired = [node.number for node in config.with_role("standby")]
+        self._roster = Roster(config.area_ids(), config.hostile_budget, pace or usual, paired)
         self.set_lines(config)
         self._round_pace = pace or ROUND_PACE
         self._peers = Peers(len(self._roster.ids))
@@ -171,6 +173,7 @@ class Coordinator:
         replies, self._to_relay = self._to_relay, []
         if replies and self._relaying_for:
             self._ready.to_one_peer.append((self._relaying_for, Relayed(replies)))
+        self._ready.to_areas += self._roster.take_duties(self._clock.now(steady_s))
         if steady_s >= self._beat_at_s:
             self._beat(steady_s, wall_s)
             poll_at_s = steady_s  # the beat leaves first, as a solve may take long
@@ -182,6 +185,7 @@ class Coordinator:
             is_beside = self.state in (State.GATHERING, State.RECORDING)
             if is_beside and self._term and self._term.background.is_late:
                 due_s = min(due_s, self._step_background(self._term.background, now_s))
+            due_s = min(due_s, self._roster.call_at_s(now_s))
             poll_at_s = min(self._beat_at_s, steady_s + max(0.0, due_s - now_s))
         ready, self._ready = self._ready, Ready()
         ready.to_ledger, ready.poll_at_s = self._ledger.take_request(), poll_at_s
@@ -280,7 +284,7 @@ class Coordinator:
             self._ledger.request(read)
             term.read_at_s = now_s
         if ask := background.choose(term.head, now_s):
-            self._ready.to_areas += [(area, ask) for area in self._roster.linked]
+            self._ready.to_areas += [(half, ask) for half in self._roster.to_ask()]
         if now_s >= term.end - EARLY_S:
             return self._go(State.GATHERING)
         self._step_background(background, now_s)
@@ -431,7 +435,7 @@ class Coordinator:
             if self._term:
                 beat.unheard = sorted(set(self._roster.ids) - self._roster.live(now_s))
                 receipts = self._roster.receipts.take()
-                self._ready.to_areas += receipts.items()
+                self._ready.to_areas += self._roster.to_both_halves(receipts)
                 beat.receipts = {area: receipts[area] for area in beat.unheard if area in receipts}
                 beat.awaits_reports = self._awaits_reports(self._term, now_s)
         self._ready.to_all_peers.append(beat)
@@ -484,38 +488,38 @@ class Coordinator:
         """Its last run's confirmed time, less the monotonic clock."""
         self._clock.kept_s = offset_s
 
-    def area_linked(self, area: int, steady_s: float) -> None:
+    def area_linked(self, half: int, steady_s: float) -> None:
         now_s = self._clock.now(steady_s)
-        self._roster.link_up(area, now_s)
+        self._roster.link_up(half, now_s)
         if now_s is not None and self._tells_time:
             self._ready.to_areas.append(
-                self._roster.tell_time(area, steady_s, now_s, self._clock.is_confirmed)
+                self._roster.tell_time(half, steady_s, now_s, self._clock.is_confirmed)
             )
 
-    def area_unlinked(self, area: int, steady_s: float) -> None:
+    def area_unlinked(self, half: int, steady_s: float) -> None:
         now_s = self._clock.now(steady_s)
-        self._roster.link_down(area, now_s)
+        self._roster.link_down(half, now_s)
         if self._term and now_s is not None:
             for attempt in self._term.attempts():
-                attempt.link_down(area, now_s)
+                attempt.link_down(half, now_s)
 
-    def from_area(self, area: int, message: FromArea, steady_s: float) -> bool:
+    def from_area(self, half: int, message: FromArea, steady_s: float) -> bool:
         """False if it can wait for the next `poll`, as most reports and replies can."""
-        now_s = self._clock.now(steady_s)
+        now_s, area = self._clock.now(steady_s), area_of(half)
         if area in self._passing_on and not self._term:
             self._pass_on(area, message)
         if isinstance(message, WindowClosed):
-            return self._roster.closed(area, message, steady_s, now_s)
+            return self._roster.closed(half, message, steady_s, now_s)
         if isinstance(message, Reply):
             if self._term and now_s is not None:
-                return self._replied(self._term, [(area, message)], now_s)
-            self._to_relay.append((area, message))
+                return self._replied(self._term, [(half, message)], now_s)
+            self._to_relay.append((half, message))
             return len(self._to_relay) == 1
         if isinstance(message, HandedOver) and now_s is not None:
             for report in message.reports:
                 self._roster.heard.add(area, *report, now_s)
         elif isinstance(message, Reported) and self._term and now_s is not None:
-            return self._term.background.reported(area, message, now_s)
+            return self._term.background.reported(half, message, now_s)
         return True
 
     def _replied(self, term: Term, replies: list[tuple[int, Reply]], now_s: float) -> bool:
@@ -533,7 +537,7 @@ class Coordinator:
             self._peers.heard(peer, message, now_s)
             if isinstance(message, Beat) and message.leading_epoch >= max(self._peers.epoch, 1):
                 self._passing_on = dict.fromkeys(message.unheard, peer)
-                self._ready.to_areas += message.receipts.items()
+                self._ready.to_areas += self._roster.to_both_halves(message.receipts)
         elif now_s is not None and isinstance(message, PassedOn):
             for report in message.reports:
                 self._roster.heard.add(*report, now_s)

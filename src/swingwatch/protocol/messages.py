@@ -77,6 +77,13 @@ class WindowClosed(Message):
     owed_since: int | None = None  # its oldest report with no `Receipt`; a leader of 0.6.0 asks
     old_swing: OldSwing | None = None  # one that its own windows cannot take
     steady_s: Time | None = None  # its monotonic clock, for `ClusterTime.most_offset_s`
+    is_resting: bool = False  # a standby that has the samples, and makes no report unless called
+
+
+class Duty(Message):
+    """To an area's standby. It holds until the next, or until the link breaks."""
+
+    may_rest: bool
 
 
 class Receipt(Message):
@@ -171,5 +178,5 @@ class PassedOn(Message):
 
 
 FromArea = WindowClosed | HandedOver | Reported | Reply
-ToArea = Ask | Target | ClusterTime | Receipt
+ToArea = Ask | Target | ClusterTime | Receipt | Duty
 FromPeer = Beat | Checkpoint | Relay | Relayed | PassedOn

@@ -23,6 +23,8 @@ class AreaStatus(Struct, array_like=True):
     is_starting: bool = False  # it has just linked up, and has too few samples to report yet
     hung_s: float | None = None  # since it last spoke, if that is too long for its word to hold
     backlog: Backlog = Backlog()  # its own word too
+    absent_half: str = ""  # of an area with a standby: the node that it goes on without
+    halves_differ: bool = False  # a gateway fills this in, from the stores' word
 
     @property
     def is_reporting(self) -> bool:

@@ -15,6 +15,8 @@ HEAD_LASTS_S = 0.5
 SLOW_LEDGER_S = 0.25  # for a read: requests that can wait must then not come before a window's
 READ_EVERY_S = 10  # how often a read of windows to revise may do so all the same
 LAST_REPORTS_S = 0.08  # how much longer a solve with no rounds waits for every live area
+# How long a solve waits for the areas' standbys that it has called: for up to f, and for more.
+STANDBY_WAIT_S = (0.1, 0.6)
 # Measured from a window's end.
 EARLY_S = 0.1  # its last frame is stamped before the end, so reports may be too
 BACKGROUND_UNTIL_S = 1.2  # later solves would have areas busy as the next window closes

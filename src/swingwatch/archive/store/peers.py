@@ -78,7 +78,7 @@ class StorePeers:
     def sampled_areas(self) -> set[int]:
         """Those of which some store has samples, whether or not they are still in the cluster."""
         spans = (span for p in self.all if p.latest for span in p.latest.sampled_areas or [])
-        return set(self._disk.samples.usage).union(*(range(*span) for span in spans))
+        return self._disk.sampled_areas().union(*(range(*span) for span in spans))
 
     def know_all_samples(self) -> bool:
         """Whether `sampled_areas` is complete."""

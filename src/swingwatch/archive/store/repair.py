@@ -148,7 +148,7 @@ class Repairer:
         for failure in await asyncio.gather(*fetches, return_exceptions=True):
             if failure is not None:
                 raise failure
-        return {name.area for name in skipped}
+        return {name.half for name in skipped}
 
     async def _fetch(self, peer: Peer, slot: int, names: list[BatchName]) -> None:
         """A batch that the peer has lost is listed again once the peer has mended it."""

@@ -19,6 +19,7 @@ from swingwatch.archive.store.holds import applies, worth
 from swingwatch.archive.store.peers import StorePeers
 from swingwatch.archive.store.repair import Repairer
 from swingwatch.archive.store.slots import Slots
+from swingwatch.halves import area_of
 
 log = logging.getLogger(__name__)
 
@@ -59,13 +60,13 @@ class Trimmer:
 
     def _expected_bytes(self) -> float:
         """What is held, and what the holds of all areas will add as their samples expire."""
-        areas, first_slot = self._repairer.own_areas, self._disk.first_slot
-        size_bytes = float(sum(self._disk.held_usage[area] for area in areas))
+        halves = [half for area in self._repairer.own_areas for half in (area, ~area)]
+        size_bytes = float(sum(self._disk.held_usage[half] for half in halves))
         for slot, holds in self._holds.by_slot.items():
-            if slot >= first_slot and (state := self._samples.states.get(slot)):
+            if slot >= self._disk.first_slot and (state := self._samples.states.get(slot)):
                 spans = ((hold.from_ms, hold.to_ms) for hold in holds if hold.areas is None)
                 if held_ms := length_of(spans, (slot * SLOT_MS, (slot + 1) * SLOT_MS)):
-                    size_bytes += held_ms / SLOT_MS * sum(state.usage[area] for area in areas)
+                    size_bytes += held_ms / SLOT_MS * sum(state.usage[half] for half in halves)
         return size_bytes
 
     async def trim(self) -> None:
@@ -88,7 +89,7 @@ class Trimmer:
         for slot in held:
             late = set(disk.backlogs.areas_in(slot))  # a backlog counts towards its area's share
             disk.held_usage.update(
-                {a: n for a, n in samples.states[slot].usage.items() if a not in late}
+                {a: n for a, n in samples.states[slot].usage.items() if area_of(a) not in late}
             )
         if holds.is_confirmed and samples.is_surveyed and all(map(self._is_trimmed, held)):
             holds.merge(self._releases(held, budget, areas))
@@ -98,7 +99,7 @@ class Trimmer:
     def _releases(self, slots: list[int], budget: int, areas: set[int]) -> list[Hold]:
         """Each area that is over its share gives up its least hold. Copies that were made for an
         absent or retiring store do not count, as they are within that store's budget."""
-        usage = {area: self._disk.held_usage[area] for area in areas}
+        usage = {a: self._disk.held_usage[a] + self._disk.held_usage[~a] for a in areas}
         share_bytes = _share(usage.values(), budget)
         ranked = sorted(
             (hold for slot in slots for hold in self._holds.by_slot.get(slot, ())), key=worth

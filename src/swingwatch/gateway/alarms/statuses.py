@@ -34,10 +34,20 @@ def _stream_lost(area: AreaStatus) -> str | None:
     return f"It goes on without its stream {lost[0]}." if is_lost else None
 
 
+def _half_lost(area: AreaStatus) -> str | None:
+    return f"{area.absent_half} is down, cut off or without samples." if area.absent_half else None
+
+
+def _halves_differ(area: AreaStatus) -> str | None:
+    return "The stores keep both." if area.halves_differ else None
+
+
 # What is wrong with an area, in a sentence. A new condition is a row here, and one in `RULES`.
 CONDITIONS: dict[StatusKind, Callable[[AreaStatus], str | None]] = {
     "samples_dropped": _dropped,
     "stream_lost": _stream_lost,
+    "half_lost": _half_lost,
+    "halves_differ": _halves_differ,
 }
 
 

@@ -25,7 +25,9 @@ Under 79 random faults on 40 areas, an outside check of what clients saw found n
 A post that carries the untaken changes gives up none, and 228 lines became 130.
 
 - Merging always would be simpler, but a receiver that reads only `event` would miss `raised` whenever two changes came together. So posts are merged only after a failure.
-- A model that reviewed it saw that a receiver which refuses a large post would then get nothing more of that alarm. Every other try now has fewer of the oldest changes.
+- A model that reviewed it saw that a receiver which refuses a large post would then get nothing more of that alarm. Every other try is therefore of the oldest change alone.
+- The first version counted a carried change as delivered. The promise rig's receiver, which follows 0.6.0's manual, then missed `raised` after a single failed post. Now each retry begins with the oldest change,
+  so a receiver that has come back gets single changes. If the merged post is taken all the same, each carried change gets three more tries alone, and the newest follows again as in 0.6.0.
 
 ## No copies of `no_records`
 

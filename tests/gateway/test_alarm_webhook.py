@@ -76,7 +76,13 @@ async def test_a_receiver_that_comes_back_just_after_a_failed_try_gets_every_eve
 def story(taken):
     """As a receiver that drops repeats has it."""
     changes = (each for post in taken for each in (*post["earlier"], post))
-    return list({each["id"]: each["event"] for each in changes}.values())
+    return list({each["id"].removesuffix(".again"): each["event"] for each in changes}.values())
+
+
+def plain_story(taken):
+    """As one that drops repeats and knows no `earlier` has it, by the last word on each change."""
+    firsts = {post["id"]: post["event"] for post in taken}
+    return [event for key, event in firsts.items() if f"{key}.again" not in firsts]
 
 
 async def acknowledged_and_escalated(rig):
@@ -112,12 +118,11 @@ async def test_al6_a_receiver_that_recovers_just_as_an_escalation_is_tried(
         await rig.start(0)
         await acknowledged_and_escalated(rig)
         await until(lambda: not book(rig).owed)
-    changes = [each["event"] for post in taken for each in (*post["earlier"], post)]
-    assert changes == ["raised", "acknowledged", "escalated"]
+    assert story(taken) == plain_story(taken) == ["raised", "acknowledged", "escalated"]
 
 
 @pytest.mark.parametrize("seed", range(3))
-async def test_a_flaky_receiver_gets_every_change_once_and_in_order(rig, monkeypatch, seed):
+async def test_a_flaky_receiver_gets_every_change_in_order(rig, monkeypatch, seed):
     monkeypatch.setattr(webhook, "MOST_IN_A_POST", 3)
     chance = random.Random(seed)
     async with receiver(rig, lambda event: chance.choice([204, 400, 500, 500, None])) as taken:
@@ -131,7 +136,7 @@ async def test_a_flaky_receiver_gets_every_change_once_and_in_order(rig, monkeyp
     for alarm_id in book(rig).alarms:
         logged = [e.event for e in rig.gateways[0].alarms.log.history if e.alarm.id == alarm_id]
         own = [post for post in taken if post["alarm"]["id"] == alarm_id]
-        assert [each["event"] for post in own for each in (*post["earlier"], post)] == logged
+        assert story(own) == logged and plain_story(own)[-1] == logged[-1]
 
 
 async def test_a_backlog_that_is_too_large_for_the_receiver_comes_in_parts(rig):

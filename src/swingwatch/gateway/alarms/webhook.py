@@ -1,12 +1,13 @@
 """Posts each change of an alarm at least once, and in that alarm's order.
 
-A change that the receiver did not take goes with its alarm's next post, under `earlier`. So one
-that the receiver cannot read holds up no later one, and none is lost or overtaken. The gateway that
+A change that the receiver did not take is also carried by its alarm's newest, under `earlier`. So
+one that it cannot read holds up no later one, and none is lost or overtaken. The gateway that
 logged a change sends it, and then logs that it did. Another takes over if that note does not come.
 """
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Sequence
 from contextlib import suppress
@@ -28,6 +29,7 @@ TAKE_OVER_AFTER_S = 8.0
 RETRY_S = (0.5, 15.0)
 ROUND_S = 0.5  # a backlog is sent in rounds, so that a new alarm need not wait for all of it
 MOST_IN_A_POST = 50  # changes
+LAST_TRIES = 3  # of a change that another has carried, for a receiver that does not read `earlier`
 
 
 @dataclass
@@ -36,6 +38,9 @@ class Delivery:
     due_s: float
     failures: int = 0
     is_done: bool = False
+    tries_left: float = math.inf
+    carrier: "Delivery | None" = None
+    suffix: str = ""  # of its id, once it has to be the last word again
 
 
 class Webhook:
@@ -87,11 +92,13 @@ class Webhook:
         for each in (each for each in self._deliveries.values() if not each.is_done):
             lines.setdefault(each.event.alarm.id, []).append(each)
         posts = (_next_post(line[:MOST_IN_A_POST]) for line in lines.values())
-        due = (post for post in posts if any(each.due_s <= now_s for each in post))
+        due = (post for post in posts if len(post) > 1 or post[0].due_s <= now_s)
         return sorted(due, key=lambda post: (post[-1].failures, not post[-1].event.alarm.confirmed))
 
     async def _send(self, session: aiohttp.ClientSession, post: list[Delivery]) -> bool:
-        *earlier, newest = (msgspec.to_builtins(each.event) for each in post)
+        *earlier, newest = (
+            msgspec.to_builtins(each.event) | {"id": each.event.id + each.suffix} for each in post
+        )
         try:
             async with session.post(
                 self._url,
@@ -104,10 +111,7 @@ class Webhook:
             trouble = type(error).__name__  # its text may hold a secret URL
         if trouble:
             log.warning("the webhook did not take %s: %s", newest["id"], trouble)
-        wait_s = min(RETRY_S[0] * 2 ** min(post[-1].failures, 16), RETRY_S[1])
-        for each in post:
-            each.is_done, each.due_s = not trouble, time.monotonic() + wait_s
-            each.failures += bool(trouble)
+        (_note_failed if trouble else _note_taken)(post)
         return not trouble
 
     async def _keep_noting(self) -> None:
@@ -118,14 +122,30 @@ class Webhook:
 
     def _next_note(self, book: Book) -> Delivered | None:
         done = {key for key, each in self._deliveries.items() if each.is_done}
+        carried = (each.carrier for each in self._deliveries.values() if not each.is_done)
+        done -= {carrier.event.id for carrier in carried if carrier}
         return next((Delivered(key) for key in book.owed if key in done), None)
 
 
 def _next_post(line: list[Delivery]) -> list[Delivery]:
-    """An alarm's next change or, after a failure, all that wait. That may be too much for the
-    receiver, so every other try is of ever fewer of the oldest."""
-    if not (failures := line[0].failures):
-        return line[:1]
-    if failures % 2 or not line[-1].failures:
-        return line
-    return line[: max(1, len(line) >> (1 + failures // 2 % MOST_IN_A_POST.bit_length()))]
+    """An alarm's oldest change. If that has just failed, or there is news, all that wait."""
+    oldest, has_news = line[0], not (line[-1].failures or line[-1].carrier or line[-1].suffix)
+    is_turn_of_all = oldest.failures % 2 and not oldest.carrier
+    return line if is_turn_of_all or (oldest.failures and has_news) else [oldest]
+
+
+def _note_failed(post: list[Delivery]) -> None:
+    wait_s = min(RETRY_S[0] * 2 ** min(post[-1].failures, 16), RETRY_S[1])
+    post[-1].tries_left -= 1
+    for each in post:
+        each.failures += 1
+        each.is_done, each.due_s = not each.tries_left, time.monotonic() + wait_s
+
+
+def _note_taken(post: list[Delivery]) -> None:
+    *earlier, newest = post
+    newest.is_done = True
+    for each in earlier:
+        each.carrier, each.tries_left, each.failures, each.due_s = newest, LAST_TRIES, 0, 0
+    if (carrier := newest.carrier) and carrier.is_done:
+        carrier.is_done, carrier.suffix, carrier.failures, carrier.due_s = False, ".again", 0, 0

@@ -7,7 +7,6 @@ several notices, so no report can take a witness away from a notice.
 
 import math
 from collections.abc import Iterator, Sequence
-from itertools import chain
 
 import numpy as np
 from msgspec.structs import astuple
@@ -27,12 +26,10 @@ from swingwatch.estimator.model import (
 from swingwatch.estimator.report import LocalEstimates
 from swingwatch.estimator.tuning.detection import WIDTH_SHARE
 from swingwatch.record import Claim, Notice
-from swingwatch.swing import SAME_SWING_HZ, SLOW_SWING_SHARE, same_swing, same_swing_up_to_hz
+from swingwatch.swing import SAME_SWING_HZ, same_swing, same_swing_up_to_hz
 
 NAMED_IF_HEALTHY = 5  # of the areas of a confirmed `oscillating` notice
 GROUP_HZ = SAME_SWING_HZ / 2  # warnings that are this close together are confirmed together
-# A group that begins below this may be wider than half the tolerance, or have a centre that is.
-SLOW_HZ = SAME_SWING_HZ / SLOW_SWING_SHARE + GROUP_HZ
 DECIMALS = 5  # of a frequency
 SIZES = ("mhz", "mw", "over_ambient", "mvar", "voltage_pct")  # as a claim has them
 MHZ, MW, OVER_AMBIENT, MVAR, VOLTAGE_PCT = range(len(SIZES))
@@ -111,13 +108,7 @@ def list_notices(
         reported.strike_out(notice)
     confirmed = [notice for notice in told if notice.confirmed]
     for kind in reversed(range(len(SWING_KINDS))):
-        counted: list[Flags] = []  # the witnesses at each centre that had more than `hostile`
-        centres = (
-            (hz, _witnesses(reported, kind, hz, hostile, counted), confirmed)
-            for hz in _centres_hz(reported, kind)
-        )
-        slow = _slow_groups(reported, kind, hostile, counted, confirmed)
-        for hz, members, known in chain(centres, slow):
+        for hz, members, known in _witnesses(reported, kind, hostile, confirmed):
             if found := _notice(reported, estimates, kind, hz, members, hostile, known):
                 reported.strike_out(found)
                 notices.append(found)
@@ -167,11 +158,7 @@ def _rough_hz(swings: Swings) -> Floats:
 
 
 def _centres_hz(reported: _Reported, kind: int) -> Iterator[float]:
-    """The median of the best attended group of that kind or graver, then of the rest, and so on.
-
-    Every warning ends within half the tolerance of a centre, so a group of honest areas that is
-    no wider than the other half is counted whole, wherever liars put the centres.
-    """
+    """The median of the best attended group of that kind or graver, then of the rest, and on."""
     if not (reported.kinds == kind).any():
         return
     left = np.flatnonzero(reported.kinds >= kind)
@@ -200,37 +187,41 @@ def _centres_hz(reported: _Reported, kind: int) -> Iterator[float]:
 
 
 def _witnesses(
-    reported: _Reported, kind: int, hz: float, hostile: int, counted: list[Flags]
-) -> Ints:
-    """The swings that count at a centre. If they are enough to confirm, they join `counted`.
+    reported: _Reported, kind: int, hostile: int, confirmed: list[Notice]
+) -> Iterator[tuple[float, Ints, list[Notice]]]:
+    """Each centre, the swings that count there, and the notices that may already confirm them.
 
     Liars beside a swing must not borrow its witnesses, and so confirm it a second time at their
-    own frequency. A centre that has no group of its own gets only the swings that are untold.
+    own frequency. A centre that has too few areas of its own gets only the swings that stay untold.
     """
-    untold = reported.untold_at(hz) & (reported.kinds == kind)
-    members = untold | (reported.same_as(hz) & (reported.kinds >= kind))
-    if np.count_nonzero(members) <= hostile:
-        return np.flatnonzero(members)
-    uncounted = untold | (members & ~np.any(counted, axis=0))
-    if len(set(reported.areas[uncounted].tolist())) > hostile or _has_own_group(
-        reported, np.flatnonzero(members), hostile, counted
-    ):
-        counted.append(reported.same_as(hz))
-        return np.flatnonzero(members)
-    return np.flatnonzero(untold)
+    counted: list[Flags] = []  # the witnesses at each centre that had more than `hostile`
+    lesser_hz = []
+    for hz in _centres_hz(reported, kind):
+        untold = reported.untold_at(hz) & (reported.kinds == kind)
+        members = untold | (reported.same_as(hz) & (reported.kinds >= kind))
+        uncounted = untold | (members & ~np.any(counted, axis=0))
+        if len(set(reported.areas[uncounted].tolist())) > hostile:
+            counted.append(reported.same_as(hz))
+            yield hz, np.flatnonzero(members), confirmed
+        else:
+            lesser_hz.append(hz)
+    yield from _uncounted_groups(reported, kind, hostile, counted, confirmed)
+    for hz in lesser_hz:
+        yield hz, np.flatnonzero(reported.untold_at(hz) & (reported.kinds == kind)), confirmed
 
 
-def _slow_groups(
+def _uncounted_groups(
     reported: _Reported, kind: int, hostile: int, counted: list[Flags], confirmed: list[Notice]
 ) -> Iterator[tuple[float, Ints, list[Notice]]]:
-    """A further centre for each group of slow warnings that no centre has counted whole, with its
+    """A further centre for each group of warnings that no centre has counted whole, with its
     witnesses and the confirmed notices that are the same swing as all of the group."""
-    if kind == OSCILLATING:
+    if kind == OSCILLATING or kind not in reported.kinds:
         return
-    swings = np.flatnonzero((reported.kinds >= kind) & (reported.hz < SLOW_HZ + GROUP_HZ))
+    swings = np.flatnonzero(reported.kinds >= kind)
     hz = reported.hz[swings]
     ends = np.searchsorted(hz, group_up_to_hz(hz), side="right")
-    for first in np.flatnonzero((ends - np.arange(len(hz)) > hostile) & (hz < SLOW_HZ)):
+    is_whole = np.any([each[swings] & each[swings[ends - 1]] for each in counted], axis=0)
+    for first in np.flatnonzero((ends - np.arange(len(hz)) > hostile) & ~is_whole):
         group = swings[first : ends[first]]
         if any(each[group[0]] and each[group[-1]] for each in counted):
             continue
@@ -246,17 +237,6 @@ def _slow_groups(
             counted.append(near := reported.same_as(centre_hz))
             known = [n for n in grave if reported.same_as(n.frequency_hz)[group].all()]
             yield centre_hz, np.flatnonzero(near & (reported.kinds >= kind)), known
-
-
-def _has_own_group(reported: _Reported, members: Ints, hostile: int, counted: list[Flags]) -> bool:
-    """Of more than `hostile` areas within half the tolerance, that no centre has counted whole."""
-    hz = reported.hz[members]
-    ends = np.searchsorted(hz, (hz + reported.up_to_hz[members]) / 2, side="right")
-    is_own = ends - np.arange(len(members)) > hostile
-    for witnesses in counted:
-        is_own &= ~(witnesses[members] & witnesses[members[ends - 1]])
-    groups = (members[first : ends[first]] for first in np.flatnonzero(is_own))
-    return any(len(set(reported.areas[group].tolist())) > hostile for group in groups)
 
 
 def _notice(

@@ -7,7 +7,7 @@ from concurrent.futures import ProcessPoolExecutor
 import numpy as np
 from scipy.signal import lfilter
 
-from swingwatch.arrays import LEAD_S, WINDOW_S, Floats
+from swingwatch.arrays import LEAD_S, WINDOW_S, Floats, Readings
 from swingwatch.estimator.area.mending import mend
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.model import LocalFit
@@ -65,10 +65,13 @@ def is_wrong(case: tuple[str, int, int]) -> bool:
         first, slope = rng.integers(2 * rate, 22 * rate), rng.normal(0, 3e-4) * (kind != "frozen")
         hz[:, first:] = hz[:, first, None] + slope * time_s[: len(time_s) - first]
     samples = in_absolute_hz(hz.round(decimals), None, rate)
-    fit = Monitor().observe(SPAN_S, samples, None, lambda _: LocalFit("quiet"))
+    own = Readings(rate, ("A", "B", "C"), (), hz.round(decimals), None, None, hz[:0], hz[:0])
+    fit = Monitor().observe(SPAN_S, samples, None, lambda _: LocalFit("quiet"), [own])
     if kind in LIVE:
         return not fit or fit.unwatched > 0 or mend(samples).measured[:, rate:].mean() < 0.97
-    return bool(fit and fit.unwatched < len(hz) and ("," in kind or not len(fit.swings)))
+    if not fit or fit.unwatched == len(hz):
+        return False
+    return bool(fit.watch.up_to_hz > 0.6 * per_s) if "," in kind else not len(fit.swings)
 
 
 def run(options: argparse.Namespace) -> None:

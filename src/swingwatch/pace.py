@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from scipy import fft
 from scipy.ndimage import maximum_filter1d, uniform_filter1d
 
-from swingwatch.arrays import Flags, Floats, Ints
+from swingwatch.arrays import Flags, Floats, Ints, bridged
 
 SAME = 1e-9  # the rounding of a resampled constant
 FINEST = 1e-5  # no step counts as less: it is what single precision and five decimals leave in Hz
@@ -21,7 +21,10 @@ LEAST_ROWS, CHANCE = 3, 1e-9  # of a stretch that is made up; and that a live si
 LINE_S, LINE_STEPS, CORNER_SHARE = 1.5, 5, 1 / 6  # a ramp that no grid follows
 LEAST_RISE = 2e-4  # a simulation without noise can be straight while it drifts by less
 FINE, COARSE = 1.5e-3, 2.5e-3  # steps in Hz. Load noise keeps a sensor with fine ones moving
-STALL_S, COARSE_STALL_S = 3, 8
+UNROUNDED = 5 * FINEST  # with smaller steps, no corner is hidden
+MOST_MOVES = 2 / 3  # of a coarse signal's rows. Right at a step, it moves in half of them
+STALL_S, ALIVE_S = 3, 4
+SPIKES = 2  # so many short rises or falls prove nothing
 # A beat holds this share of the bending, where a sine has a third. Its evidence is the log of the
 # odds against chance. Its corners differ by so much, as those of a pulse do not.
 BEAT_DEPTH, BEAT_EVIDENCE, UNLIKE = 0.5, 10.0, 0.2
@@ -34,6 +37,15 @@ def steps_of(values: Floats) -> Floats:
     sizes = abs(np.hstack([changes := np.diff(values), np.diff(changes)]))
     least = np.where(sizes > FINEST, sizes, np.inf).min(1, initial=np.inf)
     return np.asarray(np.where(np.isfinite(least), least, 0))
+
+
+def coarse_steps(changes: NDArray[Any], known: Flags) -> Floats:
+    """[signal]: its usual move if it often rests, and otherwise 0."""
+    moves, steps = (abs(changes) > SAME) & known, np.zeros(len(changes))
+    counts = np.count_nonzero(moves, axis=1)
+    for row in np.flatnonzero((counts > 0) & (counts < MOST_MOVES * known.sum(-1))):
+        steps[row] = np.quantile(abs(changes[row, moves[row]]), 0.5, method="lower")
+    return steps
 
 
 def made_up(values: Floats, rate: int) -> Flags:
@@ -53,25 +65,37 @@ def made_up(values: Floats, rate: int) -> Flags:
     return found
 
 
-def has_stalled(values: Floats, rate: int) -> bool:
-    """Whether signals with fine steps have all kept straight for twice as long as they did before.
+def is_alive(values: Floats, rate: int) -> Flags:
+    """[signal]: whether its newest rows do what no held value or line does, however rounded."""
+    newest = values[:, -ALIVE_S * rate - 1 :]
+    if not (known := np.isfinite(newest)).all():
+        newest = bridged(newest, known)
+    changes = np.diff(newest)
+    alive = np.asarray((changes > SAME).any(1) & (changes < -SAME).any(1))
+    if not alive.all():
+        steps = steps_of(values[~alive])
+        is_bent = _starts(newest[~alive], steps[:, None])[:, -1] > 0
+        alive[~alive] = (abs(changes[~alive]) > SAME).any(1) & (is_bent | (steps < UNROUNDED))
+    return alive
 
-    No one of them shows a freeze so soon, as each often repeats itself.
+
+def proven_rates(values: Floats, rate: int) -> Floats:
+    """[signal]: the fewest values a second that could have given it.
+
+    Rounding can hide a slow source's beat. But filled rows turn back only at a true value, so its
+    values are no further apart than its shortest rise or fall lasts, with the rests at both ends.
     """
-    newest = np.diff(values[:, -STALL_S * rate :])
-    if ((newest.max(1) > SAME) & (newest.min(1) < -SAME)).any():
-        return False
-    steps = steps_of(values)
-    if not FINEST * 2 < (step := steps.min()) <= COARSE:
-        return False
-    at = np.arange(values.shape[1])
-    moved = np.maximum.accumulate(np.r_[False, (abs(np.diff(values)) > SAME).any(0)] * at)
-    for starts in moved, _starts(values, steps[:, None]).max(0):
-        ages, least = at - starts, rate * (STALL_S if step < FINE else COARSE_STALL_S)
-        is_last_long = ages[-1] >= max(least, 2 * ages[: starts[-1] + 1].max())
-        if is_last_long or (step < FINE and 2 * ages.max() > len(at)):
-            return True
-    return False
+    changes, rates = np.diff(values[:, -rate - 3 :]), np.full(len(values), float(rate))
+    turns = changes[:, 1:] * changes[:, :-1] < 0
+    rows = np.flatnonzero((turns[:, 1:] & turns[:, :-1]).sum(1) <= SPIKES)
+    for row, step in zip(rows.tolist(), steps_of(values[rows]).tolist(), strict=True):
+        if not 0 < step < UNROUNDED:
+            given = np.flatnonzero(np.isfinite(values[row]))
+            moves = np.flatnonzero(abs(own := np.diff(values[row, given])) > SAME)
+            at = np.flatnonzero(np.diff(own[moves] > 0))
+            lengths = np.sort(given[moves[at[1:] + 1]] - given[moves[at[:-1]] + 1])
+            rates[row] = rate / (lengths[: SPIKES + 1][-1] if len(lengths) else values.shape[1])
+    return rates
 
 
 def value_rates(values: Floats, rate: int, least: float = 0.4) -> Floats:

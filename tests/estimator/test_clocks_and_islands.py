@@ -62,6 +62,27 @@ def test_an_island_that_does_the_same_has_its_notice_however_its_links_jitter(ca
     assert all(found[end] and found[end][0].areas == list(range(6)) for end in range(62, 72, 2))
 
 
+@pytest.mark.parametrize("case", ERRORS_HZ)
+def test_where_arrivals_hide_the_drift_a_wrong_clock_gives_an_islands_very_phasors(case):
+    """A recording has no arrivals, and a concentrator can send each frame a fixed time after its
+    stamp. Then nothing but the phasors is left, and no method can tell the two apart."""
+    stamps_s, off_hz = np.arange(30 * SECONDS) / 30, ERRORS_HZ[case].repeat(30)
+
+    def grid_turns(time_s):
+        return 60 * time_s + 0.02 * np.sin(time_s / 7) + 3e-4 * np.sin(2.5 * time_s)
+
+    def measured_hz(turns):  # a PMU compares the wave with 60 Hz of its own clock
+        return np.gradient(turns - 60 * stamps_s, stamps_s)
+
+    island_turns = 60 * stamps_s + off_hz.cumsum() / 30 + 0.01 * np.sin(stamps_s / 4)
+    taken_s = stamps_s.copy()  # when a sensor on the whole grid really takes each sample
+    for _ in range(4):
+        taken_s += (island_turns - grid_turns(taken_s)) / 60
+    assert measured_hz(grid_turns(taken_s)) == pytest.approx(measured_hz(island_turns), abs=1e-9)
+    error_ppm = 1e6 * (np.gradient(taken_s, stamps_s) - 1)
+    assert abs(error_ppm).max() < 1e6 * abs(off_hz).max() / 60 + 120
+
+
 def test_a_clear_island_is_confirmed_within_8_s():
     (notice,) = splits(0.125 * (SINCE_S >= 0), is_clock=False)[48]
     assert (notice.kind, notice.confirmed) == ("split", True)

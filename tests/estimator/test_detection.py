@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from scipy.signal import lfilter
 
 from bench.detection.signals import SHAPES, ambient_mhz, level_mhz, rung_by_noise_mhz, watch
 from swingwatch.arrays import RATE_HZ, Terminals
@@ -273,12 +274,34 @@ def test_a_swing_that_reaches_a_second_sensor_is_still_one_swing():
     assert all(len(fit.swings) == 1 for end, fit in watch(mhz, Monitor()) if end > 40)
 
 
+@pytest.mark.slow
+def test_ad18_wander_that_rises_from_a_calm_for_three_cycles_is_no_warning():
+    rng = np.random.default_rng(1006)
+    mhz = ambient_mhz(1200, rng) + 10 * rung_by_noise_mhz(1200, 0.035, 20, rng)
+    assert not any(fit.swings["kind"].any() for _, fit in watch(mhz, Monitor()))
+
+
+def test_ad18_but_ordinary_load_can_make_a_healthy_mode_give_a_growing_swings_very_samples():
+    """So a rule can only trade the delay of a true warning against the rate of false ones."""
+    rng, time_s = np.random.default_rng(0), np.arange(500 * RATE_HZ) / RATE_HZ
+    pole = np.exp(2 * np.pi * 0.03 * (1j - 0.2) / RATE_HZ)
+    healthy, load = np.poly([pole, pole.conjugate()]).real, rng.normal(size=len(time_s))
+    scale = 10 / lfilter([1], healthy, load).std()  # mHz rms
+    growing = 12 * np.exp((time_s - 300) / 150) * tone(time_s, 0.03, 300)
+    growing += 0.1 * scale * lfilter([1], healthy, load)
+    its_load = lfilter(healthy, [1], growing) / scale
+    assert scale * lfilter([1], healthy, its_load) == pytest.approx(growing, abs=1e-4)
+    by_10_s = [own.reshape(-1, 10 * RATE_HZ).mean(1).std() for own in (its_load, load)]
+    assert by_10_s[0] < by_10_s[1]
+    assert any(f.swings["kind"].any() for _, f in watch(ambient_mhz(500, rng) + growing, Monitor()))
+
+
 def test_a_steady_slow_swing_keeps_its_warning_on_a_grid_that_wanders():
     rng = np.random.default_rng(1)
     mhz = ambient_mhz(600, rng) + 4 * rung_by_noise_mhz(600, 0.03, 20, rng)
     mhz += 32 * tone(np.arange(mhz.shape[1]) / RATE_HZ, 0.035, 100)
-    fits = watch(mhz[:, : 360 * RATE_HZ], Monitor())
-    assert all(any(fit.swings["kind"] > OSCILLATING) for end, fit in fits if end > 200)
+    fits = watch(mhz[:, : 420 * RATE_HZ], Monitor())
+    assert all(any(fit.swings["kind"] >= (end > 260)) for end, fit in fits if end > 200)
 
 
 @pytest.mark.parametrize(("count", "mw"), [(3, 0), (4, 20)])

@@ -10,7 +10,8 @@ from support.pmu import ORIGIN_S, configuration, frames, run_of
 from support.stories import readings, recorded, ringing
 from support.swings import TIMES_S, assert_finds, between, swings, tone
 
-from bench.detection.signals import ambient_mhz
+from bench.detection.signals import ambient_mhz, watch
+from swingwatch.arrays import Readings
 from swingwatch.estimator.area.ambient.trace import make_piece
 from swingwatch.estimator.area.detection.envelope import UNKNOWN, SeenSwing
 from swingwatch.estimator.area.local import fit_window
@@ -345,3 +346,45 @@ def test_os1_a_simulation_without_noise_is_watched():
     written = hz.astype(np.float32).astype(float).round(6)[None]
     spans = (written[:, (end - 28) * 50 : end * 50] for end in range(28, 90, 2))
     assert all(observed(in_absolute_hz(span, None, 50)) for span in spans)
+
+
+@pytest.mark.parametrize("step_hz", [2e-3, 5e-3, 1e-2])
+@pytest.mark.parametrize("from_s", [10, 15.8])
+@pytest.mark.parametrize("hz_per_s", [0, 3e-3])
+def test_es43_coarse_sensors_are_silent_4_s_after_they_stop(step_hz, from_s, hz_per_s):
+    samples, out = swings({}, sensors=3, seed=1) + tone(0.02, 8), from_s <= TIMES_S
+    samples[:, out] = samples[:, ~out][:, -1:] + hz_per_s * (TIMES_S[out] - from_s)
+    assert observed((samples / step_hz).round() * step_hz) is None
+
+
+def test_es43_and_speak_while_they_flicker():
+    assert observed((swings({}, sensors=3, noise_mhz=2) + 0.002).round(2)).state == "quiet"
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_es24_lines_in_steps_of_1_mhz_are_watched_only_up_to_half_of_their_rate(seed):
+    live = swings({}, sensors=3, seed=seed)
+    assert observed(live.round(3)).watch.up_to_hz == 5
+    assert observed(interpolated(live, 15).round(3)).watch.up_to_hz <= 1
+
+
+def test_es24_a_live_voltage_proves_the_rate_of_a_smooth_frequency():
+    hz = swings({}, sensors=3, noise_mhz=0, ambient_mhz=1)
+    hz, kv = gaussian_filter1d(hz, 4).round(3), np.random.default_rng(0).normal(130, 0.01, hz.shape)
+
+    def up_to_hz(kv):
+        own = Readings(RATE, ("A", "B", "C"), (), hz, None, kv, hz[:0], hz[:0])
+        return Monitor().observe(28, hz, None, readings=[own]).watch.up_to_hz
+
+    assert up_to_hz(kv) > 14 and up_to_hz(interpolated(kv, 15).round(3)) < 1.5
+
+
+def test_es36_a_faint_mode_and_a_swing_give_the_same_flicker_so_neither_is_told():
+    faint, large = ((60.005 + np.tile(tone(0.41, mhz), (3, 1))).round(2) for mhz in (0.1, 9))
+    assert np.array_equal(faint, large) and observed(faint) is None
+
+
+def test_es36_a_calm_grid_in_two_decimals_has_no_swing():
+    mhz = ambient_mhz(200, np.random.default_rng(24), 1, 0.5)
+    fits = [fit for _, fit in watch(mhz.round(-1), Monitor())]
+    assert fits and not any(len(fit.swings) for fit in fits)

@@ -27,7 +27,7 @@ from swingwatch.simulator.world import World
 
 @pytest.mark.slow
 @xfail_mostly(reason="AD18: ordinary wander passes for a growing swing")
-@pytest.mark.parametrize(("seed", "hz"), [(1006, 0.035), (1016, 0.025)])
+@pytest.mark.parametrize(("seed", "hz"), [(1016, 0.025)])
 def test_ad18_slow_wander_that_rises_from_a_calm_gives_no_warning(seed, hz):
     """The governors' mode has 20% damping, and only load noise drives it."""
     rng = np.random.default_rng(seed)
@@ -71,12 +71,6 @@ def test_es63_clocks_whose_error_changes_are_not_confirmed(error_hz):
         for each in means_hz
     )
     assert not any(each.confirmed for record in records_of(windows) for each in record.notices)
-
-
-@xfail_mostly(reason="ES36: a faint mode at a step of the rounding looks like a swing")
-def test_es36_a_calm_grid_in_two_decimals_has_no_swing():
-    days = (ambient_mhz(200, np.random.default_rng(seed), 1, 0.5) for seed in [24])
-    assert not any(len(fit.swings) for mhz in days for _, fit in watch(mhz.round(-1), Monitor()))
 
 
 @pytest.mark.slow

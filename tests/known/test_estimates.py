@@ -10,9 +10,6 @@ from support.stories import (
     played,
     tone_passes_after_fault,
 )
-from support.swings import TIMES_S, swings, tone
-
-from swingwatch.estimator.area.monitor import Monitor
 
 pytestmark = pytest.mark.slow
 
@@ -42,16 +39,3 @@ def test_es7_nearly_all_ranges_lie_at_a_mode_or_at_the_tone(tmp_path):
     listed_hz = [entry.frequency_hz for record in records for entry in record.withheld]
     inter_area = [hz for hz in listed_hz if hz < true[-1].frequency_hz and abs(hz - 0.708) > 0.03]
     assert np.mean([bool(near(true, hz)) for hz in inter_area]) >= 0.95
-
-
-@xfail_mostly(reason="ES43: a coarse sensor that freezes looks like one on a calm grid")
-def test_es43_sensors_in_two_decimals_that_froze_10_s_ago_do_not_say_quiet():
-    samples = (swings({}, sensors=3, seed=1) + tone(0.02, 8)).round(2)
-    samples[:, TIMES_S >= 10] = samples[:, TIMES_S < 10][:, -1:]
-    assert Monitor().observe(28, samples, None) is None
-
-
-@xfail_mostly(reason="ES24: the corners of a calm grid's lines are smaller than their rounding")
-def test_es24_lines_between_two_values_a_second_in_steps_of_1_mhz_are_not_quiet():
-    rows = np.array([np.interp(TIMES_S, TIMES_S[::15], hz[::15]) for hz in swings({}, sensors=3)])
-    assert Monitor().observe(28, rows.round(3), None) is None

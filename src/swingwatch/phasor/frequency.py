@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swingwatch.arrays import RATE_HZ, Flags, Floats, Ints, bridged
-from swingwatch.pace import LEAST_RATE, beats, made_up, steps_of
+from swingwatch.pace import LEAST_RATE, MOST_MOVES, beats, made_up, steps_of
 from swingwatch.resampling import in_long_runs, resample
 
 MIN_RATE = 10
@@ -90,7 +90,7 @@ def resampled_hz(deviation_hz: Floats, rate: int, nominal_hz: Floats) -> Floats:
     resampled = resample(
         np.where(filled, np.nan, deviation_hz) if filled.any() else deviation_hz, rate
     )
-    for row in np.flatnonzero(2 * np.count_nonzero(np.diff(whole), axis=1) < whole.shape[1]):
+    for row in np.flatnonzero((np.diff(whole) != 0).mean(1) < MOST_MOVES):
         if step_hz := steps_of(deviation_hz[row : row + 1])[0]:  # a coarse sensor stays coarse
             level_hz = whole[row, -1]
             resampled[row] = level_hz + np.rint((resampled[row] - level_hz) / step_hz) * step_hz

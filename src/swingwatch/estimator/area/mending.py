@@ -9,7 +9,7 @@ from swingwatch.arrays import RATE_HZ, Flags, Floats, bridged
 from swingwatch.estimator.area import kernels
 from swingwatch.estimator.area.channels import frames
 from swingwatch.estimator.tuning import fit as tuning
-from swingwatch.pace import LEAST_RATE, SAME, made_up, value_rates
+from swingwatch.pace import LEAST_RATE, SAME, coarse_steps, made_up, value_rates
 
 PLAUSIBLE_HZ = (40.0, 70.0)  # a dead sensor often reads 0
 LONGEST_STEP = int(RATE_HZ / LEAST_RATE)  # rows from one value to the next
@@ -25,6 +25,7 @@ class Mended:
     bends_hz: Floats  # twice each inner sample's distance from the line between its neighbours
     measured: Flags  # known, or in a gap that is too short to hide a swing
     rates_hz: Floats  # [sensor]: the values that it really gives in a second
+    steps_hz: Floats  # [sensor]: of one that is coarse
 
     @property
     def slow_rates_hz(self) -> Floats:
@@ -53,12 +54,13 @@ def mend(samples: Floats) -> Mended:
         known &= ~filled
         samples = bridged(samples, known)
     deviations = samples - samples[:, -1:]
+    steps_hz = coarse_steps(np.diff(samples), known[:, 1:])  # its flicker may pass for spikes
     bends, sums, largest, _ = kernels.bends(deviations)
     rough = largest > tuning.SPIKE / bends.shape[1] * sums
     if rough.any():
         deviations[rough] = _without_spikes(deviations[rough], bends[rough], known[rough])
         bends[rough] = bends_of(deviations[rough])
-    return Mended(deviations, samples[:, -1], known, bends, _covered(known), rates_hz)
+    return Mended(deviations, samples[:, -1], known, bends, _covered(known), rates_hz, steps_hz)
 
 
 def bends_of(deviations: Floats) -> Floats:

@@ -43,7 +43,7 @@ from swingwatch.estimator.tuning.detection import (
     MEAN_S,
     SWING_OVER_AMBIENT,
 )
-from swingwatch.pace import has_stalled
+from swingwatch.pace import is_alive, proven_rates
 from swingwatch.swing import FAST_ABOVE_HZ, POORLY_DAMPED_PCT
 
 MEAN_TAPER = hann(MEAN_S) / hann(MEAN_S).sum()
@@ -114,7 +114,7 @@ class Monitor:
             return None
         mended = mend(samples)
         window = _Fitting(mended, fit)
-        slow_swings, stirred, unwatched, slow_watch = self.detector.look(
+        slow_swings, stirred, is_unsure, unwatched, slow_watch = self.detector.look(
             end,
             mended,
             terminals,
@@ -128,15 +128,16 @@ class Monitor:
                 replace(each, kind=OSCILLATING) for each in next(filter(None, past), [])
             ]
         self._is_first = False
-        rate_hz = min(
-            lower_median(mended.rates_hz), max((own.rate for own in readings), default=RATE_HZ)
-        )
+        beat_hz = lower_median(mended.rates_hz)
+        rate_hz = min(beat_hz, max((own.rate for own in readings), default=RATE_HZ))
         seen_swings = _without_images(slow_swings, fast_swings, mended, rate_hz)
         seconds_hz = _by_second(mended.deviations_hz) + mended.last_hz[:, None]
         known = _by_second(mended.known)
         has_frequency = not readings or any(own.hz is not None for own in readings)
-        can_tell_quiet = _can_tell_quiet(mended) if has_frequency else _has_new_values(readings)
-        if not (seen_swings or can_tell_quiet):
+        can_tell_quiet = (
+            _can_tell_quiet(samples, mended) if has_frequency else _has_new_values(readings)
+        )
+        if not seen_swings and (is_unsure or not can_tell_quiet):
             return None
         found = LocalFit("quiet")
         moves = stirred or slow_swings or _has_moved(seconds_hz, known)
@@ -155,24 +156,38 @@ class Monitor:
             flows=flows,
             tones_hz=self._prelude.tones_hz(end, found, swings),
             unwatched=unwatched if has_frequency else 0,
-            watch=_watch(slow_watch, fast_watch, rate_hz),
+            watch=_watch(slow_watch, fast_watch, beat_hz, _proven_rate(samples, readings)),
         )
 
 
-def _can_tell_quiet(mended: Mended) -> bool:
+def _can_tell_quiet(samples: Floats, mended: Mended) -> bool:
     """Having seen no swing counts only if some sensor has watched the window, up to its end."""
     watching = is_current(mended) & (mended.live_s(WINDOW_S) >= MIN_KNOWN / RATE_HZ)
-    return bool(watching.any()) and not has_stalled(mended.deviations_hz[watching], RATE_HZ)
+    return bool(is_alive(np.where(mended.known, samples, np.nan)[watching], RATE_HZ).any())
 
 
 def _has_new_values(readings: Sequence[Readings]) -> bool:
     """The like for files that have no frequency."""
     signals = ((own.rate, each) for own in readings for each in (own.mw, own.mvar, own.voltage_kv))
-    return any(
-        (abs(np.diff(values[:, -NEWEST_S * rate :])) > 0).any()
-        for rate, values in signals
-        if values is not None
-    )
+    return any(is_alive(values, rate).any() for rate, values in signals if values is not None)
+
+
+def _proven_rate(samples: Floats, readings: Sequence[Readings]) -> float:
+    """The median station's. A smooth frequency proves little, but its voltage may prove more."""
+    rates = [] if readings else [proven_rates(samples, RATE_HZ)]
+    for own in readings:
+        # Power comes last, as the product of two filled phasors turns back by their rounding.
+        given = [each for each in (own.hz, own.voltage_kv) if each is not None] or [
+            own.mw,
+            own.mvar,
+        ]
+        rates.append(proven_rates(given[0], own.rate))
+        if len(given) > 1 and (is_low := rates[-1] < own.rate).any():
+            others = proven_rates(given[1][is_low], own.rate)
+            rates[-1][is_low] = np.maximum(rates[-1][is_low], others)
+    every = np.concatenate(rates)
+    live = every[every > 1 / WINDOW_S]
+    return float(lower_median(live)) if len(live) else 0.0
 
 
 def _without_images(
@@ -223,12 +238,13 @@ def _image_hz(hz: float, rate_hz: float) -> float:
     return abs(rate_hz - hz) if rate_hz < DOUBTFUL_RATE_HZ else math.nan
 
 
-def _watch(slow: Watch, fast: Watch, rate_hz: float) -> Watch:
+def _watch(slow: Watch, fast: Watch, beat_hz: float, proven_hz: float) -> Watch:
+    """A beat gives a slow source's very rate. Without one, only what is proven counts."""
     up_to_hz = slow.up_to_hz if math.isnan(fast.up_to_hz) else fast.up_to_hz
-    if rate_hz < RATE_HZ:
-        up_to_hz = min(up_to_hz, TOP_SHARE * rate_hz)
+    has_beat = beat_hz < min(RATE_HZ, 1.6 * proven_hz)  # values that are held twice prove 2/3
+    up_to_hz = min(up_to_hz, TOP_SHARE * (beat_hz if has_beat else proven_hz))
     least = np.where(np.isnan(slow[2:]), np.nan, np.fmax(slow[2:], fast[2:]))
-    return Watch(slow.from_hz, up_to_hz, *least.tolist())
+    return Watch(slow.from_hz, max(up_to_hz, slow.from_hz), *least.tolist())
 
 
 def _driven_hz(swings: Swings, fit: LocalFit) -> list[float]:

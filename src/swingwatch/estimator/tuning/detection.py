@@ -20,8 +20,8 @@ NOISE_BAND_HZ, QUIETER = 1.2, 2.5
 BURST_OVER_RANGE = 4.0  # of the motion around it. One random ringdown in 1,000 reaches that
 NOISE_MARGIN = 1.5  # on a sensor's noise, which a few seconds measure only roughly
 # Flickering between two values stirs an area from 0.3 of a coarse sensor's step. It can read as
-# 2 / π of one however faint its cause, so a swing must be more, or be half a step for 12 s.
-FLICKER_STEPS, LASTING_FLICKER_STEPS, FLICKER_S = 0.7, 0.5, 12
+# 2 / π of one however faint its cause, so a swing must begin with more.
+FLICKER_STEPS = 0.7
 COARSEST_VOLTAGE_PCT = 1.0  # whole kV, or two decimals per unit
 FINE_STEP_MHZ, COARSEST_MHZ, FLICKER_SHARE = 1.5, 10.0, 0.3
 GAP_LEAKAGE = 4.0  # of a swing's size, times the share of samples that are missing
@@ -53,8 +53,8 @@ SWITCHING_STEPS = 8.0  # times a voltage's usual change, in a tap change or a sw
 # The least cycles in the trend that begins a warning: after a disturbance, and where a grid's
 # wander may be all that there is. journal/bugs/ad18-groundless-warnings.md has what they cost.
 ONSET_CYCLES, WANDER_CYCLES = 3, 5
-WANDERS_UP_TO_HZ = 0.075
-WANDER_SHARE = 0.35  # of its size, that wander has had before. A true swing has not
+WANDERS_UP_TO_HZ = 0.09
+WANDER_PRODUCT = 60  # of cycles and times ambient: a swing far larger than wander need not wait
 HARMONIC_HZ = 0.03
 
 CLOCK_MARGIN = 1.3  # on the drift that the frames' arrivals show

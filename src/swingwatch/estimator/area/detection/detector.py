@@ -11,7 +11,7 @@ import numpy as np
 
 from swingwatch.arrays import RATE_HZ, STEP_S, WINDOW_S, Floats, Terminals
 from swingwatch.estimator.area.detection.ambient_level import AmbientLevel
-from swingwatch.estimator.area.detection.bank import CYCLES, TURNS
+from swingwatch.estimator.area.detection.bank import TURNS
 from swingwatch.estimator.area.detection.envelope import (
     UNKNOWN,
     EnvelopeTrend,
@@ -40,9 +40,7 @@ from swingwatch.estimator.area.mending import Mended
 from swingwatch.estimator.model import MAX_SWINGS, OSCILLATING, Watch
 from swingwatch.estimator.tuning.detection import (
     BLENDED_S,
-    FLICKER_S,
     FLICKER_STEPS,
-    LASTING_FLICKER_STEPS,
     MODE_MHZ_A_PCT,
     STIRRED_OVER_AMBIENT,
     SWING_OVER_AMBIENT,
@@ -59,6 +57,7 @@ HISTORY_S = SAMPLES * SLOWER // RATE_HZ
 class Sighting(NamedTuple):
     swings: list[SeenSwing]
     stirred: bool  # something was above ambient in the window's later half
+    is_unsure: bool  # a coarse signal shows what may be a swing, or only its rounding
     unwatched: int  # sensors
     watch: Watch
 
@@ -98,13 +97,14 @@ class Detector:
             self._disturbed_end = end
         stirred = reading.grid_is_stirred
         is_fine = self._end is None or end % FINE_EVERY_S == 0
-        found = _Search(reading, self._followed, abs(end - self._disturbed_end)).swings(is_fine)
+        search = _Search(reading, self._followed, abs(end - self._disturbed_end))
+        found = search.swings(is_fine)
         past = self._before_first(signals, found) if self._end is None else []
         if is_new:
             self._end, self._stirred_end = end, end if stirred else self._stirred_end
             self._followed, self._untaught = found, reading
         stirred = stirred or 0 <= end - self._stirred_end < WINDOW_S / 2
-        return Sighting(found + past, stirred, signals.unwatched, reading.watch())
+        return Sighting(found + past, stirred, search.is_unsure, signals.unwatched, reading.watch())
 
     def _before_first(self, signals: Signals, found: list[SeenSwing]) -> list[SeenSwing]:
         """The swings that came and went in the first window, which no earlier one has told."""
@@ -137,6 +137,7 @@ class _Search:
         self._followed, self._calm_s = followed, calm_s
         self._found: list[SeenSwing] = []
         self._measures: list[_Measure] = []  # one for each of those
+        self.is_unsure = False
 
     def swings(self, is_fine: bool) -> list[SeenSwing]:
         for view in FAST, SLOW:
@@ -210,7 +211,9 @@ class _Search:
             most = min(round(1.5 / peak.width), SAMPLES - int(known.argmax()))
             length = amplitude_span(peak.turns, rate_hz, most)
             sizes = amplitudes(self._signals.changes[view], peak.turns, length)
-            if self._may_be_flicker(view, row, peak.turns, sizes[row]):
+            # The faintest mode can flip a coarse signal between two values, just as a swing does.
+            if is_new and sizes[row] < FLICKER_STEPS * self._signals.coarse_step(row):
+                self.is_unsure |= row < self._signals.sensors
                 continue
             self._measures.append(_Measure(view, peak.turns, length, sizes))
             over_ambient = float(sizes[row]) / self._reading.usual_at(view, row, hz)
@@ -231,14 +234,6 @@ class _Search:
                     **loudest,
                 )
             )
-
-    def _may_be_flicker(self, view: int, row: int, turns: float, size: float) -> bool:
-        """Any faint motion can flip a coarse signal between two values, but not for long."""
-        if size >= FLICKER_STEPS * (step := self._signals.coarse_step(row)):
-            return False
-        length = min(round(max(FLICKER_S * RATES_HZ[view], 2 * CYCLES / turns)), SAMPLES)
-        lasting = amplitudes(self._signals.changes[view, row : row + 1], turns, length)[0]
-        return bool(lasting < LASTING_FLICKER_STEPS * step)
 
     def _trend(
         self, view: int, row: int, hz: float, envelope: SwingEnvelope, ambient: float

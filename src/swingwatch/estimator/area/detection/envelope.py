@@ -41,7 +41,6 @@ class EnvelopeTrend(NamedTuple):
     error_per_s: float
     span_s: float
     hz: float = math.nan  # by its phase
-    earlier_share: float = 0.0  # of its present size, that it had reached before that stretch
 
 
 UNKNOWN = EnvelopeTrend(math.nan, math.inf, 0.0)
@@ -173,11 +172,7 @@ class SwingEnvelope:
                     trends.append(EnvelopeTrend(*rates, float(ago[firsts[best]]) * hop_s, hz))
             if trends[-1].growth_per_s < -self._hz / DECAY_CYCLES:
                 break  # it is well damped, and needs no finer reading
-        clearest, sizes = min(trends, key=lambda trend: trend.error_per_s), np.abs(self._phasors)
-        if clearest is UNKNOWN:
-            return clearest
-        earlier = np.fmax.reduce(sizes[round(clearest.span_s / hop_s) + 3 :], initial=0)
-        return clearest._replace(earlier_share=float(earlier / np.fmax.reduce(sizes[:3])))
+        return min(trends, key=lambda trend: trend.error_per_s)
 
 
 def _exponentials(ago: Ints, sizes: Floats, ambient: float, least: int) -> tuple[Ints, Floats]:

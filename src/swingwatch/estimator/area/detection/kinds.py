@@ -25,7 +25,7 @@ from swingwatch.estimator.tuning.detection import (
     HARMONIC_HZ,
     ONSET_CYCLES,
     WANDER_CYCLES,
-    WANDER_SHARE,
+    WANDER_PRODUCT,
     WANDERS_UP_TO_HZ,
 )
 from swingwatch.estimator.tuning.warnings import (
@@ -139,8 +139,8 @@ def _is_too_young(swing: SeenSwing, judgement: _Judgement, fit: LocalFit) -> boo
     """To begin a warning. Over a few cycles, a grid's wander can hold or rise like a swing, and a
     disturbance's own onset looks like growth."""
     cycles = swing.trend.span_s * swing.hz
-    if swing.hz < WANDERS_UP_TO_HZ and swing.trend.earlier_share > WANDER_SHARE:
-        return cycles < WANDER_CYCLES
+    if swing.hz < WANDERS_UP_TO_HZ:
+        return cycles < WANDER_CYCLES and cycles * swing.over_ambient < WANDER_PRODUCT
     is_rung = fit.after_onset and swing.kind is None
     return is_rung and judgement.kind == GROWING and cycles < ONSET_CYCLES
 

@@ -181,11 +181,11 @@ class BankReading:
         for hz in swings_hz:
             usable &= (hz > 2 * FILTERS_HZ) | (2 * hz < FILTERS_HZ)
         self._level.learn_mean(ratios * self._usual, usable)
-        self._forget_past_noise()
+        self._forget_past_noise(None if floor_is_due else self.signals.first_voltage)
         if floor_is_due:
             self._learn_floors(np.ones_like(self._level.lacks_floor))
 
-    def _forget_past_noise(self) -> None:
+    def _forget_past_noise(self, rows: int | None) -> None:
         """A level that was learnt from noisy sensors would hide swings once they are mended."""
         signals, recent = self.signals, np.arange(SAMPLES) >= SAMPLES - bank.REACH // 2
         known = signals.known[FAST] & recent
@@ -193,8 +193,9 @@ class BankReading:
         if not (seen[0] and known[self._typical(FAST)][:, recent].mean() > LEAST_COVERAGE):
             return  # too few samples for a spectrum
         floors = bank.floor_powers(
-            signals.changes[FAST], known, self._typical(FAST), signals.sensors
+            signals.changes[FAST, :rows], known, self._typical(FAST), signals.sensors
         )
+        floors = np.pad(floors, ((0, len(seen) - len(floors)), (0, 0)), constant_values=np.inf)
         self._level.forget_if_quieter(floors, seen)
 
     def _typical(self, view: int) -> Ints:

@@ -38,6 +38,7 @@ from swingwatch.estimator.tuning.detection import (
     NOISE_MARGIN,
 )
 from swingwatch.estimator.tuning.fit import SPIKE
+from swingwatch.pace import coarse_steps
 
 SAMPLES = (LEAD_S + WINDOW_S) * RATE_HZ
 SLOWER = 10
@@ -92,7 +93,7 @@ class Signals:
         """Of a frequency or a voltage that mostly rests, as far as rounding explains it."""
         if row < self.sensors:
             return float(self.steps_mhz[row])
-        step = float(_coarse_steps(self.changes[FAST, row : row + 1], self.known[FAST, row])[0])
+        step = float(coarse_steps(self.changes[FAST, row : row + 1], self.known[FAST, row])[0])
         return min(step, COARSEST_VOLTAGE_PCT) if row >= self.first_voltage else 0
 
     def channel_of(self, row: int) -> int:
@@ -141,9 +142,7 @@ class SlowHistory:
         noise_mhz = stretches_mhz.max(1)
         watched = (noise_mhz > STILL_MHZ) & np.isinf(mended.slow_rates_hz[:sensors])
         leaps_mhz = _leaps_mhz(changes[FAST, :sensors], mended.known[:sensors], stretches_mhz)
-        steps_mhz = np.minimum(
-            _coarse_steps(changes[FAST, :sensors], mended.known[:sensors]), COARSEST_MHZ
-        )
+        steps_mhz = np.minimum(1000 * mended.steps_hz[:sensors], COARSEST_MHZ)
         steps_mhz *= steps_mhz > FINE_STEP_MHZ
         leaps_mhz = np.maximum(leaps_mhz, FLICKER_SHARE * steps_mhz)
         most_mhz = NOISE_MARGIN * lower_median(noise_mhz[watched]) if watched.any() else 0.0
@@ -271,15 +270,6 @@ def _leaps_mhz(changes: Singles, known: Flags, noise_mhz: Floats) -> Floats:
         leaps_mhz[stalls] = sizes[stalls].max(1)
         leaps_mhz[leaps_mhz < 1.5 * step_mhz] = 0
     return leaps_mhz
-
-
-def _coarse_steps(changes: Singles, known: Flags) -> Floats:
-    """[row]: the usual move of each that mostly rests."""
-    moves, steps = (abs(changes) > STILL_MHZ) & known, np.zeros(len(changes))
-    counts = np.count_nonzero(moves, axis=1)
-    for row in np.flatnonzero((counts > 0) & (2 * counts < np.count_nonzero(known, axis=-1))):
-        steps[row] = lower_median(abs(changes[row, moves[row]]))
-    return steps
 
 
 def _decimated(changes: Singles) -> Singles:

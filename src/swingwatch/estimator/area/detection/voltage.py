@@ -12,7 +12,8 @@ from swingwatch.estimator.tuning.detection import LEAST_AMBIENT_VOLTAGE_PCT, SWI
 from swingwatch.resampling import resample
 
 MAX_VOLTAGES = 1000  # in one area
-UNEVEN = 0.08  # of a period. Four jumps that go up and down so evenly are a square wave
+# Of a period, and of a jump. Four jumps that go up and down so evenly are a square wave.
+UNEVEN, UNEQUAL = 0.08, 0.25
 JUMP_ROWS = 5  # over which a PMU's filter and resampling spread one
 
 
@@ -55,7 +56,7 @@ def drop_switching(changes: NDArray[Any], least_ambient: float) -> None:
         firsts = np.flatnonzero(np.diff(is_jump.astype(np.int8), prepend=0) > 0)
         jumps = np.add.reduceat(changes[row] * is_jump, firsts) if len(firsts) else firsts
         ratios = -jumps[1:] / (jumps[:-1] + 1e-12)
-        turns, periods = (ratios > 0.5) & (ratios < 2), firsts[2:] - firsts[:-2]
+        turns, periods = abs(ratios - 1) < UNEQUAL, firsts[2:] - firsts[:-2]
         is_even = abs(np.diff(periods)) <= UNEVEN * periods[1:] + 1
         if not (turns[:-2] & turns[1:-1] & turns[2:] & is_even).any():
             changes[row, is_jump] = 0

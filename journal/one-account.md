@@ -85,7 +85,7 @@ The memory of which ambient modes were well damped was deleted once records said
   0.6.0 does the same on that seed. It is in the turns of `protocol/revisions.py`, and a revision that would confirm a notice could go out of turn.
 - The alarms' code is about 500 lines larger than in 0.6.0. A smaller judge must give up some of the behaviour above, and the table says what that costs.
 - A mode whose damping is negative everywhere has no source, but the records can name its largest machine for seven windows or more, with a margin of 3 to 5. That is `certify/sources.py`'s to mend.
-- An earlier swing is in no event, as the index takes an event for final after 12 minutes (PC7, TM24). A gateway that starts remembers only the last hour's witnesses.
+- A gateway that starts remembers only the last hour's witnesses.
 - The index and the judge each run a `Tracker`. A gateway that starts in a swing of over an hour has another id, peak and source's history for its alarm than for its event.
 - `stream_lost` goes by an area's share of sensors, since nothing says which streams are meant to back each other up.
 - The status line counts the sensors that were not watched in its window, and the table of areas those that are unusable now. Each now says so, but the two can still differ.

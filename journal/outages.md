@@ -1,5 +1,7 @@
 # Swings that nobody heard
 
+[One route for a late swing](one-late-route.md) has replaced this design.
+
 ## The problem
 
 P6 says that a swing which an honest area reports is in the window's record. Release 0.4.0 kept that only for a report that reached the

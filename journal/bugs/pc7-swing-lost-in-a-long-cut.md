@@ -72,5 +72,5 @@ A swing that is listed although its own records have it gets a second alarm.
 The old windows' own records still lack the swing, which the test in `tests/known/test_coordination.py` shows. No fix is possible that holds for a cut of any length. A window has seven versions at most, a cut can outlast any time at which the last is
 offered, and liars can spend every version that is offered before it ends. An honest area's late report looks like theirs. A sealed record is also in a file that the stores never change.
 
-Since 0.7.0, the alarm is [confirmed by other areas' entries](../one-account.md#late-swings). No event lists the swing.
+Since 0.7.0, the alarm is [confirmed by other areas' entries](../one-account.md#late-swings). The swing [has its event](../one-late-route.md) too.
 A swing of a few windows can also miss its alarm if the 11-minute limit cuts it in two, and neither part has enough windows. So can an area's further swings at one level, if two others keep its room for two minutes, as with present ones.

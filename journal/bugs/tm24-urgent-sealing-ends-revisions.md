@@ -20,3 +20,5 @@ It takes a small quota, or many liars and an outage of the stores. With 100 liar
 `test_sealing_leaves_the_windows_that_can_get_late_swings` in `tests/ledger/test_sealing.py` asked that 11 minutes stay in etcd. It now checks the minute that does.
 
 **It stays open in part,** as PC7 does: the sealed window's own record lacks the swing. A full ledger takes no record at all, so under a small enough quota the window must leave etcd before its 11 minutes are over, and a sealed file never changes. The case that asks for 11 minutes is back beside the other, and is expected to fail.
+
+Since 0.7.0, the swing is [listed within seconds, and has its event](../one-late-route.md).

@@ -15,6 +15,7 @@ from swingwatch.config import GatewaySettings
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import GROWING, OSCILLATING, SUSTAINED
 from swingwatch.estimator.report import SWING_LIMITS
+from swingwatch.events import find_events
 from swingwatch.protocol.attempt import refusal
 from swingwatch.protocol.messages import (
     FromArea,
@@ -127,6 +128,20 @@ def test_ck2_windows_that_are_sealed_while_their_revisions_wait_lose_no_swing():
     assert {record.window.end for record in records if record.notices} == set(ends[13:])
 
 
+@pytest.mark.parametrize("cut_s", [100, pytest.param(720, marks=pytest.mark.slow)])
+def test_pc7_a_swing_that_misses_its_records_is_a_confirmed_event_and_alarm(cut_s):
+    cluster, ends = swinging({2, 3}, 16)
+    cut_off(cluster, cut_s)
+    faults._cut(cluster, "area-2", cluster.coordinators, cut_s + 10)
+    run(cluster, cut_s - 10)
+    cluster.ledger.seal(ends[-1])
+    records = run(cluster, 30)
+    (event,) = (each for each in find_events(records) if each.frequency_hz == 1.13)
+    assert (event.start, event.end, event.confirmed_mhz) == (ends[0], ends[-1], 200)
+    alarms = (each.alarm for each in alarm_events(records, GatewaySettings(), {}))
+    assert any(each.confirmed and each.frequency_hz == 1.13 for each in alarms)
+
+
 def test_an_area_that_reaches_only_the_standbys_has_its_old_swing_listed_once():
     cluster, ends = swinging({3}, 16)
     cut_off(cluster, 90)
@@ -235,6 +250,16 @@ def test_a_lost_receipt_is_sent_again_and_the_swing_is_not_listed_again():
         assert receipts.take() == {3: Receipt([], swing)}
         receipts.heard(3, swing)
         assert receipts.to_carry(end + 2) == []
+
+
+def test_a_link_that_flaps_does_not_keep_an_older_swing_from_being_offered():
+    area, offered = Owed(), set()
+    for end in range(1000, 1200, 2):
+        area.add(end, True, SWINGING.report)
+    for _ in range(4):
+        offered |= (keys := {each[:2] for each in area.offer_afresh().reports})
+        area.settle(Receipt(list(keys), None))
+    assert len(offered) == 100
 
 
 def all_offered(area, now_s):

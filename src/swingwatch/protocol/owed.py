@@ -51,9 +51,9 @@ class Owed:
         return min(self._owed)[0] if self._owed else None
 
     def offer(self, last_end: float) -> HandedOver:
-        """The next few reports up to that window, from the newest round to the oldest."""
+        """The next few reports up to that window, in a round: the untold first, then the newest."""
         due = {key for key in self._owed if key[0] <= last_end}
-        keys = sorted(due - self._offered or due, reverse=True)
+        keys = sorted(due - self._offered or due, key=lambda k: (k not in self._untold, -k[0], k))
         self._offered = due.difference(keys[OFFERED_AT_ONCE:]) if keys[OFFERED_AT_ONCE:] else set()
         return HandedOver([(*key, self._reports[key]) for key in keys[:OFFERED_AT_ONCE]])
 

@@ -16,12 +16,14 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from swingwatch.arrays import HEARD_FOR_S, STEP_S, WINDOW_S
+from swingwatch.events.earlier import Spells, Told
 from swingwatch.events.event import Event, Tally, Totals, uncertainty
 from swingwatch.events.sightings import GRAVITY, Sighting, is_blind, same_place, sightings_in
-from swingwatch.record import Record, Series
+from swingwatch.events.size import largest
+from swingwatch.record import Record, Series, Window
 from swingwatch.swing import same_swing
 
-TRACKER_VERSION = 8  # raise it when the same records would give other events
+TRACKER_VERSION = 9  # raise it when the same records would give other events
 GAP_S: dict[Series, int] = {"window": WINDOW_S, "ambient": 180}  # unseen for longer, it has ended
 REVISABLE_S = 90  # a later revision, as of an area that was long cut off, can only add notices
 KEPT_S = HEARD_FOR_S + 30  # after which no record of a window can come
@@ -45,6 +47,7 @@ class Swing(Struct, kw_only=True, eq=False):
     seen_gone: bool = False  # a window that saw the grid has not named it
     blind_s: int = 0  # since its last window, in which it may have gone on unseen
     unsure_after: int | None = None  # its last window before an outage, until it is steady again
+    told_at: int = 0  # when an earlier swing last added to it
     recent: dict[int, list[Sighting]] = {}  # of the windows that may still be revised, by end
     settled: Totals = msgspec.field(default_factory=Totals)  # of the windows before those
     tallies: dict[int, Tally] = {}  # of the settled windows that may still get notices, by end
@@ -180,6 +183,8 @@ class Tracker(Struct):
     ] = {}  # each window's count of notices, and whether it is blind
     newest_end: dict[Series, int] = {}
     disturbed: tuple[int, int] = (0, 0)  # the first and last window of the newest disturbance
+    spells: Spells = msgspec.field(default_factory=Spells)
+    late_number: int = 10**6  # ends an earlier swing's id, as a final event may have the usual one
     # By the record added last: an id, that of the swing it now belongs to, and if that is confirmed
     renamed: list[tuple[str, str, bool]] = []
 
@@ -192,6 +197,8 @@ class Tracker(Struct):
         known_notices, _ = self.read.get(end, (0, False))
         if series == "window":
             self.read[end] = len(record.notices), is_blind(record)
+            for told in self.spells.add(record, newest_end - REVISABLE_S):
+                self._add_earlier(told, record)
         if end < newest_end - REVISABLE_S:
             if series == "window" and end >= newest_end - KEPT_S:
                 self._add_late(replace(record, modes=[], withheld=[]), known_notices)
@@ -291,6 +298,40 @@ class Tracker(Struct):
             taken.add(part.id)
         self._join_parts(end)
         self._join_late_confirmations(end)
+
+    def _add_earlier(self, told: Told, record: Record) -> None:
+        """It joins the swings of its time that are still kept, or else is one of its own."""
+        first, last, notice = told
+        then = replace(record, window=Window(first - WINDOW_S, first), notices=[notice])
+        if not _is_followed(seen := sightings_in(then)[-1], "window"):
+            return
+        near = (s for s in self._kept() if s.start - WINDOW_S <= last and first <= s.ends_by)
+        hosts = [s for s in near if same_place(s.place_hz_at(first), seen.place_hz)]
+        hosts = [swing for swing in hosts if swing.series == "window"]
+        if seen.kind == "oscillating" and any(swing.confirmed for swing in hosts):
+            return  # its span may hold several ringdowns, which must stay apart
+        for sure in (s for s in hosts if not seen.confirmed and s.confirms(GRAVITY[seen.kind])):
+            if sure.start - EARLY_WORD_S <= first and last <= sure.ends_by:  # one more witness
+                for peak in filter(None, (sure.settled.peak, sure.totals.peak)):
+                    peak.loudest = largest([peak.loudest, seen.loudest])
+                return
+        part, self.late_number = _begun("window", first, seen, set()), self.late_number + 1
+        part.take(first, [seen])
+        part.settle(before=first + STEP_S)
+        for totals in (part.settled, part.totals):
+            totals.count(Tally.of([seen]), (last - first) // STEP_S)
+        part.id, part.last, part.seen_gone = f"{first}-{self.late_number}", last, True
+        if own := [swing for swing in hosts if swing.confirmed == seen.confirmed]:
+            host = max(own, key=lambda swing: swing.last)
+            with self._renaming(host, *(parts := [swing for swing in own if swing is not host])):
+                for each in (*parts, part):
+                    host.absorb(each)
+            self._drop(set(parts))
+        else:
+            self.swings.append(host := part)
+        host.told_at = self._now("window")
+        for early in (swing for swing in hosts if seen.confirmed and not swing.confirmed):
+            self._join_late_confirmations(max(first, early.start))
 
     def _join_parts(self, end: int) -> None:
         """Revisions come in any order, and so can begin one swing twice."""
@@ -419,6 +460,7 @@ class Tracker(Struct):
         self.swings = [swing for swing in self.swings if swing not in ended]
         self.read = {end: each for end, each in self.read.items() if end >= newest_end - KEPT_S}
         final = [s for s in self.ended if s.series != "window" or s.ends_by < newest_end - KEPT_S]
+        final = [s for s in final if not s.told_at or s.told_at < newest_end - KEPT_S]
         self._drop(set(final))
         return [swing.as_event(has_ended=True) for swing in final if swing.is_event()]
 

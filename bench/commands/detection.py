@@ -1,5 +1,5 @@
-"""How soon one area names a swing, how often it names one on a quiet night or warns of a healthy
-mode, and whether poor streams hide a swing or invent one."""
+"""How soon one area names a swing in each band and quantity, how often it names one on a quiet day
+or warns of a healthy mode, and whether poor streams hide a swing or invent one."""
 
 import argparse
 from concurrent.futures import ProcessPoolExecutor
@@ -8,6 +8,7 @@ from unittest.mock import patch
 
 import numpy as np
 
+from bench.detection import band_trials
 from bench.detection.scatter_only import ScatterOnlyEnvelope
 from bench.detection.signals import SHAPES, ambient_mhz, level_mhz, rung_by_noise_mhz, watch
 from bench.detection.streams import SWING_MHZ, Case, is_calm
@@ -25,6 +26,7 @@ LEARNT_S, NIGHT_S = 300, 3600
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seed", type=int, default=1000, help="seeds under 1000 were tuned on")
     parser.add_argument("--trials", type=int, default=4, help="of each shape and frequency")
+    parser.add_argument("--band-trials", type=int, default=100, help="of each band and quantity")
     parser.add_argument("--hours", type=int, default=24, help="of quiet, each in another area")
     parser.add_argument("--streams", type=int, default=200, help="random mixes of poor streams")
     # It warns sooner of a plant that grows through a ringdown, but gave three times the false
@@ -93,6 +95,8 @@ def poor_streams(seed: int) -> tuple[bool, bool, bool]:
 
 
 def run(options: argparse.Namespace) -> None:
+    band_trials.run(options)
+    print("\nIn frequency alone, down to 0.025 Hz:\n")
     seeds = range(options.seed, options.seed + options.trials)
     envelope = ScatterOnlyEnvelope if options.scatter_only else SwingEnvelope
     with (

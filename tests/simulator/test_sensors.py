@@ -10,6 +10,7 @@ from swingwatch.arrays import RATE_HZ
 from swingwatch.config import Stream
 from swingwatch.errors import UserError
 from swingwatch.estimator.area.energy_flow import energy_flows
+from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.net.addresses import free_port
 from swingwatch.nodes.sensors import SensorServer
 from swingwatch.phasor.buffer import SampleBuffer
@@ -142,6 +143,40 @@ def test_a_recording_is_replayed_with_its_gaps_and_names(tmp_path):
     assert (station.name, station.nominal_hz) == (recording.sensor_names(9)[0], 50)
     with pytest.raises(UserError, match="plays a recording"):
         _ = simulation.world
+
+
+@pytest.mark.parametrize("rate", [50, 60, 120])
+@pytest.mark.parametrize(
+    ("column", "size", "field", "has_power"),
+    [
+        ("F", 0.1, "mhz", False),
+        ("MW", 20, "mw", True),
+        ("VM (kV)", 2, "voltage_pct", True),
+        ("VM (kV)", 2, "voltage_pct", False),
+    ],
+)
+def test_a_recordings_fast_swing_reaches_the_area(tmp_path, rate, column, size, field, has_power):
+    times_s, rng = np.arange(28 * rate) / rate, np.random.default_rng(0)
+    levels = {"F": 60, "VM (kV)": 200} | ({"MW": 110, "Mvar": 40} if has_power else {})
+    columns = {name: rng.normal(level, level / 1e5, len(times_s)) for name, level in levels.items()}
+    columns[column] += size * np.sin(2 * np.pi * 19 * times_s)
+    head = "time" + "".join(f",North {name}" for name in columns)
+    table = np.column_stack([times_s, *columns.values()])
+    np.savetxt(tmp_path / "a.csv", table, "%.6f", ",", header=head, comments="")
+    save_simulation(tmp_path, Scenario(), 1, 0, ORIGIN_S, open_recording([tmp_path / "a.csv"]))
+    simulation, buffer, span = (
+        load_simulation(tmp_path),
+        SampleBuffer(60),
+        (ORIGIN_S, ORIGIN_S + 28),
+    )
+    layout, frames = simulation.layout(0), simulation.frames(0, *span)
+    configuration = encode_configuration(layout.configuration)
+    buffer.add(RawRun("a", configuration, span[1], frames, layout.stamps_s(frames)))
+    given = buffer.samples(*span), buffer.terminals(*span)
+    (swing,) = Monitor().observe(span[1], *given, readings=buffer.readings(*span)).swings
+    wanted = {"mhz": 100, "mw": 20, "voltage_pct": 1}[field]
+    found = swing["hz"], swing["image_hz"], swing[field]
+    assert found == pytest.approx((19, rate - 19, wanted), rel=0.02)
 
 
 def played_and_recorded(tmp_path):

@@ -1,7 +1,7 @@
 """A recording, unpacked so that the sensors nodes can stream it in constant memory."""
 
 from collections.abc import Callable
-from functools import cache, partial
+from functools import cache
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -11,7 +11,9 @@ from scipy.ndimage import convolve1d
 
 from swingwatch.arrays import RATE_HZ, Floats, bridged
 from swingwatch.phasor.codec.configuration import Phasor, Station
+from swingwatch.phasor.frequency import MAX_STREAM_RATE
 from swingwatch.phasor.power import unwrapped
+from swingwatch.resampling import resample
 from swingwatch.simulator.delivery import Delivery
 from swingwatch.simulator.dynamics import BLOCK, BLOCK_S, block_times_s
 from swingwatch.simulator.metering import BlockPhasors
@@ -31,6 +33,12 @@ FREQUENCIES, TERMINALS, NAMES = "area-{}.npy", "terminals-{}.npy", "names-{}.jso
 class _Names(msgspec.Struct):
     sensors: list[str]
     terminals: list[str]
+    rate: int = RATE_HZ
+
+
+def first_frames(rate: int) -> list[int]:
+    """In a block: the first frame at or after each of its samples, and the number of all."""
+    return [-(-sample * rate // RATE_HZ) for sample in range(BLOCK + 1)]
 
 
 def unpack(recording: "Recording", folder: Path) -> None:
@@ -38,25 +46,53 @@ def unpack(recording: "Recording", folder: Path) -> None:
     start_s = int(recording.start_s // BLOCK_S * BLOCK_S)
     span_s = start_s, int(-(-recording.end_s // BLOCK_S) * BLOCK_S)
     for number, area in enumerate(recording.area_ids):
-        _write(folder / FREQUENCIES.format(number), partial(recording.samples, area), *span_s)
-        names = _Names(recording.sensor_names(area), list(recording.terminal_names(area)))
+        rate = min(recording.rate(area), MAX_STREAM_RATE)
+        own = _Readings(recording, area, rate)
+        _write(folder / FREQUENCIES.format(number), own.frequencies, rate, *span_s)
+        _write(folder / TERMINALS.format(number), own.phasors, rate, *span_s)
+        names = _Names(recording.sensor_names(area), list(recording.terminal_names(area)), rate)
         (folder / NAMES.format(number)).write_bytes(msgspec.json.encode(names))
-        if recording.terminal_names(area):
-            _write(folder / TERMINALS.format(number), _Readings(recording, area), *span_s)
 
 
 class _Readings:
-    """An area's terminals, in pieces of whole seconds that are asked for in order.
+    """An area's signals, in pieces of whole seconds that are asked for in order.
 
     Frames carry power only as phasors, so what a table of MW lacks needs a stand-in. It goes on
     from the last true value, as steps to a fixed one would pass for a swing.
     """
 
-    def __init__(self, recording: "Recording", area: int) -> None:
-        self._recording, self._area = recording, area
+    def __init__(self, recording: "Recording", area: int, rate: int) -> None:
+        self._recording, self._area, self._rate = recording, area, rate
         self._last = np.full((3, len(recording.terminal_names(area)), 1), np.nan)
 
-    def __call__(self, start_s: float, end_s: float) -> Floats:
+    def frequencies(self, start_s: int, end_s: int) -> Floats:
+        samples = self._recording.samples(self._area, start_s, end_s)
+        return self._with_fast_part(samples, self._given("hz", start_s, end_s))
+
+    def phasors(self, start_s: int, end_s: int) -> Floats:
+        """[MW, Mvar, kV or rad, terminal, frame]. Without terminals, each station's voltage."""
+        kv = self._given("voltage_kv", start_s, end_s)
+        if sensors := self._recording.sensor_of_terminals(self._area):
+            *slow, angle_rad = self._terminals(start_s, end_s)
+            given = *(self._given(name, start_s, end_s) for name in ("mw", "mvar")), kv[sensors]
+            parts = list(map(self._with_fast_part, slow, given))
+            angle_rad = resample(unwrapped(angle_rad), RATE_HZ, self._rate)
+        else:
+            parts = [kv * np.nan, kv * np.nan, kv]
+            angle_rad = 0 * kv + STAND_IN_RAD * RATE_HZ / self._rate * np.arange(kv.shape[1])
+        return np.array([*parts, (angle_rad + np.pi) % (2 * np.pi) - np.pi])
+
+    def _given(self, quantity: str, start_s: int, end_s: int) -> Floats:
+        return self._recording.as_given(self._area, quantity, start_s, end_s, self._rate)
+
+    def _with_fast_part(self, believed: Floats, given: Floats) -> Floats:
+        """What the readers believe, and the swings that are too fast for their RATE_HZ."""
+        slow = resample(believed, RATE_HZ, self._rate)
+        given = np.where(np.isnan(slow), np.nan, given)
+        fast = given - resample(resample(given, self._rate), RATE_HZ, self._rate)
+        return np.asarray(slow + np.nan_to_num(fast))
+
+    def _terminals(self, start_s: int, end_s: int) -> Floats:
         read = self._recording.terminals(self._area, start_s, end_s)
         assert read is not None
         true = np.concatenate([self._last, [read.mvar, read.voltage_kv, read.angle_rad]], axis=2)
@@ -72,18 +108,19 @@ class _Readings:
         is_much = convolve1d(lost, np.ones(NEARBY_S, int), mode="reflect") > MOST_LOST
         stands_in = (is_much & (lost > 0)).repeat(RATE_HZ, axis=1)
         readings[3] += stands_in * STAND_IN_RAD * np.arange(stands_in.shape[1])
-        readings[3] = (readings[3] + np.pi) % (2 * np.pi) - np.pi
         readings[:, is_lacking & ~stands_in] = np.nan
         readings[1:] = np.where(is_known[..., 1:] | stands_in, readings[1:], np.nan)
         return readings
 
 
-def _write(path: Path, read: Callable[[float, float], Floats], start_s: int, end_s: int) -> None:
-    shape = (end_s - start_s) * RATE_HZ, *read(start_s, start_s + 1).T.shape[1:]
+def _write(
+    path: Path, read: Callable[[int, int], Floats], rate: int, start_s: int, end_s: int
+) -> None:
+    shape = (end_s - start_s) * rate, *read(start_s, start_s + BLOCK_S).T.shape[1:]
     samples = np.lib.format.open_memmap(path, "w+", np.float32, shape)
     for at_s in range(start_s, end_s, UNPACK_S):
         part = read(at_s, min(at_s + UNPACK_S, end_s)).T
-        samples[(at_s - start_s) * RATE_HZ :][: len(part)] = part
+        samples[(at_s - start_s) * rate :][: len(part)] = part
     samples.flush()
 
 
@@ -97,7 +134,10 @@ class Playback:
         self._folder = folder
         self._names = cache(self._read_names)
         self._station_count = cache(self._count_stations)
-        self.duration_s = len(self._load(FREQUENCIES, 0)) / RATE_HZ
+        self.duration_s = len(self._load(FREQUENCIES, 0)) / self.rate(0)
+
+    def rate(self, area: int) -> int:
+        return self._names(area).rate
 
     def stations(self, area: int) -> tuple[Station, ...]:
         samples = self._load(FREQUENCIES, area)
@@ -120,19 +160,18 @@ class Playback:
         return self._for_each_station(area, self._block(FREQUENCIES, area, block))
 
     def phasors(self, area: int, block: int) -> BlockPhasors:
-        metered = self._names(area).terminals
-        readings = self._block(TERMINALS, area, block) if metered else np.empty((4, 0, BLOCK))
-        mw, mvar, voltage_kv, angle_rad = readings
+        mw, mvar, voltage_kv, angle_rad = self._block(TERMINALS, area, block)
         return BlockPhasors(
             self._for_each_station(area, 1000 * voltage_kv),
             self._for_each_station(area, angle_rad),
-            mw + 1j * mvar,
+            (mw + 1j * mvar)[: len(self._names(area).terminals)],
         )
 
     def delivery(self, area: int, block: int) -> Delivery:
         leaves_s = np.full(BLOCK, np.inf)
         if 0 <= block * BLOCK_S < self.duration_s:
             recorded = np.isfinite(self.reported_hz(area, block)).any(0)
+            recorded = np.logical_or.reduceat(recorded, first_frames(self.rate(area))[:-1])
             leaves_s[recorded] = block_times_s(block)[recorded]
         return Delivery(leaves_s, np.zeros(BLOCK, np.bool_))
 
@@ -148,7 +187,8 @@ class Playback:
         return msgspec.json.decode(path.read_bytes(), type=_Names)
 
     def _block(self, pattern: str, area: int, block: int) -> Floats:
-        return np.array(self._load(pattern, area)[block * BLOCK :][:BLOCK].T, np.float64)
+        count = BLOCK_S * self.rate(area)
+        return np.array(self._load(pattern, area)[block * count :][:count].T, np.float64)
 
     def _load(self, pattern: str, area: int) -> np.ndarray:
         samples: np.ndarray = np.load(self._folder / pattern.format(area), mmap_mode="r")

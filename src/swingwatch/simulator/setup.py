@@ -3,13 +3,14 @@
 import io
 from dataclasses import fields
 from functools import lru_cache
+from itertools import pairwise
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import msgspec
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, STEP_S
+from swingwatch.arrays import RATE_HZ, STEP_S, Floats
 from swingwatch.config import SIMULATION_PLAN, Line, load_versioned
 from swingwatch.errors import UserError
 from swingwatch.files import make_private, write_durably
@@ -20,7 +21,7 @@ from swingwatch.simulator.converters import add_swings, at_rate
 from swingwatch.simulator.dynamics import BLOCK, BLOCK_S, first_sample
 from swingwatch.simulator.grid import Grid
 from swingwatch.simulator.metering import BlockPhasors
-from swingwatch.simulator.playback import Playback, unpack
+from swingwatch.simulator.playback import Playback, first_frames, unpack
 from swingwatch.simulator.scenario import Scenario
 from swingwatch.simulator.world import World
 
@@ -51,8 +52,6 @@ class Simulation:
         self.liars = source.liars if isinstance(source, World) else []
         self.ends_s = self.origin_s + source.duration_s if isinstance(source, Playback) else None
         self.layout = lru_cache(maxsize=plan.areas)(self._make_layout)
-        self.rate = RATE_HZ if plan.replay else plan.scenario.grid.frames_per_s
-        self._converters = [] if plan.replay else plan.scenario.converters
 
     @classmethod
     def of(cls, scenario: Scenario, areas: int, seed: int, origin_s: int) -> "Simulation":
@@ -85,20 +84,13 @@ class Simulation:
 
     def block_frames(self, area: int, block: int) -> list[bytes]:
         """For each sample of the block, its frame and any that come before the next sample."""
-        layout, rate, own = self.layout(area), self.rate, self.layout(area).terminal_stations
-        hz = at_rate(self.source.reported_hz(area, block), rate)
-        if rate > RATE_HZ:  # a sensor that moves has its own noise in the further frames too
-            noise = generator(self.seed, "further noise", area, block).standard_normal(
-                hz[:, ::2].shape
-            )
-            hz[:, 1::2] += self.scenario.grid.noise_mhz / 1000 * noise * (hz[:, 1::2] != hz[:, ::2])
-        phasors = BlockPhasors(*(at_rate(each, rate) for each in self.source.phasors(area, block)))
+        layout, rate, own = self.layout(area), self.rate(area), self.layout(area).terminal_stations
         times_s = np.arange(block * BLOCK_S * rate, (block + 1) * BLOCK_S * rate) / rate
-        add_swings([c for c in self._converters if c.area == area], times_s, hz, phasors, own)
+        if self.replay:
+            hz, phasors = self.source.reported_hz(area, block), self.source.phasors(area, block)
+        else:
+            hz, phasors = self._simulated(area, block, times_s)
         volts, angle_rad, power_mva = phasors
-        if noise_pct := self.scenario.grid.voltage_noise_pct:
-            noise = generator(self.seed, "voltage noise", area, block).standard_normal(volts.shape)
-            volts *= 1 + noise_pct / 100 * noise
         # A sensor that knows of its fault says so. Forged and replayed NaNs keep a good status.
         knows = isinstance(self.source, World) and area not in self.source.forgers
         with np.errstate(invalid="ignore"):
@@ -114,11 +106,35 @@ class Simulation:
                     angle_rad[own] - np.angle(power_mva),
                 ),
             )
-        size = layout.frame_bytes * rate // RATE_HZ
-        return [content[at : at + size] for at in range(0, len(content), size)]
+        starts = (first * layout.frame_bytes for first in first_frames(rate))
+        return [content[start:end] for start, end in pairwise(starts)]
+
+    def rate(self, area: int) -> int:
+        source = self.source
+        return (
+            source.rate(area) if isinstance(source, Playback) else self.scenario.grid.frames_per_s
+        )
+
+    def _simulated(self, area: int, block: int, times_s: Floats) -> tuple[Floats, BlockPhasors]:
+        rate, own = self.rate(area), self.layout(area).terminal_stations
+        hz = at_rate(self.source.reported_hz(area, block), rate)
+        if rate > RATE_HZ:  # a sensor that moves has its own noise in the further frames too
+            noise = generator(self.seed, "further noise", area, block).standard_normal(
+                hz[:, ::2].shape
+            )
+            hz[:, 1::2] += self.scenario.grid.noise_mhz / 1000 * noise * (hz[:, 1::2] != hz[:, ::2])
+        phasors = BlockPhasors(*(at_rate(each, rate) for each in self.source.phasors(area, block)))
+        add_swings(
+            [c for c in self.scenario.converters if c.area == area], times_s, hz, phasors, own
+        )
+        volts = phasors.volts
+        if noise_pct := self.scenario.grid.voltage_noise_pct:
+            noise = generator(self.seed, "voltage noise", area, block).standard_normal(volts.shape)
+            volts *= 1 + noise_pct / 100 * noise
+        return hz, phasors
 
     def _make_layout(self, area: int) -> Layout:
-        return Layout(Configuration(area + 1, self.source.stations(area), self.rate))
+        return Layout(Configuration(area + 1, self.source.stations(area), self.rate(area)))
 
 
 def has_simulation(root: Path) -> bool:

@@ -26,13 +26,6 @@ SHAPES = ("steady", "growing", "noisy", "wandering", "beating")
 LEARNT_S, DAY_S, TIMES_AMBIENT = 300, 900, 5
 
 
-def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--seed", type=int, default=1000, help="seeds under 1000 were tuned on")
-    parser.add_argument("--trials", type=int, default=100, help="of each band and quantity")
-    parser.add_argument("--hours", type=int, default=24, help="of ordinary days, in many areas")
-    parser.add_argument("--jobs", type=int, default=4)
-
-
 def first_word(band: str, quantity: str, seed: int) -> tuple[bool, bool, bool, float]:
     """Whether it is named ever, and within two cycles and 4 s; whether a window is quiet after the
     first 4 s or two cycles, other than in the null of a beat; and the seconds until its warning."""
@@ -63,28 +56,30 @@ def ordinary_day(seed: int) -> tuple[int, int, int]:
     return len(kinds), sum(len(own) > 0 for own in kinds), sum(bool(own.any()) for own in kinds)
 
 
-def quiet_window_ms(rate: Literal[30, 60], is_watched: bool) -> float:
-    """The median, from the buffer to the report and what is learnt, for 30 sensors."""
+def quiet_window_ms(rate: Literal[30, 60]) -> list[float]:
+    """The median, from the buffer to the report and what is learnt, for 30 sensors: without
+    voltages and the fast band, and with them. They take turns, so that a busy host slows both."""
     grid = GridSettings(frames_per_s=rate, voltage_noise_pct=0.01)
     simulation = Simulation.of(Scenario(grid=grid), areas=12, seed=0, origin_s=0)
     area = int(abs(simulation.world.sensor_counts - 30).argmin())
-    layout, buffer, monitor, took_s = simulation.layout(area), SampleBuffer(60), Monitor(), []
+    layout, took_s = simulation.layout(area), []
+    rivals = [(SampleBuffer(60), Monitor(), is_watched) for is_watched in (False, True)]
     configuration = encode_configuration(layout.configuration)
     for end in range(STEP_S, 400, STEP_S):
         frames = simulation.frames(area, end - STEP_S, end)
-        buffer.add(RawRun("a", configuration, end, frames, layout.stamps_s(frames)))
-        span, began_s = (end - WINDOW_S - LEAD_S, end), time.perf_counter()
-        samples, terminals = buffer.samples(*span), buffer.terminals(*span)
-        monitor.observe(
-            end, samples, terminals, readings=buffer.readings(*span) if is_watched else ()
-        )
-        monitor.detector.learn()
-        took_s.append(time.perf_counter() - began_s)
-    return 1000 * float(np.median(took_s[50:]))
+        for buffer, monitor, is_watched in rivals:
+            buffer.add(RawRun("a", configuration, end, frames, layout.stamps_s(frames)))
+            span, began_s = (end - WINDOW_S - LEAD_S, end), time.perf_counter()
+            samples, terminals = buffer.samples(*span), buffer.terminals(*span)
+            readings = buffer.readings(*span) if is_watched else ()
+            monitor.observe(end, samples, terminals, readings=readings)
+            monitor.detector.learn()
+            took_s.append(time.perf_counter() - began_s)
+    return [1000 * float(np.median(took_s[100 + turn :: 2])) for turn in range(2)]
 
 
 def run(options: argparse.Namespace) -> None:
-    seeds = range(options.seed, options.seed + options.trials)
+    seeds = range(options.seed, options.seed + options.band_trials)
     with ProcessPoolExecutor(options.jobs) as pool:
         print("| Band | Quantity | Named | In 2 cycles + 4 s | Quiet at times | Warning, median |")
         print("|---|---|---|---|---|---|")
@@ -98,5 +93,5 @@ def run(options: argparse.Namespace) -> None:
         windows, swings, warnings = np.sum([(0, 0, 0), *pool.map(ordinary_day, days)], axis=0)
     print(f"\nOf {windows} ordinary windows, {swings} had a swing and {warnings} a warning.")
     for rate in SIMULATED_RATES:
-        before, after = (min(quiet_window_ms(rate, own) for _ in range(3)) for own in (False, True))
+        before, after = np.median([quiet_window_ms(rate) for _ in range(3)], axis=0)
         print(f"A quiet window at {rate} frames a second takes {after:.2f} ms, for {before:.2f}.")

@@ -28,6 +28,7 @@ from swingwatch.phasor.readers.source import (
 from swingwatch.phasor.readers.timeline import joined, moment
 from swingwatch.phasor.resample import first_index
 from swingwatch.phasor.twins import without_stream
+from swingwatch.resampling import resample
 
 WEEK_S = 7 * 86400
 SOURCES_DESCRIBED = 4
@@ -35,6 +36,7 @@ EXTRAS = "other channels"  # one area, as many would raise f without adding a wi
 COMPARED_S = 1.0  # less time in common shows nothing of whether two sensors are one
 
 log = logging.getLogger(__name__)
+_Places = dict[SensorSource, tuple[list[int], list[int]]]
 
 
 @dataclass
@@ -124,7 +126,14 @@ class Recording:
         """Power and voltage at RATE_HZ, for any span. None if the area meters no power."""
         if not (names := self.terminal_names(area)):
             return None
-        wanted: dict[SensorSource, tuple[list[int], list[int]]] = defaultdict(lambda: ([], []))
+        merged = np.full((4, len(names), _count(start_s, end_s)), np.nan)
+        for source, (rows, places) in self._line_ends(area, start_s, end_s).items():
+            values = source.terminals(rows, start_s, end_s)
+            merged[:, places] = np.where(np.isnan(merged[0, places]), values, merged[:, places])
+        return Terminals(names, *self._bounded(merged, start_s, end_s))
+
+    def _line_ends(self, area: int, start_s: float, end_s: float) -> _Places:
+        wanted: _Places = defaultdict(lambda: ([], []))
         first = 0
         for row in self._rows[area]:
             for source, index, places in row.line_ends.parts:
@@ -132,11 +141,29 @@ class Recording:
                     wanted[source][0].append(index)
                     wanted[source][1].extend(first + place for place in places)
             first += len(row.line_ends.names)
-        merged = np.full((4, len(names), _count(start_s, end_s)), np.nan)
-        for source, (rows, places) in wanted.items():
-            values = source.terminals(rows, start_s, end_s)
-            merged[:, places] = np.where(np.isnan(merged[0, places]), values, merged[:, places])
-        return Terminals(names, *self._bounded(merged, start_s, end_s))
+        return wanted
+
+    def sensor_of_terminals(self, area: int) -> list[int]:
+        return [at for at, row in enumerate(self._rows[area]) for _ in row.line_ends.names]
+
+    def rate(self, area: int) -> int:
+        """Of its fastest source, and RATE_HZ at least."""
+        spans = ((s, rows, math.floor(s.spans[0][0])) for s, (_, rows) in self._parts[area].items())
+        firsts = (source.readings(rows, at_s, at_s + 1) for source, rows, at_s in spans)
+        return max([RATE_HZ, *(own.rate for own in firsts if own)])
+
+    def as_given(self, area: int, quantity: str, start_s: int, end_s: int, rate: int) -> Floats:
+        """That field of `Readings` at any rate, with the rows of `samples` or `terminals`."""
+        count, parts = len(self._rows[area]), {s: (r, p) for s, (p, r) in self._parts[area].items()}
+        if quantity in ("mw", "mvar"):
+            count, parts = len(self.terminal_names(area)), self._line_ends(area, start_s, end_s)
+        merged = np.full((count, (end_s - start_s) * rate), np.nan)
+        for source, (rows, places) in parts.items():
+            is_there = _shared_s(_extent(source), (start_s, end_s)) > 0
+            own = source.readings(rows, start_s, end_s) if is_there else None
+            if own and (values := getattr(own, quantity)) is not None:
+                merged[places] = np.fmax(merged[places], resample(values, own.rate, rate))
+        return merged
 
     def readings(self, area: int, start_s: float, end_s: float) -> list[Readings]:
         """Of each of the area's sources that has samples in the span."""
@@ -305,8 +332,8 @@ def _is_copy_of(name: str, original: str) -> bool:
     return bool(re.fullmatch(rf"(?:copy of )?{re.escape(original)}(?:[\W_].*)?", name, re.I))
 
 
-def _by_source(rows: list[_Row]) -> dict[SensorSource, tuple[list[int], list[int]]]:
-    parts: dict[SensorSource, tuple[list[int], list[int]]] = defaultdict(lambda: ([], []))
+def _by_source(rows: list[_Row]) -> _Places:
+    parts: _Places = defaultdict(lambda: ([], []))
     for place, row in enumerate(rows):
         for source, index in row.parts:
             parts[source][0].append(place)

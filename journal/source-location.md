@@ -139,4 +139,4 @@ Now the supply itself must be twice its standard error, which is that of all the
 | **Both rules, with two standard errors** | 264 | 92 | 60 s |
 | Three standard errors | not compared | 84 | 68 s |
 
-The third window is [SO60](bugs/so60-short-circuit-misleads-the-source.md), which is open, as is [SO61](bugs/so61-unstable-mode-gets-a-source.md).
+The third window is [SO60](bugs/so60-short-circuit-misleads-the-source.md), which ended when both spans had to name the same area. So did [SO61](bugs/so61-unstable-mode-gets-a-source.md).

@@ -50,7 +50,8 @@ def _read(answer: Path) -> tuple[list[str], Floats]:
     recording = open_recording([answer.with_suffix(".csv.gz")])
     metered = {a: t for a in recording.area_ids if (t := recording.terminals(a, 0, LENGTH_S))}
     rows = [[t.mw[0], t.mvar[0], t.voltage_kv[0], t.angle_rad[0]] for t in metered.values()]
-    return [recording.area_names[area] for area in metered], np.array(rows).swapaxes(0, 1)
+    readings = np.reshape(rows, (len(rows), 4, LENGTH_S * RATE_HZ)).swapaxes(0, 1)
+    return [recording.area_names[area] for area in metered], readings
 
 
 def _change(readings: Floats, start_s: float) -> Floats:

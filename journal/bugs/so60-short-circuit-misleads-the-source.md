@@ -16,6 +16,18 @@ and each line chooses for itself, so an area's flows need not balance. The stand
 **Tried.** Asking for a supply of three standard errors, or of half the area's outflow, did not mend the second case. Two related causes
 [were mended](../source-location.md#bystanders-after-a-short-circuit).
 
-**Not tried.** All of an area's lines could use one span, or the gap between the two spans could count as error.
+**Fix.** An area sends both flows, and each span must name the same area by itself. The table has the windows with the right area, a wrong one, and none, in 540 of the scenario `forced`
+on 45 grids of 12 or 40 areas (seeds 700 to 744). The outside cases are 336 windows from ANDES and TOPS, in which no rule named a wrong area.
 
-**Test.** `test_so60_*` in `tests/known/test_sources.py`.
+| Rule | `forced` | Outside cases that are right |
+|---|---|---|
+| Each line takes its lesser flow (0.6.0) | 440, 3, 97 | 220 |
+| The same, with a supply of three standard errors | 431, 3, 106 | 196 |
+| All of an area's lines take the last 7 s, scaled down to the whole span | 439, 2, 99 | 220 |
+| The gap between the spans counts as error | 434, 2, 104 | 220 |
+| **Both spans must name it** | 413, 0, 127 | 222 |
+
+On new seeds, 900 to 944, the first rule gave 425, 3, 112 and the last 386, 0, 154. So it costs about 8 right windows in 100 while a short circuit strikes every 36 s. An event keeps its source through those.
+All 540 windows of `limit-cycle` stay right.
+
+**Test.** `test_so60_*` in `tests/estimator/test_sources_in_faults.py`.

@@ -16,6 +16,18 @@ and the next area supplies 44. A limit cycle that one plant drives looks the sam
 | The supply is three times that of all the others together | 0 | 4 | 4 | Without `lines`, 33 right windows of 48 in place of 38 |
 | The supply is three standard errors | 0 | 2 | 1 | Two of 13 outside cases that had a source lose it, and ISO New England's is named 8 s later |
 
-**Not tried.** Three standard errors could be asked only where the swing is a natural mode.
+**A wrong guess.** "No area is to blame" does not mean that no area feeds the mode. The machines' own damping is uneven, and the mode's exact shape gives each area's true supply.
+In at least 8 of 45 grids one area truly supplies over three times as much as the next. Its samples are those of a plant whose controls undamp the mode, so it must be named.
 
-**Test.** `test_so61_*` in `tests/known/test_sources.py`.
+**Fix.** The names that were really wrong ended with [the fix of SO60](so60-short-circuit-misleads-the-source.md). The table counts 540 windows on 45 grids for each row.
+
+| Seeds | Rule | The true largest supplier is named | Another area is |
+|---|---|---|---|
+| 700 to 744 | Each line takes its lesser flow | 31 | 11 |
+| | Both spans must name it | 24 | 0 |
+| 900 to 944, not tuned on | Each line takes its lesser flow | 22 | 7 |
+| | Both spans must name it | 14 | 0 |
+
+In 7 of those last 14 windows, the true margin was under 3, and as low as 1.3.
+
+**Test.** `test_so61_*` in `tests/estimator/test_sources_in_faults.py`. It replaces one that allowed no name at all, and so rejected a true one.

@@ -35,35 +35,34 @@ def energy_flows(terminals: Terminals | None, swings_hz: Sequence[float]) -> lis
         return []
     hz = np.array(swings_hz)
     with np.errstate(all="ignore"):
-        flows, errors = _flows_and_errors(terminals, hz)
+        flows, errors, wholes = _flows_and_errors(terminals, hz)
         draws_power = (np.nansum(terminals.mw, axis=1) < 0).tolist()
-    largest = np.argsort(-np.abs(flows), axis=1, kind="stable")[:, :MAX_FLOWS]
+    largest = np.argsort(-np.abs(flows) - np.abs(wholes), axis=1, kind="stable")[:, :MAX_FLOWS]
+    names = [name[:MAX_NAME_CHARS] for name in terminals.names]
     return [
         SwingFlows(
             swing_hz,
             tuple(
-                Flow(terminals.names[at][:MAX_NAME_CHARS], own[at], draws_power[at], error[at])
+                Flow(names[at], own[at], draws_power[at], error[at], whole[at])
                 for at in order
-                if abs(own[at]) + error[at] < MAX_SIZE
+                if abs(own[at]) + abs(whole[at]) + error[at] < MAX_SIZE
             ),
         )
-        for swing_hz, own, error, order in zip(
-            hz.tolist(), flows.tolist(), errors.tolist(), largest.tolist(), strict=True
+        for swing_hz, own, error, whole, order in zip(
+            *(each.tolist() for each in (hz, flows, errors, wholes, largest)), strict=True
         )
     ]
 
 
-def _flows_and_errors(terminals: Terminals, hz: Floats) -> tuple[Floats, Floats]:
-    """Both are [swing, terminal], in MW rad/s."""
+def _flows_and_errors(terminals: Terminals, hz: Floats) -> tuple[Floats, Floats, Floats]:
+    """Lately, its error, and over the whole span. Each is [swing, terminal], in MW rad/s."""
     amplitudes = _amplitudes(_steps(terminals), hz)
     whole, lately = _flow(amplitudes[..., :2]).transpose(2, 0, 1)
-    # A short circuit sends out energy too, but only once.
-    flows = np.minimum(np.maximum(whole, np.fmin(lately, 0)), np.fmax(lately, 0))
     powers = squared(amplitudes[..., 1:])
     p2, q2, angle2, log_v2 = powers[..., 0]
     p_noise, q_noise, angle_noise, log_v_noise = np.sort(powers[..., 1:])[..., len(NOISE_BINS) // 2]
     variances = (p2 * angle_noise + angle2 * p_noise) / 2 + q2 * log_v_noise + log_v2 * q_noise
-    return (np.pi * hz * flows).T, (np.pi * hz * np.sqrt(variances)).T
+    return (np.pi * hz * lately).T, (np.pi * hz * np.sqrt(variances)).T, (np.pi * hz * whole).T
 
 
 def _flow(amplitudes: Complexes) -> Floats:

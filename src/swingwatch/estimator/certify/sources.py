@@ -14,13 +14,14 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from swingwatch.config import Line
-from swingwatch.estimator.flows import MAX_FLOWS, Flows, SwingFlows, decode_flows
+from swingwatch.estimator.flows import MAX_FLOWS, Flow, Flows, SwingFlows, decode_flows
 from swingwatch.estimator.model import MAX_SWINGS
 from swingwatch.estimator.tuning.sources import (
     CLEAR_ERRORS,
     CLEAR_MARGIN,
     FAINT_OVER_AMBIENT,
     LEAST_SHARE,
+    RECENT_SHARE,
 )
 from swingwatch.record import Mode, Notice, Source, Withheld
 from swingwatch.swing import same_swing
@@ -145,9 +146,29 @@ def find_source(
 ) -> Source | None:
     """From each area's flows at one swing's frequency.
 
-    A current with no stated direction counts outwards. But an area that only draws power may be a
-    plant whose currents are counted inwards, and the answer must not depend on which it is.
+    A short circuit sends out energy too, but only once. So the last seconds and the whole span
+    must each name the same area.
     """
+    if (source := _source_in_span(flows, lines, unheard)) is None:
+        return None
+    wholes = {area: tuple(map(_over_whole_span, own)) for area, own in flows.items()}
+    if (other := _source_in_span(wholes, lines, unheard)) is None or other.area != source.area:
+        return None
+    source.margin = min(source.margin, other.margin)
+    source.corroborated &= other.corroborated
+    return source
+
+
+def _over_whole_span(flow: Flow) -> Flow:
+    if flow.whole_mw_rad_s is None:
+        return flow
+    error = flow.error_mw_rad_s * math.sqrt(RECENT_SHARE)
+    return Flow(flow.terminal, flow.whole_mw_rad_s, flow.draws_power, error)
+
+
+def _source_in_span(flows: Mapping[int, Flows], lines: Lines, unheard: Set[int]) -> Source | None:
+    """A current with no stated direction counts outwards. But an area that only draws power may be
+    a plant whose currents are counted inwards, and the answer must not depend on which it is."""
     sizes = {area: max(abs(flow.mw_rad_s) for flow in own) for area, own in flows.items() if own}
     ranked = sorted(sizes, key=lambda area: (-sizes[area], area))
     flows = {area: flows[area] for area in ranked[:MAX_AREAS_WEIGHED]}

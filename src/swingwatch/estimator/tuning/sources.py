@@ -2,7 +2,7 @@
 
 # Of the mean change in an angle's rate: what goes further is a clock or a switch, and no swing.
 JUMP = 8.0
-# A flow counts as far as it goes on in this last share of the span, or in this many cycles.
+# A source must also show in this last share of the span, or in this many cycles.
 RECENT_SHARE, RECENT_CYCLES = 0.25, 3.0
 # An area is named if it supplies this many times as much as the next, and this share of what the
 # others absorb. Set on forced cases from three outside grids, and on the simulator.

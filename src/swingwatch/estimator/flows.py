@@ -20,6 +20,8 @@ class Flow(Struct, array_like=True, frozen=True):
     draws_power: bool  # its mean MW is negative
     # The standard error, from the noise and the other swings beside this one.
     error_mw_rad_s: Annotated[float, Meta(ge=0, le=MAX_SIZE)] = 0.0
+    # Over the whole span, and not its last seconds. An area of 0.6.0 sends only the lesser one.
+    whole_mw_rad_s: Annotated[float, Meta(ge=-MAX_SIZE, le=MAX_SIZE)] | None = None
 
 
 Flows = Annotated[tuple[Flow, ...], Meta(max_length=MAX_FLOWS)]

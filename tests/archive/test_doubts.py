@@ -45,10 +45,11 @@ class Site:
         values = {"status": status, "currents": (500, angle)}
         self.send(pmu.frames(config, from_s, to_s, self.rig.origin_s, **values))
         self.now_s = to_s
-        await eventually(self.collect)  # so the window has not waited for a configuration
+        await eventually(self.collect)  # so the frames have not waited for a configuration
 
     def collect(self):
-        return self.area.complete_until(*[self.rig.origin_s + self.now_s] * 2)
+        self.area.complete_until(*[end := self.rig.origin_s + self.now_s] * 2)
+        return self.area._buffer.complete_until(end)
 
     async def stored(self):
         """Each second of a replay: its configuration if it is sure, or else its doubts."""

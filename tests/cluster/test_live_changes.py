@@ -6,6 +6,7 @@ import os
 import re
 import shlex
 import shutil
+import ssl
 import subprocess
 import time
 from contextlib import contextmanager
@@ -170,6 +171,28 @@ def test_certificates_are_renewed_and_a_key_is_replaced_with_no_restart(utility)
     assert utility.change("--rekey area-0") == set()
     assert utility.change("--rekey operator") == {f"ledger-{number}" for number in range(3)}
     assert "does not answer" in utility.wait(0)
+
+
+def test_a_gateway_presents_its_renewed_certificate_with_no_restart(utility):
+    utility.settings = 'api = "network"'
+    utility.launch()
+    assert utility.change("--renew") == set()
+    renewed = (utility.root / "certificates" / "cluster" / "gateway-0.pem").read_text()
+    assert ssl.get_server_certificate((utility.host("a"), API_PORT)) == renewed
+
+
+def test_the_same_loop_adds_a_store_and_retires_another(utility):
+    utility.launch()
+    time.sleep(4)
+    table = utility.table(0, *(span := (int(time.time()) - 10, int(time.time()) - 6)))
+    utility.machines |= {"d": ["store"], "c": ["coordinator", "ledger", "retiring-store"]}
+    utility.init()
+    utility.install("d")
+    utility.start("d")
+    assert "gateway-2" in utility.change()
+    utility.machines["c"].pop()
+    assert "store-2" in utility.change() and not holder(utility.folder / "c", "store-2")
+    assert utility.table(0, *span) == table
 
 
 def test_a_half_copied_bundle_changes_nothing_even_across_a_restart(utility):

@@ -2,16 +2,27 @@
 
 import asyncio
 from contextlib import AsyncExitStack
+from copy import deepcopy
 
 import msgspec
 import numpy as np
 import pytest
-from support.pmu import ORIGIN_S, Device, configuration, drained, frames, run_of, until
+from support.pmu import (
+    ORIGIN_S,
+    Device,
+    configuration,
+    drained,
+    frames,
+    free_port,
+    reading,
+    run_of,
+    until,
+)
 
 from swingwatch.cluster.description import Description, OneServer, configure
 from swingwatch.cluster.local import install_local, lay_out_server
 from swingwatch.cluster.survey import troubles
-from swingwatch.config import NodeContext
+from swingwatch.config import NodeContext, Stream
 from swingwatch.errors import UserError
 from swingwatch.nodes.splitter import AreaStreams, Splitter
 from swingwatch.phasor.codec.configuration import Configuration, Station, encode_configuration
@@ -19,6 +30,7 @@ from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.excerpt import Allotment
 from swingwatch.phasor.codec.framing import Command, FrameSplitter, Kind
 from swingwatch.phasor.delivery import Delivery, DeliveryMeter
+from swingwatch.phasor.raw import Ruling, ruled
 from swingwatch.phasor.waiting import MOST_BYTES
 from swingwatch.protocol.status import AreaStatus
 
@@ -158,3 +170,41 @@ async def test_cl51_frames_that_follow_a_minute_of_held_ones_are_passed_on(tmp_p
             splitter._pass_on(source)
         async with asyncio.timeout(5):
             await until(lambda: len(area.shared[name]._runs) == 2)
+
+
+async def test_a_ruling_fits_frames_from_before_and_after_a_change_of_stations(tmp_path):
+    config = install_local(tmp_path, laid_out({"stations": [2, 3]}))
+    contexts = [NodeContext(tmp_path, config, name) for name in ("area-0", "splitter-0")]
+    area, splitter = AreaStreams(contexts[0]), Splitter(contexts[1])
+    ((name, source),) = splitter._sources.items()
+    source.keep_connected = asyncio.Event().wait
+    (changed := deepcopy(config)).named("area-0").streams[0].stations.append(1)
+    async with AsyncExitStack() as stack:
+        for node in (splitter, area):
+            stack.callback(asyncio.create_task(node.run()).cancel)
+        await until(lambda: splitter._links)
+        for second in range(2):
+            run = run_of(CONFIG, frames(CONFIG, second, second + 1))
+            source.keep([msgspec.structs.replace(run, stretch=9, doubts=bytes([1] * 4))], [])
+            splitter._pass_on(source)
+            for context in contexts:
+                context.adopt(changed)
+        source.keep([], [Ruling(9, (ORIGIN_S, ORIGIN_S + 1), b"", bytes([0, 3, 0, 0]), True)])
+        await until(lambda: area.shared[name]._rulings)
+    assert [list(run.doubts) for run in ruled(*area.shared[name].take())] == [[3, 0], [0, 3, 0]]
+    assert not splitter._parts
+
+
+async def test_streams_come_and_go_while_the_others_stay_connected():
+    device, udp_port = Device(CONFIG), free_port()
+    async with device.on_tcp() as port, reading({"port": port}) as reader:
+        await until(lambda: Command.START in device.commands)
+        first = Stream(host="127.0.0.1", port=port, idcode=7)
+        second = Stream(host="127.0.0.1", port=udp_port, idcode=7, transport="udp-listen")
+        reader.follow([first, second])
+        await until(lambda: reader._links[1]._port)
+        listening = reader._links[1]._port.socket
+        reader.follow([first])
+        await until(lambda: listening.fileno() < 0)
+        device.send(frames(CONFIG, 0, 1))
+        assert await drained(reader, 30) and device.connections == 1 and reader.problems() == []

@@ -32,7 +32,11 @@ def announcing(is_asked=True, **values):
     return decoder
 
 
-@pytest.mark.parametrize("is_asked", [True, False])
-@xfail_always(reason="CL6: a window can close before a change that gives no sign is known")
+@pytest.mark.parametrize("is_asked", [True, False], ids=["slow to answer", "udp-listen"])
+@xfail_always(reason="CL6: a window cannot wait for a device that is slow or cannot be asked")
 def test_cl6_a_second_change_is_not_read_with_the_layout_from_before(is_asked):
     assert fed(announcing(is_asked), sent(integers(20), 2, 3)) == []
+
+
+def test_cl6_a_new_scale_and_a_true_fall_in_voltage_are_the_same_bytes():
+    assert sent(integers(20), 2, 3, magnitude_v=100_000) == sent(OLD, 2, 3, magnitude_v=50_000)

@@ -19,7 +19,8 @@ RESTARTS = {
     # A leader has one roster and one f for its whole term, so no record mixes two of them.
     "nodes.area hostile_budget": "coordinator",
     "nodes.area.label nodes.area.*_deg nodes.area.streams nodes.area.lines nodes.area.pmus": "",
-    "nodes.area.machine nodes.area.host nodes.area.port nodes.splitter* nodes.sensors*": "",
+    "nodes.area.machine nodes.area.host nodes.area.port nodes.area.site": "",
+    "nodes.splitter* nodes.sensors*": "",
     "ledger_rekeys": "ledger",  # etcd keeps the connections of a key that has been revoked
     "ledger.* nodes.ledger*": "ledger coordinator gateway",
     "nodes.coordinator*": "area coordinator gateway",

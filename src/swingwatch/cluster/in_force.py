@@ -15,6 +15,7 @@ from swingwatch.config import CONFIG_FILE, ClusterConfig, load_config
 from swingwatch.errors import UserError
 from swingwatch.files import OWNER_ONLY, Watch, read_at_most, write_durably
 from swingwatch.net.certificates import renewal_notice
+from swingwatch.net.tls import api_tls_context
 
 log = logging.getLogger(__name__)
 
@@ -45,17 +46,21 @@ class InForce:
 
     def offered(self) -> Bundle:
         """What has been copied to this machine. Raises UserError if that must be refused."""
-        config, machine = load_config(self._root), own_machine(self._root)
         try:
+            config, machine = load_config(self._root), own_machine(self._root)
             keys = {
                 place: (self._root / place).read_bytes() for place in key_files(config, machine)
             }
         except OSError as error:
             raise UserError(f"{error.filename}: {error.strerror}") from None
+        except UnicodeDecodeError:
+            raise UserError(f"{self._root / MACHINE_FILE} is damaged") from None
         # A bundle of 0.6.0 has no checksum, and nor has that of a machine that was removed.
         if config.checksums.get(machine) not in (None, checksum(config.version, keys)):
             raise UserError(f"the keys in {self._root} are not all of version {config.version}")
         check_hostile_budget(config)
+        if any(node.machine == machine for node in config.with_role("gateway")):
+            api_tls_context(config.gateway, self._root)
         _check_dates(bundle := Bundle(machine, config, keys))
         if before := self.kept():
             _check_succession(before, bundle)

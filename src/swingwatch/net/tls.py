@@ -7,7 +7,8 @@ from itertools import chain
 from pathlib import Path
 from typing import Any
 
-from swingwatch.config import Credentials
+from swingwatch.config import Credentials, GatewaySettings
+from swingwatch.errors import UserError
 
 RECORD_BYTES = 1 << 14  # the most that TLS puts in one
 _contexts: dict[tuple[Credentials, bool], ssl.SSLContext] = {}
@@ -37,6 +38,18 @@ def new_tls_context(credentials: Credentials, *, server: bool) -> ssl.SSLContext
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.num_tickets = 0  # a resumed session would skip the certificate check
     return context
+
+
+def api_tls_context(settings: GatewaySettings, bundle: Path) -> ssl.SSLContext | None:
+    certificate, key = settings.tls_certificate, settings.tls_key
+    if certificate is None or key is None:
+        return None
+    tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        tls.load_cert_chain(bundle / certificate, bundle / key, password="")
+    except OSError as error:
+        raise UserError(f"cannot use {certificate} and {key} for the API: {error}") from None
+    return tls
 
 
 def authority_name(trust: str) -> str:

@@ -80,6 +80,11 @@ class StreamDecoder:
         return 1 in self._bits
 
     @property
+    def second(self) -> int:
+        """The stream's own time."""
+        return self._stamps.second or 0
+
+    @property
     def has_cfg3(self) -> bool:
         return bool(self.configuration) and kind_of(self.configuration) == Kind.CFG3
 

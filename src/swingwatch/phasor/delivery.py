@@ -24,6 +24,7 @@ class Delivery(Struct):
     name: Annotated[str, Meta(max_length=MAX_NAME_CHARS)]
     latency_ms: Annotated[int, Meta(ge=-(10**7), le=10**7)] | None  # None while nothing comes
     good_pct: Annotated[float, Meta(ge=0, le=100)]  # of the frames due from each of its stations
+    is_redundant: bool = False  # another of the area's streams carries the same PMUs
 
 
 class DeliveryMeter:

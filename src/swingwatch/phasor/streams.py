@@ -14,6 +14,7 @@ from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
+from swingwatch.arrays import STEP_S
 from swingwatch.config import Stream
 from swingwatch.phasor.clock import JUMP_FRAMES, ClockCheck
 from swingwatch.phasor.codec.data import layout_of
@@ -46,7 +47,7 @@ SILENCE_S = 5.0  # without a data frame for this long, a stream is connected afr
 ANSWER_S = 1.0  # before the configuration is asked for again. It doubles each time
 CONFIGURATION_S = 30.0  # a busy concentrator may take this long, and starts over on each connection
 COMMAND_GAP_S = 0.25  # pypmu drops two commands that it reads together
-ASK_AGAIN_S = 2.0  # for the configuration, while a change bit is up
+ASK_AGAIN_S = 2.5  # for the configuration while a change bit is up, if no window has ended
 UNANSWERED_S = 10.0  # the same, if the last request has had no answer
 CFG3_TRIES = {"udp": 3, "tcp": 2, "tcp+udp": 2, "udp-listen": 0}  # if the request may be lost
 CFG3_AGAIN_S = 30.0  # after those, over UDP
@@ -174,6 +175,15 @@ class StreamReader:
         own = entry.configuration
         return replace(entry, configuration=own and with_map(own, self._maps[inbox.name]))
 
+    def awaits_confirmation(self, end_s: float) -> bool:
+        """Whether a device is being asked for the layout of its last frames before that time.
+
+        One that has not answered for the window before is not waited for.
+        """
+        asked = {stream.name for stream in self._streams if stream.transport != "udp-listen"}
+        unsure = (i.waiting.runs for i in self._inboxes if i.waiting.runs and i.name in asked)
+        return any(end_s - STEP_S <= runs[0].times_s[0] < end_s for runs in unsure)
+
     def waiting_stamps_s(self) -> dict[str, list[float]]:
         """The last stamps of each stream that has frames for `drain`."""
         self.read()
@@ -183,9 +193,12 @@ class StreamReader:
         found = [f"{inbox.name}: {text}" for inbox in self._inboxes for text in inbox.problems()]
         return found + self._clock.problems()
 
-    def deliveries(self, now_s: float) -> list[Delivery]:
-        """The worst first."""
-        found = (meter.read(now_s) for meter in self.meters.values())
+    def deliveries(self, now_s: float, redundant: Collection[str] = ()) -> list[Delivery]:
+        """The worst first. `redundant` are those that were seen to carry the same PMUs."""
+        names = {n for s in self._streams if s.copy_of for n in (s.name, s.copy_of)}.union(
+            redundant
+        )
+        found = (replace(m.read(now_s), is_redundant=n in names) for n, m in self.meters.items())
         return sorted(found, key=lambda one: (one.good_pct, -(one.latency_ms or 0)))
 
 
@@ -239,7 +252,7 @@ class StreamLink(Inbox):
         self._failure: OSError | None = None
         self._outage = "not connected yet"
         self._cfg3_tries = CFG3_TRIES[stream.transport]
-        self._route_checked_at = 0.0
+        self._route_checked_at, self._asked_at, self._asked_in_window = 0.0, 0.0, 0
         self._other_idcode: int | None = None
         self._heard_at = self._received_at = 0.0  # data that could be read; any frame of its own
 
@@ -280,7 +293,7 @@ class StreamLink(Inbox):
         must_ask = (was_configured and self._decoder.wants_configuration) or (
             self._decoder.announces_change and not was_announced
         )
-        if self._failure or is_silent or must_ask:
+        if self._failure or is_silent or must_ask or self._must_confirm():
             self._attention.set()
 
     def problems(self) -> list[str]:
@@ -316,7 +329,7 @@ class StreamLink(Inbox):
             await self._fetch_configuration()
             await self._fetch_cfg3()
             self._send(Command.START)
-            asked_at = cfg3_asked_at = time.monotonic()
+            self._asked_at = cfg3_asked_at = time.monotonic()
             while not self._decoder.wants_configuration:
                 # Each wake costs, and `read` notices a silence for as long as anyone drains.
                 idle_s = ASK_AGAIN_S if self._decoder.announces_change else 4 * SILENCE_S
@@ -324,14 +337,23 @@ class StreamLink(Inbox):
                 await self._wait(POLL_S if self._port or self._outage else idle_s)
                 if self._decoder.wants_configuration:
                     break
-                is_awaited = ANSWERS[self._request()] in self._decoder.requests.awaited
-                pause_s = UNANSWERED_S if is_awaited else ASK_AGAIN_S
-                if self._decoder.announces_change and time.monotonic() > asked_at + pause_s:
-                    asked_at = time.monotonic()
+                if self._must_confirm():
                     self._send(self._request())
                 elif self._may_get_cfg3() and time.monotonic() > cfg3_asked_at + CFG3_AGAIN_S:
                     cfg3_asked_at = time.monotonic()
                     self._send(Command.SEND_CFG3)
+
+    def _must_confirm(self) -> bool:
+        """A change under a raised bit gives no sign, so each window's end needs an answer."""
+        if not self._decoder.announces_change or self._decoder.wants_configuration:
+            return False
+        pause_s = COMMAND_GAP_S if self._window() != self._asked_in_window else ASK_AGAIN_S
+        if ANSWERS[self._request()] in self._decoder.requests.awaited:
+            pause_s = UNANSWERED_S
+        return time.monotonic() > self._asked_at + pause_s
+
+    def _window(self) -> int:
+        return self._decoder.second // STEP_S
 
     def _filling_s(self) -> float:
         layout = layout_of(self._decoder.configuration)
@@ -451,6 +473,8 @@ class StreamLink(Inbox):
 
     def _send(self, command: Command) -> None:
         frame = encode_command(self._stream.idcode, command, int(time.time()))
+        if command in ANSWERS:
+            self._asked_at, self._asked_in_window = time.monotonic(), self._window()
         if command in ANSWERS and self._stream.transport != "udp-listen":
             self._decoder.note_request(ANSWERS[command])
         if self._connection:

@@ -10,10 +10,10 @@ from urllib.parse import urlsplit
 from aiohttp import web
 
 from swingwatch.config import NodeContext
-from swingwatch.errors import UserError
 from swingwatch.gateway.api.routes import Problem
 from swingwatch.gateway.tokens import Holder, holder_of, load_holders
 from swingwatch.net.addresses import is_loopback
+from swingwatch.net.tls import api_tls_context
 
 log = logging.getLogger(__name__)
 
@@ -26,8 +26,8 @@ class Access:
     """Without TLS, the API is on loopback and free to read. With it, every read needs a token."""
 
     def __init__(self, context: NodeContext) -> None:
-        self.tls = _tls_context(context)
-        context.follow(lambda: self._present(_tls_context(context)))
+        self.tls = api_tls_context(settings := context.config.gateway, context.bundle)
+        context.follow(lambda: self._present(api_tls_context(settings, context.bundle)))
         self.host = context.node.host
         self._root = context.root
         self._running: dict[int, web.Request] = {}
@@ -102,15 +102,3 @@ def _host_named_in(request: web.Request) -> str:
         return urlsplit(f"//{request.headers.get('Host', 'localhost')}").hostname or ""
     except ValueError:
         return ""
-
-
-def _tls_context(context: NodeContext) -> ssl.SSLContext | None:
-    certificate, key = context.config.gateway.tls_certificate, context.config.gateway.tls_key
-    if certificate is None or key is None:
-        return None
-    tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    try:
-        tls.load_cert_chain(context.bundle / certificate, context.bundle / key, password="")
-    except OSError as error:
-        raise UserError(f"cannot use {certificate} and {key} for the API: {error}") from None
-    return tls

@@ -145,7 +145,7 @@ class AreaSamples:
 
     def complete_until(self, end: int, now_s: float) -> bool:
         self._collect(now_s)
-        return self._buffer.complete_until(end)
+        return self._buffer.complete_until(end) and not self.reader.awaits_confirmation(end)
 
     def fit(self, subject: Subject, now_s: float, late_s: Callable[[], float]) -> Fitted | None:
         if subject.series == "ambient":
@@ -260,12 +260,13 @@ class AreaSamples:
         if sensors and (unmet := self._configured - set(sent := self._buffer.terminal_names())):
             problems.append(f"`lines` names {min(unmet)!r}, but the streams' terminals are {sent}")
         problems = [*self.shipper.problems(), *self.reader.problems(), *problems]
+        redundant = self._buffer.redundant_streams()
         return Health(
             sensors,
             sensors - len(ailing),
             [problem[:MAX_PROBLEM_CHARS] for problem in problems[:MAX_PROBLEMS]],
             [(name[:MAX_NAME_CHARS], state) for name, state in ailing[:MAX_AILING]],
-            streams=self.reader.deliveries(self._collected_at_s)[:MAX_STREAMS],
+            streams=self.reader.deliveries(self._collected_at_s, redundant)[:MAX_STREAMS],
         )
 
     def _note_late(self, times_s: list[float]) -> None:

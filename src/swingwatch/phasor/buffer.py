@@ -14,7 +14,7 @@ from swingwatch.phasor.clock import AGREEMENT_S, EARLY_S
 from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import Layout, layout_of
 from swingwatch.phasor.codec.excerpt import count_missing
-from swingwatch.phasor.copies import Copies, pmu_of
+from swingwatch.phasor.copies import Copies, in_several, pmu_of
 from swingwatch.phasor.frequency import MAX_STREAM_RATE, MIN_RATE, SNAP_TOLERANCE
 from swingwatch.phasor.quality import (
     RECENT_S,
@@ -195,6 +195,11 @@ class SampleBuffer:
         for stream, track in tracks if unheard else ():
             unheard.difference_update(self._sensors(stream, track.layout))
         return absent + len(unheard)
+
+    def redundant_streams(self) -> list[str]:
+        sensors = {name: self._sensors(name, feed.layout) for name, feed in self._feeds.items()}
+        shared = set(in_several(sensors.items()))
+        return [name for name, own in sensors.items() if not shared.isdisjoint(own)]
 
     def _sensors(self, stream: str, layout: Layout) -> list[Hashable]:
         """The same for the copies of a PMU in all streams."""

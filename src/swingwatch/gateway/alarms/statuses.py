@@ -19,6 +19,7 @@ from swingwatch.protocol.status import AreaStatus
 
 LOOK_EVERY_S = 2.0
 LOST_BELOW_PCT = 50  # of a stream's frames in the last minute
+STOPPED_BELOW_PCT = 90  # a shorter silence is a new connection
 LOST_SHARE = 1 / 3  # of an area's sensors. One dead PMU among many is an ordinary day's business
 
 
@@ -28,6 +29,9 @@ def _dropped(area: AreaStatus) -> str | None:
 
 
 def _stream_lost(area: AreaStatus) -> str | None:
+    for each in area.streams if area.usable_sensors else ():
+        if each.is_redundant and each.latency_ms is None and each.good_pct < STOPPED_BELOW_PCT:
+            return f"Its PMUs no longer come through {each.name}."
     lost = [each.name for each in area.streams if each.good_pct < LOST_BELOW_PCT]
     is_large = area.sensors - area.usable_sensors >= LOST_SHARE * area.sensors
     is_lost = lost and is_large and area.usable_sensors and len(lost) < len(area.streams)

@@ -7,6 +7,7 @@ that of an area with no standby. The other one of any `half` is `~half`: a stand
 from typing import Literal
 
 from swingwatch.config import Node
+from swingwatch.record import Record
 
 Side = Literal["first", "standby"]
 
@@ -21,6 +22,11 @@ def is_standby(half: int) -> bool:
 
 def area_of(half: int) -> int:
     return max(half, ~half)
+
+
+def standbys_in(record: Record) -> list[int]:
+    """The areas whose report came from their standby."""
+    return (record.solver and record.solver.standbys) or []
 
 
 def name_of(half: int) -> str:

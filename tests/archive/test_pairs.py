@@ -196,6 +196,18 @@ async def test_a_lying_half_uses_up_only_its_own_room(rig, monkeypatch, liar):
     assert await rig.replayed(0, 2, side=SIDES[~liar]) == rig.frames(0, 2)
 
 
+async def test_a_half_that_fragments_the_ranges_does_not_keep_the_others_out(rig):
+    for store in rig.stores.values():
+        store.disk.promises._most_rows = 5
+    at_ms = (rig.origin_s - 100) * 1000
+    fragments = [(0, at_ms + 10 * n, at_ms + 10 * n + 1) for n in range(20)]
+    ancient = [(0, 10_000 * n, 10_000 * n + 5000) for n in range(20)]
+    async with rig.links_of("standby-0") as links:
+        await links.ask_all(messages.Promise(0, fragments + ancient), messages.Done)
+    await rig.store(0, 4)
+    assert len(await rig.ranges()) == 6
+
+
 def test_the_disk_holds_every_share_and_a_second_for_each_pair_that_may_lie():
     shares = with_standbys({0: 500.0, 1: 300.0, 2: 200.0}, [1, 2], 1000.0, hostile_budget=1)
     assert shares[1] == shares[~1] and ~0 not in shares

@@ -63,6 +63,22 @@ async def test_st37_frames_that_wait_for_a_slower_stream_or_for_the_stores_are_k
         del area.shipper._spool_work.set
 
 
+async def test_ad59_frames_that_a_glance_has_read_outlive_the_process(rig):
+    area = await started(rig)
+    area._now_s = lambda: rig.origin_s + 2.0
+    [link] = area.reader._links
+    link.keep([rig.run_of(0, 2, stream=link.name)], [])
+    area.glance_s(rig.origin_s + 2.0)
+    await eventually(area.unshipped.read, 3)
+    await rig.stop("area-0")
+
+    rig.start()
+    await started(rig)
+    await rig.store(8, 10)
+    assert await rig.replayed(0, 10) == rig.frames(0, 2) + rig.frames(8, 10)
+    assert await rig.ranges() == [(8, 10)]
+
+
 async def test_frames_that_come_during_a_slow_write_are_kept_after_it(rig):
     area, may_end = await started(rig), threading.Event()
     area.shipper.ship = lambda: None

@@ -83,6 +83,17 @@ def test_a_standby_votes_in_the_very_window_that_its_area_misses(before_s, count
     assert statuses(cluster)[0].absent_half == "area-0"
 
 
+@pytest.mark.parametrize("noticed", [True, False])
+def test_the_solve_waits_for_a_standby_that_is_slower_than_all_the_areas(noticed):
+    cluster = settled()
+    standby, send = cluster.areas[~4], cluster.areas[~4]._send
+    standby._send = lambda *what: cluster.network.after(0.06, lambda: send(*what))
+    cluster.kill(cluster.areas[4], noticed)
+    since_s = cluster.network.now_s
+    wait(cluster, 6)
+    assert [(r.version, r.silent) for _, r in records(cluster, since_s)] == [(1, [])] * 3
+
+
 def test_an_area_that_returns_takes_over_only_once_its_window_is_whole():
     cluster = settled()
     cluster.kill(cluster.areas[4], noticed=True)

@@ -113,6 +113,7 @@ class Shipper:
         self._notes: list[Ruling | Mark] = []
         # Given the frames that are only in memory. It says whether it has taken them.
         self.keep: Callable[[list[RawRun]], bool] = lambda _: True
+        self.untaken: Callable[[], list[RawRun]] = list  # frames that it has yet to be given
         self._keeping: asyncio.TimerHandle | None = None
         self._loop: asyncio.AbstractEventLoop | None = None
         self._inbox_bytes = 0
@@ -154,9 +155,14 @@ class Shipper:
         if self._loop and not self._keeping and not self.is_resting:
             self._keeping = self._loop.call_later(KEEP_AFTER_S, self._keep)
 
+    def keep_now(self) -> None:
+        """An area with a standby loses nothing with its process, and is spared this."""
+        if not (self._is_paired or self._keeping):
+            self._keep()
+
     def _keep(self) -> None:
         self._keeping = None
-        runs = self._runs + self._packer.held
+        runs = self._runs + self._packer.held + self.untaken()
         runs += [run for batch in self._unsent() for run in contents_of(batch).runs]
         if runs and not self.keep(runs):
             self._keep_soon()

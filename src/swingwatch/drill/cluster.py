@@ -21,6 +21,7 @@ from swingwatch.cluster import logs
 from swingwatch.cluster.bundles import bundle_of
 from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.presence import holder
+from swingwatch.cluster.readiness import PATIENCE_S, wait_until_healthy, wait_until_restartable
 from swingwatch.cluster.supervisor import Runner, Supervisor, role_runner
 from swingwatch.cluster.survey import etcd_of
 from swingwatch.config import ClusterConfig, Node, NodeContext
@@ -28,10 +29,12 @@ from swingwatch.drill import sandbox
 from swingwatch.drill.observations import Fault
 from swingwatch.drill.scripted_faults import signal_all
 from swingwatch.gateway.overdue import has_deadline
+from swingwatch.halves import Side
 from swingwatch.ledger.chain import Head
 from swingwatch.ledger.client import Ledger
 from swingwatch.protocol.rounds import Rounds
 from swingwatch.record import Record
+from swingwatch.simulator.setup import load_simulation
 
 Moment = Literal["round", "append"]
 AIM_S = 40.0  # a quiet grid has no solve to aim at
@@ -46,6 +49,8 @@ class DrillCluster:
         self.context = NodeContext(bundle_of(root, OPERATOR), config, OPERATOR)
         self.hosts = {node.machine: node.host for node in config.nodes}
         self.fault = Fault("", "", 0, 0)  # the fault in hand
+        self.hostile = load_simulation(root).world.hostile
+        self.honest_sides: dict[int, Side] = {}  # of the pairs in which a half has forged frames
         self._sandboxed = sandboxed
         self._flags = root / "flags"
         self._clock_errors_s = {machine: RawValue(ctypes.c_double) for machine in self.hosts}
@@ -122,6 +127,12 @@ class DrillCluster:
             (self._flags / moment).unlink()
             return True
         return False
+
+    async def recover(self) -> str | None:
+        """Waits until it can afford the next fault. Gives what is still amiss, if anything."""
+        if self.config.with_role("standby"):
+            return await wait_until_restartable(self.context, PATIENCE_S, None)
+        return await wait_until_healthy(self.context)
 
     def context_of(self, node: Node) -> NodeContext:
         return NodeContext(bundle_of(self.root, node.machine), self.config, node.name)

@@ -69,14 +69,14 @@ async def _both_leaders(cluster: DrillCluster) -> list[Node]:
             if status := await status_of(etcd, heir):
                 with suppress(Unavailable):
                     await transfer_lead(etcd, leader, status.header.member_id)
-    return await _machine_of(_leader, cluster)
+    return await machine_of(_leader, cluster)
 
 
-async def _any(role: Role, cluster: DrillCluster) -> list[Node]:
+async def any_of(role: Role, cluster: DrillCluster) -> list[Node]:
     return [cluster.chance.choice(cluster.config.with_role(role))]
 
 
-async def _machine_of(pick: Pick, cluster: DrillCluster) -> list[Node]:
+async def machine_of(pick: Pick, cluster: DrillCluster) -> list[Node]:
     return cluster.on_machine((await pick(cluster))[0].machine)
 
 
@@ -268,9 +268,9 @@ async def _offer_an_old_vote(cluster: DrillCluster, members: list[Node]) -> None
     cluster.release([dead])
 
 
-_leader_machine = partial(_machine_of, _leader)
-_service_machine = partial(_machine_of, partial(_any, "ledger"))
-_gateway = partial(_any, "gateway")
+_leader_machine = partial(machine_of, _leader)
+_service_machine = partial(machine_of, partial(any_of, "ledger"))
+_gateway = partial(any_of, "gateway")
 _long_pause = partial(_pause, for_s=3 * OUTAGE_S)
 _long_cut = partial(_cut, for_s=3 * OUTAGE_S)
 
@@ -292,15 +292,15 @@ KINDS = {
     "pause-etcd-leader": FaultKind(_ledger_leader, _pause),
     "deafen-etcd-leader": FaultKind(_ledger_leader, partial(_cut, outward=False), True),
     "mute-etcd-leader": FaultKind(_ledger_leader, partial(_cut, inward=False), True),
-    "kill-etcd-leader-machine": FaultKind(partial(_machine_of, _ledger_leader), _kill),
-    "kill-store": FaultKind(partial(_any, "store"), _kill),
-    "pause-store": FaultKind(partial(_any, "store"), _pause),
+    "kill-etcd-leader-machine": FaultKind(partial(machine_of, _ledger_leader), _kill),
+    "kill-store": FaultKind(partial(any_of, "store"), _kill),
+    "pause-store": FaultKind(partial(any_of, "store"), _pause),
     "kill-gateway": FaultKind(_gateway, _kill),
     "pause-gateway": FaultKind(_gateway, partial(_during_estimates, _long_pause)),
     "isolate-gateway": FaultKind(
         _gateway, partial(_during_estimates, _long_cut), needs_sandbox=True
     ),
-    "kill-area-machine": FaultKind(partial(_machine_of, partial(_any, "area")), _kill),
+    "kill-area-machine": FaultKind(partial(machine_of, partial(any_of, "area")), _kill),
     "restart-machine": FaultKind(_service_machine, partial(_kill, how=signal.SIGTERM)),
     "wipe-machine": FaultKind(_service_machine, _wipe),
     "roll-back-machine": FaultKind(_service_machine, _roll_back),

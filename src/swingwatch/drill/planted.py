@@ -114,7 +114,7 @@ def _trust_record(record: Record) -> Record:
     return structs.replace(record, notices=_trusted(record.notices))
 
 
-def _flip_a_bit(run: RawRun) -> RawRun:
+def flip_a_bit(run: RawRun) -> RawRun:
     return structs.replace(run, frames=run.frames[:-1] + bytes([run.frames[-1] ^ 1]))
 
 
@@ -134,7 +134,7 @@ PLANTS = {
         "gateway", Deadlines, "is_late", _result(lambda _: False), "stall-ledger", faults=3
     ),
     "biased-estimate": _verdicts(_result(_bias), faults=4),
-    "altered-frame": Plant("area", Shipper, "add", _argument(_flip_a_bit)),
+    "altered-frame": Plant("area", Shipper, "add", _argument(flip_a_bit)),
     "always-refuses": _verdicts(_result(_refuse), faults=6),
     "no-hand-over": Plant("area", Owed, "add", lambda _: lambda *_: None, "no-coordinator"),
     "lost-notice": _notices(_result(_drop_notice)),

@@ -7,14 +7,15 @@ import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
 from contextlib import aclosing, asynccontextmanager, suppress
-from itertools import cycle
-from typing import Literal
+from itertools import chain, cycle, pairwise, product
+from typing import Literal, get_args
 
 import aiohttp
 import msgspec
 from aiohttp.http_exceptions import HttpProcessingError
 
 from swingwatch.archive.client import Archive
+from swingwatch.archive.errors import HalvesDiffer
 from swingwatch.cluster.readiness import operator_session
 from swingwatch.cluster.survey import gateway_urls
 from swingwatch.config import NodeContext
@@ -23,7 +24,8 @@ from swingwatch.drill.history import DEADLINE_S, Key, Span, key_of, merged
 from swingwatch.errors import UserError
 from swingwatch.gateway.events import StreamEvent
 from swingwatch.gateway.follow import read_stream
-from swingwatch.gateway.overdue import Overdue
+from swingwatch.gateway.overdue import Overdue, has_deadline
+from swingwatch.halves import Side, standbys_in
 from swingwatch.ledger.chain import Entry
 from swingwatch.ledger.client import Ledger, Unavailable
 from swingwatch.ledger.events import KEPT_EVENTS
@@ -49,9 +51,12 @@ class Recorder:
     ) -> None:
         self.note, self.archive = note, archive
         self.one_failure_at_most = True  # P5 promises replays only then
+        self.honest_sides: dict[int, Side] = {}  # for the areas in which one half forges frames
         self._context, self._session = context, session
         self._urls, self._areas = gateway_urls(context.config), context.config.area_ids()
         self._served: list[Key] = []
+        self._sides = get_args(Side)[: 1 + bool(context.config.with_role("standby"))]
+        self._stood_in: set[tuple[int, int]] = set()  # an area, and a window that its standby had
         self._promised: dict[int, list[Span]] = defaultdict(list)
 
     @classmethod
@@ -119,7 +124,9 @@ class Recorder:
     def _note_event(self, url: str, at_s: float, event: StreamEvent, connected_s: float) -> None:
         if event.name in ("record", "late"):
             self.note(seen.Streamed(url, at_s, event.data, event.name == "late", connected_s))
-            self._served.append(key_of(msgspec.json.decode(event.data, type=Record)))
+            self._served.append(key_of(record := msgspec.json.decode(event.data, type=Record)))
+            if has_deadline(record):
+                self._stood_in.update((area, record.window.end) for area in standbys_in(record))
         elif event.name == "overdue":
             end = msgspec.json.decode(event.data, type=Overdue).window.end
             self.note(seen.SaidOverdue(url, at_s, end))
@@ -160,7 +167,7 @@ class Recorder:
         while True:
             await asyncio.sleep(PROBE_S)
             area = random.choice(self._areas)
-            if self.one_failure_at_most and self._promised[area]:
+            if self.one_failure_at_most and self._promised[area] and area not in self.honest_sides:
                 from_s, to_s = self._promised[area][-1]
                 replay = await self._replay(area, (max(from_s, to_s - SPOT_REPLAY_S), to_s))
                 if replay.digest or self.one_failure_at_most:
@@ -169,18 +176,34 @@ class Recorder:
     async def _replay(self, area: int, span: Span) -> seen.Replayed:
         asked_s, digest = time.time(), hashlib.sha256()
         try:
-            async for run in self.archive.replay(area, *span):
-                digest.update(run.frames)
+            for part, side in await self._parts(area, span):
+                async for run in self.archive.replay(area, *part, side=side):
+                    digest.update(run.frames)
         except UserError as error:
             return seen.Replayed(area, asked_s, *span, None, str(error))
         return seen.Replayed(area, asked_s, *span, digest.hexdigest())
 
+    async def _parts(self, area: int, span: Span) -> list[tuple[Span, Side | None]]:
+        """As the manual says: where a replay finds that the halves differ, it asks for one."""
+        edges = [*span]
+        try:
+            if area in self.honest_sides:
+                await self.archive.check(area, *span)
+        except HalvesDiffer as differ:
+            edges[1:1] = chain(*differ.spans)
+        parts = zip(pairwise(edges), cycle([None, self.honest_sides.get(area)]))
+        return [(part, side) for part, side in parts if part[0] < part[1]]
+
     async def _read_repeats(self, area: int) -> seen.Repeats:
         ages_s: dict[int, float | None] = {}
-        for from_s, to_s in self._promised[area]:
+        for (from_s, to_s), side in product(self._promised[area], self._sides):
             with suppress(UserError):  # the replay of that span has said so
-                async for _, _, page in self.archive.pages(area, from_s, to_s + 0.002):
+                async for _, _, page in self.archive.pages(area, from_s, to_s + 0.002, side):
                     marks = (m for m in page.marks if m.version == 1 and m.whole_age_s != 0)
+                    is_standby = side == "standby"
+                    marks = (
+                        m for m in marks if ((area, m.window_end) in self._stood_in) == is_standby
+                    )
                     ages_s |= {mark.window_end: mark.whole_age_s for mark in marks}
         return seen.Repeats(area, ages_s)
 

@@ -1,7 +1,7 @@
 """What a drill found, for people and for programs."""
 
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 
 from msgspec import Struct
 
@@ -48,7 +48,7 @@ class DrillReport(Struct):
     swing_counts: dict[str, int] = {}
 
 
-def summarize(judgement: Judgement, areas: int) -> DrillReport:
+def summarize(judgement: Judgement, areas: int, paired: Collection[int] = ()) -> DrillReport:
     seen, faults = judgement.seen, of_kind(judgement.seen.history, Fault)
     kinds = _tally(judgement, faults)
     share = _acknowledged_share(judgement, areas)
@@ -59,6 +59,8 @@ def summarize(judgement: Judgement, areas: int) -> DrillReport:
         failures.append(f"only {answered} of {answerable} answerable modes were answered")
     if share < LEAST_USEFUL_SHARE:
         failures.append(f"only {share:.0%} of the samples were acknowledged")
+    if len(ordinary) == len(kinds):
+        failures += _breaks_in_continuity(judgement, paired)
     swings = judgement.swings
     promises = PROMISES + SWING_PROMISES * bool(swings)
     return DrillReport(
@@ -73,6 +75,15 @@ def summarize(judgement: Judgement, areas: int) -> DrillReport:
         acknowledged_share=share,
         swing_counts=swings.counts if swings else {},
     )
+
+
+def _breaks_in_continuity(judgement: Judgement, paired: Collection[int]) -> Iterator[str]:
+    """With one machine failed at most, honest areas with standbys lose no sample and no vote."""
+    for area in (area for area in paired if len(judgement.held.get(area, ())) != 1):
+        yield f"area {area} has a standby, but acknowledged {judgement.held.get(area)}"
+    for record in (grade.record for grade in judgement.grades if grade.record.version == 1):
+        if silent := [area for area in record.silent if area in paired]:
+            yield f"areas {silent} have standbys, but are silent in window {record.window.end}"
 
 
 def _tally(judgement: Judgement, faults: Sequence[Fault]) -> dict[str, Tally]:

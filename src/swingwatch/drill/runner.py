@@ -22,6 +22,7 @@ from swingwatch.config import NodeContext
 from swingwatch.drill import centres, faults, lying_area, sandbox, tapped_area
 from swingwatch.drill.cluster import DrillCluster
 from swingwatch.drill.observations import Fault, HistoryFile
+from swingwatch.drill.pairs import PAIR_KINDS
 from swingwatch.drill.planted import Plant
 from swingwatch.drill.recorder import Recorder
 from swingwatch.errors import UserError
@@ -32,7 +33,7 @@ from swingwatch.simulator.setup import load_simulation, save_simulation
 log = logging.getLogger(__name__)
 
 HISTORY_FILE = "history.jsonl"
-KINDS = ChainMap(faults.KINDS, *centres.LAYOUTS.values())
+KINDS = ChainMap(faults.KINDS, PAIR_KINDS, *centres.LAYOUTS.values())
 # Those that need no solve come first, while the first window fills.
 SHORT = [
     "pause-etcd-leader",
@@ -48,9 +49,8 @@ SHORT = [
 
 def schedule(name: str, count: int | None, seed: int, *, sandboxed: bool) -> list[str]:
     """`full` deals every kind once, in a seeded order, before it deals any again."""
-    wanted = centres.LAYOUTS.get(name) or {"short": SHORT, "full": [*faults.KINDS]}.get(
-        name, [name]
-    )
+    lists = {"short": SHORT, "full": [*faults.KINDS], "pairs": [*PAIR_KINDS]}
+    wanted = centres.LAYOUTS.get(name) or lists.get(name, [name])
     usable = [kind for kind in wanted if sandboxed or not KINDS[kind].needs_sandbox]
     if skipped := [kind for kind in wanted if kind not in usable]:
         log.warning("skipping %s", ", ".join(skipped))
@@ -78,7 +78,7 @@ def run_drill(
     save_simulation(root, scenario, grid.areas, grid.seed, time.time())
     deploy(root, config, None)
     tapped = partial(tapped_area.run, root)
-    runners: dict[str, Runner] = {node.name: tapped for node in config.with_role("area")}
+    runners: dict[str, Runner] = {node.name: tapped for node in config.with_role("area", "standby")}
     runners |= lying_area.runners(load_simulation(root))
     if plant:
         runners |= {node.name: plant.runner for node in config.with_role(plant.role)}
@@ -91,7 +91,8 @@ def run_drill(
 
 async def _inflict_all(cluster: DrillCluster, kinds: Sequence[str], history: HistoryFile) -> None:
     async with Recorder.open(cluster.context, history.add) as recorder:
-        if problems := await wait_until_healthy(cluster.context):
+        recorder.honest_sides = cluster.honest_sides
+        if problems := await cluster.recover():
             raise UserError(f"the cluster did not start ({problems}): see {cluster.root / 'logs'}")
         async with recorder.watching():
             await asyncio.sleep(STEP_S)
@@ -113,7 +114,7 @@ async def _inflict(cluster: DrillCluster, recorder: Recorder, name: str) -> Faul
     recorder.one_failure_at_most = not kind.several_machines
     try:
         await kind.inflict(cluster)
-        fault.unrecovered = await wait_until_healthy(cluster.context)
+        fault.unrecovered = await cluster.recover()
     except TimeoutError as error:
         fault.from_s, fault.unrecovered = time.time(), str(error)
     recorder.one_failure_at_most = True

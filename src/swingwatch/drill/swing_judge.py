@@ -16,6 +16,7 @@ from swingwatch.drill.observations import AlarmsReadBack
 from swingwatch.drill.swing_checks import Reports, check_alarms, check_notices
 from swingwatch.drill.tapped_area import Sent, load_sent
 from swingwatch.estimator.solve import notices_beside
+from swingwatch.halves import standbys_in
 from swingwatch.protocol.timing import REVISABLE_S
 from swingwatch.record import Record
 
@@ -40,6 +41,9 @@ def judge_swings(root: Path, seen: Seen, hostile: Collection[int]) -> SwingJudge
         receipt.record for receipt in seen.first.values() if receipt.record.series == "window"
     ]
     records.sort(key=lambda record: record.sequence or 0)
+    honest |= {
+        r.window.end: _one_voice(r, honest.get(r.window.end, [])) for r in records if r.version == 1
+    }
     heard = {
         r.window.end: {
             s.area: s.report
@@ -70,6 +74,16 @@ def judge_swings(root: Path, seen: Seen, hostile: Collection[int]) -> SwingJudge
         "alarms": _raised(events),
     }
     return SwingJudgement(list(dict.fromkeys(violations)), counts)
+
+
+def _one_voice(record: Record, sent: list[Sent]) -> list[Sent]:
+    """The first reports. Of a pair's two, the one that stood, or the shorter if that is unknown."""
+
+    def stood(each: Sent) -> tuple[bool, bool, int]:
+        is_named = each.by_standby == (each.area in standbys_in(record))
+        return is_named and each.area not in record.silent, bool(each.report), -len(each.report)
+
+    return list({s.area: s for s in sorted(sent, key=stood) if s.is_first}.values())
 
 
 def _delivered(

@@ -8,7 +8,9 @@ from typing import NamedTuple
 import msgspec
 
 from swingwatch.config import NodeContext
+from swingwatch.drill.planted import flip_a_bit
 from swingwatch.nodes.area import AreaNode
+from swingwatch.phasor.raw import RawRun, Ruling
 from swingwatch.protocol.messages import FromArea, Reported, WindowClosed
 
 FOLDER = "reports"  # in the drill's own folder, as it wipes the machines' disks
@@ -20,6 +22,12 @@ class Sent(NamedTuple):
     is_first: bool  # as the window closed
     report: bytes
     pid: int = 0  # an area that starts again has forgotten its reports
+    by_standby: bool = False
+
+
+def forgery_flag(root: Path, name: str) -> Path:
+    """While this file is there, that node stores false frames."""
+    return root / FOLDER / f"{name}.forges"
 
 
 class TappedArea(AreaNode):
@@ -28,20 +36,28 @@ class TappedArea(AreaNode):
         self._path = root / FOLDER / f"{context.node.name}.jsonl"
         self._path.parent.mkdir(exist_ok=True)
         self._noted: list[Sent] = []
+        flag, shipper = forgery_flag(root, context.name), self._samples.shipper
+        add = shipper.add
+
+        def forge(*entries: RawRun | Ruling) -> None:
+            is_due = flag.exists()
+            add(*(flip_a_bit(e) if is_due and isinstance(e, RawRun) else e for e in entries))
+
+        shipper.add = forge  # type: ignore[method-assign]
 
     def send(self, coordinator: str, message: FromArea) -> None:
         area, sent = self.context.node.number, []
-        if isinstance(message, WindowClosed):
+        if isinstance(message, WindowClosed) and not message.is_resting:
             sent = [Sent(area, message.end, True, message.report)]
             sent += [Sent(area, end, False, report) for end, report in message.late_reports]
         elif isinstance(message, Reported) and message.subject.series == "window":
             sent = [Sent(area, message.subject.end, False, message.report)]
         if sent and sent != self._noted:  # each coordinator gets the same
             self._noted = sent
+            by_standby = self.context.node.role == "standby"
+            signed = (each._replace(pid=os.getpid(), by_standby=by_standby) for each in sent)
             with self._path.open("ab", buffering=0) as file:
-                file.write(
-                    msgspec.json.Encoder().encode_lines(s._replace(pid=os.getpid()) for s in sent)
-                )
+                file.write(msgspec.json.Encoder().encode_lines(signed))
         super().send(coordinator, message)
 
 

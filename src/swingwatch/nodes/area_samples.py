@@ -33,7 +33,8 @@ from swingwatch.nodes.area_source import forget_other_map, forget_other_source, 
 from swingwatch.nodes.area_unshipped import UnshippedFile
 from swingwatch.nodes.splitter import AreaStreams
 from swingwatch.phasor.buffer import SampleBuffer
-from swingwatch.phasor.clock import AGREEMENT_S, StreamsClock
+from swingwatch.phasor.clock import ABSURD_S, AGREEMENT_S, StreamsClock
+from swingwatch.phasor.raw import RawRun
 from swingwatch.protocol.area import Fitted
 from swingwatch.protocol.messages import (
     MAX_AILING,
@@ -74,7 +75,7 @@ class AreaSamples:
         self._source_since_s = source_since_s(context)
         self.unshipped = UnshippedFile(unshipped)
         self.shipper.recover(self.unshipped.read())
-        self.shipper.keep = self.unshipped.keep
+        self.shipper.keep, self.shipper.untaken = self.unshipped.keep, self._untaken
         self.ambient = AreaAmbient(
             context.node.number,
             context.config.estimator.ambient_window_s,
@@ -244,7 +245,17 @@ class AreaSamples:
         return self._streams_clock.time_s(self._collected_at_s)
 
     def glance_s(self, now_s: float) -> float | None:
-        return self._streams_clock.glance_s(self.reader.waiting_stamps_s(), now_s)
+        stamps_s = self.reader.waiting_stamps_s()
+        self.shipper.keep_now()
+        return self._streams_clock.glance_s(stamps_s, now_s)
+
+    def _untaken(self) -> list[RawRun]:
+        """As the next process would have to file them."""
+        runs, now_s = self.reader.untaken(), self._now_s()
+        for run in runs:
+            run.arrival_s = now_s
+            run.quarantined = not all(-ABSURD_S < t - now_s < AGREEMENT_S for t in run.times_s)
+        return runs
 
     def take_late_span_s(self) -> tuple[float, float] | None:
         span_s, self._late_span_s = self._late_span_s, None

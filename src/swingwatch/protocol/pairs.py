@@ -70,9 +70,9 @@ class Pair:
         self.speaker = max(self._linked, key=rank, default=self._area)
 
     def call(self, end: int) -> bool:
-        """The speaker's report is overdue. True if the other half's is worth waiting for."""
-        self._called_end, other = end, self._linked.get(~self.speaker)
-        return other is not None and other.last_end >= end - STEP_S
+        """The speaker's report is overdue. True if either half's is worth waiting for."""
+        self._called_end = end
+        return any(own.last_end >= end - STEP_S for own in self._linked.values())
 
     def standing(self, end: int) -> tuple[int, WindowClosed] | None:
         """The half whose report of that window may stand now, and what it said."""

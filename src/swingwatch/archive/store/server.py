@@ -229,6 +229,8 @@ class Store:
         if request.area not in self.disk.areas and request.area not in self.peers.sampled_areas():
             return Refused("absent")
         earliest_ms, latest_ms = self.disk.expired_before_ms, self.disk.accepted_ms[1] + SLOT_MS
+        if link.role == "area":  # it can have stored nothing earlier
+            earliest_ms = max(earliest_ms, self.disk.accepted_ms[0] - SLOT_MS)
         rows = [
             (request.area, lane, max(start, earliest_ms), end)
             for lane, start, end in request.claims

@@ -20,6 +20,7 @@ from swingwatch.drill.centres import LAYOUTS
 from swingwatch.drill.faults import KINDS
 from swingwatch.drill.judge import judge
 from swingwatch.drill.observations import HistoryFile, load_history
+from swingwatch.drill.pairs import PAIR_KINDS
 from swingwatch.drill.planted import PLANTS
 from swingwatch.drill.report import DrillReport, describe, summarize
 from swingwatch.drill.runner import HISTORY_FILE, record_only, run_drill, schedule
@@ -37,7 +38,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add(
         "name",
         nargs="?",
-        choices=["short", "full", *KINDS, *LAYOUTS, "upgrade", "record", "check"],
+        choices=[
+            "short",
+            "full",
+            *KINDS,
+            *LAYOUTS,
+            "pairs",
+            *PAIR_KINDS,
+            "upgrade",
+            "record",
+            "check",
+        ],
         metavar="NAME",
         help="short (the default), full, one kind of fault, witness, no-witness or upgrade; "
         "for a deployed cluster, `record` and then `check`",
@@ -45,6 +56,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--areas", type=between(10, MAX_AREAS), default=40, metavar="N")
     add("--seed", type=between(0, 2**32 - 1), default=0, metavar="N", help="of grid and faults")
     add("--faults", type=between(1, 10_000), metavar="N", help="default: each kind once")
+    add("--standbys", action="store_true", help="give each area one, as `pairs` does")
     add("--scenario", metavar="NAME|FILE", help="default: hostile")
     # It shows that the drill can fail: with late-as-current, three stalls gave four breaches. It is
     # off since it breaks the cluster. Use it after a change to a check: journal/late-estimates.md.
@@ -83,8 +95,8 @@ def run(options: argparse.Namespace) -> int:
 def _upgrade(options: argparse.Namespace) -> int:
     if options.old and not shutil.which(options.old):
         raise UserError(f"{options.old} is not a program: name an installation's bin/python")
-    if options.faults or options.plant:
-        raise UserError("`drill upgrade` takes neither --faults nor --plant")
+    if options.faults or options.plant or options.standbys:
+        raise UserError("`drill upgrade` takes neither --faults nor --plant nor --standbys")
     grid = _grid(options, "hostile")
     root = _new_folder(options)
     log.info("upgrading %d areas, in %s", grid.areas, root)
@@ -110,7 +122,8 @@ def _grid(options: argparse.Namespace, usual_scenario: str) -> Simulated:
     load_playable(scenario)  # so that a bad one leaves no folder behind
     if Path(scenario).is_file():  # a description would take it from its own folder
         scenario = str(Path(scenario).resolve())
-    return Simulated(areas=options.areas, scenario=scenario, seed=options.seed)
+    standbys = options.standbys or options.name in ("pairs", *PAIR_KINDS)
+    return Simulated(areas=options.areas, scenario=scenario, seed=options.seed, standbys=standbys)
 
 
 def _new_folder(options: argparse.Namespace) -> Path:
@@ -127,7 +140,9 @@ def _keep_if_failed(root: Path, status: int, options: argparse.Namespace) -> int
 
 def _check(root: Path, history: Path, options: argparse.Namespace) -> int:
     log.info("checking %s", history)
-    report = summarize(judge(root, load_history(history)), len(load_config(root).area_ids()))
+    config, hostile = load_config(root), load_simulation(root).world.hostile
+    paired = {node.number for node in config.with_role("standby")} - hostile
+    report = summarize(judge(root, load_history(history)), len(config.area_ids()), paired)
     return _show(report, options)
 
 

@@ -189,6 +189,10 @@ class StreamReader:
         self.read()
         return {i.name: s for i in self._inboxes if (s := i.last_stamps_s())}
 
+    def untaken(self) -> list[RawRun]:
+        """What has been read since the last `take`. Its stamps have not been checked."""
+        return [self._mapped(inbox, run) for inbox in self._inboxes for run in inbox.untaken()]
+
     def problems(self) -> list[str]:
         found = [f"{inbox.name}: {text}" for inbox in self._inboxes for text in inbox.problems()]
         return found + self._clock.problems()
@@ -222,8 +226,11 @@ class Inbox:
         runs = (run for run in self._runs[-JUMP_FRAMES:] if not run.is_unreadable)
         return [time_s for run in runs for time_s in run.times_s[-JUMP_FRAMES:]][-JUMP_FRAMES:]
 
+    def untaken(self) -> list[RawRun]:
+        return joined(self._runs)
+
     def take(self) -> tuple[list[RawRun], list[Ruling]]:
-        taken = joined(self._runs), self._rulings
+        taken = self.untaken(), self._rulings
         self._runs, self._rulings, self.undrained_bytes = [], [], 0
         return taken
 

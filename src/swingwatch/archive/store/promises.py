@@ -28,6 +28,8 @@ COLUMNS = "change, area, lane, from_ms, to_ms, crc"
 INSERT = "INSERT INTO promises VALUES (NULL, ?, ?, ?, ?, ?)"
 AWAITED_S = 3600.0  # after which a file that was set aside is taken to lie on a bad sector
 ROWS_PER_DAY = 40_000  # for each area, in its own lane and in the others; twice what one can need
+# Time itself bounds the number of longer ranges. So a lying half cannot crowd out the other's.
+FRAGMENT_MS = 2000
 
 
 class Promises:
@@ -134,7 +136,7 @@ class Promises:
             touching, is_latest = _touching(db, area, lane, (start, end))
         if touching and touching[0][3] <= start and end <= touching[0][4]:
             return
-        if len(touching) != 1 and not self._count(db, area, lane, 1 - len(touching)):
+        if len(touching) != 1 and not self._count(db, (area, lane, start, end), 1 - len(touching)):
             return
         if touching:
             start, end = min(start, touching[0][3]), max(end, touching[-1][4])
@@ -145,14 +147,16 @@ class Promises:
         if is_latest and lane == AREA_LANE and added.lastrowid:
             self._latest[area, lane] = added.lastrowid, *row
 
-    def _count(self, db: sqlite3.Connection, area: int, lane: int, more_rows: int) -> bool:
+    def _count(self, db: sqlite3.Connection, row: Row, more_rows: int) -> bool:
         """False for a new row of an area that fragments its ranges to fill the disk."""
+        area, lane, start, end = row
         if area not in self._counted:
             self._counted.add(area)
             query = "SELECT lane = 0, count(*) FROM promises WHERE area = ? GROUP BY 1"
             self._rows.update({(area, bool(own)): n for own, n in db.execute(query, (area,))})
         key = (area, lane == AREA_LANE)
-        if more_rows > 0 and self._rows[key] >= self._most_rows:
+        is_fragment = lane != AREA_LANE or end - start < FRAGMENT_MS
+        if more_rows > 0 and is_fragment and self._rows[key] >= self._most_rows:
             return False
         self._rows[key] += more_rows
         return True

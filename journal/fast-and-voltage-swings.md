@@ -78,14 +78,44 @@ It holds while the tolerance grows by under about 0.85 Hz for each Hz, so the to
 **A limit in angle was not built.** The sockets reach 7.6 mrad, and 100 mHz at 19 Hz, which must alarm, is only 5.3 mrad. No angle parts them, but 90 mHz does.
 An area does ask for 2.5 mrad before it warns of a swing in frequency alone, which had taken 191 alarms to the 124.
 
+## Real PMUs
+
+Three recordings have voltages: ISO New England's event, a utility's export of 7 minutes, and a capture of 30 s. None gives a swing above 5 Hz, or one in voltage alone.
+
+| | Real PMUs | Least swing | Alarm from |
+|---|---|---|---|
+| Calm voltage from 0.2 to 5 Hz, at most | 0.03%, and 0.11% in the export | 0.12% | 0.25% |
+| Voltage in the event of 16 mHz and 63 MW | 0.47% | | |
+| Above 5 Hz, in 99% of windows | 0.3 mHz, 0.004%, 0.2 MW | 4 mHz, 0.12%, 2 MW | 90 mHz, 0.25% |
+
+IEC 61000-4-15, as an open flickermeter's test gives its table, has flicker visible from 0.125% at 8.8 Hz and 0.32% at 19 Hz, from zero to peak. So the voltage limits are of the right size. No operator's published alarm limits were found.
+
+## Faint swings that lose windows
+
+Of 150 swings of five times ambient in frequency, under 5 Hz, 13 were `quiet` in some window. Only one of those was in the band and over the size that `watched` gave.
+
+| A peak must be so many times ambient | Swings that lose a window | Windows lost | False swings in 21,492 calm windows |
+|---|---|---|---|
+| **4** | 13 | 53 | 1 |
+| 3.5 | 5 | 20 | 6 |
+| 3.2 after six cycles | 8 | 34 | 2 |
+| Ever less with its cycles, down to 2.5 | 7 | 24 | 2 |
+
+None reaches zero. The last was built in full, and undone: on a grid that grows 1.5 times noisier it gave 17 false swings for 8, and one that grows five times noisier was not quiet again in its test.
+
+## Ordinary days against 0.6.0
+
+On the same 24 new hours with switching, 0.6.0 has a swing in 942 windows and a warning in 356. Now it is 32 and 3. Those 3 are of about 2 Mvar, in runs of small taps.
+The earlier 15 warnings were one run of unequal jumps, so a square wave's jumps must now agree within a quarter.
+
+Voltages are now checked for a fallen noise floor only when the floor is due. The new bands then add 0.6 to 1.2 ms to a window, for 1.2 to 1.5, in six runs each on a busy host.
+
 ## Open ends
 
-- The limit of 90 mHz has little margin: the loudest socket reads 85. It is also a cliff, since 20 mHz at 4.9 Hz is an emergency, and 89 mHz at 5.1 Hz, in frequency alone, is only an event. No recording of a real PMU has tested it.
+- The limit of 90 mHz is a cliff at 5 Hz, which only mains sockets need. A limit of 9 mHz for each Hz, up to 90, would halve it and still lie above their 7.6 mrad. That was calculated, and not run.
 - A fast swing that jumps by over 15%, or that pauses, still raises a new alarm. So can one that wanders near 5 Hz.
-- From 0.75 to 0.78 Hz, where the tolerance starts to grow, the proof's step about half the tolerance falls short by up to 0.0003 Hz. That was calculated, and no violation has been seen.
-- The limits for voltage rest on made-up days. No real recording of voltage magnitudes has been through them, and that should come first.
-- Swings of five times ambient in frequency, under 5 Hz, are still missed or lost for some windows. Those that were looked at were of 2 to 3.5 mHz, and under the size that `watched` gave.
+- Only about ten minutes of real voltages have been through the limits, and none with a converter's swing.
 - Areas with different rates report one swing at two frequencies, and nothing joins those notices.
 - The fast band reads one peak as one swing, so two tones within 5.5% are one. A harmonic of a fast swing is reported at its image.
-- `up --play` streams 30 frames a second, and the drill's judge knows nothing of `[[converters]]`.
+- In an area that meters power, `up --play` sends only the terminals' voltages. The drill's judge knows nothing of `[[converters]]`.
 - A growing mode can name a source although the scenario has none, for up to nine windows (`unstable`, 40 areas, seed 0, from 114 s). It has not been traced.

@@ -34,7 +34,16 @@ Those runs measured only the first warning. A swing that lasts also had its size
 
 ## In 0.7.0
 
-The rule that was undone is back, but only for the beginning of a warning, so a lasting swing keeps its alert. Under 0.075 Hz, a warning needs five cycles if the signal had a third of its size before its trend began.
+**Narrowed, and no rule can end it.** `test_ad18_but_*` in `tests/estimator/test_detection.py` works out the load under which a mode of 20% gives a growing swing's very samples. That load is no larger than the usual one.
 
-On 32 new runs of 20 minutes, 3 had a warning, for 10, in 52 windows, for 243. On 24 true swings of 30 mHz, the median warning came after 3.0 cycles as before, and the latest after 7.7, for 6.1.
-Asking for five cycles of every such swing under 20 times ambient delayed a true warning by 100 s, and was dropped. Wander that rises from a calm remains. A switching load's tone is a real swing, and no bug.
+Rules were replayed on 96 runs of 20 minutes, with wander of 5 to 15 mHz rms at 0.025 to 0.07 Hz. The last three columns are the median cycles until a true swing's warning, of 8 runs each.
+
+| A warning begins after | Runs with a false one | Steady, 15 mHz | Growing from 30 mHz | Steady, 80 mHz |
+|---|---|---|---|---|
+| Five cycles, if the signal had a third of its size before | 8 | 3.0 | 3.0 | 3.0 |
+| Five cycles always | 2 | 6.8 | 7.2 | 7.2 |
+| Five, or 120 over its mHz | 2 | 6.8 | 4.2 | 3.0 |
+| **Five, or 60 over its times ambient** | 2 | 6.7 | 3.3 | 3.0 |
+
+On 96 new runs, the first rule gave 4 runs and 47 windows with a false warning, and the last 2 runs and 20 windows. That is one in 16 hours of such wander, though the counts are too small to fix the gain.
+The price is that a faint slow swing stays `oscillating` for up to four more cycles, which is 80 s at 0.05 Hz. The band now ends at 0.09 Hz, since wander at 0.067 Hz was read as 0.077.

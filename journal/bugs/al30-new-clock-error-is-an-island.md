@@ -24,4 +24,5 @@ On 30 made-up runs that were not tuned on, 6 of 40 clocks went wrong by 30 mHz f
 
 ## In 0.7.0
 
-[The frames' arrivals](../clocks-and-islands.md) now tell such a clock from an island. The bug remains where they cannot: in recordings, on links with much jitter, and behind a concentrator that sends on by its own clock.
+[The frames' arrivals](../clocks-and-islands.md) tell such a clock from an island. Where they cannot, **no fix is possible:** a wrong clock can give an island's very phasors.
+[That file](../clocks-and-islands.md#what-cannot-be-known) has the test, and measures what remains.

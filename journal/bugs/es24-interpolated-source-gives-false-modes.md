@@ -32,4 +32,5 @@ None was a calm grid or a ringdown. Such a sensor loses its vote, and still repo
 
 ## In 0.7.0
 
-[New tests](../pace.md) replace the ones above, and run before resampling. They find most lines in four decimals. Lines in steps of 1 mHz on a calm grid are still missed, and `test_es24_*` in `tests/known/test_estimates.py` has those.
+**Fixed.** Lines in steps of 1 mHz can give the very rows of a smooth live sensor, so `watched` now claims [only the band that a signal proves](../pace.md#a-signal-vouches-only-for-what-it-shows).
+Of 800 sources of 1 to 4 values a second, none claims too wide a band, where 286 did. `test_es24_*` in `tests/estimator/test_pace.py` shows it.

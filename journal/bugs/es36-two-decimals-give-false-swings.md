@@ -21,4 +21,4 @@ that freezes, and a swing had to exceed its whole step. The swing that this hid 
 
 ## In 0.7.0
 
-[A flicker must now last](../pace.md#flicker-es36). One run in 20 still has a notice, for four windows.
+**Fixed.** Swings of 0.1 and 9 mHz at a step give the same flicker, so the area [reports neither a swing nor `quiet`](../pace.md#flicker-es36). `test_es36_*` in `tests/estimator/test_pace.py` shows both.

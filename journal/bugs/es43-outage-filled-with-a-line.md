@@ -36,4 +36,5 @@ For 30 smooth sensors in steps of 1 mHz that have no angle, a window takes 1 to 
 
 ## In 0.7.0
 
-[New tests](../pace.md) replace the ones above, and run before resampling, so rounded lines are found at every rate. Steps of 2 mHz or more remain: of 12 sensors' freezes in two decimals, 7 are found after 10 s.
+**Fixed.** A frozen coarse sensor and a resting one give the same samples, so [neither vouches](../pace.md#a-signal-vouches-only-for-what-it-shows) once it has not turned or bent for 4 s.
+Of 200 freezes and lines in two decimals, none is `quiet`, where 58 were. `test_es43_*` in `tests/estimator/test_pace.py` shows it.

@@ -83,6 +83,11 @@ def test_where_arrivals_hide_the_drift_a_wrong_clock_gives_an_islands_very_phaso
     assert abs(error_ppm).max() < 1e6 * abs(off_hz).max() / 60 + 120
 
 
+def test_es63_jitter_of_2_ms_does_not_confirm_a_clock_that_eases_off():
+    found = splits(ERRORS_HZ["es63: it eases off"], is_clock=True, jitter_s=2e-3)
+    assert not any(found[end] for end in range(70, 100, 2))
+
+
 def test_a_clear_island_is_confirmed_within_8_s():
     (notice,) = splits(0.125 * (SINCE_S >= 0), is_clock=False)[48]
     assert (notice.kind, notice.confirmed) == ("split", True)

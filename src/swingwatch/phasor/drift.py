@@ -8,7 +8,8 @@ from collections import deque
 
 import numpy as np
 
-SPANS_S, KEPT_S = (6, 12), 24  # of the slopes, and of the two stretches in which an island is told
+SPANS_S = 6, 12, 24  # of the slopes. A longer one is later, but stands more jitter
+KEPT_S = 24  # the two stretches in which an island is told
 LEAST_GAP_S, LEAST_FRAMES = 0.25, 6
 SURE_ERRORS = 5.0  # a link's jitter must not pass for drift, and so excuse a true island
 

@@ -37,6 +37,7 @@ The storms share their random numbers with the network, so the two columns did n
 
 On a real cluster of 40 areas with a quota of 3 MiB, four areas were cut off for 200 s and the leader was killed as they returned. The ledger had sealed the cut's first two minutes.
 Their warnings were listed within 8 s of the return, and raised their alarms. Run on those records, the tracker raises one event's peak from its neighbours' 13.6 mHz to the cut-off area's 23.6.
+`drill upgrade` from 0.6.0, `no-coordinator` and `no-quorum` passed with 10 areas. The first does not check P6, so a late swing in a cluster of both releases is untried.
 
 ## Costs, and wrong guesses
 

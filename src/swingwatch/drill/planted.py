@@ -20,7 +20,7 @@ from swingwatch.ledger.gate import Report
 from swingwatch.ledger.keeper import Keeper
 from swingwatch.ledger.wal import log_files
 from swingwatch.phasor.raw import RawRun
-from swingwatch.protocol.owed import Owed
+from swingwatch.protocol.heard import Heard
 from swingwatch.record import Notice, Record
 
 EVERY = 5  # records
@@ -93,6 +93,14 @@ def _refuse(verdict: Verdict) -> Verdict:
     return replace(verdict, modes=[], reason="witnesses_disagree")
 
 
+def _only_on_time(add: Callable[..., None]) -> Callable[..., None]:
+    def planted(heard: Heard, area: int, end: int, first: bool, said: bytes, now_s: float) -> None:
+        if now_s < end + 1:
+            add(heard, area, end, first, said, now_s)
+
+    return planted
+
+
 def _drop_notice(verdict: Verdict) -> Verdict:
     return replace(verdict, notices=verdict.notices[1:])
 
@@ -136,7 +144,7 @@ PLANTS = {
     "biased-estimate": _verdicts(_result(_bias), faults=4),
     "altered-frame": Plant("area", Shipper, "add", _argument(flip_a_bit)),
     "always-refuses": _verdicts(_result(_refuse), faults=6),
-    "no-hand-over": Plant("area", Owed, "add", lambda _: lambda *_: None, "no-coordinator"),
+    "no-hand-over": Plant("coordinator", Heard, "add", _only_on_time, "no-coordinator"),
     "lost-notice": _notices(_result(_drop_notice)),
     "trusted-notice": _notices(_result(_trust_notices)),
     "lost-alarm": _alarms(_argument(_overlook_swings)),

@@ -27,7 +27,7 @@ from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.raw import UNCONFIRMED, UNREADABLE, Ruling
 from swingwatch.phasor.streams import Taken
 from swingwatch.protocol.messages import Subject
-from swingwatch.record import Notice, Window
+from swingwatch.record import Notice, Solver, Window
 
 AREAS = 6
 
@@ -80,6 +80,29 @@ async def test_each_version_is_recomputed_from_the_samples_that_it_used(tmp_path
         audit = await audit_record(rig.archive, first)
         assert audit.agrees and audit.conclusive and list(audit.areas_left_out) == [3]
         assert not (await audit_record(rig.archive, first, without=[0])).conclusive
+
+
+async def test_each_pair_is_recomputed_from_the_half_that_reported(tmp_path, monkeypatch):
+    """The other half stores other samples and marks, and some for a time that this one missed."""
+    async with open_rig(tmp_path, monkeypatch, AREAS, standbys=True) as rig:
+        rig.origin_s -= rig.origin_s % 2
+        rig.start()
+        await rig.settled()
+        end, fits, standbys = rig.origin_s + 28, {}, [1, 3, 5]
+        for area in range(AREAS):
+            half, buffer = ~area if area in standbys else area, SampleBuffer(100)
+            buffer.add(true := ringdown(rig, area, 2, 28))
+            fits[area] = Participant(fit_window(buffer.samples(end - 28, end)))
+            for writer, run in ((~half, ringdown(rig, area, 0, 28, 0.09)), (half, true)):
+                rig.shipper(writer).add(run)
+                rig.shipper(writer).mark(end, 1, run.arrival_s, ESTIMATOR, was_quiet=writer != half)
+                await rig.deliver(writer)
+            await eventually(lambda area=area: rig.ranges(area))
+        record = solve_in_process("window", range(AREAS), 1, fits).as_record(Window(end - 20, end))
+        record.solver = Solver(coordinator="", epoch=1, rounds=1, standbys=standbys)
+        audit = await audit_record(rig.archive, record)
+    assert audit.modes and audit.areas_replayed == AREAS
+    assert [m.recomputed for m in audit.modes] == [m.published for m in audit.modes]
 
 
 async def test_cl60_a_record_whose_frames_were_in_doubt_is_recomputed_as_it_was_read(

@@ -1,15 +1,20 @@
 """An area and its standby ship the same frames, and one of the two may lie."""
 
+import shutil
 import time
+from contextlib import closing
 
 import pytest
 from msgspec.structs import replace
 from support.archive import SENSORS, eventually, open_rig
 
 from swingwatch.archive import messages
+from swingwatch.archive.backup import ArchiveCopy
 from swingwatch.archive.batch import Contents, Echo, make_batch
 from swingwatch.archive.errors import HalvesDiffer, MissingSpans
 from swingwatch.archive.limits import with_standbys
+from swingwatch.archive.restore import fill_stores
+from swingwatch.archive.saved import SavedArchive
 from swingwatch.phasor.codec.configuration import encode_configuration
 from swingwatch.phasor.codec.framing import Kind
 from swingwatch.phasor.raw import UNCONFIRMED, UNREADABLE, Ruling
@@ -158,6 +163,23 @@ async def test_an_echo_does_not_hide_the_loss_of_its_frames(rig):
         assert list(map(rig.relative, missing.value.spans)) == [(2, 4)]
 
 
+async def test_a_backup_restores_both_halves(rig, tmp_path):
+    await rig.store(0, 4)
+    await ship(rig, STANDBY, rig.run_of(0, 8), rig.run_of(0, 6, stream="b"))
+    before = await rig.replayed(0, 8, side="standby")
+    (backup := tmp_path / "backup").mkdir()
+    with closing(ArchiveCopy(backup, rig.config.archive.retention_s)) as copy:
+        checklist, _ = await copy.update(rig.archive, held_only=False)
+    checklist.save(backup)
+    await rig.stop()
+    shutil.rmtree(rig.root / "data")
+    assert not fill_stores(SavedArchive(backup), [rig.context(f"store-{n}") for n in range(4)])
+    rig.start()
+    await rig.settled()
+    assert await rig.replayed(0, 8, side="standby") == before
+    assert len(before) == len(rig.frames(0, 14))
+
+
 async def test_neither_half_can_write_or_promise_as_the_other(rig):
     for name, other, lane in (("area-0", STANDBY, 1 << 32 | 5), ("standby-0", FIRST, 5)):
         batch = batch_of(rig, other, Contents([rig.run_of(0, 5)], []))
@@ -168,8 +190,7 @@ async def test_neither_half_can_write_or_promise_as_the_other(rig):
     assert not used(rig, FIRST) and not used(rig, STANDBY)
 
 
-async def test_echoes_cannot_multiply_into_more_than_a_reader_holds(rig, monkeypatch):
-    monkeypatch.setattr("swingwatch.archive.reader.PART_BYTES", 1 << 20)
+async def test_echoes_cannot_multiply_into_more_than_a_reader_holds(rig):
     await rig.store_three_copies(0, 1)
     [source], run = rig.held(rig.homes()[0]), rig.run_of(0, 1)
     echoes = [Echo(source, run.stream, run.times_s[0], run.times_s[-1], 0.0)] * 100_000

@@ -173,11 +173,11 @@ def verify(blob: bytes, expected: BatchName | None = None) -> Batch:
     return Batch(name, body.claims, blob)
 
 
-def contents_of(batch: Batch) -> Contents:
+def contents_of(batch: Batch, most_bytes: int = MAX_CONTENT_BYTES) -> Contents:
     """Raises DamagedBatch: a lying area can seal anything under a right checksum."""
     compressed = _decode_body(memoryview(batch.blob)[1 + DIGEST_BYTES :]).compressed
     try:
-        if not 0 <= zstandard.frame_content_size(compressed) <= MAX_CONTENT_BYTES:
+        if not 0 <= zstandard.frame_content_size(compressed) <= most_bytes:
             raise DamagedBatch("it is too large when decompressed")
         contents = _decode_contents(_decompressor.decompress(compressed))
         for run in contents.runs:
@@ -189,9 +189,9 @@ def contents_of(batch: Batch) -> Contents:
     return contents
 
 
-def unpack(batch: Batch) -> Contents:
+def unpack(batch: Batch, most_bytes: int = MAX_CONTENT_BYTES) -> Contents:
     """As `contents_of`, for a batch that another node wrote."""
-    contents, by_standby = contents_of(batch), is_standby(batch.name.half)
+    contents, by_standby = contents_of(batch, most_bytes), is_standby(batch.name.half)
     entries: list[RawRun | Ruling] = [*contents.runs, *contents.rulings]
     try:
         sizes = {c: layout_of(c).frame_bytes for each in entries if (c := each.configuration)}

@@ -166,6 +166,12 @@ class Archive:
             async for start_s, _, end_s, contents in parts:
                 yield start_s, end_s, contents
 
+    async def require(self, area: int, from_s: float, to_s: float) -> None:
+        """Raises as `pages` does. What only one half of a pair lacks, it never had."""
+        async with aclosing(self._parts(area, from_s, to_s, None)) as parts:
+            async for _ in parts:
+                pass
+
     async def _parts(
         self, area: int, from_s: float, to_s: float, side: Side | None
     ) -> AsyncGenerator[tuple[float, float, float, Contents]]:

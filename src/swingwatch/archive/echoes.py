@@ -33,6 +33,7 @@ class Sources:
 
     def __init__(self) -> None:
         self.read_bytes = 0
+        self.echoed_bytes = 0  # what `runs_of` has given, and its work counted likewise
         self._runs: defaultdict[str, dict[BatchName, list[RawRun]]] = defaultdict(dict)
 
     @property
@@ -53,6 +54,8 @@ class Sources:
         """As the half that wrote the echo had them."""
         runs = self._runs[echo.stream].get(echo.source, [])
         parts = [part for run in runs if (part := _part(run, echo)).times_s]
+        self.echoed_bytes += sum(256 + 32 * len(run.times_s) for run in runs)
+        self.echoed_bytes += sum(len(part.frames) for part in parts)
         for part in parts:
             part.arrival_s, part.by_standby = echo.arrival_s, not part.by_standby
         return parts

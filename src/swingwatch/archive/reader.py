@@ -98,7 +98,7 @@ class PageReader:
 
     async def _fill_in(self, contents: Contents, other_half: int) -> list[Span]:
         """Adds the frames that its echoes stand for. Gives the times of any that are lost."""
-        sources, lost, size_bytes = Sources(), list[Span](), 0
+        sources, lost = Sources(), list[Span]()
         from_s, to_s = (edge_ms / 1000 for edge_ms in self._span)
         echoes = [e for e in contents.echoes if e.last_s >= from_s and e.first_s < to_s]
         for name in {echo.source for echo in echoes}:
@@ -111,7 +111,7 @@ class PageReader:
             contents.runs += (runs := sources.runs_of(echo))
             if not runs:
                 lost.append((math.floor(echo.first_s * 1000), math.floor(echo.last_s * 1000) + 1))
-            if (size_bytes := size_bytes + memory_bytes(Contents(runs, []))) > PART_BYTES:
+            if sources.echoed_bytes > MAX_CONTENT_BYTES:
                 raise DamagedBatch("its echoes stand for more than a batch can hold")
         return merged(lost)
 

@@ -223,7 +223,7 @@ class Shipper:
                 timer.cancel()
                 self._due.clear()
                 collect()
-                is_due = time.monotonic() - self._shipped_at_s > RESTING_S - 1
+                is_due = time.monotonic() - self._shipped_at_s > RESTING_S - 1 or self._notes
                 if is_due or not self.is_resting or self._inbox_bytes > CONTENT_BYTES:
                     self.ship()
         except asyncio.CancelledError:
@@ -387,10 +387,15 @@ class Shipper:
             due = [each for each in waiting if each.since_s <= time.monotonic()]
             newest_ms = max(each.batch.name.start_ms for each in due)
             due = [each for each in due if each.batch.name.start_ms > newest_ms - COMPARED_MS]
-            sources = await self._read_other_half([each.batch.name for each in due])
-            for each in filter(self._is_uncompared, due):
-                each.shortened = each.batch.blob  # whatever goes wrong, the frames are sent
-                each.shortened, each.since_s = sources.shorten(each.batch).blob, time.monotonic()
+            batches = [each.batch for each in due]
+            try:
+                sources = await self._read_other_half([batch.name for batch in batches])
+                batches = list(map(sources.shorten, batches))
+            except Exception:  # whatever the other half has stored, it must not hold these up
+                log.exception("cannot compare with the other half, so frames are stored twice")
+            for each, batch in zip(due, batches, strict=True):
+                if self._is_uncompared(each):
+                    each.shortened, each.since_s = batch.blob, time.monotonic()
             self._send()
 
     async def _read_other_half(self, near: list[BatchName]) -> Sources:

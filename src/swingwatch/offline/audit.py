@@ -172,8 +172,11 @@ async def _participant(archive: Archive, area: int, record: Record) -> tuple[Par
                     raise Unrepeatable("it stored too much for that window to be read at once")
     except UnknownArea:
         raise Unrepeatable("it has left the cluster, and no store has its samples") from None
-    except MissingSpans as error:
-        gaps = error.spans
+    except MissingSpans:
+        try:
+            await archive.require(area, from_s, end + MARK_S)
+        except MissingSpans as error:
+            gaps = error.spans
 
     @cache
     def samples_until(end_s: int) -> Floats:

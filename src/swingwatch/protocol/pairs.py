@@ -63,8 +63,8 @@ class Pair:
     def choose(self, now_s: float | None) -> None:
         def rank(half: int) -> tuple[float, int, int]:
             own = self._linked[half]
-            if now_s is None or own.said is None or now_s - own.last_end > FRESH_S:
-                return -inf, 0, half
+            if now_s is None or own.said is None or now_s - own.said.end > FRESH_S:
+                return -inf, -1, half
             return min(now_s - own.first_end, WHOLE_S), own.said.health.usable_sensors, half
 
         self.speaker = max(self._linked, key=rank, default=self._area)

@@ -11,7 +11,9 @@ from swingwatch.archive.spans import Span, clipped, merged
 from swingwatch.archive.store.slots import Slots
 from swingwatch.halves import is_standby
 
-PROCESSOR_S = (0.001, 0.02)  # for each half: in a second, and at once. It then takes samples
+# Processor time in a second, and at once. Beyond that, batches go unchecked until a replay.
+FOR_A_HALF_S, FOR_ALL_S = (0.0005, 0.02), (0.1, 0.1)
+LARGEST_BYTES = 4 << 20  # unpacked, which is about twice an honest batch
 SHOWN_S = 600.0
 SPANS_KEPT = 64
 
@@ -19,7 +21,8 @@ SPANS_KEPT = 64
 class Referee:
     def __init__(self, samples: Slots) -> None:
         self._samples = samples
-        self._time: defaultdict[int, Allowance] = defaultdict(lambda: Allowance(*PROCESSOR_S))
+        self._time: defaultdict[int, Allowance] = defaultdict(lambda: Allowance(*FOR_A_HALF_S))
+        self._all_time = Allowance(*FOR_ALL_S)
         self._unechoed: defaultdict[int, list[Span]] = defaultdict(list)  # of each area's standby
         self._differed_at_s: dict[int, float] = {}
 
@@ -31,20 +34,22 @@ class Referee:
         name, started_s = batch.name, time.thread_time()
         span = name.start_ms, name.end_ms
         may_differ = is_standby(name.half) or clipped(self._unechoed.get(name.area, ()), span)
-        if may_differ and self._time[name.half].spend(0):
+        allowances = self._time[name.half], self._all_time
+        if may_differ and all(each.spend(0) for each in allowances):
             with suppress(DamagedBatch, OSError):
-                self._compare(batch, span, started_s + PROCESSOR_S[1])
-            self._time[name.half].spend(time.thread_time() - started_s, is_owed=True)
+                self._compare(batch, span, started_s + FOR_A_HALF_S[1])
+            for each in allowances:
+                each.spend(time.thread_time() - started_s, is_owed=True)
 
     def _compare(self, batch: Batch, span: Span, until_s: float) -> None:
         area = batch.name.area
-        if not (runs := unpack(batch).runs):
+        if not (runs := unpack(batch, LARGEST_BYTES).runs):
             return
         if is_standby(batch.name.half):
             self._unechoed[area] = merged([*self._unechoed[area], span])[-SPANS_KEPT:]
         for name in self._samples.find(area, span, AREA_NAMES):
             if name.half != batch.name.half and (other := self._samples.get(name)):
-                if differing(runs + unpack(other).runs):
+                if differing(runs + unpack(other, LARGEST_BYTES).runs):
                     self._differed_at_s[area] = time.monotonic()
                     return
                 if time.thread_time() > until_s:

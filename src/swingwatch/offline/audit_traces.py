@@ -26,7 +26,7 @@ from swingwatch.estimator.area.ambient.trace import (
 )
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import LocalFit
-from swingwatch.halves import Side
+from swingwatch.halves import Side, standbys_in
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.framing import FrameError
 from swingwatch.record import Record
@@ -44,7 +44,7 @@ class Unrepeatable(Exception):
 
 def side_in(record: Record, area: int) -> Side:
     """The half of a pair whose report the record used."""
-    return "standby" if record.solver and area in (record.solver.standbys or ()) else "first"
+    return "standby" if area in standbys_in(record) else "first"
 
 
 class AmbientAudit:
@@ -103,13 +103,15 @@ class AmbientAudit:
         from_s = (parts[0] + 1) * PART_S - PIECE_S - MARGIN_S
         to_s = (parts[-1] + 1) * PART_S + MARGIN_S
         buffer, size_bytes = SampleBuffer(keep_s=2 * (to_s - from_s)), 0
-        async with aclosing(
-            self._archive.replay(area, from_s, to_s, side=self._side(area))
-        ) as runs:
-            async for run in runs:
-                if (size_bytes := size_bytes + len(run.frames)) > AREA_BYTES:
-                    raise Unrepeatable("it stored too much to be read at once")
-                buffer.add(run)
+        replay = self._archive.replay(area, from_s, to_s, side=self._side(area))
+        try:
+            async with aclosing(replay) as runs:
+                async for run in runs:
+                    if (size_bytes := size_bytes + len(run.frames)) > AREA_BYTES:
+                        raise Unrepeatable("it stored too much to be read at once")
+                    buffer.add(run)
+        except MissingSpans:
+            await self._archive.require(area, from_s, to_s)
         # An area keeps its trace in 32 bits.
         return {
             p: make_piece(buffer.samples, *piece_of(p)).astype("f4").astype("f8") for p in parts

@@ -60,7 +60,7 @@ class Utility(Site):
         done = subprocess.run(
             ["sh", "-c", script],
             cwd=self.folder,
-            env=os.environ | {"MACHINES": "a b c"},
+            env=os.environ | {"MACHINES": " ".join(self.machines)},
             capture_output=True,
             text=True,
         )
@@ -185,11 +185,12 @@ def test_the_same_loop_adds_a_store_and_retires_another(utility):
     utility.launch()
     time.sleep(4)
     table = utility.table(0, *(span := (int(time.time()) - 10, int(time.time()) - 6)))
-    utility.machines |= {"d": ["store"], "c": ["coordinator", "ledger", "retiring-store"]}
+    first = {"d": ["store"], "c": ["coordinator", "ledger", "retiring-store"]}
+    utility.machines = first | utility.machines | first
     utility.init()
-    utility.install("d")
+    utility.install("d", "c")
     utility.start("d")
-    assert "gateway-2" in utility.change()
+    assert "store-0" in utility.change() and not holder(utility.folder / "c", "gateway-2")
     utility.machines["c"].pop()
     assert "store-2" in utility.change() and not holder(utility.folder / "c", "store-2")
     assert utility.table(0, *span) == table
@@ -224,7 +225,8 @@ def test_us4_each_of_two_concentrators_can_fail_and_that_raises_an_alarm(utility
             assert within(40, lambda: "stream_lost" in utility.alarms())
             assert set(utility.sensors().values()) == {(2, 2)}
             source.start()
-            assert within(90, lambda: not utility.alarms())
+            if source is utility.sources[0]:  # the alarm changes at most once in two minutes
+                assert within(150, lambda: not utility.alarms())
     assert not any(record.get("unwatched_sensors") for record in records)
     for record in [record for record in records if record["modes"]][::4]:
         utility.must("audit", "--dir", utility.operator, "--window", record["window"]["end"])

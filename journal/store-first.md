@@ -54,7 +54,7 @@ A batch claims only what its own machine has completed, and the stores join clai
 
 ## Open ends
 
-- CL6 remains for windows that close between a change under a raised bit and the next configuration.
+- [CL6](bugs/cl6-second-change-is-missed.md) remains for the windows of a device that is slow to answer, or cannot be asked.
 - A new process of an area or a splitter starts with no configuration. Frames that were unconfirmed then stay so, and stay in the windows, although the next configuration could often settle them.
 - A device that does not count its changes can hide a configuration between two that the area sees.
 - A `udp-listen` stream still leaves the windows from each break until its next configuration, although only one station may be in doubt.

@@ -225,6 +225,7 @@ class ClusterConfig(Settings, kw_only=True):
     ledger: LedgerSettings = msgspec.field(default_factory=LedgerSettings)
     archive: ArchiveSettings = msgspec.field(default_factory=ArchiveSettings)
     gateway: GatewaySettings = msgspec.field(default_factory=GatewaySettings)
+    added_in: dict[str, int] = {}  # the version that brought each node, unless the first did
     checksums: dict[str, str] = {}  # of the keys in each machine's bundle
 
     def with_role(self, *roles: Role) -> list[Node]:

@@ -135,7 +135,11 @@ def test_ad59_a_limit_a_new_pmu_and_a_map_restart_nothing_and_lose_nothing(utili
         utility.settings = "gateway = { alert_below_pct = 12, large_swing_mhz = 2 }"
         assert utility.change() == set()
         assert within(60, utility.alarms)
-    assert utility.versions() == {(machine, 4) for machine in "abc"}
+        raised = utility.get("alarms")["alarms"][0]["id"]
+        utility.settings = utility.settings.replace("12", "13")
+        assert utility.change() == set()
+        assert [alarm["id"] for alarm in utility.get("alarms")["alarms"]] == [raised]
+    assert utility.versions() == {(machine, 5) for machine in "abc"}
     assert max(n["amplitude_mw"] or 0 for record in records for n in record["notices"]) < 5
     end = records[-1]["window"]["end"]
     drawn = utility.get(f"areas/1/waveforms?from={end - 2}&to={end}")
@@ -181,11 +185,14 @@ def test_a_gateway_presents_its_renewed_certificate_with_no_restart(utility):
     assert ssl.get_server_certificate((utility.host("a"), API_PORT)) == renewed
 
 
-def test_the_same_loop_adds_a_store_and_retires_another(utility):
+def test_the_same_loop_adds_services_and_retires_a_store(utility):
     utility.launch()
     time.sleep(4)
     table = utility.table(0, *(span := (int(time.time()) - 10, int(time.time()) - 6)))
-    first = {"d": ["store"], "c": ["coordinator", "ledger", "retiring-store"]}
+    first = {
+        "d": ["store", "coordinator", "gateway"],
+        "c": ["coordinator", "ledger", "retiring-store"],
+    }
     utility.machines = first | utility.machines | first
     utility.init()
     utility.install("d", "c")
@@ -194,6 +201,17 @@ def test_the_same_loop_adds_a_store_and_retires_another(utility):
     utility.machines["c"].pop()
     assert "store-2" in utility.change() and not holder(utility.folder / "c", "store-2")
     assert utility.table(0, *span) == table
+
+
+def test_the_same_loop_moves_a_ledger_member(utility):
+    utility.launch()
+    with utility.losing_nothing():
+        utility.machines |= {"c": ["coordinator", "store", "gateway"], "d": ["ledger"]}
+        utility.init()
+        utility.install("c", "d")
+        utility.start("d")
+        assert not any(name.startswith("area") for name in utility.change())
+    assert holder(utility.folder / "d", "ledger-2") and not holder(utility.folder / "c", "ledger-2")
 
 
 def test_a_half_copied_bundle_changes_nothing_even_across_a_restart(utility):
@@ -218,15 +236,16 @@ def test_us4_each_of_two_concentrators_can_fail_and_that_raises_an_alarm(utility
     with utility.losing_nothing() as records:
         utility.stream_keys = f', also = [{{ host = "{utility.host("two")}" }}]'
         assert utility.change() == set()
+        assert not utility.alarms()
         for source in utility.sources:
             time.sleep(12)
             assert set(utility.sensors().values()) == {(2, 2)}
             source.stop()
-            assert within(40, lambda: "stream_lost" in utility.alarms())
+            time.sleep(30)
+            assert "stream_lost" in utility.alarms()
             assert set(utility.sensors().values()) == {(2, 2)}
             source.start()
-            if source is utility.sources[0]:  # the alarm changes at most once in two minutes
-                assert within(150, lambda: not utility.alarms())
+        assert within(150, lambda: not utility.alarms())
     assert not any(record.get("unwatched_sensors") for record in records)
     for record in [record for record in records if record["modes"]][::4]:
         utility.must("audit", "--dir", utility.operator, "--window", record["window"]["end"])

@@ -68,6 +68,9 @@ def _number(
     last, rekeys = (before.version, before.ledger_rekeys) if before else (0, 0)
     trusts = {trust for name in revoked for trust in trusts_of(name.split("-")[0], before)}
     config.ledger_rekeys = rekeys + ("ledger" in trusts)
+    if before:
+        known = dict.fromkeys((node.name for node in before.nodes), 0) | before.added_in
+        config.added_in = {n.name: v for n in config.nodes if (v := known.get(n.name, last + 1))}
     for config.version in (last, last + 1):
         config.checksums = {name: checksum(config.version, own) for name, own in keys.items()}
         if config == before:

@@ -73,7 +73,7 @@ async def settings_versions(context: NodeContext) -> dict[str, int]:
 
     async def ask_coordinator(node: Node) -> None:
         if status := await _ask(context, node):
-            found.update({n: v for n, v in status.settings_versions.items() if v is not None})
+            found.update(status.settings_versions)
 
     async def ask_member(node: Node) -> None:
         if report := await ask_keeper(context, node):

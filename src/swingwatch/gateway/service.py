@@ -10,6 +10,7 @@ from swingwatch.alarms.alarm import AlarmEvent
 from swingwatch.archive.client import Archive
 from swingwatch.config import NodeContext
 from swingwatch.events import Event
+from swingwatch.files import read_at_most
 from swingwatch.gateway.alarms.service import AlarmService
 from swingwatch.gateway.c37.frames import Snapshot
 from swingwatch.gateway.c37.server import ResultServer
@@ -35,6 +36,7 @@ from swingwatch.record import Record, Series
 log = logging.getLogger(__name__)
 
 RESTART_AFTER_S = 5.0
+MOST_TOKEN_BYTES = 1 << 16
 
 
 class Gateway:
@@ -112,7 +114,11 @@ class Gateway:
             finally:
                 self.alarms = AlarmService(self.context, self.feed, self.coordinators)
 
-        await self.context.rerun(run, lambda: self.context.config)
+        def basis() -> object:
+            token = self.context.bundle / (self.settings.webhook_token_file or "")
+            return self.settings, self.names, read_at_most(token, MOST_TOKEN_BYTES)
+
+        await self.context.rerun(run, basis)
 
     async def _run_events(self) -> None:
         async def retain() -> None:

@@ -76,6 +76,8 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 ## Raw samples
 
 - [Store first, and rule on the layout later](store-first.md)
+- [Two concentrators, and each PMU once](two-concentrators.md)
+- [Settings change while the cluster runs](live-settings.md)
 - [The limits of an area: rate, room and spool](limits-of-an-area.md)
 - [Samples expire by the samples that follow them](expiry.md)
 - [When areas talk to stores](shipping.md)

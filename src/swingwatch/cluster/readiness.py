@@ -5,6 +5,7 @@ import time
 from collections.abc import Collection
 
 import aiohttp
+from msgspec.structs import replace
 
 from swingwatch.archive.client import Archive
 from swingwatch.cluster.description import API_CERTIFICATE
@@ -18,7 +19,7 @@ from swingwatch.ledger.etcd import Etcd
 from swingwatch.ledger.members import has_quorum, status_of
 from swingwatch.ledger.reports import ask_keeper
 from swingwatch.net.addresses import is_loopback
-from swingwatch.protocol.status import AreaStatus, CoordinatorStatus
+from swingwatch.protocol.status import AreaStatus
 
 PATIENCE_S = 90.0
 POLL_S = 0.2
@@ -78,11 +79,13 @@ async def wait_until_restartable(
     """
     give_up_s = time.monotonic() + patience_s
     while True:
-        problems = None if not_yet is None else await _outdated(context, not_yet)
-        problems = problems or await wait_until_healthy(context, 0, not_yet=not_yet or ())
-        if not problems:
-            known = {n.number for n in _known_areas(context, await coordinator_statuses(context))}
-            problems = _unready([a for a in await area_statuses(context) if a.area in known])
+        versions = {} if not_yet is None else await settings_versions(context)
+        known = _known_to_all(context, min(versions.values(), default=context.config.version))
+        problems = (
+            _outdated(context.config, versions, not_yet or ())
+            or await wait_until_healthy(known, 0, not_yet=not_yet or ())
+            or _unready(await _own_areas(known))
+        )
         if not problems or time.monotonic() > give_up_s:
             return problems
         await asyncio.sleep(POLL_S)
@@ -94,19 +97,31 @@ def falling_behind(areas: list[AreaStatus]) -> str:
     return f"the stores lack samples of area {behind[0]}{more}" if behind else ""
 
 
-async def _outdated(context: NodeContext, not_yet: Collection[str]) -> str | None:
-    versions, wanted = await settings_versions(context), context.config.version
-    for node in context.config.nodes if wanted else ():
-        is_due = node.role != "sensors" and node.machine not in not_yet
-        if is_due and versions.get(node.name, wanted) != wanted:
-            return f"{node.name} lacks version {wanted}: `status` on {node.machine} says why"
-    return None
+def _outdated(config: ClusterConfig, versions: dict[str, int], not_yet: Collection[str]) -> str:
+    for node in config.nodes:
+        if node.machine not in not_yet and versions.get(node.name) not in (None, config.version):
+            return (
+                f"{node.name} lacks version {config.version}: `status` on {node.machine} says why"
+            )
+    return ""
 
 
-def _known_areas(context: NodeContext, statuses: Collection[CoordinatorStatus]) -> list[Node]:
-    """An area that is being added is awaited only once every coordinator has it in its roster."""
-    rosters = [status.settings_versions for status in statuses if status.settings_versions]
-    return [n for n in context.config.with_role("area") if all(n.name in own for own in rosters)]
+def _known_to_all(context: NodeContext, oldest_version: int) -> NodeContext:
+    """A new node cannot work fully until every machine knows of it, unless etcd introduces it."""
+    config = context.config
+    new = {name for name, version in config.added_in.items() if version > oldest_version}
+    nodes = [node for node in config.nodes if node.role == "ledger" or node.name not in new]
+    return NodeContext(context.root, replace(config, nodes=nodes), context.name)
+
+
+async def _own_areas(context: NodeContext) -> list[AreaStatus]:
+    """The leader may have a roster with more areas and standbys."""
+    names = {node.name for node in context.config.nodes}
+    return [
+        area if area.absent_half in names else replace(area, absent_half="")
+        for area in await area_statuses(context)
+        if f"area-{area.area}" in names
+    ]
 
 
 def _unready(areas: list[AreaStatus]) -> str | None:
@@ -122,10 +137,9 @@ def _unready(areas: list[AreaStatus]) -> str | None:
 
 async def _coordinators(context: NodeContext, unaware: set[str]) -> list[str]:
     statuses = {status.name: status for status in await coordinator_statuses(context)}
-    known = _known_areas(context, statuses.values() if unaware else ())
-    leaders, areas = sum(s.leading for s in statuses.values()), len(known)
+    leaders, areas = sum(s.leading for s in statuses.values()), len(context.config.area_ids())
     problems = [] if leaders == 1 else [f"{leaders} coordinators lead"]
-    aware_areas = sum(node.name not in unaware for node in known)
+    aware_areas = sum(node.name not in unaware for node in context.config.with_role("area"))
     for node in context.config.with_role("coordinator"):
         if node.name not in statuses:
             problems.append(f"{node.name} does not answer")

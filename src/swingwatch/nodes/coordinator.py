@@ -80,7 +80,7 @@ class CoordinatorNode:
         self._doubts = False
         self._ledger_requests: asyncio.Queue[LedgerRequest] = asyncio.Queue(maxsize=1)
         self._roster_checksum = context.config.roster_checksum()
-        self._versions: dict[str, int | None] = dict.fromkeys(self._half_of)
+        self._versions: dict[str, int] = {}
         context.follow(lambda: self._coordinator.set_lines(context.config))
 
     async def run(self) -> None:
@@ -138,7 +138,7 @@ class CoordinatorNode:
 
     def link_down(self, link: Link) -> None:
         if link.role == "area":
-            self._versions[link.peer] = None
+            self._versions.pop(link.peer, None)
             del self._areas[self._half_of[link.peer]]
             self._coordinator.area_unlinked(self._half_of[link.peer], time.monotonic())
         elif link.role == "coordinator":

@@ -48,8 +48,8 @@ class CoordinatorStatus(Struct):
     alarm_copies: list[bytes] = []  # always empty. A gateway of 0.6.0 answers only if it is there
     # Cluster time less this gateway's monotonic clock, at most. Infinite until it has answered.
     most_offset_s: float = inf
-    # For operators: its own, and that of each area in its roster. None for one that is not heard.
-    settings_versions: dict[str, int | None] = {}
+    # For operators: its own, and that of each area that it hears.
+    settings_versions: dict[str, int] = {}
 
 
 class GatewayAnswer(Struct):

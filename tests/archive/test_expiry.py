@@ -199,5 +199,16 @@ async def test_a_restore_keeps_what_the_stores_had_for_as_long_as_they_would_hav
 def test_a_note_from_a_clock_that_is_ahead_costs_little_of_a_retention(tmp_path, retention_s, due):
     backlogs = Backlogs(tmp_path, retention_s)
     backlogs.latest_due = 1003
-    backlogs.merge([(0, 1153, 1002)])
-    assert backlogs.notes() == [(0, due, 1002)]
+    backlogs.merge([(0, 1153, 1001)])
+    assert backlogs.notes() == [(0, due, 1001)]
+
+
+async def test_st61_a_store_that_starts_a_day_ahead_keeps_timely_samples_no_longer(rig):
+    await run_for(rig, 0.1)
+    await rig.stop()
+    set_clocks(rig, 25, count=1)
+    rig.start()
+    rig.stores["store-0"].disk.note_acknowledging(0, round(1000 * (time.time() + rig.skipped_s)))
+    await eventually(lambda: all(store.disk.backlogs.notes() for store in rig.stores.values()))
+    await run_for(rig, 0.001)
+    await eventually(lambda: not any(store.disk.backlogs.notes() for store in rig.stores.values()))

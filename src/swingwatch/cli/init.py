@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 from swingwatch.archive.limits import PMU_BYTES_PER_S, needed_bytes
-from swingwatch.archive.placement import COPIES, writable_stores
+from swingwatch.archive.placement import COPIES, centres, writable_stores
 from swingwatch.cluster.bundles import deploy, gateway_files
 from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.cores import cores_needed
@@ -88,11 +88,10 @@ def _simulate(root: Path, wanted: Simulated, folder: Path) -> None:
 
 
 def _disk_needed(config: ClusterConfig) -> str:
-    """Each store must be able to take over from a lost one."""
-    areas, stores = config.with_role("area"), len(writable_stores(config))
-    pmu_gb = (
-        needed_bytes(config.archive, PMU_BYTES_PER_S) * min(1, COPIES / max(1, stores - 1)) / 1e9
-    )
+    """Each store must be able to take over from a lost one, or from a lost centre."""
+    areas, sites = config.with_role("area"), [node.site for node in writable_stores(config)]
+    left = min(map(sites.count, centres(config)), default=len(sites) - 1)
+    pmu_gb = needed_bytes(config.archive, PMU_BYTES_PER_S) * min(1, COPIES / max(1, left)) / 1e9
     text = f"Each store needs {pmu_gb:.2g} GB of disk for a PMU of 12 phasors at 60 frames a second"
     if pmus := sum(area.pmus for area in areas):
         text += f", so {pmus * pmu_gb:,.0f} GB for the {pmus:,} that areas give as `pmus`"

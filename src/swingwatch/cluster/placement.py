@@ -136,6 +136,11 @@ def cost_of_losing_a_site(config: ClusterConfig) -> Iterator[str]:
     for role in ("coordinator", "gateway"):
         if len(sites := {node.site for node in services if node.role == role}) == 1:
             yield f"Warning: every {role} is in one site, {min(sites)!r}, and is lost with it."
+    for site in sorted({node.site for node in config.with_role("area")} - {""}):
+        spared = {node.number for node in config.with_role("area", "standby") if node.site != site}
+        if silent := len(set(config.area_ids()) - spared):
+            cost = _cost_of_silence(silent, len(config.area_ids()), config.hostile_budget)
+            yield f"If the site {site} is lost: {cost}."
     if config.first_centre:
         yield (
             "Every record and sample is in both centres. With no witness, if one is lost or cut "

@@ -70,7 +70,12 @@ class Backlogs:
     def merge(self, notes: Iterable[Note]) -> None:
         for area, due, slot in notes:
             key = area, -(-min(due, self.latest_due) // self._step) * self._step
-            if key[1] >= self.earliest_due and slot < self._slots.get(key, key[1]):
+            is_timely = slot + 1 >= self.latest_due  # and was noted by a clock that is ahead
+            if (
+                not is_timely
+                and key[1] >= self.earliest_due
+                and slot < self._slots.get(key, key[1])
+            ):
                 self._slots[key], self._is_saved = slot, False
                 self.first_slots[area] = min(slot, self.first_slots.get(area, slot))
 

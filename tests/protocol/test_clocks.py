@@ -408,10 +408,11 @@ def test_a_coordinator_with_no_confirmed_time_passes_warnings_on():
     site.restart(site.nodes, 60)
     assert not site.records_of_the_next(21.2)
     for status in site.statuses():
-        assert [(each.kind, each.areas) for each in status.unrecorded] == [("growing", [4])]
+        notices = status.unrecorded_window.notices
+        assert [(each.kind, each.areas) for each in notices] == [("growing", [4])]
     site.set_stamps(0)
     assert any(record.notices for record in site.records_of_the_next(8))
-    assert not any(status.unrecorded for status in site.statuses())
+    assert not any(status.unrecorded_window for status in site.statuses())
 
 
 @pytest.mark.parametrize("pause_s", [60, 300])

@@ -10,7 +10,7 @@ from swingwatch.config import NodeContext
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.net.links import Limits, Link, keep_linked
 from swingwatch.protocol.status import AreaStatus, CoordinatorStatus, GatewayAnswer
-from swingwatch.record import Notice
+from swingwatch.record import Record
 
 log = logging.getLogger(__name__)
 
@@ -25,7 +25,7 @@ class Coordinators:
         self.differing: set[int] = set()  # the areas whose halves differ, as the stores say
         self._statuses: dict[str, tuple[float, CoordinatorStatus]] = {}
         self._areas: tuple[float, list[AreaStatus]] = (0.0, [])
-        self._unrecorded: dict[str, tuple[float, list[Notice]]] = {}
+        self._unrecorded: dict[str, tuple[float, CoordinatorStatus]] = {}
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -43,10 +43,12 @@ class Coordinators:
         fresh = time.monotonic() - heard_s < AREAS_LIFETIME_S
         return {status.area: status for status in areas} if fresh else {}
 
-    def unrecorded(self) -> list[Notice]:
-        """Returns the warnings that areas give now to coordinators that can record nothing."""
+    def unrecorded(self) -> Record | None:
+        """Returns the newest refusal that cannot be recorded, from whoever hears the most areas."""
         since_s = time.monotonic() - AREAS_LIFETIME_S
-        return [each for at_s, said in self._unrecorded.values() if at_s > since_s for each in said]
+        fresh = (status for at_s, status in self._unrecorded.values() if at_s > since_s)
+        best = max(fresh, key=lambda status: status.areas_connected, default=None)
+        return best.unrecorded_window if best else None
 
     def received(self, link: Link, payload: bytes) -> None:
         try:
@@ -64,7 +66,7 @@ class Coordinators:
             for area in status.areas:
                 area.halves_differ = area.area in self.differing
             self._areas = (time.monotonic(), status.areas)
-            self._unrecorded[link.peer] = (time.monotonic(), status.unrecorded)
+            self._unrecorded[link.peer] = (time.monotonic(), status)
         link.send(msgspec.msgpack.encode(GatewayAnswer(steady_s=time.monotonic())))
 
     def _note_dispute(self) -> None:

@@ -48,6 +48,7 @@ class Marks:
         if (await self._etcd.transact(marks, [written(self._key, 0)])).succeeded:
             log.warning("the other centre's stores are silent, so this centre goes on alone")
             self._store.go_alone(True)
+            self._peers.may_be_marked = False
 
     async def _remove_own_mark(self) -> None:
         marks = (await self._etcd.range(self._key)).kvs

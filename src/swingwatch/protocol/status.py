@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from swingwatch.archive.backlog import Backlog
 from swingwatch.phasor.delivery import Delivery
-from swingwatch.record import Notice
+from swingwatch.record import Record
 
 
 class AreaStatus(Struct, array_like=True):
@@ -44,7 +44,7 @@ class CoordinatorStatus(Struct):
     is_time_confirmed: bool = True  # until it is, this coordinator records nothing
     samples_ahead_s: float | None = None  # of cluster time, if no late stream explains them
     may_be_behind: bool = False  # its machine's clock has jumped ahead, as after a suspend
-    unrecorded: list[Notice] = []  # with `areas`: the warnings that cannot be recorded
+    unrecorded_window: Record | None = None  # with `areas`: a refusal that cannot be recorded
     alarm_copies: list[bytes] = []  # always empty. A gateway of 0.6.0 answers only if it is there
     # Cluster time less this gateway's monotonic clock, at most. Infinite until it has answered.
     most_offset_s: float = inf

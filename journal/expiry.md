@@ -33,7 +33,7 @@ A clock still has two uses, and a wrong one can only keep samples longer. Sample
 
 - Each store reads all ranges once in ten minutes. A liar with the most ranges that it may have adds about a tenth of a second to that, by our estimate.
 - With f or fewer areas sending, nothing expires. Those areas can then fill their own shares.
-- One store that starts with its clock ahead notes every batch as backlog until it hears the others. They bring those notes back to the present, so that costs at most a 24th of the retention time. It was first a whole hour, which showed with a retention of 200 s.
+- One store that starts with its clock ahead notes every batch as backlog until it hears the others. They drop those notes if the samples are timely ([ST61](bugs/st61-clock-ahead-keeps-samples.md)), and otherwise bring them back to the present.
 - Time in which at most f areas have samples does not count, so after an outage old samples stay for that much longer.
 - If most stores start with a clock that is over an hour ahead, every batch counts as backlog, and nothing expires until the clock is right.
 - An area repeats its last acknowledgement on each new link. If its sensors have long been dead, that keeps its last samples for another day.

@@ -45,10 +45,11 @@ def test_us5_init_says_what_two_sites_with_three_members_cost():
     description.machines["machine-3"].roles.remove("ledger")
     description.first_centre = None
     check_placement(uneven := configure(description, None))
-    [warning] = cost_of_losing_a_site(uneven)
+    areas, _, warning = cost_of_losing_a_site(uneven)
     assert "'main' STOPS ALL RECORDS" in warning and "2 ledger members" in warning
+    assert "backup is lost: 2 of 5 areas silent" in areas
     check_change(uneven, even)
-    [cost] = cost_of_losing_a_site(even)
+    *_, cost = cost_of_losing_a_site(even)
     assert "ledger promote" in cost
 
 

@@ -9,11 +9,10 @@ from support.ledger import append_refusals, eventually, flip, refusal, saved
 
 from swingwatch.ledger import keys, scrub
 from swingwatch.ledger.chain import BrokenChain, Fenced, Unavailable
-from swingwatch.ledger.etcd import delete, past, put
+from swingwatch.ledger.etcd import delete, put
 from swingwatch.ledger.members import has_quorum
 from swingwatch.ledger.presence import PRESENCE, Heartbeat, exchange_heartbeats
 from swingwatch.ledger.scrub import Copy
-from swingwatch.ledger.summed import mend_sums
 
 FIRST = "ledger-0"  # every client asks this member first
 
@@ -89,13 +88,10 @@ async def test_a_damaged_alarm_is_read_from_another_member(cluster, ledger, has_
     assert await from_first(ledger, ledger.events.add("alarms/1", b"another")) == events[1]
 
 
-async def test_checksums_that_an_older_node_left_out_or_behind_are_mended(ledger):
+async def test_checksums_that_an_older_node_left_out_or_behind_do_no_harm(ledger):
     await ledger.events.add("dropped", b"0")
     older = [delete(keys.EVENTS + b"dropped"), *(put(keys.EVENTS + k, k) for k in (b"a", b"b"))]
     await ledger.etcd.transact(older)
-    await mend_sums(ledger.etcd, 30)
-    sums = (await ledger.etcd.range(keys.SUMS, past(keys.SUMS))).kvs
-    assert [pair.key for pair in sums] == [b"1/sum/1/event/a", b"1/sum/1/event/b"]
     assert [event.value for event in await ledger.events.after()] == [b"a", b"b"]
 
 

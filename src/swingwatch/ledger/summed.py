@@ -1,13 +1,12 @@
 """Values that no chain vouches for: the alarm log and the catalogue. Each has a checksum under a
-key of its own, because nodes of 0.5.0 must still read the value during an upgrade."""
+key of its own, unless release 0.5.0 or earlier wrote it."""
 
 from swingwatch.archive.batch import digest_of
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import BrokenChain
-from swingwatch.ledger.etcd import TIMEOUT_S, Etcd, Json, Outcome, Pair, delete, past, put, read
+from swingwatch.ledger.etcd import TIMEOUT_S, Etcd, Json, Outcome, Pair, delete, put, read
 
 PREFIXES = keys.EVENTS, keys.SEGMENTS
-MENDED_AT_ONCE = 1000
 
 
 def summed_put(key: bytes, value: bytes) -> list[Json]:
@@ -32,12 +31,6 @@ async def read_summed(
     etcd: Etcd, start: bytes, stop: bytes, timeout_s: float = TIMEOUT_S, **options: object
 ) -> list[Pair]:
     """Where a checksum is lacking, two members must give the same."""
-    return (await _listing(etcd, start, stop, timeout_s, **options)).pairs(0)
-
-
-async def _listing(
-    etcd: Etcd, start: bytes, stop: bytes, timeout_s: float, **options: object
-) -> Outcome:
     steps = [read(start, stop, **options), read(keys.SUMS + start, keys.SUMS + stop, **options)]
     if start.startswith(keys.EVENTS):  # the newest may be on a lone voter's disk only
         steps.append(read(keys.ALONE))
@@ -45,21 +38,4 @@ async def _listing(
     def is_proved(outcome: Outcome) -> bool:
         return not unmatched(outcome.pairs(0), outcome.pairs(1))
 
-    return await etcd.agreed(steps, timeout_s, is_proved)
-
-
-async def mend_sums(etcd: Etcd, timeout_s: float) -> None:
-    """Adds the checksums that a node of 0.5.0 left out, and drops those that it left behind."""
-    for prefix in PREFIXES:
-        counts = [read(each, past(each), count_only=True) for each in (prefix, keys.SUMS + prefix)]
-        values, sums = (await etcd.transact(counts)).responses
-        if values.response_range.count == sums.response_range.count:
-            continue
-        listing = await _listing(etcd, prefix, past(prefix), timeout_s)
-        stored = {pair.key: pair.value for pair in listing.pairs(0)}
-        steps = [
-            summed_put(key, stored[key])[1] if key in stored else delete(keys.SUMS + key)
-            for key in sorted(unmatched(listing.pairs(0), listing.pairs(1)))
-        ]
-        for first in range(0, len(steps), MENDED_AT_ONCE):
-            await etcd.transact(steps[first : first + MENDED_AT_ONCE])
+    return (await etcd.agreed(steps, timeout_s, is_proved)).pairs(0)

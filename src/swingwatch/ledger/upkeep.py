@@ -16,7 +16,6 @@ from swingwatch.ledger.etcd import Json, Range, delete, read, written
 from swingwatch.ledger.members import Status, allow_writes, list_members, refuse_writes, status_of
 from swingwatch.ledger.process import hard_quota_bytes
 from swingwatch.ledger.sealed import Segment, Summary, catalogue_writes, segments_after
-from swingwatch.ledger.summed import mend_sums
 
 log = logging.getLogger(__name__)
 
@@ -144,7 +143,6 @@ class Upkeep:
             await self._compact(status.header.revision)
             if not status.is_full:
                 await self._ledger.events.trim()
-                await mend_sums(self._etcd, SLOW_TIMEOUT_S)
         finally:
             self._is_tidying = False
 

@@ -1,0 +1,67 @@
+# Two control centres
+
+It ends US5. [The manual](../docs/centres.md) has the rules.
+
+## The problem
+
+Release 0.6.0 accepted two sites without a word. When the one with most ledger members was lost, every window was overdue, alarms and `acknowledged` answered 503,
+and the way back took two spare machines and `recover --accept-loss`. A witness did not help the samples, since two stores of one site could acknowledge them.
+
+## Records
+
+etcd commits on any majority. That can be one centre and the witness. With four members it can also be one centre alone, while a member of the other rejoins and only three vote.
+We first took two members in each centre to be enough by themselves, and found that case by reading the rejoin.
+
+| Option | Verdict |
+|---|---|
+| Two members and one, with the lone one promoted | It lacks the newest records. `init` warns of that layout. |
+| Delay the witness's answers, so that majorities span both centres | It needs a proxy, and fails whenever the witness leads. Not built. |
+| Make the coordinator wait for both centres | Gateways follow etcd, and would publish first. |
+| **Hold each of etcd's answers back until both centres have its revision** | Chosen. It is one place, `ledger/centres.py`, and holds whoever votes. |
+
+A member applies an entry only once it has synced it, so its revision shows what is on its disk. Revisions are compared only within one [generation](start-gate.md#generations).
+A gateway already watches every member, so its stream waits only for the far member's own report.
+
+With a witness, the wait ends after 0.5 s. No agreement is needed, because every majority spans two sites. With none, it ends only by a mark in the promoted centre's own ledger.
+Coordinators wait there too. So a centre that was not promoted can hold at most one append that the other lacks, on which nothing builds, and the usual [rule for replacing a copy](start-gate.md#replacing-a-copy) lets it rejoin.
+
+## Promotion
+
+`ledger promote` is `ledger lost` for the other centre, and then the start alone that `recover` makes. Each published record is on one of the centre's two disks, so the better log has them all.
+It begins a generation, but marks no loss, so the gap is filled in order.
+
+The second centre is promoted on the operator's word that the first has stopped. The first could later start again behind a cut, and be promoted unaided, with nobody having lied.
+So it may go unaided only if one of its keepers has run since it last had a quorum.
+
+## Samples
+
+| Option | Verdict |
+|---|---|
+| Each area falls back to one centre after a timeout | In a cut both centres acknowledge. Neither can then say what is acknowledged, so both must answer 503. |
+| A centre goes on alone while its ledger member has a quorum | Both have one if the witness leads and only the link between them is cut. |
+| A lease on going alone | It rests on clocks, which a paused machine breaks. |
+| **Marks in the ledger on the stores that are behind** | Chosen. |
+
+Only the last was built. A store says that it wants to be alone before it writes the marks, and is alone only once they are written. A marked store reads its mark, and then polls the others.
+It removes that very revision of the mark once all but one machine have said that they are not alone, and it has copied what they had then. Going alone again writes a new revision.
+An acknowledgement needs two machines that are alone, so one of them was copied after it. A reader likewise does without the other centre only on the word of two.
+
+Two faults showed only on real nodes, and the first drill passed in spite of one of them, because everything was acknowledged once the centre was back.
+
+- A batch that both surviving stores had synced before they went alone was never looked at again. A store's change now counts as a new link.
+- A standby with one home store in the surviving centre waited for a second without dialling it. Two areas of ten had 31 s unacknowledged.
+
+## Unrecorded alarms
+
+A swing used to escalate the alarm `no_records`, and only while the time was not confirmed. That needed the alarm log, had one level, and showed no swing.
+Coordinators now pass on the refusal that will later fill the gap, and a second judge reads it with a copy of the book, so limits and shelving apply. That serves both cases.
+These alarms are not logged, since every gateway has its own, and the filled gap raises the logged ones. So a webhook hears of such a swing from each gateway, and once more afterwards.
+
+## Open ends
+
+- An unrecorded alarm is only in its gateway's memory. If that restarts, its end is never posted.
+- With no ledger, nobody solves. The survivor has notices and their alarms, but no certified damping.
+- The second centre cannot know whether the first was promoted before it stopped. That rests on the operator's word, as fencing does.
+- A centre that is rebuilt at new addresses must be moved one machine at a time, and that has not been run. A ledger cannot shrink to one centre.
+- A centre whose stores answer but cannot write is not left out. Samples then wait on the areas' disks.
+- With three or more stores in a centre, two may catch up and go on alone while the third has not. A replay then names what is missing.

@@ -97,6 +97,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [Which etcd, and reads that do not depend on it](ledger-etcd-release.md)
 - [Hedged requests to etcd, without flooding it](ledger-client.md)
 - [Sealing in two steps](ledger-sealing.md)
+- [Two control centres](centres.md)
 - [The start gate, and the rule for restarting with no quorum](start-gate.md)
 - [`recover` works on a copy, and the log is read by etcd's rules](last-disk.md)
 - [One supervisor that forks, and has no event loop](supervisor.md)

@@ -382,6 +382,7 @@ class Shipper:
             wait_s = min(each.since_s for each in waiting) - time.monotonic()
             may_ask = all(work.spend(0) for work in self._work.values())
             if wait_s > 0 or not (may_ask and self._links.are_independent(self._links.up)):
+                self._links.dial(self._stores if wait_s < -SPARE_AFTER_S else [])
                 await asyncio.sleep(max(wait_s, 10 * BUSY_PAUSE_S))
                 continue
             due = [each for each in waiting if each.since_s <= time.monotonic()]

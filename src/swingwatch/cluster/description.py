@@ -138,14 +138,14 @@ def configure(description: Description, before: ClusterConfig | None) -> Cluster
         machines = description.having(role, f"retiring-{role}")
         numbers = _numbered(machines, before.with_role(role) if before else [])
         nodes += [ports.node(role, n, m, description.machines[m].host) for n, m in numbers]
-    for node in nodes:
-        node.site = description.machines[node.machine].site or ""
     areas = _areas(description, ports, [node for node in nodes if node.role == "sensors"])
     relayed = relayed_streams(areas)
     sharing = dict.fromkeys(area.machine for area in areas if area.name in relayed)
     numbers = _numbered(list(sharing), before.with_role("splitter") if before else [])
     splitters = [ports.node("splitter", n, m, description.machines[m].host) for n, m in numbers]
     ports.give_to_areas(areas + splitters, before.nodes if before else [])
+    for node in nodes + areas:
+        node.site = description.machines[node.machine].site or ""
     retiring = [
         n.name for n in nodes if n.role == "store" and n.machine in description.having(RETIRING)
     ]

@@ -580,5 +580,5 @@ class Coordinator:
         if is_lull and (self._term or is_unrecorded):
             weights = self._term.weights if self._term else {}
             status.areas = self._roster.statuses(weights, steady_s, now_s)
-            status.unrecorded = self._missed.warnings(now_s) if is_unrecorded else []
+            status.unrecorded_window = self._missed.newest(now_s) if is_unrecorded else None
         return status

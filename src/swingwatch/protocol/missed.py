@@ -9,7 +9,7 @@ from swingwatch.protocol.attempt import refusal
 from swingwatch.protocol.messages import Subject
 from swingwatch.protocol.roster import Roster
 from swingwatch.protocol.timing import latest_end
-from swingwatch.record import Notice, Record
+from swingwatch.record import Record
 
 MOST_BYTES = MAX_APPEND_BYTES // 4  # each refusal lists every area; revisions need room too
 LONGEST_FILLED_S = 3600  # of a longer gap, one record refuses all that no area can add to
@@ -26,10 +26,9 @@ class Missed:
         last = self._refusal(latest_end(now_s - HEARD_FOR_S) - STEP_S)
         return replace(last, missed_from=first_end)
 
-    def warnings(self, now_s: float) -> list[Notice]:
-        """Those of the last window that all areas have closed, for when nothing can be recorded."""
-        notices = self._refusal(latest_end(now_s) - STEP_S).notices
-        return [replace(each, claims=[]) for each in notices if each.kind != "oscillating"]
+    def newest(self, now_s: float) -> Record:
+        """Of the last window that all areas have closed, for when nothing can be recorded."""
+        return self._refusal(latest_end(now_s) - STEP_S)
 
     def next_append(self, ends: range) -> list[Record]:
         """Swings that this step has no time to list go into revisions, so liars prolong no gap."""

@@ -34,6 +34,7 @@ class LiveSwing(Struct, kw_only=True):
     runbook: str | None = None
     advice: str | None = None
     confirmed: bool = True
+    recorded: bool = True
     frequency_hz: float | None
     image_hz: float | None
     amplitude_mhz: float | None

@@ -17,7 +17,7 @@ from swingwatch.alarms.alarm import (
 )
 from swingwatch.alarms.book import Book, Change, ShelvedBand, Shelving
 from swingwatch.alarms.evidence import REMEMBERED_RECORDS
-from swingwatch.alarms.judge import Judge
+from swingwatch.alarms.judge import Judge, UnattendedAlarms
 from swingwatch.alarms.rules import Level
 from swingwatch.arrays import DEADLINE_S, STEP_S
 from swingwatch.config import NodeContext
@@ -36,6 +36,7 @@ from swingwatch.gateway.coordinators import Coordinators
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.recent import KEPT_RECORDS, Recent
+from swingwatch.gateway.unrecorded import Unrecorded
 from swingwatch.ledger.client import Entry
 from swingwatch.ledger.etcd import insist
 from swingwatch.record import Record
@@ -56,12 +57,15 @@ class AlarmService:
         self._feed, self._settings = feed, context.config.gateway
         self.log = AlarmLog(feed.ledger.events, context.name, bool(self._settings.webhook_url))
         self.recent = Recent(self._settings)
-        self.silence = SilenceAlarm(context, feed, self.log, coordinators)
+        self.silence = SilenceAlarm(context, feed, self.log)
+        self.unrecorded = Unrecorded(context.name, coordinators)
         self.ahead = Ahead(self.log, self._has_agreed_thresholds)
         self.webhook = None
         if url := self._settings.webhook_url:
             token = _webhook_token(context)
-            self.webhook = Webhook(url, token, self.log, self.silence.unlogged, context.name)
+            self.webhook = Webhook(
+                url, token, self.log, self.silence.unlogged, context.name, self.unrecorded.events
+            )
         self._judged_sequence = self._read_sequence = 0
         self._has_judged = asyncio.Event()
         self._peers = Peers(context, feed, self.log)
@@ -80,11 +84,17 @@ class AlarmService:
             tasks.create_task(self.ahead.run())
             tasks.create_task(self._keep_noting_progress())
             tasks.create_task(self.silence.run())
+            tasks.create_task(self.unrecorded.run(self.silence.active, self._judge_apart))
             tasks.create_task(self._peers.run())
             tasks.create_task(self._statuses.run())
             tasks.create_task(self._read_records())
             if self.webhook:
                 tasks.create_task(self.webhook.run())
+
+    def _judge_apart(self) -> UnattendedAlarms:
+        apart = UnattendedAlarms(self._judge.evidence.settings, self._names)
+        apart.book = self.ahead.book.copy()
+        return apart
 
     async def refresh(self) -> None:
         """Reads what other gateways have logged. Raises Unavailable."""
@@ -104,7 +114,7 @@ class AlarmService:
             alarm = known.get(alarm_id)
             if alarm and alarm.ended_at is None and (said.seen_at or 0) > alarm.changed_at:
                 known[alarm_id] = alarm.saying(said)
-        return sorted(known.values(), key=most_pressing_first)
+        return sorted((known | self.unrecorded.alarms).values(), key=most_pressing_first)
 
     def grid(self) -> Grid:
         evidence, tracks = self._judge.evidence, self.ahead.book.tracks
@@ -113,6 +123,10 @@ class AlarmService:
         is_current = not is_behind and self._feed.lapse() is None and not self.is_failing
         up = [alarm for alarm in self.listed() if alarm.ended_at is None]
         named, now_s = self._settings.modes, self._feed.clock.now_s()
+        if not is_current and (apart := self.unrecorded.judged):
+            grid = grid_of(up, apart.judge.evidence, tracks, named, self._names, now_s)
+            swings = [replace(swing, recorded=False) for swing in grid.swings]
+            return Grid(grid.state, f"{grid.headline} (unrecorded)", swings)
         return grid_of(up, evidence if is_current else None, tracks, named, self._names, now_s)
 
     def identify(self, record: Record) -> list[tuple[int | None, str]]:
@@ -141,6 +155,10 @@ class AlarmService:
                 seen = replace(seen, **shown.size.fields("acknowledged")) if is_sized else seen
             return alarm_event("acknowledged", now_s, seen)
 
+        if own := self.unrecorded.alarms.get(alarm_id):
+            if escalations is not None and own.escalations > escalations:
+                raise HasEscalated
+            return self.unrecorded.acknowledge(own, operator, round(self._feed.clock.now_s(), 3))
         await self._commit_for_operator(propose)
         logged = (event.alarm for event in reversed(self.log.history))
         return self.log.book.alarms.get(alarm_id) or next(

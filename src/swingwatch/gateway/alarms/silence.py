@@ -17,18 +17,13 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from swingwatch.alarms.alarm import Alarm, AlarmEvent, alarm_event, ended, restated
+from swingwatch.alarms.alarm import Alarm, AlarmEvent, alarm_event, ended
 from swingwatch.alarms.book import Book
-from swingwatch.alarms.rules import is_danger
 from swingwatch.config import NodeContext
-from swingwatch.events.size import Size
-from swingwatch.events.words import area_names, size_words
 from swingwatch.files import OWNER_ONLY, write_durably
 from swingwatch.gateway.alarms.log import AlarmLog, Notes
-from swingwatch.gateway.coordinators import Coordinators
 from swingwatch.gateway.feed import Feed
 from swingwatch.ledger.client import Unavailable
-from swingwatch.record import gravest_first
 
 log = logging.getLogger(__name__)
 
@@ -46,11 +41,9 @@ _unsaved: dict[Path, bytes] = {}  # the newest, which a disk that has hung still
 
 
 class SilenceAlarm:
-    def __init__(
-        self, context: NodeContext, feed: Feed, alarm_log: AlarmLog, coordinators: Coordinators
-    ) -> None:
+    def __init__(self, context: NodeContext, feed: Feed, alarm_log: AlarmLog) -> None:
         self._feed, self._log, self._gateway = feed, alarm_log, context.name
-        self._config, self._coordinators, data_dir = context.config, coordinators, context.data_dir
+        data_dir = context.data_dir
         self._path, self._reserved_path = data_dir / UNLOGGED_FILE, data_dir / RESERVED_FILE
         self._saving = asyncio.Lock()
         self.unlogged = deque(_read(self._path, list[AlarmEvent]) or [])
@@ -74,35 +67,12 @@ class SilenceAlarm:
             self._is_over = not was_late and lasted_s >= CLEAR_AFTER_S
             new_cluster = self._feed.started.is_set() and self._feed.sequence == 0
             patience_s = FIRST_RECORD_WITHIN_S if new_cluster else RAISE_AFTER_S
-            alarm = self._active()
-            if lapse and alarm is None and lasted_s >= patience_s:
+            if lapse and not self.active() and lasted_s >= patience_s:
                 text = (
                     f"No records are reaching {self._gateway} in time, so it cannot see the grid."
                 )
                 text += f" {lapse.problem}" if lapse.problem else ""
                 await self._add(no_records(self._next_id(), self._gateway, now_s, text))
-            elif lapse and alarm and (event := self._escalation(alarm, now_s)):
-                await self._add(event)
-
-    def _escalation(self, alarm: Alarm, now_s: int) -> AlarmEvent | None:
-        """A swing must be told although no time is confirmed to record it by. Each area's is news
-        once, and none is while a change waits for the log, so liars cannot crowd that out."""
-        if self.unlogged:
-            return None
-        shelved = {area for area, each in self._log.book.shelved.items() if each.until > now_s}
-        for notice in gravest_first(self._coordinators.unrecorded()):
-            areas = [area for area in notice.areas if area not in shelved | {*alarm.areas}]
-            if areas and is_danger(notice, self._config.gateway):
-                names = {node.number: node.label for node in self._config.with_role("area")}
-                text = (
-                    f"{self._gateway} has no records, as the time is not confirmed. A swing is"
-                    f" reported by {area_names(areas, names)}: {notice.kind.replace('_', ' ')}, at"
-                    f" {notice.frequency_hz:.2f} Hz, up to"
-                    f" {size_words(Size.of(notice))}."
-                )
-                said = replace(alarm, text=text, areas=alarm.areas + areas)
-                return restated("escalated", alarm, said, alarm.rank, now_s)
-        return None
 
     async def _add(self, event: AlarmEvent) -> None:
         async with self._saving:
@@ -112,7 +82,7 @@ class SilenceAlarm:
                 self._reserved = ""
                 await _save(self._reserved_path, "")
 
-    def _active(self) -> Alarm | None:
+    def active(self) -> Alarm | None:
         if self.unlogged:
             alarm = self.unlogged[-1].alarm
             return alarm if alarm.ended_at is None else None

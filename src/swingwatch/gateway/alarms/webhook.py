@@ -51,7 +51,9 @@ class Webhook:
         alarm_log: AlarmLog,
         unlogged: Sequence[AlarmEvent],
         gateway: str,
+        unrecorded: Sequence[AlarmEvent] = (),
     ) -> None:
+        self._unrecorded = unrecorded
         self._url, self._log, self._unlogged, self._gateway = url, alarm_log, unlogged, gateway
         self._headers = {"Content-Type": "application/json"}
         if token:
@@ -81,7 +83,7 @@ class Webhook:
     def _due_posts(self) -> list[list[Delivery]]:
         """One for each alarm. Those that have failed least come first."""
         waiting = {key: (owed.event, owed.gateway) for key, owed in self._log.book.owed.items()}
-        waiting |= {event.id: (event, self._gateway) for event in self._unlogged}
+        waiting |= {each.id: (each, self._gateway) for each in (*self._unlogged, *self._unrecorded)}
         now_s, known = time.monotonic(), self._deliveries
         self._deliveries = {
             key: known.get(key)

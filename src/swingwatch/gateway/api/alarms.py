@@ -23,7 +23,8 @@ Hertz = Annotated[float, Meta(ge=0, lt=100)]
 @routes.add("/v1/alarms", {"alarms": [Alarm]} | SHELVED, at_once=SHARING)
 async def alarms(gateway: Gateway) -> object:
     """The alarms that are active, or that have ended and are not acknowledged."""
-    await gateway.alarms.refresh()
+    if not gateway.alarms.unrecorded.alarms:  # beside those, `no_records` says what is lacking
+        await gateway.alarms.refresh()
     return {"alarms": gateway.alarms.listed()} | gateway.alarms.shelved()
 
 

@@ -18,7 +18,7 @@ from swingwatch.alarms.rules import (
 )
 from swingwatch.events.size import Size
 from swingwatch.record import Series, Source
-from swingwatch.swing import FAST_ABOVE_HZ
+from swingwatch.swing import FAST_ABOVE_HZ, same_swing
 
 Happening = Literal[
     "raised", "escalated", "updated", "eased", "cleared", "lapsed", "shelved", "acknowledged"
@@ -62,6 +62,19 @@ class Statement(Struct, kw_only=True):
         return Size.of(self)
 
     @property
+    def gravity(self) -> int:
+        return SWING_KINDS.index(self.kind) if self.kind in SWING_KINDS else 0
+
+    def is_about(self, kind: Kind, frequency_hz: float) -> bool:
+        if self.kind in SWING_KINDS and kind in SWING_KINDS:
+            return same_swing(self.frequency_hz or 0.0, frequency_hz)
+        return self.kind == kind
+
+    def reworded(self, **fields: object) -> "Statement":
+        """With the title of its new kind."""
+        return Statement(**asdict(self) | fields)
+
+    @property
     def advice(self) -> str:
         """A fast swing is no mode of the grid, so a cut in a transfer would not help."""
         is_fast = self.kind in SWING_KINDS and (self.frequency_hz or 0) > FAST_ABOVE_HZ
@@ -96,10 +109,6 @@ class Alarm(Statement, kw_only=True):
     @property
     def confirmed(self) -> bool:
         return self.kind != "unconfirmed"
-
-    @property
-    def is_present_claim(self) -> bool:
-        return not self.confirmed and self.earlier_ends is None
 
     @property
     def acknowledged_size(self) -> Size:

@@ -73,6 +73,9 @@ class Book(Struct):
         alarms, owed, shelved = dict(self.alarms), dict(self.owed), dict(self.shelved)
         return replace(self, alarms=alarms, owed=owed, tracks=tracks, shelved=shelved)
 
+    def is_judged_as(self, other: "Book") -> bool:
+        return (self.alarms, self.shelved, self.bands) == (other.alarms, other.shelved, other.bands)
+
     def active(self) -> list[Alarm]:
         return [alarm for alarm in self.alarms.values() if alarm.ended_at is None]
 

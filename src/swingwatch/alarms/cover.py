@@ -1,12 +1,15 @@
 """When a confirmed alarm stands for an area's own claim, which then raises no alarm itself."""
 
+from collections.abc import Sequence
+
 from msgspec.structs import replace
 
 from swingwatch.alarms.alarm import Alarm, Statement
-from swingwatch.alarms.conditions import is_beside
+from swingwatch.alarms.calls import parts_of
 from swingwatch.alarms.evidence import Evidence, Look
+from swingwatch.alarms.findings import Ends, Finding
 from swingwatch.alarms.rules import HOLD_S, RULES, SWING_KINDS, Level, exceeds
-from swingwatch.arrays import WINDOW_S
+from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.events.sightings import DISPUTED_FACTOR
 from swingwatch.events.size import Size, largest
 from swingwatch.swing import same_swing
@@ -15,87 +18,100 @@ from swingwatch.swing import same_swing
 class Cover:
     """A confirmed alarm is at least an alert, so it is never lower than a claim."""
 
-    def __init__(self, confirmed: Statement, evidence: Evidence) -> None:
-        self._said, self._evidence = confirmed, evidence
-        self._is_swing, self._hz = confirmed.kind in SWING_KINDS, confirmed.frequency_hz or 0.0
-        is_seen = isinstance(confirmed, Alarm) and confirmed.acknowledged_at is not None
-        is_emergency = isinstance(confirmed, Alarm) and confirmed.rank == Level.EMERGENCY
-        self._is_calling = is_emergency and not is_seen
+    def __init__(self, said: Statement, evidence: Evidence) -> None:
+        self._said, self._evidence, self.hz = said, evidence, said.frequency_hz or 0.0
+        is_seen = isinstance(said, Alarm) and said.acknowledged_at is not None
+        self._is_calling = isinstance(said, Alarm) and said.rank == Level.EMERGENCY and not is_seen
         # An alarm that was acknowledged as a steady swing's calls nobody to one that grows.
-        self._tells_growth = confirmed.kind == "growing" or not is_seen
-        self._sizes: dict[int | None, Size] = {}
+        self._tells_growth = said.kind == "growing" or not is_seen
+        self._sizes: dict[int, Size] = {}
 
     def tells(
         self, area: int, hz: float | None, size: Size, is_growing: bool, end: int | None = None
     ) -> bool:
         """For a claim of the window that ends at `end`, or else for all of the area's last."""
-        if not self.is_at(area, hz):
-            return False
+        said = self._said
         if hz is None:
-            return True
+            return said.kind == "split" and area in said.areas
+        if said.earlier_ends or not is_beside(said, hz) or (is_growing and not self._tells_growth):
+            return False
+        # A reading beside it is a rough one of its swing, if a model or this area has placed that.
+        is_placed = said.kind in ("low_damping", "forced")
+        if not (is_placed or same_swing(self.hz, hz) or self._has_reported(area)):
+            return False
         # A faint echo of a swing, which liars can help to confirm, does not tell it.
-        if self._dwarfs(size, self._size_at(end)) and not self._is_a_moment(area, size, end):
-            return False
-        return self._tells_growth or not is_growing
+        is_echo = self._dwarfs(size, self._size_at(end or self._evidence.now))
+        return not is_echo or (end is not None and self._is_a_moment(area, size, end))
 
-    def is_at(self, area: int, hz: float | None) -> bool:
-        """A split has no frequency."""
-        if hz is None:
-            return self._said.kind == "split" and area in self._said.areas
-        return self._is_swing and (
-            same_swing(self._hz, hz) or (is_beside(self._said, hz) and self._may_stray(area))
+    def tells_earlier(self, claim: Finding) -> bool:
+        """It must be of the claim's own time."""
+        said, hz, size = self._said, claim.sighting.frequency_hz, claim.size
+        if said.earlier_ends:
+            is_own = same_swing(self.hz, hz) and is_same_time(said.earlier_ends, claim.earlier_ends)
+            return is_own and not self._dwarfs(size, said.size)
+        return isinstance(said, Alarm) and all(
+            said.raised_at - HOLD_S <= end <= (said.ended_at or end)
+            and self.tells(claim.area, hz, size, claim.kind == "growing", end)
+            for end in claim.earlier_ends or ()
         )
-
-    def gap_hz(self, hz: float) -> float:
-        return abs(self._hz - hz)
 
     def _dwarfs(self, size: Size, other: Size) -> bool:
         """A swing in MW moves Mvar in a few areas, and that is no swing of their own."""
         other = replace(other, mvar=max(other.mvar or 0, other.mw or 0))
         return exceeds(size, other, DISPUTED_FACTOR, self._evidence.settings)
 
-    def _size_at(self, own_end: int | None) -> Size:
+    def _size_at(self, end: int) -> Size:
         """An alarm outlasts its swing, so it counts with no more than was confirmed about then. An
         emergency that is still calling counts with all of that, whichever kind it gives."""
-        if own_end not in self._sizes:
-            end = self._evidence.now if own_end is None else own_end
-            looks = self._evidence.windows(self._evidence.now - end + HOLD_S)
-            own = largest(s for look in looks for hz, s in look.sizes if same_swing(self._hz, hz))
+        if end not in self._sizes:
+            looks = self._evidence.windows(HOLD_S, end)
+            own = largest(s for look in looks for hz, s in look.sizes if same_swing(self.hz, hz))
             # A tone's notices stray, but what is confirmed beside it may be another swing.
             near = self._largest_beside(looks) if self._said.kind == "forced" else own
             # A mode's figures have only mHz. What nothing confirms counts as none.
             parts = zip(self._said.size.parts, own.parts, near.parts, strict=True)
             size = Size(*((o or 0) if said is None else min(said, n or 0) for said, o, n in parts))
-            self._sizes[own_end] = largest([size, own]) if self._is_calling else size
-        return self._sizes[own_end]
+            self._sizes[end] = largest([size, own]) if self._is_calling else size
+        return self._sizes[end]
 
-    def _is_a_moment(self, area: int, size: Size, end: int | None) -> bool:
+    def _is_a_moment(self, area: int, size: Size, end: int) -> bool:
         """A tone's figures leave out a fault's moment, and that is no swing of one area. How long
         it lasts goes by the area's own claims, so that nobody else can prolong it."""
-        if self._said.kind != "forced" or end is None or not self._has_reported(area):
+        if self._said.kind != "forced" or not self._has_reported(area):
             return False
-        looks, usual = self._evidence.windows_around(end, WINDOW_S), self._size_at(end)
-        then = self._largest_beside([look for look in looks if look.window.end == end])
-        loud = {
-            look.window.end
-            for look in looks
-            for seen in (each.sighting for each in look.claims.of(area))
-            if is_beside(self._said, seen.place_hz) and self._dwarfs(seen.size, usual)
-        }
+        usual, then = self._size_at(end), self._largest_beside(self._evidence.windows(STEP_S, end))
+        own = (f for look in self._evidence.windows(WINDOW_S, end) for f in look.claims.of(area))
+        loud = {f.end for f in own if is_beside(self._said, f.hz) and self._dwarfs(f.size, usual)}
         is_confirmed = not self._dwarfs(size, largest([usual, then]))
         return is_confirmed and len(loud) < RULES["unconfirmed"].windows
 
     def _largest_beside(self, looks: list[Look]) -> Size:
         return largest(s for look in looks for hz, s in look.sizes if is_beside(self._said, hz))
 
-    def _may_stray(self, area: int) -> bool:
-        """Whether its reading beside the alarm may be a rough one of the alarm's own swing: a model
-        has placed that swing, or the area has lately placed it there itself."""
-        return self._said.kind in ("low_damping", "forced") or self._has_reported(area)
-
     def _has_reported(self, area: int) -> bool:
-        return any(
-            same_swing(self._hz, each.sighting.frequency_hz)
-            for look in self._evidence.windows(HOLD_S)
-            for each in look.claims.of(area)
-        )
+        return any(look.claims_at(area, self.hz) for look in self._evidence.windows(HOLD_S))
+
+
+def stands_for(covers: Sequence[Cover], alarm: Alarm, evidence: Evidence) -> bool:
+    """Whether these tell all that each area of an unconfirmed alarm has lately claimed in it."""
+
+    def is_told(area: int, hz: float | None) -> bool:
+        last = evidence.last_claims(area, hz, bool(alarm.earlier_ends))
+        if alarm.earlier_ends:
+            return bool(last) and all(any(c.tells_earlier(each) for c in covers) for each in last)
+        size = largest(each.size for each in last) if last else alarm.size
+        is_growing = any(each.kind == "growing" for each in last)
+        return any(each.tells(area, hz, size, is_growing) for each in covers)
+
+    return bool(covers) and all(is_told(area, own.hz) for area, own in parts_of(alarm).items())
+
+
+def is_beside(one: Statement, other_hz: float | None) -> bool:
+    """Without a model, one window cannot tell swings apart that are this near."""
+    one_hz, other_hz = one.frequency_hz or 0.0, other_hz or 0.0
+    is_near = abs(one_hz - other_hz) <= 1 / WINDOW_S or same_swing(one_hz, other_hz)
+    return is_near and one.kind in SWING_KINDS
+
+
+def is_same_time(one: Ends | None, other: Ends | None) -> bool:
+    return bool(one and other and max(one[0] - other[1], other[0] - one[1]) <= WINDOW_S)

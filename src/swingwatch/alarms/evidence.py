@@ -1,42 +1,37 @@
-"""The findings of recent records: each window's standing version, in the order of the windows."""
+"""All that the judge reads: the findings of each recent window's standing version, each with the
+tracker's account of its swing. A shallow copy is not changed by later records."""
 
 from bisect import bisect_left
-from collections.abc import Iterator, Sequence
-from copy import copy
-from itertools import islice, takewhile
-from math import inf
-from statistics import median
+from collections.abc import Iterator
+from itertools import takewhile
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from swingwatch.alarms import rules
-from swingwatch.alarms.claims import Claims
+from swingwatch.alarms import findings, rules
+from swingwatch.alarms.alarm import Statement
+from swingwatch.alarms.findings import Account, Claims, Finding, lasting_level
 from swingwatch.alarms.health import Trouble, troubles_in
-from swingwatch.alarms.rules import LAPSE_WINDOWS, UNCONFIRMED_HOLD_S, Finding, Level, MonitorKind
-from swingwatch.arrays import WINDOW_S
+from swingwatch.alarms.main_modes import is_main_mode, loudest_mhz
+from swingwatch.alarms.rules import LAPSE_WINDOWS, NONE, UNCONFIRMED_HOLD_S, Level, MonitorKind
+from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.config import GatewaySettings
 from swingwatch.events import Event, Tracker
-from swingwatch.events.identity import band_at
 from swingwatch.events.sightings import (
-    HARMONICS,
     Sighting,
     harmonic_order,
     is_blind,
     same_place,
     sightings_in,
-    witness_reach_hz,
 )
 from swingwatch.events.size import Size
-from swingwatch.events.tracker import Swing
-from swingwatch.record import Claim, Mode, Record, Series, Window
-from swingwatch.swing import WELL_DAMPED_PCT, same_swing
+from swingwatch.events.words import Names
+from swingwatch.record import Record, Series, Window
 
 REMEMBERED_RECORDS = 1200
 MOST_REMEMBERED = 4 * REMEMBERED_RECORDS  # while so many are missed that no alarm could lapse
 RINGS_ON_S = 10  # for which a harmonic may still be reported after its swing
 UNJUDGED = "The alarm rules failed on a record. The gateway has logged why."
-MAIN_MODE_SHARE = 0.75  # of the loudest ambient mode's usual amplitude
 
 
 class Look(NamedTuple):
@@ -47,8 +42,8 @@ class Look(NamedTuple):
     version: int
     hostile_budget: int
     findings: list[Finding]  # confirmed
+    earlier: list[Finding]  # of the swings that it lists as too late for their own windows
     sizes: list[tuple[float, Size]]  # of every confirmed swing, by its frequency
-    large_hz: list[float]  # where a confirmed size is large
     claims: Claims
     unshelved: dict[object, list[Finding | None]]  # what each set of bands leaves of the findings
     troubles: dict[MonitorKind, Trouble]  # the gravest first
@@ -60,16 +55,22 @@ class Look(NamedTuple):
     def hears(self, area: int) -> bool:
         return self.sees_grid and area not in self.silent
 
+    def backing(self, alarm: Statement) -> list[Finding]:
+        holding = (each for each in self.findings if each.holds)
+        return [each for each in holding if alarm.is_about(each.kind, each.sighting.frequency_hz)]
+
+    def claims_at(self, area: int, hz: float | None) -> list[Finding]:
+        return [each for each in self.claims.of(area) if same_place(each.hz, hz)]
+
 
 class Evidence:
-    def __init__(self, settings: GatewaySettings) -> None:
-        self.tracker = Tracker()
-        self.settings = settings
-        self._looks: list[Look] = []  # oldest first
-        self._accounts: dict[Swing, Swing] = {}  # in a copy: each swing, as it was then
+    def __init__(self, settings: GatewaySettings, names: Names) -> None:
+        self.tracker, self.settings, self.names = Tracker(), settings, names
+        self.accounts: list[Account] = []  # of the live swings, the unconfirmed ones first
         self.first_end = 0  # of the records that it has read
         self.last_added: Look | None = None
         self.replaced: Look | None = None  # the version before the one that was added last
+        self._looks: list[Look] = []  # oldest first
 
     def add(self, record: Record) -> list[Event]:
         """Returns the events that no later record can change."""
@@ -79,41 +80,63 @@ class Evidence:
             return []
         self.first_end = self.first_end or record.window.end
         final = self.tracker.add(record)
-        self.last_added = self._look(record)
-        self._put(record, self.last_added)
+        self.last_added = look = self._look(record)
+        self._put(record, look)
+        look.findings.extend(self._findings(record, look))
+        look.earlier.extend(self._earlier(record))
+        live = sorted(self.tracker.live(), key=lambda swing: swing.confirmed)
+        self.accounts = [Account.of(each, self.now) for each in live if each.series == "window"]
         return final
-
-    def copy(self) -> "Evidence":
-        """Later records leave it as it is."""
-        own = copy(self)
-        own._looks = list(self._looks)
-        if not self._accounts:
-            own._accounts = {
-                each: replace(each, recent=dict(each.recent), totals=replace(each.totals))
-                for each in self.tracker.swings
-            }
-            own.tracker = Tracker([*own._accounts.values()], newest_end={**self.tracker.newest_end})
-        return own
-
-    def account(self, swing: Swing) -> Swing:
-        return self._accounts.get(swing, swing)
 
     def discard(self, record: Record) -> None:
         """Takes back a record on which the rules failed. Its earlier version stands again. If it
         has none, its window counts as one that did not see the grid, so that time goes on."""
-        standing = [*self._looks[self._slot(record)], self.replaced]
-        earlier = (a for a in standing if a and _place(a) == _place(record))
-        if (look := next((a for a in earlier if a.version < record.version), None)) is None:
-            blank = Record(
-                series=record.series,
-                window=record.window,
-                status="no_trustworthy_estimate",
-                reason=UNJUDGED,
-                hostile_budget=record.hostile_budget,
-            )
-            look = self._look(blank)
-        self._put(record, look)
+        blank = Record(
+            series=record.series,
+            window=record.window,
+            status="no_trustworthy_estimate",
+            reason=UNJUDGED,
+            hostile_budget=record.hostile_budget,
+        )
+        self._put(record, self.replaced or self._look(blank))
         self.last_added = None
+
+    @property
+    def now(self) -> int:
+        return self._looks[-1].window.end if self._looks else 0
+
+    def newest_first(self, series: Series | None = None) -> Iterator[Look]:
+        return (each for each in reversed(self._looks) if series in (None, each.series))
+
+    def seeing(self) -> Iterator[Look]:
+        return (each for each in reversed(self._looks) if each.sees_grid)
+
+    def windows(self, within_s: int, around: int | None = None) -> list[Look]:
+        """Those that end less than so long before or after that time, or now. The newest first."""
+        end = self.now if around is None else around
+        since = takewhile(lambda a: a.window.end > end - within_s, self.newest_first("window"))
+        return [each for each in since if each.window.end < end + within_s]
+
+    def ambient_readings(self) -> Iterator[Look]:
+        """The ambient records that list any mode, the newest first."""
+        return (look for look in reversed(self._looks[-REMEMBERED_RECORDS:]) if look.loudest_mhz)
+
+    def earlier(self, confirmed: bool) -> list[Finding]:
+        """The earlier swings that have lately been listed, the newest first."""
+        listed = (each for look in self.windows(UNCONFIRMED_HOLD_S) for each in look.earlier[::-1])
+        return [each for each in listed if each.sighting.confirmed == confirmed]
+
+    def last_claims(self, area: int, hz: float | None, is_earlier: bool) -> list[Finding]:
+        """Those of an area's claims of a swing that still count, the newest first. Of a present
+        swing, they are its last `HOLD_S`, so that an alarm on an edge does not come and go."""
+        own: list[Finding] = []
+        for look in self.windows(UNCONFIRMED_HOLD_S):
+            if is_earlier:
+                listed = (f for f in look.earlier if f.area == area and not f.sighting.confirmed)
+                own += [each for each in listed if same_place(each.hz, hz)]
+            elif not own or look.window.end > own[0].end - HOLD_S:
+                own += look.claims_at(area, hz)
+        return own
 
     def news(self) -> list[Finding]:
         """The findings of the last record that its window's earlier version lacked."""
@@ -127,198 +150,105 @@ class Evidence:
         return slice(at, at + is_taken)
 
     def _put(self, record: Record, look: Look) -> None:
-        self._looks[self._slot(record)] = [look]
+        looks = self._looks = list(self._looks)
+        looks[self._slot(record)] = [look]
         # A low damping holds its alarm for as long as all the readings that raised it are here.
         needed = LAPSE_WINDOWS + rules.RULES["low_damping"].windows - 1
-        spare = sum(each.sees_grid for each in self._looks) - needed
-        while len(self._looks) > REMEMBERED_RECORDS:
-            if spare < self._looks[0].sees_grid and len(self._looks) <= MOST_REMEMBERED:
+        spare = sum(each.sees_grid for each in looks) - needed
+        while len(looks) > REMEMBERED_RECORDS:
+            if spare < looks[0].sees_grid and len(looks) <= MOST_REMEMBERED:
                 break
-            spare -= self._looks.pop(0).sees_grid
-        if len(self._looks) > UNCONFIRMED_HOLD_S:  # there can be thousands of claims in each window
-            old = self._looks[-UNCONFIRMED_HOLD_S - 1]
-            self._looks[-UNCONFIRMED_HOLD_S - 1] = old._replace(claims=Claims(None, self.settings))
-
-    @property
-    def now(self) -> int:
-        return self._looks[-1].window.end if self._looks else 0
-
-    def newest_first(self, series: Series | None = None) -> Iterator[Look]:
-        return (each for each in reversed(self._looks) if series in (None, each.series))
-
-    def ambient_readings(self) -> Iterator[Look]:
-        """The ambient records that list any mode, the newest first."""
-        looks = islice(self.newest_first(), REMEMBERED_RECORDS)
-        return (look for look in looks if look.series == "ambient" and look.loudest_mhz)
-
-    def windows(self, within_s: int) -> list[Look]:
-        """The windows of those last seconds, the newest first."""
-        since = self.now - within_s
-        return list(takewhile(lambda each: each.window.end > since, self.newest_first("window")))
-
-    def windows_around(self, end: int, within_s: int) -> list[Look]:
-        """Those that are less than so long before or after it, the newest first."""
-        since = self.windows(self.now - end + within_s)
-        return [each for each in since if each.window.end < end + within_s]
+            spare -= looks.pop(0).sees_grid
+        if len(looks) > UNCONFIRMED_HOLD_S:  # there can be thousands of claims in each window
+            old = looks[-UNCONFIRMED_HOLD_S - 1]
+            looks[-UNCONFIRMED_HOLD_S - 1] = old._replace(claims=Claims(None, self.settings))
 
     def _look(self, record: Record) -> Look:
         is_window = record.series == "window"
         excluded = [exclusion.area for exclusion in record.excluded]
-        confirmed = [each for each in sightings_in(record) if each.confirmed]
-        claims = Claims(record if is_window else None, self.settings)
-        look = Look(
+        swings = (each for each in sightings_in(record) if each.confirmed and each.kind != "split")
+        return Look(
             series=record.series,
             window=record.window,
             version=record.version,
             hostile_budget=record.hostile_budget,
             findings=[],
-            sizes=[(each.frequency_hz, each.size) for each in confirmed if each.kind != "split"],
-            large_hz=[each.frequency_hz for each in confirmed if self._is_large(each)],
-            claims=claims,
+            earlier=[],
+            sizes=[(each.frequency_hz, each.size) for each in swings],
+            claims=Claims(record if is_window else None, self.settings),
             unshelved={},
             troubles=troubles_in(record, self.settings),
             sees_grid=is_window and not is_blind(record),
-            loudest_mhz=0 if is_window else _loudest_mhz(record),
+            loudest_mhz=0 if is_window else loudest_mhz(record),
             silent=frozenset(record.silent),
             excluded=excluded if excluded or record.status == "estimate" else None,
         )
-        return look._replace(findings=list(self._findings(record, confirmed, look)))
 
-    def _is_large(self, seen: Sighting) -> bool:
-        settings = rules.settings_at(seen.frequency_hz, self.settings)
-        return seen.kind != "split" and rules.is_large(seen.size, settings)
-
-    def _findings(self, record: Record, sightings: list[Sighting], look: Look) -> Iterator[Finding]:
-        for each in sightings:
-            settings = rules.settings_at(each.frequency_hz, self.settings)
-            band = band_at(each.frequency_hz, settings.modes)
-            is_window = record.series == "window"
-            judge = rules.finding_in_window if is_window else rules.finding_in_ambient
-            if (found := judge(each, settings)) and each.listed_as == "notice" and is_window:
+    def _findings(self, record: Record, look: Look) -> Iterator[Finding]:
+        for seen in (each for each in sightings_in(record) if each.confirmed):
+            if record.series == "ambient":
+                found = findings.in_ambient(seen, self.settings)
+                before = [a for a in self.ambient_readings() if a is not look]
+                usual = [(each.loudest_mhz, each.findings) for each in before]
+                if found and found.raises and not is_main_mode(seen, record, usual, self.settings):
+                    found = found._replace(raises=NONE)
+            elif found := findings.in_window(seen, self.settings):
                 found = self._as_witnessed(found, look)
             if found:
-                is_watched = is_window or band or each.has_fallen
-                if found.raises and not (is_watched or self._is_main_mode(each, record)):
-                    found = found._replace(raises=Level.NONE)
-                name = band.name if band else ""
-                yield found._replace(swing=self.tracker.swing_of(each), mode_name=name)
+                swing = self.tracker.swing_of(seen)
+                own = Account.of(swing, seen.end) if swing else Account(place_hz=seen.place_hz)
+                yield found._replace(account=own)
 
     def _as_witnessed(self, found: Finding, look: Look) -> Finding | None:
-        """Each figure of a notice has more than `hostile` witnesses. So their own claims say no
-        less, unless they have other thresholds, or the finding takes two figures together."""
-        seen, settings = found.sighting, self.settings
-        claims, hostile = look.claims, look.hostile_budget
-        if found.holds and (others := self._unless_harmonic(found, look)) is not None:
-            return rules.finding_of_witnesses(seen, others, hostile, settings)
-        hz, reach_hz = seen.frequency_hz, witness_reach_hz(seen.frequency_hz)
-        by_size = replace(seen, size=replace(seen.size, over_ambient=None))
-        plain = rules.finding_in_window(by_size, rules.settings_at(hz, settings))
-        if plain == found._replace(sighting=by_size):
-            if not rules.has_edge_within(hz - reach_hz, hz + reach_hz, settings):
-                return found
-            places = [hz, *(each.frequency_hz for each in claims.witnesses_of(seen))]
-            if not rules.has_edge_within(min(places), max(places), settings):
-                return found
-        if next(claims.witnesses_of(seen), None) is None:
+        """A warning rests on those of its witnesses for which it is no harmonic."""
+        seen, looks = found.sighting, self.windows(WINDOW_S, found.end)
+        if not any(look.claims.witnesses_of(seen)):
             return found
-        return rules.finding_of_witnesses(seen, claims.witnesses_of(seen), hostile, settings)
-
-    def _unless_harmonic(self, found: Finding, look: Look) -> Iterator[Claim] | None:
-        """Its witnesses for which it is no harmonic, if it lies near where any swing's would."""
-        seen = found.sighting
-        around = self.windows_around(seen.end, WINDOW_S)
-        looks = [look, *(each for each in around if each.window != look.window)]
-        listed = (notice.frequency_hz for each in looks for notice, _ in each.claims.listed)
-        gaps_hz = (abs(seen.frequency_hz / order - hz) / 2 for hz in listed for order in HARMONICS)
-        is_near = any(gap_hz <= witness_reach_hz(seen.frequency_hz) for gap_hz in gaps_hz)
-        if not is_near or next(look.claims.witnesses_of(seen), None) is None:
-            return None
-
         level = Level(max(found.raises - 1, Level.ADVISORY))  # which one area's word would have
-
-        def is_own_swing(witness: Claim) -> bool:
-            swings = _swings_under(witness.area, witness.frequency_hz, level, looks)
-            own = replace(seen, frequency_hz=witness.frequency_hz, size=Size.of(witness))
-            return not _is_harmonic(own, swings)
-
-        return filter(is_own_swing, look.claims.witnesses_of(seen))
-
-    def _is_main_mode(self, mode: Sighting, record: Record) -> bool:
-        """An ordinary day holds faint, narrow peaks that come and go. A main mode is about as
-        loud as the loudest usually is. One that has usually been well damped and surely is not now
-        may be of any size, since a slide can be too slow for its record to call it a fall."""
-        earlier = list(self.ambient_readings())
-        well_damped = sum(
-            same_swing(each.frequency_hz, mode.frequency_hz)
-            and (each.damping_range_pct or [0])[0] >= WELL_DAMPED_PCT
-            for each in (found.sighting for look in earlier for found in look.findings)
+        witnesses = (
+            each
+            for each in look.claims.witnesses_of(seen)
+            if not is_harmonic(each.area, each.frequency_hz, Size.of(each), seen.end, level, looks)
         )
-        top_pct = (mode.damping_range_pct or (0, inf))[1]
-        is_sure = mode.damping_pct is not None or top_pct < WELL_DAMPED_PCT
-        if is_sure and 2 * well_damped > len(earlier):
+        return findings.of_notice(seen, witnesses, look.hostile_budget, self.settings)
+
+    def _earlier(self, record: Record) -> Iterator[Finding]:
+        """Each is weighed as the notice that its windows would have had."""
+        for first, last, notice in self.tracker.spells.news if record.earlier_swings else ():
+            then = replace(record, modes=[], withheld=[], notices=[notice])
+            claims, (seen,) = Claims(then, self.settings), sightings_in(then)
+            if seen.kind == "oscillating" or not rules.is_possible(seen.frequency_hz):
+                continue
+            if seen.confirmed:
+                witnesses = claims.witnesses_of(seen)
+                found = findings.of_notice(seen, witnesses, record.hostile_budget, self.settings)
+            else:
+                found = next(iter(claims.of(seen.areas[0])), None)
+            if found and found.raises:
+                has_lasted = (last - first) // STEP_S + 1 >= found.windows
+                raises = found.raises if has_lasted else NONE
+                yield found._replace(raises=raises, earlier_ends=(first, last))
+
+
+def is_harmonic(
+    area: int, hz: float | None, size: Size, end: int, level: Level, looks: list[Look]
+) -> bool:
+    """Whether a claim is a harmonic of a swing of its own area, which has lasted for an alarm of
+    that level. No other area has a say, so liars can pass nothing off as a harmonic."""
+    for look in (each for each in looks if hz and 0 <= end - each.window.end < RINGS_ON_S):
+        if all(same_place(own.frequency_hz, hz) for own, _ in look.claims.by_area.get(area, ())):
+            continue  # so that the usual claim need not be weighed
+        under = (f for f in look.claims.of(area) if harmonic_order(hz or 0, size, f.sighting))
+        if any(claim_level(each, looks) >= level for each in under):
             return True
-        usual_mhz = median([look.loudest_mhz for look in earlier] or [0])
-        loudest_mhz = max(usual_mhz, _loudest_mhz(record))
-        own = (each for each in record.modes if each.frequency_hz == mode.frequency_hz)
-        mhz = max([mode.size.mhz, *(_honest_mhz(each, record.hostile_budget)[1] for each in own)])
-        is_comparable = len(record.modes) + len(record.withheld) > 1 or mode.damping_pct is not None
-        return is_comparable and mhz >= MAIN_MODE_SHARE * loudest_mhz
+    return False
 
 
-def lasting_level(claim: Finding, looks: Sequence[Look], kind: str | None = None) -> Level:
-    """The most that enough of its area's windows reach, in any `WINDOW_S` that holds its own."""
-    area, hz, best = claim.sighting.areas[0], claim.sighting.place_hz, Level.NONE
-    levels = [
-        (look.window.end, each.raises)
-        for look in looks
-        for each in look.claims.of(area)
-        if same_place(each.sighting.place_hz, hz) and kind in (None, each.kind)
-    ]
-    for last in {claim.sighting.end, *(end for end, _ in levels if end > claim.sighting.end)}:
-        for level in Level.ADVISORY, Level.ALERT:
-            ends = {end for end, own in levels if own >= level and last - WINDOW_S < end <= last}
-            best = max(best, level) if len(ends) >= claim.windows else best
-    return min(best, claim.raises)
-
-
-def without_harmonics(claim: Finding, looks: list[Look]) -> list[Look]:
-    """The windows in which that claim is not a harmonic of a swing of its own area."""
-    area, hz = claim.sighting.areas[0], claim.sighting.place_hz
-    if hz is None or not (swings := _swings_under(area, hz, claim.raises, looks)):
-        return looks
-    said = (each.sighting for look in looks for each in look.claims.of(area))
-    ends = {s.end for s in said if same_place(s.place_hz, hz) and not _is_harmonic(s, swings)}
-    return [look for look in looks if look.window.end in ends]
-
-
-def _swings_under(area: int, hz: float, level: Level, looks: list[Look]) -> list[Sighting]:
-    """An area's claims that may have a harmonic there, if they have lasted for an alarm of that
-    level. No other area has a say, so liars can pass nothing off as a harmonic."""
-    own = (each for look in looks for each in look.claims.of(area))
-    swings = [each for each in own if harmonic_order(hz, Size(0), each.sighting)]
-    has_lasted = any(lasting_level(each, looks) >= level for each in swings)
-    return [each.sighting for each in swings] if has_lasted else []
-
-
-def _is_harmonic(seen: Sighting, swings: list[Sighting]) -> bool:
-    lately = (each for each in swings if 0 <= seen.end - each.end < RINGS_ON_S)
-    return any(harmonic_order(seen.frequency_hz, seen.size, each) for each in lately)
-
-
-def _loudest_mhz(record: Record) -> float:
-    certified = (_honest_mhz(each, record.hostile_budget)[0] for each in record.modes)
-    return max([*certified, *(each.amplitude_mhz or 0 for each in record.withheld)], default=0)
-
-
-def _honest_mhz(mode: Mode, hostile: int) -> tuple[float, float]:
-    """The least and the most that its amplitude would be without the liars. That is a quartile of
-    the witnesses, which liars can move by some ranks either way. Its shape has those ranks."""
-    sizes = sorted(filter(None, mode.shape[::2]), reverse=True)
-    if len(sizes) <= hostile:
-        return mode.amplitude_mhz, mode.amplitude_mhz
-    stated, honest = (hostile + max(len(sizes) - n * hostile, 0) // 4 for n in (1, 2))
-    scale = mode.amplitude_mhz / sizes[stated]
-    return scale * sizes[min(honest + hostile, len(sizes) - 1)], scale * sizes[honest]
+def claim_level(claim: Finding, looks: list[Look], kind: str | None = None) -> Level:
+    """The level at which its area has reported that swing for long enough, in these windows."""
+    own = (each for look in looks for each in look.claims_at(claim.area, claim.hz))
+    counted = (each._replace(windows=claim.windows) for each in own if kind in (None, each.kind))
+    return min(lasting_level(counted, claim.end, WINDOW_S), claim.raises)
 
 
 def _place(look: Look | Record) -> tuple[int, Series]:

@@ -21,6 +21,7 @@ from msgspec.structs import asdict, replace
 
 from swingwatch.arrays import STEP_S
 from swingwatch.config import GatewaySettings
+from swingwatch.estimator.report import SWING_LIMITS
 from swingwatch.events.identity import band_at
 from swingwatch.events.sightings import STANDS_OUT, Sighting, witness_reach_hz
 from swingwatch.events.size import Size, each_of
@@ -201,18 +202,6 @@ EARLIER = RULES["unconfirmed"]._replace(
 )
 
 
-class Finding(NamedTuple):
-    """What one sighting of a swing calls for."""
-
-    sighting: Sighting
-    kind: Kind
-    raises: Level  # enough to raise an alarm of this level
-    holds: Level  # enough to keep one up
-    windows: int  # with such a finding, for it to rise
-    swing: Swing | None = None
-    mode_name: str = ""
-
-
 def settings_at(frequency_hz: float, settings: GatewaySettings) -> GatewaySettings:
     """Returns the settings with the thresholds at that frequency, a named mode's own included."""
     if frequency_hz > FAST_ABOVE_HZ:
@@ -269,18 +258,23 @@ def is_worth_an_alarm(
 
 def least_for_an_alarm(settings: GatewaySettings) -> Size:
     """A swing that reaches none of these raises no alarm, in whichever band it lies."""
-    bands = [settings, *(settings_at(hz, settings) for hz in _edges_hz(settings))]
+    bands = [settings, *(settings_at(hz, settings) for hz in edges_hz(settings))]
     least = each_of(min, (Size.of(band, limit) for band in bands for limit in (LARGE, NOTICEABLE)))
     return replace(least, mhz=SMALL_SHARE * least.mhz, mw=SMALL_SHARE * (least.mw or 0))
 
 
-def is_prompt(seen: Sighting, settings: GatewaySettings) -> bool:
-    """Whether it needs only `PROMPT_WINDOWS`, confirmed or not."""
-    if seen.listed_as != "notice" or seen.kind not in ("sustained", "growing"):
+def is_prompt(kind: Kind, frequency_hz: float, size: Size, settings: GatewaySettings) -> bool:
+    """Whether a notice needs only `PROMPT_WINDOWS`, confirmed or not."""
+    if kind not in ("sustained", "growing"):
         return False
-    if seen.frequency_hz > FAST_ABOVE_HZ:
-        return is_noticeable(seen.size, settings)
-    return (seen.size.voltage_pct or -1) >= settings.least_uncertified_voltage_pct
+    if frequency_hz > FAST_ABOVE_HZ:
+        return is_noticeable(size, settings)
+    return (size.voltage_pct or -1) >= settings.least_uncertified_voltage_pct
+
+
+def is_possible(frequency_hz: float) -> bool:
+    """Whether an area's report could have a swing there."""
+    return bool(SWING_LIMITS["hz"][0] <= frequency_hz <= SWING_LIMITS["hz"][1])
 
 
 def level_by_size(
@@ -305,104 +299,9 @@ def level_by_damping(damping_pct: float, settings: GatewaySettings) -> Level:
     return ALERT if damping_pct < settings.alert_below_pct else NONE
 
 
-def finding_in_window(seen: Sighting, settings: GatewaySettings) -> Finding | None:
-    """The sighting is a confirmed one. A good damping is a finding too, as it clears alarms."""
-    kind, judged_pct = cast(Kind, seen.kind), None
-    figure_pct = seen.falling_from_pct if seen.damping_pct is None else seen.damping_pct
-    if seen.listed_as != "notice" and seen.damping_range_pct:
-        # A swing gets the benefit of the doubt, but a large one with a certified figure gets less.
-        judged_pct = seen.damping_range_pct[1]
-        if figure_pct is not None and is_large(seen.size, settings):
-            judged_pct = max(figure_pct, judged_pct - LARGE_DOUBT_PCT)
-        kind = "withheld" if seen.damping_pct is None else "low_damping"
-    if kind not in RULES:
-        return None
-    if kind == "withheld" and seen.kind == "growing":
-        kind = "growing"
-    hz, size = seen.frequency_hz, seen.size
-    # A figure that is withheld as too safe still warns as it would have, but clears nothing.
-    rule: Kind = kind if seen.falling_from_pct is None else "low_damping"
-    raises, holds = (level_by_size(rule, hz, size, settings, x) for x in (1, MARGIN_FACTOR))
-    windows, if_small = RULES[rule].windows, RULES[rule].windows_if_small
-    if if_small and not raises and is_worth_an_alarm(hz, size, settings):
-        raises, holds, windows = ALERT, max(holds, ALERT), if_small
-    if judged_pct is None:
-        windows = PROMPT_WINDOWS if is_prompt(seen, settings) else windows
-        return Finding(seen, kind, raises, holds, windows)
-    if seen.damping_pct is not None:
-        holds = EMERGENCY  # a faint reading raises nothing, but is no sign of a better damping
-    held_pct = (judged_pct if seen.damping_pct is None else seen.damping_pct) - MARGIN_PCT
-    return Finding(
-        seen,
-        "growing" if judged_pct < 0 else kind,
-        min(raises, level_by_damping(judged_pct, settings)),
-        min(holds, level_by_damping(held_pct, settings)),
-        RULES["growing"].windows if judged_pct < 0 and raises == EMERGENCY else windows,
-    )
-
-
-def finding_of_witnesses(
-    notice: Sighting, witnesses: Iterable[Claim], hostile: int, settings: GatewaySettings
-) -> Finding | None:
-    """What more than `hostile` of a confirmed notice's witnesses call for, each by the thresholds
-    at its own frequency and by its own figures. Liars can move the notice's frequency across the
-    edge of a band, and can confirm one honest area's size together with another's ambient level."""
-    sure, own = notice.size, dict[int, list[Finding]]()
-
-    def calls_for(hz: float, size: Size) -> Finding | None:
-        seen = replace(notice, frequency_hz=hz, size=size)
-        return finding_in_window(seen, settings_at(hz, settings))
-
-    # Once enough of a thousand witnesses call for the most that any can, no other counts.
-    reach_hz = witness_reach_hz(notice.frequency_hz)
-    low_hz, high_hz = notice.frequency_hz - reach_hz, notice.frequency_hz + reach_hz
-    places = low_hz, high_hz, *(hz for hz in _edges_hz(settings) if low_hz <= hz <= high_hz)
-    possible = [found for hz in places if (found := calls_for(hz, sure))]
-    fullest: set[int] = set()
-    for each in witnesses:
-        if found := calls_for(each.frequency_hz, Size.of(each).at_most(sure)):
-            own.setdefault(each.area, []).append(found)
-            if all(_urgency(found) >= _urgency(f) and found.holds >= f.holds for f in possible):
-                fullest.add(each.area)
-        if len(fullest) > hostile:
-            break
-    if len(own) <= hostile:
-        return None
-    raising = sorted(max(map(_urgency, said)) for said in own.values())
-    holding = sorted(max(f.holds for f in said) for said in own.values())
-    raises, fewer_windows = raising[-1 - hostile]
-    return Finding(notice, cast(Kind, notice.kind), raises, holding[-1 - hostile], -fewer_windows)
-
-
-def _urgency(found: Finding) -> tuple[Level, int]:
-    return found.raises, -found.windows
-
-
-def has_edge_within(low_hz: float, high_hz: float, settings: GatewaySettings) -> bool:
-    """Whether the thresholds may differ between these frequencies."""
-    return any(low_hz <= hz <= high_hz for hz in _edges_hz(settings))
-
-
-def _edges_hz(settings: GatewaySettings) -> list[float]:
+def edges_hz(settings: GatewaySettings) -> list[float]:
     named = (hz for band in settings.modes for hz in (band.from_hz, band.to_hz))
     return [SLOWEST_HZ, FASTEST_HZ, FAST_ABOVE_HZ, *named]
-
-
-def finding_in_ambient(seen: Sighting, settings: GatewaySettings) -> Finding | None:
-    """Ambient swings are always faint, so size plays no part. A range that spans the
-    threshold says nothing either way, unless the record warns of a fall."""
-    if seen.damping_range_pct is None:
-        return None
-    low_pct, high_pct = seen.damping_range_pct
-    raises = level_by_damping(high_pct, settings)
-    middle_pct = sqrt(max(low_pct, 0) * high_pct) if high_pct > 0 else high_pct
-    figure_pct = middle_pct if seen.damping_pct is None else seen.damping_pct
-    holds = level_by_damping(figure_pct - MARGIN_PCT, settings)
-    if (seen.may_be_poorly_damped or seen.has_fallen) and low_pct < settings.alert_below_pct:
-        raises, holds = max(raises, ALERT), max(holds, ALERT)
-    if holds and not raises and seen.damping_pct is None:
-        return None
-    return Finding(seen, "low_damping", raises, holds, RULES["low_damping"].windows)
 
 
 def is_danger(notice: Notice, settings: GatewaySettings) -> bool:

@@ -1,0 +1,214 @@
+"""Confirmed alarms about swings. A frequency has one, which all the grounds there hold up."""
+
+from collections.abc import Iterator, Sequence
+from itertools import islice
+
+from msgspec.structs import replace
+
+from swingwatch.alarms import grounds, wording
+from swingwatch.alarms.alarm import Alarm, Statement
+from swingwatch.alarms.book import Book
+from swingwatch.alarms.calls import Call, ending
+from swingwatch.alarms.cover import Cover, is_beside, is_same_time, stands_for
+from swingwatch.alarms.evidence import Evidence, Look
+from swingwatch.alarms.grounds import UNRESOLVED, Ground, holds_zero, standing_damping
+from swingwatch.alarms.rules import (
+    HOLD_S,
+    LAPSE_WINDOWS,
+    NEWS_FACTOR,
+    RECORDS_TO_CLEAR,
+    SWING_KINDS,
+    Level,
+    exceeds,
+)
+from swingwatch.alarms.shelf import Shelf
+from swingwatch.alarms.urgency import is_new_danger, is_new_source
+from swingwatch.arrays import STEP_S, WINDOW_S
+from swingwatch.events.sightings import DISPUTED_FACTOR
+from swingwatch.events.words import area_names
+from swingwatch.swing import SAME_SWING_HZ
+
+RESTATE_EVERY_S = 6
+
+
+def present_calls(evidence: Evidence, book: Book) -> Iterator[Call]:
+    """One for each alarm that is up, and then one for the most pressing ground that has none."""
+    up = [a for a in book.active() if a.kind in (*SWING_KINDS, "split") and not a.earlier_ends]
+    own, free = {alarm.id: list[Ground]() for alarm in up}, list[Ground]()
+    for each in sorted(grounds.current(evidence, book), key=_pressure, reverse=True):
+        hz = each.said.frequency_hz or 0.0
+        about = (alarm for alarm in up if alarm.is_about(each.said.kind, hz))
+        alarm = min(about, key=lambda a: abs((a.frequency_hz or 0) - hz), default=None)
+        (own[alarm.id] if alarm else free).append(each)
+    rising = []
+    for each in (each for each in free if each.raises):
+        if rough := next((a for a in up if _is_placed_by(each, a, own[a.id], evidence)), None):
+            own[rough.id] = [each]
+        elif not any(_is_stray_of(alarm, each, evidence) for alarm in up):
+            rising.append(each)
+    shelf = Shelf(book, evidence)
+    for alarm in up:
+        poor, is_better = standing_damping(alarm, evidence)
+        if poor and not shelf.silences_confirmed(poor.said.frequency_hz, poor.said.size):
+            own[alarm.id].append(poor)
+        if own[alarm.id]:
+            yield _held(alarm, own[alarm.id], evidence)
+        elif poor or _is_shelved(alarm, shelf, evidence):
+            yield ending(alarm, "shelved")
+        elif evidence.now - alarm.raised_at >= HOLD_S:
+            yield from _unsupported(alarm, is_better, evidence)
+    for each in rising[:1]:
+        yield _rise(each.said, each.raises, evidence, book)
+
+
+def earlier_calls(evidence: Evidence, book: Book) -> Iterator[Call]:
+    """An earlier swing's alarm is up for as long as its entries count."""
+    found = [each for each in evidence.earlier(confirmed=True) if each.raises]
+    up = [alarm for alarm in book.active() if alarm.confirmed and alarm.earlier_ends]
+    present = [a for a in (*book.active(), *book.lately_cleared) if a.confirmed and a not in up]
+    unsupported = list(up)
+    for each in sorted(found, key=lambda each: (each.raises, each.size.scale), reverse=True):
+        ends, hz = each.earlier_ends or (0, 0), each.sighting.frequency_hz
+        if all(Shelf(book, evidence, end).silences(hz, each.size) for end in ends):
+            continue
+        said = wording.of_earlier(each.kind, each.sighting, ends, each.sighting.areas, evidence)
+        own = (a for a in up if a.is_about(each.kind, hz) and is_same_time(a.earlier_ends, ends))
+        if (alarm := next(own, None)) is None:
+            as_high = (Cover(a, evidence) for a in present if a.rank >= each.raises)
+            if not any(cover.tells_earlier(each) for cover in as_high):
+                yield _rise(said, each.raises, evidence, book)
+                return
+        elif alarm in unsupported:
+            unsupported.remove(alarm)
+            has_grown = exceeds(each.size, alarm.size, DISPUTED_FACTOR, evidence.settings)
+            yield Call(alarm, said, max(each.raises, alarm.rank), is_urgent=has_grown)
+    yield from (ending(alarm, "cleared") for alarm in unsupported)
+
+
+def _pressure(ground: Ground) -> tuple[Level, Level, int]:
+    return ground.raises, ground.holds, ground.said.gravity
+
+
+def _rise(said: Statement, level: Level, evidence: Evidence, book: Book) -> Call:
+    """It takes over an unconfirmed alarm if it stands for all of that one's areas."""
+    cover = [Cover(said, evidence)]
+    early = (a for a in book.active() if not a.confirmed and stands_for(cover, a, evidence))
+    return Call(next(early, None), said, level, is_urgent=True)
+
+
+def _is_stray_of(alarm: Alarm, ground: Ground, evidence: Evidence) -> bool:
+    """Whether the alarm stands for all its witnesses, or leaves too few to confirm it."""
+    said, witnesses, seen = ground.said, ground.rough_witnesses, evidence.last_added
+    hz, cover = said.frequency_hz, Cover(alarm, evidence)
+    if witnesses is None or seen is None or alarm.rank < ground.raises or not is_beside(alarm, hz):
+        return False
+    untold = sum(not cover.tells(area, hz, said.size, False, said.seen_at) for area in witnesses)
+    return untold <= seen.hostile_budget
+
+
+def _is_placed_by(tone: Ground, alarm: Alarm, own: Sequence[Ground], evidence: Evidence) -> bool:
+    """Whether rough notices raised it, which have stopped since a tone beside it is certified.
+    Silent areas have not said that theirs has stopped."""
+    is_certified = tone.said.kind == "forced" and tone.rough_witnesses is None
+    if not (is_certified and alarm.kind in UNRESOLVED and tone.raises >= alarm.rank):
+        return False
+    since, witnesses = _since_last_seen(alarm, evidence)
+    is_heard = all(
+        look.silent.isdisjoint(witnesses) or len(witnesses - look.silent) > look.hostile_budget
+        for look in since[:RECORDS_TO_CLEAR]
+    )
+    has_stopped = all((g.said.seen_at or 0) < (tone.said.seen_at or 0) - STEP_S for g in own)
+    return is_heard and has_stopped and is_beside(alarm, tone.said.frequency_hz)
+
+
+def _held(alarm: Alarm, own: Sequence[Ground], evidence: Evidence) -> Call:
+    """The gravest ground that has lasted, and that supports the alarm's level, gives its text."""
+    raises, holds = max(each.raises for each in own), max(each.holds for each in own)
+    level, now = max(raises, min(holds, alarm.rank)), evidence.now
+    bearing = [each for each in own if each.holds >= level]
+    # An old figure may hold an alarm up, but does not say why it rises.
+    lasting = [
+        g for g in bearing if g.raises or (g.said.gravity <= alarm.gravity and level <= alarm.rank)
+    ]
+    said = max((each.said for each in lasting or bearing), key=lambda each: each.gravity)
+    if _is_older_name(alarm.event, said.event, evidence.first_end):
+        said = replace(said, event=alarm.event)
+    if level == alarm.rank and _may_still_grow(alarm, said, evidence):
+        text = said.text.replace(said.title, alarm.title, 1)
+        return Call(alarm, said.reworded(kind=alarm.kind, text=text), level)
+    is_fresh = now - (said.seen_at or now) < RESTATE_EVERY_S or said.kind == "low_damping"
+    if is_fresh and holds >= alarm.rank and is_new_danger(alarm, said, evidence):
+        return Call(alarm, said, level, is_urgent=True)
+    if not is_fresh or now - alarm.changed_at < RESTATE_EVERY_S:
+        return Call(alarm, said, max(level, alarm.rank))
+    return Call(alarm, said, level, is_news=_is_news(alarm, said, evidence))
+
+
+def _is_older_name(event: str | None, own: str | None, first_end: int) -> bool:
+    """An event's id begins with its start, which a gateway that started later has not read."""
+    if event is None or own is None:
+        return False
+    start, own_start = (int(each.partition("-")[0]) for each in (event, own))
+    return start < first_end <= own_start <= first_end + WINDOW_S
+
+
+def _may_still_grow(alarm: Alarm, said: Statement, evidence: Evidence) -> bool:
+    """Windows that hold a gap or a fault call a growing swing steady, so that must last."""
+    if (alarm.kind, said.kind) != ("growing", "sustained") or is_new_source(alarm, said):
+        return False
+    found = (f for look in islice(evidence.seeing(), HOLD_S // STEP_S) for f in look.backing(alarm))
+    has_leapt = exceeds(said.size, alarm.size, DISPUTED_FACTOR, evidence.settings)
+    return not has_leapt and any(each.kind == "growing" for each in found)
+
+
+def _is_news(alarm: Alarm, said: Statement, evidence: Evidence) -> bool:
+    if said.kind == "split":
+        return len(set(said.areas) ^ set(alarm.areas)) >= max(1, len(alarm.areas))
+    # It follows a wandering swing before that is out of reach.
+    has_moved = abs((said.frequency_hz or 0.0) - (alarm.frequency_hz or 0.0)) > SAME_SWING_HZ / 2
+    is_other = said.kind != alarm.kind or said.source_areas[:1] != alarm.source_areas[:1]
+    return has_moved or is_other or exceeds(said.size, alarm.size, NEWS_FACTOR, evidence.settings)
+
+
+def _is_shelved(alarm: Alarm, shelf: Shelf, evidence: Evidence) -> bool:
+    """Nothing holds it up. It is shelved if something that is silenced would, or if an operator
+    has shelved its band since it rose."""
+    if not shelf.bands or alarm.kind == "split":
+        return False
+    hz, looks = alarm.frequency_hz or 0.0, evidence.windows(HOLD_S)
+    since = (b for b in shelf.bands if b.at >= alarm.raised_at and b.from_hz <= hz < b.to_hz)
+    if any(since) and shelf.silences_confirmed(hz, alarm.size):
+        return True
+    is_heard = [each in shelf.findings(look) for look in looks for each in look.backing(alarm)]
+    return bool(is_heard) and not any(is_heard)
+
+
+def _unsupported(alarm: Alarm, is_better_damped: bool, evidence: Evidence) -> Iterator[Call]:
+    """It ends on evidence: a better damping, or windows that hear its areas without the swing."""
+    since, witnesses = _since_last_seen(alarm, evidence)
+    newest = [a for a in since[:RECORDS_TO_CLEAR] if evidence.now - a.window.end < HOLD_S]
+    is_damping = alarm.series == "ambient" or not holds_zero(alarm.damping_range_pct)
+    if alarm.kind == "low_damping" and is_damping:
+        is_over = is_better_damped
+    elif is_over := len(newest) == RECORDS_TO_CLEAR:
+        unheard = sorted(area for area in witnesses if any(area in a.silent for a in newest))
+        is_over = len(unheard) <= (hostile := newest[0].hostile_budget)
+        if is_over and unheard and len(witnesses) - len(unheard) <= hostile:
+            # All that say it has stopped may be lying, and so may all that are silent.
+            text = f"Unconfirmed: {area_names(unheard, evidence.names)} fell silent. {alarm.text}"
+            hz = None if alarm.kind == "split" else alarm.frequency_hz
+            said = Statement(kind="unconfirmed", text=text, frequency_hz=hz, areas=unheard)
+            yield Call(alarm, said, Level(alarm.rank - 1))
+            return
+    if is_over or len(since) >= LAPSE_WINDOWS:
+        yield ending(alarm, "cleared" if is_over else "lapsed")
+
+
+def _since_last_seen(alarm: Alarm, evidence: Evidence) -> tuple[list[Look], set[int]]:
+    """The windows that have seen the grid since, newest first, and who reported the swing."""
+    since: list[Look] = []
+    for look in evidence.newest_first("window"):
+        if witnesses := {area for each in look.backing(alarm) for area in each.sighting.areas}:
+            return since, witnesses
+        since += [look] * look.sees_grid
+    return since, set()

@@ -1,0 +1,229 @@
+"""What one window's word on a swing calls for, and when enough windows have said so."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from functools import cached_property
+from math import sqrt
+from typing import NamedTuple, cast
+
+from swingwatch.alarms import rules
+from swingwatch.alarms.rules import ALERT, EMERGENCY, NONE, RULES, Kind, Level, settings_at
+from swingwatch.config import GatewaySettings
+from swingwatch.events.event import Naming, present_size
+from swingwatch.events.sightings import (
+    Listed,
+    Sighting,
+    claims_in,
+    of_claim,
+    witness_reach_hz,
+    witnesses_among,
+)
+from swingwatch.events.size import Size
+from swingwatch.events.tracker import Swing
+from swingwatch.record import Claim, Notice, Record
+
+Ends = tuple[int, int]  # of a swing's first and last window
+Weight = tuple[Level, Level, int]  # a finding's `raises`, `holds` and `windows`
+
+
+class Account(NamedTuple):
+    """What the tracker said of a swing at one time. Later records leave it as it is."""
+
+    event: str | None = None
+    place_hz: float | None = None
+    source: Naming | None = None
+    harmonics: Iterable[int] = ()
+    is_driven: bool = False
+    loudest: Size | None = None  # in that window
+    tone: Sighting | None = None  # its size as a forced swing, if it is one
+    tone_hz: float | None = None
+
+    @classmethod
+    def of(cls, swing: Swing, end: int) -> "Account":
+        totals, event = swing.totals, swing.id if swing.confirmed or swing.is_event() else None
+        source = totals.source if swing.series == "window" else None
+        now = max(swing.recent.get(end, ()), key=present_size, default=None)
+        tone = totals.as_tone() if totals.is_tone(end) else None
+        sizes = now.loudest if now else None, tone, totals.tone_hz(end)
+        return cls(event, swing.place_hz, source, totals.harmonics, totals.is_driven(end), *sizes)
+
+
+class Finding(NamedTuple):
+    """What one sighting calls for. It is confirmed, or else one area's own claim."""
+
+    sighting: Sighting
+    kind: Kind
+    raises: Level  # enough to raise an alarm of this level
+    holds: Level  # enough to keep one up
+    windows: int  # with such a finding, for it to rise
+    account: Account = Account()
+    earlier_ends: Ends | None = None  # if it was too late for its own windows
+
+    @property
+    def end(self) -> int:
+        return self.sighting.end
+
+    @property
+    def hz(self) -> float | None:
+        return self.sighting.place_hz
+
+    @property
+    def size(self) -> Size:
+        return self.sighting.size
+
+    @property
+    def area(self) -> int:
+        return self.sighting.areas[0]
+
+
+def lasting_level(findings: Iterable[Finding], end: int, within_s: int) -> Level:
+    """The highest that enough windows raise, in any span of that length that holds `end`.
+
+    Each window adds its share of those that its kind needs, so a swing that is listed now one way
+    and now another is no later for it."""
+    findings = list(findings)
+    for level in sorted({each.raises for each in findings}, reverse=True):
+        shares: dict[int, float] = defaultdict(float)
+        for each in (each for each in findings if each.raises >= level):
+            shares[each.end] = max(shares[each.end], 1 / each.windows)
+        for last in {end, *(at for at in shares if end < at < end + within_s)}:
+            if round(sum(own for at, own in shares.items() if 0 <= last - at < within_s), 6) >= 1:
+                return level
+    return NONE
+
+
+def of_notice(
+    notice: Sighting, witnesses: Iterable[Claim], hostile: int, settings: GatewaySettings
+) -> Finding | None:
+    """What more than `hostile` witnesses call for, each by the thresholds at its own frequency and
+    by its own figures. Liars can move the notice's frequency across the edge of a band, and can
+    confirm one honest area's size together with another's ambient level."""
+    kind, hz, sure = cast(Kind, notice.kind), notice.frequency_hz, notice.size
+    low_hz, high_hz = hz - witness_reach_hz(hz), hz + witness_reach_hz(hz)
+    edges = (edge for edge in rules.edges_hz(settings) if low_hz <= edge <= high_hz)
+    possible = {_by_size(kind, own_hz, sure, settings) for own_hz in (low_hz, high_hz, *edges)}
+    weights, fullest = defaultdict[int, list[Weight]](list), set[int]()
+    for each in witnesses:
+        size = Size.of(each).at_most(sure)
+        is_known = len(possible) == 1 and size == sure
+        own = min(possible) if is_known else _by_size(kind, each.frequency_hz, size, settings)
+        weights[each.area].append(own)
+        if all(_urgency(own) >= _urgency(other) and own[1] >= other[1] for other in possible):
+            fullest.add(each.area)
+        if len(fullest) > hostile:  # no other of a thousand witnesses can add to that
+            break
+    if len(weights) <= hostile:
+        return None
+    raises, haste = sorted(max(map(_urgency, own)) for own in weights.values())[-1 - hostile]
+    holds = sorted(max(weight[1] for weight in own) for own in weights.values())[-1 - hostile]
+    return Finding(notice, kind, raises, holds, -haste)
+
+
+def _urgency(weight: Weight) -> tuple[Level, int]:
+    return weight[0], -weight[2]
+
+
+def _by_size(kind: Kind, hz: float, size: Size, settings: GatewaySettings) -> Weight:
+    settings, rule = settings_at(hz, settings), RULES[kind]
+    raises = rules.level_by_size(kind, hz, size, settings)
+    holds = rules.level_by_size(kind, hz, size, settings, rules.MARGIN_FACTOR)
+    if rule.windows_if_small and not raises and rules.is_worth_an_alarm(hz, size, settings):
+        return ALERT, max(holds, ALERT), rule.windows_if_small
+    is_prompt = rules.is_prompt(kind, hz, size, settings)
+    return raises, holds, rules.PROMPT_WINDOWS if is_prompt else rule.windows
+
+
+def in_window(seen: Sighting, settings: GatewaySettings) -> Finding | None:
+    """By its confirmed figures. A good damping is a finding too, as it clears alarms."""
+    kind, hz, size = cast(Kind, seen.kind), seen.frequency_hz, seen.size
+    if seen.listed_as == "notice" or seen.damping_range_pct is None:
+        return Finding(seen, kind, *_by_size(kind, hz, size, settings)) if kind in RULES else None
+    own, is_certified = settings_at(hz, settings), seen.damping_pct is not None
+    kind = "low_damping" if is_certified else "growing" if kind == "growing" else "withheld"
+    # A figure that is withheld as too safe still warns as it would have, but clears nothing.
+    figure_pct = seen.damping_pct if is_certified else seen.falling_from_pct
+    rule: Kind = kind if figure_pct is None else "low_damping"
+    raises, holds, windows = _by_size(rule, hz, size, settings)
+    # A swing gets the benefit of the doubt, but a large one with a figure gets less.
+    judged_pct = seen.damping_range_pct[1]
+    if figure_pct is not None and rules.is_large(size, own):
+        judged_pct = max(figure_pct, judged_pct - rules.LARGE_DOUBT_PCT)
+    held_pct = judged_pct
+    if seen.damping_pct is not None:  # a faint reading is no sign of a better damping
+        holds, held_pct = EMERGENCY, seen.damping_pct
+    return Finding(
+        seen,
+        "growing" if judged_pct < 0 else kind,
+        min(raises, rules.level_by_damping(judged_pct, own)),
+        min(holds, rules.level_by_damping(held_pct - rules.MARGIN_PCT, own)),
+        RULES["growing"].windows if judged_pct < 0 and raises == EMERGENCY else windows,
+    )
+
+
+def in_ambient(seen: Sighting, settings: GatewaySettings) -> Finding | None:
+    """Ambient swings are always faint, so size plays no part. A range that spans the
+    threshold says nothing either way, unless the record warns of a fall."""
+    if seen.damping_range_pct is None:
+        return None
+    (low_pct, high_pct), settings = seen.damping_range_pct, settings_at(seen.frequency_hz, settings)
+    raises = rules.level_by_damping(high_pct, settings)
+    middle_pct = sqrt(max(low_pct, 0) * high_pct) if high_pct > 0 else high_pct
+    figure_pct = middle_pct if seen.damping_pct is None else seen.damping_pct
+    holds = rules.level_by_damping(figure_pct - rules.MARGIN_PCT, settings)
+    if (seen.may_be_poorly_damped or seen.has_fallen) and low_pct < settings.alert_below_pct:
+        raises, holds = max(raises, ALERT), max(holds, ALERT)
+    if holds and not raises and seen.damping_pct is None:
+        return None
+    return Finding(seen, "low_damping", raises, holds, RULES["low_damping"].windows)
+
+
+class Claims:
+    """The areas' own warnings in one record. It can hold thousands, nearly all of a swing whose
+    alarm is up, so each is weighed only when a rule asks for it."""
+
+    def __init__(self, record: Record | None, settings: GatewaySettings) -> None:
+        self._record, self._settings = record, settings
+        self._found: dict[int, list[Finding]] = {}
+
+    @cached_property
+    def listed(self) -> Listed:
+        return claims_in(self._record) if self._record else []
+
+    @cached_property
+    def by_area(self) -> dict[int, list[tuple[Claim, Notice]]]:
+        by_area = defaultdict(list)
+        for notice, claims in self.listed:
+            for claim in claims:
+                by_area[claim.area].append((claim, notice))
+        return dict(by_area)
+
+    def of(self, area: int) -> list[Finding]:
+        """Those of its claims that call for an alarm."""
+        if area not in self._found:
+            weighed = (self._weighed(*each) for each in self.by_area.get(area, ()))
+            self._found[area] = [each for each in weighed if each]
+        return self._found[area]
+
+    def witnesses_of(self, seen: Sighting) -> Iterator[Claim]:
+        """The claims on which a confirmed warning rests. Other sightings have none."""
+        if seen.listed_as != "notice" or seen.kind in ("oscillating", "split"):
+            return iter(())
+        return witnesses_among(self.listed, seen, set(seen.areas))
+
+    def _weighed(self, claim: Claim, notice: Notice) -> Finding | None:
+        """It is one level below what it would be if confirmed, and no quicker."""
+        assert self._record is not None, "the claim is of this record"
+        kind, hz, size = cast(Kind, notice.kind), claim.frequency_hz, Size.of(claim)
+        if kind != "split" and not size.reaches(self._least):
+            return None
+        settings = settings_at(hz, self._settings)
+        if not (level := rules.level_by_size(kind, hz, size, settings)):
+            return None
+        windows = max(RULES[kind].windows, RULES["unconfirmed"].windows)
+        windows = rules.PROMPT_WINDOWS if rules.is_prompt(kind, hz, size, settings) else windows
+        own = of_claim(claim, notice, self._record)
+        return Finding(own, kind, Level(level - 1), Level(level - 1), windows)
+
+    @cached_property
+    def _least(self) -> Size:
+        return rules.least_for_an_alarm(self._settings)

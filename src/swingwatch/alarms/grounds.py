@@ -1,0 +1,199 @@
+"""The grounds for confirmed alarms: swings that have lasted, and dampings that stand."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from itertools import groupby, islice, takewhile
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from swingwatch.alarms import wording
+from swingwatch.alarms.alarm import Statement
+from swingwatch.alarms.book import Book
+from swingwatch.alarms.evidence import Evidence, Look
+from swingwatch.alarms.findings import Finding, lasting_level
+from swingwatch.alarms.rules import (
+    AMBIENT_LASTS_S,
+    HOLD_S,
+    NONE,
+    RECORDS_TO_CLEAR,
+    SWING_KINDS,
+    Level,
+)
+from swingwatch.alarms.shelf import Shelf
+from swingwatch.arrays import WINDOW_S
+from swingwatch.events.event import present_size, uncertainty
+from swingwatch.events.sightings import DISPUTED_FACTOR, gravest, same_place
+from swingwatch.swing import same_swing
+
+WINDOWS_TO_WORD, WINDOWS_TO_RENAME = 3, 2  # that give an alarm's text, and that must agree
+STEADY = "sustained", "forced", "growing"
+UNRESOLVED = "withheld", "poorly_damped", "sustained"  # no model has placed these in frequency
+RINGDOWN_S = 3 * WINDOW_S  # over which the readings of one ringdown are compared
+
+Reading = tuple[Look, Finding]
+
+
+class Ground(NamedTuple):
+    raises: Level
+    holds: Level
+    said: Statement
+    rough_witnesses: set[int] | None = None  # if it may be the swing of an alarm beside it
+
+
+def current(evidence: Evidence, book: Book) -> Iterator[Ground]:
+    shelf, now, seen = Shelf(book, evidence), evidence.now, evidence.last_added
+    for own in _by_swing(f for look in evidence.windows(2 * HOLD_S) for f in shelf.findings(look)):
+        if recent := [each for each in own if each.end > now - HOLD_S]:
+            yield _of_swing(lasting_level(recent, now, HOLD_S), recent, own, evidence)
+    if seen is None:
+        return
+    for new in (each for each in evidence.news() if each.raises):
+        if new.kind == "low_damping":
+            level = _level_of_reading(seen, new, evidence)
+            if level and not shelf.silences_confirmed(new.hz, new.size):
+                yield Ground(level, new.holds, _of_reading(seen, new, evidence))
+        elif new.end < now:
+            yield from _of_revision(new, Shelf(book, evidence, new.end), evidence)
+
+
+def _by_swing(findings: Iterable[Finding]) -> list[list[Finding]]:
+    """Liars can make a swing seem to die and start again. Its windows still add up."""
+    swings: list[list[Finding]] = []
+    by_event: dict[str | None, list[Finding]] = {}
+    for each in findings:
+        event, hz = each.account.event, each.account.place_hz
+        near = (own for own in swings if same_place(own[0].account.place_hz, hz))
+        own = by_event[event] = by_event.get(event or "") or next(near, [])
+        swings += [] if own else [own]
+        own.append(each)
+    return swings
+
+
+def _of_revision(new: Finding, shelf: Shelf, evidence: Evidence) -> Iterator[Ground]:
+    """What a revision adds is judged with the windows around its own, and by the shelving of its
+    time. It raises only a level that those windows had not reached without it."""
+
+    def found_in(*looks: Look | None) -> list[Finding]:
+        found = (each for look in looks if look for each in shelf.findings(look))
+        return [f for f in found if f.kind != "low_damping" and same_place(f.hz, new.hz)]
+
+    own = found_in(*evidence.windows(HOLD_S, new.end))
+    before = [each for each in own if each.end != new.end] + found_in(evidence.replaced)
+    if (level := lasting_level(own, new.end, HOLD_S)) > lasting_level(before, new.end, HOLD_S):
+        raising = [each for each in own if each.raises >= level]
+        yield _of_swing(level, raising, raising, evidence)
+
+
+def _of_swing(
+    raises: Level, counted: list[Finding], found: list[Finding], evidence: Evidence
+) -> Ground:
+    """`found` has the newest first. The text is as the newest window left it, from the findings
+    that supported the level then."""
+    end = found[0].end
+    found = [each for each in found if each.end > end - HOLD_S]
+    newest = max(each.holds for each in found if each.end == end)
+    level = min(lasting_level(found, end, HOLD_S) or newest, newest)
+    bearing = groupby((each for each in found if each.holds >= level), lambda each: each.end)
+    windows = [_without_echoes(list(own)) for _, own in islice(bearing, WINDOWS_TO_WORD)]
+    counts = Counter(kind for own in windows for kind in {each.kind for each in own})
+    kind = gravest(counts, WINDOWS_TO_RENAME, [*SWING_KINDS, "split"])
+    listed = next(own for own in windows if any(each.kind == kind for each in own))
+    listed.sort(key=lambda each: present_size(each.sighting), reverse=True)
+    own = [each for each in listed if each.kind == kind]
+    seen, account, is_rough = own[0].sighting, own[0].account, kind in UNRESOLVED
+    account = next(each.account for each in found if each.account.event == account.event)
+    driven = next((each.account for each in found if each.account.tone), account)
+    if driven.tone and kind != "growing":
+        seen = replace(driven.tone, end=end, frequency_hz=driven.tone_hz or seen.frequency_hz)
+        said = wording.of_present("forced", seen, driven, evidence)
+        is_rough = all(each.sighting.listed_as != "mode" for each in windows[0])
+    else:
+        if kind == "growing":  # few areas may see it grow, while many find it steady
+            steady = (each.sighting for each in listed if each.sighting.kind in STEADY)
+            seen = replace(next(steady, seen), frequency_hz=seen.frequency_hz)
+        seen = replace(seen, areas=listed[0].sighting.areas)
+        fit = min((each.sighting for each in own), key=uncertainty)
+        said = wording.of_present(kind, seen, account, evidence, fit)
+    witnesses = set[int]().union(*(each.sighting.areas for each in counted)) if is_rough else None
+    return Ground(raises, max(each.holds for each in counted), said, witnesses)
+
+
+def _without_echoes(found: list[Finding]) -> list[Finding]:
+    """Liars can help to confirm a graver kind at a fraction of the swing's size."""
+    notices = [each for each in found if each.sighting.listed_as == "notice"]
+    least = max((each.size.scale for each in notices), default=0) / DISPUTED_FACTOR
+    echoes = [each for each in notices if each.size.scale < least and each.kind != "growing"]
+    return [each for each in found if each not in echoes]
+
+
+def standing_damping(alarm: Statement, evidence: Evidence) -> tuple[Ground | None, bool]:
+    """Poor damping outlasts the swing that showed it, until a better one is measured. Also returns
+    whether one has been."""
+    readings = [] if alarm.kind == "split" else [*_readings(alarm.frequency_hz or 0.0, evidence)]
+    better = [look for look, _ in takewhile(lambda each: not each[1].holds, readings)]
+    poor = [(look, each) for look, each in readings if each.holds]
+    if poor and _may_be_tone(poor[0]):
+        # The last readings of a ringdown reach zero only for being rough, so its sharpest decides.
+        ringdown = (each for each in poor if poor[0][1].end - each[1].end <= RINGDOWN_S)
+        fits = (each for each in ringdown if each[0].series == "window")
+        sharpest = min(fits, key=lambda each: round(uncertainty(each[1].sighting)[1], 3))
+        poor = [] if _may_be_tone(sharpest) else [each for each in poor if not _may_be_tone(each)]
+    if not poor:
+        return None, len(better) >= RECORDS_TO_CLEAR
+    look, newest = poor[0]
+    since = look.window.end - WINDOW_S  # an average that predates a ringdown cannot overrule it
+    news = sum(each.series == look.series or each.window.start >= since for each in better)
+    if news >= RECORDS_TO_CLEAR or (look.series == "window" and len(poor) < newest.windows):
+        return None, news >= RECORDS_TO_CLEAR
+    # Readings that would raise no alarm do not take over that of a swing.
+    is_own = alarm.kind == "low_damping"
+    holds = max(each.holds if is_own else each.raises for _, each in poor[:RECORDS_TO_CLEAR])
+    return Ground(NONE, holds, _of_reading(look, newest, evidence)) if holds else None, False
+
+
+def _may_be_tone(reading: Reading) -> bool:
+    return reading[0].series == "window" and holds_zero(reading[1].sighting.damping_range_pct)
+
+
+def holds_zero(range_pct: tuple[float, float] | None) -> bool:
+    """Such a reading of a window may be a tone's, and no later ringdown would measure that."""
+    return range_pct is not None and range_pct[0] <= 0 <= range_pct[1]
+
+
+def _readings(hz: float, evidence: Evidence) -> Iterator[Reading]:
+    """A mode's dampings, the newest first. What was read of a swing that proved forced is none."""
+    driven: set[str | None] = set()
+    for look in evidence.newest_first():
+        for each in (f for f in look.findings if same_swing(f.sighting.frequency_hz, hz)):
+            driven |= {each.account.event} if each.account.is_driven else set()
+            is_measured = look.series == "ambient" or each.sighting.damping_pct is not None
+            if is_measured and each.account.event not in driven:
+                yield look, each
+
+
+def _level_of_reading(look: Look, reading: Finding, evidence: Evidence) -> Level:
+    level, seen, hz = reading.raises, reading.sighting, reading.sighting.frequency_hz
+    if look.series == "window":
+        # The newest readings count however old they are. One that they have overtaken does not.
+        fits = (each for own, each in _readings(hz, evidence) if own.series == "window")
+        newest = list(islice(fits, reading.windows))
+        is_among = len(newest) == reading.windows and reading in newest
+        return min(each.raises for each in newest) if is_among else NONE
+    # Ambient records share nearly all their samples, so their number proves nothing. It takes
+    # other evidence: the mode has changed, or time has passed.
+    if seen.has_changed or seen.has_fallen:
+        return level
+    for earlier in evidence.ambient_readings():
+        levels = (f.raises for f in earlier.findings if same_swing(f.sighting.frequency_hz, hz))
+        level = min(level, max(levels, default=NONE))
+        if not level or seen.end - earlier.window.end >= AMBIENT_LASTS_S:
+            return level
+    return NONE
+
+
+def _of_reading(look: Look, reading: Finding, evidence: Evidence) -> Statement:
+    seen = reading.sighting
+    said = wording.of_present("low_damping", seen, reading.account, evidence, seen)
+    suffix = " Read from ambient swings." * (look.series == "ambient")
+    return replace(said, series=look.series, text=said.text + suffix)

@@ -1,0 +1,259 @@
+"""Alarms for what too few areas report to confirm it, now or earlier. It may be real, or lies.
+
+Each area is judged by its own claims, and has room of its own. So liars can neither touch an honest
+area's alarm, nor keep more than a few alarms each up."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+from itertools import islice
+
+from msgspec.structs import replace
+
+from swingwatch.alarms import wording
+from swingwatch.alarms.alarm import Alarm, Happening, Statement
+from swingwatch.alarms.book import Book
+from swingwatch.alarms.calls import Call, Part, ending, parts_of
+from swingwatch.alarms.cover import Cover, is_same_time, stands_for
+from swingwatch.alarms.evidence import Evidence, Look, claim_level, is_harmonic
+from swingwatch.alarms.findings import Account, Finding
+from swingwatch.alarms.rules import (
+    HOLD_S,
+    LAPSE_WINDOWS,
+    NEWS_FACTOR,
+    RECORDS_TO_CLEAR,
+    ROOM_OF_AN_AREA,
+    UNCONFIRMED_HOLD_S,
+    exceeds,
+    share_of_large,
+)
+from swingwatch.alarms.shelf import Shelf
+from swingwatch.alarms.urgency import growth_since_pause
+from swingwatch.arrays import WINDOW_S
+from swingwatch.config import GatewaySettings
+from swingwatch.events.sightings import same_place
+from swingwatch.events.size import Size, largest
+
+ALL_ROOM = 2 * ROOM_OF_AN_AREA  # at both levels, for present and earlier swings together
+
+
+@dataclass(eq=False)
+class Group:
+    """The areas that share an alarm. It keeps its frequency, so that no liar can lead it away."""
+
+    alarm: Alarm | None
+    hz: float | None
+    is_earlier: bool
+    parts: dict[int, Part] = field(default_factory=dict)
+    heard: set[int] = field(default_factory=set)  # the areas that call for it now
+    news: list[Finding] = field(default_factory=list)  # the claims that it must announce
+
+    def is_about(self, claim: Finding) -> bool:
+        hz = self.parts.get(claim.area, self).hz
+        return self.is_earlier == bool(claim.earlier_ends) and same_place(hz, claim.hz)
+
+
+def calls(evidence: Evidence, book: Book, confirmed: Sequence[Alarm]) -> Iterator[Call]:
+    """`confirmed` are the alarms that are up, as they are logged and as they are shown."""
+    groups, of_area = _groups(book), defaultdict[int, list[Group]](list)
+    for group, area in ((group, area) for group in groups for area in group.parts):
+        of_area[area].append(group)
+    covers, gravity = [Cover(each, evidence) for each in confirmed], partial(_gravity, evidence)
+    heard = [*_present_claims(evidence, book, covers), *_earlier_claims(evidence, book, covers)]
+    for claim in sorted(heard, key=gravity, reverse=True):
+        _seat(claim, groups, of_area[claim.area], evidence)
+    # An area's present swings come first when it has too little room.
+    for area, own in of_area.items():
+        earlier = sorted((g for g in own if g.is_earlier), key=lambda g: g.parts[area].level)
+        for group in earlier[: max(0, len(own) - ALL_ROOM)]:
+            group.news = [each for each in group.news if each.area != area]
+            del group.parts[area]
+    shelf = Shelf(book, evidence)
+    for group in sorted(groups, key=lambda each: [*map(gravity, each.news[:1])], reverse=True):
+        if call := _call(group, covers, shelf, evidence):
+            yield call
+
+
+def statements(evidence: Evidence, book: Book) -> dict[str, Statement]:
+    present = (group for group in _groups(book) if not group.is_earlier)
+    return {g.alarm.id: said for g in present if g.alarm and (said := _said(g, evidence))}
+
+
+def _groups(book: Book) -> list[Group]:
+    up = (alarm for alarm in book.active() if not alarm.confirmed)
+    return [Group(a, a.frequency_hz, bool(a.earlier_ends), parts_of(a)) for a in up]
+
+
+def _gravity(evidence: Evidence, claim: Finding) -> tuple[float, ...]:
+    return claim.raises, share_of_large(claim.size, evidence.settings)
+
+
+def _present_claims(evidence: Evidence, book: Book, covers: list[Cover]) -> Iterator[Finding]:
+    """The last record's new claims that are neither told nor shelved, at the level that lasted."""
+    seen, replaced = evidence.last_added, evidence.replaced
+    if seen is None or not seen.claims.listed:
+        return
+    looks = evidence.windows(WINDOW_S, end := seen.window.end)
+    before = [look for look in (*looks, replaced) if look and look is not seen]
+    shelf, shelf_then = Shelf(book, evidence), Shelf(book, evidence, end)
+    for claim in (each for area in _untold_areas(seen, covers) for each in seen.claims.of(area)):
+        area, hz, size = claim.area, claim.hz, claim.size
+        if shelf_then.silences(hz, size, area) or (replaced and claim in replaced.claims.of(area)):
+            continue
+        # A late claim is also told by an alarm of its time, or one that its window helped to raise.
+        lead_s = HOLD_S * any(each.raises and same_place(each.hz, hz) for each in seen.findings)
+        were_up = (a for a in book.lately_cleared if a.raised_at - lead_s <= end)
+        then = [Cover(alarm, evidence) for alarm in were_up if end <= alarm.changed_at - HOLD_S]
+        is_growing = _grows(claim, evidence)
+        if any(each.tells(area, hz, size, is_growing, end) for each in (*covers, *then)):
+            continue
+        own = [look for look in looks if _has_own_swing(look, claim, looks)]
+        # What had lasted before a shelving was told then, and may be why it was shelved.
+        known = claim_level(claim, before) if shelf.silences(hz, size, area) else 0
+        if (level := claim_level(claim, own)) > known and _has_own_swing(seen, claim, looks):
+            yield claim._replace(raises=level)
+
+
+def _untold_areas(seen: Look, covers: list[Cover]) -> dict[int, None]:
+    """A first sifting, so that a swing of a thousand areas is not weighed area by area."""
+    untold: dict[int, None] = {}
+    for notice, claims in seen.claims.listed:
+        is_split, figures = notice.kind == "split", (notice.kind == "growing", seen.window.end)
+        nearest = sorted(covers, key=lambda each: abs(each.hz - notice.frequency_hz))
+        for each in claims:
+            own = each.area, None if is_split else each.frequency_hz, Size.of(each)
+            if not any(cover.tells(*own, *figures) for cover in nearest):
+                untold[each.area] = None
+    return untold
+
+
+def _has_own_swing(look: Look, claim: Finding, looks: list[Look]) -> bool:
+    own = look.claims_at(claim.area, claim.hz)
+    return not all(is_harmonic(f.area, f.hz, f.size, f.end, claim.raises, looks) for f in own)
+
+
+def _earlier_claims(evidence: Evidence, book: Book, covers: list[Cover]) -> Iterator[Finding]:
+    """A liar chooses its dates, so an area that is shelved now is not heard either."""
+    shelved = Shelf(book, evidence).areas
+    covers = [*covers, *(Cover(each, evidence) for each in book.lately_cleared)]
+    for claim in (f for f in evidence.earlier(False) if f.raises and f.area not in shelved):
+        then = (Shelf(book, evidence, end) for end in claim.earlier_ends or ())
+        was_silenced = all(each.silences(claim.hz, claim.size, claim.area) for each in then)
+        if not (was_silenced or any(each.tells_earlier(claim) for each in covers)):
+            yield claim
+
+
+def _grows(claim: Finding, evidence: Evidence) -> bool:
+    if claim.kind != "growing" or claim.earlier_ends:
+        return False
+    return bool(claim_level(claim, evidence.windows(WINDOW_S, claim.end), "growing"))
+
+
+def _seat(claim: Finding, groups: list[Group], own: list[Group], evidence: Evidence) -> None:
+    """Gives it a part in its swing's alarm, if its area has room. `own` are that area's groups."""
+    new = Group(None, claim.hz, bool(claim.earlier_ends))
+    area, group = claim.area, next((each for each in own + groups if each.is_about(claim)), new)
+    as_high = [each for each in own if each.parts[area].level >= claim.raises]
+    part = had = group.parts.get(area)
+    is_crowded = group.is_earlier and had is None and len(own) >= ALL_ROOM
+    if group not in as_high and len(as_high) < ROOM_OF_AN_AREA and not is_crowded:
+        part = had._replace(level=claim.raises) if had else Part(claim.raises, claim.hz)
+        part = part._replace(called_at=claim.end) if _grows(claim, evidence) else part
+    elif part and _calls_again(claim, part, group.alarm, evidence):
+        part = part._replace(called_at=evidence.now if group.is_earlier else claim.end)
+    if part is None:
+        return
+    groups += [group] * (group is new)
+    own += [group] * (had is None)
+    group.news += [claim] * (part != had)
+    group.parts[area] = part
+    group.heard.add(area)
+
+
+def _calls_again(claim: Finding, part: Part, alarm: Alarm | None, evidence: Evidence) -> bool:
+    """Whether it starts to grow, or is an earlier swing of another time. So that liars cannot fill
+    the log, a further call waits for two minutes, or a growth for an acknowledgement."""
+    is_due = evidence.now - (part.called_at or 0) >= UNCONFIRMED_HOLD_S
+    if claim.earlier_ends:
+        return bool(alarm and is_due and not is_same_time(claim.earlier_ends, alarm.earlier_ends))
+    if not (is_growing := _grows(claim, evidence)) or part.called_at is None:
+        return is_growing
+    is_seen, area = alarm is not None and alarm.acknowledged_at is not None, claim.area
+    recent = evidence.windows(UNCONFIRMED_HOLD_S)
+    looks = [each for each in recent if part.called_at < each.window.end <= claim.end]
+    found = [look.claims_at(area, part.hz) for look in looks if is_due or is_seen]
+
+    def is_pause(place: int) -> bool:
+        """A swing that comes and goes is no news to an alarm that is still calling."""
+        return bool(found[place]) or (is_seen and looks[place].hears(area))
+
+    return bool(growth_since_pause(found, is_pause))
+
+
+def _call(group: Group, covers: list[Cover], shelf: Shelf, evidence: Evidence) -> Call | None:
+    alarm, now, is_news = group.alarm, evidence.now, False
+    # A late claim may have just changed it, where the area's newer ones would not.
+    if alarm and alarm.changed_at < now:
+        quiet = (area for area in group.parts if area not in group.heard)
+        gone = {area: how for area in quiet if (how := _leaves(area, alarm, shelf, evidence))}
+        group.parts = {area: own for area, own in group.parts.items() if area not in gone}
+        if not group.parts:
+            order: list[Happening] = ["lapsed", "cleared", "shelved"]
+            return ending(alarm, min(gone.values(), key=order.index, default="cleared"))
+        if not group.heard and stands_for(covers, replace(alarm, areas=[*group.parts]), evidence):
+            return ending(alarm, "cleared")
+        has_left = len(group.parts) < len(alarm.areas)
+        is_news = has_left and now - alarm.raised_at >= UNCONFIRMED_HOLD_S
+    elif not group.news:
+        return None
+    group.parts = parts = {each.area: group.parts[each.area] for each in group.news} | group.parts
+    said = _said(group, evidence) or Statement(
+        kind="unconfirmed", text=alarm.text if alarm else "", frequency_hz=group.hz, areas=[*parts]
+    )
+    if alarm and alarm.amplitude_mhz is not None:
+        is_news = is_news or _has_doubled(said.size, alarm.size, evidence.settings)
+    level, is_urgent = max(own.level for own in parts.values()), bool(group.news)
+    return Call(alarm, said, level, is_urgent, True, parts=parts) if is_urgent or is_news else None
+
+
+def _leaves(area: int, alarm: Alarm, shelf: Shelf, evidence: Evidence) -> Happening | None:
+    """An area that has stopped leaves the alarm, so that it is heard again the next time."""
+    hz, is_earlier = alarm.area_hz.get(area, alarm.frequency_hz), bool(alarm.earlier_ends)
+    last = evidence.last_claims(area, hz, is_earlier)
+    figures = [(each.hz, each.size) for each in last] or [(hz, alarm.size)]
+    if area in shelf.areas or not (is_earlier or any(not shelf.silences(*f) for f in figures)):
+        return "shelved"
+    if last or evidence.now - alarm.raised_at < UNCONFIRMED_HOLD_S:
+        return None
+    newest = islice(evidence.newest_first("window"), RECORDS_TO_CLEAR)
+    if is_earlier or all(look.hears(area) for look in newest):
+        return "cleared"
+    unheard = sum(area in look.silent for look in islice(evidence.seeing(), LAPSE_WINDOWS))
+    return "lapsed" if unheard == LAPSE_WINDOWS else None
+
+
+def _has_doubled(size: Size, stated: Size, settings: GatewaySettings) -> bool:
+    """A liar must not fill the log by trading its mHz for MW and back."""
+    if share_of_large(size, settings) > NEWS_FACTOR * share_of_large(stated, settings):
+        return True
+    has_fallen = any((a or 0) < (b or 0) for a, b in zip(size.parts, stated.parts, strict=True))
+    return not has_fallen and exceeds(size, stated, NEWS_FACTOR, settings)
+
+
+def _said(group: Group, evidence: Evidence) -> Statement | None:
+    """By the gravest of its areas' newest claims."""
+    areas, alarm = [*group.parts], group.alarm
+    last = {a: evidence.last_claims(a, own.hz, group.is_earlier) for a, own in group.parts.items()}
+    newest = (each for own in last.values() for each in (own if group.is_earlier else own[:1]))
+    if not (lead := max([*group.news, *newest], key=partial(_gravity, evidence), default=None)):
+        return None
+    if group.is_earlier:  # it spans all that has been told
+        told: list[Finding | Alarm] = [*last[lead.area], *group.news, *filter(None, [alarm])]
+        ends = [end for each in told for end in each.earlier_ends or ()]
+        seen = replace(lead.sighting, frequency_hz=group.hz or 0, size=largest(t.size for t in told))
+        return wording.of_earlier("unconfirmed", seen, (min(ends), max(ends)), areas, evidence)
+    account = next((a for a in evidence.accounts if same_place(a.place_hz, lead.hz)), Account())
+    said = wording.of_present(lead.kind, lead.sighting, account, evidence)
+    text = f"Unconfirmed, from {area_names(areas, evidence.names)} alone. {said.text}"
+    return said.reworded(kind="unconfirmed", text=text, areas=areas, frequency_hz=group.hz)

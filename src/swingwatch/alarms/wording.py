@@ -1,0 +1,87 @@
+"""What an alarm about a swing says."""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from swingwatch.alarms.alarm import Statement
+from swingwatch.alarms.evidence import Evidence
+from swingwatch.alarms.findings import Account, Ends
+from swingwatch.alarms.rules import RULES, Kind, exceeds
+from swingwatch.events.event import MOST_CONFIRMED_AREAS, source_fields
+from swingwatch.events.identity import band_at
+from swingwatch.events.sightings import DISPUTED_FACTOR, Sighting
+from swingwatch.events.words import (
+    KIND_WORDS,
+    UNDERSTATED,
+    area_names,
+    frequency_words,
+    moment,
+    size_words,
+    source_words,
+)
+from swingwatch.swing import FAST_ABOVE_HZ
+
+
+def of_present(
+    kind: Kind, seen: Sighting, account: Account, evidence: Evidence, fit: Sighting | None = None
+) -> Statement:
+    """`fit` gives its damping."""
+    names, settings, size, hz = evidence.names, evidence.settings, seen.size, seen.frequency_hz
+    areas = seen.areas[: None if kind == "split" else MOST_CONFIRMED_AREAS]
+    if seen.listed_as != "notice" and account.loudest:  # a fit reckons back to its span's start
+        size = size.at_most(account.loudest)
+        seen = replace(seen, loudest=size)
+    figures = [frequency_words(hz, seen.image_hz)] * bool(hz)
+    figures += ["at least " * exceeds(seen.loudest, size, 1, settings) + size_words(size)]
+    figures += [f"{seen.offset_mhz:+.0f} mHz from the rest"] if seen.offset_mhz else []
+    if fit and fit.damping_range_pct:
+        span, pct = "{:.1f} to {:.1f}%".format(*fit.damping_range_pct), fit.damping_pct
+        figures += [f"damping {span}" if pct is None else f"damping {pct:.1f}% ({span})"]
+    name = f" of {band.name}" if fit and (band := band_at(hz, settings.modes)) else ""
+    text = f"{RULES[kind].title}{name}: {', '.join(figures)}."
+    if exceeds(seen.loudest, size, DISPUTED_FACTOR, settings) and areas:
+        text += f" Unconfirmed, up to {size_words(seen.loudest)}"
+        is_loudest = seen.loudest.mhz > DISPUTED_FACTOR * size.mhz  # the areas are in order of mHz
+        text += f" in {area_names(areas[:1], names)}." if is_loudest else "."
+    if source := account.source:
+        text += f" Likeliest source: {source_words(source.areas, source.source, names)}."
+    elif areas and seen.confirmed:
+        where = "Moving apart" if kind == "split" else "Largest in"
+        text += f" {where}: {area_names(areas, names)}."
+    text += f" {UNDERSTATED}" * (hz > FAST_ABOVE_HZ)
+    if seen.confirmed and account.harmonics:
+        listed = " and ".join(f"{order * hz:.2f}" for order in account.harmonics)
+        text += f" It has harmonics, at {listed} Hz."
+    return Statement(
+        kind=kind,
+        text=text,
+        event=account.event,
+        seen_at=seen.end,
+        frequency_hz=hz,
+        image_hz=seen.image_hz,
+        **size.fields(),
+        damping_pct=fit.damping_pct if fit else None,
+        damping_range_pct=fit.damping_range_pct if fit else None,
+        describes_until=fit.describes_until if fit else None,
+        areas=areas,
+        **source_fields(source),
+    )
+
+
+def of_earlier(
+    kind: Kind, seen: Sighting, ends: Ends, areas: Sequence[int], evidence: Evidence
+) -> Statement:
+    by, bound = ("confirmed by", "at least") if seen.confirmed else ("unconfirmed, from", "up to")
+    return Statement(
+        kind=kind,
+        text=f"Earlier, and {by} {area_names(areas, evidence.names)}."
+        f" {KIND_WORDS[seen.kind]} in {area_names(seen.areas, evidence.names)}"
+        f" between {moment(ends[0])} and {moment(ends[1])}: {seen.frequency_hz:.2f} Hz,"
+        f" {bound} {size_words(seen.size)}.",
+        seen_at=ends[1],
+        earlier_ends=ends,
+        frequency_hz=seen.frequency_hz,
+        areas=list(areas),
+        **seen.size.fields(),
+    )

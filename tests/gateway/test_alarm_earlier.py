@@ -157,7 +157,7 @@ def test_liars_neither_inflate_an_earlier_swing_nor_hide_it_by_an_echo(honest_mh
     listing(shift, entry(mhz=honest_mhz), *lies, hostile=3)
     sure, claimed = shift.book.active()
     told = sure.kind, sure.amplitude_mhz, sure.earlier_ends
-    assert sure.level == ("alert" if honest_mhz == 8 else "emergency")
+    assert sure.level == "alert"  # that of its confirmed kind and size, as on time
     assert told == ("sustained", min(honest_mhz, lie_mhz), (9000, 9030))
     assert (claimed.level, claimed.amplitude_mhz) == ("alert", max(honest_mhz, lie_mhz))
 

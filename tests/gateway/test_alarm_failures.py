@@ -5,7 +5,7 @@ from support.alarms import Shift, book, happenings
 from support.gateway import until
 from support.records import mode, notice, record
 
-from swingwatch.alarms import conditions, evidence
+from swingwatch.alarms import evidence, wording
 from swingwatch.gateway.alarms import silence
 
 LATE_WORD = notice("oscillating", 1.5, areas=[3], confirmed=False)
@@ -32,7 +32,7 @@ def test_a_revision_that_only_repeats_a_reading_raises_no_second_alarm():
 
 @pytest.mark.parametrize("version", [1, 2])
 @pytest.mark.parametrize(
-    ("module", "name"), [(evidence, "sightings_in"), (conditions, "statement_of")]
+    ("module", "name"), [(evidence, "sightings_in"), (wording, "of_present")]
 )
 async def test_a_record_on_which_the_rules_fail_raises_an_alarm_and_stops_no_other(
     rig, monkeypatch, module, name, version

@@ -8,7 +8,6 @@ from support.records import mode, notice, record
 from support.scenes import alarms_of, records_of, swinging, told
 
 from bench.notices.cluster import START, Conduct, fit_of, play
-from swingwatch.alarms import judge
 from swingwatch.alarms.alarm import Statement, ended, raised
 from swingwatch.alarms.book import MOST_ENDED, Book, ShelvedBand
 from swingwatch.alarms.rules import Level
@@ -154,13 +153,14 @@ def test_late_witnesses_of_a_swing_whose_alarm_has_cleared_raise_no_second_one()
     assert [shift.see(record(end, swing, more, version=2)) for end in ends] == [[]] * 6
 
 
-def test_a_record_with_too_many_changes_loses_no_areas_last_word(monkeypatch):
-    monkeypatch.setattr(judge, "MOST_CHANGES_A_RECORD", 3)
-    shift = Shift()
-    lies = [notice(hz=1 + area, amplitude=90, areas=[area], confirmed=False) for area in LIARS]
-    shift.windows(4, *lies, notice(hz=0.7, amplitude=80, areas=[10], confirmed=False))
-    shift.windows(1)
-    assert [10] in [alarm.areas for alarm in shift.book.active()]
+def test_a_record_with_hundreds_of_changes_loses_no_areas_last_word():
+    shift, places = Shift(), [0.8 * 1.045**step for step in range(40)]
+    lies = [notice(hz=hz, amplitude=90, areas=[n], confirmed=False) for n, hz in enumerate(places)]
+    for at in range(200):  # these all end in the record that raises the others
+        said = Statement(kind="unconfirmed", text="", frequency_hz=9.0, areas=[100 + at])
+        shift.book.apply(raised(said, Level.ALERT, shift.end - 112, shift.book.alarms))
+    said = shift.windows(4, *lies, notice(hz=0.7, amplitude=80, areas=[50], confirmed=False))
+    assert len(said) == 241 and [50] in [alarm.areas for alarm in shift.book.active()]
 
 
 def test_a_liars_ended_alarms_do_not_push_out_one_that_nobody_has_seen():

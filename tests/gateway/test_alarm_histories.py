@@ -13,6 +13,18 @@ from swingwatch.record import Claim
 PLANT = NamedMode(name="Plant", from_hz=0.52, to_hz=0.6, alert_below_pct=2, large_swing_mhz=60)
 
 
+class RelayedShift(Shift):
+    """Each change is also decided by a judge that starts afresh, as another gateway's would."""
+
+    def see(self, seen, age_s=None):
+        book = self.book.copy()
+        said = super().see(seen, age_s)
+        for _ in said:
+            book.apply(self.judge.copy().next_event(book))
+        assert book == self.book and self.judge.copy().next_event(book) is None
+        return said
+
+
 def draw_swing(chance):
     hz, mhz = chance.uniform(0.46, 0.56), chance.choice([1.5, 6, 19, 25, 90])
     pct = chance.choice([-1, 0.2, 2, 4, 8])
@@ -34,7 +46,7 @@ def draw_swing(chance):
 
 @pytest.mark.parametrize("seed", range(6))
 def test_every_record_is_judged_in_a_few_changes(seed):
-    chance, shift, known, swings = random.Random(seed), Shift(modes=[PLANT]), {}, []
+    chance, shift, known, swings = random.Random(seed), RelayedShift(modes=[PLANT]), {}, []
     for _ in range(250):
         if chance.random() < 0.12:
             swings = [draw_swing(chance) for _ in range(chance.choice([0, 0, 1, 2, 3]))]

@@ -13,12 +13,18 @@ from swingwatch.alarms.alarm import Statement
 from swingwatch.alarms.findings import Account, Claims, Finding, lasting_level
 from swingwatch.alarms.health import Trouble, troubles_in
 from swingwatch.alarms.main_modes import is_main_mode, loudest_mhz
-from swingwatch.alarms.rules import LAPSE_WINDOWS, NONE, UNCONFIRMED_HOLD_S, Level, MonitorKind
+from swingwatch.alarms.rules import (
+    HOLD_S,
+    LAPSE_WINDOWS,
+    NONE,
+    UNCONFIRMED_HOLD_S,
+    Level,
+    MonitorKind,
+)
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.config import GatewaySettings
 from swingwatch.events import Event, Tracker
 from swingwatch.events.sightings import (
-    Sighting,
     harmonic_order,
     is_blind,
     same_place,

@@ -102,7 +102,8 @@ def _of_swing(
     listed.sort(key=lambda each: present_size(each.sighting), reverse=True)
     own = [each for each in listed if each.kind == kind]
     seen, account, is_rough = own[0].sighting, own[0].account, kind in UNRESOLVED
-    account = next(each.account for each in found if each.account.event == account.event)
+    latest = next(each.account for each in found if each.account.event == account.event)
+    account = latest._replace(loudest=account.loudest)
     driven = next((each.account for each in found if each.account.tone), account)
     if driven.tone and kind != "growing":
         seen = replace(driven.tone, end=end, frequency_hz=driven.tone_hz or seen.frequency_hz)

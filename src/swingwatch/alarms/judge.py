@@ -35,7 +35,7 @@ def changes(evidence: Evidence, book: Book, age_s: float | None = None) -> Itera
         if event := next(made(sure), None):
             yield event
             continue
-        up = [each.alarm for each in sure if each.alarm]
+        up = [alarm for alarm in book.active() if alarm.confirmed]
         up += [each.alarm.saying(each.said) for each in sure if each.alarm]
         if not (events := list(made(unconfirmed.calls(evidence, book, up)))):
             return

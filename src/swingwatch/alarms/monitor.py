@@ -70,5 +70,7 @@ def _call(
     elif said and may_rise:
         yield Call(None, said, ALERT)
     elif alarm and now - alarm.raised_at >= HOLD_S:
-        if may_clear or len(list(evidence.seeing())) >= LAPSE_WINDOWS:
-            yield ending(alarm, "cleared" if may_clear else "lapsed")
+        if may_clear:
+            yield ending(alarm, "cleared")
+        elif len(list(evidence.seeing())) >= LAPSE_WINDOWS:
+            yield ending(alarm, "lapsed")

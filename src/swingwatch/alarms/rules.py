@@ -12,9 +12,8 @@
    for an area's claim.
 """
 
-from collections.abc import Iterable
 from enum import IntEnum
-from math import inf, sqrt
+from math import inf
 from typing import Literal, NamedTuple, cast, get_args
 
 from msgspec.structs import asdict, replace
@@ -23,10 +22,9 @@ from swingwatch.arrays import STEP_S
 from swingwatch.config import GatewaySettings
 from swingwatch.estimator.report import SWING_LIMITS
 from swingwatch.events.identity import band_at
-from swingwatch.events.sightings import STANDS_OUT, Sighting, witness_reach_hz
+from swingwatch.events.sightings import STANDS_OUT
 from swingwatch.events.size import Size, each_of
-from swingwatch.events.tracker import Swing
-from swingwatch.record import Claim, Notice
+from swingwatch.record import Notice
 from swingwatch.swing import FAST_ABOVE_HZ
 
 # A swing has one alarm, whose kind follows what is known of it. From the mildest to the gravest.
@@ -130,7 +128,8 @@ RULES: dict[Kind, Rule] = {
         "Split grid",
         3,
         (EMERGENCY,) * 4,
-        "Confirm it from breaker states, and follow your islanding procedure.",
+        "Confirm it from breaker states, and follow your islanding procedure. If no breaker has"
+        " opened, those areas' clocks have gone wrong: call telecoms.",
     ),
     "unconfirmed": Rule(
         "Unconfirmed swing",

@@ -31,11 +31,12 @@ from swingwatch.alarms.rules import (
 from swingwatch.alarms.shelf import Shelf
 from swingwatch.alarms.urgency import growth_since_pause
 from swingwatch.arrays import WINDOW_S
-from swingwatch.config import GatewaySettings
 from swingwatch.events.sightings import same_place
 from swingwatch.events.size import Size, largest
+from swingwatch.events.words import area_names
 
 ALL_ROOM = 2 * ROOM_OF_AN_AREA  # at both levels, for present and earlier swings together
+ENDINGS: tuple[Happening, ...] = "lapsed", "cleared", "shelved"  # the first that any area gives
 
 
 @dataclass(eq=False)
@@ -46,8 +47,8 @@ class Group:
     hz: float | None
     is_earlier: bool
     parts: dict[int, Part] = field(default_factory=dict)
-    heard: set[int] = field(default_factory=set)  # the areas that call for it now
     news: list[Finding] = field(default_factory=list)  # the claims that it must announce
+    ends_as: Happening = "cleared"  # if no area is left in it
 
     def is_about(self, claim: Finding) -> bool:
         hz = self.parts.get(claim.area, self).hz
@@ -56,11 +57,15 @@ class Group:
 
 def calls(evidence: Evidence, book: Book, confirmed: Sequence[Alarm]) -> Iterator[Call]:
     """`confirmed` are the alarms that are up, as they are logged and as they are shown."""
-    groups, of_area = _groups(book), defaultdict[int, list[Group]](list)
-    for group, area in ((group, area) for group in groups for area in group.parts):
-        of_area[area].append(group)
+    groups, shelf = _groups(book), Shelf(book, evidence)
     covers, gravity = [Cover(each, evidence) for each in confirmed], partial(_gravity, evidence)
     heard = [*_present_claims(evidence, book, covers), *_earlier_claims(evidence, book, covers)]
+    of_area = defaultdict[int, list[Group]](list)
+    for group in groups:
+        calling = {f.area for f in heard if f.area in group.parts and group.is_about(f)}
+        _let_go(group, calling, covers, shelf, evidence)
+        for area in group.parts:
+            of_area[area].append(group)
     for claim in sorted(heard, key=gravity, reverse=True):
         _seat(claim, groups, of_area[claim.area], evidence)
     # An area's present swings come first when it has too little room.
@@ -69,9 +74,8 @@ def calls(evidence: Evidence, book: Book, confirmed: Sequence[Alarm]) -> Iterato
         for group in earlier[: max(0, len(own) - ALL_ROOM)]:
             group.news = [each for each in group.news if each.area != area]
             del group.parts[area]
-    shelf = Shelf(book, evidence)
     for group in sorted(groups, key=lambda each: [*map(gravity, each.news[:1])], reverse=True):
-        if call := _call(group, covers, shelf, evidence):
+        if call := _call(group, evidence):
             yield call
 
 
@@ -154,7 +158,8 @@ def _seat(claim: Finding, groups: list[Group], own: list[Group], evidence: Evide
     """Gives it a part in its swing's alarm, if its area has room. `own` are that area's groups."""
     new = Group(None, claim.hz, bool(claim.earlier_ends))
     area, group = claim.area, next((each for each in own + groups if each.is_about(claim)), new)
-    as_high = [each for each in own if each.parts[area].level >= claim.raises]
+    alike = (each for each in own if each.is_earlier == group.is_earlier)
+    as_high = [each for each in alike if each.parts[area].level >= claim.raises]
     part = had = group.parts.get(area)
     is_crowded = group.is_earlier and had is None and len(own) >= ALL_ROOM
     if group not in as_high and len(as_high) < ROOM_OF_AN_AREA and not is_crowded:
@@ -168,7 +173,6 @@ def _seat(claim: Finding, groups: list[Group], own: list[Group], evidence: Evide
     own += [group] * (had is None)
     group.news += [claim] * (part != had)
     group.parts[area] = part
-    group.heard.add(area)
 
 
 def _calls_again(claim: Finding, part: Part, alarm: Alarm | None, evidence: Evidence) -> bool:
@@ -191,34 +195,40 @@ def _calls_again(claim: Finding, part: Part, alarm: Alarm | None, evidence: Evid
     return bool(growth_since_pause(found, is_pause))
 
 
-def _call(group: Group, covers: list[Cover], shelf: Shelf, evidence: Evidence) -> Call | None:
-    alarm, now, is_news = group.alarm, evidence.now, False
-    # A late claim may have just changed it, where the area's newer ones would not.
-    if alarm and alarm.changed_at < now:
-        quiet = (area for area in group.parts if area not in group.heard)
-        gone = {area: how for area in quiet if (how := _leaves(area, alarm, shelf, evidence))}
-        group.parts = {area: own for area, own in group.parts.items() if area not in gone}
-        if not group.parts:
-            order: list[Happening] = ["lapsed", "cleared", "shelved"]
-            return ending(alarm, min(gone.values(), key=order.index, default="cleared"))
-        if not group.heard and stands_for(covers, replace(alarm, areas=[*group.parts]), evidence):
-            return ending(alarm, "cleared")
-        has_left = len(group.parts) < len(alarm.areas)
-        is_news = has_left and now - alarm.raised_at >= UNCONFIRMED_HOLD_S
-    elif not group.news:
+def _let_go(
+    group: Group, calling: set[int], covers: list[Cover], shelf: Shelf, evidence: Evidence
+) -> None:
+    """An area that has stopped leaves the alarm, so that it is heard again the next time."""
+    alarm = group.alarm
+    if alarm is None or alarm.changed_at >= evidence.now:
+        return  # a late claim may have just changed it, where the area's newer ones would not
+    gone = {a: _leaves(a, alarm, shelf, evidence) for a in group.parts if a not in calling}
+    group.parts = {area: own for area, own in group.parts.items() if not gone.get(area)}
+    if not group.parts:
+        group.ends_as = next((how for how in ENDINGS if how in gone.values()), "cleared")
+    elif not calling and stands_for(covers, replace(alarm, areas=[*group.parts]), evidence):
+        group.parts = {}
+
+
+def _call(group: Group, evidence: Evidence) -> Call | None:
+    alarm, now = group.alarm, evidence.now
+    if not group.parts:
+        return alarm and ending(alarm, group.ends_as)
+    if alarm and alarm.changed_at >= now and not group.news:
         return None
     group.parts = parts = {each.area: group.parts[each.area] for each in group.news} | group.parts
     said = _said(group, evidence) or Statement(
         kind="unconfirmed", text=alarm.text if alarm else "", frequency_hz=group.hz, areas=[*parts]
     )
-    if alarm and alarm.amplitude_mhz is not None:
-        is_news = is_news or _has_doubled(said.size, alarm.size, evidence.settings)
+    is_news = alarm is not None and (
+        (len(parts) < len(alarm.areas) and now - alarm.raised_at >= UNCONFIRMED_HOLD_S)
+        or (alarm.amplitude_mhz is not None and _has_doubled(said.size, alarm.size, evidence))
+    )
     level, is_urgent = max(own.level for own in parts.values()), bool(group.news)
     return Call(alarm, said, level, is_urgent, True, parts=parts) if is_urgent or is_news else None
 
 
 def _leaves(area: int, alarm: Alarm, shelf: Shelf, evidence: Evidence) -> Happening | None:
-    """An area that has stopped leaves the alarm, so that it is heard again the next time."""
     hz, is_earlier = alarm.area_hz.get(area, alarm.frequency_hz), bool(alarm.earlier_ends)
     last = evidence.last_claims(area, hz, is_earlier)
     figures = [(each.hz, each.size) for each in last] or [(hz, alarm.size)]
@@ -233,8 +243,9 @@ def _leaves(area: int, alarm: Alarm, shelf: Shelf, evidence: Evidence) -> Happen
     return "lapsed" if unheard == LAPSE_WINDOWS else None
 
 
-def _has_doubled(size: Size, stated: Size, settings: GatewaySettings) -> bool:
+def _has_doubled(size: Size, stated: Size, evidence: Evidence) -> bool:
     """A liar must not fill the log by trading its mHz for MW and back."""
+    settings = evidence.settings
     if share_of_large(size, settings) > NEWS_FACTOR * share_of_large(stated, settings):
         return True
     has_fallen = any((a or 0) < (b or 0) for a, b in zip(size.parts, stated.parts, strict=True))
@@ -251,7 +262,8 @@ def _said(group: Group, evidence: Evidence) -> Statement | None:
     if group.is_earlier:  # it spans all that has been told
         told: list[Finding | Alarm] = [*last[lead.area], *group.news, *filter(None, [alarm])]
         ends = [end for each in told for end in each.earlier_ends or ()]
-        seen = replace(lead.sighting, frequency_hz=group.hz or 0, size=largest(t.size for t in told))
+        size = largest(each.size for each in told)
+        seen = replace(lead.sighting, frequency_hz=group.hz or 0, size=size)
         return wording.of_earlier("unconfirmed", seen, (min(ends), max(ends)), areas, evidence)
     account = next((a for a in evidence.accounts if same_place(a.place_hz, lead.hz)), Account())
     said = wording.of_present(lead.kind, lead.sighting, account, evidence)

@@ -1,7 +1,7 @@
 """An alarm, and what can happen to it. rules.py says when."""
 
 from collections.abc import Container
-from typing import Literal
+from typing import Any, Literal
 
 from msgspec import Struct, json
 from msgspec.structs import asdict, replace
@@ -70,7 +70,7 @@ class Statement(Struct, kw_only=True):
             return same_swing(self.frequency_hz or 0.0, frequency_hz)
         return self.kind == kind
 
-    def reworded(self, **fields: object) -> "Statement":
+    def reworded(self, **fields: Any) -> "Statement":
         """With the title of its new kind."""
         return Statement(**asdict(self) | fields)
 

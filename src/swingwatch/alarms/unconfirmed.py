@@ -213,7 +213,7 @@ def _let_go(
 def _call(group: Group, evidence: Evidence) -> Call | None:
     alarm, now = group.alarm, evidence.now
     if not group.parts:
-        return alarm and ending(alarm, group.ends_as)
+        return ending(alarm, group.ends_as) if alarm else None
     if alarm and alarm.changed_at >= now and not group.news:
         return None
     group.parts = parts = {each.area: group.parts[each.area] for each in group.news} | group.parts

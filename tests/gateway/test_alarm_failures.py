@@ -31,9 +31,7 @@ def test_a_revision_that_only_repeats_a_reading_raises_no_second_alarm():
 
 
 @pytest.mark.parametrize("version", [1, 2])
-@pytest.mark.parametrize(
-    ("module", "name"), [(evidence, "sightings_in"), (wording, "of_present")]
-)
+@pytest.mark.parametrize(("module", "name"), [(evidence, "sightings_in"), (wording, "of_present")])
 async def test_a_record_on_which_the_rules_fail_raises_an_alarm_and_stops_no_other(
     rig, monkeypatch, module, name, version
 ):

@@ -4,7 +4,7 @@ import pytest
 
 from bench.notices import edges
 from bench.notices.search import Search
-from swingwatch.alarms.conditions import Conditions
+from swingwatch.alarms import grounds
 from swingwatch.estimator.certify import backing, notices
 from swingwatch.protocol.heard import Heard
 
@@ -30,7 +30,7 @@ def test_it_finds_nothing_at_the_edges_of_the_rules(seed):
 
 
 def test_it_finds_a_late_swing_that_raises_no_alarm(monkeypatch):
-    monkeypatch.setattr(Conditions, "_of_late_swings", lambda *_: [])
+    monkeypatch.setattr(grounds, "_of_revision", lambda *_: [])
     late = range(edges.PLOTS.index("late"), 80, len(edges.PLOTS))
     assert any(broken_at_edges(seed) for seed in late)
 

@@ -8,9 +8,9 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from swingwatch.arrays import WINDOW_S
-from swingwatch.events.sightings import GRAVITY, STANDS_OUT
+from swingwatch.events.sightings import GRAVITY, STANDS_OUT, claims_in
 from swingwatch.events.size import Size, each_of, largest
-from swingwatch.record import EarlierSwing, Notice, Record
+from swingwatch.record import Claim, EarlierSwing, Notice, Record
 from swingwatch.swing import same_swing
 
 SPELLS_OF_AN_AREA = 40  # the newest. Each area has its own, so liars push out no honest one
@@ -29,13 +29,15 @@ class Spells(Struct):
 
     by_area: dict[int, list[EarlierSwing]] = {}
     waiting: list[Told] = []
+    news: list[Told] = []  # of the last record, which alarms take at once
 
     def add(self, record: Record, settled_end: int) -> list[Told]:
         """For each entry, what more areas bear out than may lie, and then its area's own word.
         It waits until its windows are settled, as a revision may yet tell the same."""
-        end = record.window.end
-        for notice in (each for each in record.notices if not each.confirmed):
-            for claim in notice.claims:
+        end, known = record.window.end, len(self.waiting)
+        doubted = [each for each in record.notices if not each.confirmed and each.kind != "split"]
+        for notice, claims in claims_in(replace(record, notices=doubted)):
+            for claim in claims:
                 said = Size.of(claim).fields()
                 said.update(frequency_hz=claim.frequency_hz, first_end=end, last_end=end)
                 self._join(EarlierSwing(area=claim.area, kind=notice.kind, **said))
@@ -45,6 +47,7 @@ class Spells(Struct):
                 self.waiting += self._confirmed(spell, record.hostile_budget)
                 notice = _notice(spell, [spell], hostile=None)
                 self.waiting.append(Told(spell.first_end, spell.last_end, notice))
+        self.news = self.waiting[known:]
         due = [each for each in self.waiting if each.last_end < settled_end]
         self.waiting = [each for each in self.waiting if each.last_end >= settled_end]
         return due
@@ -107,4 +110,8 @@ def _notice(swing: EarlierSwing, witnesses: list[EarlierSwing], hostile: int | N
         witnesses=len(sizes),
         confirmed=hostile is not None,
         areas=list(sizes),
+        claims=[
+            Claim(each.area, each.frequency_hz, over_ambient=STANDS_OUT, **Size.of(each).fields())
+            for each in witnesses
+        ],
     )

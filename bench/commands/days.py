@@ -32,6 +32,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--grids", type=int, default=8, help="default: 8")
     add("--seed", type=int, default=1000, help="of the first grid. Those under 1000 are for tuning")
     add("--span", type=int, default=EstimatorSettings().ambient_window_s, help="in seconds")
+    add("--every", type=int, default=8, choices=range(8, 65, 8), help="seconds between records")
     add("--peer", action="store_true", help="score a central subspace fit in our place")
     add("--outside", type=Path, help="for the kind `outside`: a folder of linearised grids")
     add("--records", type=Path, help="a folder that keeps each day's records, to score them again")
@@ -60,7 +61,10 @@ def _score(options: argparse.Namespace, seed: int) -> Score:
     path = options.records and options.records / f"{options.kind}-{options.areas}-{seed}.json"
     if path and path.exists():
         return score(day, msgspec.json.decode(path.read_bytes(), type=list[Record]))
-    ours = (cluster.solved(day, end, span_s, fits) for end, fits in cluster.fits(day, span_s))
+    ours = (
+        cluster.solved(day, end, span_s, fits)
+        for end, fits in cluster.fits(day, span_s, options.every)
+    )
     records = list(peer.records(day, span_s) if options.peer else ours)
     if path:
         path.parent.mkdir(parents=True, exist_ok=True)

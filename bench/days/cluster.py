@@ -18,13 +18,13 @@ from swingwatch.record import Record, Window
 Fits = dict[int, LocalFit]
 
 
-def fits(day: Day, span_s: int) -> Iterator[tuple[int, Fits]]:
+def fits(day: Day, span_s: int, every_s: int = AMBIENT_EVERY_S) -> Iterator[tuple[int, Fits]]:
     """By the ends of their records."""
     pairs = partners(range(len(day.traces)))
     histories = [History(span_s) for _ in pairs]
     areas = [Follower(a, span_s, histories[a], histories[giver]) for a, giver in pairs.items()]
     made = 0
-    for end in range(*WATCHED_S[day.kind], AMBIENT_EVERY_S):
+    for end in range(*WATCHED_S[day.kind], every_s):
         part = newest_part(end - 2 * WAIT_S - 1)
         for made in range(made, part // PARTS + 1):  # noqa: B020
             for history, trace in zip(histories, day.traces, strict=True):

@@ -27,6 +27,8 @@ WATCHED_S = {
     "switching-fall": (CHANGE_AT_S - 40, CHANGE_AT_S + FALLEN_S + 480),
     # Some loads become two or three times as restless, and the dampings stay.
     "restless": (CHANGE_AT_S - 40, CHANGE_AT_S + 1200),
+    # A tone as large as the ambient swings starts within 0.025 Hz of a mode. Half of them wander.
+    "tone": (CHANGE_AT_S - 40, CHANGE_AT_S + 400),
     "slide": (CHANGE_AT_S - 40, CHANGE_AT_S + SLIDE_S + 60),
 }
 
@@ -75,6 +77,18 @@ def make_day(kind: str, seed: int, areas: int, outside: Path | None = None) -> D
         )
     _add_trips(plant, rng, impulses, times_s)
     _add_tones(plant, rng, impulses, times_s)
+    if kind == "tone":
+        tone_hz = rng.choice(hz[:, held_s.searchsorted(CHANGE_AT_S)]) + rng.uniform(-0.025, 0.025)
+        size_mhz, on = (
+            _ambient_mhz(seed) * rng.uniform(0.6, 2),
+            abs(times_s - CHANGE_AT_S - 150) < 150,
+        )
+        force = rng.choice(plant.places)
+        strays_hz = np.interp(
+            times_s, held_s, _wander(rng, len(held_s), 60, 0.006 * (seed // 4 % 2))
+        )
+        paced_s = times_s + strays_hz.cumsum() / STEP_HZ / tone_hz
+        impulses[:, on] += _tone(plant, force, 2 * np.pi * tone_hz, size_mhz, paced_s[on])
     noise = rng.standard_normal((len(plant.outputs), len(times_s)))
     traces = plant.traces(impulses, poles_of(hz, pct), noise)
     hostile = np.argsort(-abs(plant.outputs[:, mode]))[: len(traces) // 10]
@@ -98,9 +112,13 @@ def healthy_plant(seed: int, areas: int) -> Plant:
     settings = {
         "family": FAMILIES[seed % len(FAMILIES)],
         "damping_range_pct": HEALTHY_PCT,
-        "ambient_mhz": 1.0 if seed % 5 else 0.25,
+        "ambient_mhz": _ambient_mhz(seed),
     }
     return own_plant(settings, areas, seed)
+
+
+def _ambient_mhz(seed: int) -> float:
+    return 1.0 if seed % 5 else 0.25
 
 
 def _healthy_courses(
@@ -137,9 +155,14 @@ def _add_tones(plant: Plant, rng: np.random.Generator, impulses: Floats, times_s
     """Of 0.1 to 1 mHz in the loudest area, for 1 to 5 minutes, at any frequency."""
     for at_s in _moments(rng, times_s[-1], TONE_EVERY_S):
         force, rad_s = plant.places[rng.integers(len(plant.places))], rng.uniform(0.6, 8)
-        size = 1e-4 * 10 ** rng.random() / abs(plant.response_hz(force, 1j * rad_s)).max()
+        size_mhz = 0.1 * 10 ** rng.random()
         on = (times_s >= at_s) & (times_s < at_s + rng.uniform(60, 300))
-        impulses[:, on] += np.outer(force, size / STEP_HZ * np.sin(rad_s * times_s[on]))
+        impulses[:, on] += _tone(plant, force, rad_s, size_mhz, times_s[on])
+
+
+def _tone(plant: Plant, force: Floats, rad_s: float, size_mhz: float, times_s: Floats) -> Floats:
+    size = size_mhz / 1000 / abs(plant.response_hz(force, 1j * rad_s)).max()
+    return np.outer(force, size / STEP_HZ * np.sin(rad_s * times_s))
 
 
 def _moments(rng: np.random.Generator, end_s: float, every_s: float) -> list[float]:

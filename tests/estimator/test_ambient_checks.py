@@ -60,7 +60,7 @@ def test_the_span_shortens_to_the_time_since_a_change(before_pct, after_pct, ago
     pct = np.where(1200 - ago_s > TIMES_S, before_pct, after_pct)
     fits = [
         fit_trace(*pair_with(rng, changing_swing(rng, 0.55, pct)))
-        for rng in map(np.random.default_rng, SEEDS)
+        for rng in map(np.random.default_rng, range(4800 // ago_s))
     ]
     votes = np.median([reading(fit) for fit in fits], axis=0)
     assert votes[DAMPING_PCT] == pytest.approx(after_pct, rel=0.35)
@@ -82,7 +82,8 @@ def test_a_fall_is_seen_without_a_new_search():
     rng = np.random.default_rng(0)
     own, partner = pair_with(rng, changing_swing(rng, 0.55, np.where(TIMES_S < 1060, 10, 1)))
     fits = [fit for _, fit in followed([own, partner], 1040)]
-    assert reading(fits[0].local)[DAMPING_PCT] > 7 > 3 > reading(fits[-1].local)[DAMPING_PCT]
+    first, last = reading(fits[0].local), reading(fits[-1].local)
+    assert first[DAMPING_PCT] > 7 > 3.5 > 1 + 2 * last[ERROR_PCT] > last[DAMPING_PCT]
     noticed = next(fit for fit in fits if reading(fit.local)[DAMPING_PCT] < 5)
     assert any(fit.baseline is noticed.baseline for fit in fits if fit is not noticed)
 

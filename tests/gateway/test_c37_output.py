@@ -110,11 +110,13 @@ async def test_a_refusal_an_overdue_and_a_late_window_are_invalid_and_never_the_
         said = await after()
         assert said["W LEAST DAMPED"] is said["W North"] is said["SWING"] is None
         assert said["ALARMS"]["AGE_S"] < 1 and "QUIET" in said["bits"]
+        assert said["N LEAST DAMPED"]["DAMPING_PCT"] == 6.5 and said["N North"]["AGE_S"] > 2
 
         assert (await after(mode()))["W LEAST DAMPED"]
         rig.now_s = rig.end + 5.55
         said = await historian.reading(rig)
         assert said["W LEAST DAMPED"] is said["ALARMS"] is None and "OVERDUE" in said["bits"]
+        assert said["N LEAST DAMPED"] is None
 
         rig.gateways[0].feed.overdue()
         said = await after(mode())
@@ -194,7 +196,7 @@ def test_tshark_reads_values_alarm_bits_and_invalid_data(tmp_path, kind):
     assert re.search(r'"MODE_HZ *", 0\.25', estimate)
     assert re.search(r'"DAMPING_PCT *", 6\.5', estimate)
     good = [part.count("Good measurement data") for part in (estimate, overdue)]
-    assert good == [2, 0] and overdue.count("do not use") == 5
+    assert good == [2, 0] and overdue.count("do not use") == 6
 
 
 async def test_pc26_frames_say_when_their_time_is_not_reliable(tmp_path):

@@ -19,15 +19,26 @@ def answer(*records):
     recent = Recent(GatewaySettings())
     for each in records:
         recent.add(each, [1] * len(each.modes))
-    (known,) = known_modes(recent, NOW)
+    (known,) = known_modes(recent, NOW, recent.newest.get)
     return known.answer
 
 
 def test_a_fresh_ringdown_is_the_best_reading_of_its_mode_and_an_old_one_is_not():
     fresh = answer(record(NOW - 40, mode(damping=8)), ambient(NOW - 4, CALM))
     assert (fresh.series, fresh.damping_pct, fresh.age_s, fresh.lag_s) == ("window", 8, 40, 50)
-    old = answer(record(NOW - 80, mode(damping=8)), ambient(NOW - 4, CALM))
+    old = answer(record(NOW - 3000, mode(damping=8)), ambient(NOW - 4, CALM))
     assert (old.series, old.damping_pct, old.age_s, old.lag_s) == ("ambient", 9, 4, 1804)
+
+
+def test_an_older_ringdown_narrows_the_ambient_range_while_nothing_has_changed():
+    def now(ago_s=120, backed=(6, 14), span_s=3600, **more):
+        held = withheld(backed=backed, span_s=span_s, **more)
+        return answer(record(NOW - ago_s, mode(damping=8)), ambient(NOW - 4, held))
+
+    assert (now().damping_pct, now().ringdown_at, now().age_s) == (8, NOW - 120, 4)
+    assert 6 < now(500).damping_range_pct[0] < now().damping_range_pct[0] < 7.4
+    for changed in (now(span_s=60), now(backed=(5.5, 7.9)), now(backed=(2, 14), fell_from_pct=9)):
+        assert changed.damping_pct is changed.ringdown_at is None
 
 
 @pytest.mark.parametrize(("ago_s", "pct"), [(300, 2), (900, 9)])
@@ -52,7 +63,7 @@ def test_the_newest_windows_range_counts_only_if_it_is_worse_news():
 def test_a_range_beside_a_certified_mode_is_another_mode():
     recent = Recent(GatewaySettings())
     recent.add(ambient(NOW, CALM, withheld(0.275, backed=(6, 12))), [1])
-    assert [each.id for each in known_modes(recent, NOW)] == [1, None]
+    assert [each.id for each in known_modes(recent, NOW, recent.newest.get)] == [1, None]
 
 
 async def test_sn2_a_withheld_mode_is_listed_with_its_range(rig):
@@ -65,6 +76,10 @@ async def test_sn2_a_withheld_mode_is_listed_with_its_range(rig):
     assert (certified["id"], certified["now"]["damping_pct"]) == (1, 9)
     assert (held["id"], held["now"]["damping_range_pct"]) == (None, [7.5, 14])
     assert certified["now"]["current"] and held["now"]["current"]
+    metrics = (await rig.get("/metrics")).body.decode()
+    assert 'mode_now_damping_low_pct{mode="0.62 Hz",name="Unidentified mode"} 7.5' in metrics
+    assert metrics.count("mode_now_damping_pct{") == 1
     rig.publish(count=40)
     await rig.settled()
+    assert b"\nswingwatch_mode_now" not in (await rig.get("/metrics")).body
     assert not any(each["now"]["current"] for each in (await rig.get("/v1/modes")).json["modes"])

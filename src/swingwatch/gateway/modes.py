@@ -1,17 +1,22 @@
 """One answer for each mode: which of its readings, in either series, speaks for the present."""
 
-from collections.abc import Iterator
+import math
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import replace
 
+from swingwatch.events.identity import Kind
 from swingwatch.gateway.recent import KEPT_S, PublishedMode, Recent
-from swingwatch.record import Mode, Series, Window, Withheld
+from swingwatch.record import Mode, Record, Series, Window, Withheld
 from swingwatch.swing import same_swing
 
 FRESH_S = 60
 # A ringdown shows a fall at once, and the ambient series may take this long to follow.
 AMBIENT_FOLLOWS_S = 600
+# The share by which a damping may have moved in an hour, 95 times in 100, if no change was seen.
+MOVE_AN_HOUR = 0.5
 
 
 class Answer(Struct, kw_only=True):
@@ -29,16 +34,30 @@ class Answer(Struct, kw_only=True):
     shape: bytes
     side_confidence: bytes
     excluded: list[int]  # whose parts of the shape are suspect
+    ringdown_at: float | None = None  # of the ringdown that sharpens an ambient reading
 
 
 class KnownMode(NamedTuple):
     id: int | None  # None if it has had no certified reading in the last hour
     readings: dict[Series, PublishedMode]
     answer: Answer
+    kind: Kind
+    is_current: bool
 
 
-def known_modes(recent: Recent, now_s: float) -> list[KnownMode]:
-    """In order of frequency."""
+def known_modes(
+    recent: Recent, now_s: float, current: Callable[[Series], Record | None]
+) -> list[KnownMode]:
+    """In order of frequency. `current` gives a series' newest record, if that is current."""
+
+    def known_mode(mode_id: int | None, now: Answer) -> KnownMode:
+        own = readings[mode_id] if mode_id else {}
+        newest = max(own.values(), key=lambda each: each.window.end, default=None)
+        is_current = bool(now.age_s <= FRESH_S and recent.has_samples and current("window"))
+        if now.series == "ambient":
+            is_current &= bool((record := current("ambient")) and record.window == now.window)
+        return KnownMode(mode_id, own, now, newest.mode.kind if newest else "natural", is_current)
+
     readings, answers = recent.readings(), dict[int, list[Answer]]()
     for mode_id, by_series in readings.items():
         own = list(by_series.items())
@@ -56,8 +75,8 @@ def known_modes(recent: Recent, now_s: float) -> list[KnownMode]:
         if apart_hz:
             answers[min(apart_hz, key=apart_hz.__getitem__)].append(held)
         elif held.series == "ambient":
-            known.append(KnownMode(None, {}, held))
-    known += [KnownMode(n, readings[n], _chosen(own)) for n, own in answers.items()]
+            known.append(known_mode(None, held))
+    known += [known_mode(n, _chosen(own)) for n, own in answers.items()]
     return sorted(known, key=lambda each: each.answer.frequency_hz)
 
 
@@ -87,7 +106,33 @@ def _chosen(answers: list[Answer]) -> Answer:
         is_lower = each.damping_range_pct[1] < best.damping_range_pct[0]
         if (is_lower and (is_newer or is_unseen)) or (is_newer and each is ambient and each.warns):
             worse.append(each)
-    return max(worse, key=_time, default=best)
+    if worse or best is not ambient:
+        return max(worse, key=_time, default=best)
+    return min((_sharpened(best, each) for each in own), key=_width)
+
+
+def _sharpened(ambient: Answer, ringdown: Answer) -> Answer:
+    """An older ringdown still counts while the ambient series agrees, and has seen no change since.
+
+    The figure stays the ringdown's, as P4 would not cover a blend of the two.
+    """
+    (low, high), pct = ambient.damping_range_pct, ringdown.damping_pct
+    is_steady = ambient.reason not in ("changing", "forced_or_undamped") and not ambient.warns
+    is_spanned = ringdown is not ambient and 0 < ringdown.age_s < 2 * ambient.lag_s - ambient.age_s
+    if not (is_steady and is_spanned) or pct is None or not low < pct < high:
+        return ambient
+    moved = MOVE_AN_HOUR * pct * math.sqrt(ringdown.age_s / 3600)
+    below, above = (math.hypot(end - pct, moved) for end in ringdown.damping_range_pct)
+    if below + above > high - low:
+        return ambient
+    range_pct = round(max(pct - below, low), 3), round(min(pct + above, high), 3)
+    return replace(
+        ambient,
+        damping_pct=pct,
+        damping_range_pct=range_pct,
+        reason=None,
+        ringdown_at=_time(ringdown),
+    )
 
 
 def _answer(

@@ -3,7 +3,6 @@
 Each vote comes from two areas' traces, so a liar spoils two. docs/ambient.md has the proof.
 """
 
-import math
 from dataclasses import replace
 from typing import Any
 
@@ -112,7 +111,7 @@ def _examine(
     pct, enough = peak.median_pct, _enough(estimates, hostile)
     lows, highs = _own_intervals_pct(peak, outlooks)
     low, high, error_pct = _interval_pct(peak, lows, highs, hostile)
-    span_s = 3600 * float(np.median(peak.votes[:, SPAN_H]))
+    span_s = _span_s(peak)
     is_rough = error_pct > tuning.MAX_ERROR_SHARE * pct or span_s < tuning.LEAST_SPAN_S
     is_rough |= peak.hz * error_pct / 100 > TOLERANCE_HZ  # the error of its frequency
     if is_rough and objection != "too_few_witnesses":
@@ -166,17 +165,32 @@ def _own_intervals_pct(peak: Peak, outlooks: Outlooks) -> tuple[Floats, Floats]:
 def _interval_pct(peak: Peak, lows: Floats, highs: Floats, hostile: int) -> tuple[float, ...]:
     """Its ends, and the standard error.
 
-    Load noise drives all areas alike, so their errors do not average out, and the best pairs'
-    margins stand for all. The rank is raised by the spoiled votes, so liars cannot narrow it.
+    Load noise drives all areas alike, so part of the error is common to all votes, and the best
+    pairs' margins stand for the rest. Their rank is raised by the spoiled votes, so liars cannot
+    narrow it. The best pairs also set its middle, as far as liars could move the median anyway.
     """
     pct, pcts = peak.median_pct, peak.votes[:, DAMPING_PCT].clip(LEAST_PCT)
     margins = np.log([pcts / lows, highs / pcts])
-    below, above = -backed(-margins.T, hostile, tuning.RANK_SHARE) * tuning.MARGIN_FACTORS
+    best = np.nan_to_num(-backed(-margins.T, hostile, tuning.RANK_SHARE), nan=1)
+    weights = np.maximum(margins.sum(0), best.sum() + 1e-3) ** -4
+    ranked, rank = np.sort(pcts), min((len(pcts) + hostile) // 2, len(pcts) - 1)
+    middle = np.quantile(pcts, 0.5, weights=weights, method="inverted_cdf")
+    middle = middle.clip(ranked[-1 - rank], ranked[rank])
     scatter = 2 * np.median(abs(np.log(pcts / np.median(pcts)))) / ERRORS_IN_QUARTILES
-    below, above = np.hypot([below, above], ERRORS_IN_95 * tuning.SCATTER_SHARE * scatter).tolist()
-    size = max(pct, LEAST_PCT)
-    low, high = pct + size * math.expm1(-below), pct + size * math.expm1(above)
-    return low, high, (high - low) / (2 * ERRORS_IN_95)
+    # Even without noise, a mode's damping is known only by so many of its times of decay.
+    decays = 2 * np.pi * peak.hz * middle / 100 * max(_span_s(peak), PART_S)
+    common = tuning.LEAST_MARGIN**2 + ERRORS_IN_95**2 / max(decays, 4)
+    own = best**2 * np.maximum(np.square(tuning.MARGIN_SHARES), 1 / len(pcts))
+    below, above = np.sqrt(common + own + (tuning.SCATTER_SHARE * scatter) ** 2)
+    low = min(float(middle * np.exp(-below)), pct - LEAST_PCT)
+    high = max(float(middle * np.exp(above)), pct + LEAST_PCT)
+    # The figure is the plain median, which errs more than that middle where the pairs are unsure.
+    unsure = tuning.FIGURE_SHARE * pct * float(np.exp(best[1]) - np.exp(-best[0]))
+    return low, high, max(high - low, unsure) / (2 * ERRORS_IN_95)
+
+
+def _span_s(peak: Peak) -> float:
+    return 3600 * float(np.median(peak.votes[:, SPAN_H]))
 
 
 def _tone_witnesses(peak: Peak, estimates: LocalEstimates) -> int:

@@ -32,8 +32,10 @@ DRIFT_S, DRIFT_REACH_HZ = 60.0, 0.08  # how fast and how far a frequency is foll
 NEAR_REACH_HZ = 0.06  # and how far once it has been followed roughly
 DRIFT_DEVIATIONS = 1.5  # only saves work: under one healthy peak in ten is tried
 DRIFT_GAIN = 1.5  # a degree of freedom. Healthy: up to 1. Drifting: 1.6 to 6
-BURST_GAIN, BURST_SHARE, BURST_LEAVES = 7.5, 0.15, 1.6  # each burst, and one more; of the power
-LONGEST_BURSTS_S = (480, 160)
+# A burst's log likelihood to be examined, suspected and believed, and over that of a swelling peak.
+BURST_TRIED, SUSPECT_GAIN, BURST_GAIN, BURST_MARGIN = 10.0, 13.5, 17.0, 7.5
+BLUNTING = 130.0  # over the span: the decay that bursts may have taken from a mode
+SWELLINGS = tuple((pct, (was / pct) ** 2, 0) for pct in (1, 2, 3.5) for was in (3, 6, 12))
 DOUBT_FACTOR = 2.0  # on the error of a reading that was mended, or lies beside a tone
 
 # The tracker. journal/ambient-tracker.md has the trials.
@@ -47,24 +49,38 @@ LEVEL_PACE, STRUCK = 0.25, 2.0  # how fast load noise is followed; a part that i
 LEAST_SPREAD = 0.03  # of a damping's logarithm, for all that the model leaves out
 DROWNED_NOW = 6.0  # times the usual load noise, up to which a minute that is not calm is tracked
 CURRENT_S = 60  # unless a third of so long a time is usable, an area casts no vote
-SURELY_SINCE = 0.85  # of the expected time since a change
-BURST_CHANCE = 0.7  # that what looks like bursts is a tone's, and not the mode's own swelling
+
+# A fall against its rivals. journal/ambient-rivals.md has the trials.
+FRESH_S = 150.0  # the latest seconds, which a model leaves to the tracker
+FALLS_PCT, HEALTHY_PCT = (1.0, 2.0, 3.5), 6.0  # what a mode may have fallen to, and not fallen
+TONE_POWERS = ((0.03, 0.006), (0.3, 0.06))  # over the noise: in the mode's shape, and across it
+# Of harder drives and moved frequencies: the width over the mode's, the height, the offset in %.
+WIDE_PEAKS = ((1.2, 1, 0), (1.2, 3, 0), (1.2, 8, 0), (3, 1.5, 0), (1, 2, -10), (1, 2, 10))
+# The log likelihood that any change must gain, that a warning needs, and over each rival.
+CHANGE_GAIN, FALL_GAIN, FALL_OVER_TONE, FALL_OVER_HEALTHY = 9.0, 14.0, 2.0, 1.5
+DRIVE_ODDS, SURE_TONE_ODDS = 2.0, 6.0  # against a change of drive, and to give notice of a tone
+WEIGHED_CHANCE = 0.2  # of a drop to DOUBT_SHARE, under which the rivals are not worth the work
+RIVAL_SPREAD = 0.3  # of a damping's logarithm, while a rival explains what the tracker sees
 
 # A break: the log likelihood that it must gain, and what drift alone gains each second.
 BREAK_GAIN, BREAK_GAIN_S = 28.0, 0.03
-# One in the frequencies: its gain, their drift in rad/s, and when one mode's move is enough.
-SHIFT_GAIN, SHIFT_BY_DRIFT, LONE_SHIFT_S = 12.0, 0.03, 600
+# A jump of the frequencies: what it must gain to be followed, and to start the model again.
+SHIFT_GAINS, SHIFT_BY_DRIFT = (7.0, 13.0), 0.03  # and their drift, in rad/s
+LONE_SHIFT_GAIN, LONE_SHIFT_S = 8.0, 900  # the most from one mode, which doubles in that time
+COMMON_SHIFT_GAIN = 2.0  # from the other modes, to take it that all have moved
+SWITCHED_SHIFT, SWITCHED_CHANCE = 0.3, 0.2  # its size in rad/s; that a damping jumps with it
 WAS_SHARE = 0.2  # by which a frequency may move at a break, and be the same mode
 
-# A pair calls for a warning at these log odds that a mode is under each damping. Healthy modes
-# often lie just over 5%, so a deep fall needs less. Within the margin, no figure is published.
-WARNING_ODDS, DOUBT_MARGIN = ((5.0, 3.0), (3.7, 0.5)), -4.0
+# A pair calls for a warning at these log odds of a poor damping, or at so much less after a sudden
+# fall. Within the margin, no figure is published.
+POOR_ODDS, SUDDEN_ODDS, DOUBT_MARGIN = 3.5, 5.0, -4.0
 DOUBT_SHARE = 0.65  # of its earlier damping, which its interval must reach for that
 
 # Publishing. The checks need LEAST_SPAN_S to see a drift or a tone.
 BLUNTEST_PCT, MAX_ERROR_SHARE, LEAST_SPAN_S = 40.0, 0.35, 280.0
-# So that 95% of the intervals hold: the rank of the pair whose margins count, the factors on those
-# below and above (readings run low), and the share of the votes' scatter that is added.
-RANK_SHARE, MARGIN_FACTORS, SCATTER_SHARE = 0.1, (0.7, 0.9), 0.5
+# So that 95% of the intervals hold: the margin for drift, of a damping's logarithm; the rank of the
+# pair whose margins count, and their shares below and above; the share of the votes' scatter.
+LEAST_MARGIN, RANK_SHARE, MARGIN_SHARES, SCATTER_SHARE = 0.145, 0.1, (0.42, 0.52), 0.7
+FIGURE_SHARE = 0.8  # of that pair's error, which is the least that a figure claims
 SIDE_FACTOR = 1.4  # on the error of an area's share in a mode
 STRAY_SHARE = 1 / 16  # of the areas: honest votes that may err together with the liars

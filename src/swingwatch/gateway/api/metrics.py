@@ -10,9 +10,11 @@ from prometheus_client import ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from swingwatch.alarms.rules import Kind, LevelName
+from swingwatch.events.identity import name_of
 from swingwatch.events.sightings import is_blind
 from swingwatch.gateway.api.routes import Routes
 from swingwatch.gateway.health import NOT_ANSWERING
+from swingwatch.gateway.modes import known_modes
 from swingwatch.gateway.service import Gateway
 
 routes = Routes()
@@ -23,6 +25,14 @@ MODE_FIELDS = {
     "damping_pct": "The mode's damping ratio, in percent.",
     "standard_error_pct": "The standard error of that ratio, in points.",
     "amplitude_mhz": "The mode's amplitude.",
+}
+NOW_FIELDS = {
+    "damping_low_pct": "The low end of the damping's interval or range.",
+    "damping_high_pct": "Its high end.",
+    "damping_pct": "The mode's damping ratio now, by either series, if it has a figure.",
+    "frequency_hz": "Its frequency.",
+    "warns": "1 if it has fallen, or may be poorly damped.",
+    "age_seconds": "Since the newest sample behind that answer.",
 }
 
 
@@ -35,7 +45,9 @@ class _Collected(list[Metric]):
 async def metrics(gateway: Gateway) -> object:
     """Metrics for Prometheus."""
     process = ProcessCollector(registry=None).collect()
-    collected = _Collected([*process, *_feed(gateway), *_grid(gateway), *_cluster(gateway)])
+    collected = _Collected(
+        [*process, *_feed(gateway), *_grid(gateway), *_answers(gateway), *_cluster(gateway)]
+    )
     return web.Response(body=generate_latest(collected), headers={"Content-Type": CONTENT_TYPE})
 
 
@@ -88,6 +100,21 @@ def _grid(gateway: Gateway) -> Iterator[Metric]:
     counts = {labels: active[labels] for labels in product(get_args(Kind), get_args(LevelName))}
     yield _gauges("alarms", "Active alarms.", counts, "kind", "level")
     yield _gauge("webhook_backlog", "Alarm events not yet delivered.", len(alarms.log.book.owed))
+
+
+def _answers(gateway: Gateway) -> Iterator[Metric]:
+    rows = {}
+    for mode in known_modes(gateway.recent, gateway.clock.now_s(), gateway.current):
+        now, hz = mode.answer, mode.answer.frequency_hz
+        if mode.is_current and mode.kind == "natural":
+            name = name_of(mode.id, mode.kind, hz, gateway.settings.modes)
+            row = *now.damping_range_pct, now.damping_pct, hz, now.warns, now.age_s
+            rows[str(mode.id or f"{hz:.2f} Hz"), name] = row
+    for place, (field, meaning) in enumerate(NOW_FIELDS.items()):
+        values = {
+            labels: value for labels, row in rows.items() if (value := row[place]) is not None
+        }
+        yield _gauges(f"mode_now_{field}", meaning, values, "mode", "name")
 
 
 def _cluster(gateway: Gateway) -> Iterator[Metric]:

@@ -14,6 +14,7 @@ from functools import partial
 from swingwatch.alarms.alarm import Alarm
 from swingwatch.config import C37Output, NamedMode
 from swingwatch.events.size import Size
+from swingwatch.gateway.modes import Answer, KnownMode
 from swingwatch.phasor.codec.configuration import Configuration, Station
 from swingwatch.phasor.codec.framing import Kind, encode_frame
 from swingwatch.record import Record, gravest_first
@@ -25,6 +26,7 @@ ALARM_BITS = ("ADVISORY", "ALERT", "EMERGENCY", "UNACKNOWLEDGED", "ESTIMATE", "Q
 SWING_ANALOGS = ("SWING_HZ", "AMPLITUDE_MHZ", "AMPLITUDE_MW", "CONFIRMED", "SOURCE_AREA")
 VOLTAGE_ANALOGS = ("AMPLITUDE_MVAR", "AMPLITUDE_PCT")
 MODE_ANALOGS = ("MODE_HZ", "DAMPING_PCT", "DAMPING_LOW", "DAMPING_HIGH", "AMPLITUDE_MHZ")
+NOW_ANALOGS = (*MODE_ANALOGS, "WARNS", "AGE_S")
 WHOLE_BAND = NamedMode(name="LEAST DAMPED", from_hz=0, to_hz=math.inf)
 
 Values = Sequence[float | None] | None  # a station's analogs; None if it is invalid
@@ -38,6 +40,7 @@ class Snapshot:
     ambient: Record | None
     alarms: Sequence[Alarm]
     is_time_in_doubt: bool = False
+    modes: Sequence[KnownMode] = ()
 
 
 class ResultFrames:
@@ -51,6 +54,8 @@ class ResultFrames:
             *(station(name, n, analogs=MODE_ANALOGS) for n, name in enumerate(names, 3)),
             station("SWING VOLTAGE", len(names) + 3, analogs=VOLTAGE_ANALOGS),
         ]
+        for band in self._bands:
+            stations.append(station(f"N {band.name}", len(stations) + 1, analogs=NOW_ANALOGS))
         self.configuration = Configuration(output.idcode, tuple(stations), output.rate)
 
     def frame(self, tick: int, now: Snapshot) -> bytes:
@@ -61,6 +66,7 @@ class ResultFrames:
         )
         swing, voltage = _swing(now.window)
         values = [_alarms(now, tick / configuration.rate), swing, *modes, voltage]
+        values += (_answer(now.modes, band) for band in self._bands)
         blocks = list(map(_block, configuration.stations, values))
         blocks[0] += _alarm_bits(now).to_bytes(2)
         second, step = divmod(tick, configuration.rate)
@@ -118,3 +124,18 @@ def _mode(record: Record | None, band: NamedMode) -> Values:
         return None
     mode = min(modes, key=lambda mode: mode.damping_pct)
     return mode.frequency_hz, mode.damping_pct, *mode.damping_interval_pct, mode.amplitude_mhz
+
+
+def _answer(modes: Sequence[KnownMode], band: NamedMode) -> Values:
+    """The current one in the band that warns, or else is least damped."""
+
+    def safety(now: Answer) -> tuple[bool, float]:
+        middle_pct = sum(now.damping_range_pct) / 2
+        return not now.warns, middle_pct if now.damping_pct is None else now.damping_pct
+
+    current = (each.answer for each in modes if each.is_current and each.kind == "natural")
+    if not (inside := [now for now in current if band.from_hz <= now.frequency_hz < band.to_hz]):
+        return None
+    now = min(inside, key=safety)
+    figures = now.frequency_hz, now.damping_pct, *now.damping_range_pct, now.amplitude_mhz
+    return *figures, now.warns, now.age_s

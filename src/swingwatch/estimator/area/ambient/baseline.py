@@ -1,15 +1,16 @@
 """The costly part of a fit, which ages slowly: a whole span's resonances, checked and tracked."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from swingwatch.arrays import Floats
-from swingwatch.estimator.area.ambient.breaks import find_break, find_shift
+from swingwatch.estimator.area.ambient.breaks import find_break, find_shift, turns_of
+from swingwatch.estimator.area.ambient.bursts import find_bursts
 from swingwatch.estimator.area.ambient.calm import Tone
-from swingwatch.estimator.area.ambient.checks import check_span, tone_since, without_bursts
+from swingwatch.estimator.area.ambient.checks import check_span
 from swingwatch.estimator.area.ambient.envelope import Envelope
-from swingwatch.estimator.area.ambient.evidence import LAGS, LOGS, Predictor
+from swingwatch.estimator.area.ambient.evidence import LOGS, Predictor, fit_whitening, whitened
 from swingwatch.estimator.area.ambient.readings import Reading, read
 from swingwatch.estimator.area.ambient.search import MODES, find_resonances
 from swingwatch.estimator.area.ambient.stretch import Stretch
@@ -22,23 +23,20 @@ from swingwatch.estimator.tuning import ambient as tuning
 from swingwatch.record import SAME_MODE_HZ
 from swingwatch.swing import WELL_DAMPED_PCT
 
-MAX_SUSPECTS = 2  # peaks that are searched for bursts, which is costly
-
 
 @dataclass(frozen=True)
 class Baseline:
     """Each list and array has a place for each mode. It is kept small, as every area holds one."""
 
     newest: int  # the number of the span's last piece, which may not be whole
+    first_open: int  # and of the first that `belief` and `turns` leave out
+    turns: Floats
     known_s: float
     readings: list[Reading]  # over the whole span
     tones: list[Tone]
-    is_hidden: list[bool]  # by a tone that has lately begun on it
-    rivals: dict[int, Reading]  # of those modes that bursts of a tone may have sharpened
     outlooks: Outlooks  # with all that the shapes need
     predictor: Predictor
-    belief: Belief  # before that last piece
-    level: float  # of the load noise then
+    belief: Belief
     offsets: Floats  # from the logarithm of the model's damping to that of the reading
     spreads: Floats  # and what the tracker cannot know of it, as it takes the model as true
 
@@ -56,55 +54,68 @@ def make_baseline(
         earlier, later = stretch.part(slice(first)), stretch.part(slice(first, None))
         return make_baseline(later, traces[:, first:], own_tones, newest, earlier)
 
-    if stretch.can_split(first := find_break(stretch.signals, stretch.weights > 0)):
+    _, whitening = fit_whitening(traces, calm := stretch.weights > 0)
+    errors, weights = whitened(traces, whitening)
+    if stretch.can_split(first := find_break(errors, calm)):
         return since(first)
-    model = find_resonances(stretch.spectrum(), stretch.blur_per_s)
-    findings = check_span(stretch, model)
-    tones = [*own_tones, *findings.tones]
-    readings = with_doubts(findings.readings, [*stretch.tones, *findings.tones])
+    # A burst that still sounds may be the start of a fall, so the tracker is left to hear it.
+    (bursts, over), unsure = np.zeros((2, *traces.shape)), []
+    for burst in find_bursts(traces, calm, whitening):
+        bursts += (tone := burst.fitted(stretch.signals - bursts, weights))
+        over += tone * (burst.ticks.stop < len(weights) - ticks(tuning.CURRENT_S))
+        if burst.margin < 2 * tuning.BURST_MARGIN:
+            unsure.append(Tone(burst.hz, np.sqrt(2 * np.mean(tone[0] ** 2))))
+    cleaned = replace(stretch, signals=stretch.signals - bursts)
+    rest = cleaned.settled()
+    model = find_resonances(rest.spectrum(), rest.blur_per_s)
+    readings, steady = check_span(rest, model, stretch)
+    readings, tones = with_doubts(readings, [*stretch.tones, *steady]), [*own_tones, *steady]
+    # A poor mode's own swelling can pass for bursts, so they never clear it of being poor.
+    for row, reading in readings.items():
+        near = (each for each in unsure if abs(each.hz - reading.hz) < tuning.NEAR_REACH_HZ)
+        share = 1 / (
+            1
+            + sum(each.amplitude_mhz**2 for each in near)
+            * reading.own_share
+            / reading.amplitude_mhz**2
+        )
+        if reading.pct + 2 * reading.error_pct < WELL_DAMPED_PCT:
+            readings[row] = replace(
+                reading, pct=share * reading.pct, error_pct=share * reading.error_pct
+            )
+        elif share * reading.pct < WELL_DAMPED_PCT <= reading.pct:
+            tones.append(Tone(reading.hz, reading.amplitude_mhz, 0, share * reading.pct))
     if not (rows := list(readings)):
         return None, tones
-    predictor = Predictor.of(traces, stretch.weights > 0, model, rows)
-    padded = np.c_[np.full((len(traces), LAGS), np.nan), traces[:, :-PIECE_TICKS]]
-    pieces, level = predictor.evidence(padded, 1.0)
-    if not before and stretch.can_split(first := find_shift(pieces)):
-        return since(first)
-    belief = Belief.first(len(rows)).after(pieces, predictor.decays)
+    predictor = Predictor.of(traces - bursts, rest.weights > 0, model, rows)
+    pieces = predictor.evidence(traces - over, weights)[:-1]
+    first, gain, _ = find_shift(turns := turns_of(pieces))
+    if not before and gain > tuning.SHIFT_GAINS[1] and stretch.can_split(first * PIECE_TICKS):
+        return since(first * PIECE_TICKS)
+    # The pieces since a jump that is too new or unsure for that are tracked again each time.
+    is_new = PIECE_S * (len(pieces) - first) < tuning.LEAST_SPAN_S
+    settled = first if is_new and gain > tuning.SHIFT_GAINS[0] / 2 else len(pieces)
+    belief = Belief.first(len(rows)).after(pieces[:settled], predictor.decays)
     whole, logs = list(readings.values()), np.log(100) + model.rows[rows, LOG_RATIO]
-    outlooks = _with_shapes(stretch, model, rows, newest)
+    outlooks = _with_shapes(cleaned, model, rows, newest)
     # A resonance that may not be there has no sure side, however well its shape is fitted.
     variances = np.square([each.error_pct / each.pct for each in whole])
     outlooks["side_errors"] = np.minimum(outlooks["side_errors"], variances**-0.5)
-    outlooks["was_pct"] = was_pct = _earlier_pct(stretch, whole, belief, before)
-    is_hidden, rivals = [False] * len(rows), dict[int, Reading]()
-    for mode, (row, reading) in enumerate(readings.items()):
-        hz, since_s = reading.hz + belief.shifts_hz[mode], belief.ages_s[mode]
-        if belief.has_dropped[mode] and (tone := tone_since(stretch, model, row, hz, since_s)):
-            is_hidden[mode], tones = tone.is_likely, tones + [tone] * tone.is_suspect
-        # Bursts that are over never explain away a fall from a good damping.
-        is_explained = (belief.has_dropped[mode] and was_pct[mode]) or reading.is_mended
-        is_suspect = belief.is_poor[mode] and not is_explained and not is_hidden[mode]
-        if (
-            is_suspect
-            and len(rivals) < MAX_SUSPECTS
-            and (found := without_bursts(stretch, model, row))
-        ):
-            rivals[mode], tones = found[0], tones + [found[1]] * found[1].is_suspect
-    slopes = np.gradient(predictor.decays, LOGS, axis=1)[
-        range(len(rows)), LOGS[:-1].searchsorted(logs)
-    ]
+    latest = belief.after(pieces[settled:], predictor.decays)
+    outlooks["was_pct"] = _earlier_pct(rest, whole, latest, before)
+    places = LOGS[:-1].searchsorted(logs)
+    slopes = np.gradient(predictor.decays, LOGS, axis=1)[range(len(rows)), places]
     own_variances = 1 / (np.diag(pieces.sum(0))[1::2] * slopes**2)
     baseline = Baseline(
         newest=newest,
+        first_open=newest - len(pieces) + settled,
+        turns=turns[:settled].astype(np.float32),
         known_s=stretch.known_s,
         readings=whole,
         tones=tones,
-        is_hidden=is_hidden,
-        rivals=rivals,
         outlooks=outlooks,
         predictor=predictor,
         belief=belief,
-        level=level,
         offsets=np.log([each.pct for each in whole]) - logs,
         spreads=np.sqrt(np.maximum(variances - own_variances, 0) + tuning.LEAST_SPREAD**2),
     )
@@ -143,10 +154,8 @@ def _with_shapes(stretch: Stretch, model: Model, rows: list[int], newest: int) -
     at_ticks = len(stretch.weights) - PIECE_TICKS * np.arange(PHASES, 0, -1)
     is_known = (at_ticks >= 0) & (stretch.weights[at_ticks.clip(0)] == 1)
     for outlook, row in zip(outlooks, rows, strict=True):
-        turns = np.angle(Envelope(stretch, model, np.array([row])).own_swing(at_ticks)) / (
-            2 * np.pi
-        )
-        outlook["phases"] = is_known * (np.rint(255 * np.nan_to_num(turns)) % 255 + 1)
+        swing = np.nan_to_num(Envelope(stretch, model, np.array([row])).own_swing(at_ticks))
+        outlook["phases"] = is_known * (np.rint(255 * np.angle(swing) / (2 * np.pi)) % 255 + 1)
         # An area that fits alone cannot part a mode's size from its sign.
         error = tuning.SIDE_FACTOR * model.errors.rows[row, TILT] / 2 * (len(stretch.signals) - 1)
         outlook["side_errors"] = min(abs(np.cos(model.rows[row, TILT] / 2)) / (error + 0.01), 10)

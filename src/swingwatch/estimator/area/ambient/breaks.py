@@ -7,7 +7,6 @@ A mode's fall and a tone change only a narrow band, and are the tracker's busine
 import numpy as np
 
 from swingwatch.arrays import Flags, Floats
-from swingwatch.estimator.area.ambient.evidence import prediction_errors
 from swingwatch.estimator.area.ambient.trace import PIECE_S, PIECE_TICKS
 from swingwatch.estimator.tuning import ambient as tuning
 
@@ -16,9 +15,9 @@ _BAND = (tuning.BAND_HZ[0] < _HZ) & (tuning.BAND_HZ[1] > _HZ)
 LEAST_PIECES = 8  # on each side
 
 
-def find_break(traces: Floats, calm: Flags) -> int:
+def find_break(errors: Floats, calm: Flags) -> int:
     """The first tick after it, or 0, by a likelihood ratio of the spectra on each side."""
-    errors = prediction_errors(traces, calm).reshape(-1, PIECE_TICKS, len(traces))
+    errors = (errors * calm).T.reshape(-1, PIECE_TICKS, len(errors))
     pieces = np.flatnonzero(errors.all((1, 2)))
     swings = np.fft.rfft(errors[pieces], axis=1)[:, _BAND]
     # Loads that all grow alike change nothing.
@@ -28,21 +27,33 @@ def find_break(traces: Floats, calm: Flags) -> int:
     return int(pieces[split]) * PIECE_TICKS if split else 0
 
 
-def find_shift(pieces: Floats) -> int:
-    """The same, from a predictor's evidence, which shows a move of the frequencies far sooner."""
-    pulls, owns = pieces[:, 0, 2::2].cumsum(0), np.diagonal(pieces, 0, 1, 2)[:, 2::2].cumsum(0) + 1
-    known = np.cumsum(pieces[:, 0, 0] > 0)
-    splits = np.flatnonzero((known >= LEAST_PIECES) & (known <= known[-1] - LEAST_PIECES))
-    before, after = owns[splits], owns[-1] - owns[splits] + 1
-    shifts = (pulls[-1] - pulls[splits]) / after - pulls[splits] / before
-    gains = shifts**2 / (1 / before + 1 / after) / 2
-    beyond = shifts**2 / (1 / before + 1 / after + tuning.SHIFT_BY_DRIFT**2) / 2
-    # A tone pulls the mode beside it, so one mode alone is believed only after a long time.
-    most = tuning.SHIFT_GAIN * (
-        0.5 + (known[-1] - known[splits]) * PIECE_S / tuning.LONE_SHIFT_S / 2
+def find_shift(turns: Floats) -> tuple[int, float, Flags]:
+    """The first piece after the likeliest jump of frequencies, its log likelihood, and its modes.
+
+    `turns` are those of `turns_of`, which show it far sooner than a spectrum does.
+    """
+    # A loud tone swamps every mode's regression, so no piece counts for much more than usual.
+    usual = 3 * np.quantile(turns[:, 1:], 0.6, axis=0, method="lower") + 1e-9
+    turns = turns / (turns[:, 1:] / usual).max(2, keepdims=True, initial=1) ** 2
+    (pulls, owns), known = turns.cumsum(0).swapaxes(0, 1), turns[:, 1].any(1).cumsum()
+    before, after = owns + 1, owns[-1] - owns + 1
+    squares = ((pulls[-1] - pulls) / after - pulls / before) ** 2 / 2
+    variances = 1 / before + 1 / after
+    # A tone pulls the mode beside it, so one mode alone says only so much, unless it lasts.
+    most = tuning.LONE_SHIFT_GAIN * (1 + (known[-1] - known) * PIECE_S / tuning.LONE_SHIFT_S)
+    gains = np.minimum(squares / (variances + tuning.SHIFT_BY_DRIFT**2) - 0.5, most[:, None])
+    best = gains[gains.sum(1).argmax()]
+    is_common = best.sum() - best.max() > tuning.COMMON_SHIFT_GAIN
+    return (
+        int((squares / variances).sum(1).argmax()) + 1,
+        best.sum(),
+        (best == best.max()) | is_common,
     )
-    is_sure = np.minimum(beyond - 0.5, most[:, None]).sum(1) > tuning.SHIFT_GAIN
-    return int(splits[gains.sum(1).argmax()] + 1) * PIECE_TICKS if is_sure.any() else 0
+
+
+def turns_of(pieces: Floats) -> Floats:
+    """[piece, pull or weight, mode]: what a predictor's evidence says of the frequencies."""
+    return np.stack([pieces[:, 0, 2::2], np.diagonal(pieces, 0, 1, 2)[:, 2::2]], 1)
 
 
 def _best_split(products: np.ndarray) -> int:

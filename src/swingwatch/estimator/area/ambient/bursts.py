@@ -1,77 +1,101 @@
-"""Finds bursts: faint tones that come and go, which make no line and pass for a sharp mode."""
+"""Finds bursts: faint tones that come and go, which would pass for sharp modes in a spectrum."""
 
-from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 
-from swingwatch.arrays import Complexes, Flags, Floats
-from swingwatch.estimator.area.ambient.envelope import STEP_S, Envelope, window
+from swingwatch.arrays import Flags, Floats
+from swingwatch.estimator.area.ambient import rivals
+from swingwatch.estimator.area.ambient.evidence import LAGS, fit_whitening, whitened
+from swingwatch.estimator.area.ambient.rivals import OFFSETS_HZ, RECENT_TICKS, STEP_TICKS, WAVES
+from swingwatch.estimator.area.ambient.trace import TICK_HZ
 from swingwatch.estimator.tuning import ambient as tuning
 
-BLOCK_STEPS = 4  # a burst is first placed to the nearest of these
-SHORTEST_BLOCKS, MAX_BURSTS = 3, 4
-OFFSETS_HZ = np.linspace(-0.5, 0.5, 25) * tuning.TONE_REACH_HZ
+FRAME_TICKS, HOP_TICKS = 400, 200
+FRAME_HZ = np.linspace(0, TICK_HZ / 2, 385)
+NEAR = np.flatnonzero(abs(OFFSETS_HZ) < FRAME_HZ[1])
+MAX_TRIES = 10
+AROUND_STEPS = 80  # on each side of a burst, in which a narrow peak would have gone on
 
 
-def find_bursts(envelope: Envelope) -> Iterator[tuple[int, Complexes]]:
-    """The strongest, then the two strongest, and so on. Noise alone yields some too.
+class Burst(NamedTuple):
+    hz: float
+    ticks: slice
+    gain: float  # its log likelihood
+    margin: float  # over that of a narrow peak that has swelled
 
-    Each comes as their count, and their transform as [area, the envelope's bin].
-    """
-    passed = np.sqrt(window(envelope.offsets_hz, 2 * tuning.TONE_REACH_HZ))
-    steps = len(envelope.known) // BLOCK_STEPS * BLOCK_STEPS
-    known, by_area = envelope.known[:steps], np.fft.ifft(envelope.band)[:, :steps]
-    waves = np.exp(2j * np.pi * STEP_S * np.outer(OFFSETS_HZ, np.arange(steps)))
-    tried: list[list[slice]] = []
-    for longest_s in tuning.LONGEST_BURSTS_S:  # brief ones in step pass for a long one
-        swing, is_on = envelope.filtered(passed)[:steps], np.zeros(steps, np.bool_)
-        bursts = np.zeros_like(by_area)
-        ons: list[slice] = []
-        while len(ons) < MAX_BURSTS:
-            on, wave = _strongest(swing, known, waves, round(longest_s / STEP_S / BLOCK_STEPS))
-            unit = wave[on] * known[on] / np.linalg.norm(known[on])
-            size = np.vdot(unit, swing[on])
-            # Bursts with no pause between them are a sharp mode's wandering.
-            touches = is_on[max(on.start - 1, 0) : on.stop + 1].any()
-            if touches or not abs(size) ** 2 > tuning.BURST_SHARE * np.vdot(swing, swing).real:
-                break
-            swing[on] -= size * unit
-            bursts[:, on] = np.outer(by_area[:, on] @ unit.conj(), unit)  # a tone has its own shape
-            is_on[on], ons = True, [*ons, on]
-            # A mode that has lost its damping swings more too. It has not stopped, or else no tone
-            # explains it away.
-            is_over = ons[0].stop < steps - BLOCK_STEPS or len(ons) > 1
-            is_louder = any(_is_louder(swing, known, f) for f in (is_on, is_on.cumsum() > 0))
-            if is_over and not is_louder and ons not in tried:
-                tried.append(ons)
-                yield len(ons), np.fft.fft(bursts, len(envelope.bins))
+    def fitted(self, traces: Floats, weights: Floats) -> Floats:
+        """[area, tick]: the tone in those traces, and 0 while it is silent."""
+        tone, weights = np.zeros_like(traces), weights[self.ticks]
+        wave = np.exp(2j * np.pi * self.hz / TICK_HZ * np.arange(len(weights)))
+        phasors = 2 * np.nan_to_num(traces[:, self.ticks]) @ (weights / wave) / weights.sum()
+        tone[:, self.ticks] = np.outer(phasors, wave).real
+        return tone
 
 
-def _strongest(
-    swing: Complexes, known: Floats, waves: Complexes, longest_blocks: int
-) -> tuple[slice, Complexes]:
-    """The steps, and the wave, with which a steady tone explains most."""
-    sums = (swing * waves.conj()).reshape(len(waves), -1, BLOCK_STEPS).sum(2)
-    sums = np.pad(sums.cumsum(1), ((0, 0), (1, 0)))
-    counts = np.r_[0, known.cumsum()[BLOCK_STEPS - 1 :: BLOCK_STEPS]]
-    starts, ends = np.triu_indices(len(counts), SHORTEST_BLOCKS)
-    starts, ends = (edges[ends - starts <= longest_blocks] for edges in (starts, ends))
-    powers = np.array([abs(row[ends] - row[starts]) ** 2 for row in sums])
-    powers /= counts[ends] - counts[starts] + 1
-    row, best = np.unravel_index(powers.argmax(), powers.shape)
-    # Then each edge to the nearest step.
-    sums, counts = np.r_[0, (swing * waves[row].conj()).cumsum()], np.r_[0, known.cumsum()]
-    near = np.arange(1 - BLOCK_STEPS, BLOCK_STEPS)
-    starts, ends = ((BLOCK_STEPS * e[best] + near).clip(0, len(known)) for e in (starts, ends))
-    powers = abs(sums[ends] - sums[starts, None]) ** 2 / (counts[ends] - counts[starts, None] + 1)
-    start, end = np.unravel_index(powers.argmax(), powers.shape)
-    return slice(starts[start], ends[end]), waves[row]
+def find_bursts(traces: Floats, calm: Flags, whitening: Floats) -> list[Burst]:
+    """The traces' own whitening has learnt to expect the bursts. So a blunter one finds suspects,
+    and one that is fitted without them judges them."""
+    ages = np.arange(LAGS, -1, -1).repeat(len(traces))[:, None] / calm.sum()
+    errors, weights = whitened(traces, whitening * np.exp(-tuning.BLUNTING * ages))
+    if not (suspects := _suspects(errors, weights)):
+        return []
+    rest = traces - sum(each.fitted(traces, weights) for each in suspects)
+    errors, weights = whitened(traces, fit_whitening(rest, calm)[1])
+    bursts = []
+    for hz, on, _, _ in suspects:
+        burst = _examined(errors, weights, (on.start + on.stop) // 2, hz)
+        if burst.gain > tuning.BURST_GAIN and burst.margin > tuning.BURST_MARGIN:
+            bursts.append(burst)
+            errors = errors - burst.fitted(errors, weights)
+    return bursts
 
 
-def _is_louder(swing: Complexes, known: Floats, inside: Flags) -> bool:
-    """False if too little lies outside to compare with."""
-    power, outside_steps = abs(swing) ** 2, known[~inside].sum()
-    if outside_steps * STEP_S < tuning.LEAST_CALM_S:
-        return False
-    usual = power[~inside].sum() / outside_steps
-    return bool(power[inside].sum() > tuning.BURST_LEAVES * usual * known[inside].sum())
+def _suspects(errors: Floats, weights: Floats) -> list[Burst]:
+    bursts, powers = [], _spectrogram(errors * np.sqrt(weights))
+    middles = len(weights) - HOP_TICKS * np.arange(len(powers))
+    for _ in range(MAX_TRIES):
+        frame, column = divmod(int(powers.argmax()), len(FRAME_HZ))
+        if not powers[frame, column] > tuning.BURST_TRIED:
+            break
+        burst = _examined(errors, weights, int(middles[frame]), FRAME_HZ[column])
+        if burst.gain > tuning.SUSPECT_GAIN and burst.margin > tuning.BURST_MARGIN / 2:
+            bursts.append(burst)
+            errors = errors - burst.fitted(errors, weights)
+            powers = np.minimum(powers, _spectrogram(errors * np.sqrt(weights)))
+        powers[max(frame - 1, 0) : frame + 2, abs(FRAME_HZ - burst.hz) < tuning.TONE_REACH_HZ] = 0
+    return bursts
+
+
+def _spectrogram(white: Floats) -> Floats:
+    """[frame, FRAME_HZ], the newest first."""
+    padded = np.pad(white[:, ::-1].astype(np.float32), ((0, 0), (HOP_TICKS, FRAME_TICKS)))
+    frames = sliding_window_view(padded, FRAME_TICKS, 1)[:, ::HOP_TICKS]
+    powers = (abs(np.fft.rfft(frames, 2 * len(FRAME_HZ) - 2)) ** 2).sum(0) / FRAME_TICKS
+    return np.asarray(powers * (FRAME_HZ > tuning.LOWEST_HZ) * (FRAME_HZ < tuning.HIGHEST_HZ))
+
+
+def _examined(errors: Floats, weights: Floats, middle: int, hz: float) -> Burst:
+    """The strongest line near that tick and frequency."""
+    first = max(min(middle - RECENT_TICKS // 2, len(weights) - RECENT_TICKS), 0)
+    near = slice(first, first + RECENT_TICKS)
+    swings, known = rivals.baseband(errors[:, near], weights[near], hz)
+    swings = swings[:, None] * WAVES[NEAR, : len(known)]
+    sums = np.cumulative_sum(swings, axis=2, include_initial=True)
+    counts = np.cumulative_sum(known, include_initial=True)
+    least = tuning.SHORTEST_RUN_S * TICK_HZ * weights.mean()
+    ends = [min((middle + HOP_TICKS - first) // STEP_TICKS, len(known))]
+    for _ in range(4):  # each end in turn
+        powers = (abs(sums - sums[..., ends[-1], None]) ** 2).sum(0)
+        powers /= np.maximum(abs(counts - counts[ends[-1]]), least)
+        row, end = divmod(int(powers.argmax()), len(counts))
+        ends.append(end)
+    start, stop = sorted(ends[-2:])
+    shape = sums[:, row, stop] - sums[:, row, start]
+    swing = shape.conj() @ swings[:, row] / np.linalg.norm(shape) / np.sqrt(known + 1e-9)
+    peaks = rivals.peak_gains(swing, hz, np.array(tuning.SWELLINGS))
+    peaks = peaks[:, max(start - AROUND_STEPS, 0) : stop + AROUND_STEPS]
+    swelling = (peaks - np.minimum.accumulate(peaks, axis=1)).max()
+    on, gain = slice(first + STEP_TICKS * start, first + STEP_TICKS * stop), float(powers.max())
+    return Burst(hz + OFFSETS_HZ[NEAR[row]], on, gain, gain - swelling)

@@ -1,113 +1,118 @@
-"""Does the model hold? Each resonance is checked over time, and read again where it does not."""
+"""Does the model hold? Each resonance is checked over time, and read again where it does not.
 
-from dataclasses import dataclass, replace
+A peak whose size never varies is a tone. One whose frequency wanders would read as a wider, safer
+mode, so it is followed.
+"""
+
+from dataclasses import replace
 
 import numpy as np
 
-from swingwatch.arrays import Ints
-from swingwatch.estimator.area.ambient.bursts import find_bursts
+from swingwatch.arrays import Complexes, Ints
 from swingwatch.estimator.area.ambient.calm import Tone
-from swingwatch.estimator.area.ambient.drift import held_still, may_drift
-from swingwatch.estimator.area.ambient.envelope import Envelope
-from swingwatch.estimator.area.ambient.readings import (
-    Reading,
-    frequencies_hz,
-    read,
-    refitted,
-    rows_near,
-)
+from swingwatch.estimator.area.ambient.envelope import STEP_S, Envelope, window
+from swingwatch.estimator.area.ambient.readings import Reading, read
+from swingwatch.estimator.area.ambient.search import MODE_SPREADS, MODES
+from swingwatch.estimator.area.ambient.spectrum import Spectrum
 from swingwatch.estimator.area.ambient.stretch import Stretch
-from swingwatch.estimator.area.ambient.trace import ticks
-from swingwatch.estimator.area.ambient.whittle import LOG_DRIVE, LOG_RATIO, Model
+from swingwatch.estimator.area.ambient.whittle import LEVEL, LOG_DRIVE, LOG_HZ, LOG_RATIO, Model
 from swingwatch.estimator.tuning import ambient as tuning
-from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT
 
-LEVELS_PCT = (POORLY_DAMPED_PCT, WELL_DAMPED_PCT)
-
-
-@dataclass(frozen=True)
-class Findings:
-    readings: dict[int, Reading]  # by the model's rows
-    tones: list[Tone]  # peaks that are steadier than modes, if only a little
-
-    def replacing(self, rows: Ints, found: Reading | None) -> "Findings":
-        rest = {row: reading for row, reading in self.readings.items() if row not in rows}
-        return Findings(rest | ({int(rows[0]): found} if found else {}), self.tones)
-
-    def with_tone(self, tone: Tone) -> "Findings":
-        return Findings(self.readings, [*self.tones, tone]) if tone.is_suspect else self
+SMOOTHING = np.hanning(round(tuning.DRIFT_S / STEP_S) | 1)
+SMOOTHING /= SMOOTHING.sum()
 
 
-def check_span(stretch: Stretch, model: Model) -> Findings:
-    """Reads every resonance, the tallest first."""
-    hz, unknowns = frequencies_hz(model), model.rows
-    order = (2 * unknowns[:, LOG_RATIO] - unknowns[:, LOG_DRIVE]).argsort().tolist()
-    plain = {
-        row: read(model, row, stretch)
-        for row in order
-        if tuning.BAND_HZ[0] < hz[row] < tuning.BAND_HZ[1]
-    }
-    findings = Findings(plain, [])
-    seen: set[int] = set()
-    for row, reading in plain.items():
+def check_span(
+    stretch: Stretch, model: Model, with_bursts: Stretch
+) -> tuple[dict[int, Reading], list[Tone]]:
+    """The readings by their rows, and peaks that are steadier than modes, if only a little."""
+    order = (2 * model.rows[:, LOG_RATIO] - model.rows[:, LOG_DRIVE]).argsort()  # the tallest first
+    readings = {row: read(model, row, stretch) for row in order[order >= MODES.start].tolist()}
+    tones, seen = [], set[int]()
+    for row, reading in list(readings.items()):
         is_wide = reading.hz * reading.pct / 100 > tuning.DRIFT_REACH_HZ
-        if is_wide or row in seen or findings.readings.get(row) is not reading:
+        if is_wide or row in seen or not tuning.BAND_HZ[0] < reading.hz < tuning.BAND_HZ[1]:
             continue
-        rows = rows_near(model, hz[row], tuning.TONE_REACH_HZ)
+        rows = _rows_near(model, np.exp(model.rows[row, LOG_HZ]), tuning.TONE_REACH_HZ)
         seen.update(rows.tolist())
         envelope = Envelope(stretch, model, rows)
-        findings = findings.with_tone(tone := _as_tone(envelope, reading))
+        if (steadiness := envelope.steadiness()) > tuning.STEADY_DEVIATIONS[0]:
+            # A mode that has lost its largest swells is steadier too.
+            steadiness = Envelope(with_bursts, model, rows).steadiness()
+        tones.append(tone := Tone(reading.hz, reading.amplitude_mhz, steadiness))
         if tone.is_likely:
-            findings = findings.replacing(rows, None)
-        elif may_drift(envelope) and (followed := _followed(stretch, model, envelope)):
-            findings = findings.replacing(*followed)
-    return findings
+            readings = {other: each for other, each in readings.items() if other not in rows}
+        elif _may_drift(envelope) and (followed := _followed(stretch, model, envelope)):
+            rows, found = followed
+            seen.update(rows.tolist())
+            readings = {other: each for other, each in readings.items() if other not in rows}
+            readings[int(rows[0])] = found
+    return readings, [tone for tone in tones if tone.is_suspect]
 
 
-def tone_since(stretch: Stretch, model: Model, row: int, hz: float, since_s: float) -> Tone | None:
-    """A mode seems to have lost its damping so long ago. How like a tone is what swings there?"""
-    latest = stretch.part(slice(-ticks(tuning.SURELY_SINCE * since_s), None))
-    if latest.known_s < tuning.SHORTEST_RUN_S:
-        return None
-    since = refitted(model, np.array([row]), hz, latest.spectrum())
-    last = len(since.rows) - 1
-    tone = _as_tone(Envelope(latest, since, np.array([last])), read(since, last, latest))
-    return replace(tone, steadiness=np.inf) if tone.is_likely else tone  # as it also began
-
-
-def without_bursts(stretch: Stretch, model: Model, row: int) -> tuple[Reading, Tone] | None:
-    """A peak that reads low, read again without any bursts of a tone that explain it better.
-
-    The model is fitted again without them, since it had bent to explain them.
-    """
-    rows = rows_near(model, frequencies_hz(model)[row], tuning.TONE_REACH_HZ)
-    plain = read(model, row, stretch)
-    envelope, best_margin, found = Envelope(stretch, model, rows), 0.0, None
-    for count, bursts in find_bursts(envelope):
-        transforms = stretch.transforms.copy()
-        transforms[:, envelope.bins] -= bursts
-        rest = refitted(model, rows, envelope.hz[0], stretch.spectrum(transforms))
-        margin = model.misfit - rest.misfit - tuning.BURST_GAIN * (count + 1)
-        if margin > best_margin:
-            best_margin, reading = margin, read(rest, len(rest.rows) - 1, stretch)
-            # Bursts are never taken out exactly, so a peak that stays sharp may be their remains.
-            # And a mode's own swelling can pass for bursts, so they never clear it of being poor.
-            is_cleared = any(plain.pct < level <= reading.pct for level in LEVELS_PCT)
-            steadiness = tuning.STEADY_DEVIATIONS[1] * (margin > tuning.BURST_GAIN or is_cleared)
-            found = reading, Tone(plain.hz, plain.amplitude_mhz, steadiness, plain.pct * is_cleared)
-    return found
-
-
-def _as_tone(envelope: Envelope, reading: Reading) -> Tone:
-    return Tone(reading.hz, reading.amplitude_mhz, envelope.steadiness())
+def _rows_near(model: Model, hz: float, reach_hz: float) -> Ints:
+    """The nearest first."""
+    apart_hz = abs(np.exp(model.rows[MODES, LOG_HZ]) - hz)
+    return np.asarray(MODES.start + apart_hz.argsort()[: np.count_nonzero(apart_hz <= reach_hz)])
 
 
 def _followed(stretch: Stretch, model: Model, envelope: Envelope) -> tuple[Ints, Reading] | None:
     """The rows that one drifting mode explains better, and its reading."""
-    transforms, hz, freedom = held_still(envelope, stretch.transforms)
-    if not len(rows := rows_near(model, hz, tuning.NEAR_REACH_HZ)):
+    transforms, hz, freedom = _held_still(envelope, stretch.transforms)
+    if not len(rows := _rows_near(model, hz, tuning.NEAR_REACH_HZ)):
         return None
-    still = refitted(model, rows, hz, stretch.spectrum(transforms))
+    still = _refitted(model, rows, hz, stretch.spectrum(transforms))
     if not model.misfit - still.misfit > tuning.DRIFT_GAIN * freedom:
         return None
     return rows, replace(read(still, len(still.rows) - 1, stretch), is_mended=True)
+
+
+def _may_drift(envelope: Envelope) -> bool:
+    """Whether power sways from one side of the peak to the other by more than chance allows."""
+    kept_band = window(envelope.offsets_hz, tuning.DRIFT_REACH_HZ) * envelope.modelled
+    whitening = np.sqrt(kept_band / envelope.expected)
+    swing, known = envelope.filtered(whitening), envelope.known == 1
+    sway = (swing.conj() * envelope.filtered(whitening * envelope.offsets_hz)).real
+    sway = np.convolve(sway - sway[known].mean() * known, SMOOTHING, "same")[known]
+    kept = SMOOTHING @ SMOOTHING
+    expected = np.mean((kept_band * envelope.offsets_hz) ** 2) / kept_band.mean() ** 2 * kept
+    ratio = np.mean(sway**2) / np.mean(abs(swing[known]) ** 2) ** 2 / expected
+    return bool(np.log(ratio) * np.sqrt(len(sway) * kept / 2) > tuning.DRIFT_DEVIATIONS)
+
+
+def _held_still(envelope: Envelope, transforms: Complexes) -> tuple[Complexes, float, float]:
+    """The transforms with the band about the peak shifted, at each moment, against its drift.
+
+    Also the mean frequency, at which the peak now stays, and the drift's degrees of freedom.
+    """
+    swing, steps = np.fft.ifft(envelope.transform), len(envelope.known)
+    phase_rad = np.zeros(len(swing))
+    for reach_hz in (tuning.DRIFT_REACH_HZ, tuning.NEAR_REACH_HZ, tuning.NEAR_REACH_HZ):
+        still = np.fft.fft(swing * np.exp(-1j * phase_rad))
+        narrow = np.fft.ifft(still * np.sqrt(window(envelope.offsets_hz, reach_hz)))
+        turns = narrow * np.roll(narrow, 1).conj()
+        phase_rad += np.angle(np.convolve(turns, SMOOTHING, "same")).cumsum()
+    mean_rad = np.average(np.diff(phase_rad[: steps + 1]), weights=envelope.known)
+    phase_rad -= mean_rad * np.arange(len(swing))
+    shifted = transforms.copy()
+    band = np.fft.ifft(transforms[:, envelope.bins])
+    shifted[:, envelope.bins] = np.fft.fft(band * np.exp(-1j * phase_rad))
+    hz = envelope.hz[0] + mean_rad / (2 * np.pi * STEP_S)
+    return shifted, float(hz), float(envelope.known.sum() * (SMOOTHING @ SMOOTHING))
+
+
+def _refitted(model: Model, rows: Ints, hz: float, spectrum: Spectrum) -> Model:
+    """With these rows as one resonance, in the last row, whose damping starts afresh.
+
+    All else starts from what the model knows. Loads drive a mode as hard whatever its damping, and
+    with that known a short span tells more.
+    """
+    drives = np.exp(model.rows[rows, LOG_DRIVE])
+    merged = model.rows[rows[drives.argmax()]].copy()
+    merged[: LOG_DRIVE + 1] = np.log([hz, min(tuning.TRIAL_RATIOS), drives.sum()])
+    means = model.values.without(rows).extended(merged, 0)
+    spreads = model.errors.without(rows).extended(MODE_SPREADS, tuning.CORRELATION_SPREAD)
+    spreads.rows[0, LEVEL] = spreads.rows[-1, LOG_DRIVE] = tuning.DRIVE_SPREAD
+    spreads.rows[-1, LOG_RATIO] *= 3
+    spreads.rows[-1, LOG_HZ] = tuning.NEAR_REACH_HZ / hz  # or one that has gone would wander off
+    return Model(spectrum, means, means, spreads).refined(12, 0.3)

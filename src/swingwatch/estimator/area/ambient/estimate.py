@@ -1,18 +1,29 @@
 """From an area's trace, and its partner's, to its votes in the ambient series."""
 
+import math
+from collections.abc import Callable
 from dataclasses import dataclass, replace
+from functools import partial
 from itertools import compress
 
 import numpy as np
 
 from swingwatch.arrays import Floats
 from swingwatch.estimator.area.ambient.baseline import Baseline, make_baseline
-from swingwatch.estimator.area.ambient.calm import Calm, find_calm
-from swingwatch.estimator.area.ambient.evidence import LAGS, is_measured
+from swingwatch.estimator.area.ambient.breaks import find_shift, turns_of
+from swingwatch.estimator.area.ambient.calm import Calm, Tone, find_calm
+from swingwatch.estimator.area.ambient.evidence import whitened
 from swingwatch.estimator.area.ambient.readings import Reading
+from swingwatch.estimator.area.ambient.rivals import RECENT_TICKS, Gains, weigh
 from swingwatch.estimator.area.ambient.stretch import Stretch
 from swingwatch.estimator.area.ambient.trace import PARTS, PIECE_S, PIECE_TICKS, TICK_HZ, ticks
-from swingwatch.estimator.area.ambient.tracker import Belief, bells, fall_margins, quantiles_pct
+from swingwatch.estimator.area.ambient.tracker import (
+    Belief,
+    bells,
+    poor_odds,
+    poorer,
+    quantiles_pct,
+)
 from swingwatch.estimator.area.ambient.votes import MeasuredPoles, as_swings, as_votes
 from swingwatch.estimator.model import LocalFit, State
 from swingwatch.estimator.outlooks import encode_outlooks
@@ -78,63 +89,73 @@ def _chosen(own: Calm, partner: Calm | None = None) -> Stretch:
 def _tracked(baseline: Baseline, traces: Floats, part: int) -> AmbientFit | None:
     """None if the traces do not reach back to the baseline, or say too little of the present."""
     age_s, predictor = (part // PARTS - baseline.newest) * PIECE_S, baseline.predictor
-    count = ticks(age_s) + PIECE_TICKS + LAGS
+    count = (part // PARTS + 1 - baseline.first_open) * PIECE_TICKS
     if age_s < 0 or count > traces.shape[1] or len(traces) < predictor.areas:
         return None
-    traces = traces[: predictor.areas]
-    if 3 * is_measured(traces[:, -ticks(tuning.CURRENT_S) - LAGS :]).mean() < 1:
+    recent = traces[: predictor.areas, -max(count + PIECE_TICKS, RECENT_TICKS) :]
+    errors, weights = whitened(recent, predictor.whitening)
+    if 3 * np.mean((latest := weights[-ticks(tuning.CURRENT_S) :]) > 0) < 1:
         return None
-    pieces, level = predictor.evidence(traces[:, -count:], baseline.level)
-    belief = baseline.belief.after(pieces, predictor.decays)
-    # The span has grown much, or a tone or a disturbance may have begun.
-    is_stale = age_s > (1 - tuning.MOST_SHARE) * baseline.known_s
-    is_stale |= bool((belief.has_dropped & (belief.ages_s < tuning.LEAST_SPAN_S)).any())
-    is_stale |= not 1 / tuning.LOUD < level / baseline.level < tuning.LOUD
-    return AmbientFit(_votes(baseline, belief, part), traces.shape[1] / TICK_HZ, baseline, is_stale)
+    belief, pieces = baseline.belief, predictor.evidence(recent, weights[-count:])
+    first, gain, moved = find_shift(np.concatenate([baseline.turns, turns_of(pieces)]))
+    if gain > tuning.SHIFT_GAINS[0] and first > len(baseline.turns) - PARTS:
+        earlier, pieces = np.split(pieces, [max(first - len(baseline.turns), 0)])
+        belief = belief.after(earlier, predictor.decays).switched(moved)
+    belief = belief.after(pieces, predictor.decays)
+    # The span has grown much, a disturbance may have begun, or a new grid has had time to show.
+    is_stale = age_s > (1 - tuning.MOST_SHARE) * baseline.known_s or latest.max() < 1 / tuning.LOUD
+    is_stale |= (
+        belief.has_switched and min(age_s, PIECE_S * len(pieces)) > tuning.LEAST_CALM_S + PIECE_S
+    )
+    local = _votes(baseline, belief, partial(weigh, recent[0], errors, weights), part)
+    return AmbientFit(local, traces.shape[1] / TICK_HZ, baseline, bool(is_stale))
 
 
-def _bell(reading: Reading, factor: float) -> Floats:
-    return np.asarray(bells(np.log([reading.pct]), factor * reading.error_pct / reading.pct)[0])
-
-
-def _votes(baseline: Baseline, belief: Belief, part: int) -> LocalFit:
-    chances = belief.blurred(baseline.spreads, baseline.offsets)
-    ages_s = belief.ages_s
-    for mode, whole in enumerate(baseline.readings):
-        if rival := baseline.rivals.get(mode):
-            chances[mode] += tuning.BURST_CHANCE * (
-                _bell(rival, tuning.DOUBT_FACTOR) - chances[mode]
-            )
-        elif whole.is_mended and (whole.pct < WELL_DAMPED_PCT or not belief.has_dropped[mode]):
-            chances[mode], ages_s[mode] = _bell(whole, 1), np.inf  # it wanders too far to track
-    low, under, pcts, over, high = quantiles_pct(chances, SHARES).T
-    outlooks = baseline.outlooks.copy()
-    outlooks["low_pct"], outlooks["high_pct"], outlooks["part"] = low, high, part % (1 << 32)
-    outlooks["fall_margin"] = fall_margins(chances)
-    readings = [
-        replace(
+def _votes(
+    baseline: Baseline, belief: Belief, weighed: Callable[..., Gains], part: int
+) -> LocalFit:
+    outlooks, tones, readings = baseline.outlooks.copy(), list(baseline.tones), {}
+    outlooks["part"], ages_s, shifts_hz = part % (1 << 32), belief.ages_s, belief.shifts_hz
+    for mode, chances in enumerate(belief.blurred(baseline.spreads, baseline.offsets)):
+        whole, outlook = baseline.readings[mode], outlooks[mode]
+        hz, margin = whole.hz + shifts_hz[mode], poor_odds(chances) - tuning.POOR_ODDS
+        if whole.is_mended and (whole.pct < WELL_DAMPED_PCT or not belief.has_dropped[mode]):
+            chances, ages_s[mode] = _bell(whole, 0), np.inf  # it wanders too far to track
+            hz, margin = whole.hz, poor_odds(chances) - tuning.POOR_ODDS
+        elif quantiles_pct(chances, (tuning.WEIGHED_CHANCE,)) < tuning.DOUBT_SHARE * whole.pct:
+            usual = replace(whole, hz=hz) if belief.has_switched else whole
+            gains = weighed(usual, baseline.predictor.shapes[mode])
+            if whole.pct < WELL_DAMPED_PCT or ages_s[mode] > tuning.LEAST_SPAN_S:
+                gains = gains._replace(healthy=0)  # by now, a new drive has its own model
+            if gains.is_tone and belief.is_poor[mode]:
+                tones.append(Tone(gains.tone_hz, gains.tone_mhz))
+                if abs(gains.tone_hz - whole.hz) < tuning.TONE_REACH_HZ:
+                    continue
+            margin, doubt = gains.fall_margin(margin), gains.doubt
+            chances += doubt * (_bell(whole, tuning.RIVAL_SPREAD) - chances)
+            chances = poorer(chances, margin + tuning.FALL_OVER_HEALTHY)
+            hz += doubt * (gains.tone > gains.healthy) * (whole.hz - hz)
+        low, under, pct, over, high = quantiles_pct(chances, SHARES).tolist()
+        outlook["low_pct"], outlook["high_pct"], outlook["fall_margin"] = low, high, margin
+        is_changed = ages_s[mode] < tuning.MOST_SHARE * whole.span_s
+        readings[mode] = replace(
             whole,
-            hz=whole.hz + shift_hz,
+            hz=hz,
             pct=pct,
-            error_pct=error_pct,
+            error_pct=(over - under) / QUARTILES_APART,
             amplitude_mhz=whole.amplitude_mhz * (whole.pct / pct) ** 0.5,
-            span_s=age_s if age_s < tuning.MOST_SHARE * whole.span_s else whole.span_s,
+            span_s=ages_s[mode] if is_changed else whole.span_s,
         )
-        for whole, shift_hz, pct, error_pct, age_s in zip(
-            baseline.readings,
-            belief.shifts_hz,
-            pcts,
-            (over - under) / QUARTILES_APART,
-            ages_s,
-            strict=True,
-        )
-    ]
-    is_kept = in_range(votes := as_votes(readings)) & ~np.array(baseline.is_hidden)
-    readings, votes = list(compress(readings, is_kept)), votes[is_kept]
+    is_kept = in_range(votes := as_votes(list(readings.values())))
     return LocalFit(
         "too_uncertain",
-        modes=votes,
-        swings=as_swings(readings, baseline.tones),
-        problem=MeasuredPoles(votes) if len(votes) else None,
-        outlooks=encode_outlooks(outlooks[is_kept]),
+        modes=votes[is_kept],
+        swings=as_swings(list(compress(readings.values(), is_kept)), tones),
+        problem=MeasuredPoles(votes[is_kept]) if is_kept.any() else None,
+        outlooks=encode_outlooks(outlooks[list(readings)][is_kept]),
     )
+
+
+def _bell(reading: Reading, spread: float) -> Floats:
+    spread = math.hypot(spread, reading.error_pct / reading.pct)
+    return np.asarray(bells(np.log([reading.pct]), spread)[0])

@@ -12,7 +12,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 
 from swingwatch.arrays import Complexes, Flags, Floats
 from swingwatch.estimator.area.ambient.spectrum import BINS_HZ
-from swingwatch.estimator.area.ambient.trace import PART_TICKS, PARTS, TICK_HZ, gain
+from swingwatch.estimator.area.ambient.trace import PART_TICKS, PIECE_TICKS, TICK_HZ, gain
 from swingwatch.estimator.area.ambient.whittle import DELAY, LOG_DRIVE, Model, detuning
 from swingwatch.estimator.tuning import ambient as tuning
 
@@ -30,11 +30,12 @@ _NUDGE, _RIDGE = 1e-4, 1e-5
 class Predictor:
     filters: Floats  # [lag and area, output, area]: the errors, and then each unknown's regressor
     decays: Floats  # [mode, PCTS]: what the regression finds when the mode has that damping
+    shapes: Complexes  # [mode, area]: in the errors, and of unit size
 
     @classmethod
     def of(cls, signals: Floats, calm: Flags, model: Model, rows: list[int]) -> "Predictor":
         areas = len(signals)
-        covariance, errors = _fitted(signals, calm)
+        covariance, errors = fit_whitening(signals, calm)
         steering, powers = _peaks(model, rows)
         heard = steering.conj() @ errors
         slopes = (powers[:, 1:3] - powers[:, :1]) / _NUDGE
@@ -50,45 +51,47 @@ class Predictor:
         information = usual + np.matvec(added, np.vecdot(felt, felt).real)
         decays = np.matvec(added, np.vecdot(felt, heard).real) / np.maximum(information, usual / 4)
         filters = np.concatenate([errors[None], *regressors]).swapaxes(0, 1)
-        return cls(filters, np.maximum.accumulate(decays, axis=1))
+        shapes = heard[range(len(rows)), _EDGES_HZ.searchsorted(np.exp(model.rows[rows, 0])) - 1]
+        shapes = shapes.conj() / np.linalg.norm(shapes, axis=1, keepdims=True)
+        return cls(filters, np.maximum.accumulate(decays, axis=1), shapes)
 
     @property
     def areas(self) -> int:
         return int(self.filters.shape[2])
 
-    def evidence(self, traces: Floats, level: float) -> tuple[Floats, float]:
-        """The products of each piece's outputs, [piece, output, output], in units of the load noise
-        at that time; and that noise's last level. The traces begin LAGS ticks before the pieces.
+    @property
+    def whitening(self) -> Floats:
+        return self.filters[:, 0]
 
-        A part that is far louder than those before it was struck, and counts for next to nothing.
-        """
+    def evidence(self, traces: Floats, weights: Floats) -> Floats:
+        """The outputs' products, [piece, output, output], as far back as `weights` reach."""
         size, outputs, areas = self.filters.shape
-        usable = is_measured(traces)
-        filtered = _filtered(traces, self.filters.swapaxes(1, 2).reshape(size, -1))
-        filtered[~usable] = 0
-        parts = filtered.reshape(-1, PART_TICKS * areas, outputs)
-        products, counts = parts.swapaxes(1, 2) @ parts, usable.reshape(-1, PART_TICKS).sum(1)
-        weights, powers = np.zeros(len(parts)), (products[:, 0, 0] / (areas * counts)).tolist()
-        for part in np.flatnonzero(counts).tolist():
-            level += tuning.LEVEL_PACE * (min(max(powers[part], level / 3), 3 * level) - level)
-            weights[part] = min(tuning.STRUCK * level / powers[part], 1) ** 3 / level
-        products *= weights[:, None, None]
-        return products.reshape(-1, PARTS, outputs, outputs).sum(1), level
+        filters, count = self.filters.swapaxes(1, 2).reshape(size, -1), len(weights)
+        filtered = _filtered(traces[:, -count - LAGS :], filters)[-count:]
+        filtered[weights == 0] = 0
+        pieces = (filtered * np.sqrt(weights)[:, None]).reshape(-1, PIECE_TICKS * areas, outputs)
+        return np.asarray(pieces.swapaxes(1, 2) @ pieces)
 
 
-def is_measured(traces: Floats) -> Flags:
-    """[tick], after the first LAGS: whether nothing that the predictor sees is lost or frozen."""
-    return _throughout((np.isfinite(traces) & (np.diff(traces, prepend=np.inf) != 0)).all(0))
+def whitened(traces: Floats, whitening: Floats) -> tuple[Floats, Floats]:
+    """The errors of prediction, [area, tick], and each tick's weight: one over their variance.
+
+    A part that is far louder than those before it was struck, and counts for next to nothing.
+    """
+    is_measured = (np.isfinite(traces) & (np.diff(traces, prepend=np.inf) != 0)).all(0)
+    usable, errors = _throughout(is_measured), _filtered(traces, whitening)
+    errors[~usable] = 0
+    counts = usable.reshape(-1, PART_TICKS).sum(1)
+    powers = (errors * errors).reshape(len(counts), -1).sum(1) / (len(traces) * counts)
+    weights, parts = np.zeros(len(counts)), np.flatnonzero(counts)
+    level = float(np.median(np.append(powers[parts[:8]], 1)))
+    for part, power in zip(parts.tolist(), powers[parts].tolist(), strict=True):
+        level += tuning.LEVEL_PACE * (min(max(power, level / 3), 3 * level) - level)
+        weights[part] = (level / max(power / tuning.STRUCK, level)) ** 3 / level
+    return errors.T, np.repeat(weights, PART_TICKS) * usable
 
 
-def prediction_errors(traces: Floats, calm: Flags) -> Floats:
-    """[tick, area]: white over the whole span, and 0 where it is not calm."""
-    errors = _filtered(traces, _fitted(traces, calm)[1])
-    errors[~_throughout(calm)] = 0
-    return np.vstack([np.zeros((LAGS, len(traces))), errors])
-
-
-def _fitted(traces: Floats, calm: Flags) -> tuple[Floats, Floats]:
+def fit_whitening(traces: Floats, calm: Flags) -> tuple[Floats, Floats]:
     """The covariance of the lagged traces, and the filter that gives the errors of prediction."""
     lagged, usable = _lagged(traces), np.flatnonzero(_throughout(calm))
     chunks = (lagged[usable[at : at + CHUNK]] for at in range(0, len(usable), CHUNK))
@@ -106,13 +109,13 @@ def _filtered(traces: Floats, filters: Floats) -> Floats:
 def _lagged(signals: Floats) -> Floats:
     """[tick, lag and area], the oldest first."""
     areas = len(signals)
-    flat = np.ascontiguousarray(signals.T).ravel()
+    flat = np.append(np.zeros(areas * LAGS), signals.T)
     return sliding_window_view(flat, areas * (LAGS + 1))[::areas]
 
 
 def _throughout(flags: Flags) -> Flags:
     """[tick]: whether they hold for all that the predictor sees."""
-    lacking = np.r_[0, (~flags).cumsum()]
+    lacking = np.append(np.ones(LAGS + 1, bool), ~flags).cumsum()
     return np.asarray(lacking[LAGS + 1 :] == lacking[: -LAGS - 1])
 
 

@@ -9,13 +9,7 @@ from swingwatch.arrays import Complexes, Flags, Floats
 from swingwatch.estimator.area.ambient.calm import Calm, Tone, runs, tapered
 from swingwatch.estimator.area.ambient.spectrum import BINS_HZ, Spectrum, binned, transform
 from swingwatch.estimator.area.ambient.trace import TICK_HZ, ticks
-from swingwatch.estimator.tuning.ambient import (
-    CURRENT_S,
-    DROWNED_NOW,
-    LEAST_CALM_S,
-    SHORTEST_RUN_S,
-    TONE_REACH_HZ,
-)
+from swingwatch.estimator.tuning import ambient as tuning
 
 
 @dataclass(frozen=True)
@@ -35,20 +29,29 @@ class Stretch:
         weights = tapered(self.weights[kept] > 0)
         return replace(self, signals=self.signals[:, kept], weights=weights, drive=self.drive[kept])
 
+    def settled(self) -> "Stretch":
+        """Without the latest minutes. A model that had bent to a change could not judge it."""
+        fresh_s = np.clip((self.known_s - tuning.LEAST_SPAN_S) / 2, 0, tuning.FRESH_S)
+        calm = self.weights > 0
+        calm[len(calm) - ticks(fresh_s) :] = False
+        return replace(self, weights=tapered(calm))
+
     def can_split(self, tick: int) -> bool:
         """Whether there is enough calm on each side for a fit."""
         sides = (slice(tick), slice(tick, None))
-        return tick > 0 and all(self.part(side).known_s >= LEAST_CALM_S for side in sides)
+        return tick > 0 and all(self.part(side).known_s >= tuning.LEAST_CALM_S for side in sides)
 
     @property
     def is_current(self) -> bool:
-        return bool(self.weights[-ticks(CURRENT_S) :].any())
+        return bool(self.weights[-ticks(tuning.CURRENT_S) :].any())
 
     @property
     def is_drowned(self) -> bool:
         """Whether its last minute is too loud to track. A fall after a trip must not count so."""
-        latest, usual = self.drive[-ticks(CURRENT_S) :], self.drive[self.weights > 0]
-        return not self.is_current and bool(np.median(latest) > DROWNED_NOW * np.median(usual))
+        latest, usual = self.drive[-ticks(tuning.CURRENT_S) :], self.drive[self.weights > 0]
+        return not self.is_current and bool(
+            np.median(latest) > tuning.DROWNED_NOW * np.median(usual)
+        )
 
     @property
     def span_s(self) -> float:
@@ -62,7 +65,7 @@ class Stretch:
     def unevenness(self) -> float:
         """The factor on every error, as a spectrum rests mostly on its loudest minutes."""
         drive = self.drive[self.weights == 1]
-        count = max(len(drive) // ticks(SHORTEST_RUN_S), 1)
+        count = max(len(drive) // ticks(tuning.SHORTEST_RUN_S), 1)
         powers = np.array([part.mean() for part in np.array_split(drive, count)])
         return float(np.sqrt(np.mean(powers**2)) / powers.mean())
 
@@ -83,4 +86,4 @@ class Stretch:
     def heeds(self, hz: Floats) -> Flags:
         """False where a tone has been notched out."""
         tones_hz = [tone.hz for tone in self.tones]
-        return np.asarray((abs(hz[:, None] - tones_hz) > TONE_REACH_HZ).all(1))
+        return np.asarray((abs(hz[:, None] - tones_hz) > tuning.TONE_REACH_HZ).all(1))

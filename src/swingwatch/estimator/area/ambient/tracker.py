@@ -4,7 +4,7 @@ The damping is taken to drift slowly, and now and then to jump or to slide down.
 Shiryaev's test for a change either way, and also a mean over as long a time as suits.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -68,6 +68,7 @@ class Belief:
     shifts: Floats  # [mode, 2]: of the decay and the frequency, as the regression sees them
     shift_variances: Floats  # [mode]: of the frequency's
     span_s: int = 0
+    has_switched: bool = False
 
     @classmethod
     def first(cls, modes: int) -> "Belief":
@@ -76,18 +77,23 @@ class Belief:
         zeros = np.zeros((modes, 2))
         return cls(chances, 0 * chances, zeros, np.full(modes, tuning.FIRST_SHIFT**2))
 
+    def switched(self, modes: Flags) -> "Belief":
+        """Those modes' frequencies have jumped, and so their dampings may have."""
+        return replace(
+            self,
+            chances=self.chances + modes[:, None] * tuning.SWITCHED_CHANCE * (PRIOR - self.chances),
+            ages=~modes[:, None] * self.ages,
+            shift_variances=self.shift_variances + modes * tuning.SWITCHED_SHIFT**2,
+            has_switched=bool(modes.all()),
+        )
+
     def after(self, pieces: Floats, decays: Floats) -> "Belief":
         """`pieces` are the products of `Predictor.evidence`, and `decays` are its own too."""
         decays = np.tile(decays, 2)
         halves = decays * decays / 2
-        chances, ages, shifts, variances = (
-            self.chances,
-            self.ages,
-            self.shifts,
-            self.shift_variances,
-        )
-        span_s = self.span_s
-        owns = np.diagonal(pieces, 0, 1, 2)[:, 1:].reshape(len(pieces), -1, 2)
+        chances, ages, span_s = self.chances, self.ages, self.span_s
+        shifts, variances = self.shifts, self.shift_variances
+        owns = np.diagonal(pieces, 0, 1, 2)[:, 1:].reshape(-1, *shifts.shape)
         for piece, own in zip(pieces, owns, strict=True):
             # What the other unknowns explain is taken out, so a fall does not show in a neighbour.
             pulls = (piece[0, 1:] - piece[1:, 1:] @ shifts.ravel()).reshape(-1, 2) + own * shifts
@@ -103,7 +109,7 @@ class Belief:
             variances = 1 / (1 / (variances + tuning.SHIFT_A_PIECE**2) + own[:, 1])
             turns = shifts[:, 1] + variances * (pulls[:, 1] - own[:, 1] * shifts[:, 1])
             shifts = np.array([np.vecdot(chances, decays), turns]).T
-        return Belief(chances, ages, shifts, variances, span_s)
+        return Belief(chances, ages, shifts, variances, span_s, self.has_switched)
 
     @property
     def ages_s(self) -> Floats:
@@ -132,13 +138,15 @@ class Belief:
 
 
 def quantiles_pct(chances: Floats, shares: tuple[float, ...]) -> Floats:
-    """[mode, share]"""
-    logs = [np.interp(shares, own.cumsum(), LOGS + LOG_STEP / 2) for own in chances]
-    return np.asarray(np.exp(logs))
+    return np.exp(np.interp(shares, chances.cumsum(), LOGS + LOG_STEP / 2))
 
 
-def fall_margins(chances: Floats) -> Floats:
-    """[mode]: by how much the log odds of a poor damping exceed what a warning needs."""
-    levels_pct, needed = np.array(tuning.WARNING_ODDS).T
-    under = ((np.log(levels_pct) - LOGS[:, None]) / LOG_STEP + 0.5).clip(0, 1)
-    return np.asarray((np.log((chances @ under) / (chances @ (1 - under))) - needed).max(1))
+def poor_odds(chances: Floats) -> float:
+    """The log odds of a poor damping."""
+    under = ((np.log(WELL_DAMPED_PCT) - LOGS) / LOG_STEP + 0.5).clip(0, 1)
+    return float(np.log((chances @ under) / (chances @ (1 - under))))
+
+
+def poorer(chances: Floats, odds: float) -> Floats:
+    """With at least those log odds of a poor damping."""
+    return _normalised(chances * np.exp(IS_POOR * max(odds - poor_odds(chances), 0)))

@@ -1,0 +1,116 @@
+"""Power has come at a mode: has the mode fallen, or is there a rival explanation?
+
+Once the traces are whitened by their own past, each explanation adds a peak of its own kind. A
+fall's is narrow, has the mode's frequency and shape, and is as large as the mode's drive allows.
+A tone's is a line, of any frequency, shape and size. A harder drive's is as wide as a healthy
+mode, and so is that of a frequency that has moved.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from scipy.special import expit
+
+from swingwatch.arrays import Complexes, Floats
+from swingwatch.estimator.area.ambient.readings import Reading
+from swingwatch.estimator.area.ambient.trace import TICK_HZ, gain, ticks
+from swingwatch.estimator.tuning import ambient as tuning
+from swingwatch.swing import WELL_DAMPED_PCT
+
+STEP_TICKS = 5
+STEP_S = STEP_TICKS / TICK_HZ
+STEPS = 320  # the most that are weighed at once
+RECENT_TICKS = STEPS * STEP_TICKS
+OFFSETS_HZ = np.linspace(-0.05, 0.05, 101)
+WAVES = np.exp(-2j * np.pi * STEP_S * np.outer(OFFSETS_HZ, np.arange(STEPS)))
+_DELAYS = np.exp(-2j * np.pi * np.fft.fftfreq(STEPS + 64))
+_BLOCK_STEPS = 4  # a tone's start is tried at each of these
+
+
+class Gains(NamedTuple):
+    """Log likelihoods over that of no change, each summed over the moments at which it began."""
+
+    fall: float
+    tone: float
+    healthy: float  # a harder drive, a moved frequency, or less damping that is still enough
+    tone_hz: float
+    tone_mhz: float  # in the area itself, over the last minute
+
+    @property
+    def is_tone(self) -> bool:
+        return self.tone > max(self.fall, self.healthy, tuning.CHANGE_GAIN) + tuning.SURE_TONE_ODDS
+
+    @property
+    def doubt(self) -> float:
+        """The chance that the tracker has been misled."""
+        others = np.logaddexp(self.fall, tuning.CHANGE_GAIN)
+        return float(expit(max(self.tone, self.healthy - tuning.DRIVE_ODDS) - others))
+
+    def fall_margin(self, tracked: float) -> float:
+        """Over 0 if a warning is called for. `tracked` is the same, by the tracker alone."""
+        sudden = min(self.fall - tuning.FALL_GAIN, tracked + tuning.SUDDEN_ODDS)
+        rival = max(self.tone + tuning.FALL_OVER_TONE, self.healthy + tuning.FALL_OVER_HEALTHY)
+        return min(max(tracked, sudden), max(self.fall, tuning.FALL_GAIN) - rival)
+
+
+def weigh(trace: Floats, errors: Floats, weights: Floats, mode: Reading, shape: Complexes) -> Gains:
+    """`errors` are a predictor's, [area, tick], in which the mode has that shape, of unit size."""
+    swings, known = baseband(errors[:, -RECENT_TICKS:], weights[-RECENT_TICKS:], mode.hz)
+    swings = np.array([shape.conj() @ swings, shape[0] * swings[-1] - shape[-1] * swings[0]])
+    pcts = np.array(tuning.FALLS_PCT) * min(mode.pct / WELL_DAMPED_PCT, 1)
+    falls = [(pct, (mode.pct / pct) ** 2 - 1, moved) for pct in pcts for moved in (0, -2, 2)]
+    healthy = [(width * mode.pct, *rest) for width, *rest in tuning.WIDE_PEAKS]
+    healthy += [(tuning.HEALTHY_PCT, max(mode.pct / tuning.HEALTHY_PCT, 1) ** 2 - 1, 0)]
+    peaks, swing = np.array(falls + healthy) * (1, mode.share, 1), swings[0] / np.sqrt(known + 1e-9)
+    sums = peak_gains(swing, mode.hz, peaks)
+    fall, wide = map(_mean_gain, np.split(sums[:, -1:] - sums, [len(falls)]))
+    lines = _line_gains(swings, known)
+    tone_hz = mode.hz + OFFSETS_HZ[lines.max(1).argmax() % len(OFFSETS_HZ)]
+    latest = slice(-ticks(tuning.CURRENT_S), None)
+    steps, counts = baseband(np.nan_to_num(trace[None, latest]), weights[latest], tone_hz)
+    tone_mhz = 2 * abs(steps.sum()) / counts.sum() / gain(tone_hz)
+    return Gains(fall, _mean_gain(lines), wide, tone_hz, tone_mhz)
+
+
+def baseband(errors: Floats, weights: Floats, hz: float) -> tuple[Complexes, Floats]:
+    """[area, step]: the band about that frequency, moved to 0 Hz. And each step's variance."""
+    turned = errors * weights * np.exp(-2j * np.pi * hz / TICK_HZ * np.arange(len(weights)))
+    ones = np.ones(STEP_TICKS)
+    return turned.reshape(len(turned), -1, STEP_TICKS) @ ones, weights.reshape(
+        -1, STEP_TICKS
+    ) @ ones
+
+
+def peak_gains(swing: Complexes, hz: float, peaks: Floats) -> Floats:
+    """[peak, step]: its log likelihood so far over that of white noise, by a steady Kalman filter.
+
+    A peak is its half-width, its height over the noise, and its offset, in percent of `hz`.
+    """
+    widths, heights, offsets = peaks.T[..., None]
+    pole = np.exp(2 * np.pi * hz * (1j * offsets - widths) / 100 * STEP_S)
+    drive = heights * (1 - abs(pole)) ** 2
+    half = (drive + abs(pole) ** 2 - 1) / 2
+    variance = 1 + half + np.sqrt(half**2 + drive)
+    whitening = (1 - pole * _DELAYS) / (1 - pole / variance * _DELAYS)
+    errors = np.fft.ifft(np.fft.fft(swing, len(_DELAYS)) * whitening)[:, : len(swing)]
+    gains = abs(swing) ** 2 - abs(errors) ** 2 / variance - np.log(variance)
+    return np.cumulative_sum(gains * (swing != 0), axis=1, include_initial=True)
+
+
+def _line_gains(swings: Complexes, known: Floats) -> Floats:
+    """[size and offset, start]. A tone near a mode has mostly the mode's shape, the first row's."""
+    waves = WAVES[:, : len(known)].reshape(len(WAVES), -1, _BLOCK_STEPS).transpose(1, 0, 2)
+    sums = (waves @ swings.T.reshape(-1, _BLOCK_STEPS, 2))[::-1].cumsum(0)
+    powers, counts = (
+        sums.real**2 + sums.imag**2,
+        known[::-1].cumsum()[_BLOCK_STEPS - 1 :: _BLOCK_STEPS],
+    )
+    sizes = np.array(tuning.TONE_POWERS).T  # [row, size]
+    spreads = 1 + sizes * counts[:, None, None]
+    gains = powers @ (sizes / spreads) - np.log(spreads).sum(1, keepdims=True)
+    return np.asarray(gains.T.reshape(-1, len(counts)))
+
+
+def _mean_gain(gains: Floats) -> float:
+    """Over the rows, of the sum over the columns."""
+    return float(gains.max() + np.log(np.exp(gains - gains.max()).sum() / len(gains)))

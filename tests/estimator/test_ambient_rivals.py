@@ -1,0 +1,40 @@
+"""What looks like a mode's fall, and is none."""
+
+import numpy as np
+import pytest
+from support.traces import TIMES_S, changing_swing, fit_trace, pair_with, vote_near
+
+from bench.days import cluster, script
+from bench.days.score import entries
+from swingwatch.estimator.model import DAMPING_PCT, HZ, SUSTAINED
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("kind", "seed", "warns"),
+    [("restless", 2, False), ("tone", 8, False), ("fall", 2, True), ("fall", 8, True)],
+    ids=["dy3_drive", "dy5_tone", "fall", "another fall"],
+)
+def test_only_a_fall_warns_of_one(kind, seed, warns, monkeypatch):
+    day = script.make_day(kind, seed, 20)
+    monkeypatch.setitem(script.WATCHED_S, kind, (script.CHANGE_AT_S - 40, script.CHANGE_AT_S + 280))
+    records = [cluster.solved(day, end, 3600, fits) for end, fits in cluster.fits(day, 3600)]
+    assert any(entry.warns for record in records for entry in entries(record)) == warns
+
+
+def test_dy4_a_frequency_that_has_moved_is_right_a_minute_later():
+    hz, found_hz = np.where(TIMES_S < 1140, 0.55, 0.48), []
+    for rng in map(np.random.default_rng, range(8)):
+        votes_hz = fit_trace(*pair_with(rng, changing_swing(rng, hz, 10.0))).modes[:, HZ]
+        found_hz.append(votes_hz[abs(votes_hz - 0.5).argmin()])
+    assert np.median(found_hz) < 0.51
+
+
+def test_dy5_a_faint_tone_beside_a_mode_is_a_tone_and_no_fall():
+    told = 0
+    for rng in map(np.random.default_rng, range(8)):
+        forced = 2 * np.sin(2 * np.pi * 0.56 * TIMES_S) * (TIMES_S > 1080)
+        fit = fit_trace(*pair_with(rng, changing_swing(rng, 0.55, 10.0) + forced))
+        assert (vote := vote_near(fit, 0.55)) is None or vote[DAMPING_PCT] > 5
+        told += any(abs(fit.swings["hz"][fit.swings["kind"] == SUSTAINED] - 0.56) < 0.003)
+    assert told >= 6

@@ -57,8 +57,9 @@ TONE_POWERS = ((0.03, 0.006), (0.3, 0.06))  # over the noise: in the mode's shap
 # Of harder drives and moved frequencies: the width over the mode's, the height, the offset in %.
 WIDE_PEAKS = ((1.2, 1, 0), (1.2, 3, 0), (1.2, 8, 0), (3, 1.5, 0), (1, 2, -10), (1, 2, 10))
 # The log likelihood that any change must gain, that a warning needs, and over each rival.
-CHANGE_GAIN, FALL_GAIN, FALL_OVER_TONE, FALL_OVER_HEALTHY = 9.0, 14.0, 2.0, 1.5
+CHANGE_GAIN, FALL_GAIN, FALL_OVER_TONE, FALL_OVER_HEALTHY = 9.0, 14.0, 2.0, 1.3
 DRIVE_ODDS, SURE_TONE_ODDS = 2.0, 6.0  # against a change of drive, and to give notice of a tone
+UNREST_ODDS = ((4, 12), (0, 4))  # a misfit of the other frequencies, and what it adds to a drive
 WEIGHED_CHANCE = 0.2  # of a drop to DOUBT_SHARE, under which the rivals are not worth the work
 RIVAL_SPREAD = 0.3  # of a damping's logarithm, while a rival explains what the tracker sees
 

@@ -125,7 +125,7 @@ def _votes(
         elif quantiles_pct(chances, (tuning.WEIGHED_CHANCE,)) < tuning.DOUBT_SHARE * whole.pct:
             usual = replace(whole, hz=hz) if belief.has_switched else whole
             gains = weighed(usual, baseline.predictor.shapes[mode])
-            if whole.pct < WELL_DAMPED_PCT or ages_s[mode] > tuning.LEAST_SPAN_S:
+            if whole.pct < WELL_DAMPED_PCT or (margin > -1 and ages_s[mode] > tuning.LEAST_SPAN_S):
                 gains = gains._replace(healthy=0)  # by now, a new drive has its own model
             if gains.is_tone and belief.is_poor[mode]:
                 tones.append(Tone(gains.tone_hz, gains.tone_mhz))

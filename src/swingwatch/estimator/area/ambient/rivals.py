@@ -24,6 +24,7 @@ RECENT_TICKS = STEPS * STEP_TICKS
 OFFSETS_HZ = np.linspace(-0.05, 0.05, 101)
 WAVES = np.exp(-2j * np.pi * STEP_S * np.outer(OFFSETS_HZ, np.arange(STEPS)))
 _DELAYS = np.exp(-2j * np.pi * np.fft.fftfreq(STEPS + 64))
+_UNREST_TICKS, _BANDS = 320, np.arange(10, 130).reshape(6, -1)  # and its bins, by band
 _BLOCK_STEPS = 4  # a tone's start is tried at each of these
 
 
@@ -64,6 +65,7 @@ def weigh(trace: Floats, errors: Floats, weights: Floats, mode: Reading, shape: 
     peaks, swing = np.array(falls + healthy) * (1, mode.share, 1), swings[0] / np.sqrt(known + 1e-9)
     sums = peak_gains(swing, mode.hz, peaks)
     fall, wide = map(_mean_gain, np.split(sums[:, -1:] - sums, [len(falls)]))
+    wide += np.interp(_misfit_elsewhere(errors, weights, mode), *tuning.UNREST_ODDS)
     lines = _line_gains(swings, known)
     tone_hz = mode.hz + OFFSETS_HZ[lines.max(1).argmax() % len(OFFSETS_HZ)]
     latest = slice(-ticks(tuning.CURRENT_S), None)
@@ -95,6 +97,17 @@ def peak_gains(swing: Complexes, hz: float, peaks: Floats) -> Floats:
     errors = np.fft.ifft(np.fft.fft(swing, len(_DELAYS)) * whitening)[:, : len(swing)]
     gains = abs(swing) ** 2 - abs(errors) ** 2 / variance - np.log(variance)
     return np.cumulative_sum(gains * (swing != 0), axis=1, include_initial=True)
+
+
+def _misfit_elsewhere(errors: Floats, weights: Floats, mode: Reading) -> float:
+    """What a new spectrum would gain away from the mode. Restless loads drive all modes anew."""
+    white = (errors * np.sqrt(weights))[:, -_UNREST_TICKS:]
+    bands = np.fft.rfft(white, _UNREST_TICKS)[:, _BANDS].swapaxes(0, 1)
+    bands = bands[abs(_BANDS * TICK_HZ / _UNREST_TICKS - mode.hz).min(1) > tuning.NEAR_REACH_HZ]
+    powers = np.linalg.svdvals(bands) ** 2
+    return float(
+        -_BANDS.shape[1] * np.log(powers / powers.mean()).sum() - powers.size * len(white) / 2
+    )
 
 
 def _line_gains(swings: Complexes, known: Floats) -> Floats:

@@ -93,7 +93,7 @@ def _examined(errors: Floats, weights: Floats, middle: int, hz: float) -> Burst:
         ends.append(end)
     start, stop = sorted(ends[-2:])
     shape = sums[:, row, stop] - sums[:, row, start]
-    swing = shape.conj() @ swings[:, row] / np.linalg.norm(shape) / np.sqrt(known + 1e-9)
+    swing = np.dot(shape.conj(), swings[:, row]) / np.linalg.norm(shape) / np.sqrt(known + 1e-9)
     peaks = rivals.peak_gains(swing, hz, np.array(tuning.SWELLINGS))
     peaks = peaks[:, max(start - AROUND_STEPS, 0) : stop + AROUND_STEPS]
     swelling = (peaks - np.minimum.accumulate(peaks, axis=1)).max()

@@ -138,7 +138,7 @@ class Belief:
 
 
 def quantiles_pct(chances: Floats, shares: tuple[float, ...]) -> Floats:
-    return np.exp(np.interp(shares, chances.cumsum(), LOGS + LOG_STEP / 2))
+    return np.asarray(np.exp(np.interp(shares, chances.cumsum(), LOGS + LOG_STEP / 2)))
 
 
 def poor_odds(chances: Floats) -> float:

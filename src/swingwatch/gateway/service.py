@@ -24,6 +24,7 @@ from swingwatch.gateway.history.database import Database
 from swingwatch.gateway.history.digest import Digest
 from swingwatch.gateway.history.event_index import Behind, EventIndex
 from swingwatch.gateway.history.retention import keep_retaining
+from swingwatch.gateway.modes import known_modes
 from swingwatch.gateway.overdue import lag_problem
 from swingwatch.gateway.recent import Recent
 from swingwatch.gateway.report.reporter import Reporter
@@ -101,7 +102,8 @@ class Gateway:
     async def _run_c37(self) -> None:
         def snapshot() -> Snapshot:
             records = self.current("window"), self.current("ambient")
-            return Snapshot(*records, self.alarms.listed(), self.feed.doubt() is not None)
+            modes = known_modes(self.recent, self.clock.now_s(), self.current)
+            return Snapshot(*records, self.alarms.listed(), self.feed.doubt() is not None, modes)
 
         if output := self.settings.c37:
             server = ResultServer(output, self.settings.modes, self.clock.now_s, snapshot)

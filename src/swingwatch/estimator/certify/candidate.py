@@ -68,7 +68,9 @@ class Survey:
         Among few witnesses, liars set the median and its error, and nothing checks the model."""
         votes = candidate.peak.votes
         tops_pct = votes[:, DAMPING_PCT] + ERRORS_IN_95 * votes[:, ERROR_PCT]
-        if self.judges_areas and candidate.objection == "too_few_witnesses":
+        if not self.judges_areas:  # a pair's interval is far wider than that of all the pairs
+            tops_pct = np.minimum(tops_pct, np.maximum(votes[:, DAMPING_PCT], WELL_DAMPED_PCT))
+        elif candidate.objection == "too_few_witnesses":
             tops_pct[~model_holds(votes)] = MAX_DAMPING_PCT
         return -float(backed(-tops_pct, self.hostile))
 

@@ -17,7 +17,7 @@ from swingwatch.events.sightings import is_blind
 from swingwatch.gateway.api.access import ACCESS
 from swingwatch.gateway.api.routes import Problem, Routes
 from swingwatch.gateway.history.node_changes import KEPT_CHANGES, NodeChange, newest_changes
-from swingwatch.gateway.modes import FRESH_S, known_modes
+from swingwatch.gateway.modes import known_modes
 from swingwatch.gateway.recent import KEPT_S, PublishedMode, Row
 from swingwatch.gateway.service import Gateway
 from swingwatch.record import REFUSALS, Record, Series
@@ -156,17 +156,14 @@ def _gravity(alarm: Alarm) -> tuple[bool, int, bool, float]:
 
 def _modes(gateway: Gateway) -> list[dict[str, object]]:
     recent, listed = gateway.recent, list[dict[str, object]]()
-    for mode_id, readings, now in known_modes(recent, gateway.clock.now_s()):
-        newest = max(readings.values(), key=lambda each: each.window.end, default=None)
-        kind = newest.mode.kind if newest else "natural"
-        end = now.window.end if now.series == "ambient" else recent.newest["window"].window.end
-        is_current = now.age_s <= FRESH_S and _is_current(gateway, now.series, end)
+    known = known_modes(recent, gateway.clock.now_s(), gateway.current)
+    for mode_id, readings, now, kind, is_current in known:
         entry: dict[str, object] = {
             "id": mode_id,
             "name": name_of(mode_id, kind, now.frequency_hz, gateway.settings.modes),
             "kind": kind,
             "readings": recent.counts[mode_id] if mode_id else 0,
-            "now": asdict(now) | {"current": is_current and recent.has_samples},
+            "now": asdict(now) | {"current": is_current},
             "sharpest": _reading(gateway, "window", recent.most_precise.get(mode_id or 0)),
         }
         entry.update((series, _reading(gateway, series, each)) for series, each in readings.items())

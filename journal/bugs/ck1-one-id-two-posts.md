@@ -7,6 +7,7 @@ A receiver that drops repeats keeps the first, so it disagrees with the log abou
 
 **Cause.** The fix of PC9 reserves the id in the log beforehand, but the time and the text were only on the lost disk.
 
-**Tried.** Nothing yet. The second post could have an id of its own, as an `updated`, but the log would then lack the rise that the receiver has.
+**Fixed.** The log still gets the rise under the id that the receiver may have had, and its alarm says `found_later`. The webhook posts that one with `.again` added to its id, so no id has two bodies.
+Not posting it would lose the rise for a receiver that was down during the outage. A new id in the log would leave the first post in no log.
 
-**Test.** `tests/known/test_repeated_alarm.py`.
+**Test.** `test_ck1_*` in `tests/gateway/test_alarm_restarts.py`.

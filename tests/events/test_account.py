@@ -175,10 +175,13 @@ def test_us1_us2_any_one_size_makes_a_swing_large(hz, mhz, sizes, windows, words
     assert all(getattr(event, f"peak_{name}") == size for name, size in sizes.items())
 
 
-@pytest.mark.parametrize(("mhz", "level"), [(83, None), (100, "alert"), (360, "emergency")])
-def test_a_fast_swing_in_frequency_alone_goes_by_its_angle(mhz, level):
-    """Mains sockets show up to 83 mHz at 6 to 12 Hz for minutes."""
-    said = Shift().windows(30, notice("sustained", 8.0, mhz))
+@pytest.mark.parametrize(
+    ("hz", "mhz", "level"),
+    [(11, 83, None), (11, 100, "alert"), (19, 360, "emergency"), (6, 50, None), (6, 55, "alert")],
+)
+def test_a_fast_swing_in_frequency_alone_goes_by_its_angle(hz, mhz, level):
+    """Mains sockets show up to 83 mHz at 11 Hz for minutes, which is 7.6 mrad."""
+    said = Shift().windows(30, notice("sustained", hz, mhz))
     assert said == [f"raised sustained {level}"] * bool(level)
 
 

@@ -162,6 +162,39 @@ async def test_pc9_with_no_webhook_the_log_gets_the_alarm_of_a_lost_disk(rig, im
     assert [each.event for each in history if each.alarm.id == shown.id] == ["raised", "cleared"]
 
 
+async def test_ck1_a_rise_that_is_posted_again_has_its_own_id(rig, impatient, receiver):
+    def posts(event):
+        own = (each for each in receiver.taken if each["alarm"]["gateway"] == "gateway-0")
+        return [each for each in own if each["event"] == event]
+
+    rig.publish()
+    await rig.start(0)
+    await until(lambda: rig.gateways[0].alarms.log.notes.reserved)
+    rig.links[0].cut = True
+    rig.publish(count=10)
+    (first,) = await until(lambda: posts("raised"))
+    await rig.stop(0)
+    shutil.rmtree(rig.root / "data" / "gateway-0")
+    rig.links[0].cut = False
+    await rig.start(0)
+    await until(lambda: posts("cleared"))
+    assert all(each == first for each in posts("raised") if each["id"] == first["id"])
+    assert posts("raised")[-1]["id"] == first["id"] + ".again"
+    assert first["id"] in [each.id for each in rig.gateways[0].alarms.log.history]
+
+
+async def test_al62_a_gateway_that_may_lack_an_alarm_says_so_beside_the_one_it_has(rig):
+    await rig.start(0, 1)
+    await one_by_one(rig, 6, notice("sustained", 0.7, 8))
+    assert (await rig.get("/v1/swings")).json["current"]
+    rig.links[0].cut = True
+    rig.publish(notice("sustained", 0.7, 8), notice(amplitude=50), count=4)
+    await until(lambda: len(book(rig, 1).active()) == 2)
+    grid = rig.gateways[0].alarms.grid()
+    assert (grid.state, len(grid.swings), grid.current) == ("alert", 1, False)
+    assert grid.headline.endswith("The monitor cannot see the grid now")
+
+
 @pytest.mark.slow
 async def test_gateways_do_not_fight_while_a_threshold_is_changed(rig):
     unseen = {"contributing": [0, 1, 2], "silent": [3], "hostile_budget": 2}

@@ -96,7 +96,7 @@ def stands_for(covers: Sequence[Cover], alarm: Alarm, evidence: Evidence) -> boo
     """Whether these tell all that each area of an unconfirmed alarm has lately claimed in it."""
 
     def is_told(area: int, hz: float | None) -> bool:
-        last = evidence.last_claims(area, hz, bool(alarm.earlier_ends))
+        last = [*evidence.last_claims(area, hz, bool(alarm.earlier_ends))]
         if alarm.earlier_ends:
             return bool(last) and all(any(c.tells_earlier(each) for c in covers) for each in last)
         size = largest(each.size for each in last) if last else alarm.size

@@ -132,17 +132,19 @@ class Evidence:
         listed = (each for look in self.windows(UNCONFIRMED_HOLD_S) for each in look.earlier[::-1])
         return [each for each in listed if each.sighting.confirmed == confirmed]
 
-    def last_claims(self, area: int, hz: float | None, is_earlier: bool) -> list[Finding]:
+    def last_claims(self, area: int, hz: float | None, is_earlier: bool) -> Iterator[Finding]:
         """Those of an area's claims of a swing that still count, the newest first. Of a present
         swing, they are its last `HOLD_S`, so that an alarm on an edge does not come and go."""
-        own: list[Finding] = []
-        for look in self.windows(UNCONFIRMED_HOLD_S):
+        since = self.now - UNCONFIRMED_HOLD_S
+        for look in self.newest_first("window"):
+            if look.window.end <= since:
+                return
             if is_earlier:
                 listed = (f for f in look.earlier if f.area == area and not f.sighting.confirmed)
-                own += [each for each in listed if same_place(each.hz, hz)]
-            elif not own or look.window.end > own[0].end - HOLD_S:
-                own += look.claims_at(area, hz)
-        return own
+                yield from (each for each in listed if same_place(each.hz, hz))
+            elif own := look.claims_at(area, hz):
+                since = max(since, look.window.end - HOLD_S)
+                yield from own
 
     def news(self) -> list[Finding]:
         """The findings of the last record that its window's earlier version lacked."""

@@ -50,7 +50,7 @@ SMALL_SHARE = 0.25  # of the noticeable size. An ordinary day's narrow peaks sta
 # The grid's modes lie well inside this band, so that liars cannot pull one out of it.
 SLOWEST_HZ, FASTEST_HZ = 0.075, 2.5
 # The same swing in angle has more mHz the faster it is. Mains sockets reach 83 mHz at 11 Hz.
-FAST_MHZ_FACTOR = 18
+FAST_FACTOR_PER_HZ, MOST_FAST_FACTOR = 1.8, 18
 PROMPT_WINDOWS = 2  # an area warns of a fast swing, or one in voltage, only once it has lasted
 LARGE, NOTICEABLE = "large_swing", "least_uncertified"  # begin the names of the settings for sizes
 AMBIENT_LASTS_S = 180  # areas renew an unchanged reading this often
@@ -205,7 +205,8 @@ def settings_at(frequency_hz: float, settings: GatewaySettings) -> GatewaySettin
     """Returns the settings with the thresholds at that frequency, a named mode's own included."""
     if frequency_hz > FAST_ABOVE_HZ:
         names = f"{LARGE}_mhz", f"{NOTICEABLE}_mhz"
-        settings = replace(settings, **{n: FAST_MHZ_FACTOR * getattr(settings, n) for n in names})
+        factor = min(FAST_FACTOR_PER_HZ * frequency_hz, MOST_FAST_FACTOR)
+        settings = replace(settings, **{name: factor * getattr(settings, name) for name in names})
     if (band := band_at(frequency_hz, settings.modes)) is None:
         return settings
     own = {k: v for k, v in asdict(band).items() if v is not None and hasattr(settings, k)}

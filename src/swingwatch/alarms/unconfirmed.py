@@ -103,7 +103,8 @@ def _present_claims(evidence: Evidence, book: Book, covers: list[Cover]) -> Iter
     shelf, shelf_then = Shelf(book, evidence), Shelf(book, evidence, end)
     for claim in (each for area in _untold_areas(seen, covers) for each in seen.claims.of(area)):
         area, hz, size = claim.area, claim.hz, claim.size
-        if shelf_then.silences(hz, size, area) or (replaced and claim in replaced.claims.of(area)):
+        is_known = replaced and claim in replaced.claims.of(area)
+        if is_known or shelf_then.silences(hz, size, area) or not claim_level(claim, looks):
             continue
         # A late claim is also told by an alarm of its time, or one that its window helped to raise.
         lead_s = HOLD_S * any(each.raises and same_place(each.hz, hz) for each in seen.findings)
@@ -230,11 +231,14 @@ def _call(group: Group, evidence: Evidence) -> Call | None:
 
 def _leaves(area: int, alarm: Alarm, shelf: Shelf, evidence: Evidence) -> Happening | None:
     hz, is_earlier = alarm.area_hz.get(area, alarm.frequency_hz), bool(alarm.earlier_ends)
-    last = evidence.last_claims(area, hz, is_earlier)
-    figures = [(each.hz, each.size) for each in last] or [(hz, alarm.size)]
-    if area in shelf.areas or not (is_earlier or any(not shelf.silences(*f) for f in figures)):
+    claims = partial(evidence.last_claims, area, hz, is_earlier)
+    if area in shelf.areas:
         return "shelved"
-    if last or evidence.now - alarm.raised_at < UNCONFIRMED_HOLD_S:
+    if shelf.bands and not is_earlier:
+        figures = [(each.hz, each.size) for each in claims()] or [(hz, alarm.size)]
+        if all(shelf.silences(*each) for each in figures):
+            return "shelved"
+    if evidence.now - alarm.raised_at < UNCONFIRMED_HOLD_S or any(claims()):
         return None
     newest = islice(evidence.newest_first("window"), RECORDS_TO_CLEAR)
     if is_earlier or all(look.hears(area) for look in newest):
@@ -254,9 +258,12 @@ def _has_doubled(size: Size, stated: Size, evidence: Evidence) -> bool:
 
 def _said(group: Group, evidence: Evidence) -> Statement | None:
     """By the gravest of its areas' newest claims."""
-    areas, alarm = [*group.parts], group.alarm
-    last = {a: evidence.last_claims(a, own.hz, group.is_earlier) for a, own in group.parts.items()}
-    newest = (each for own in last.values() for each in (own if group.is_earlier else own[:1]))
+    areas, alarm, most = [*group.parts], group.alarm, None if group.is_earlier else 1
+    last = {
+        area: [*islice(evidence.last_claims(area, own.hz, group.is_earlier), most)]
+        for area, own in group.parts.items()
+    }
+    newest = (each for own in last.values() for each in own)
     if not (lead := max([*group.news, *newest], key=partial(_gravity, evidence), default=None)):
         return None
     if group.is_earlier:  # it spans all that has been told

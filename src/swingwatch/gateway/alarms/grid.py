@@ -63,6 +63,7 @@ class Grid(Struct):
     state: Literal["well", LevelName, "blind"]
     headline: str
     swings: list[LiveSwing]
+    current: bool = True  # or else it may lack swings and alarms
 
 
 def grid_of(
@@ -94,9 +95,10 @@ def grid_of(
             each.mode_id, each.name = mode_id, name_of(mode_id, kind, hz, modes)
     first = entries[0] if entries else None
     if first and first.level and (first.confirmed or not troubles):
-        return Grid(first.level, _headline(first, names), entries)
+        headline = _headline(first, names) + f". {BLIND} now" * (newest is None)
+        return Grid(first.level, headline, entries, newest is not None)
     if troubles:
-        return Grid("blind", troubles[0], entries)
+        return Grid("blind", troubles[0], entries, newest is not None)
     return Grid("well", "The grid is well", entries)
 
 

@@ -47,7 +47,7 @@ class Peers:
         under its reserved id and never logged."""
         now_s = round(self._feed.clock.now_s())
         reserved = {
-            alarm_id: no_records(alarm_id, name, round(since), f"{name} {GONE}")
+            alarm_id: no_records(alarm_id, name, round(since), f"{name} {GONE}", found_later=True)
             for name, alarm_id in self._log.notes.reserved.items()
             if alarm_id not in book.alarms
         }

@@ -116,7 +116,8 @@ class SilenceAlarm:
             return
         if held := self._log.notes.reserved.get(self._gateway):
             text = f"{self._gateway} had no records. It lost its disk, so it cannot say since when."
-            await self._add(no_records(held, self._gateway, round(self._feed.clock.now_s()), text))
+            now_s = round(self._feed.clock.now_s())
+            await self._add(no_records(held, self._gateway, now_s, text, found_later=True))
             return
         async with self._saving:
             self._reserved = self._next_id()
@@ -145,12 +146,14 @@ class SilenceAlarm:
         return self.unlogged[0] if self.unlogged else None
 
 
-def no_records(alarm_id: str, gateway: str, at: int, text: str) -> AlarmEvent:
+def no_records(
+    alarm_id: str, gateway: str, at: int, text: str, found_later: bool = False
+) -> AlarmEvent:
     """Its rise. That has one id, whichever gateway logs it and whenever."""
     alarm = Alarm(
         id=alarm_id, kind="no_records", level="alert", text=text, raised_at=at, changed_at=at
     )
-    alarm.gateway = gateway
+    alarm.gateway, alarm.found_later = gateway, found_later
     return replace(alarm_event("raised", at, alarm), id=f"{alarm_id}.raised")
 
 

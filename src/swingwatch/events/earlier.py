@@ -41,12 +41,15 @@ class Spells(Struct):
                 said = Size.of(claim).fields()
                 said.update(frequency_hz=claim.frequency_hz, first_end=end, last_end=end)
                 self._join(EarlierSwing(area=claim.area, kind=notice.kind, **said))
-        for entry in record.earlier_swings if record.version == 1 else []:
-            if entry.kind != "split":
-                spell = self._join(entry)
-                self.waiting += self._confirmed(spell, record.hostile_budget)
-                notice = _notice(spell, [spell], hostile=None)
-                self.waiting.append(Told(spell.first_end, spell.last_end, notice))
+        entries = record.earlier_swings if record.version == 1 else []
+        spells, weighed = [self._join(each) for each in entries if each.kind != "split"], []
+        for spell in spells:
+            beside = [each for own in self.by_area.values() for each in own if _meet(each, spell)]
+            if beside not in weighed:  # most of a record's entries are of one swing
+                weighed.append(beside)
+                self.waiting += _confirmed(spell, beside, record.hostile_budget)
+            notice = _notice(spell, [spell], hostile=None)
+            self.waiting.append(Told(spell.first_end, spell.last_end, notice))
         self.news = self.waiting[known:]
         due = [each for each in self.waiting if each.last_end < settled_end]
         self.waiting = [each for each in self.waiting if each.last_end >= settled_end]
@@ -63,14 +66,14 @@ class Spells(Struct):
         self.by_area[new.area] = [*others, whole][-SPELLS_OF_AN_AREA:]
         return whole
 
-    def _confirmed(self, spell: EarlierSwing, hostile: int) -> Iterator[Told]:
-        beside = [each for own in self.by_area.values() for each in own if _meet(each, spell)]
-        for kind in sorted({each.kind for each in beside}):
-            grave = [each for each in beside if GRAVITY[each.kind] >= GRAVITY[kind]]
-            for first_end, last_end in _stretches(grave, hostile):
-                swing = replace(spell, kind=kind, first_end=first_end, last_end=last_end)
-                witnesses = [each for each in grave if _meet(each, swing)]
-                yield Told(first_end, last_end, _notice(swing, witnesses, hostile))
+
+def _confirmed(spell: EarlierSwing, beside: list[EarlierSwing], hostile: int) -> Iterator[Told]:
+    for kind in sorted({each.kind for each in beside}):
+        grave = [each for each in beside if GRAVITY[each.kind] >= GRAVITY[kind]]
+        for first_end, last_end in _stretches(grave, hostile):
+            swing = replace(spell, kind=kind, first_end=first_end, last_end=last_end)
+            witnesses = [each for each in grave if _meet(each, swing)]
+            yield Told(first_end, last_end, _notice(swing, witnesses, hostile))
 
 
 def _meet(one: EarlierSwing, other: EarlierSwing) -> bool:

@@ -32,6 +32,7 @@ It begins a generation, but marks no loss, so the gap is filled in order.
 
 The second centre is promoted on the operator's word that the first has stopped. The first could later start again behind a cut, and be promoted unaided, with nobody having lied.
 So it may go unaided only if one of its keepers has run since it last had a quorum.
+For that, a member's rejoin itself removes the other centre's mark. At first the keeper's upkeep did so a second later, and a cut in that second could have left both centres publishing.
 
 ## Samples
 

@@ -149,6 +149,35 @@ async def test_a_restarted_first_centre_needs_the_word_and_an_empty_disk_a_loss(
         assert (await ledger.head()).follows_loss
 
 
+@pytest.mark.slow
+async def test_a_promotion_has_ended_before_the_other_centre_counts_as_back(tmp_path):
+    """Or a cut just then would let both publish."""
+    async with two_centres(tmp_path, witness=False) as cluster, cluster.client() as ledger:
+        await append_refusals(ledger, 5, batch=1)
+        await cluster.stop(*MAIN)
+        await operate(cluster, "promote", "backup", "--fenced")
+        cluster.start(MAIN[0])
+        await archive.eventually(lambda: MAIN[0] in cluster.keepers)
+        await archive.eventually(lambda: cluster.keepers[MAIN[0]].report.phase == "running")
+        await cluster.stop(MAIN[0])
+        with pytest.raises(Unavailable, match="the centre main"):
+            await ledger.claim(await ledger.head())
+
+
+@pytest.mark.slow
+async def test_after_a_refused_promotion_the_centres_still_start_together(tmp_path):
+    async with two_centres(tmp_path, witness=False) as cluster, cluster.client() as ledger:
+        head = await append_refusals(ledger, 5, batch=1)
+        await cluster.stop(*BACKUP, MAIN[0])
+        cluster.wipe(MAIN[0])
+        cluster.start(MAIN[0])
+        with pytest.raises(UserError, match="--accept-loss"):
+            await operate(cluster, "promote", "main")
+        cluster.start(*BACKUP)
+        await cluster.voting()
+        assert await ledger.verify_chain() == head
+
+
 @asynccontextmanager
 async def marking(rig, *names):
     rig.start(*names)

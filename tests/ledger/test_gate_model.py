@@ -218,7 +218,7 @@ class World:
         return self.seen
 
 
-@pytest.mark.parametrize("size", [3, 5])
+@pytest.mark.parametrize("size", [3, 4, 5])
 def test_no_plan_drops_a_record_without_a_mark_of_the_loss(size):
     seen = sum((World(size, seed).run(40) for seed in range(500)), Counter())
     assert min(seen["restart"], seen["recover"], seen["waits"]) > 100

@@ -116,7 +116,7 @@ async def perform(options: argparse.Namespace) -> int:
             return await _show(context, etcd, as_json=options.json)
         if options.action == "promote":
             await _promote(context, options.centre, options.fenced, options.accept_loss)
-            print(f"{options.centre} is promoted, and publishes without the other centre.")
+            print(f"{options.centre} is publishing. The other centre rejoins by itself.")
             return 0
         named = [context.config.named(name) for name in getattr(options, "members", [])]
         if others := [node.name for node in named if node.role != "ledger"]:
@@ -258,16 +258,13 @@ async def _promote(context: NodeContext, centre: str, is_fenced: bool, accept_lo
         reports.update(await ask_keepers(context, own))
         return all(reports[node.name].phase == "waiting" for node in own)
 
-    order = Order(lost=" ".join(sorted(others)), stop=True)
-    await _order_until(have_stopped, context, own, order)
+    await _order_until(have_stopped, context, own, Order(stop=True))
     plan = promotion({node.name: reports[node.name] for node in own}, accepts_loss=accept_loss)
     if not isinstance(plan, StartPlan):
         raise UserError(f"cannot promote {centre}: {plan}")
+    order = Order(lost=" ".join(sorted(others)), promote=True, recover=accept_loss)
     for node in sorted(own, key=lambda node: node.name in plan.starters):
-        stay = reports[node.name].stay
-        await ask_keeper(
-            context, node, replace(order, stay=stay, promote=True, recover=accept_loss)
-        )
+        await ask_keeper(context, node, replace(order, stay=reports[node.name].stay))
     await _order_until(partial(_publishes, context), context, own, None)
 
 

@@ -11,7 +11,7 @@ from swingwatch.config import Node, NodeContext
 from swingwatch.ledger import keys
 from swingwatch.ledger.centres import Header
 from swingwatch.ledger.chain import Unavailable
-from swingwatch.ledger.etcd import Etcd, Json
+from swingwatch.ledger.etcd import Etcd, Json, delete, holds
 from swingwatch.ledger.process import peer_url
 
 PROBE_TIMEOUT_S = 2.0  # a read can wait for four syncs
@@ -168,5 +168,8 @@ async def promote(etcd: Etcd, sponsor: Node, node: Node, member_id: int) -> None
     """Returns once `node` has the whole log, and a quorum of disks show that it votes."""
     if not any(m.id == member_id and not m.is_learner for m in await list_members(etcd, sponsor)):
         await etcd.ask(sponsor, "cluster/member/promote", {"ID": str(member_id)}, _Members)
-    # etcd saves the fact that an entry is committed only along with a later one.
-    await allow_reads(etcd, node)
+    # etcd saves the fact that an entry is committed only along with a later one. From this one on,
+    # the other centre no longer publishes without this one.
+    steps = [delete(keys.ALONE), delete(keys.PROMOTED)]
+    body = {"compare": [holds(keys.PROMOTED, node.site.encode())], "success": steps[:1]}
+    await etcd.ask(node, "kv/txn", body | {"failure": steps}, Json)

@@ -12,7 +12,7 @@ from swingwatch.config import NodeContext
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import Entry, Head, Slot, Unavailable, check_next
 from swingwatch.ledger.client import PAGE_RECORDS, Ledger
-from swingwatch.ledger.etcd import Json, Range, delete, read, written
+from swingwatch.ledger.etcd import Json, delete, read, written
 from swingwatch.ledger.members import Status, allow_writes, list_members, refuse_writes, status_of
 from swingwatch.ledger.process import hard_quota_bytes
 from swingwatch.ledger.sealed import Segment, Summary, catalogue_writes, segments_after
@@ -42,7 +42,6 @@ class Upkeep:
         self._node, self._ledger, self._etcd = context.node, ledger, ledger.etcd
         self._quota_bytes = context.config.ledger.quota_mib << 20
         self._roomy_bytes = hard_quota_bytes(context.config.ledger) - self._quota_bytes * ROOM
-        self._may_be_promoted = bool(context.config.first_centre)
         self._compacted_at, self._cannot_seal = 0, False
         self._resumed_at_bytes = self._quota_bytes
         self._is_tidying, self._sealing = False, asyncio.Lock()
@@ -94,7 +93,6 @@ class Upkeep:
         status = await status_of(self._etcd, self._node)
         if status is None or status.is_learner or not status.leader:
             return
-        await self._end_promotion()
         is_full = status.is_full
         await self._defragment_if_wasteful(status, is_full)
         if not status.is_leader:
@@ -128,14 +126,6 @@ class Upkeep:
             excess_bytes, self._compacted_at = excess_bytes - sealed_bytes, 0
             if time.monotonic() > stop_s:
                 return
-
-    async def _end_promotion(self) -> None:
-        """This member votes, so the other centre no longer publishes without this one."""
-        if self._may_be_promoted:
-            mark = {"key": keys.PROMOTED}
-            found = await self._etcd.ask(self._node, "kv/range", mark, Range)
-            if any(pair.value != self._node.site.encode() for pair in found.kvs):
-                await self._etcd.ask(self._node, "kv/deleterange", mark, Json)
 
     async def _tidy(self, status: Status) -> None:
         self._is_tidying = True

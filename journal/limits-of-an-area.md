@@ -25,6 +25,9 @@ It keeps under the store's 100 messages a second, which limits a small area's ca
 A store cannot tell a large honest area from a liar. If f areas may turn greedy at any time, no area can safely be given more than the spare room divided by f + 1, which is about what `largest_share = 4` gave already.
 My first plan was to share the disk by each area's measured rate, like water in vessels. It fails on paper when liars start one after another: each takes the level of its day, and together they take the honest areas' future room.
 
+A third design, also on paper, lends an area the spare room at a steady rate, by what its streams are measured to send. To be safe it must keep back the whole shares of f areas, which is 40% of the disk.
+A fleet whose largest area has a fifth of the PMUs would then need 1.67 times its samples' size on disk, against 2.0 times now and 1.0 with `pmus`. That is not worth a mechanism.
+
 Only the operator knows better, so the description's `pmus` gives an area room of its own. Without it the old rule holds, and the store says in advance which areas will outgrow their share.
 
 ## The spool

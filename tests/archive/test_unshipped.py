@@ -3,6 +3,7 @@
 import asyncio
 import os
 import threading
+from contextlib import aclosing
 
 import pytest
 from msgspec.structs import replace
@@ -72,8 +73,10 @@ async def test_ad59_frames_that_a_glance_has_read_outlive_the_process(rig):
     await eventually(area.unshipped.read, 3)
     await rig.stop("area-0")
 
+    area = await started(rig)
+    async with aclosing(area.shipper.reload(rig.origin_s, rig.origin_s + 8)) as reloaded:
+        assert [run.frames for run in await anext(reloaded)] == [rig.frames(0, 2)]
     rig.start()
-    await started(rig)
     await rig.store(8, 10)
     assert await rig.replayed(0, 10) == rig.frames(0, 2) + rig.frames(8, 10)
     assert await rig.ranges() == [(8, 10)]

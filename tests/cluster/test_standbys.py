@@ -73,6 +73,14 @@ def test_init_gives_a_standby_its_own_key_and_splitter_and_names_the_areas_with_
     assert keys == {"east": ["area-7", "splitter-0"], "west": ["splitter-1", "standby-7"]}
 
 
+def test_init_names_a_machine_that_could_lie_for_more_areas_than_may(site):
+    path = site.describe()
+    path.write_text("hostile_budget = 1\n" + path.read_text())
+    assert "a can speak for 3 areas, and only 1 may lie" in site.must(
+        "init", path, "--dir", site.root
+    )
+
+
 @pytest.mark.parametrize("machine", ["east", "nowhere", ""])
 def test_a_standby_must_be_another_machine(site, machine):
     site.area = AREA.replace("west", machine)

@@ -82,6 +82,7 @@ def test_a_live_area_casts_no_ambient_vote_once_its_samples_have_ended(end, from
     area._buffer, area._respondent = SimpleNamespace(samples=lambda *_: samples), lambda fit: fit
     area.ambient = SimpleNamespace(fit=lambda _: (LocalFit("too_uncertain"), 600), traces=())
     area.shipper, area._collected_at_s = SimpleNamespace(mark_ambient=lambda *_: None), 28
+    area._windows_on_duty = np.inf
     assert bool(area.fit(Subject("ambient", 28), 28, float)) == votes
 
 

@@ -117,6 +117,7 @@ class Shipper:
         self._keeping: asyncio.TimerHandle | None = None
         self._loop: asyncio.AbstractEventLoop | None = None
         self._inbox_bytes = 0
+        self._recovered: list[Batch] = []
         self._shipments: dict[int, _Shipment] = {}  # by request id, oldest first
         self._answered_s: dict[str, float] = {}
         self._sending_on: asyncio.TimerHandle | None = None
@@ -183,7 +184,8 @@ class Shipper:
         of those times, so they are not acknowledged."""
         since_s = time.time() - self._backlog_ms / 1000
         timely = [r for r in runs if (r.arrival_s if r.quarantined else min(r.times_s)) > since_s]
-        for batch in Packer(self._half, 0).pack(timely, []):
+        self._recovered = Packer(self._half, 0).pack(timely, [])
+        for batch in self._recovered:
             self._take_on(batch, time.monotonic())
 
     def mark(
@@ -306,7 +308,7 @@ class Shipper:
         return problems
 
     async def reload(self, start_s: float, end_s: float) -> AsyncIterator[list[RawRun]]:
-        """What the spool has, and then the stores. `run` must have been started.
+        """What its own disk has, and then the stores. `run` must have been started.
 
         After a blackout the stores may return last, so it asks until enough have answered, or for
         as long as the span lasts, by when no window needs it.
@@ -315,7 +317,7 @@ class Shipper:
         give_up_s = time.monotonic() + end_s - start_s
         self._links.dial(self._links.stores[name] for name in self._homes)
         spooled, found = [n for n in self._spool.sizes if n.end_ms > span[0]], Contents([], [])
-        for batch in await self._spool.load(spooled):
+        for batch in self._recovered + await self._spool.load(spooled):
             with contextlib.suppress(DamagedBatch):
                 found.extend(unpack(batch))
         yield in_time_order(ruled(found.runs, found.rulings), start_s, end_s)

@@ -7,7 +7,7 @@ import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
 from contextlib import aclosing, asynccontextmanager, suppress
-from itertools import chain, cycle, pairwise, product
+from itertools import chain, cycle, pairwise
 from typing import Literal, get_args
 
 import aiohttp
@@ -38,6 +38,7 @@ RANGE_QUERIES_PER_S = 40
 SPOT_REPLAY_S = 5.0
 READ_BACK_S = 30.0  # without another record
 REPLAYS_AT_ONCE = 4
+EDGE_S = 0.02  # over half of the time between two frames, so that their spans join
 _FAILURES = (aiohttp.ClientError, HttpProcessingError, OSError, UserError)
 
 
@@ -195,17 +196,20 @@ class Recorder:
         return [(part, side) for part, side in parts if part[0] < part[1]]
 
     async def _read_repeats(self, area: int) -> seen.Repeats:
-        ages_s: dict[int, float | None] = {}
-        for (from_s, to_s), side in product(self._promised[area], self._sides):
+        repeats, spans = seen.Repeats(area, {}), self._promised[area]
+        for half, side in zip((area, ~area), self._sides if spans else (), strict=False):
+            pages, stored = self.archive.pages(area, spans[0][0], spans[-1][1] + 0.002, side), []
             with suppress(UserError):  # the replay of that span has said so
-                async for _, _, page in self.archive.pages(area, from_s, to_s + 0.002, side):
-                    marks = (m for m in page.marks if m.version == 1 and m.whole_age_s != 0)
-                    is_standby = side == "standby"
-                    marks = (
-                        m for m in marks if ((area, m.window_end) in self._stood_in) == is_standby
-                    )
-                    ages_s |= {mark.window_end: mark.whole_age_s for mark in marks}
-        return seen.Repeats(area, ages_s)
+                async for _, _, page in pages:
+                    stored += [(r.times_s[0] - EDGE_S, r.times_s[-1] + EDGE_S) for r in page.runs]
+                    repeats.ages_s |= {
+                        mark.window_end: mark.whole_age_s
+                        for mark in page.marks
+                        if mark.version == 1 and mark.whole_age_s != 0
+                        if ((area, mark.window_end) in self._stood_in) == (half != area)
+                    }
+            repeats.stored[half] = merged(stored)
+        return repeats
 
     async def _read_ledger_back(self) -> None:
         asked_s = time.time()

@@ -19,6 +19,7 @@ from swingwatch.cluster.placement import (
     cost_of_losing_a_site,
     shared_source_warning,
     unpaired_warning,
+    voice_warning,
 )
 from swingwatch.cluster.preflight import claim_folder
 from swingwatch.config import CONFIG_FILE, ClusterConfig, load_config, load_toml
@@ -100,8 +101,9 @@ def _disk_needed(config: ClusterConfig) -> str:
 
 def _report(root: Path, config: ClusterConfig, revoked: list[str]) -> None:
     print(f"{len(config.area_ids())} areas, of which {config.hostile_budget} may be hostile.")
-    if warning := shared_source_warning(config):
-        print(f"Warning: {warning}.")
+    for warn in (shared_source_warning, voice_warning, unpaired_warning):
+        if warning := warn(config):
+            print(f"Warning: {warning}.")
     machines = dict.fromkeys(node.machine for node in config.nodes)
     for machine in machines:
         services = [
@@ -109,8 +111,6 @@ def _report(root: Path, config: ClusterConfig, revoked: list[str]) -> None:
         ]
         print(f"{machine}: {', '.join(services) or 'areas only'}")
         print(f"  if it is lost: {cost_of_losing(config, machine)}")
-    if warning := unpaired_warning(config):
-        print(f"Warning: {warning}.")
     for cost in cost_of_losing_a_site(config):
         print(cost)
     cores = {m: cores_needed(n for n in config.nodes if n.machine == m) for m in machines}

@@ -31,6 +31,7 @@ from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import LocalFit
 from swingwatch.estimator.turns import AHEAD_S, replay
+from swingwatch.halves import standbys_in
 from swingwatch.linux import worker_pool
 from swingwatch.record import Record
 from swingwatch.simulator.dynamics import BLOCK_S, first_sample, gather
@@ -77,12 +78,14 @@ def judge(
     about_samples = [o for o in history if isinstance(o, Acknowledged | Replayed)]
     shares = [[o for o in about_samples if o.area % workers == n] for n in range(workers)]
     ages = [_fit_ages(repeats, record) for record in records]
+    # An area that restarts reloads all that it has stored, which may be more or less than this.
+    known = held | {half: spans for each in repeats for half, spans in each.stored.items()}
     _simulation(root)
     with worker_pool(workers) as pool:
         frames = pool.map(partial(_check_frames, root), shares)
         run = min(LONGEST_RUN, math.ceil(len(records) / workers) or 1)
         grades = list(
-            pool.map(partial(_grade, root, held, earlier=earlier), records, ages, chunksize=run)
+            pool.map(partial(_grade, root, known, earlier=earlier), records, ages, chunksize=run)
         )
     violations += [breach for grade in grades for breach in grade.breaches]
     violations += [violation for share in frames for violation in share]
@@ -162,7 +165,7 @@ def _samples(simulation: Simulation, held: Held, area: int, record: Record, end:
     samples = gather(partial(_blocks(simulation), area), first, last).astype(np.float64)
     times_s = start + np.arange(samples.shape[1]) / RATE_HZ
     down_from_s = -np.inf
-    for from_s, to_s in held.get(area, []):
+    for from_s, to_s in held.get(~area if area in standbys_in(record) else area, []):
         if from_s < fitted_s:
             samples[:, (times_s >= down_from_s) & (times_s < from_s)] = np.nan
         down_from_s = to_s

@@ -86,6 +86,7 @@ class Repeats(Observed):
 
     area: int
     ages_s: dict[int, float | None]
+    stored: dict[int, list[tuple[float, float]]] = {}  # by half, acknowledged or not
 
 
 class Replayed(Observed):

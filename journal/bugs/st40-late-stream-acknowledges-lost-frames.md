@@ -6,7 +6,7 @@
 
 **Cause.** The new process knew nothing of the old one's frames. It acknowledged whatever times the late stream brought, although those were from before its start. It also acknowledged the old one's spool to its end, although the late stream's frames of those times may have been in memory.
 
-**Fix.** In `archive/restart.py`, for an area with several configured streams. A new process claims nothing in the area's lane up to where its foremost stream was at the start. A stream that it has not heard counts as 5 s ahead of the clock, which is the most that escapes quarantine. Frames of those times are stored and claimed in their stream's own lane, so a replay notices their loss. The spans of the last 7 s of batches that each earlier process spooled are not acknowledged either.
+**Fix.** In `Packer._doubted`, for an area with several configured streams. A new process claims nothing in the area's lane up to where its foremost stream was at the start. A stream that it has not heard counts as 5 s ahead of the clock, which is the most that escapes quarantine. Frames of those times are stored and claimed in their stream's own lane, so a replay notices their loss. The spans of the last 7 s of batches that each earlier process spooled are not acknowledged either.
 
 **Test.** `test_a_new_process_*` and `test_a_spool_is_not_*` in `tests/archive/test_late_streams.py`.
 

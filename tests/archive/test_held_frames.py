@@ -107,7 +107,7 @@ async def test_st47_an_answer_between_two_shipments_acknowledges_no_frame_in_mem
 @pytest.mark.parametrize("lag_s", [0, 18], ids=["prompt", "st51: late"])
 async def test_st60_a_spool_is_not_acknowledged_where_frames_were_still_to_come(rig, lag_s):
     area, spool = rig.shipper(), rig.context("area-0").data_dir / "spool"
-    area._packer._restart.doubted = list
+    area._packer._doubted = list
     for at_s in range(30):
         area.add(rig.run_of(at_s, at_s + 1), rig.run_of(at_s - lag_s, at_s + 1 - lag_s, stream="b"))
         area.ship()

@@ -16,7 +16,9 @@ from swingwatch.archive.limits import with_standbys
 from swingwatch.archive.restore import fill_stores
 from swingwatch.archive.saved import SavedArchive
 from swingwatch.phasor.codec.configuration import encode_configuration
+from swingwatch.phasor.codec.excerpt import Excerpt
 from swingwatch.phasor.codec.framing import Kind
+from swingwatch.phasor.codec.mapped import with_map
 from swingwatch.phasor.raw import UNCONFIRMED, UNREADABLE, Ruling
 
 FIRST, STANDBY = 0, ~0
@@ -119,6 +121,26 @@ async def test_frames_that_differ_are_both_kept_labelled_and_told(rig, liar, is_
         await rig.replayed(0, 5)
     assert list(map(rig.relative, differ.value.spans)) == [(0, 5)]
     assert any(store.status().differing_areas == [0] for store in rig.stores.values())
+
+
+def with_fewer_stations(run):
+    excerpt = Excerpt(run.configuration, [0, 2])
+    return replace(run, configuration=excerpt.configuration, frames=excerpt.frames(run.frames))
+
+
+def with_another_map(run):
+    return replace(run, configuration=with_map(run.configuration, "station,channel,scale\n"))
+
+
+@pytest.mark.parametrize("change", [with_fewer_stations, with_another_map])
+async def test_halves_that_get_a_new_bundle_at_different_times_do_not_differ(rig, change):
+    await ship(rig, FIRST, rig.run_of(0, 4))
+    await ship(rig, STANDBY, change(rig.run_of(0, 2)))
+    assert await rig.replayed(0, 2)
+    assert not any(store.status().differing_areas for store in rig.stores.values())
+    await ship(rig, STANDBY, change(forged(rig.run_of(2, 4))))
+    with pytest.raises(HalvesDiffer):
+        await rig.replayed(0, 4)
 
 
 async def test_a_half_that_turns_later_cannot_change_what_the_other_has_echoed(rig):

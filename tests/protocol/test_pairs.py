@@ -9,7 +9,7 @@ from bench.protocol.trial import AREAS, warmed_up
 from swingwatch.cluster.local import lay_out
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import SWING, SWING_KINDS, LocalFit
-from swingwatch.protocol.messages import Reply, Target
+from swingwatch.protocol.messages import Reply, Subject, Target
 from swingwatch.protocol.pairs import WHOLE_S
 from swingwatch.protocol.timing import latest_end
 
@@ -92,6 +92,21 @@ def test_the_solve_waits_for_a_standby_that_is_slower_than_all_the_areas(noticed
     since_s = cluster.network.now_s
     wait(cluster, 6)
     assert [(r.version, r.silent) for _, r in records(cluster, since_s)] == [(1, [])] * 3
+
+
+def test_the_standby_of_an_area_that_is_always_slow_rests_until_that_fails():
+    cluster = settled()
+    area, send, fit, fitted = cluster.areas[4], cluster.areas[4]._send, cluster.areas[~4].fit, []
+    area._send = lambda *what: cluster.network.after(0.4, lambda: send(*what))
+    cluster.areas[~4].fit = lambda subject, *rest: fitted.append(subject) or fit(subject, *rest)
+    wait(cluster, 4)
+    fitted.clear()
+    wait(cluster, 10)
+    assert not [subject for subject in fitted if subject.attempt is None]
+    cluster.kill(area, noticed=False)
+    end = latest_end(cluster.network.now_s) + 2
+    wait(cluster, 2.5)
+    assert Subject("window", end) in fitted
 
 
 def test_an_area_that_returns_takes_over_only_once_its_window_is_whole():

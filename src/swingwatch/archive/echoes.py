@@ -22,6 +22,7 @@ from swingwatch.archive.batch import (
 )
 from swingwatch.archive.spans import Span, merged
 from swingwatch.phasor.codec.data import layout_of
+from swingwatch.phasor.codec.excerpt import Excerpt
 from swingwatch.phasor.codec.framing import kind_of
 from swingwatch.phasor.raw import RawRun
 
@@ -122,10 +123,28 @@ def differing(runs: Iterable[RawRun]) -> list[Span]:
 
 
 def _disagree(frames: dict[bytes, RawRun], others: dict[bytes, RawRun]) -> bool:
-    """Another scale changes what a frame means. A CFG-3 only says more than a CFG-2."""
-    return frames.keys() != others.keys() or any(
-        not _read_alike(run.configuration, (other := others[frame]).configuration)
-        and not (run.doubts or other.doubts)
-        and kind_of(run.configuration) == kind_of(other.configuration)
-        for frame, run in frames.items()
+    """Another scale changes what a frame means, unless its layout is in doubt anyway."""
+    run, other = (next(iter(each.values())) for each in (frames, others))
+    excerpts, is_rescaled = _common_stations(run.configuration, other.configuration)
+    if run.doubts or other.doubts or not excerpts:
+        return frames.keys() != others.keys() or (is_rescaled and not run.doubts + other.doubts)
+    return is_rescaled or set(map(excerpts[0].frames, frames)) != set(
+        map(excerpts[1].frames, others)
     )
+
+
+@lru_cache(maxsize=1024)
+def _common_stations(*configurations: bytes) -> tuple[list[Excerpt], bool]:
+    """What cuts two halves' frames down to those, if need be, and whether they are read otherwise.
+
+    While new bundles are installed, honest halves have other `stations` and other signal maps.
+    A CFG-3 says more than a CFG-2.
+    """
+    both = [layout_of(each).configuration.stations for each in configurations]
+    common = set.intersection(*({(s.idcode, s.name) for s in own} for own in both))
+    kept = [{at: s for at, s in enumerate(own) if (s.idcode, s.name) in common} for own in both]
+    is_comparable = len(set(map(kind_of, configurations))) == 1
+    is_rescaled = is_comparable and list(kept[0].values()) != list(kept[1].values())
+    if not common or list(map(len, kept)) == list(map(len, both)):
+        return [], is_rescaled
+    return list(map(Excerpt, configurations, map(list, kept))), is_rescaled

@@ -10,7 +10,6 @@ from dataclasses import dataclass, field
 from functools import lru_cache
 
 from swingwatch.archive.batch import MAX_CLAIMS, Batch, Contents, Mark, make_batch
-from swingwatch.archive.restart import Restart
 from swingwatch.archive.spans import (
     ALL_TIME,
     AREA_LANE,
@@ -22,7 +21,7 @@ from swingwatch.archive.spans import (
     without,
 )
 from swingwatch.halves import is_standby
-from swingwatch.phasor.clock import AGREEMENT_S
+from swingwatch.phasor.clock import ABSURD_S, AGREEMENT_S
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.raw import RawRun, Ruling
 
@@ -34,6 +33,7 @@ GAP_SPACING_MS = 5000  # a gap this soon after another is bridged, which bounds 
 GROUP_S = 200  # frames further apart than this go in different batches
 CONTENT_BYTES = 1 << 20
 SPANS_KEPT = 64
+APART_S = 2 * ABSURD_S  # streams that are further apart cannot both escape quarantine
 
 Entry = RawRun | Ruling | Mark
 
@@ -44,6 +44,7 @@ class _Stream:
     gap_ms: int = 0  # where the last gap that was not bridged ended
     slack_ms: float = 0  # by which its next frame may miss `end_ms`, and still follow on
     heard_at_s: float = 0.0
+    first_s: float = 0.0  # the time that it had reached when this process got its first frame
 
 
 @dataclass
@@ -61,7 +62,8 @@ class Packer:
     """
 
     def __init__(self, half: int, streams: int = 1) -> None:
-        self._half, self._count, self._restart = half, streams, Restart(streams)
+        self._half, self._count = half, streams
+        self._started_s, self._first_arrival_s = time.monotonic(), 0.0
         self._streams: defaultdict[str, _Stream] = defaultdict(_Stream)
         self.held: list[RawRun] = []
         self._lanes: set[str] = set()  # a stream that has had one keeps it, so that its claims join
@@ -76,7 +78,11 @@ class Packer:
         """Frames that are just ahead of the slowest stream are held back until the next call.
         Those of a stream that is further ahead go at once, as a crash would lose them."""
         timed = [run for run in runs if not run.quarantined]
-        self._restart.note(timed)
+        for name in dict.fromkeys(run.stream for run in timed if run.stream not in self._streams):
+            own = [run for run in timed if run.stream == name]
+            self._first_arrival_s = began_s = self._first_arrival_s or own[0].arrival_s
+            then_s = max(max(run.times_s) - max(0.0, run.arrival_s - began_s) for run in own)
+            self._streams[name].first_s = min(then_s, *own[0].times_s)
         for run in timed:
             self._streams[run.stream].heard_at_s = time.monotonic()
             self._due_until_ms = round((run.arrival_s + AGREEMENT_S) * 1000)
@@ -101,7 +107,7 @@ class Packer:
         for run in (run for run in runs if not run.quarantined):
             by_stream[run.stream] += self._spans_of(run)
         covered = merged(span for spans in by_stream.values() for span in spans)
-        barred = merged(self._claimed + self._restart.doubted())
+        barred = merged(self._claimed + self._doubted())
         self._unclaimed = without(merged(self._unclaimed + covered), barred)
         start_ms = min(span[0] for span in draft.spans)
         reach = (
@@ -119,6 +125,18 @@ class Packer:
         rulings = [entry for entry in draft.entries if isinstance(entry, Ruling)]
         extent = min(span[0] for span in spans), max(span[1] for span in spans)
         return make_batch(self._half, *extent, claims[:MAX_CLAIMS], Contents(runs, marks, rulings))
+
+    def _doubted(self) -> list[Span]:
+        """The last process may have lost frames of these times, which a later stream still brings.
+        They go up to where the foremost stream was, and one that is not heard may be punctual."""
+        firsts_s = [stream.first_s for stream in self._streams.values()]
+        if self._count < 2 or not firsts_s or time.monotonic() > self._started_s + APART_S:
+            return []
+        due_s = self._first_arrival_s + AGREEMENT_S
+        until_s = max(firsts_s + [due_s] * (len(firsts_s) < self._count))
+        if any(abs(first_s - self._first_arrival_s) <= AGREEMENT_S for first_s in firsts_s):
+            until_s = min(until_s, due_s)  # frames that are further ahead are then quarantined
+        return [(_edge_ms(until_s - APART_S), _edge_ms(until_s))]
 
     def _in_lanes(self, by_stream: dict[str, list[Span]]) -> list[Claim]:
         """Only as many streams need a lane as it takes to cover the batch's times."""

@@ -4,6 +4,7 @@
 2. The speaker is the half that has had whole windows for longer, then the one with more usable
    sensors, and then the first. Only its clocks and its health count for the area.
 3. The speaker's report stands. Once that is overdue the standby is called, and either's may.
+   An area that was too slow for the last solve gets longer, as its standby would be no faster.
 4. All of a solve's targets go to the half whose report stood, and only its replies count.
 
 A half that lies can take the vote, so its pair is then one of the hostile areas.
@@ -15,7 +16,7 @@ from math import inf
 from swingwatch.arrays import LEAD_S, STEP_S, WINDOW_S
 from swingwatch.halves import name_of
 from swingwatch.protocol.messages import Duty, OldSwing, WindowClosed
-from swingwatch.protocol.timing import EARLY_S
+from swingwatch.protocol.timing import EARLY_S, STANDBY_WAIT_S
 
 WHOLE_S = LEAD_S + WINDOW_S
 FRESH_S = 2 * STEP_S - EARLY_S  # after a window's end: until the next but one closes
@@ -34,7 +35,8 @@ class Pair:
     def __init__(self, area: int) -> None:
         self.speaker = self._area = area
         self._linked: dict[int, _Half] = {}
-        self._called_end = -inf
+        self._called_end = self._called_at_s = -inf
+        self._lag_s = 0.0  # by which the first half's last report was overdue
         self._is_resting = False  # as the standby was last told on this link
         self._sound_at_s: dict[int, float] = {}
 
@@ -52,6 +54,8 @@ class Pair:
     def closed(self, half: int, said: WindowClosed, now_s: float) -> None:
         own = self._linked.setdefault(half, _Half())
         is_repeat = own.said is not None and own.said.end == said.end
+        if half == self._area and not is_repeat:
+            self._lag_s = now_s - self._called_at_s if said.end == self._called_end else 0.0
         own.said = own.said if is_repeat and said.is_resting else said
         if said.report or said.is_resting:
             is_unbroken = said.end - own.last_end <= STEP_S
@@ -69,9 +73,9 @@ class Pair:
 
         self.speaker = max(self._linked, key=rank, default=self._area)
 
-    def call(self, end: int) -> bool:
+    def call(self, end: int, now_s: float) -> bool:
         """The speaker's report is overdue. True if either half's is worth waiting for."""
-        self._called_end = end
+        self._called_end, self._called_at_s = end, now_s
         return any(own.last_end >= end - STEP_S for own in self._linked.values())
 
     def standing(self, end: int) -> tuple[int, WindowClosed] | None:
@@ -84,10 +88,12 @@ class Pair:
                 return half, said
         return None
 
-    def new_duty(self) -> Duty | None:
+    def new_duty(self, now_s: float | None) -> Duty | None:
         """What the standby must be told, if anything."""
         first, was_resting = self._linked.get(self._area), self._is_resting
-        is_awaited = not (first and first.said) or first.said.end < self._called_end
+        is_slow = self._lag_s > STANDBY_WAIT_S[0]
+        is_due = not is_slow or (now_s or 0.0) > self._called_at_s + 1.5 * self._lag_s
+        is_awaited = not (first and first.said) or (is_due and first.said.end < self._called_end)
         self._is_resting = self.speaker == self._area and not is_awaited
         is_news = self._is_resting != was_resting and ~self._area in self._linked
         return Duty(self._is_resting) if is_news else None

@@ -116,7 +116,7 @@ class Roster:
         pair.choose(now_s)
         if pair.speaker in self.halves:
             self.linked[area] = self.halves[pair.speaker]
-        if duty := pair.new_duty():
+        if duty := pair.new_duty(now_s):
             self._duties.append((~area, duty))
         if end is None or now_s is None or area in self.reports_of(end, now_s).by_area:
             return False
@@ -136,7 +136,7 @@ class Roster:
             end = self._called_end = latest_end(now_s + EARLY_S)
             quorum = self.reports_of(end, now_s).quorum
             overdue = self._pairs.keys() - self._windows[end].by_area.keys()
-            awaited = {area for area in overdue if self._pairs[area].call(end)}
+            awaited = {area for area in overdue if self._pairs[area].call(end, now_s)}
             quorum.wait_for_standbys(awaited, now_s)
             for area in overdue:
                 self._review(area, end, now_s)

@@ -141,7 +141,10 @@ def _keep_if_failed(root: Path, status: int, options: argparse.Namespace) -> int
 def _check(root: Path, history: Path, options: argparse.Namespace) -> int:
     log.info("checking %s", history)
     config, hostile = load_config(root), load_simulation(root).world.hostile
-    paired = {node.number for node in config.with_role("standby")} - hostile
+    paired = {}
+    for standby in (node for node in config.with_role("standby") if node.number not in hostile):
+        machines = {standby.machine, config.named(f"area-{standby.number}").machine}
+        paired[standby.number] = machines | {n.name for n in config.nodes if n.machine in machines}
     report = summarize(judge(root, load_history(history)), len(config.area_ids()), paired)
     return _show(report, options)
 

@@ -1,11 +1,12 @@
 """What a drill found, for people and for programs."""
 
 from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Iterator, Sequence
+from itertools import product
 
 from msgspec import Struct
 
-from swingwatch.arrays import WINDOW_S
+from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.drill.history import DEADLINE_S, of_kind
 from swingwatch.drill.judge import Grade, Judgement
 from swingwatch.drill.observations import Fault, Replayed, Streamed
@@ -15,6 +16,7 @@ SWING_PROMISES = ("P6", "P7")  # they need the honest areas' own reports
 CALM = "(none noted)"
 LEAST_USEFUL_SHARE = 0.5  # refusing everything would keep every promise
 SHOWN = 5
+Paired = dict[int, set[str]]  # for each honest pair, its machines and all the nodes on them
 # The cluster's own doing, as against a judgement on the samples.
 OUTAGE_REASONS = {"missed_deadline", "too_few_areas", "overloaded", "solver_failed"}
 
@@ -48,7 +50,7 @@ class DrillReport(Struct):
     swing_counts: dict[str, int] = {}
 
 
-def summarize(judgement: Judgement, areas: int, paired: Collection[int] = ()) -> DrillReport:
+def summarize(judgement: Judgement, areas: int, paired: Paired | None = None) -> DrillReport:
     seen, faults = judgement.seen, of_kind(judgement.seen.history, Fault)
     kinds = _tally(judgement, faults)
     share = _acknowledged_share(judgement, areas)
@@ -60,7 +62,7 @@ def summarize(judgement: Judgement, areas: int, paired: Collection[int] = ()) ->
     if share < LEAST_USEFUL_SHARE:
         failures.append(f"only {share:.0%} of the samples were acknowledged")
     if len(ordinary) == len(kinds):
-        failures += _breaks_in_continuity(judgement, paired)
+        failures += _breaks_in_continuity(judgement, paired or {})
     swings = judgement.swings
     promises = PROMISES + SWING_PROMISES * bool(swings)
     return DrillReport(
@@ -77,13 +79,15 @@ def summarize(judgement: Judgement, areas: int, paired: Collection[int] = ()) ->
     )
 
 
-def _breaks_in_continuity(judgement: Judgement, paired: Collection[int]) -> Iterator[str]:
-    """With one machine failed at most, honest areas with standbys lose no sample and no vote."""
+def _breaks_in_continuity(judgement: Judgement, paired: Paired) -> Iterator[str]:
+    """With one machine failed at most, honest pairs lose no sample, and no vote to that fault."""
     for area in (area for area in paired if len(judgement.held.get(area, ())) != 1):
         yield f"area {area} has a standby, but acknowledged {judgement.held.get(area)}"
-    for record in (grade.record for grade in judgement.grades if grade.record.version == 1):
-        if silent := [area for area in record.silent if area in paired]:
-            yield f"areas {silent} have standbys, but are silent in window {record.window.end}"
+    firsts = [grade.record for grade in judgement.grades if grade.record.version == 1]
+    for fault, record in product(of_kind(judgement.seen.history, Fault), firsts):
+        hit = [a for a in record.silent if fault.target.partition(" ")[0] in paired.get(a, ())]
+        if hit and fault.from_s - STEP_S < record.window.end <= fault.to_s:
+            yield f"areas {hit} have standbys, but are silent in window {record.window.end}"
 
 
 def _tally(judgement: Judgement, faults: Sequence[Fault]) -> dict[str, Tally]:

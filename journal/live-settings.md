@@ -15,6 +15,9 @@ In 0.6.0, every change meant restarting every machine. In a trial as a reliabili
 3. **The other nodes get a signal, and their context gets the new configuration.** Code follows it in one of two ways: a function that is called after each change, or a task that is started afresh when some value changes.
 4. **Certificates are loaded into the TLS contexts that already exist,** and links whose peer is gone or revoked are closed. etcd reads its certificate for each handshake, so it needs nothing.
 
+I removed the sync at a start, thinking that the saved copy made it needless. But the tokens and a trial's grid are read where they were copied, and a power cut then left them empty, so that a machine
+never started again (CK3). The start syncs again, and those files are synced whenever they are copied.
+
 ## Options
 
 | Option | Outcome |
@@ -47,6 +50,16 @@ In 0.6.0, every change meant restarting every machine. In a trial as a reliabili
 | All certificates renewed, with the old ones expiring during the test | Nothing | 0 | 0 |
 | A ledger member moved | Members, coordinators and gateways | 0 | 0 |
 
+Other trials, once each:
+
+| Trial | Result |
+|---|---|
+| The first trial's own case: 12 areas on three machines, and one new limit | No area lost a sample, against 8 to 10 s each in 0.6.0. |
+| 30 changes of limits, stations, addresses and certificates in 90 s, each copied to all machines at once | No sample lost, and no silent area in 49 windows. The slowest was decided 0.15 s after its end. |
+| Standbys added to four areas, and removed again | No sample lost, and no silent area. `half_lost` rose for its least time. |
+| An area added or removed ten times, on all machines **at once**, against the manual | No sample lost. Of 41 windows, one had no area and one lacked one, since all coordinators restarted together. That is why the loop waits. |
+| Six changes under 130 areas with fork servers | Every area took each version. The four cores were too few before the changes too, so this says nothing of their cost. |
+
 ## What it cost
 
 I meant this and [two concentrators](two-concentrators.md) to add 150 lines to the source. They added about 960, of which about 680 are for this design. It replaces a procedure, and no code, so there was little to delete.
@@ -60,4 +73,6 @@ A search of `cluster`, `cli`, `net` and `phasor` for unused names and for repeat
 - An area keeps the number of areas that it started with for two rough rules: when to draft fits, and how sure a warning must be.
 - A new node's port is not checked before its bundle is accepted. If it is taken, that node restarts every 2 s and the log says why.
 - A splitter's version is taken from its machine's areas. The operator's `status` shows that a machine lacks a version, but only the machine says why.
+- Every area parses the whole configuration at each change. Its cost at 400 or 1,000 areas on one machine has not been measured.
+- Once any key has been revoked, each `init` makes a new version, as the list of revoked keys is signed afresh.
 - Nothing records who changed a setting.

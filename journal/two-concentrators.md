@@ -39,5 +39,5 @@ My first version pooled the comparisons of all copies. An existing test with 1,5
 - A concentrator that renames, renumbers or resamples its PMUs gives separate sensors, and nothing says so.
 - A window waits for the slower concentrator, as for any stream. One that is always over 0.5 s late delays each window and causes revisions that add nothing.
 - The first address by name wins, even if it sends whole numbers and the second floating point.
-- `analyze` on a `.c37` replay still lists each address's stations, and so does a waveform that spans the loss of the first address.
+- A waveform that spans the loss of the first address continues each station as a second trace.
 - An address that is listed as a separate stream, and has not been heard since the area started, counts as one unwatched sensor and raises no alarm. With `also`, it is known to be a copy.

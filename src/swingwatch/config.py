@@ -14,7 +14,7 @@ import msgspec
 from msgspec import Struct
 
 from swingwatch.errors import UserError
-from swingwatch.files import write_durably
+from swingwatch.files import read_at_most, write_durably
 
 Role = Literal[
     "area", "standby", "coordinator", "ledger", "store", "gateway", "sensors", "splitter"
@@ -253,6 +253,11 @@ def load_config(root: Path) -> ClusterConfig:
         return load_versioned(root / CONFIG_FILE, ClusterConfig, CONFIG_FORMAT)
     except FileNotFoundError:
         raise UserError(f"{root} is not a cluster's folder: it has no {CONFIG_FILE}") from None
+
+
+def saved_config(root: Path) -> bytes:
+    """For noticing a change. It is empty if the file cannot be read."""
+    return read_at_most(root / CONFIG_FILE, -1)
 
 
 def load_versioned(path: Path, shape: type[Table], newest_format: int) -> Table:

@@ -27,24 +27,6 @@ def read_at_most(path: Path, limit_bytes: int) -> bytes:
         return b""
 
 
-class Watch:
-    def __init__(self, path: Path) -> None:
-        self._path = path
-        self._seen: tuple[int, ...] = ()
-
-    def has_changed(self) -> bool:
-        """Whether the file has been written, replaced or removed since the last call, if any."""
-        before, self._seen = self._seen, self._stamp()
-        return before != self._seen
-
-    def _stamp(self) -> tuple[int, ...]:
-        try:
-            status = self._path.stat()
-        except OSError:
-            return ()
-        return status.st_ino, status.st_ctime_ns, status.st_size
-
-
 def make_private(folder: Path) -> None:
     """Creates it if need be, and leaves it and all that it holds to their owner alone."""
     folder.mkdir(stat.S_IRWXU, parents=True, exist_ok=True)

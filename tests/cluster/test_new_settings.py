@@ -91,6 +91,15 @@ def test_a_bundle_comes_into_force_only_with_its_last_byte(root, north, backward
     assert (running.folder / key).read_bytes() == (new / key).read_bytes()
 
 
+def test_a_bundle_that_was_refused_at_the_start_is_taken_once_it_is_whole(root, north):
+    init(root, EXAMPLE, "--renew")
+    shutil.copy(root / "cluster.json", north)
+    assert (running := InForce(north)).start().config.version == 1
+    shutil.copytree(bundle_of(root, "north"), north, dirs_exist_ok=True)
+    running.renew()
+    assert load_config(running.folder).version == 2
+
+
 def assert_refused(machine, message):
     before = in_use(in_force := InForce(machine))
     with pytest.raises(UserError, match=message):
@@ -154,3 +163,18 @@ def test_a_machine_that_is_removed_keeps_no_key(root, tmp_path):
 
 def test_the_copy_is_private(north):
     assert (north / "in-force").stat().st_mode & 0o077 == 0
+
+
+def test_ck3_what_nodes_read_outside_the_copy_survives_a_power_cut(root, north, monkeypatch):
+    synced = set()
+    monkeypatch.setattr("os.sync", lambda: synced.add("everything"))
+    monkeypatch.setattr("os.fsync", lambda file: synced.add(getattr(file, "name", None)))
+    (running := InForce(north)).start()
+    assert "everything" in synced
+    running.renew()
+    synced.clear()
+    (north / "simulation").mkdir()
+    for path in (copied := [north / "tokens.json", north / "simulation" / "plan.json"]):
+        path.write_text("{}")
+    running.renew()
+    assert synced - {None} == set(map(str, copied))

@@ -269,7 +269,7 @@ def test_samples_depend_only_on_the_frames_in_the_span(seed):
     random.Random(seed).shuffle(runs)
     for replayed in (buffer_of(*runs), buffer_of(*(run.between(*span) for run in runs))):
         np.testing.assert_array_equal(replayed.samples(*span), live.samples(*span))
-        assert replayed.frames_in(*span) == 27 * 80
+        assert sum(track.frames_in(*span) for _, track in replayed._tracks_in(*span)) == 27 * 80
 
 
 def test_a_window_waits_for_live_streams_only():

@@ -10,9 +10,10 @@ from swingwatch.config import Stream
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.configuration import POLAR, Phasor
 from swingwatch.phasor.codec.data import STAT_INVALID
-from swingwatch.phasor.export import as_csv
+from swingwatch.phasor.export import FrameCopy, as_csv
 from swingwatch.phasor.readers.frames import FrameStore
 from swingwatch.phasor.readers.scratch import Scratch
+from swingwatch.phasor.recording import open_recording
 from swingwatch.phasor.streams import StreamReader
 from swingwatch.phasor.validity import STAT_MODIFIED
 
@@ -95,3 +96,10 @@ def test_an_address_that_was_never_heard_is_no_unwatched_sensor(heard):
     reader, run = StreamReader(streams), sent(FIRST, streams[heard].name)
     reader.meters[run.stream].add(run)
     assert buffer_of(run).absent_sensors(reader.stations, *SPAN) == 0
+
+
+def test_a_replay_of_both_addresses_frames_is_analysed_as_one_set_of_pmus(tmp_path):
+    copy, runs = FrameCopy([7, 7]), [sent(FIRST, "a").only(range(300)), sent(FIRST, "b")]
+    (path := tmp_path / "both.c37").write_bytes(b"".join(map(copy.encode, runs)))
+    recording = open_recording([path])
+    assert recording.sensor_count == 3 and np.isfinite(recording.samples(0, *SPAN)).all()

@@ -1,6 +1,7 @@
-"""A machine's own copy of the last sound bundle. Its nodes read nothing else of a bundle."""
+"""A machine's own copy of the last sound bundle. Its nodes read their settings and keys there."""
 
 import logging
+import os
 from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
@@ -11,9 +12,10 @@ from cryptography import x509
 from swingwatch.cluster.bundles import checksum, key_files, remove_stale_secrets
 from swingwatch.cluster.layout import MACHINE_FILE, own_machine
 from swingwatch.cluster.placement import check_hostile_budget
-from swingwatch.config import CONFIG_FILE, ClusterConfig, load_config
+from swingwatch.config import CONFIG_FILE, SIMULATION_PLAN, ClusterConfig, load_config, saved_config
 from swingwatch.errors import UserError
-from swingwatch.files import OWNER_ONLY, Watch, read_at_most, write_durably
+from swingwatch.files import OWNER_ONLY, read_at_most, sync_folder, write_durably
+from swingwatch.gateway.tokens import TOKENS_FILE
 from swingwatch.net.certificates import renewal_notice
 from swingwatch.net.tls import api_tls_context
 
@@ -36,8 +38,9 @@ class InForce:
         """A `service` that runs only some of the folder's nodes has a copy of its own."""
         self._root, self.folder = root, root.resolve() / FOLDER / (service or MACHINE_FILE)
         self._file = self.folder.with_name(f"{self.folder.name}.bundle")
-        self._copied = Watch(root / CONFIG_FILE)
+        self._copied = saved_config(root)
         self._refusals = "", ""  # the last two
+        self._synced_ns: dict[Path, int] = {}
 
     def kept(self) -> Bundle | None:
         with suppress(FileNotFoundError, msgspec.DecodeError):
@@ -68,27 +71,40 @@ class InForce:
 
     def start(self) -> Bundle:
         """Raises UserError only if no bundle has ever been sound."""
+        os.sync()  # a bundle that was just copied here would not survive a power cut
         try:
             bundle = self._accept()
         except (UserError, OSError) as error:
             if not (kept := self.kept()):
                 raise
             log.warning("version %d stays in force: %s", kept.config.version, error)
-            bundle = kept
+            bundle, self._refusals = kept, (str(error), str(error))
         self._unpack(bundle)
         return bundle
 
     def renew(self) -> None:
         """A bundle that was refused is tried again, since the rest of it may have come."""
+        self._sync_the_rest()
         earlier, last = self._refusals
+        before, self._copied = self._copied, saved_config(self._root)
         try:
-            if self._copied.has_changed() or last:
+            if self._copied != before or last:
                 self._unpack(self._accept())
             self._refusals = "", ""
         except (UserError, OSError) as error:
             if str(error) == last != earlier:  # at first, the copying may only be under way
                 log.warning("the new bundle is refused, and the old one stays: %s", error)
             self._refusals = last, str(error)
+
+    def _sync_the_rest(self) -> None:
+        """These are read where they were copied. `os.sync` would also wait for the nodes' disks."""
+        paths = [self._root / name for name in (CONFIG_FILE, MACHINE_FILE, TOKENS_FILE)]
+        for path in (*paths, *(self._root / SIMULATION_PLAN.parent).glob("*")):
+            with suppress(OSError), path.open("rb") as file:
+                if (changed_ns := os.fstat(file.fileno()).st_ctime_ns) != self._synced_ns.get(path):
+                    os.fsync(file)
+                    sync_folder(path.parent)
+                    self._synced_ns[path] = changed_ns
 
     def _accept(self) -> Bundle:
         if (bundle := self.offered()) != self.kept():

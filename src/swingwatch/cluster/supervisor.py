@@ -30,9 +30,8 @@ from swingwatch.cluster import logs
 from swingwatch.cluster.changes import must_restart
 from swingwatch.cluster.presence import claim
 from swingwatch.cluster.sharing import prepare_to_fork
-from swingwatch.config import CONFIG_FILE, ClusterConfig, Node, NodeContext, load_config
+from swingwatch.config import ClusterConfig, Node, NodeContext, load_config, saved_config
 from swingwatch.errors import UserError
-from swingwatch.files import Watch
 from swingwatch.net.links import close_unwelcome_links
 from swingwatch.net.tls import reload_certificates
 
@@ -98,9 +97,9 @@ class Supervisor:
         """`runners` replaces the `run` of the nodes that it names."""
         self._root, self._config, self._bundle = root.resolve(), config, (bundle or root).resolve()
         self._choose = nodes if callable(nodes) else named({node.name for node in nodes})
-        self._replaced, self._saved = runners or {}, Watch(self._bundle / CONFIG_FILE)
-        if delegates:  # a fork server's orders may be outdated already, so it looks at once
-            self._saved.has_changed()
+        self._replaced, self._delegates = runners or {}, delegates
+        # A fork server's orders may be outdated already, so it looks at once.
+        self._saved = saved_config(self._bundle) if delegates else b""
         self._fork_servers = _share_out(self._choose(config), self._replaced) if delegates else {}
         self._start_at_s = dict.fromkeys(self._fork_servers, 0.0)
         self._kill_at_s: dict[str, float] = {}  # those that were asked to stop for a change
@@ -174,7 +173,8 @@ class Supervisor:
                 look_at_s = now_s + LOOK_EVERY_S
                 if renew:
                     renew()
-                if self._saved.has_changed():
+                if self._saved != (saved := saved_config(self._bundle)):
+                    self._saved = saved
                     self._follow_settings()
                 self._signal({n for n, at_s in self._kill_at_s.items() if at_s < now_s}, SIGKILL)
             self._start_due(now_s)
@@ -192,9 +192,10 @@ class Supervisor:
         try:
             before, self._config = self._config, load_config(self._bundle)
         except (UserError, OSError) as error:
-            return self._untold.append(f"the settings stay as they are: {error}")
+            self._untold.append(f"the settings stay as they are: {error}")
+            return
         if self._config == before:
-            return None
+            return
         own = {node.name: node for node in self._own_nodes()}
         added, removed = own.keys() - self._roles.keys(), self._roles.keys() - own.keys()
         restarted = must_restart(before, self._config) & own.keys() - added
@@ -209,9 +210,8 @@ class Supervisor:
         self._signal(own.keys() - self._kill_at_s.keys(), NEW_SETTINGS)
         steps = {"starting": added, "stopping": removed, "restarting": restarted}
         told = [f"{step} {', '.join(sorted(names))}" for step, names in steps.items() if names]
-        return self._untold.append(
-            "; ".join([f"version {self._config.version} is in force", *told])
-        )
+        if told or self._delegates:
+            self._untold.append("; ".join([f"version {self._config.version} is in force", *told]))
 
     def _signal(self, names: Container[str], *signals: int) -> None:
         for pid, name in self._running.items():

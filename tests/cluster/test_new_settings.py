@@ -94,7 +94,8 @@ def test_a_bundle_comes_into_force_only_with_its_last_byte(root, north, backward
 def test_a_bundle_that_was_refused_at_the_start_is_taken_once_it_is_whole(root, north):
     init(root, EXAMPLE, "--renew")
     shutil.copy(root / "cluster.json", north)
-    assert (running := InForce(north)).start().config.version == 1
+    running = InForce(north)
+    assert running.start().config.version == 1
     shutil.copytree(bundle_of(root, "north"), north, dirs_exist_ok=True)
     running.renew()
     assert load_config(running.folder).version == 2

@@ -105,7 +105,8 @@ async def test_st38_an_area_reloads_no_samples_of_an_earlier_simulation(rig):
     os.utime(plan, (rig.origin_s + 5,) * 2)
     area = await started(rig)
     await area.reload(rig.origin_s + 22)
-    found = [area._buffer.frames_in(rig.origin_s + s, rig.origin_s + s + 2) for s in (0, 10)]
+    spans = [(rig.origin_s + s, rig.origin_s + s + 2) for s in (0, 10)]
+    found = [sum(t.frames_in(*span) for _, t in area._buffer._tracks_in(*span)) for span in spans]
     assert found == [0, 60]
 
 

@@ -210,10 +210,6 @@ class SampleBuffer:
     def newest_s(self) -> float | None:
         return max((feed.newest_s for feed in self._live()), default=None)
 
-    def frames_in(self, start_s: float, end_s: float) -> int:
-        tracks = (track for feed in self._feeds.values() for track in feed.tracks.values())
-        return sum(track.frames_in(start_s, end_s) for track in tracks)
-
     def quality(self, now_s: float = -math.inf) -> Quality:
         """`now_s` is on the clock of the runs' arrivals."""
         problems, usable, ailing = [], set[Hashable](), dict[Hashable, tuple[str, SensorState]]()

@@ -13,8 +13,9 @@ import msgspec
 import numpy as np
 import psutil
 
+from bench.scoring import judge
 from swingwatch.arrays import RATE_HZ, Floats
-from swingwatch.drill.scoring import Score, judge
+from swingwatch.drill.scoring import Score
 from swingwatch.errors import UserError
 from swingwatch.record import Record
 from swingwatch.simulator.scenario import load_scenario

@@ -16,9 +16,9 @@ from matplotlib.colors import rgb_to_hsv
 from matplotlib.image import imread
 from playwright.sync_api import Page, sync_playwright
 
+from bench.live import LiveCluster
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.cluster.local import create_local
-from swingwatch.drill.live import LiveCluster
 from swingwatch.gateway.history.baselines import DAY_S, STEP_S_BY_DAYS
 from swingwatch.gateway.history.database import prepare
 from swingwatch.gateway.history.digest import KEPT_S, PERIOD_S, READING, SERIES, start_of

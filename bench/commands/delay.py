@@ -13,10 +13,10 @@ import numpy as np
 
 from bench.delay import audience, cost, synchronous, timeline
 from bench.delay.stage import SOLVERS, Stage
+from bench.scoring import judge_records
 from swingwatch.arrays import DEADLINE_S, WINDOW_S
 from swingwatch.cluster.survey import gateway_urls
 from swingwatch.drill.history import window_ends
-from swingwatch.drill.scoring import judge_records
 from swingwatch.gateway.overdue import has_deadline
 from swingwatch.record import Record
 

@@ -25,7 +25,7 @@ import msgspec
 from swingwatch.arrays import WINDOW_S
 from swingwatch.cluster.certificates import certify_all
 from swingwatch.config import CONFIG_FILE, load_config, save_config
-from swingwatch.drill.live import SWINGWATCH
+from swingwatch.drill import SWINGWATCH
 from swingwatch.errors import UserError
 from swingwatch.net.addresses import free_port
 from swingwatch.swing import same_swing

@@ -19,11 +19,12 @@ import aiohttp
 import msgspec
 import psutil
 
+from bench.live import LiveCluster
+from bench.scoring import judge_records
 from swingwatch.arrays import DEADLINE_S, LEAD_S, STEP_S, WINDOW_S
 from swingwatch.cluster.presence import holder
+from swingwatch.drill import SWINGWATCH
 from swingwatch.drill.history import window_ends
-from swingwatch.drill.live import SWINGWATCH, LiveCluster
-from swingwatch.drill.scoring import judge_records
 from swingwatch.errors import UserError
 from swingwatch.gateway.follow import open_session, read_stream
 from swingwatch.gateway.overdue import Overdue, has_deadline

@@ -18,8 +18,8 @@ import aiohttp
 import numpy as np
 
 from bench.ledger_rig import highest_term
+from bench.live import LiveCluster
 from swingwatch.arrays import DEADLINE_S
-from swingwatch.drill.live import LiveCluster
 from swingwatch.errors import UserError
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.members import leading_member

@@ -8,8 +8,8 @@ import time
 from pathlib import Path
 
 from bench.delay.cost import measure
+from bench.live import READY_S, LiveCluster
 from swingwatch.cluster.survey import coordinator_statuses
-from swingwatch.drill.live import READY_S, LiveCluster
 from swingwatch.gateway.follow import Published, follow
 
 

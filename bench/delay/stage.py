@@ -12,6 +12,7 @@ from pathlib import Path
 from random import Random
 
 from bench.delay import shared_process, stragglers, synchronous, timeline
+from bench.live import READY_S
 from swingwatch.arrays import STEP_S
 from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.local import create_local
@@ -20,7 +21,6 @@ from swingwatch.cluster.supervisor import Runner, Supervisor
 from swingwatch.cluster.survey import coordinator_statuses, leading_coordinator, process_of
 from swingwatch.config import Node, NodeContext
 from swingwatch.drill import lying_area
-from swingwatch.drill.live import READY_S
 from swingwatch.drill.scripted_faults import signal_all
 from swingwatch.errors import UserError
 from swingwatch.net.addresses import free_port

@@ -16,12 +16,13 @@ from support.pmu import Device, configuration, frames
 from support.recordings import FREQUENCY_HZ, STATIONS, TIMES_S, save, table
 from support.waiting import is_gone, wait_until
 
+from bench.live import LiveCluster
 from swingwatch.cli.main import dispatch
 from swingwatch.cluster.description import OneServer
 from swingwatch.cluster.local import create_local, lay_out_server
 from swingwatch.cluster.preflight import check_machine
 from swingwatch.config import load_config, load_toml
-from swingwatch.drill.live import SWINGWATCH, LiveCluster
+from swingwatch.drill import SWINGWATCH
 from swingwatch.errors import UserError
 from swingwatch.net.addresses import free_port
 from swingwatch.phasor.codec.framing import Command

@@ -10,10 +10,10 @@ import pytest
 from support.estimates import verdict_of
 
 from swingwatch.cli.main import dispatch
+from swingwatch.drill import SWINGWATCH
 from swingwatch.drill.faults import KINDS
 from swingwatch.drill.history import Seen
 from swingwatch.drill.judge import Grade, Judgement, _fit, _grade, _samples
-from swingwatch.drill.live import SWINGWATCH
 from swingwatch.drill.observations import Streamed, Watched
 from swingwatch.drill.report import summarize
 from swingwatch.drill.runner import schedule

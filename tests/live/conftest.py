@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from swingwatch.drill.live import LiveCluster
+from bench.live import LiveCluster
 from swingwatch.gateway.follow import Published, follow
 
 AREAS = 20

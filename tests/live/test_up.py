@@ -7,8 +7,8 @@ from collections import Counter
 import psutil
 from support.waiting import wait_until
 
-from swingwatch.drill.live import SWINGWATCH
-from swingwatch.drill.scoring import judge_records
+from bench.scoring import judge_records
+from swingwatch.drill import SWINGWATCH
 from swingwatch.events.lines import COLUMNS
 from swingwatch.simulator.setup import load_simulation
 

@@ -145,8 +145,8 @@ def test_workers_give_the_same_records_and_reputation_is_carried(tmp_path, monke
 
 
 def test_a_dead_worker_is_an_error_and_not_a_hang():
-    with in_turn([1, 2], lambda _: os._exit(1), 2) as finish, pytest.raises(UserError):
-        finish(b"")
+    with in_turn([1, 2], lambda _: os._exit(1), 2) as results, pytest.raises(UserError):
+        next(results)
 
 
 @pytest.mark.parametrize(

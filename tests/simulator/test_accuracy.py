@@ -11,8 +11,9 @@ from bench.accuracy.cases import Case
 from bench.accuracy.report import report
 from bench.accuracy.trial import run_case
 from bench.commands import accuracy
+from bench.scoring import judge, judge_records
 from swingwatch.arrays import RATE_HZ
-from swingwatch.drill.scoring import judge, judge_against_honest, judge_records
+from swingwatch.drill.scoring import judge_against_honest
 from swingwatch.estimator.certify.verdict import OwnEstimate
 from swingwatch.record import Mode, Record, Window, Withheld
 from swingwatch.simulator.dynamics import gather

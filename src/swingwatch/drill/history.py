@@ -243,14 +243,19 @@ def merged(spans: Iterable[Span]) -> list[Span]:
     return result
 
 
+def held_spans(history: Sequence[Observation]) -> dict[int, list[Span]]:
+    spans: dict[int, list[Span]] = defaultdict(list)
+    for acknowledged in of_kind(history, Acknowledged):
+        spans[acknowledged.area] += acknowledged.ranges
+    return {area: merged(found) for area, found in spans.items()}
+
+
 def check_samples(
     history: Sequence[Observation], sent: Callable[[int, float, float], bytes]
 ) -> list[Violation]:
     """P5. `sent(area, from_s, to_s)` gives the frames that the sensors sent."""
-    promised: dict[int, list[Span]] = defaultdict(list)
     promised_by_s: dict[int, float] = defaultdict(float)
     for acknowledged in of_kind(history, Acknowledged):
-        promised[acknowledged.area] += acknowledged.ranges
         promised_by_s[acknowledged.area] = max(promised_by_s[acknowledged.area], acknowledged.at_s)
     found, asked_at_the_end = [], defaultdict(list)
     replays = of_kind(history, Replayed)
@@ -262,7 +267,7 @@ def check_samples(
             found.append(Violation("P5", f"area {area} replays other frames than sent in {span}"))
         if replay.asked_s >= promised_by_s[area]:
             asked_at_the_end[area].append(span)
-    for area, spans in promised.items():
+    for area, spans in held_spans(history).items():
         if merged(asked_at_the_end[area] + spans) != merged(asked_at_the_end[area]):
             found.append(Violation("P5", f"area {area} acknowledged spans that were not replayed"))
     return found

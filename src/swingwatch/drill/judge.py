@@ -2,7 +2,7 @@
 
 import math
 import os
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cache, lru_cache, partial
@@ -19,12 +19,12 @@ from swingwatch.drill.history import (
     Violation,
     check_records,
     check_samples,
+    held_spans,
     key_of,
-    merged,
     of_kind,
 )
 from swingwatch.drill.observations import Acknowledged, Observation, Repeats, Replayed
-from swingwatch.drill.scoring import Score, judge_against_honest, judge_records
+from swingwatch.drill.scoring import Score, count_answers, judge_against_honest
 from swingwatch.drill.swing_judge import SwingJudgement, judge_swings
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant
@@ -69,7 +69,7 @@ def judge(
     past_rosters: Sequence[Sequence[int]] = (),
     earlier: EarlierRelease | None = None,
 ) -> Judgement:
-    seen, held = Seen(history), _held(history)
+    seen, held = Seen(history), held_spans(history)
     violations = check_records(history, load_config(root).area_ids(), *past_rosters)
     ends = set(seen.watched_ends)
     records = [r for r in seen.records.values() if r.series == "window" and r.window.end in ends]
@@ -93,13 +93,6 @@ def judge(
     return Judgement(seen, grades, held, violations + (swings.violations if swings else []), swings)
 
 
-def _held(history: Sequence[Observation]) -> Held:
-    spans: Held = defaultdict(list)
-    for acknowledged in of_kind(history, Acknowledged):
-        spans[acknowledged.area] += acknowledged.ranges
-    return {area: merged(found) for area, found in spans.items()}
-
-
 def _fit_ages(repeats: Sequence[Repeats], record: Record) -> FitAges:
     """A refit votes as its window did, but always has the time."""
     ages_s = {own.area: own.ages_s.get(record.window.end, 0) for own in repeats}
@@ -118,8 +111,10 @@ def _grade(
     root: Path, held: Held, record: Record, ages_s: FitAges, earlier: EarlierRelease | None = None
 ) -> Grade:
     simulation = _simulation(root)
-    score = judge_records(simulation, [record])
-    against_honest = Score()
+    answers, against_honest = Counter[str](), Score()
+    if record.version == 1:
+        end_s = record.window.end - simulation.origin_s
+        answers = count_answers(record, simulation.world.truth(end_s, record.hostile_budget))
     if record.modes:
         roster = sorted(set(range(simulation.areas)) - simulation.world.hostile)
         heard_s = {area: ages_s.get(area, 0) for area in roster if area not in record.silent}
@@ -130,7 +125,7 @@ def _grade(
             if earlier.keeps_p4(record, roster, samples, heard_s):
                 against_honest = Score()
     breaches = [Violation("P4", f"{key_of(record)} {line}") for line in against_honest.failures]
-    return Grade(record, score.counts + against_honest.counts, breaches)
+    return Grade(record, answers + against_honest.counts, breaches)
 
 
 def _honest_only(

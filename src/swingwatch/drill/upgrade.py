@@ -24,10 +24,10 @@ from swingwatch.cluster.description import Simulated
 from swingwatch.cluster.local import private_loopback_subnet
 from swingwatch.cluster.readiness import wait_until_healthy
 from swingwatch.config import NodeContext, load_config
+from swingwatch.drill import SWINGWATCH
 from swingwatch.drill.earlier_release import EarlierRelease
 from swingwatch.drill.history import Seen, of_kind, window_ends
 from swingwatch.drill.judge import judge
-from swingwatch.drill.live import SWINGWATCH
 from swingwatch.drill.observations import Fault, HistoryFile, load_history
 from swingwatch.drill.recorder import Recorder
 from swingwatch.drill.report import OUTAGE_REASONS, DrillReport, summarize

@@ -49,35 +49,27 @@ def worker_must_live() -> Iterator[None]:
 
 @contextmanager
 def in_turn(
-    jobs: Sequence[Job], prepare: Callable[[Job], Callable[[bytes], Result]], processes: int
-) -> Iterator[Callable[[bytes], Result]]:
-    """Gives a function that finishes the next job with its argument.
-
-    Each worker prepares one job ahead and finishes it too, so memory is bounded and nothing
-    large crosses between processes.
-    """
+    jobs: Sequence[Job], work: Callable[[Job], Result], processes: int
+) -> Iterator[Iterator[Result]]:
+    """Gives the results in order. Each worker is at most one job ahead, so memory is bounded."""
     if processes < 2:
-        prepared = map(prepare, jobs)
-        yield lambda argument: next(prepared)(argument)
+        yield map(work, jobs)
         return
 
-    def work(share: Sequence[Job], pipe: Connection) -> None:
-        for job in share:
-            finish = prepare(job)
+    def serve(share: Sequence[Job], pipe: Connection) -> None:
+        for result in map(work, share):
             return_freed_memory()  # it may wait for long
-            pipe.send(finish(pipe.recv_bytes()))
+            pipe.recv_bytes()
+            pipe.send(result)
 
-    with forked([partial(work, jobs[at::processes]) for at in range(processes)]) as pipes:
-        turns = cycle(pipes)
+    def ask(pipe: Connection) -> Result:
+        with worker_must_live():
+            pipe.send_bytes(b"")
+            result: Result = pipe.recv()
+        return result
 
-        def finish(argument: bytes) -> Result:
-            pipe = next(turns)
-            with worker_must_live():
-                pipe.send_bytes(argument)
-                result: Result = pipe.recv()
-            return result
-
-        yield finish
+    with forked([partial(serve, jobs[at::processes]) for at in range(processes)]) as pipes:
+        yield map(ask, cycle(pipes))
 
 
 def _run(

@@ -10,11 +10,7 @@ from typing import IO, Any
 import dpkt
 
 from swingwatch.phasor.codec.framing import UNREAD_VERSION, FrameSplitter
-from swingwatch.phasor.readers.frames import sources_of
-from swingwatch.phasor.readers.scratch import Scratch
-from swingwatch.phasor.readers.senders import by_stream
-from swingwatch.phasor.readers.source import BadFile, SensorSource, open_binary
-from swingwatch.phasor.signal_map import SignalMap
+from swingwatch.phasor.readers.source import BadFile, open_binary
 
 CAPTURE_MAGICS = {
     bytes.fromhex(magic)[::order]
@@ -59,11 +55,6 @@ _IP_IN_LINK: dict[int, Callable[[bytes], Any]] = {
     **dict.fromkeys([0, 108], lambda packet: _bare_ip(packet[4:])),
     **dict.fromkeys([12, 101, 228, 229], _bare_ip),
 }
-
-
-def read_capture(path: Path, scratch: Scratch, signal_map: SignalMap) -> list[SensorSource]:
-    arrivals = by_stream(frames_in_capture(path))
-    return sources_of(path.name, arrivals, scratch, signal_map, heeds_change_bit=True)
 
 
 def frames_in_capture(path: Path) -> Iterator[tuple[str, list[bytes]]]:

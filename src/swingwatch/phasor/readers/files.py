@@ -13,14 +13,15 @@ from zipfile import BadZipFile, ZipFile
 from swingwatch.errors import UserError
 from swingwatch.phasor.names import shown, some_of
 from swingwatch.phasor.readers import binary_tables
-from swingwatch.phasor.readers.capture import CAPTURE_MAGICS, read_capture
+from swingwatch.phasor.readers.capture import CAPTURE_MAGICS, frames_in_capture
 from swingwatch.phasor.readers.comtrade_table import companion, read_comtrade
 from swingwatch.phasor.readers.csv_text import csv_sheets
-from swingwatch.phasor.readers.frames import read_raw_frames
+from swingwatch.phasor.readers.frames import frames_in_file, sources_of
 from swingwatch.phasor.readers.header import Sheet
 from swingwatch.phasor.readers.labels import MAINS, read_label
 from swingwatch.phasor.readers.npz import Npz
 from swingwatch.phasor.readers.scratch import Scratch
+from swingwatch.phasor.readers.senders import by_stream
 from swingwatch.phasor.readers.sheet import SheetReader
 from swingwatch.phasor.readers.source import (
     MAX_FILE_BYTES,
@@ -97,13 +98,15 @@ def _read(
     if magic == b"\xd0\xcf\x11\xe0":
         raise BadFile("it is an old Excel workbook; save it as .xlsx or CSV")
     if magic in CAPTURE_MAGICS:
-        sources = read_capture(path, scratch, hints.signal_map)
+        arrivals = by_stream(frames_in_capture(path))
+        sources = sources_of(path.name, arrivals, scratch, hints.signal_map, heeds_change_bit=True)
     elif name.suffix.lower() == ".npz" or any(member.endswith(".npy") for member in members):
         sources = [Npz(path, scratch)]
     elif may_unzip and members and "xl/workbook.xml" not in members:
         return _unzipped(path, members, hints, scratch)
     elif magic[:1] == b"\xaa" or name.suffix.lower() == ".c37":
-        sources = read_raw_frames(path, scratch, hints.signal_map)
+        arrivals = frames_in_file(path)
+        sources = sources_of(path.name, arrivals, scratch, hints.signal_map, heeds_change_bit=False)
     elif name.suffix.lower() in (".cfg", ".cff"):
         sources = read_comtrade(path, scratch, hints)
     else:

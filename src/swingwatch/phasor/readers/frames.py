@@ -100,10 +100,6 @@ def station_names(configuration: Configuration) -> list[str]:
     ]
 
 
-def read_raw_frames(path: Path, scratch: Scratch, signal_map: SignalMap) -> list[SensorSource]:
-    return sources_of(path.name, _frames_in(path), scratch, signal_map, heeds_change_bit=False)
-
-
 def sources_of(
     name: str,
     arrivals: Iterable[tuple[str, list[bytes]]],
@@ -242,7 +238,7 @@ class _FrameSource(SensorSource):
                 log.warning("%s: %s", self._name, problem)
 
 
-def _frames_in(path: Path) -> Iterator[tuple[str, list[bytes]]]:
+def frames_in_file(path: Path) -> Iterator[tuple[str, list[bytes]]]:
     splitter, twins = FrameSplitter(), dict[int, str]()
 
     def sender_of(frame: bytes) -> str:

@@ -20,10 +20,11 @@ from bench.accuracy.cases import FIRST_END_S, GRIDS, LAST_END_S, LIES, STORIES, 
 from bench.accuracy.report import out_of, table, total
 from bench.commands import falls
 from bench.commands.accuracy import SUITES, in_parallel, plan
+from bench.scoring import judge
 from swingwatch.arrays import LEAD_S, STEP_S, WINDOW_S
 from swingwatch.config import default_hostile_budget
 from swingwatch.drill.liars import make_liar
-from swingwatch.drill.scoring import Score, judge
+from swingwatch.drill.scoring import Score
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.certify.rules import RULES
 from swingwatch.estimator.report import encode_report

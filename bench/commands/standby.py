@@ -9,11 +9,11 @@ from pathlib import Path
 
 import psutil
 
+from bench.live import LiveCluster
 from swingwatch.archive.store.slots import Slots
 from swingwatch.arrays import STEP_S
 from swingwatch.cluster.local import create_local
 from swingwatch.config import Role
-from swingwatch.drill.live import LiveCluster
 from swingwatch.halves import is_standby
 from swingwatch.net.addresses import free_port
 

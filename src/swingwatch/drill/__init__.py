@@ -1,1 +1,5 @@
 """Runs a real cluster under faults, records what clients saw, and checks each promise."""
+
+import sys
+
+SWINGWATCH = [sys.executable, "-m", "swingwatch"]

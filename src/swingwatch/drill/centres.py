@@ -6,10 +6,9 @@ from functools import partial
 
 from swingwatch.cluster.description import Description
 from swingwatch.config import Node
-from swingwatch.drill import sandbox
+from swingwatch.drill import SWINGWATCH, sandbox
 from swingwatch.drill.cluster import DrillCluster
 from swingwatch.drill.faults import FaultKind, Harm
-from swingwatch.drill.live import SWINGWATCH
 
 SITES = ["main", "backup", "main", "backup", "witness"]
 ALONE_S = 14.0  # the survivor's stores go on alone after 5 s

@@ -234,12 +234,6 @@ class Tracker(Struct):
         """The sighting must be in a record that has been added."""
         return next((s for s in self.swings if sighting in s.recent.get(sighting.end, ())), None)
 
-    def swing_near(self, claim: Sighting) -> Swing | None:
-        """The live swing that an area's own claim belongs to, or else a confirmed one beside it."""
-        near = (swing for swing in self.live() if same_place(swing.place_hz, claim.place_hz))
-        near = (swing for swing in near if swing.series == "window")
-        return min(near, key=lambda swing: swing.confirmed, default=None)
-
     def unsettled(self, no_more_records: bool = False) -> list[Event]:
         """All the events that `add` has not returned, as they stand."""
         going_on = [swing for swing in self.live() if not (no_more_records and swing.seen_gone)]

@@ -71,15 +71,14 @@ def ambient_solver(
         votes = followers[area].votes(span.end)
         return votes[0] if votes else None
 
-    def fit_share(task: tuple[Window, int]) -> Callable[[bytes], list[tuple[int, LocalFit | None]]]:
+    def fit_share(task: tuple[Window, int]) -> list[tuple[int, LocalFit | None]]:
         span, share = task
-        fits = [(area, fit_area(area, span)) for area in roster[share::shares]]
-        return lambda _: fits
+        return [(area, fit_area(area, span)) for area in roster[share::shares]]
 
     def solve(reputation: bytes) -> Verdict:
-        fits = dict(pair for _ in range(shares) for pair in next_fits(b""))
+        fits = dict(pair for _ in range(shares) for pair in next(shares_fits))
         participants = {area: Participant(fit) for area in roster if (fit := fits[area])}
         return solve_in_process("ambient", roster, hostile_budget, participants, reputation)
 
-    with in_turn(list(product(spans, range(shares))), fit_share, shares) as next_fits:
+    with in_turn(list(product(spans, range(shares))), fit_share, shares) as shares_fits:
         yield solve

@@ -1,7 +1,6 @@
 """Recomputes a published record from the archived samples that it used."""
 
 import asyncio
-import math
 from collections.abc import Callable, Collection, Sequence
 from contextlib import aclosing
 from functools import cache
@@ -229,11 +228,9 @@ def _samples(
 
 
 def _nearest(mode: Mode, others: Sequence[Mode | OwnEstimate]) -> Estimate | None:
-    distance_hz, nearest = math.inf, None
-    for other in others:
-        if (apart_hz := abs(other.frequency_hz - mode.frequency_hz)) < distance_hz:
-            distance_hz, nearest = apart_hz, other
-    return _plain(nearest) if nearest and distance_hz <= SAME_MODE_HZ else None
+    near = (each for each in others if abs(each.frequency_hz - mode.frequency_hz) <= SAME_MODE_HZ)
+    nearest = min(near, key=lambda each: abs(each.frequency_hz - mode.frequency_hz), default=None)
+    return _plain(nearest) if nearest else None
 
 
 def _plain(mode: Mode | OwnEstimate) -> Estimate:

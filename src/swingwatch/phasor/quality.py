@@ -76,7 +76,7 @@ def station_states(track: Track, end_s: int) -> StationStates:
         repeats = _is_still(sent_hz, track.rate) & ~(np.abs(sent_hz) > PLAUSIBLE_HZ).any(axis=1)
         for at in np.flatnonzero(missing).tolist():
             states[at] = _FLAGGED.get(faults[at], "frozen" if repeats[at] else "implausible")
-    noise_hz = _noise_hz(bends, track.rate)
+    noise_hz = _noise_hz(bends)
     noise_hz[list(states)] = np.nan
     return StationStates(states, noise_hz)
 
@@ -104,7 +104,7 @@ def _is_spiking(bends: np.ndarray, known: Flags, rate: int) -> Flags:
     return np.asarray(spikes.sum(axis=1) >= SPIKES)
 
 
-def _noise_hz(bends: np.ndarray, rate: int) -> Floats:
+def _noise_hz(bends: np.ndarray) -> Floats:
     """About its deviation. It is taken from the middle of a spectrum, which a swing leaves alone,
     and from the calmer half of the span, which a disturbance leaves alone."""
     length = fft.prev_fast_len(bends.shape[1] // 2, real=True)

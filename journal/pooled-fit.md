@@ -75,3 +75,19 @@ Eight ringdowns with load noise, from ANDES and TOPS. The last two methods were 
 |---|---|---|---|---|
 | True modes found within 0.02 Hz and 1 point, of 13 | 5 | 4 | 4 | 3 |
 | Reported modes that are over 0.03 Hz or 2 points from every true mode | 5 of 20 | 0 of 12 | 22 of 31 | 22 of 36 |
+
+## In release 0.7.0: the areas' own fit
+
+The twelve fits took load noise for white, and so for a faint mode's tail ([AD25](bugs/ad25-pooled-fit-gives-wrong-modes.md)). An area's fit already models that noise. So the pooled fit is now that fit, on 3 and on 6 channels, over three parts of the span.
+Its own pencil and its Levenberg-Marquardt steps are gone. Each cell gives the figures within 1 point of a true mode, and then those over 2 points or 0.03 Hz off. These cases were not used in tuning.
+
+| Cases | Twelve fits | The areas' fit, six times |
+|---|---|---|
+| 240 ringdowns of 10 or 14 mHz, damped by 5 to 12% | 65; 23 of 136 | 35; 0 of 40 |
+| 40 ringdowns of 50 mHz | 102; 0 of 111 | 112; 0 of 123 |
+| 12 from ANDES and TOPS | 7; 0 of 7 | 7; 0 of 8 |
+| Intervals that hold the truth, with or without a figure | 760 of 820 | 854 of 884 |
+
+- **One fit was not enough.** With 4 or 8 channels, 4 of about 170 tuning figures were wrong.
+- **An area's standard error does not suit it.** That one grows with a mode's faintness in the first channel, and gave errors of 10 to 300 points for modes that the other channels showed well. The curvature's error is used, with the six fits' spread.
+- **It costs something.** Faint ringdowns get a figure half as often. The real trip at 95 stations reads 2.7 to 10.9%, for 3.2 to 9.8%. The one at 98 reads −6 to 18%, for −1 to 12%, and only over a span of 40 s, which is now tried when 20 s show nothing.

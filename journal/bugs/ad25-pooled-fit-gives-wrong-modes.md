@@ -29,10 +29,8 @@ Whitening the background was built too. Each of the twelve fits first measured h
 
 It did not end the bug, and it lost the mode of the real trip at 95 stations, which is what this fit is for. Half or 0.7 or 0.85 of the filter lost that too. Filtering only six of the fits kept it, but gave 9 wrong modes of 23 on the eight. So it was not kept.
 
-**Open: a real attempt failed.** A shorter span does not help. A limit of 1.5 points passes the test, but it was chosen on the test's own cases, and it withholds 5 of 17 right answers. It would also
+**Open in 0.6.0.** A shorter span does not help. A limit of 1.5 points passes the test, but it was chosen on the test's own cases, and it withholds 5 of 17 right answers. It would also
 withhold a real trip that now reads 5.1 ± 6.4%. So it was not kept. A fix would give such a mode as a range alone, which changes the pooled record's format.
-
-**Test.** `test_ad25_*` in `tests/known/test_admitted_estimates.py`, which is expected to fail. It skips without those recordings.
 
 ## In release 0.7.0
 
@@ -44,4 +42,6 @@ A mode whose standard error is a point or more is now listed in `withheld`, with
 | Twelve more | 4 of 39 | 1 of 22 | 0 of 15 |
 | 80 faint ringdowns of our simulator | 58 of 210 | 21 of 106 | 6 of 61 |
 
-It stays open for the last row: `test_ad25_*` in `tests/offline/test_pooled.py`.
+**Fixed** by [fitting as an area does](../pooled-fit.md#in-release-070-the-areas-own-fit), which allows for the load noise. On new cases, none of 171 figures was wrong, for 23 of 254.
+
+**Test.** `tests/offline/test_pooled.py`.

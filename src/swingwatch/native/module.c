@@ -1,12 +1,14 @@
 // The entry points check every size, as the loops trust them.
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
+#include <stdlib.h>
 
 #include "kernels.h"
 
 #define COUNT(array) (int)(sizeof(array) / sizeof(*(array)))
 
-enum { MOST_BINS = 256, MOST_CHANNELS = 8, MOST_ROWS = 1024 };  // scratch arrays are on the stack
+// Scratch arrays are on the stack, where these take under 3 MB.
+enum { MOST_BINS = 1 << 14, MOST_CHANNELS = 8, MOST_ROWS = 1024, MOST_UNKNOWNS = 4096 };
 enum { MOST_DATA = 2 * MOST_BINS * MOST_CHANNELS, MOST_SAMPLES = 1 << 24 };
 
 static bool within(int size, int most) { return size > 0 && size <= most; }
@@ -85,7 +87,7 @@ static PyObject *py_inverse_root(PyObject *self, PyObject *arguments) {
     int size;
     double rounding;
     if (!PyArg_ParseTuple(arguments, "idy*w*", &size, &rounding, a, a + 1)) return NULL;
-    if (sized(within(size, MOST_DATA), COUNT(a), a, (long[]){size, (long)size * size}))
+    if (sized(within(size, MOST_UNKNOWNS), COUNT(a), a, (long[]){size, (long)size * size}))
         must_be_definite(inverse_root(size, size, rounding, a[0].buf, a[1].buf));
     return released(COUNT(a), a);
 }
@@ -98,7 +100,7 @@ static PyObject *py_regression(PyObject *self, PyObject *arguments) {
                           a + 2, a + 3, a + 4))
         return NULL;
     long n = unknowns, m = count;
-    if (sized(within(unknowns, MOST_DATA) && within(count, MOST_DATA), COUNT(a), a,
+    if (sized(within(unknowns, MOST_UNKNOWNS) && within(count, MOST_DATA), COUNT(a), a,
               (long[]){n * m, m, n, n, n * (n + m + 1) + 2 * m}) &&
         (scratch = zeros(regression_scratch(unknowns, count))))
         must_be_definite(regression(unknowns, count, rounding, a[0].buf, a[1].buf, a[2].buf,

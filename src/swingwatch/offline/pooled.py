@@ -15,7 +15,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats, bridged
 from swingwatch.errors import UserError
 from swingwatch.estimator.model import hz_and_pct
-from swingwatch.estimator.pooled import SHORTEST_S, PooledFit, fit_pooled
+from swingwatch.estimator.pooled import LONGEST_S, SHORTEST_S, PooledFit, fit_pooled
 from swingwatch.phasor.power import mend_spikes
 from swingwatch.phasor.readers.timeline import moment
 from swingwatch.phasor.recording import Recording
@@ -25,7 +25,7 @@ LEAST_PRESENT = 0.8  # of a sensor's samples in the span
 LONGEST_GAP_S = 0.5  # that a straight line may bridge
 SCANNED_AREAS, SCANNED_S = 40, 300
 CYCLES = 8  # by then a mode at 5% has fallen to a tenth
-ERRORS_IN_INTERVAL = 3  # for 95%. Two hold only 75% where modes are close: `bench pooled`
+ERRORS_IN_INTERVAL = 2
 SETTLING_S = 0.5  # after the steepest change, for a brake or a fault to clear
 
 
@@ -93,7 +93,8 @@ def pool(
         return _fit_span(recording, roster, start_s, end_s)
     found = _fit_span(recording, roster, start_s, start_s + WINDOW_S)
     strongest = max(found.record.by_frequency(), key=lambda mode: mode.energy_share, default=None)
-    if strongest and (length_s := CYCLES // strongest.frequency_hz) > WINDOW_S:
+    length_s = CYCLES // strongest.frequency_hz if strongest else 2 * WINDOW_S
+    if length_s > WINDOW_S:
         with suppress(UserError):  # the samples may end before that
             longer = _fit_span(recording, roster, start_s, start_s + length_s)
             if longer.record.explained_pct > found.record.explained_pct / 2:
@@ -108,8 +109,9 @@ def _fit_span(recording: Recording, roster: Sequence[int], start_s: float, end_s
             f"--pooled needs {SHORTEST_S} s of samples between --from and --to; the recording runs"
             f" from {moment(recording.start_s)} to {moment(recording.end_s)}"
         )
-    if (end_s - start_s) * RATE_HZ * recording.sensor_count > MOST_SAMPLES:
-        raise UserError(f"--pooled fits up to {MOST_SAMPLES:,} samples; shorten the span")
+    most_s = min(MOST_SAMPLES // (RATE_HZ * recording.sensor_count), LONGEST_S)
+    if end_s - start_s > most_s:
+        raise UserError(f"--pooled fits up to {most_s:,} s of these sensors; shorten the span")
     sensors, rows = [], []
     for area in roster:
         samples = recording.samples(area, start_s, end_s)

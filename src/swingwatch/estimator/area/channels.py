@@ -43,7 +43,7 @@ SWING_TAPS = np.convolve(low_pass(15, 0.75, 3), [-1, 0, 0, 1])
 SWING_STRIDE = 4
 
 
-def blends_of(steps: Floats, weights: Floats) -> tuple[Floats, Floats]:
+def blends_of(steps: Floats, weights: Floats, most: int) -> tuple[Floats, Floats]:
     """The blends [channel, sensor] of steps [sensor, step] that hold the most inter-area swing,
     and the blend of those channels that is most like a typical sensor."""
     swings = frames(steps, len(SWING_TAPS), SWING_STRIDE) @ SWING_TAPS
@@ -51,7 +51,7 @@ def blends_of(steps: Floats, weights: Floats) -> tuple[Floats, Floats]:
     apart = np.vecdot(swings - typical, swings - typical)
     stray = apart > max(tuning.STRAY_SENSOR**2 * lower_median(apart), typical @ typical)
     weights = weights * ~stray
-    blends = principal_axes(swings * weights[:, None], tuning.CHANNELS) * weights
+    blends = principal_axes(swings * weights[:, None], most) * weights
     blended = blends @ swings
     energies = np.vecdot(blended, blended) + 1e-300
     real = energies >= EMPTY**2 * energies[0]

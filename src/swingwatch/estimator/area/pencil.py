@@ -12,7 +12,7 @@ STRIDE = 2
 RISE_TAPS = np.convolve(low_pass(9, 1.9, 3), [-1, 1])
 
 
-def pencil_poles(channels: Floats, holes: Flags, struck: bool) -> Complexes:
+def pencil_poles(channels: Floats, holes: Flags, struck: bool, top_hz: float) -> Complexes:
     """More poles than there are modes, as one that is missed here mostly stays missed.
 
     There are none if the channels look like load noise, unless they are known to have been struck.
@@ -34,7 +34,7 @@ def pencil_poles(channels: Floats, holes: Flags, struck: bool) -> Complexes:
     shift += last[:, None] * (last @ shift) / (1 - last @ last + 1e-12)
     real, imaginary, *_ = lapack.dgeev(shift, compute_vl=0, compute_vr=0)
     poles = np.log((real + 1j * imaginary)[imaginary > 0]) * STEP_HZ / STRIDE
-    likely = (poles.imag > 2 * np.pi * BAND_HZ[0]) & (poles.imag < 2 * np.pi * tuning.TOP_HZ)
+    likely = (poles.imag > 2 * np.pi * BAND_HZ[0]) & (poles.imag < 2 * np.pi * top_hz)
     return np.asarray(poles[likely & (np.abs(poles.real) < tuning.FASTEST_DECAY_PER_S)])
 
 

@@ -1,5 +1,7 @@
 """Refines guessed poles pass by pass, while it learns the noise and which poles the data need."""
 
+import numpy as np
+
 from swingwatch.arrays import Complexes
 from swingwatch.estimator.area import order, priors
 from swingwatch.estimator.area.algebra import squared
@@ -10,8 +12,8 @@ from swingwatch.estimator.tuning import fit as tuning
 
 
 def refine(spectrum: SpanSpectrum, guesses: Complexes, onset_ago_s: float | None) -> Ringdown:
-    """The first guess is always kept. `onset_ago_s` counts back from the span, if one was seen."""
-    ringdown = Ringdown(spectrum, guesses)
+    """`onset_ago_s` counts back from the span, if one was seen."""
+    ringdown = Ringdown(spectrum, np.r_[tuning.SLOW_POLE, guesses])
     ringdown.step(move_poles=False)
     ringdown.noise.begin(ringdown.modes, ringdown.fit)
     ringdown.modes = order.within_room(ringdown)

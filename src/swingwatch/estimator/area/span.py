@@ -75,16 +75,17 @@ class Signals:
     def fit(self, span: slice, onset: int | None) -> SpanFit | None:
         """None if there is nothing to start from. `onset` is the step that set it ringing."""
         steps = slice(span.start + 1, span.stop)  # those that are centred on the span's samples
-        blends, typical = blends_of(self.steps[:, steps], self._conditioned.weights)
-        guesses = pencil_poles(blends @ self.steps[:, steps], self.spoilt[steps], onset is not None)
+        blends, typical = blends_of(self.steps[:, steps], self._conditioned.weights, tuning.CHANNELS)
+        channels = blends @ self.steps[:, steps]
+        guesses = pencil_poles(channels, self.spoilt[steps], onset is not None, tuning.TOP_HZ)
         if not len(guesses):
             return None
         ago_s = None if onset is None else (span.start - onset) / STEP_HZ
-        ringdown = refine(self._spectrum(span, blends), np.r_[tuning.SLOW_POLE, guesses], ago_s)
+        ringdown = refine(self._spectrum(span, blends), guesses, ago_s)
         middle_s = (self.end - span.start) / STEP_HZ - WINDOW_S / 2 + 0.5 / RATE_HZ
         return SpanFit(span, ringdown, typical, middle_s)
 
     def _spectrum(self, span: slice, blends: Floats) -> SpanSpectrum:
         samples = slice(span.start * BLOCK, span.stop * BLOCK)
         channels = blends @ self._conditioned.deviations_hz[:, samples]
-        return spectrum_of(channels, self._conditioned.holes[samples])
+        return spectrum_of(channels, self._conditioned.holes[samples], tuning.TOP_HZ)

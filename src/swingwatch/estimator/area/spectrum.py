@@ -10,7 +10,6 @@ from dataclasses import dataclass
 import numpy as np
 
 from swingwatch.arrays import RATE_HZ, Complexes, Flags, Floats
-from swingwatch.estimator.tuning import fit as tuning
 
 # The background starts with a polynomial, whose three terms are about as large, and then a ramp.
 ALIKE_TERMS = np.array([[1.0, 1, 1, 0]] * 3 + [[0, 0, 0, 1]])
@@ -32,10 +31,10 @@ class SpanSpectrum:
         return turn[None].repeat(int(self.span_s - 1) * a_second, 0).cumprod(0)
 
 
-def spectrum_of(channels: Floats, holes: Flags) -> SpanSpectrum:
+def spectrum_of(channels: Floats, holes: Flags, top_hz: float) -> SpanSpectrum:
     """`channels` is [channel, sample]. Time 0 is half a sample before the first."""
     span_s = len(holes) / RATE_HZ
-    count = int(tuning.TOP_HZ * span_s)
+    count = int(top_hz * span_s)
     s = np.asarray(2j * np.pi / span_s * np.arange(1, count + 1), np.complex128)
     scaled = s / s[-1].imag
     # A polynomial for the modes outside the band, and a ramp for a frequency that drifts.

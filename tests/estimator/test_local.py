@@ -48,9 +48,7 @@ def test_a_smooth_disturbance_under_a_loud_tone_is_found():
     far = ((0.3, 6.0), (0.45, 5.0))  # they start opposed, so the swing swells from nothing
     samples = swings({5: 25}, far, ambient_mhz=0.1) + tone(0.7, 40)
     assert fit_window(samples).problem.ringdown.spectrum.span_s == pytest.approx(15, abs=1)
-    assert last_onset(np.diff(to_steps(samples)).mean(0), np.zeros(280, bool)) == pytest.approx(
-        130, abs=10
-    )
+    assert last_onset(to_steps(samples), np.zeros(280, bool)) == pytest.approx(130, abs=10)
 
 
 @pytest.mark.parametrize("sensors", [1, 30])
@@ -65,8 +63,7 @@ def test_the_span_begins_before_a_far_disturbance_is_seen():
     since_s = np.maximum(TIMES_S - 5, 0)
     far_hz = 0.1 * np.exp(-0.15 * since_s) * np.sin(1.2 * since_s) ** 6
     onsets = [
-        last_onset(np.diff(to_steps(swings({}, seed=s) + far_hz)).mean(0), np.zeros(280, bool))
-        for s in range(9)
+        last_onset(to_steps(swings({}, seed=s) + far_hz), np.zeros(280, bool)) for s in range(9)
     ]
     assert np.median(onsets) == pytest.approx(130, abs=2)
 

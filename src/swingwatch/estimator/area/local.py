@@ -51,8 +51,7 @@ def fit_conditioned(conditioned: Conditioned, *, has_time: bool = True) -> Local
 def _fit(signals: Signals, has_time: bool) -> LocalFit:
     if not signals.stirs(slice(max(signals.window_start - GLANCE // 3, 0), None)):
         return LocalFit("quiet")
-    _, slopes = signals.tone
-    onsets = last_onset(slopes, signals.spoilt), last_jump_end(signals.steps, signals.spoilt)
+    onsets = (find(signals.steps, signals.spoilt) for find in (last_onset, last_jump_end))
     first_onset = max((onset for onset in onsets if onset is not None), default=None)
     span = _span_after(signals, first_onset, SHORTEST)
     if span is None:

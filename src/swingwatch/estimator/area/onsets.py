@@ -7,7 +7,7 @@ comes on top of a tone is no jump in size, but it spoils a forecast.
 import numpy as np
 
 from swingwatch.arrays import Flags, Floats
-from swingwatch.estimator.area.algebra import lower_median
+from swingwatch.estimator.area.algebra import lower_median, middle
 from swingwatch.estimator.area.channels import STEP_HZ, frames, low_pass
 from swingwatch.estimator.area.kernels import inverse_root
 from swingwatch.estimator.tuning import fit as tuning
@@ -25,8 +25,9 @@ SURPRISE_TAPS = np.ones(6) / 6
 TIMED_WITHIN = PAUSE + 2
 
 
-def last_onset(slopes: Floats, holes: Flags) -> int | None:
-    """The step at which the last disturbance struck, if one is seen. `slopes` lie between steps."""
+def last_onset(steps: Floats, holes: Flags) -> int | None:
+    """The step at which the last disturbance struck, if one is seen. `steps` is [sensor, step]."""
+    slopes = middle(steps[:, 1:] - steps[:, :-1])
     swing = np.abs(np.convolve(slopes.cumsum(), SLOPE_TAPS, "valid"))
     bends = np.diff(slopes)
     rough = max(

@@ -11,15 +11,9 @@ from swingwatch.estimator.area.spectrum import SpanSpectrum
 from swingwatch.estimator.tuning import fit as tuning
 
 
-def refine(
-    spectrum: SpanSpectrum,
-    guesses: Complexes,
-    onset_ago_s: float | None = None,
-    tone_hz: float | None = None,
-) -> Ringdown:
-    """`onset_ago_s` counts back from the span, if one was seen. A tone sounded before it."""
-    known = spectrum.with_tone(tone_hz) if tone_hz else spectrum
-    ringdown = Ringdown(known, np.r_[tuning.SLOW_POLE, guesses])
+def refine(spectrum: SpanSpectrum, guesses: Complexes, onset_ago_s: float | None) -> Ringdown:
+    """`onset_ago_s` counts back from the span, if one was seen."""
+    ringdown = Ringdown(spectrum, np.r_[tuning.SLOW_POLE, guesses])
     ringdown.step(move_poles=False)
     ringdown.noise.begin(ringdown.modes, ringdown.fit)
     ringdown.modes = order.within_room(ringdown)
@@ -31,21 +25,7 @@ def refine(
     if ringdown.line:
         _seek_modes(ringdown)
     settle(ringdown, 1 if ringdown.line else 2)
-    if tone_hz:
-        ringdown.spectrum = spectrum
-        _free_tone(ringdown, tone_hz)
     return ringdown
-
-
-def _free_tone(ringdown: Ringdown, hz: float) -> None:
-    """It becomes a pole like the others, since it may have stopped, or be an undamped mode."""
-    modes = ringdown.modes
-    tone = Modes.at(np.array([2j * np.pi * hz]), modes.starts.shape[1], len(ringdown.restarts_s))
-    tone.noise_powers[:] = modes.noise_powers.min() / 10
-    ringdown.modes += tone
-    ringdown.step(move_poles=False)
-    ringdown.step()
-    settle(ringdown, 1)
 
 
 def settle(ringdown: Ringdown, least_passes: int) -> None:

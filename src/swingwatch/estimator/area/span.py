@@ -1,12 +1,10 @@
 """An area's window, and the fit of one stretch of it that is taken to be free of disturbance."""
 
 from dataclasses import dataclass
-from functools import cached_property
 
 import numpy as np
 
 from swingwatch.arrays import RATE_HZ, WINDOW_S, Flags, Floats
-from swingwatch.estimator.area.algebra import middle
 from swingwatch.estimator.area.channels import BLOCK, STEP_HZ, blends_of, frames, to_steps
 from swingwatch.estimator.area.conditioning import Conditioned
 from swingwatch.estimator.area.estimates import estimates_of
@@ -15,7 +13,6 @@ from swingwatch.estimator.area.pencil import pencil_poles
 from swingwatch.estimator.area.refine import refine
 from swingwatch.estimator.area.ringdown import Ringdown
 from swingwatch.estimator.area.spectrum import SpanSpectrum, spectrum_of
-from swingwatch.estimator.area.tone import steady_tone
 from swingwatch.estimator.model import BAND_HZ
 from swingwatch.estimator.tuning import fit as tuning
 
@@ -61,10 +58,6 @@ class Signals:
             self.spoilt = np.convolve(self._holes, np.ones(3))[: self.end] > 0
         self._mean = conditioned.weights @ self.steps / conditioned.weights.sum()
 
-    @cached_property
-    def tone(self) -> tuple[float | None, Floats]:
-        return steady_tone(middle(np.diff(self.steps)))
-
     def stirs(self, span: slice) -> bool:
         """Whether anything in the band is large, or comes or goes. Load noise does neither."""
         glances = frames(self._mean[None, span][:, ::-1], GLANCE, GLANCE // 3)[0]
@@ -82,16 +75,13 @@ class Signals:
     def fit(self, span: slice, onset: int | None) -> SpanFit | None:
         """None if there is nothing to start from. `onset` is the step that set it ringing."""
         steps = slice(span.start + 1, span.stop)  # those that are centred on the span's samples
-        blends, typical = blends_of(
-            self.steps[:, steps], self._conditioned.weights, tuning.CHANNELS
-        )
+        blends, typical = blends_of(self.steps[:, steps], self._conditioned.weights, tuning.CHANNELS)
         channels = blends @ self.steps[:, steps]
         guesses = pencil_poles(channels, self.spoilt[steps], onset is not None, tuning.TOP_HZ)
         if not len(guesses):
             return None
         ago_s = None if onset is None else (span.start - onset) / STEP_HZ
-        tone_hz = None if onset is None else self.tone[0]
-        ringdown = refine(self._spectrum(span, blends), guesses, ago_s, tone_hz)
+        ringdown = refine(self._spectrum(span, blends), guesses, ago_s)
         middle_s = (self.end - span.start) / STEP_HZ - WINDOW_S / 2 + 0.5 / RATE_HZ
         return SpanFit(span, ringdown, typical, middle_s)
 

@@ -5,13 +5,11 @@ modes outside the band add only a smooth curve. So choosing bins is a perfect fi
 no samples at the edges and lets nothing alias. Load noise is independent from bin to bin.
 """
 
-from dataclasses import dataclass, replace
-from typing import Self
+from dataclasses import dataclass
 
 import numpy as np
 
 from swingwatch.arrays import RATE_HZ, Complexes, Flags, Floats
-from swingwatch.estimator.area.kernels import mode_rows
 
 # The background starts with a polynomial, whose three terms are about as large, and then a ramp.
 ALIKE_TERMS = np.array([[1.0, 1, 1, 0]] * 3 + [[0, 0, 0, 1]])
@@ -26,12 +24,6 @@ class SpanSpectrum:
     background: Complexes  # [term, bin]: the fixed terms, then whatever the holes might hold
     span_s: float
     holes_s: tuple[float, ...]  # the middles of the longest holes
-
-    def with_tone(self, hz: float) -> Self:
-        """Its background takes up a steady sinusoid of any size and phase."""
-        unit = np.ones((1, 1, len(self.s)), complex)
-        rows = mode_rows(unit, self.span_s, np.array([2j * np.pi * hz]), unit[..., :1])
-        return replace(self, background=np.concatenate([self.background, rows[:, 0]]))
 
     def delays(self, a_second: int) -> Complexes:
         """[moment, bin]: what a delay does to the bins, for each moment but the last second's."""

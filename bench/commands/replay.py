@@ -9,6 +9,7 @@ import argparse
 import os
 import pickle
 from collections import Counter, defaultdict
+from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -20,6 +21,7 @@ from bench.accuracy.cases import FIRST_END_S, GRIDS, LAST_END_S, LIES, STORIES, 
 from bench.accuracy.report import out_of, table, total
 from bench.commands import falls
 from bench.commands.accuracy import SUITES, in_parallel, plan
+from bench.local.ambient_prior import ambient_modes, knowing
 from bench.scoring import judge
 from swingwatch.arrays import LEAD_S, STEP_S, WINDOW_S
 from swingwatch.config import default_hostile_budget
@@ -63,6 +65,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     # It adds a table, and no gain. It is off since it plays every window once more for each rule.
     # Use it after changing a rule: journal/withholding-rules.md.
     add("--without", action="store_true", help="take each withholding rule away in turn")
+    # A design that gained too little to ship. Use it, with a cache of its own, to measure it again
+    # once the ambient fit is better: journal/known-tones-and-modes.md.
+    add("--ambient-prior", action="store_true", help="each area knows its own ambient modes")
     add("--jobs", type=int, default=len(os.sched_getaffinity(0)))
 
 
@@ -71,7 +76,8 @@ def run(options: argparse.Namespace) -> None:
     cases = plan(SUITES[options.suite], argparse.Namespace(**vars(options), fraction=1))
     cases += [Case(FALLS, FALLS, falls.AREAS, options.seed + n) for n in range(options.falls)]
     absent = ["", *(RULES if options.without else ())]
-    work = [(case, min(options.keep, case.areas), options.cache, absent) for case in cases]
+    given = options.cache, absent, options.ambient_prior
+    work = [(case, min(options.keep, case.areas), *given) for case in cases]
     results = in_parallel(_scores, work, options.jobs)
     families = defaultdict(list)
     for case, scores in zip(cases, results, strict=True):
@@ -93,7 +99,7 @@ def run(options: argparse.Namespace) -> None:
         print("", table(["Gained without", *map(str.capitalize, kinds)], gains), sep="\n")
 
 
-def _scores(case: Case, keep: int, cache: Path, absent: list[str]) -> list[Score]:
+def _scores(case: Case, keep: int, cache: Path, absent: list[str], knows: bool) -> list[Score]:
     """One for each rule that is absent."""
     fall, last_end_s = None, LAST_END_S
     if case.family == FALLS:
@@ -104,7 +110,7 @@ def _scores(case: Case, keep: int, cache: Path, absent: list[str]) -> list[Score
     if not path.exists():
         world = world if fall else World(case.scenario(), case.areas, case.seed)
         ends_s = range(WINDOW_S + LEAD_S * (not fall), last_end_s + 1, STEP_S)
-        path.write_bytes(pickle.dumps(_observed(world, keep, ends_s)))
+        path.write_bytes(pickle.dumps(_observed(world, keep, ends_s, knows)))
     windows, scores = pickle.loads(path.read_bytes()), []
     for name in absent:
         with patch.dict(RULES, {k: rule for k, rule in RULES.items() if k != name}, clear=True):
@@ -116,16 +122,23 @@ def _scores(case: Case, keep: int, cache: Path, absent: list[str]) -> list[Score
     return scores
 
 
-def _observed(world: World, keep: int, ends_s: range) -> list[Stored]:
+def _observed(world: World, keep: int, ends_s: range, knows: bool) -> list[Stored]:
     areas = np.random.default_rng(world.seed).choice(world.areas, keep, replace=False).tolist()
     liars, lie = tuple(range(default_hostile_budget(keep))), LIES[SPOILED]
     windows = [Stored(end_s, {}, world.truth(end_s)) for end_s in ends_s]
+    lasting = [event for event in world.scenario.events if not event.at_s]
+    calm = World(
+        Scenario(grid=world.scenario.grid, events=lasting), world.areas, world.seed, world.grid
+    )
     for row, area in enumerate(areas):
+        prior = knowing(ambient_modes(calm, area)) if knows else nullcontext()
         monitor, turns = Monitor(areas=world.areas), Turns(area, world.areas)
         liar = make_liar(lie.attack, lie.strength, row, liars, world.seed)
         for end_s, reports, _ in windows:
             samples = world.samples(area, end_s - WINDOW_S - LEAD_S, end_s, end_s + SAMPLE_WAIT_S)
-            if fit := monitor.observe(end_s, samples, None, partial(turns.fit, end_s, samples)):
+            with prior:
+                fit = monitor.observe(end_s, samples, None, partial(turns.fit, end_s, samples))
+            if fit:
                 reports[row] = liar(fit).report if row in liars else encode_report(fit)
     return windows
 

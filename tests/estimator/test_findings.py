@@ -1,5 +1,7 @@
 """What a record says, and what hostile areas cannot make it say."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from support.estimates import FALLING, MODES, fit_of, honest_fits, swinging, verdict_of, verdicts_of
@@ -237,3 +239,20 @@ def test_a_rough_mode_is_withheld_if_most_areas_lack_it(vote, seen_by, published
     fits = everyone(fit_of([(0.7, 5, 0.2)])) | everyone(fit_of([vote, (0.7, 5, 0.2)]), seen_by)
     verdict = verdict_of(swinging(fits), HOSTILE)
     assert (len(verdict.modes), len(verdict.withheld)) == (1 + published, 1 - published)
+
+
+def test_votes_that_scatter_in_frequency_widen_the_interval():
+    fits = {area: fit_of([(0.49 + 0.02 * area / AREAS, 7, 0.2)]) for area in range(AREAS)}
+    (mode,) = verdict_of(fits, HOSTILE).modes
+    assert mode.standard_error_pct > 0.6
+
+
+def test_stray_votes_are_not_listed_beside_a_peak_that_gives_the_same_warning():
+    assert listed_beside((0.5, 3, 0.3), (0.57, 3, 3)) == [0.5]
+
+
+@pytest.mark.parametrize(("is_rung", "warnings"), [(True, [False]), (False, [])])
+def test_a_rough_low_reading_that_no_area_sees_swing_is_listed_if_it_was_rung(is_rung, warnings):
+    fit = replace(fit_of([(0.7, 4.3, 3.2)]), after_onset=is_rung, stirred=True)
+    listed = verdict_of(everyone(fit), HOSTILE).withheld
+    assert [mode.may_be_poorly_damped for mode in listed] == warnings

@@ -421,9 +421,14 @@ def test_so_does_an_unstable_one_that_levels_off_and_grows_again():
     assert kinds_after([QUIET, *[swing(-1.7)] * 12], windows) == ["natural"] * 4
 
 
-@pytest.mark.xfail(reason="PC13: a blur of two modes is published as a third", strict=True)
 def test_two_neighbours_that_fade_into_one_peak_make_no_mode_between_them():
     pair = [(HZ - 0.06, 6, 0.3), (HZ + 0.06, 7, 0.3)]
     apart = dict.fromkeys(range(AREAS), fit_of(pair))
     blur = swing(6.5, error=1.2, lag_rad=STANDING)
     assert not listed(*FAULT, apart, apart, blur)
+
+
+def test_a_slow_decay_that_travels_is_a_mode_only_if_it_was_brisk_before():
+    slow = [rung(1.5, error=0.5, lag_rad=0.6)] * 2
+    assert told(*FAULT, rung(1.5, error=0.6), *slow) == "forced_or_undamped"
+    assert told(*FAULT, rung(6, error=0.6), *slow) == "natural"

@@ -75,7 +75,9 @@ class Signals:
     def fit(self, span: slice, onset: int | None) -> SpanFit | None:
         """None if there is nothing to start from. `onset` is the step that set it ringing."""
         steps = slice(span.start + 1, span.stop)  # those that are centred on the span's samples
-        blends, typical = blends_of(self.steps[:, steps], self._conditioned.weights, tuning.CHANNELS)
+        blends, typical = blends_of(
+            self.steps[:, steps], self._conditioned.weights, tuning.CHANNELS
+        )
         channels = blends @ self.steps[:, steps]
         guesses = pencil_poles(channels, self.spoilt[steps], onset is not None, tuning.TOP_HZ)
         if not len(guesses):

@@ -29,6 +29,7 @@ class Candidate:
     forced: bool = False
     falling_from_pct: float | None = None  # its certified damping, if only a fall withholds it
     is_listed: bool = True  # when withheld: false if the votes do not show that there is a mode
+    may_warn: bool = True  # false if only a rough reading is low, since those run low
     span_s: int | None = None  # of the samples, where modes differ in that
     ambient_fields: dict[str, Any] = field(default_factory=dict)  # of its Mode or Withheld
 

@@ -8,14 +8,15 @@ import math
 
 import numpy as np
 
-from swingwatch.estimator.certify.candidate import ERRORS_IN_95, ERRORS_IN_QUARTILES
+from swingwatch.arrays import Floats
+from swingwatch.estimator.certify.candidate import ERRORS_IN_QUARTILES
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ, TOLERANCE_PCT, Peak
-from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT
+from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ
 from swingwatch.estimator.tuning.certify import (
     BROAD_ERROR_PCT,
+    INTERVAL_ERRORS,
     MAX_ERROR_PCT,
     SHARED_SCATTER,
-    SKEW,
     UNSEEN_FACTOR,
 )
 
@@ -24,10 +25,13 @@ def standard_error_pct(peak: Peak, roster_size: int, hostile: int) -> float:
     """Of the votes' median. Liars can move it only among figures that honest votes give.
 
     A mode that few areas see is near the noise, and those that see it are those that it flatters.
-    A broad peak overlaps its neighbours, which all areas then misread alike.
+    A broad peak overlaps its neighbours, which all areas then misread alike. Areas that blur two
+    modes scatter in frequency too.
     """
-    honest = _surely_honest(peak, hostile)
-    scatter = _scatter_pct(peak, hostile) * math.sqrt(1 / honest + SHARED_SCATTER**2)
+    honest, votes = _surely_honest(peak, hostile), peak.votes
+    both_pct = votes[:, DAMPING_PCT], 100 * votes[:, HZ] / peak.hz
+    scatter = max(_scatter(pct, honest, hostile) for pct in both_pct)
+    scatter *= SHARED_SCATTER * math.sqrt(1 + 3 / honest)
     unseen = 1 - (len(peak.areas) - hostile) / (roster_size - hostile)
     broad = BROAD_ERROR_PCT * (peak.median_pct / 10) ** 2
     return math.hypot(_shared_pct(peak, hostile), scatter, broad) * (1 + UNSEEN_FACTOR * unseen)
@@ -43,8 +47,8 @@ def margins_pct(error_pct: float) -> tuple[float, float]:
 
     Noise that happens to sustain a faint mode gets it seen, so a rough reading is mostly too low.
     """
-    skew = SKEW * error_pct / math.hypot(error_pct, TOLERANCE_PCT)
-    return ERRORS_IN_95 * error_pct * (1 - skew), ERRORS_IN_95 * error_pct * (1 + skew)
+    skew = error_pct / math.hypot(error_pct, TOLERANCE_PCT)
+    return INTERVAL_ERRORS * error_pct, INTERVAL_ERRORS * error_pct * (1 + skew)
 
 
 def _surely_honest(peak: Peak, hostile: int) -> int:
@@ -58,11 +62,10 @@ def _shared_pct(peak: Peak, hostile: int) -> float:
     return float(np.sort(peak.votes[:, ERROR_PCT])[min(hostile + 3 * honest // 10, honest - 1)])
 
 
-def _scatter_pct(peak: Peak, hostile: int) -> float:
+def _scatter(pct: Floats, honest: int, hostile: int) -> float:
     """From the narrowest span that holds half of the honest votes, whichever those are.
 
     It takes in no more votes than are surely honest, so far lies cannot widen it.
     """
-    pct, honest = np.sort(peak.votes[:, DAMPING_PCT]), _surely_honest(peak, hostile)
-    count = min(hostile + honest // 2 + 1, honest)
+    pct, count = np.sort(pct), min(hostile + honest // 2 + 1, honest)
     return float((pct[count - 1 :] - pct[: len(pct) - count + 1]).min()) / ERRORS_IN_QUARTILES

@@ -38,12 +38,13 @@ def list_withheld(survey: Survey, roots: list[Root], swinging: bool) -> list[Wit
         is_credible = is_backed or not candidate.may_be_poorly_damped
         if is_credible and _is_new(candidate.peak.hz, told_hz):
             told_hz.append(candidate.peak.hz)
+            warns = candidate.may_be_poorly_damped or candidate.is_open_below
             withheld.append(
                 Withheld(
                     frequency_hz=round(candidate.peak.hz, DECIMALS),
                     reason=candidate.objection or "unsettled",
                     amplitude_mhz=amplitude_mhz(candidate.peak, survey.hostile),
-                    may_be_poorly_damped=candidate.may_be_poorly_damped or candidate.is_open_below,
+                    may_be_poorly_damped=warns and candidate.may_warn,
                     damping_range_pct=survey.damping_range_pct(candidate),
                     falling_from_pct=candidate.falling_from_pct,
                     span_s=candidate.span_s,

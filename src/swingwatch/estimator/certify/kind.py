@@ -25,7 +25,6 @@ from msgspec import structs
 
 from swingwatch.arrays import WINDOW_S
 from swingwatch.estimator.certify.candidate import ERRORS_IN_95, Candidate
-from swingwatch.estimator.certify.errors import margins_pct
 from swingwatch.estimator.certify.tones import (
     RESOLUTION_HZ,
     with_suspicion,
@@ -51,7 +50,6 @@ from swingwatch.estimator.tuning.certify import (
     HASTENED_ERRORS,
     LEAST_MARGIN,
     OWN_HZ,
-    QUADRATURE_PER_ERROR,
     RAMP_POWER,
     RISEN,
     SHARP_ERROR_PCT,
@@ -111,7 +109,7 @@ def _kind(track: SwingTrack) -> Kind:
     steady_windows = _steady_windows(track)
     if track.origin == "rung":
         is_borne_out = not is_rough or (not is_level and last.damping_pct * best.damping_pct > 0)
-        if not steady_windows and _rules_out_a_tone(best, track.frequency_hz):
+        if not steady_windows and _rules_out_a_tone(best, track):
             is_like_a_tone = _levels_off(track) or _wavers_about_zero(track) or hastens(track)
             return "natural" if is_borne_out and not is_like_a_tone else None
     may_be_a_mode = track.origin == "rung" or (track.rang and track.origin == "unknown")
@@ -175,22 +173,24 @@ def _is_slow(reading: Reading, hz: float) -> bool:
 
 
 def _travel(reading: Reading) -> float:
-    """From 0 for a mode's usual phases, less their noise, to 1 for a tone's or unknown ones."""
+    """From 0 for a mode's usual phases, to 1 for a tone's or unknown ones."""
     if reading.quadrature is None:
         return 1
-    quadrature = reading.quadrature - QUADRATURE_PER_ERROR * reading.error_pct
-    return (quadrature - STANDING) / (TRAVELLING - STANDING)
+    return (reading.quadrature - STANDING) / (TRAVELLING - STANDING)
 
 
-def _rules_out_a_tone(reading: Reading, hz: float) -> bool:
+def _rules_out_a_tone(reading: Reading, track: SwingTrack) -> bool:
     """The more its phases travel, the more of its interval must lie to one side of zero."""
     pct, travel = reading.damping_pct, _travel(reading)
-    if travel > 1 and _is_slow(reading, hz) and abs(pct) < CLEAN_ERRORS * reading.error_pct:
+    # A fading tone only ever quickens, so a decay that was brisk before is a mode that has fallen.
+    earlier = filter(decays, track.readings[: track.readings.index(reading)])
+    is_slow = all(_is_slow(each, track.frequency_hz) for each in (*earlier, reading))
+    if travel > 1 and is_slow and abs(pct) < CLEAN_ERRORS * reading.error_pct:
         return False
     share = 1 if reading.error_pct > SHARP_ERROR_PCT else min(max(travel, LEAST_MARGIN), 1)
     share = max(share, travel / FAR_TRAVEL)
-    below_pct, above_pct = margins_pct(reading.error_pct)
-    return not -share * above_pct < pct < share * below_pct
+    errors = ERRORS_IN_95 + (pct < 0) * min(reading.error_pct, 1) / 2  # rough readings run low
+    return abs(pct) > share * errors * reading.error_pct
 
 
 def _is_rung(track: SwingTrack, others: list[Candidate], struck: bool) -> bool:

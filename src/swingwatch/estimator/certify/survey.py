@@ -40,7 +40,7 @@ from swingwatch.estimator.certify.witness import TOLERANCE_PCT, Peak, Poll
 from swingwatch.estimator.consensus.memory import SwingHistory, SwingTrack
 from swingwatch.estimator.model import HZ
 from swingwatch.estimator.report import STATES, LocalEstimates
-from swingwatch.estimator.tuning.certify import FAINT_MHZ, VAGUEST
+from swingwatch.estimator.tuning.certify import ENOUGH_WITNESSES, FAINT_MHZ, VAGUEST_PCT
 from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT
 
 SETTLED_S = 12  # after a disturbance, before areas answer for their votes
@@ -115,11 +115,12 @@ def _follow(
 ) -> tuple[Candidate, SwingTrack | None]:
     """Weighs a candidate against its swing's history, and returns its track if it adds to one."""
     peak = candidate.peak
-    track = track_of(history, peak.hz, [other.peak.hz for other in measured])
+    track = track_of(history, candidate, [other.peak.hz for other in measured])
     error_pct, is_gone = faded_error_pct(track, candidate), has_died_away(track, candidate)
-    is_listed = _is_worth_listing(candidate, track, measured, history, estimates, hostile)
+    is_listed, may_warn = _listing(candidate, track, measured, history, estimates, hostile)
+    candidate = replace(candidate, is_listed=is_listed, may_warn=may_warn)
     if candidate.objection in UNMEASURED:
-        return _with_error(replace(candidate, is_listed=is_listed), widening * error_pct), None
+        return _with_error(candidate, widening * error_pct), None
     track = extended(track, candidate, history, hostile)
     struck = history.span_s < WINDOW_S or _most_witnesses(estimates.after_onset, peak, hostile)
     is_over = is_over_a_tone(track, history)
@@ -139,40 +140,47 @@ def _follow(
         hostile=hostile,
     )
     candidate = ruled(evidence)
-    is_listed |= candidate.falling_from_pct is not None
-    return replace(candidate, is_listed=is_listed), died_away(track) if is_gone else track
+    if candidate.falling_from_pct is not None:
+        candidate = replace(candidate, is_listed=True, may_warn=True)
+    return candidate, died_away(track) if is_gone else track
 
 
-def _is_worth_listing(
+def _listing(
     candidate: Candidate,
     track: SwingTrack,
     measured: list[Candidate],
     history: SwingHistory,
     estimates: LocalEstimates,
     hostile: int,
-) -> bool:
-    """If it is withheld. A rough peak is at a mode only if many areas read it, for many windows."""
+) -> tuple[bool, bool]:
+    """Whether to list it if it is withheld, and whether it may then warn of poor damping.
+
+    A rough peak is at a mode only if many areas read it, away from other peaks.
+    """
     peak, pct, error_pct = candidate.peak, candidate.peak.median_pct, candidate.error_pct
     if _disturbed(estimates, hostile) == 1 and candidate.objection != "disturbance_in_progress":
-        return False  # a better reading is seconds away
-    # Beside a peak that more areas read, it may be only the stray votes for that one.
-    is_chief = not any(
-        abs(other.peak.hz - peak.hz) < 2 * RESOLUTION_HZ and len(other.peak.areas) > len(peak.areas)
-        for other in measured
-    )
-    swings, warns = estimates.swinging_at(peak.hz) > hostile, candidate.may_be_poorly_damped
-    if candidate.objection == "second_camp" or (swings and (is_chief or warns)):
-        return True
-    if has_died_away(track, candidate):  # what is left is load noise, or a tone that it hid
-        return warns and candidate.objection not in UNMEASURED and is_over_a_tone(track, history)
+        return False, False  # a better reading is seconds away
+    # Beside a peak that more areas read, it may be only stray votes, unless it alone warns.
+    warns = candidate.may_be_poorly_damped
+    chiefs = (c.peak for c in measured if c.may_be_poorly_damped or not warns)
+    gaps_hz = [abs(chief.hz - peak.hz) for chief in chiefs if len(chief.areas) > len(peak.areas)]
+    apart = min([gap_hz / (4 * RESOLUTION_HZ) for gap_hz in gaps_hz] + [1])
+    support = (len(peak.areas) - hostile) / min(ENOUGH_WITNESSES, len(estimates.valid) - hostile)
+    least_pct = min([error_pct] + [reading.error_pct for reading in track.readings])
+    is_a_mode = least_pct * math.sqrt(peak.hz) < VAGUEST_PCT * apart * min(support, 1)
+    is_a_mode &= abs(track.frequency_hz - peak.hz) < RESOLUTION_HZ
+    swings = estimates.swinging_at(peak.hz) > hostile
     # Load noise that happens to swell fits as a rough, poorly damped mode, but is never loud.
     is_loud = pct < POORLY_DAMPED_PCT and amplitude_mhz(peak, hostile) > 2 * FAINT_MHZ
-    is_low = is_loud or pct + error_pct < WELL_DAMPED_PCT
-    if (is_low and is_chief) or (warns and error_pct > TOLERANCE_PCT):
-        return is_low and is_chief
-    support = (len(track.readings) + 1) * len(peak.areas) / estimates.valid.sum()
-    is_minor = not is_chief or candidate.objection == "too_few_witnesses"
-    return error_pct * min(peak.hz, 1) / math.sqrt(support) < VAGUEST[is_minor]
+    is_a_mode |= apart > 1 / 2 and (is_loud or swings)
+    if candidate.objection == "second_camp" or (is_a_mode and (swings or not warns)):
+        return True, True
+    if has_died_away(track, candidate):  # what is left is load noise, or a tone that it hid
+        may_be_a_tone = candidate.objection not in UNMEASURED and is_over_a_tone(track, history)
+        return warns and may_be_a_tone, True
+    may_warn = is_loud or error_pct < TOLERANCE_PCT or pct + error_pct < WELL_DAMPED_PCT
+    is_rung = _most_witnesses(estimates.after_onset, peak, hostile)
+    return is_a_mode and (may_warn or is_rung), may_warn
 
 
 def _with_error(candidate: Candidate, error_pct: float) -> Candidate:

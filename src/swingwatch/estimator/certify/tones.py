@@ -18,7 +18,6 @@ from swingwatch.estimator.tuning.certify import (
     MAX_ERROR_PCT,
     RISEN,
     SUSPECT_S,
-    TONE_BIAS,
     WANDER_PCT,
 )
 from swingwatch.swing import POORLY_DAMPED_PCT, same_swing
@@ -104,7 +103,7 @@ def tone_bias_pct(track: SwingTrack, history: SwingHistory) -> float:
     """How far a tone that is doubtful, or small beside the ringdown, could move its damping."""
     last, beneath = track.readings[-1], _beneath(track, history.tones)
     tone_mhz = max((tone.most_mhz if tone.is_sure else tone.mhz for tone in beneath), default=0)
-    return TONE_BIAS * last.damping_pct * tone_mhz / max(last.start_mhz, track.end_mhz, 1e-9)
+    return last.damping_pct * tone_mhz / max(last.start_mhz, track.end_mhz, 1e-9)
 
 
 def _is_sure(track: SwingTrack) -> bool:

@@ -78,9 +78,15 @@ def _may_be_a_tone(track: SwingTrack) -> bool:
     return track.origin == "driven" or _is_undamped(track) or swells or track.suspect_s > 0
 
 
-def track_of(history: SwingHistory, hz: float, rivals_hz: list[float]) -> SwingTrack:
-    """A track goes on with the candidate nearest to it. Others of that swing share its kind."""
-    near = [track for track in history.tracks if abs(track.frequency_hz - hz) < RESOLUTION_HZ]
+def track_of(history: SwingHistory, candidate: Candidate, rivals_hz: list[float]) -> SwingTrack:
+    """A track goes on with the candidate nearest to it. Others of that swing share its kind.
+
+    Fading modes can blur into one rough peak between them, so their tracks reach twice as far.
+    """
+    hz, near = candidate.peak.hz, []
+    for track in history.tracks:
+        is_fading = bool(strayed_pct(track, candidate))
+        near += [track] * (abs(track.frequency_hz - hz) < RESOLUTION_HZ * (1 + is_fading))
     track = min(near, key=lambda track: abs(track.frequency_hz - hz), default=SwingTrack(hz))
     if all(abs(track.frequency_hz - hz) <= abs(track.frequency_hz - other) for other in rivals_hz):
         return track

@@ -8,21 +8,19 @@ OWN_HZ, OWN_PCT = 0.005, 0.25  # how far a root may go from the median of its ow
 RANGE_PCT = 0.9  # and from any value that the honest votes' median could have
 
 # Errors. Set on the simulator and the outside cases, for few misleading modes on all of them:
-# journal/witness-gates.md and journal/swing-history.md.
-SHARED_SCATTER = 0.6  # the share of the votes' scatter that no number of areas averages away
+# journal/witness-gates.md and journal/intervals-and-listing.md.
+SHARED_SCATTER = 0.53  # the share of the votes' scatter that no number of areas averages away
 UNSEEN_FACTOR = 0.8  # added to the error of a mode that hardly any area sees, as a share of it
 BROAD_ERROR_PCT = 0.2  # at a damping of 10%, and growing with its square
-SKEW = 0.35  # the share by which a rough reading's interval is shifted toward more damping
-ROUGH_SHARE = 0.8  # of its interval: the range of a mode that is too rough to publish
+INTERVAL_ERRORS = 1.4  # to each side of a sharp reading, for 95%: the errors allow for rare blends
+ROUGH_SHARE = 0.6  # of its interval: the range of a mode that is too rough to publish
 
 # The limits of the rules, and of listing. Set on `bench replay`: journal/withholding-rules.md.
 MAX_ERROR_PCT = 3.0
-ROUGHEST = 1.1  # the least error, in points, of a mode at 1 Hz and 1% that every area reads
+ROUGHEST = 1.0  # the least error, in points, of a mode at 1 Hz and 1% that every area reads
 ENOUGH_WITNESSES = 10  # honest ones. Fewer often agree on a false peak by chance
 MOST_DOUBT = 3.5  # points: about even odds of a fall, for a mode of 7% whose pole moves by 2
-# The error, in hundredths of a hertz, of a peak that every area has read once; and of one that
-# lacks a quorum, or whose neighbour more areas read.
-VAGUEST = (2.5, 1.5)
+VAGUEST_PCT = 6.0  # the least error of a lone peak at 1 Hz, with enough witnesses, that is listed
 
 # The rounds. Set on `bench solver`: journal/consensus-solver.md.
 RELAXATION = 1.5
@@ -35,14 +33,12 @@ CLEAN_ERRORS = 20  # no tone that swells and fades has read as so clean a decay
 FAINT_MHZ = 4.0  # rough modes that never reached this read a whole error too low, in the median
 SHARP_ERROR_PCT = 0.6  # a rougher reading shows neither a tone nor a nearly undamped mode
 STANDING, TRAVELLING = 0.06, 0.19  # the usual quadrature of a mode, and the most
-FAR_TRAVEL = 1.5  # where those two are 0 and 1: the modes of real grids can reach this
+FAR_TRAVEL = 1.8  # where those two are 0 and 1: the modes of real grids can reach this
 LEAST_MARGIN = 0.15  # of its 95% margin: a tone can stand like a mode, but reads nearer zero
-QUADRATURE_PER_ERROR = 0.08  # that noise adds, for each point of a damping's error
 STEADY_PCT = 0.055  # a swing that stays this near zero for 10 s is a tone, however it began
 SLOW_SHARE = 0.12  # of its amplitude: a swing that keeps this for a window may be a fading tone
 RISEN = 1.75  # times an earlier amplitude: more than a rough reading or the liars' share explains
 RAMP_POWER = 2.5  # no tone has been turned up as a higher power of time, once a mode smooths it
-TONE_BIAS = 1.5  # the share by which a tone of a ringdown's own size would move its damping
 SUSPECT_S = 60  # for which a swing that nothing rang may be a tone in its trough
 WANDER_PCT = 0.2  # a tone that reads further from zero is swelling or fading
 FADED_SHARE = 0.4  # of a tone's amplitude: a swing that surely ends below it has no tone beneath it

@@ -32,8 +32,13 @@ The time runs from the fall to the end of the window that raised an alarm within
 | At the same time | 23 | 11 |
 | Later by 2 s; by 4 s; by 6 s | 6; 3; 0 | 2; 1; 2 |
 
-So alarms do come later, by 0.75 s on average. That is [ES91](bugs/es91-later-alarm-after-a-fall.md), and its main cause is the wider error of a vote.
+So alarms came later, by 0.75 s on average. That was [ES91](bugs/es91-later-alarm-after-a-fall.md), which is fixed.
 Both releases are slow here, and on 15 falls neither raises an alarm within the recording. Those were not traced.
+
+## Physical falls
+
+The simulator used to move a mode's pole, which made its angle jump. It now feeds back a power that follows the mode's speed and angle, so both stay continuous and the new pole is exact.
+On the same 240 seeds, the stale windows at the three ages went from 127, 36 and 20 to 113, 37 and 24. The figures above are from before that.
 
 ## Open ends
 

@@ -53,7 +53,7 @@ It also took the warning from 150 of the 1,390 windows after a fall that had one
 
 ## The vote's error
 
-The most useful change was the smallest. A vote's error took in the pole's movement only once the check failed. It now takes in the movement times the square of the misfit, which has no step and no constant.
+*This change was undone, since it [delayed alarms](bugs/es91-later-alarm-after-a-fall.md).* It had seemed the most useful one. A vote's error took in the pole's movement only once the check failed. It now takes in the movement times the square of the misfit, which has no step and no constant.
 
 | | Wrong readings, without fading tones | Close pairs missed, of 435 | Second disturbances missed, of 595 |
 |---|---|---|---|
@@ -125,7 +125,7 @@ A row for a swing that has died away changed nothing, as such a swing is also im
 
 ## On new seeds
 
-[The manual](../docs/accuracy.md#figures) has them. The core at 40 areas and the close pairs were measured before the exception for a clean decay or the row "faint". Those and the tones were also measured before the rule for a tone that has just stopped.
+The table answered 94.3% of the core at 40 areas, 91.7% at 400, 95.9% of close pairs and 95.0% beside a tone. The core at 40 areas and the close pairs were measured before the exception for a clean decay or the row "faint". Those and the tones were also measured before the rule for a tone that has just stopped.
 Together these moved one core answer at most on the tuning set. On a live cluster of 20 areas, with stragglers and three failures of the leader's machine, 74 of 74 answerable modes were answered (`bench delay --areas 20 --clients 5 --duration 90 --stragglers --fail-every 30 --seed 57`).
 
 On four traps of 100 areas (seed 5601), the controls answered 493 of 586, as in 0.6.0, and neither had a wrong reading. In one of the 91 dangerous windows of a tone on a mode, the record named nothing, where 0.6.0 did.
@@ -154,10 +154,4 @@ The *loss* is the mean distance of 9 areas' median from the truth, in points, an
 
 ## Open ends
 
-1. **The goal of 97% is missed at 400 areas.** Most misses there are faint modes beside a loud tone or neighbour, in the first windows. Why so few areas read them was not traced: look at the onsets under a tone first.
-2. **`damped` holds the other misses, and no rule can mend them:** the medians are wrong. Give each area its ambient frequencies as a prior. `audit` must be able to repeat that, so the prior belongs in what the area stores, and the benchmark needs minutes of ambient data before its fault.
-3. **Faint modes and stale figures trade against each other.** The traps' controls cannot answer 94% while falls are no staler than in 0.6.0. Now that a figure has [its date](describes-until.md), raising `MOST_DOUBT` is a choice for the operator's sake, and no longer a wrong answer.
-4. **After a fall, the new damping is published later,** and ranges alarm less often. So some alarms come later ([ES91](bugs/es91-later-alarm-after-a-fall.md)).
-5. On new outside cases, 20 of 29 modes are found, for 23, with 1 wrong reading for 3. Listing and the faint row are the likely causes.
-6. The simulator still changes a damping by moving the pole, and not through the power balance.
-7. The constants of `kind.py` and `tones.py` remain. Ambient frequencies could replace many of them, since a tone lies at no known mode.
+The designs above were [then built](known-tones-and-modes.md), and [intervals and listing](intervals-and-listing.md#open-ends) has what is open now.

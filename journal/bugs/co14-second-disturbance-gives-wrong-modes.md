@@ -32,3 +32,6 @@ The last would also withhold every rough mode whose onset was missed.
 ## In release 0.7.0
 
 Roughness replaces the rules for sidebands and stirs, and a vote's error takes in its pole's movement: see [the table of rules](../withholding-rules.md#roughness). On 50 tuning recordings, the wrong readings fell from 17 to 11 of about 2,000. A burst at a mode's own frequency still reads as a fall.
+
+That wider error [delayed alarms](es91-later-alarm-after-a-fall.md), and was taken out. The error now takes in [the votes' scatter in frequency](../intervals-and-listing.md#the-error).
+What remains is 13 wrong readings of about 1,900 on those recordings, and 20 on 50 others. Most follow a burst: they are its own reading, for which no fix is possible, or its sidebands.

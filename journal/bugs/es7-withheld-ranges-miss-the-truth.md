@@ -25,3 +25,6 @@ On 64 new seeds of second faults, bursts and forcings, the entries at no mode fe
 ## In release 0.7.0
 
 One statistic replaces the five kinds of unlisted candidate: see [the table of rules](../withholding-rules.md#listing-es7-and-lt8). Rough entries that warn of poor damping are still listed on purpose, and most entries at no mode are of that kind.
+
+**Then narrowed again,** by [a better statistic](../intervals-and-listing.md#listing): 299 of 14,717 tuning entries lie at no mode, for 573 of 14,393. No fix is possible for the rest. Boosted trees still leave 1 in 100, when they list only 64% of the true peaks.
+[The areas' ambient modes](../known-tones-and-modes.md#its-own-ambient-modes) were tried, and are too incomplete to help.

@@ -16,8 +16,15 @@ On seeds 5700010 and 5700014 the new damping is also withheld as `forced_or_unda
 | `SLOW_SHARE` back at 0.25 | 0 |
 | The movement counts only once the check has failed | 10 |
 
-The last was not kept, since without the wider error the tuning set had 38 wrong readings, for 27.
+The last was not kept at first, since without the wider error the tuning set had 38 wrong readings, for 27.
 
-**To try next.** Keep the wide error for what is published, and judge warnings and the top of a falling mode's range by the narrow one. A pole that moves toward less damping is no reason to raise that top.
+**Fixed** by that last row. The comparison had been unfair: a reading is wrong by its own error, and the wide error was 7% wider on average. At equal mean width, both leave 19 wrong readings. So a second error for warnings was not needed.
 
-**Test.** `test_es91_*` in `tests/known/test_alarms_after_falls.py` is expected to fail.
+Both releases then ran on 96 new falls (seeds 8700000 on), with the [narrower intervals](../intervals-and-listing.md) and physical changes of damping.
+
+| | Falls with one: 0.6.0; now | Lost | Sooner | At the same time | 2 s later | Mean change |
+|---|---|---|---|---|---|---|
+| An alert or an emergency | 59; 59 | 0 | 12 | 42 | 5 | −0.5 s |
+| An emergency | 34; 37 | 0 | 9 | 23 | 2 | −0.5 s |
+
+**Test.** `tests/estimator/test_alarms_after_falls.py`. Seed 5700062 replaces 5700032, on which 0.6.0 raises no alert either now that the fall is physical. On that seed's earlier recording, both alert at 60 s.

@@ -15,3 +15,6 @@ Both are trade-offs, and neither shows the old test to be wrong.
 ## In release 0.7.0
 
 It is unchanged. Listing [goes by one statistic](../withholding-rules.md#listing-es7-and-lt8) now, and these readings are several times too vague for it. To list them is to bring [ES7](es7-withheld-ranges-miss-the-truth.md) back.
+
+**Then narrowed.** [Listing is now apart from warning](../intervals-and-listing.md#listing). A rough reading that a disturbance rang is listed with its range, though no area sees it swing. The tuning set has 14,418 entries at a true mode, for 13,820.
+No fix is possible for the rest: the votes do not tell the vaguest true peaks from false ones. Boosted trees that list 92% of the true peaks put 7 entries in 100 at no mode.

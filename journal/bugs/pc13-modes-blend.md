@@ -18,3 +18,5 @@ With an error over 1.5 points as well, it marked 92, with 3 wrong. Votes that li
 ## In release 0.7.0
 
 The remaining case on our simulator passes, and is an ordinary test: see [the table of rules](../withholding-rules.md#roughness). On the outside grids a few readings in 100 are still wrong, and the open test is a blend after two faults.
+
+Two modes that were read apart no longer blur into a third as they fade, since a fading track now reaches 0.1 Hz. Modes that were never read apart still can. [The areas' ambient modes](../known-tones-and-modes.md#its-own-ambient-modes) were built as a prior to part them, and failed: they overlap there too.

@@ -20,7 +20,7 @@ MAX_ERROR_PCT = 3.0
 ROUGHEST = 1.0  # the least error, in points, of a mode at 1 Hz and 1% that every area reads
 ENOUGH_WITNESSES = 10  # honest ones. Fewer often agree on a false peak by chance
 MOST_DOUBT = 3.5  # points: about even odds of a fall, for a mode of 7% whose pole moves by 2
-VAGUEST_PCT = 6.0  # the least error of a lone peak at 1 Hz, with enough witnesses, that is listed
+VAGUEST_PCT = 5.0  # the least error of a lone peak at 1 Hz, with enough witnesses, that is listed
 
 # The rounds. Set on `bench solver`: journal/consensus-solver.md.
 RELAXATION = 1.5

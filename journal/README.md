@@ -27,6 +27,8 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [The witness rule](witness-rule.md)
 - [The standard error, the gates and the range](witness-gates.md)
 - [One table of withholding rules](withholding-rules.md)
+- [Honest intervals, and which withheld modes are listed](intervals-and-listing.md)
+- [What an area knows before the fault](known-tones-and-modes.md)
 - [A figure says what time it describes](describes-until.md)
 - [Telling a second camp from honest disagreement](second-camp.md)
 - [Naming liars without blaming honest areas](reputation.md)

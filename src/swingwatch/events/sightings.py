@@ -196,10 +196,11 @@ def _is_shown(mode: Withheld, record: Record) -> bool:
 def _of_withheld(mode: Withheld, record: Record) -> Sighting:
     """Beside certified modes, a withheld one is a detail. Alone, its range is all that is known."""
     backed = mode.damping_range_pct
+    decays = backed is not None and (backed[0] > 0 or not mode.may_be_poorly_damped)
     return Sighting(
         listed_as="withheld",
         end=record.window.end,
-        stands_out=backed is not None and backed[0] > 0 and not record.modes,
+        stands_out=decays and not record.modes,
         kind=_kind_below(backed[1], "oscillating") if backed else "oscillating",
         frequency_hz=mode.frequency_hz,
         size=Size(mode.amplitude_mhz or 0.0),

@@ -61,7 +61,7 @@ def check_notices(
         versions[record.window.end].append(record)
     found: list[Violation] = []
     for end, own in versions.items():
-        found += _nothing_hidden(own[-1], delivered.get(end, Reports()))
+        found += nothing_hidden(own[-1], delivered.get(end, Reports()))
         found += (fault for old, new in pairwise(own) for fault in _nothing_removed(old, new))
         found += (
             fault for one in own for fault in _nothing_invented(one, sent.get(end, Reports()))
@@ -69,7 +69,7 @@ def check_notices(
     return found
 
 
-def _nothing_hidden(record: Record, honest: Reports) -> Iterator[Violation]:
+def nothing_hidden(record: Record, honest: Reports) -> Iterator[Violation]:
     swings, key = honest.swings, key_of(record)
     if len(swings) and record.reason == "quiet":
         yield Violation("P6", f"{key} says quiet during a swing")

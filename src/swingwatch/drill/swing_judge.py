@@ -13,7 +13,7 @@ from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import load_config
 from swingwatch.drill.history import Seen, Violation, of_kind
 from swingwatch.drill.observations import AlarmsReadBack
-from swingwatch.drill.swing_checks import Reports, check_alarms, check_notices
+from swingwatch.drill.swing_checks import Reports, check_alarms, check_notices, nothing_hidden
 from swingwatch.drill.tapped_area import Sent, load_sent
 from swingwatch.estimator.solve import notices_beside
 from swingwatch.halves import standbys_in
@@ -41,9 +41,9 @@ def judge_swings(root: Path, seen: Seen, hostile: Collection[int]) -> SwingJudge
         receipt.record for receipt in seen.first.values() if receipt.record.series == "window"
     ]
     records.sort(key=lambda record: record.sequence or 0)
-    honest |= {
-        r.window.end: _one_voice(r, honest.get(r.window.end, [])) for r in records if r.version == 1
-    }
+    standing = {record.window.end: record for record in records}
+    for end, first in ((r.window.end, r) for r in records if r.version == 1):
+        honest[end] = _one_voice(first, standing[end], honest.get(end, []))
     heard = {
         r.window.end: {
             s.area: s.report
@@ -76,12 +76,14 @@ def judge_swings(root: Path, seen: Seen, hostile: Collection[int]) -> SwingJudge
     return SwingJudgement(list(dict.fromkeys(violations)), counts)
 
 
-def _one_voice(record: Record, sent: list[Sent]) -> list[Sent]:
-    """The first reports. Of a pair's two, the one that stood, or the shorter if that is unknown."""
+def _one_voice(first: Record, standing: Record, sent: list[Sent]) -> list[Sent]:
+    """The first reports. Of a pair's two, the one that stood. If both were late, either may."""
 
-    def stood(each: Sent) -> tuple[bool, bool, int]:
-        is_named = each.by_standby == (each.area in standbys_in(record))
-        return is_named and each.area not in record.silent, bool(each.report), -len(each.report)
+    def stood(each: Sent) -> tuple[bool, bool]:
+        if each.area not in first.silent:
+            return each.by_standby == (each.area in standbys_in(first)), bool(each.report)
+        hidden = nothing_hidden(standing, Reports([(each.area, each.report)]))
+        return bool(each.report), not list(hidden)
 
     return list({s.area: s for s in sorted(sent, key=stood) if s.is_first}.values())
 

@@ -110,11 +110,13 @@ def _count(
         holds = entry.low <= pct <= entry.high
         is_narrow = entry.high - entry.low <= max(NARROW_PCT, pct / 2)
         is_useful = is_narrow or not entry.low < WELL_DAMPED_PCT < entry.high
-        counts.update(holds=int(holds), narrow=int(holds and is_narrow))
+        counts.update(narrow=int(holds and is_narrow))
         counts.update(covered=int(holds and is_useful), useful=int(is_useful or bool(entry.pct)))
         if entry.pct is not None:
             counts.update(figures=1, figure_holds=int(holds))
             result.errors_pct.append(entry.pct - pct)
+        else:
+            counts.update(ranges=1, range_holds=int(holds))
         if entry.listed.shape:
             _count_sides(counts, day, day.shapes[:, mode], entry.listed)
     for entry in listed:
@@ -195,7 +197,7 @@ def summary(scores: Sequence[Score]) -> dict[str, str]:
         "Covered": share("covered", "modes", 1),
         "Narrow": share("narrow", "modes", 1),
         "Intervals that hold": share("figure_holds", "figures", 1),
-        "With the ranges": share("holds", "listed", 1),
+        "Ranges that hold": share("range_holds", "ranges", 1),
         "Median error, points": f"{np.median(np.abs(errors_pct)):.2f}" if errors_pct else "",
         "Misleading": share("misleading", "published", 2),
         "Phantoms a record": f"{counts['phantoms'] / counts['records']:.2f}",

@@ -32,8 +32,9 @@ DRIFT_S, DRIFT_REACH_HZ = 60.0, 0.08  # how fast and how far a frequency is foll
 NEAR_REACH_HZ = 0.06  # and how far once it has been followed roughly
 DRIFT_DEVIATIONS = 1.5  # only saves work: under one healthy peak in ten is tried
 DRIFT_GAIN = 1.5  # a degree of freedom. Healthy: up to 1. Drifting: 1.6 to 6
-# A burst's log likelihood to be examined, suspected and believed, and over that of a swelling peak.
-BURST_TRIED, SUSPECT_GAIN, BURST_GAIN, BURST_MARGIN = 10.0, 13.5, 17.0, 7.5
+BURST_TRIED = 1.12  # times the highest that noise would reach in a spectrogram
+# A burst's log likelihood to be suspected and to be believed, and over that of a swelling peak.
+SUSPECT_GAIN, BURST_GAIN, BURST_MARGIN = 13.5, 17.0, 7.5
 BLUNTING = 130.0  # over the span: the decay that bursts may have taken from a mode
 SWELLINGS = tuple((pct, (was / pct) ** 2, 0) for pct in (1, 2, 3.5) for was in (3, 6, 12))
 DOUBT_FACTOR = 2.0  # on the error of a reading that was mended, or lies beside a tone
@@ -59,7 +60,8 @@ WIDE_PEAKS = ((1.2, 1, 0), (1.2, 3, 0), (1.2, 8, 0), (3, 1.5, 0), (1, 2, -10), (
 # The log likelihood that any change must gain, that a warning needs, and over each rival.
 CHANGE_GAIN, FALL_GAIN, FALL_OVER_TONE, FALL_OVER_HEALTHY = 9.0, 14.0, 2.0, 1.3
 DRIVE_ODDS, SURE_TONE_ODDS = 2.0, 6.0  # against a change of drive, and to give notice of a tone
-UNREST_ODDS = ((4, 12), (0, 4))  # a misfit of the other frequencies, and what it adds to a drive
+UNREST_ODDS = ((-1, 8), (-1.5, 4))  # a misfit of the other frequencies, and what it adds to a drive
+LESS_ODDS = 1.3  # against a drop that ends just at HEALTHY_PCT
 WEIGHED_CHANCE = 0.2  # of a drop to DOUBT_SHARE, under which the rivals are not worth the work
 RIVAL_SPREAD = 0.3  # of a damping's logarithm, while a rival explains what the tracker sees
 
@@ -74,7 +76,7 @@ WAS_SHARE = 0.2  # by which a frequency may move at a break, and be the same mod
 
 # A pair calls for a warning at these log odds of a poor damping, or at so much less after a sudden
 # fall. Within the margin, no figure is published.
-POOR_ODDS, SUDDEN_ODDS, DOUBT_MARGIN = 3.5, 5.0, -4.0
+POOR_ODDS, SUDDEN_ODDS, DOUBT_MARGIN = 3.0, 4.5, -5.0
 DOUBT_SHARE = 0.65  # of its earlier damping, which its interval must reach for that
 
 # Publishing. The checks need LEAST_SPAN_S to see a drift or a tone.

@@ -57,7 +57,7 @@ def _suspects(errors: Floats, weights: Floats) -> list[Burst]:
     middles = len(weights) - HOP_TICKS * np.arange(len(powers))
     for _ in range(MAX_TRIES):
         frame, column = divmod(int(powers.argmax()), len(FRAME_HZ))
-        if not powers[frame, column] > tuning.BURST_TRIED:
+        if not powers[frame, column] > tuning.BURST_TRIED * np.log(powers.size):
             break
         burst = _examined(errors, weights, int(middles[frame]), FRAME_HZ[column])
         if burst.gain > tuning.SUSPECT_GAIN and burst.margin > tuning.BURST_MARGIN / 2:

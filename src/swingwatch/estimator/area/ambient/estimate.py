@@ -119,10 +119,11 @@ def _votes(
     for mode, chances in enumerate(belief.blurred(baseline.spreads, baseline.offsets)):
         whole, outlook = baseline.readings[mode], outlooks[mode]
         hz, margin = whole.hz + shifts_hz[mode], poor_odds(chances) - tuning.POOR_ODDS
+        dropped_pct = tuning.DOUBT_SHARE * whole.pct / (1 + 2 * baseline.spreads[mode] ** 2)
         if whole.is_mended and (whole.pct < WELL_DAMPED_PCT or not belief.has_dropped[mode]):
             chances, ages_s[mode] = _bell(whole, 0), np.inf  # it wanders too far to track
             hz, margin = whole.hz, poor_odds(chances) - tuning.POOR_ODDS
-        elif quantiles_pct(chances, (tuning.WEIGHED_CHANCE,)) < tuning.DOUBT_SHARE * whole.pct:
+        elif quantiles_pct(chances, (tuning.WEIGHED_CHANCE,)) < dropped_pct:
             usual = replace(whole, hz=hz) if belief.has_switched else whole
             gains = weighed(usual, baseline.predictor.shapes[mode])
             if whole.pct < WELL_DAMPED_PCT or (margin > -1 and ages_s[mode] > tuning.LEAST_SPAN_S):

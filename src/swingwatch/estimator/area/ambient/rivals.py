@@ -64,14 +64,14 @@ def weigh(trace: Floats, errors: Floats, weights: Floats, mode: Reading, shape: 
     healthy += [(tuning.HEALTHY_PCT, max(mode.pct / tuning.HEALTHY_PCT, 1) ** 2 - 1, 0)]
     peaks, swing = np.array(falls + healthy) * (1, mode.share, 1), swings[0] / np.sqrt(known + 1e-9)
     sums = peak_gains(swing, mode.hz, peaks)
-    fall, wide = map(_mean_gain, np.split(sums[:, -1:] - sums, [len(falls)]))
+    fall, wide, less = map(_mean_gain, np.split(sums[:, -1:] - sums, [len(falls), -1]))
     wide += np.interp(_misfit_elsewhere(errors, weights, mode), *tuning.UNREST_ODDS)
     lines = _line_gains(swings, known)
     tone_hz = mode.hz + OFFSETS_HZ[lines.max(1).argmax() % len(OFFSETS_HZ)]
     latest = slice(-ticks(tuning.CURRENT_S), None)
     steps, counts = baseband(np.nan_to_num(trace[None, latest]), weights[latest], tone_hz)
     tone_mhz = 2 * abs(steps.sum()) / counts.sum() / gain(tone_hz)
-    return Gains(fall, _mean_gain(lines), wide, tone_hz, tone_mhz)
+    return Gains(fall, _mean_gain(lines), max(wide, less - tuning.LESS_ODDS), tone_hz, tone_mhz)
 
 
 def baseband(errors: Floats, weights: Floats, hz: float) -> tuple[Complexes, Floats]:
@@ -105,9 +105,10 @@ def _misfit_elsewhere(errors: Floats, weights: Floats, mode: Reading) -> float:
     bands = np.fft.rfft(white, _UNREST_TICKS)[:, _BANDS].swapaxes(0, 1)
     bands = bands[abs(_BANDS * TICK_HZ / _UNREST_TICKS - mode.hz).min(1) > tuning.NEAR_REACH_HZ]
     powers = np.linalg.svdvals(bands) ** 2
-    return float(
-        -_BANDS.shape[1] * np.log(powers / powers.mean()).sum() - powers.size * len(white) / 2
-    )
+    gains = -_BANDS.shape[1] * np.log(powers / powers.mean(1, keepdims=True)).sum(1)
+    levels = powers.mean(1) / np.median(powers.mean(1))
+    gains += bands[0].size * (levels - 1 - np.log(levels)) - len(white) ** 2 / 2
+    return float(gains.sum() - gains.max())  # a tone may have taken one band
 
 
 def _line_gains(swings: Complexes, known: Floats) -> Floats:

@@ -2,10 +2,9 @@
 
 import numpy as np
 import pytest
+from support.days import day_warns
 from support.traces import TIMES_S, changing_swing, fit_trace, pair_with, vote_near
 
-from bench.days import cluster, script
-from bench.days.score import entries
 from swingwatch.estimator.model import DAMPING_PCT, HZ, SUSTAINED
 
 
@@ -15,11 +14,8 @@ from swingwatch.estimator.model import DAMPING_PCT, HZ, SUSTAINED
     [("restless", 2, False), ("tone", 8, False), ("fall", 2, True), ("fall", 8, True)],
     ids=["dy3_drive", "dy5_tone", "fall", "another fall"],
 )
-def test_only_a_fall_warns_of_one(kind, seed, warns, monkeypatch):
-    day = script.make_day(kind, seed, 20)
-    monkeypatch.setitem(script.WATCHED_S, kind, (script.CHANGE_AT_S - 40, script.CHANGE_AT_S + 280))
-    records = [cluster.solved(day, end, 3600, fits) for end, fits in cluster.fits(day, 3600)]
-    assert any(entry.warns for record in records for entry in entries(record)) == warns
+def test_only_a_fall_warns_of_one(kind, seed, warns):
+    assert day_warns(kind, seed) == warns
 
 
 def test_dy4_a_frequency_that_has_moved_is_right_a_minute_later():

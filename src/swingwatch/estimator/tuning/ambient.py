@@ -76,7 +76,7 @@ WAS_SHARE = 0.2  # by which a frequency may move at a break, and be the same mod
 
 # A pair calls for a warning at these log odds of a poor damping, or at so much less after a sudden
 # fall. Within the margin, no figure is published.
-POOR_ODDS, SUDDEN_ODDS, DOUBT_MARGIN = 3.0, 4.5, -5.0
+POOR_ODDS, SUDDEN_ODDS, DOUBT_MARGIN = 3.0, 4.5, -4.5
 DOUBT_SHARE = 0.65  # of its earlier damping, which its interval must reach for that
 
 # Publishing. The checks need LEAST_SPAN_S to see a drift or a tone.

@@ -70,21 +70,7 @@ def make_baseline(
     model = find_resonances(rest.spectrum(), rest.blur_per_s)
     readings, steady = check_span(rest, model, stretch)
     readings, tones = with_doubts(readings, [*stretch.tones, *steady]), [*own_tones, *steady]
-    # A poor mode's own swelling can pass for bursts, so they never clear it of being poor.
-    for row, reading in readings.items():
-        near = (each for each in unsure if abs(each.hz - reading.hz) < tuning.NEAR_REACH_HZ)
-        share = 1 / (
-            1
-            + sum(each.amplitude_mhz**2 for each in near)
-            * reading.own_share
-            / reading.amplitude_mhz**2
-        )
-        if reading.pct + 2 * reading.error_pct < WELL_DAMPED_PCT:
-            readings[row] = replace(
-                reading, pct=share * reading.pct, error_pct=share * reading.error_pct
-            )
-        elif share * reading.pct < WELL_DAMPED_PCT <= reading.pct:
-            tones.append(Tone(reading.hz, reading.amplitude_mhz, 0, share * reading.pct))
+    tones += _doubt_bursts(readings, unsure)
     if not (rows := list(readings)):
         return None, tones
     predictor = Predictor.of(traces - bursts, rest.weights > 0, model, rows)
@@ -120,6 +106,21 @@ def make_baseline(
         spreads=np.sqrt(np.maximum(variances - own_variances, 0) + tuning.LEAST_SPREAD**2),
     )
     return baseline, tones
+
+
+def _doubt_bursts(readings: dict[int, Reading], unsure: list[Tone]) -> list[Tone]:
+    """A poor mode's own swelling can pass for bursts. So one that is poor even without them gets
+    their power back, and one that only they clear of being poor is reported with both readings."""
+    cleared = []
+    for row, own in readings.items():
+        near = (each for each in unsure if abs(each.hz - own.hz) < tuning.NEAR_REACH_HZ)
+        power = sum(each.amplitude_mhz**2 for each in near)
+        louder = 1 + own.own_share * power / (own.amplitude_mhz**2 + 1e-12)
+        if own.pct + 2 * own.error_pct < WELL_DAMPED_PCT:
+            readings[row] = replace(own, pct=own.pct / louder, error_pct=own.error_pct / louder)
+        elif own.pct / louder < WELL_DAMPED_PCT <= own.pct:
+            cleared.append(Tone(own.hz, own.amplitude_mhz, 0, own.pct / louder))
+    return cleared
 
 
 def _earlier_pct(

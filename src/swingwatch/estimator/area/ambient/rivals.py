@@ -78,9 +78,8 @@ def baseband(errors: Floats, weights: Floats, hz: float) -> tuple[Complexes, Flo
     """[area, step]: the band about that frequency, moved to 0 Hz. And each step's variance."""
     turned = errors * weights * np.exp(-2j * np.pi * hz / TICK_HZ * np.arange(len(weights)))
     ones = np.ones(STEP_TICKS)
-    return turned.reshape(len(turned), -1, STEP_TICKS) @ ones, weights.reshape(
-        -1, STEP_TICKS
-    ) @ ones
+    known = weights.reshape(-1, STEP_TICKS) @ ones
+    return turned.reshape(len(turned), -1, STEP_TICKS) @ ones, known
 
 
 def peak_gains(swing: Complexes, hz: float, peaks: Floats) -> Floats:
@@ -115,10 +114,8 @@ def _line_gains(swings: Complexes, known: Floats) -> Floats:
     """[size and offset, start]. A tone near a mode has mostly the mode's shape, the first row's."""
     waves = WAVES[:, : len(known)].reshape(len(WAVES), -1, _BLOCK_STEPS).transpose(1, 0, 2)
     sums = (waves @ swings.T.reshape(-1, _BLOCK_STEPS, 2))[::-1].cumsum(0)
-    powers, counts = (
-        sums.real**2 + sums.imag**2,
-        known[::-1].cumsum()[_BLOCK_STEPS - 1 :: _BLOCK_STEPS],
-    )
+    powers = sums.real**2 + sums.imag**2
+    counts = known[::-1].cumsum()[_BLOCK_STEPS - 1 :: _BLOCK_STEPS]
     sizes = np.array(tuning.TONE_POWERS).T  # [row, size]
     spreads = 1 + sizes * counts[:, None, None]
     gains = powers @ (sizes / spreads) - np.log(spreads).sum(1, keepdims=True)

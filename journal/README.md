@@ -134,4 +134,5 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [The loosened tests that let a wrong answer pass](loosened-tests.md)
 - [Loosened tests of modes and of their alarms](loosened-tests-of-modes.md)
 - [Making the source smaller](smaller-source.md)
+- [Making the source smaller, a third time](smaller-source-again.md)
 - [Switches that are off by default](switches.md)

@@ -37,6 +37,8 @@ never started again (CK3). The start syncs again, and those files are synced whe
 - Areas choose their ambient partners from the roster. With two rosters in use, a liar could have two readers, and so spoil three votes where the rule allows for two. An area now gives no ambient vote to a leader with another roster.
 - An area's stations can change while a change bit is up. A ruling lists doubts by position, so it would have fitted only the frames of one of the two layouts. The splitter now numbers each layout's part of a stretch apart.
 - A new store cannot catch up with stores that do not know it, so the manual's loop first stopped at its machine. The configuration now says which version brought each node, and `status --wait` asks nothing of it until every machine has that version.
+- A new map makes a step in the powers that it corrects. I expected detection to ignore a step, and two runs agreed. In the third it fell in a ringdown, whose notice then had 65 MW that were not there.
+  A span now has only the newest map's powers and voltages of such a station. Of ten times in a ringdown's cycle, one gave 63 MW before, and none gives any now.
 - Gateways already agreed on their limits through the alarm log. A gateway starts its alarm service afresh when limits or names change, as after a restart, and an alarm that is up keeps its id.
 
 ## Measured
@@ -62,14 +64,14 @@ Other trials, once each:
 
 ## What it cost
 
-I meant this and [two concentrators](two-concentrators.md) to add 150 lines to the source. They added about 960, of which about 680 are for this design. It replaces a procedure, and no code, so there was little to delete.
+I meant this and [two concentrators](two-concentrators.md) to add 150 lines to the source. They added about 990, of which about 700 are for this design. It replaces a procedure, and no code, so there was little to delete.
 A search of `cluster`, `cli`, `net` and `phasor` for unused names and for repeated logic found nothing of size.
 
 ## Open ends
 
 - A change of stores, coordinators, `[archive]` or `[estimator]` still restarts the areas. The shipper's links and the area's list of coordinators could follow.
 - A stream that moves between an area's own socket and the splitter is connected afresh. That happens when a second area on a machine begins to use the same UDP port.
-- A changed map makes its area learn all its ambient levels again, and not only those of the channels that changed. The windows that span the change see a step in those powers.
+- A changed map makes its area learn all its ambient levels again, and not only those of the channels that changed.
 - An area keeps the number of areas that it started with for two rough rules: when to draft fits, and how sure a warning must be.
 - A new node's port is not checked before its bundle is accepted. If it is taken, that node restarts every 2 s and the log says why.
 - A splitter's version is taken from its machine's areas. The operator's `status` shows that a machine lacks a version, but only the machine says why.

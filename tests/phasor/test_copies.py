@@ -4,12 +4,14 @@ import csv
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from support.pmu import ORIGIN_S, configuration, frames, run_of, swing
 
 from swingwatch.config import Stream
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.configuration import POLAR, Phasor
 from swingwatch.phasor.codec.data import STAT_INVALID
+from swingwatch.phasor.codec.mapped import with_map
 from swingwatch.phasor.export import FrameCopy, as_csv
 from swingwatch.phasor.readers.frames import FrameStore
 from swingwatch.phasor.readers.scratch import Scratch
@@ -103,3 +105,17 @@ def test_a_replay_of_both_addresses_frames_is_analysed_as_one_set_of_pmus(tmp_pa
     (path := tmp_path / "both.c37").write_bytes(b"".join(map(copy.encode, runs)))
     recording = open_recording([path])
     assert recording.sensor_count == 3 and np.isfinite(recording.samples(0, *SPAN)).all()
+
+
+@pytest.mark.parametrize("streams", ["a", "ab"])
+def test_a_new_map_makes_no_step_in_a_window(streams):
+    runs = []
+    for run in (sent(FIRST, stream) for stream in streams):
+        mapped = with_map(run.configuration, "channel,scale\nPMU 0/I1,-2\n")
+        runs += run.only(range(300)), replace(run, configuration=mapped).only(range(300, 600))
+    buffer, plain = buffer_of(*runs), buffer_of(sent(FIRST, "a"))
+    expected = plain.terminals(*SPAN).mw
+    expected[0] *= np.repeat([np.nan, -2], 300)
+    np.testing.assert_allclose(buffer.terminals(*SPAN).mw, expected, rtol=1e-5)
+    np.testing.assert_array_equal(buffer.samples(*SPAN), plain.samples(*SPAN))
+    assert np.isfinite(buffer.terminals(ORIGIN_S, ORIGIN_S + 10).mw).all()

@@ -13,6 +13,7 @@ from swingwatch.phasor.track import SensorKey, Stations, Track
 # One concentrator may round to whole numbers what the other sends in floating point.
 STATION_SLACK = 0.0011, 0.001, 0.0  # Hz, radians and kV
 POWER_SLACK = 0.1, 0.1  # MW and Mvar
+KV = 2  # its place among a station's values
 RELATIVE_SLACK = 0.001
 MOST_APART = 0.02  # of the instants that both have: half a second of a window
 
@@ -72,13 +73,21 @@ class Copies:
         self, tracks: Sequence[tuple[str, Track]], start_s: float, end_s: float
     ) -> Sequence[tuple[str, Stations]]:
         """What each stream's track adds to that span."""
-        if not in_several((stream, map(pmu_of, track.keys)) for stream, track in tracks):
+        newest = dict(sorted(tracks, key=lambda each: each[1].newest_s))
+        remapped = {track: _remapped(track, newest[stream]) for stream, track in tracks}
+        copied = in_several((stream, map(pmu_of, track.keys)) for stream, track in tracks)
+        if not (copied or any(remapped.values())):
             return tracks
         found = []
         for rate in sorted({track.rate for _, track in tracks}):
             alike = [(stream, track) for stream, track in tracks if track.rate == rate]
             pmus = [Rows(s, [*map(pmu_of, t.keys)], t.values(start_s, end_s)) for s, t in alike]
             lines = [Rows(s, _lines_of(t), t.power(start_s, end_s)) for s, t in alike]
+            for n, (_, track) in enumerate(alike):  # the step to a new map would pass for a swing
+                pmus[n].values[KV, remapped[track]] = np.nan
+                lines[n].values[:, np.isin(track.layout.terminal_stations, remapped[track])] = (
+                    np.nan
+                )
             rows, line_rows = self.merge(pmus, STATION_SLACK), self.merge(lines, POWER_SLACK)
             found += [
                 (stream, _Rest(track, pmus[n].values, rows[n], lines[n].values, line_rows[n]))
@@ -86,6 +95,15 @@ class Copies:
                 if rows[n] or line_rows[n]
             ]
         return sorted(found, key=lambda each: each[0])
+
+
+def _remapped(old: Track, new: Track) -> list[int]:
+    """The stations of `old` whose phasors the map of `new` reads in another way."""
+    if old is new:
+        return []
+    said = {key: own.said for key, own in zip(new.keys, new.layout.mapped, strict=True)}
+    mapped = enumerate(old.layout.mapped)
+    return [at for at, own in mapped if said.get(old.keys[at], own.said) != own.said]
 
 
 def _differ(one: NDArray[Any], other: NDArray[Any], slack: Sequence[float]) -> NDArray[Any]:

@@ -309,11 +309,10 @@ class AlarmService:
 
 
 def _decision(sequence: int, record: Record, judge: Judge) -> Decision:
-    """It is first made by the judge itself, which must know what it leaves for the next record."""
-    as_it_was, unused = judge.copy(), [judge]
+    as_it_was = judge.copy()
 
     def proposal() -> Proposal:
-        own, end = unused.pop() if unused else as_it_was.copy(), record.window.end
+        own, end = as_it_was.copy(), record.window.end
         return lambda book: book.tracks.next_fix(record.modes, end) or own.next_event(book)
 
     return Decision(sequence, proposal)

@@ -1,8 +1,7 @@
 """Packs the book, so that the fullest one fits an entry of the log.
 
 Most of a full book is the figures of its alarms' areas. They are packed apart, in the order of
-`areas` and without their keys. Release 0.5.0 reads the first part alone. That keeps the levels that
-differ from an active alarm's own, which is all that it needs of them."""
+`areas` and without their keys."""
 
 import bz2
 import zlib
@@ -25,14 +24,10 @@ def packed(book: Book) -> tuple[bytes, bytes]:
         for a in _alarms_in(book)
     ]
     owed = {
-        key: replace(each, event=replace(each.event, alarm=_bare(each.event.alarm, False)))
+        key: replace(each, event=replace(each.event, alarm=_bare(each.event.alarm)))
         for key, each in book.owed.items()
     }
-    bare = replace(
-        book,
-        alarms={key: _bare(each, each.ended_at is None) for key, each in book.alarms.items()},
-        owed=owed,
-    )
+    bare = replace(book, alarms={key: _bare(each) for key, each in book.alarms.items()}, owed=owed)
     return zlib.compress(msgspec.json.encode(bare)), bz2.compress(msgspec.json.encode(figures))
 
 
@@ -50,9 +45,8 @@ def _alarms_in(book: Book) -> list[Alarm]:
     return [*book.alarms.values(), *(each.event.alarm for each in book.owed.values())]
 
 
-def _bare(alarm: Alarm, is_judged: bool) -> Alarm:
-    levels = {area: own for area, own in alarm.area_levels.items() if own != alarm.level}
-    return replace(alarm, area_levels=levels if is_judged else {}, area_hz={}, area_grew_at={})
+def _bare(alarm: Alarm) -> Alarm:
+    return replace(alarm, area_levels={}, area_hz={}, area_grew_at={})
 
 
 def _by_area(alarm: Alarm, values: list[Value | None]) -> dict[int, Value]:

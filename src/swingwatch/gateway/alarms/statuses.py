@@ -7,8 +7,9 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 
-from swingwatch.alarms.alarm import AlarmEvent, Statement, ended, raised, restated
+from swingwatch.alarms.alarm import AlarmEvent, Statement, ended
 from swingwatch.alarms.book import Book
+from swingwatch.alarms.calls import Call, change_for
 from swingwatch.alarms.rules import RULES, UNCONFIRMED_HOLD_S, Level, StatusKind
 from swingwatch.archive.backlog import spans_text
 from swingwatch.events.words import Names, area_names
@@ -95,7 +96,5 @@ class StatusAlarms:
         )
         text = f"{RULES[kind].title}, in {area_names(named, self._names)}.{first}"
         statement = Statement(kind=kind, text=text, areas=named)
-        if alarm is None:
-            return raised(statement, Level.ALERT, now, book.alarms)
-        is_news = not known.issuperset(named)
-        return restated("escalated" if is_news else "updated", alarm, statement, Level.ALERT, now)
+        call = Call(alarm, statement, Level.ALERT, not known.issuperset(named), is_news=True)
+        return change_for(call, now, book.alarms)

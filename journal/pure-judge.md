@@ -35,7 +35,7 @@ The old one is in commit 1b087217. Both read the same records, once unattended a
 
 The times are from one run each, on busy cores, and the new ones include the tracker's work on earlier swings. A long quiet recording takes about 1.8 times as long to judge.
 
-All but 15 of the old changes have the same time, level and words. Nine of the 15 follow from one emergency that now rises 2 s sooner, or are an `updated` that is no longer logged.
+All but 15 of the old changes have the same time, level and words. Ten of the 15 follow from one emergency that now rises 2 s sooner, or are an `updated` that is no longer logged.
 The others give an unconfirmed alarm another area's figures, or its event. `bench adversary` found no violation in 576 trials from seed 200, nor in 576 with `--edges` from seed 9200.
 
 On a live cluster of 12 areas, 0.6.0 raised an emergency, which was acknowledged. The folder was then started with this release. The alarm kept its id and its acknowledgement, and cleared with its swing.
@@ -64,8 +64,8 @@ One factor of 18 above 5 Hz was a cliff. The factor is now 1.8 for each Hz, up t
 ## Open ends
 
 - Judging a record can hold the gateway's loop for 0.4 s while 100 liars invent swings. Nearly all of it is in `unconfirmed.py`.
-- No run of the promise rig, and no check in a real browser, was part of this comparison.
+- No run of the promise rig was part of this comparison.
 - The index of events and the judge each run a tracker, so a gateway that starts an hour into a swing has another history of it.
-- A spell joins an area's reports that are up to 20 s apart, and counts the windows between. So liars can confirm an earlier swing from an honest area's two brief reports, at that area's kind and size, where on time it would need five windows.
+- A spell joins an area's reports that are up to 20 s apart, and counts the windows between. So liars can confirm an earlier swing from an honest area's two brief reports, at that area's kind and size, where on time it would need five windows. Two such reports also raise an unconfirmed alarm.
 - The limit in mHz still steps from 5 to 45 at 5 Hz. Real PMUs would allow far less than mains sockets do.
 - Flicker is visible from 0.125% at 9 Hz, so 2% of the voltage may be too high for "large" there.

@@ -22,6 +22,12 @@ from swingwatch.ledger.events import LoggedEvent
 from swingwatch.ledger.presence import Heartbeat, exchange_heartbeats
 
 
+async def lose_disk(rig):
+    """The stopped gateway's database may still be removing files of its own."""
+    folder = rig.root / "data" / "gateway-0"
+    await until(lambda: shutil.rmtree(folder, ignore_errors=True) or not folder.exists())
+
+
 async def one_by_one(rig, count, *swings, **fields):
     for _ in range(count):
         rig.publish(*swings, **fields)
@@ -132,7 +138,7 @@ async def test_an_alarm_that_was_posted_outlives_its_gateways_disk(rig, impatien
     await until(lambda: any(each["alarm"]["gateway"] == "gateway-0" for each in posted))
     alarm_id = next(e["alarm"]["id"] for e in posted if e["alarm"]["gateway"] == "gateway-0")
     await rig.stop(0)
-    shutil.rmtree(rig.root / "data" / "gateway-0")
+    await lose_disk(rig)
     rig.links[0].cut = False
     rig.publish(count=10)
     await rig.start(0)
@@ -155,7 +161,7 @@ async def test_pc9_with_no_webhook_the_log_gets_the_alarm_of_a_lost_disk(rig, im
     rig.publish(count=10)
     (shown,) = await until(rig.gateways[0].alarms.listed)
     await rig.stop(0)
-    shutil.rmtree(rig.root / "data" / "gateway-0")
+    await lose_disk(rig)
     rig.links[0].cut = False
     await rig.start(0)
     await until(lambda: (own := book(rig).alarms.get(shown.id)) and own.ended_at)
@@ -175,7 +181,7 @@ async def test_ck1_a_rise_that_is_posted_again_has_its_own_id(rig, impatient, re
     rig.publish(count=10)
     (first,) = await until(lambda: posts("raised"))
     await rig.stop(0)
-    shutil.rmtree(rig.root / "data" / "gateway-0")
+    await lose_disk(rig)
     rig.links[0].cut = False
     await rig.start(0)
     await until(lambda: posts("cleared"))

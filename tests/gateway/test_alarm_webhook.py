@@ -121,6 +121,19 @@ async def test_al6_a_receiver_that_recovers_just_as_an_escalation_is_tried(
     assert story(taken) == plain_story(taken) == ["raised", "acknowledged", "escalated"]
 
 
+@pytest.mark.parametrize("failures", [1, 2])
+async def test_ck4_a_brief_failure_lets_no_change_overtake(rig, monkeypatch, failures):
+    monkeypatch.setattr(webhook, "RETRY_S", (0.5, 0.5))
+    statuses = iter([500] * failures)
+    async with receiver(
+        rig, lambda e: next(statuses, 204) if e["event"] == "raised" else 204
+    ) as taken:
+        await rig.start(0)
+        await acknowledged_and_escalated(rig)
+        await until(lambda: not book(rig).owed)
+    assert [post["event"] for post in taken] == ["raised", "acknowledged", "escalated"]
+
+
 @pytest.mark.parametrize("seed", range(3))
 async def test_a_flaky_receiver_gets_every_change_in_order(rig, monkeypatch, seed):
     monkeypatch.setattr(webhook, "MOST_IN_A_POST", 3)

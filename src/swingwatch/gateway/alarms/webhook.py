@@ -29,6 +29,7 @@ TAKE_OVER_AFTER_S = 8.0
 RETRY_S = (0.5, 15.0)
 ROUND_S = 0.5  # a backlog is sent in rounds, so that a new alarm need not wait for all of it
 MOST_IN_A_POST = 50  # changes
+TRIES_IN_ORDER = 3  # of a change alone, before a later one may carry it
 LAST_TRIES = 3  # of a change that another has carried, for a receiver that does not read `earlier`
 
 
@@ -134,10 +135,11 @@ class Webhook:
 
 
 def _next_post(line: list[Delivery]) -> list[Delivery]:
-    """An alarm's oldest change. If that has just failed, or there is news, all that wait."""
+    """An alarm's oldest change. If that is stuck, all that wait follow each try, or any news."""
     oldest, has_news = line[0], not (line[-1].failures or line[-1].carrier or line[-1].suffix)
     is_turn_of_all = oldest.failures % 2 and not oldest.carrier
-    return line if is_turn_of_all or (oldest.failures and has_news) else [oldest]
+    is_stuck = oldest.failures >= TRIES_IN_ORDER or (oldest.failures and oldest.carrier)
+    return line if is_stuck and (is_turn_of_all or has_news) else [oldest]
 
 
 def _note_failed(post: list[Delivery]) -> None:

@@ -1,6 +1,6 @@
 # The judge as a pure function
 
-It follows [one account of each swing](one-account.md), which moved the old judge and kept it. It ends CK1 and AL62.
+It follows [one account of each swing](one-account.md), which moved the old judge and kept it. It ends AL62, and narrows CK1.
 
 ## The problem
 

@@ -7,7 +7,15 @@ A receiver that drops repeats keeps the first, so it disagrees with the log abou
 
 **Cause.** The fix of PC9 reserves the id in the log beforehand, but the time and the text were only on the lost disk.
 
-**Fixed.** The log still gets the rise under the id that the receiver may have had, and its alarm says `found_later`. The webhook posts that one with `.again` added to its id, so no id has two bodies.
-Not posting it would lose the rise for a receiver that was down during the outage. A new id in the log would leave the first post in no log.
+**Narrowed.** The second body says `found_later`, so its time is not taken for the true one. Whoever finds the reservation cannot know whether the rise was posted, or with which time. So each design gives something up:
 
-**Test.** `test_ck1_*` in `tests/gateway/test_alarm_restarts.py`.
+| The rise that is found is | What is lost |
+|---|---|
+| Logged and posted under the reserved id. This is kept. | One id can have two bodies. A receiver that drops repeats pages once, with the true time. |
+| Posted with `.again` added to its id. This was built. | After every lost disk, the log and the webhook have different ids. The rig broke `alarm-lost` and `webhook-lost` (CK4), and a receiver can page twice. |
+| Logged and posted under a new id | The first post is in no log, which was PC9. |
+| Logged and not posted | A receiver that was down never gets the rise. |
+
+Only a copy of the first body elsewhere would end it, and a gateway that is cut off from every node can make none.
+
+**Test.** `tests/known/test_repeated_alarm.py`.

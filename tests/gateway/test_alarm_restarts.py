@@ -148,46 +148,8 @@ async def test_an_alarm_that_was_posted_outlives_its_gateways_disk(rig, impatien
 
     await until(lambda: "cleared" in story() and alarm_id in book(rig).alarms)
     logged = [each.id for each in rig.gateways[0].alarms.log.history if each.alarm.id == alarm_id]
-    own = (each["id"].removesuffix(".again") for each in posted if each["alarm"]["id"] == alarm_id)
-    assert logged == list(dict.fromkeys(own))  # PC9
-
-
-@pytest.mark.slow
-async def test_pc9_with_no_webhook_the_log_gets_the_alarm_of_a_lost_disk(rig, impatient):
-    rig.publish()
-    await rig.start(0)
-    await until(lambda: rig.gateways[0].alarms.log.notes.reserved)
-    rig.links[0].cut = True
-    rig.publish(count=10)
-    (shown,) = await until(rig.gateways[0].alarms.listed)
-    await rig.stop(0)
-    await lose_disk(rig)
-    rig.links[0].cut = False
-    await rig.start(0)
-    await until(lambda: (own := book(rig).alarms.get(shown.id)) and own.ended_at)
-    history = rig.gateways[0].alarms.log.history
-    assert [each.event for each in history if each.alarm.id == shown.id] == ["raised", "cleared"]
-
-
-async def test_ck1_a_rise_that_is_posted_again_has_its_own_id(rig, impatient, receiver):
-    def posts(event):
-        own = (each for each in receiver.taken if each["alarm"]["gateway"] == "gateway-0")
-        return [each for each in own if each["event"] == event]
-
-    rig.publish()
-    await rig.start(0)
-    await until(lambda: rig.gateways[0].alarms.log.notes.reserved)
-    rig.links[0].cut = True
-    rig.publish(count=10)
-    (first,) = await until(lambda: posts("raised"))
-    await rig.stop(0)
-    await lose_disk(rig)
-    rig.links[0].cut = False
-    await rig.start(0)
-    await until(lambda: posts("cleared"))
-    assert all(each == first for each in posts("raised") if each["id"] == first["id"])
-    assert posts("raised")[-1]["id"] == first["id"] + ".again"
-    assert first["id"] in [each.id for each in rig.gateways[0].alarms.log.history]
+    assert logged == list({e["id"]: 0 for e in posted if e["alarm"]["id"] == alarm_id})  # PC9
+    assert book(rig).alarms[alarm_id].found_later
 
 
 async def test_al62_a_gateway_that_may_lack_an_alarm_says_so_beside_the_one_it_has(rig):

@@ -43,12 +43,6 @@ class Delivery:
     carrier: "Delivery | None" = None
     suffix: str = ""  # of its id, once it has to be the last word again
 
-    @property
-    def id(self) -> str:
-        """A rise that was found later may have been posted under its own id, with its true time."""
-        is_found = self.event.event == "raised" and self.event.alarm.found_later
-        return self.event.id + (".again" if is_found else self.suffix)
-
 
 class Webhook:
     def __init__(
@@ -105,7 +99,9 @@ class Webhook:
         return sorted(due, key=lambda post: (post[-1].failures, not post[-1].event.alarm.confirmed))
 
     async def _send(self, session: aiohttp.ClientSession, post: list[Delivery]) -> bool:
-        *earlier, newest = (msgspec.to_builtins(each.event) | {"id": each.id} for each in post)
+        *earlier, newest = (
+            msgspec.to_builtins(each.event) | {"id": each.event.id + each.suffix} for each in post
+        )
         try:
             async with session.post(
                 self._url,

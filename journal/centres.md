@@ -58,9 +58,24 @@ A swing used to escalate the alarm `no_records`, and only while the time was not
 Coordinators now pass on the refusal that will later fill the gap, and a second judge reads it with a copy of the book, so limits and shelving apply. That serves both cases.
 These alarms are not logged, since every gateway has its own, and the filled gap raises the logged ones. So a webhook hears of such a swing from each gateway, and once more afterwards.
 
+## Results
+
+Each drill has four faults. They ran on a busy machine, with no delay between the sites.
+
+| Drill | Areas | Cores | Worst delay | Result |
+|---|---|---|---|---|
+| `witness`, seed 0 | 12 | 2 | 1.3 s | Passed |
+| `no-witness`, seed 0 | 12 | 2 | 17 s | Passed |
+| `witness`, seed 7 | 40, with standbys | 4 | 2.2 s | P1 to P7 held, and every sample was acknowledged. It failed, since one pair was silent in one window. |
+| `no-witness`, seed 7 | 40, with standbys | 4 | 22 s | Every sample was acknowledged. It failed P6, since one window lacked the 5 mHz swing of a pair that was silent in it. |
+
+Both silences came in the second in which a cut healed. In the first, the half that was not cut off sent no report in time. In the second, both halves had sent one.
+Waiting for both centres raised the median time from an append to a gateway's stream from 5.8 to 7.4 ms to 8.3 to 10.6 ms, in three alternating pairs of 40 on loopback.
+
 ## Open ends
 
 - An unrecorded alarm is only in its gateway's memory. If that restarts, its end is never posted.
+- Nothing has run with a long round trip between the centres, or with more than 40 areas.
 - With no ledger, nobody solves. The survivor has notices and their alarms, but no certified damping.
 - The second centre cannot know whether the first was promoted before it stopped. That rests on the operator's word, as fencing does.
 - A centre that is rebuilt at new addresses must be moved one machine at a time, and that has not been run. A ledger cannot shrink to one centre.

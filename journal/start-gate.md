@@ -228,3 +228,15 @@ who knows whether a disk was restored, say so. Each rejoin also leaves two voter
 about six when the new etcd is slow to serve. Its log shows why: it announces itself through Raft just as it
 takes in a snapshot, never sees that entry applied, and tries again only after its 5.4 s timeout.
 [The manual](../docs/ledger.md#measurements) has the timings.
+
+## Ways to a smaller keeper
+
+These were weighed by reading, and none was built.
+
+| Remove | Lines, about | What it would cost |
+|---|---|---|
+| The reading of voters from the log, by starting alone whenever no quorum of logs ties | 125 | After most power cuts, all would copy one disk. If that one is damaged, the sound copies are set aside, so one bad disk could spoil a record. |
+| Borrowed entries | 70 | A full or read-only disk that is one entry ahead would stop the ledger again. |
+| The two proofs that a disk is as it was left | 150 | Any restart while another machine is gone would need an operator, as in [AD51](bugs/ad51-second-restart-stops-the-ledger.md). That is the usual state once a control centre is lost. |
+| Reads through the log | 50 | `latest` and every 404 would rest on etcd's read index, which has given stale answers in two known bugs. |
+| The watch on a leader's packet loss | 90 | Up to ten windows for each such fault, as [measured](ledger-elections.md#a-leader-that-loses-packets). |

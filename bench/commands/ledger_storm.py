@@ -54,7 +54,7 @@ class Faults:
 
     async def cut_between_survivors(self) -> None:
         """The lost machines return only once the ledger takes records again."""
-        lost = self._chance.sample(self._rig.members, len(self._rig.members) // 2)
+        lost = self._chance.sample(self._rig.members, (len(self._rig.members) - 1) // 2)
         self._rig.kill(*lost)
         await self.cut_all()
 
@@ -143,7 +143,7 @@ KINDS = [name for name in vars(Faults) if not name.startswith("_")]
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
-    add("--members", type=int, choices=(3, 5), default=3)
+    add("--members", type=int, choices=(3, 4, 5), default=3)
     add("--each", type=int, default=2, help="faults of each kind")
     add("--kinds", nargs="+", choices=KINDS, default=KINDS)
     add("--longest-cut-s", type=float, default=300)

@@ -23,7 +23,7 @@ def run(site, line):
     return site.must(*(site.operator if word == "operator" else word for word in line.split()))
 
 
-def launch(site, layout):
+def describe(site, layout):
     (site.folder / "swing.toml").write_text(SWING)
     text = (
         f"first_port = {FIRST_PORT}\napi_port = {API_PORT}\n"
@@ -33,9 +33,11 @@ def launch(site, layout):
     (site.folder / "cluster.toml").write_text(text)
     site.machines = tomllib.loads(text)["machines"]
     site.numbers = {name: int(m["host"].split(".")[-1]) for name, m in site.machines.items()}
-    assert "Every record and sample is in" in site.must(
-        "init", site.folder / "cluster.toml", "--dir", site.root
-    )
+    return site.must("init", site.folder / "cluster.toml", "--dir", site.root)
+
+
+def launch(site, layout, said="Every record and sample is in"):
+    assert said in describe(site, layout)
     site.install()
     site.start(*site.machines)
     run(site, WAIT)
@@ -49,7 +51,7 @@ def lose(site, centre):
     """Gives a check that the other centre has all that this one had shown, and goes on."""
     other = "backup" if centre == "main" else "main"
     records = site.records(f"{centre}-1")
-    [(from_s, _)] = within(10, lambda: get(site, centre, "areas/0/acknowledged"))["ranges"]
+    from_s, _ = within(10, lambda: get(site, centre, "areas/0/acknowledged"))["ranges"][-1]
     site.stop(f"{centre}-1", f"{centre}-2", how=signal.SIGKILL)
 
     def check():
@@ -90,6 +92,21 @@ def test_with_no_witness_each_centre_is_promoted_in_turn(site):
         run(site, WAIT)
 
 
+def test_a_cluster_with_three_members_in_two_sites_becomes_two_centres(site):
+    uneven = NO_WITNESS.replace('first_centre = "main"', "")
+    uneven = uneven.replace('"backup", roles = ["ledger", ', '"backup", roles = [')
+    launch(site, uneven, said="STOPS ALL RECORDS")
+    describe(site, NO_WITNESS)
+    site.install("operator")
+    waiting = ["backup-2", "backup-1", "main-1", "main-2", "grid"]
+    while waiting:
+        site.install(waiting.pop(0))
+        assert site.wait(90, "--not-yet", *waiting) is None
+    check = lose(site, "main")
+    run(site, PROMOTE_BACKUP)
+    check()
+
+
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_survivor_that_is_not_promoted_shows_a_swing_and_raises_its_alarm(site, restarts):
     launch(site, NO_WITNESS)
@@ -103,3 +120,4 @@ def test_a_survivor_that_is_not_promoted_shows_a_swing_and_raises_its_alarm(site
 
     assert within(SWING_AT_S + 40, unrecorded_alarms), get(site, "backup", "swings")
     assert within(10, lambda: get(site, "backup", "swings").get("swings"))
+    assert "Unrecorded." in str(get(site, "backup", "overview"))  # which the console draws

@@ -166,6 +166,8 @@ async def _show(context: NodeContext, etcd: Etcd, *, as_json: bool) -> int:
         print("The ledger has a quorum." if has_any else "The ledger has no quorum.")
         if has_any:
             await warn_of_losses(context)
+        elif context.config.first_centre:
+            print("If a centre is lost, see `swingwatch ledger promote --help`.")
     is_damaged = any(each.is_damaged for each in reports.values())
     all_run = all(row["keeper"] == "running" and row["etcd"] for row in rows)
     return 0 if all_run and all(quorums) and not is_damaged else 1

@@ -58,6 +58,7 @@ Other trials, once each:
 |---|---|
 | The first trial's own case: 12 areas on three machines, and one new limit | No area lost a sample, against 8 to 10 s each in 0.6.0. |
 | 30 changes of limits, stations, addresses and certificates in 90 s, each copied to all machines at once | No sample lost, and no silent area in 49 windows. The slowest was decided 0.15 s after its end. |
+| A new PMU, with every change bit up for 40 s | No sample lost, no silent area and no alarm. |
 | Standbys added to four areas, and removed again | No sample lost, and no silent area. `half_lost` rose for its least time. |
 | An area added or removed ten times, on all machines **at once**, against the manual | No sample lost. Of 41 windows, one had no area and one lacked one, since all coordinators restarted together. That is why the loop waits. |
 | Six changes under 130 areas with fork servers | Every area took each version. The four cores were too few before the changes too, so this says nothing of their cost. |

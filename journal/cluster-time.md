@@ -32,3 +32,11 @@ as one of its eight single-machine faults. In 4,000 faults no window was refused
 
 An area looks for a window's last frame 27 ms before the window's end, because that frame is stamped
 1/30 s before it. This takes that much off every delay.
+
+## The tests of wrong clocks
+
+The rows of [the manual's table](../docs/architecture.md#time) are tested in `tests/protocol/test_clocks.py`, `tests/phasor/test_area_clock.py`, `tests/archive/test_wrong_clocks.py` and
+`tests/gateway/test_wrong_clocks.py`, on one server and on several where that matters.
+
+With no samples and no monotonic clock, a stop of over 30 s cannot be told from a time source that is ahead, which is why nothing is then recorded.
+A pause shows on no clock, so an area looks at its streams' stamps every 0.4 s. Streams that died in the pause still look timely for 7 s, which is why the monitor stays blind for that long.

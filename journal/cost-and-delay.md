@@ -148,3 +148,5 @@ of which 40 areas forge their data. On 8 cores of an idle AMD EPYC virtual machi
 That is 3.4 to 4.3 times as fast as real time, and the goal is 5. Each found all 133 [answerable](../docs/glossary.md) modes, and no
 misleading one.
 In 0.4.0, a pooled fit took about 0.15 s, or a minute for a span of an hour.
+
+`bench delay --solver` and `--processes` still run two designs that lost: [other solvers](stragglers.md), and [areas that share a process](shared-process.md).

@@ -72,3 +72,11 @@ off. The worst single-machine delay on seeds 1000 to 1199 was 0.79 s before and 
 On separate machines, deafening one machine of areas also deposed the leader. It sends to areas more often than a
 standby does, so TCP gave those links up sooner, and it seemed to hear fewer areas than its peers. Coordinators now
 compare the areas that they heard in the last 3 s, linked or not.
+
+## Reasons for the finer rules
+
+`protocol/coordinator.py` lists every rule.
+
+- A takeover more than 2.7 s after a window's end saves no estimate, and costs starved machines the next one. So it backs off once the lead has changed twice in a minute.
+- An area forgets the epoch on each new link, because a recovered ledger may have a lower one.
+- A refit is judged with the swings' history as that was at its own window. Only the leader that recorded the window has that history, so no other orders one.

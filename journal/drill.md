@@ -65,3 +65,24 @@ which saves starting an interpreter for each of 22 machines.
   again for every area. One pass through time fixes that. Neighbouring windows also share their samples now.
   What is left is the fit itself, 900 times a window. Checking only some windows would be faster, and was rejected: a breach
   of P4 is rare, and would be in the others.
+
+## Checked from outside, before release 0.6.0
+
+Each run took ten minutes, with short circuits, two forced swings, a mode that falls to 2%, and f areas that attacked the votes and the alarms.
+The faults were a leader that was paused, cut off or wiped in mid-solve or before its append; a paused gateway; lost disks; a stall of two ledger
+members; a site cut off; slow ledger disks; overload; clocks an hour ahead; and a power cut of all coordinators, ledger members and stores.
+Records were sealed and samples expired meanwhile. P4's reference was `analyze --without`.
+
+| | 400 areas | 1,000 areas |
+|---|---|---|
+| Breaches of P1 to P7 | 0 | 0 |
+| Other checks that failed | **2** | 0 |
+| Longest wait for a window's record or `overdue` | 3.51 s | 3.52 s |
+| Answerable modes answered, with no fault | 88 of 88 | 102 of 103 |
+| Furthest from the honest-only estimate | 0.74 point | 0.36 point |
+| Misleading modes, counting each version | **4 of 582** | **3 of 734** |
+
+- For 32 s, one forced swing had two alerts, 0.033 Hz apart. The second took its frequency from a rough notice.
+- A gateway was paused between building a C37.118 frame and sending it, so one frame of 15,538 arrived 10 s old and marked as valid. Its time stamp was right.
+- All the misleading modes were in the first window after a step in damping, which gave the old figure. One read 6.0% when the damping had just fallen to 2%.
+- In an earlier run, a gateway that restarted with its clock an hour ahead sent one `overdue` for a future window, before it had heard a coordinator.

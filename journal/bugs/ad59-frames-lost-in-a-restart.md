@@ -6,12 +6,14 @@
 
 **Cause.** PMUs do not send a frame again, and nothing else receives the area's streams. What an area had read stayed in its memory until the window's rounds were over. If one of two streams was late, the other's frames stayed there for 2 s more.
 
+**Fix.** An area with a [standby](../standby.md) loses nothing. The rest of this file is about areas with none.
+
 **Fix, in part.** Frames are no longer held back for a stream that is over 0.8 s behind. Those that are not shipped within 50 ms are written to the area's `unshipped` file, from a thread and without a sync (`nodes/area_unshipped.py`). The next process stores them. It does not acknowledge their time, as more may have been read. [ST37](st37-unshipped-file-lacks-frames.md) added the frames that wait for a slower stream or for a link.
 
 **Open, and no whole fix is possible.** These are still lost, and their time is not acknowledged ([ST40](st40-late-stream-acknowledges-lost-frames.md)):
 
 - What is sent while nothing listens. C37.118 has no command that asks for past frames. A process that listened on the area's behalf would cover a restart of the area, but not its own or the machine's. That is a choice: it would add a process and a hop to every stream. Only a second receiver on another machine would cover all of them, and the PMU would have to be set up to send to it. In six kills of a live area, this part was 2.2 to 2.5 s.
-- What waits in the sockets, or in memory after the look at the stamps that an area takes every 0.4 s. It takes those frames in about once a window. In the same kills, this part was 0.6 to 2.0 s. Reading every 0.1 s was tried, with 30 PMUs on a busy machine. It cut this part to 0.2 s, but took the area from 15.5 to 47 ms of CPU time in each window, and left the gap. So it was not kept.
+- What waits in the sockets. An area reads them every 0.4 s, to look at the stamps, and now writes those frames to `unshipped` too. In 12 kills each, that cut this part from a median of 1.1 s, and 1.8 s at most, to 0.26 s and 0.46 s. It takes a quiet area from 15.2 to 17.9 ms of CPU time a window, so areas with a standby leave it out. Reading every 0.1 s had cut it to 0.2 s, at 47 ms, and was not kept. An orderly stop loses none of this part.
 - What was read in the last 50 ms, or was handed to a link that never delivered it.
 
 **Tried, and not kept: sockets that outlast the area.** The supervisor held a pair of Unix sockets for each area. The area left a copy of each TCP connection's descriptor in it, and the next process took those up in place of dialling. Each version had 12 kills, at seeded times, in a cluster of four areas with one stream each.
@@ -26,7 +28,7 @@ No lost frame's time was acknowledged in any of them. So most frames can be save
 It was not kept, because it could not be shown to be safe for acknowledged samples. The rules for an area with several streams (ST40) were made for a new process that gets only new frames, and this gives it old ones, cut off at another point in each stream.
 That was not tested, nor was a request for a configuration that the old process had sent and whose answer the new one reads. The trial also left out UDP and streams that come through a splitter. A whole version would change how every stream is opened, to save frames that were never promised.
 
-**Test.** `tests/archive/test_unshipped.py`, and the last in `tests/archive/test_late_streams.py`. `test_ad59_*` in `tests/known/test_admitted_up.py` shows what is open.
+**Test.** `tests/archive/test_unshipped.py`, and the last in `tests/archive/test_late_streams.py`. `test_ad59_*` in `tests/known/test_admitted_up.py` shows what is open, and the one in `tests/cluster/test_standbys.py` what is fixed.
 
 **Cost.** A write of 40 kB took 0.26 ms of CPU time. An area makes one in each window that has rounds. That was not measured on a large cluster. One file, which release 0.5.0 ignores. After a start, up to 2 s of frames may be stored twice, and a replay gives them once.
 

@@ -82,6 +82,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [Two concentrators, and each PMU once](two-concentrators.md)
 - [Settings change while the cluster runs](live-settings.md)
 - [The limits of an area: rate, room and spool](limits-of-an-area.md)
+- [A standby for each area](standby.md)
 - [Samples expire by the samples that follow them](expiry.md)
 - [When areas talk to stores](shipping.md)
 - [Knowing what is missing](acknowledged-ranges.md)

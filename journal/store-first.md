@@ -48,9 +48,7 @@ With those mended, 1,000 new seeds passed. Its devices that do not count their c
 
 ## For standbys
 
-Two machines can write one area's log as it is. Stretch numbers are random, so each machine's rulings find only its own runs. A replay gives identical frames once, and prefers the surer copy, and it keeps both of two that differ.
-A batch claims only what its own machine has completed, and the stores join claims. Three things are missing: a run does not name its writer, identical frames are stored twice, and the two would share one area's room and turns.
-`restart.py` can go once a standby covers each restart.
+[A standby](standby.md) writes a log of its own for the same area. The rule of `restart.py` is now a method of the packer, and stays for areas that have none. The one shorter rule that is as safe bars the first 5 s after every start, which would widen their gap.
 
 ## Open ends
 

@@ -14,7 +14,7 @@ Safety rests on the ledger alone. The other rules decide only how soon an answer
    liars cannot bring about, it holds back until LAST_RESORT_S, so that the peer takes over.
 4. It appends only behind a fresh read, or a write could wait in a ledger with no quorum and land
    long after. From LAST_APPEND_S it appends the refusal `missed_deadline` instead.
-5. A standby takes over, from the last checkpoint, when it could have begun a window and the
+5. A follower takes over, from the last checkpoint, when it could have begun a window and the
    leader has been silent for clearly longer than it has been lately. A leader that beats but
    makes no progress gets as long as the areas took to report, if that is longer.
 6. A leader that is new, or that is unheard but still appends, gets WHOLE_SOLVE_S. Otherwise two

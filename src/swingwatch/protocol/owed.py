@@ -1,7 +1,7 @@
 """The route of a late swing. An area answers for each swing until the ledger has it.
 
 1. With every window, the area offers its reports that have no receipt, to every coordinator.
-   A standby passes them on, and the answers back, if the leader does not hear that area.
+   A follower passes them on, and the answers back, if the leader does not hear that area.
 2. The leader adds them to their own windows (`revisions.py`), and answers each time that it is
    asked. So nothing is lost with a message, a link or a leader.
 3. A swing is old once the leader turns it away, or its window can no longer be revised. The area

@@ -111,6 +111,8 @@ def _examine(
     pct, enough = peak.median_pct, _enough(estimates, hostile)
     lows, highs = _own_intervals_pct(peak, outlooks)
     low, high, error_pct = _interval_pct(peak, lows, highs, hostile)
+    if certificate is None and low > 0:
+        low, high = (pct * (end / pct) ** tuning.RANGE_FACTOR for end in (low, high))
     span_s = _span_s(peak)
     is_rough = error_pct > tuning.MAX_ERROR_SHARE * pct or span_s < tuning.LEAST_SPAN_S
     is_rough |= peak.hz * error_pct / 100 > TOLERANCE_HZ  # the error of its frequency

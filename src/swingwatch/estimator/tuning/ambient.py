@@ -61,7 +61,7 @@ WIDE_PEAKS = ((1.2, 1, 0), (1.2, 3, 0), (1.2, 8, 0), (3, 1.5, 0), (1, 2, -10), (
 CHANGE_GAIN, FALL_GAIN, FALL_OVER_TONE, FALL_OVER_HEALTHY = 9.0, 14.0, 2.0, 1.3
 DRIVE_ODDS, SURE_TONE_ODDS = 2.0, 6.0  # against a change of drive, and to give notice of a tone
 UNREST_ODDS = ((-1, 8), (-1.5, 4))  # a misfit of the other frequencies, and what it adds to a drive
-LESS_ODDS = 1.3  # against a drop that ends just at HEALTHY_PCT
+LESS_ODDS = 1.0  # against a drop that ends just at HEALTHY_PCT
 WEIGHED_CHANCE = 0.2  # of a drop to DOUBT_SHARE, under which the rivals are not worth the work
 RIVAL_SPREAD = 0.3  # of a damping's logarithm, while a rival explains what the tracker sees
 
@@ -83,7 +83,8 @@ DOUBT_SHARE = 0.65  # of its earlier damping, which its interval must reach for 
 BLUNTEST_PCT, MAX_ERROR_SHARE, LEAST_SPAN_S = 40.0, 0.35, 280.0
 # So that 95% of the intervals hold: the margin for drift, of a damping's logarithm; the rank of the
 # pair whose margins count, and their shares below and above; the share of the votes' scatter.
-LEAST_MARGIN, RANK_SHARE, MARGIN_SHARES, SCATTER_SHARE = 0.145, 0.1, (0.42, 0.52), 0.7
+LEAST_MARGIN, RANK_SHARE, MARGIN_SHARES, SCATTER_SHARE = 0.17, 0.1, (0.42, 0.52), 0.7
+RANGE_FACTOR = 1.08  # on the margins of a mode with no certificate, which may be a blend of two
 FIGURE_SHARE = 0.8  # of that pair's error, which is the least that a figure claims
 SIDE_FACTOR = 1.4  # on the error of an area's share in a mode
 STRAY_SHARE = 1 / 16  # of the areas: honest votes that may err together with the liars

@@ -24,6 +24,7 @@ RECENT_TICKS = STEPS * STEP_TICKS
 OFFSETS_HZ = np.linspace(-0.05, 0.05, 101)
 WAVES = np.exp(-2j * np.pi * STEP_S * np.outer(OFFSETS_HZ, np.arange(STEPS)))
 _DELAYS = np.exp(-2j * np.pi * np.fft.fftfreq(STEPS + 64))
+_STOPS = (-16, -36, -60)  # and its end at so many steps ago
 _UNREST_TICKS, _BANDS = 320, np.arange(10, 130).reshape(6, -1)  # and its bins, by band
 _BLOCK_STEPS = 4  # a tone's start is tried at each of these
 
@@ -71,7 +72,16 @@ def weigh(trace: Floats, errors: Floats, weights: Floats, mode: Reading, shape: 
     latest = slice(-ticks(tuning.CURRENT_S), None)
     steps, counts = baseband(np.nan_to_num(trace[None, latest]), weights[latest], tone_hz)
     tone_mhz = 2 * abs(steps.sum()) / counts.sum() / gain(tone_hz)
-    return Gains(fall, _mean_gain(lines), max(wide, less - tuning.LESS_ODDS), tone_hz, tone_mhz)
+    # A tone that has just stopped still explains what came before.
+    ends = [end for end in _STOPS if fall > tuning.CHANGE_GAIN and len(known) + end > 0]
+    stopped = [_mean_gain(_line_gains(swings[:, :end], known[:end])) - 5 for end in ends]
+    return Gains(
+        fall,
+        max([_mean_gain(lines), *stopped]),
+        max(wide, less - tuning.LESS_ODDS),
+        tone_hz,
+        tone_mhz,
+    )
 
 
 def baseband(errors: Floats, weights: Floats, hz: float) -> tuple[Complexes, Floats]:

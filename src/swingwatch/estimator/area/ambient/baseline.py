@@ -62,8 +62,9 @@ def make_baseline(
     (bursts, over), unsure = np.zeros((2, *traces.shape)), []
     for burst in find_bursts(traces, calm, whitening):
         bursts += (tone := burst.fitted(stretch.signals - bursts, weights))
-        over += tone * (burst.ticks.stop < len(weights) - ticks(tuning.CURRENT_S))
-        if burst.margin < 2 * tuning.BURST_MARGIN:
+        is_over = burst.ticks.stop < len(weights) - ticks(tuning.CURRENT_S)
+        over += tone * is_over
+        if is_over and burst.margin < 2 * tuning.BURST_MARGIN:
             unsure.append(Tone(burst.hz, np.sqrt(2 * np.mean(tone[0] ** 2))))
     cleaned = replace(stretch, signals=stretch.signals - bursts)
     rest = cleaned.settled()

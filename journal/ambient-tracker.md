@@ -95,10 +95,8 @@ A model of an hour takes 60 to 100 ms, against 15 to 26 ms for 20 minutes in rel
 
 ## Open ends
 
-The manual's figures were taken just before areas began to take turns for stale models, which moves such a fit by under 30 s.
+[A fall against its rivals](ambient-rivals.md) has since replaced the threshold and the search for bursts, and has further open ends.
 
 1. **A tenth of the modes are not listed,** and that is most of the time that is not covered. They are close pairs that two traces blur, and modes that few areas see. No constant changed it. A third signal in each pair, such as a line's flow, keeps the budget at 2f, and is the next thing to try.
 2. **On outside grids the readings run low,** and too few intervals hold. Find out how much of that is a neighbouring mode.
-3. **Tones beside a mode set the rate of false warnings,** at two in 32 hours, and no useful threshold stops them (DY5). Mend that before simulating a week, which costs about two core-hours.
-4. The ambient fit does not use ringdowns as data. Only `GET /v1/modes` and the console choose between the series. The metrics and the C37.118 output do not yet.
-5. `bench delay` has not been run with the costlier model. The newest piece is cleaned three times as often, which matters for an area of 1,000 sensors.
+3. `bench delay` has not been run with the costlier model. The newest piece is cleaned three times as often, which matters for an area of 1,000 sensors.

@@ -8,6 +8,6 @@
 
 **Tried.** Starting the model again at a broad change of the spectrum (`breaks.py`) cut the misleading figures from 17% to 0.4%. It needs 144 s of samples, and a new fit of the model.
 
-**Not tried.** A third unknown for each mode, its drive, with jumps of its own. It would slow the warning of a true fall in a weakly seen mode.
+**Fix.** A fall must [explain the samples better](../ambient-rivals.md) than a harder drive, which is likelier if other frequencies have changed too. On 8 fresh grids there was no false warning. The intervals in the next 20 minutes still hold too seldom, which is an open end there.
 
-**Test.** `test_dy3_*` in `tests/known/test_ambient.py`.
+**Test.** `test_only_a_fall_warns_of_one[dy3_drive]` in `tests/estimator/test_ambient_rivals.py`.

@@ -4,10 +4,12 @@
 
 **How it shows.** In the next 20 minutes, 4.6% of the figures mislead on 8 tuning grids, and 11.9% did in release 0.6.0. Most are over 0.03 Hz from their mode. A model that spans the change sees one wide peak, so the damping reads too high.
 
-**Cause.** A well damped mode is about as wide as such a move, so the samples show it only at about 0.1 nat a second. The tracker lets a frequency drift, but not jump. `find_shift` needs 144 s of samples, and runs only when the model is fitted again, every 4 minutes.
+**Cause.** A well damped mode is about as wide as such a move, so the samples show it only at about 0.1 nat a second.
 
-**Tried.** See [the tracker](../ambient-tracker.md#when-the-grid-itself-changes).
+**Narrowed.** The tracker now [looks for a jump every 6 s](../ambient-rivals.md), in all modes together. On the same 8 grids, misleading figures fell from 5.2 to 2.0%.
 
-**Not tried.** Jumps of frequency in the tracker's states. Or using the ringdown that switching starts, which the window series already measures.
+**What remains.** On 8 fresh grids they were 4.0%, some of which were wrong before the switching too. An old frequency stood for up to 170 s. On one, a mode at 6.4% and 0.24 Hz warned for two minutes, as its rivals were weighed under the old grid's model.
 
-**Test.** `test_dy4_*` in `tests/known/test_ambient.py`.
+**Not tried.** Using the ringdown that switching starts, which the window series already measures.
+
+**Test.** `test_dy4_*` in `tests/estimator/test_ambient_rivals.py`, and for what remains in `tests/known/test_ambient.py`.

@@ -8,6 +8,10 @@
 
 **Tried.** See [the tracker](../ambient-tracker.md#a-fall-or-a-peak-that-has-come).
 
-**Not tried.** A state of the tracker in which the mode is unchanged and a line lies beside it. It must not hide a fall that comes with a move of the frequency, as after a line has opened. A tone's shape and its energy flow may also tell.
+**Narrowed.** A fall must now [explain the samples better than a line](../ambient-rivals.md). That ended it for steady tones, and for `065_ref.wav`.
 
-**Test.** `test_dy5_*` in `tests/known/test_ambient.py`.
+**What remains.** A tone that wanders by 3% of its frequency has the spectrum of a poorly damped mode. Of 40 days of `bench days tone`, half with wander, one warned, at 0.19 Hz. A rival that keeps its size while its phase wanders did not stop it.
+
+**Not tried.** Comparing the tone's shape over all areas with the mode's, or its energy flow.
+
+**Test.** `test_dy5_*` in `tests/estimator/test_ambient_rivals.py`, and for what remains in `tests/known/test_ambient.py`.

@@ -41,6 +41,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 
 ## The ambient series
 
+- [A fall against its rivals](ambient-rivals.md)
 - [Tracking each mode's damping](ambient-tracker.md)
 - [Shapes in the ambient series](ambient-shapes.md)
 - [The ambient estimator](ambient-estimator.md)

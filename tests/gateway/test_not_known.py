@@ -82,7 +82,8 @@ async def test_no_route_gives_a_stale_figure_or_a_false_none_after_a_loss(rig, l
     rig.now_s += 0 if is_live else 60
 
     def is_dated(said):
-        is_old = said["headline"].endswith("ago)") and said["swings"][0]["figures_age_s"]
+        says_so = re.search(r"ago\)\W+The monitor cannot see the grid now$", said["headline"])
+        is_old = says_so and said["swings"][0]["figures_age_s"]
         return said["state"] == "emergency" and bool(is_old) != is_live
 
     def has(key):

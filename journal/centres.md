@@ -74,6 +74,8 @@ Waiting for both centres raised the median time from an append to a gateway's st
 
 ## Open ends
 
+- An unrecorded alarm cannot be acknowledged. At first it could, in memory, and that answer was lost when records came again (CK5). The cure is to log it afterwards, and pass it to the recorded alarm.
+- `/openapi.json` does not say that the shelving can be null.
 - An unrecorded alarm is only in its gateway's memory. If that restarts, its end is never posted.
 - Nothing has run with a long round trip between the centres, or with more than 40 areas.
 - With no ledger, nobody solves. The survivor has notices and their alarms, but no certified damping.

@@ -120,4 +120,5 @@ def test_a_survivor_that_is_not_promoted_shows_a_swing_and_raises_its_alarm(site
 
     assert within(SWING_AT_S + 40, unrecorded_alarms), get(site, "backup", "swings")
     assert within(10, lambda: get(site, "backup", "swings").get("swings"))
+    assert get(site, "backup", "alarms")["shelved"] is None
     assert "Unrecorded." in str(get(site, "backup", "overview"))  # which the console draws

@@ -4,10 +4,12 @@ import asyncio
 from types import SimpleNamespace
 
 import msgspec
+import pytest
 from support.gateway import until
 
 from swingwatch.gateway import unrecorded
 from swingwatch.gateway.alarms import silence
+from swingwatch.ledger.chain import Unavailable
 from swingwatch.protocol.status import CoordinatorStatus
 from swingwatch.record import Notice, Record, Window
 
@@ -46,14 +48,14 @@ async def test_a_swing_that_cannot_be_recorded_raises_an_alarm_that_says_so(rig,
     await hear([1], 0.1)
     assert not told
     await hear([2], 200)
-    await gateway.alarms.acknowledge(told[0].alarm.id, "desk", 0)
+    with pytest.raises(Unavailable):  # CK5: it was answered, and then lost
+        await gateway.alarms.acknowledge(told[0].alarm.id, "desk", 0)
     await hear([2, 3], 200)
     assert [swing.recorded for swing in gateway.alarms.grid().swings] == [False]
     rig.publish(count=40)
     await until(lambda: told[-1].alarm.ended_at)
     assert [(each.event, sorted(each.alarm.areas)) for each in told] == [
         ("raised", [2]),
-        ("acknowledged", [2]),
         ("escalated", [2, 3]),
         ("lapsed", [2, 3]),
     ]

@@ -49,16 +49,6 @@ class Unrecorded:
                     log.exception("the alarm rules failed on an unrecorded window")
                     self.judged.judge.give_up(record)
 
-    def acknowledge(self, alarm: Alarm, operator: str, now_s: float) -> Alarm:
-        if self.judged and alarm.acknowledged_at is None:
-            own = self.judged.book.alarms[alarm.id.removeprefix(self._prefix)]
-            seen = replace(own, acknowledged_at=now_s, acknowledged_by=operator)
-            self.judged.book.apply(event := alarm_event("acknowledged", now_s, seen))
-            self._tell(event)
-            self._list(self.judged)
-            return self._marked(seen)
-        return alarm
-
     def _tell(self, event: AlarmEvent) -> None:
         """An alarm that was logged before is left as it is, unless it gets worse."""
         is_news = event.event in ("raised", "escalated") and event.alarm.kind not in MONITOR_KINDS

@@ -37,7 +37,7 @@ from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.recent import KEPT_RECORDS, Recent
 from swingwatch.gateway.unrecorded import Unrecorded
-from swingwatch.ledger.client import Entry
+from swingwatch.ledger.client import Entry, Unavailable
 from swingwatch.ledger.etcd import insist
 from swingwatch.record import Record
 
@@ -155,10 +155,8 @@ class AlarmService:
                 seen = replace(seen, **shown.size.fields("acknowledged")) if is_sized else seen
             return alarm_event("acknowledged", now_s, seen)
 
-        if own := self.unrecorded.alarms.get(alarm_id):
-            if escalations is not None and own.escalations > escalations:
-                raise HasEscalated
-            return self.unrecorded.acknowledge(own, operator, round(self._feed.clock.now_s(), 3))
+        if alarm_id in self.unrecorded.alarms:
+            raise Unavailable("the acknowledgement of an unrecorded alarm could not be logged")
         await self._commit_for_operator(propose)
         logged = (event.alarm for event in reversed(self.log.history))
         return self.log.book.alarms.get(alarm_id) or next(

@@ -23,8 +23,10 @@ Hertz = Annotated[float, Meta(ge=0, lt=100)]
 @routes.add("/v1/alarms", {"alarms": [Alarm]} | SHELVED, at_once=SHARING)
 async def alarms(gateway: Gateway) -> object:
     """The alarms that are active, or that have ended and are not acknowledged."""
-    if not gateway.alarms.unrecorded.alarms:  # beside those, `no_records` says what is lacking
-        await gateway.alarms.refresh()
+    # With no witness, no other gateway can answer either. The shelving is not known.
+    if gateway.context.config.first_centre and gateway.alarms.unrecorded.alarms:
+        return {"alarms": gateway.alarms.listed()} | dict.fromkeys(SHELVED)
+    await gateway.alarms.refresh()
     return {"alarms": gateway.alarms.listed()} | gateway.alarms.shelved()
 
 

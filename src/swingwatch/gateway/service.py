@@ -155,7 +155,9 @@ class Gateway:
 
     def knows_alarms(self) -> bool:
         """The alarm log is read before any record is judged."""
-        is_empty = self.feed.started.is_set() and not self.feed.found.sequence
+        is_empty = self.feed.started.is_set() and not (
+            self.feed.found.sequence or self.feed.sequence
+        )
         return is_empty or bool(self.recent.newest)
 
     def require_recent(self) -> None:

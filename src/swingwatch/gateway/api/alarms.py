@@ -17,10 +17,11 @@ from swingwatch.ledger.events import KEPT_EVENTS
 routes = Routes()
 
 SHELVED = {"shelved": [Shelved], "shelved_bands": [ShelvedBand]}
+SHELVED_IF_KNOWN = {"shelved": list[Shelved] | None, "shelved_bands": list[ShelvedBand] | None}
 Hertz = Annotated[float, Meta(ge=0, lt=100)]
 
 
-@routes.add("/v1/alarms", {"alarms": [Alarm]} | SHELVED, at_once=SHARING)
+@routes.add("/v1/alarms", {"alarms": [Alarm]} | SHELVED_IF_KNOWN, at_once=SHARING)
 async def alarms(gateway: Gateway) -> object:
     """The alarms that are active, or that have ended and are not acknowledged."""
     # With no witness, no other gateway can answer either. The shelving is not known.

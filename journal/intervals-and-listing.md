@@ -54,6 +54,23 @@ Listing those that a disturbance rang took the windows with a groundless doubt f
 - **A limit of 4 points on the error** gained 7 of those answers and 1 of the core's, and 7 more wrong readings.
 - **No factor for modes that few areas see** doubled the ranges that miss the truth.
 
+## On new seeds
+
+The same stored reports were played under the rules from before this design, and under these.
+
+| | Answered | Misleading | Windows with a groundless doubt |
+|---|---|---|---|
+| 100 core grids of 400 areas, 1,300 modes | 1,182; 1,166 | 2; 1 | 5.5%; 4.3% |
+| 120 grids of every family, 1,276 modes | 1,085; 1,085 | 5; 2 | 7.4%; 5.7% |
+
+**So the design costs 1.2 points at 400 areas,** which the tuning set did not show. Undone alone, the rule for fading tones gives back 6 answers, the scatter in frequency 4, and a limit of 1.1 on roughness 2.
+At 40 areas the intervals still hold the truth 99.2 times in 100, so they remain wider there than they need be. That run had a limit of 6 on listing, which is now 5.
+
+A live cluster of 20 areas answered 58 of 58 modes, with stragglers and three failures of the leader's machine (`bench delay --areas 20 --clients 5 --duration 90 --stragglers --fail-every 30 --seed 87`).
+
+**Small trips.** The real trip at 98 stations had lost its event, since a range that merely cannot rule out a fall did not count toward one. It counts now.
+Of 30 simulated trips of 5 to 25 mHz, under 2 mHz of sensor noise, each has an event at a true mode, with a range that holds or a figure within 2 points. That is so in 0.6.0 too.
+
 ## Open ends
 
 1. The answered share is limited by the areas' medians on `damped` grids. [Three designs](known-tones-and-modes.md) did not move it.
@@ -61,3 +78,5 @@ Listing those that a disturbance rang took the windows with a groundless doubt f
 3. An alarm still takes about 20 s after a fall. The area's test for a fall already estimates the new damping, and a warning from that could come much sooner. It must not take a second disturbance for one.
 4. `certify` has three memories of tones: tracks, marks and unread swings. Marks prevented nothing on either set, and cost 15 answers after tones that had stopped. They stay for gaps in the record, which neither set has.
 5. A slow decay whose phases travel now gets its kind later, so the first right estimate is 0.3 s later on average.
+6. On `damped` grids of 400 areas, 84 of 163 modes are answered, and 102 by release 0.6.0. That was not traced, and comes first.
+7. The traps' controls, close pairs and ringdowns beside a tone were not measured again on new seeds. The outside cases need new ones.

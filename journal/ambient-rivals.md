@@ -69,13 +69,16 @@ Most of that did not survive running days on other seeds, which had 49% narrow, 
 | 0.17 | 1.15 | 92.8% | 96.6% | 37% |
 
 We chose 0.17 and 1.08, because holding is a promise. The errors have heavy tails, so each point of holding costs five of narrowness.
+On the seeds from 5,000, with liars, 93.9% of the figures and **94.3% of the ranges alone** then held, and 42% of the time was narrow. That is just short of the 95% that a range promises.
 
 ## Open ends
 
 1. **No week has been simulated.** With `--every 32`, an hour costs 44 core-seconds, so a week is still two core-hours. The fits are nearly all of that, so cached traces would not help.
-   A large drop that stays healthy can warn: seed 3011 of `ordinary` went from 29% to 8.5% at 0.2 Hz and did so, and is still at the threshold.
+   A large drop that stays healthy can warn: seed 3011 of `ordinary` went from 29% to 8.5% at 0.2 Hz and did so, and is still at the threshold (DY6).
+   The seeds from 5,000 had two false warnings in 32 hours, with a record only every 32 s: one of DY5 and one of DY6. Raising `FALL_OVER_TONE` to 5 and `FALL_OVER_HEALTHY` to 2 should stop both, and costs time.
 2. **Narrow and covered miss their goals.** Find what makes the heavy tails. We guess at steps that have not shown yet, and blends. About 9% of the modes are not listed, most of them within half a width of another.
 3. **The fits cost more,** by about 30% in one profile of an early version, and by more in a later one on a busy machine. `weigh` and `find_bursts` are a quarter of it. Fitting the model every 8 minutes is untried.
 4. The code grew. `checks.py` and the notch in `calm.py` still deal with wandering modes and lasting tones, which the rivals do not.
 5. After restless loads begin, only 86% of the intervals held on 8 fresh grids, with the margin of 0.145. Two modes read a quarter too low from their new, short spans.
-6. A ringdown sharpens only the gateway's answer, and that gain is not measured. The tracker does not use it.
+6. In slides, the median of the last moment shown as over 5% was 8, -24 and 32 s on three sets of seeds and versions. It was -16 s before this design, on a fourth. Compare them on the same seeds.
+7. A ringdown sharpens only the gateway's answer, and that gain is not measured. The tracker does not use it.

@@ -8,9 +8,10 @@
 
 **Tried.** See [the tracker](../ambient-tracker.md#a-fall-or-a-peak-that-has-come).
 
-**Narrowed.** A fall must now [explain the samples better than a line](../ambient-rivals.md). That ended it for steady tones, and for `065_ref.wav`.
+**Narrowed.** A fall must now [explain the samples better than a line](../ambient-rivals.md). Wuhan's 25 hours now raise no alarm.
 
 **What remains.** A tone that wanders by 3% of its frequency has the spectrum of a poorly damped mode. Of 40 days of `bench days tone`, half with wander, one warned, at 0.19 Hz. A rival that keeps its size while its phase wanders did not stop it.
+A tone that does not wander can still win for under a minute: seed 5000 of `ordinary` warned 57 s after one began, which was once in 32 hours.
 
 **Not tried.** Comparing the tone's shape over all areas with the mode's, or its energy flow.
 

@@ -1,0 +1,13 @@
+# DY6: a healthy slow mode that swells can warn of a fall
+
+**Found by** a model, with `bench days ordinary`.
+
+**How it shows.** In 64 simulated hours, two modes at 0.2 Hz and about 8.5% warned. One had dropped from 29%, and the other had drifted from 11%.
+
+**Cause.** For a minute or two, their samples fitted a poor damping better than one of 6%. So slow a mode completes few cycles.
+
+**Tried.** A margin of 2 over the [healthy rivals](../ambient-rivals.md), in place of 1, raised the median warning of a true fall from 70 to 112 s.
+
+**Not tried.** A margin that grows as the frequency falls.
+
+**Test.** `test_dy6_*` in `tests/known/test_ambient.py`.

@@ -35,7 +35,7 @@ Each gets a likelihood in the mode's band, summed over its possible starts. A wa
 - We let a tone run only until the present. When one stopped, the fall's likelihood faded more slowly than the line's, and won.
 - We gave a burst that still sounded back to its mode, though the tracker hears it too. That raised an alert on Wuhan's `110_ref.wav`. So those recordings are no longer a held-out test.
 
-The seeds from 2,000 and from 3,000 each showed a fault, and so became tuning seeds. The manual's are from 5,000, except where it says otherwise.
+The seeds from 2,000 and from 3,000 each showed a fault, and so became tuning seeds. The manual's are from 5,000, but for a fault every 36 s, which was not run again.
 
 ## Where the width is lost
 

@@ -1,6 +1,6 @@
 # One account of each swing
 
-It ends SN3 to SN7, SC5 and PC40, and the alarms' part of US1, US2, LT21, DY2 and SN9. It narrows PC7 and TM24.
+It ends SN3, SN4, SN5, SN6, SN7, SC5 and PC40, and the alarms' part of US1, US2, LT21, DY2 and SN9. It narrows PC7 and TM24.
 
 ## The problem
 

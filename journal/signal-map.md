@@ -1,6 +1,6 @@
 # One signal map, in place of guesses
 
-It ends OS3 to OS7, CL54, IN97, CL80, CL81, IN99, IN120, IN122 and IN143. OS13 is at the end.
+It ends OS3, OS4, OS5, OS6, OS7, CL54, IN97, CL80, CL81, IN99, IN120, IN122 and IN143. OS13 is at the end.
 
 ## Problem
 

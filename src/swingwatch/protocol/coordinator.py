@@ -20,7 +20,7 @@ Safety rests on the ledger alone. The other rules decide only how soon an answer
 6. A leader that is new, or that is unheard but still appends, gets WHOLE_SOLVE_S. Otherwise two
    that cannot hear each other would depose one another for ever.
 7. A leader that waits only for the ledger is deposed only once the ledger has worked for the
-   standby for LEDGER_GRACE_S, or longer if reads are slow. The ledger is no leader's fault.
+   follower for LEDGER_GRACE_S, or longer if reads are slow. The ledger is no leader's fault.
 8. While live areas' votes are missing, the leader may wait for them until LAST_CALL_S. Then, or at
    once if more than f areas are short of processor time, it publishes what the votes certify.
 9. Swings that come late go into revisions, or into a later window's record (`owed.py`).
@@ -362,7 +362,7 @@ class Coordinator:
         if isinstance(answer, Head):
             self._peers.read(answer, now_s)
             if isinstance(request, Claim | AppendRecords):
-                self._beat_at_s = -inf  # standbys are waiting to hear this
+                self._beat_at_s = -inf  # followers are waiting to hear this
         if isinstance(request, Claim) and self.state == State.CANDIDATE:
             if isinstance(answer, Head):
                 log.info("leading in epoch %d", answer.epoch)
@@ -409,7 +409,7 @@ class Coordinator:
         self._ledger.request(AppendRecords(term.head, records, reputation))
 
     def _step(self, attempt: Attempt, now_s: float) -> None:
-        """A round's time goes on one write and one read an area, so standbys take a share."""
+        """A round's time goes on one write and one read an area, so followers take a share."""
         if now_s < attempt.due_at_s:
             return
         reaches, reach = self._peers.reaches(now_s), self._roster.reach(now_s)

@@ -142,7 +142,7 @@ class Beat(Message):
     """From one coordinator to the others."""
 
     wall_s: float
-    leading_epoch: int  # 0 from a standby
+    leading_epoch: int  # 0 from a follower
     last_window_end: int | None
     reach: int  # areas that it hears; 0 if it cannot reach the ledger
     waits_for_ledger: bool = False  # a leader that has decided, and needs nothing else
@@ -150,7 +150,7 @@ class Beat(Message):
     unheard: list[int] = []  # from the leader: the areas whose swings it wants `PassedOn`
     awaits_reports: bool = False  # a leader lacks more than f, but no more than liars can explain
     keeps_earlier_swings: bool = True  # always. A coordinator of 0.6.0 asks
-    receipts: dict[int, Receipt] = {}  # for the standbys to give to `unheard` areas
+    receipts: dict[int, Receipt] = {}  # for the followers to give to `unheard` areas
 
 
 class Checkpoint(Message):
@@ -161,7 +161,7 @@ class Checkpoint(Message):
 
 
 class Relay(Message):
-    """A standby is to pass these targets on."""
+    """A follower is to pass these targets on."""
 
     targets: dict[int, Target]
 
@@ -171,7 +171,7 @@ class Relayed(Message):
 
 
 class PassedOn(Message):
-    """A standby's reports with swings, from areas that the leader does not hear."""
+    """A follower's reports with swings, from areas that the leader does not hear."""
 
     reports: list[tuple[int, int, bool, bytes]]  # the area, and then as in `HandedOver`
     old_swings: dict[int, OldSwing] = {}  # by area

@@ -68,6 +68,8 @@ Each drill has four faults. They ran on a busy machine, with no delay between th
 | `no-witness`, seed 0 | 12 | 2 | 17 s | Passed |
 | `witness`, seed 7 | 40, with standbys | 4 | 2.2 s | P1 to P7 held, and every sample was acknowledged. It failed, since one pair was silent in one window. |
 | `no-witness`, seed 7 | 40, with standbys | 4 | 22 s | Every sample was acknowledged. It failed P6, since one window lacked the 5 mHz swing of a pair that was silent in it. |
+| `witness`, seed 7, later code | 40, with standbys | 4 | 1.8 s | It passed on four cores of its own, once the drill judged a pair by [one voice](check-of-continuity.md). No window was lost. |
+| `no-witness`, seed 7, later code | 40, with standbys | 4 | 21 s | It passed in the same way. |
 
 Both silences came in the second in which a cut healed. In the first, the half that was not cut off sent no report in time. In the second, both halves had sent one.
 Waiting for both centres raised the median time from an append to a gateway's stream from 5.8 to 7.4 ms to 8.3 to 10.6 ms, in three alternating pairs of 40 on loopback.

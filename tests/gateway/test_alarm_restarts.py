@@ -164,6 +164,22 @@ async def test_al62_a_gateway_that_may_lack_an_alarm_says_so_beside_the_one_it_h
     assert grid.headline.endswith("The monitor cannot see the grid now")
 
 
+async def test_pc9_with_no_webhook_the_log_gets_the_alarm_of_a_lost_disk(rig, impatient):
+    rig.publish()
+    await rig.start(0)
+    await until(lambda: rig.gateways[0].alarms.log.notes.reserved)
+    rig.links[0].cut = True
+    rig.publish(count=10)
+    (shown,) = await until(rig.gateways[0].alarms.listed)
+    await rig.stop(0)
+    await lose_disk(rig)
+    rig.links[0].cut = False
+    await rig.start(0)
+    await until(lambda: (own := book(rig).alarms.get(shown.id)) and own.ended_at)
+    history = rig.gateways[0].alarms.log.history
+    assert [each.event for each in history if each.alarm.id == shown.id] == ["raised", "cleared"]
+
+
 @pytest.mark.slow
 async def test_gateways_do_not_fight_while_a_threshold_is_changed(rig):
     unseen = {"contributing": [0, 1, 2], "silent": [3], "hostile_budget": 2}

@@ -181,7 +181,7 @@ def test_another_machines_rounding_gives_the_same_fit(onset_s):
         assert fit_window(rounded).modes == pytest.approx(fit_window(samples).modes, abs=1e-3)
 
 
-@pytest.mark.skipif(not RINGDOWNS.is_dir(), reason="../shared/data/ringdowns is absent")
+@pytest.mark.skipif(not RINGDOWNS.is_dir(), reason="the real ringdowns are absent")
 @pytest.mark.parametrize("case", ["kundur_fault", "ieee39_load", "npcc_load"])
 @pytest.mark.parametrize("end_s", [20, 24])
 def test_noise_free_ringdowns_of_another_simulator(case, end_s):

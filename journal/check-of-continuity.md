@@ -52,7 +52,7 @@ Another lists unharmed areas that are silent. It fired with no standbys too, in 
 | 28 | 1 to 8% of the answerable modes were missed, against a goal of 1%. In `known` it was 28%, largely from a stall and [CK7](bugs/ck7-a-gap-withholds-every-mode.md). |
 | 27 | ES1. In all 21 stale figures of `full`, `describes_until` lies before the change. |
 | 15, 20, 140 | 0.6.0 failed them too. In `full`, every wrong time came during a wrong clock. |
-| 21, 24, 25: one `p4-bound` | A mode was published at 8.00 ± 2.6%, and is truly 8.08%. The reference withheld it, and its median was 5.26%. Nine standbys voted in that window. Their fits probably differ from the reference's, but the window was not audited. |
+| 21, 24, 25: one `p4-bound` | A mode was published at 8.00 ± 2.6%, and is truly 8.08%. The reference withheld it, and its median was 5.26%. Recomputing it shows that the nine standbys do not matter, but the kind of fit does. The reference assumes fits made before the close, and an area that is late makes none. From whole windows, the honest median is 7.08%, which is within the bound. The run did not keep which fit each area made, so this is likely and not proved. |
 | 45 | Always the window 5 s after one short circuit. The reference read 64 mHz, and the record 21, as both did in the next window. It comes with no fault too, and the last check saw it. |
 | 17 | The rule takes any cut of a gateway for a cut from the whole ledger. These cuts were only from the other centre. |
 | 36 | The copy asked one half for the pair's whole range, though that half had been down. The answer named the missing spans. |

@@ -130,3 +130,21 @@ def test_the_ambient_series_goes_on_while_every_window_is_recorded_late(late_s, 
     records = [entry.record() for _, entry in ledger.written[before:]]
     assert sum(record.series == "ambient" for record in records) >= 5
     assert {record.reason for record in records if record.series == "window"} == {"quiet"}
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_ck9_a_leader_that_restarts_between_two_windows_waits_for_every_area(seed):
+    cluster = warmed_up(seed=seed)
+    network, end = cluster.network, int(cluster.network.now_s) // 2 * 2 + 10
+    cluster.respondent = lambda area, end: QUIET
+    network.run_until(end - 1.5)
+    cluster.kill(leader := cluster.leader(), noticed=True)
+    cluster.start(leader)
+    cluster.relink()  # before a peer has told it the time
+    network.lags_s[cluster.areas[3].name, leader.name] = 0.05
+    for other in (each for each in cluster.coordinators.values() if each is not leader):
+        network.run_until(network.now_s + 0.5)
+        cluster.kill(other, noticed=True)  # so that the restarted one leads
+    network.run_until(end + 4)
+    records = (entry.record() for _, entry in cluster.ledger.written)
+    assert next(r for r in records if (r.series, r.window.end) == ("window", end)).silent == []

@@ -462,6 +462,7 @@ class Coordinator:
             is_due = True
         if (now_s := clock.now(steady_s)) is None:
             return
+        roster.time_is_known(now_s)
         if self._tells_time and (is_due or not told_time):
             owed = roster.owed_the_time(steady_s, now_s)
             self._ready.to_areas += [

@@ -88,17 +88,25 @@ class Roster:
         self.late_by_end: defaultdict[int, set[int]] = defaultdict(set)
         self._windows: dict[int, Reports] = {}
         self._heard_at_s: OrderedDict[int, float] = OrderedDict()  # the oldest first
+        self._linked_untimed: set[int] = set()
         self._clocks_end = 0
         self.have_samples_jumped = False  # in some area, since `clocks` was called
         self._recorded_end = 0
 
     def link_up(self, half: int, now_s: float | None) -> None:
         self.halves[half] = self.linked[area := area_of(half)] = LinkedArea()
-        if now_s is not None:
+        if now_s is None:
+            self._linked_untimed.add(area)
+        else:
             self._hear(area, now_s)
         if pair := self._pairs.get(area):
             pair.link_up(half)
             self._review(area, None, now_s)
+
+    def time_is_known(self, now_s: float) -> None:
+        """Areas that linked before it was are live too, or the first window would not wait."""
+        while self._linked_untimed:
+            self._hear(self._linked_untimed.pop(), now_s)
 
     def link_down(self, half: int, now_s: float | None) -> None:
         self.halves.pop(half, None)

@@ -194,6 +194,8 @@ class VotedClock:
 
     def _backs(self, new_s: float, old_s: float, areas: AreaClocks, peers_s: list[float]) -> bool:
         """Whether the samples are for the step. A peer speaks for those that are not heard here."""
+        if _agreeing(peers_s, new_s) > 1:  # else it would keep a time of its own for ever
+            return True
         ayes = sum(self._is_for(each, new_s, old_s) for each in areas.in_step(new_s))
         noes = sum(not self._is_for(each, new_s, old_s) for each in areas.in_step(old_s))
         if max(ayes, noes) > self._hostile_budget:

@@ -38,6 +38,12 @@ class DeliveryMeter:
         self._first_second = math.inf
         self._newest_s = self.arrival_s = -math.inf
         self._front = 0.0, 0.0  # the last stamp that began a new second, and its arrival
+        self._first_asked_s = math.inf
+
+    def is_connecting(self, now_s: float) -> bool:
+        """Whether it is too new for a lack of frames to mean anything."""
+        self._first_asked_s = min(self._first_asked_s, now_s)
+        return not self._ages_s and now_s - self._first_asked_s <= STALLED_S
 
     def add(self, run: RawRun) -> None:
         layout = layout_of(run.configuration)

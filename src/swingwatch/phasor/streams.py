@@ -202,6 +202,7 @@ class StreamReader:
         names = {n for s in self._streams if s.copy_of for n in (s.name, s.copy_of)}.union(
             redundant
         )
+        names -= {name for name, meter in self.meters.items() if meter.is_connecting(now_s)}
         found = (replace(m.read(now_s), is_redundant=n in names) for n, m in self.meters.items())
         return sorted(found, key=lambda one: (one.good_pct, -(one.latency_ms or 0)))
 

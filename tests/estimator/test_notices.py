@@ -303,3 +303,22 @@ def test_a_slow_group_is_confirmed_wherever_other_swings_put_the_centres():
         }
         notices = list_notices(LocalEstimates.read(list(reports), reports), list(reports), 1)
         assert any((each.confirmed_mhz or 0) >= 50 for each in notices), (low_hz, others)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_claims_of_an_earlier_version_confirm_a_swing_without_their_reports(seed):
+    rng = np.random.default_rng(seed)
+    sizes = rng.uniform(1, 300, HOSTILE + 1)
+    reports = {a: encode_report(swinging((1.13, mhz, GROWING))) for a, mhz in enumerate(sizes)}
+
+    def listed(areas, told=()):
+        return list_notices(LocalEstimates.read(areas, reports), areas, HOSTILE, told)
+
+    (at_once,) = listed(list(reports))
+    told = listed(list(range(HOSTILE)))
+    (added,) = listed([HOSTILE], told)
+    assert (added.confirmed, added.witnesses) == (True, HOSTILE + 1)
+    assert added.confirmed_mhz == at_once.confirmed_mhz
+    assert [claim.area for claim in added.claims] == [HOSTILE]
+    assert listed([0], told) == []  # an area's claim and its report are one witness
+    assert listed([HOSTILE], [*told, added]) == []

@@ -91,8 +91,7 @@ def told(cluster):
     return own, listed, versions
 
 
-CK11 = pytest.mark.xfail(strict=True, reason="CK11: two late witnesses are not counted together")
-SLOW = [pytest.param(n, marks=[pytest.mark.slow, *[CK11] * (n == 30)]) for n in range(4, 40)]
+SLOW = [pytest.param(n, marks=pytest.mark.slow) for n in range(4, 40)]
 
 
 @pytest.mark.parametrize("seed", [*range(4), *SLOW])

@@ -96,7 +96,7 @@ class Heard:
     def may_confirm(self, record: Record) -> bool:
         """Whether the reports would confirm a swing that the record does not. It lists nothing."""
         reports = self._of(record)
-        if len(reports) <= record.hostile_budget:
+        if len(reports) + sum(len(each.claims) for each in record.notices) <= record.hostile_budget:
             return False
         self._work += len(reports) / REPORTS_A_NOTICE
         rows, areas = dict(enumerate(reports.values())), [area for area, _ in reports]

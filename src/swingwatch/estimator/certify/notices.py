@@ -19,6 +19,7 @@ from swingwatch.estimator.model import (
     ERROR_PCT,
     HZ,
     OSCILLATING,
+    SWING,
     SWING_KINDS,
     Swings,
     model_holds,
@@ -39,14 +40,21 @@ AS_MHZ = np.array([1, 0.05, 0, 0.05, 10])
 
 
 class _Reported:
-    """Every reported swing, by rising frequency."""
+    """Every reported swing, by rising frequency.
 
-    def __init__(self, estimates: LocalEstimates, roster: Sequence[int]) -> None:
+    A claim in `told` is a witness too, since the leader that had its report may be gone.
+    """
+
+    def __init__(
+        self, estimates: LocalEstimates, roster: Sequence[int], told: Sequence[Notice]
+    ) -> None:
         rows, slots = np.nonzero(estimates.swings["hz"])
-        order = estimates.swings["hz"][rows, slots].argsort(kind="stable")
-        self.rows = rows[order]
-        swings = estimates.swings[self.rows, slots[order]]
-        self.areas, self.kinds = np.array(roster, np.int64)[self.rows], swings["kind"]
+        areas, swings = np.array(roster, np.int64)[rows], estimates.swings[rows, slots]
+        claimants, claimed = _claims_beside(areas, swings, told)
+        swings = np.concatenate([swings, claimed])
+        order = swings["hz"].argsort(kind="stable")
+        self.rows, swings = np.append(rows, np.full(len(claimed), -1))[order], swings[order]
+        self.areas, self.kinds = np.append(areas, claimants)[order], swings["kind"]
         self.hz, self.rough_hz = swings["hz"].astype(np.float64), _rough_hz(swings)
         self.up_to_hz = same_swing_up_to_hz(self.hz)
         with np.errstate(invalid="ignore"):  # a signalling NaN warns
@@ -54,7 +62,7 @@ class _Reported:
             self.damping_pct = swings["damping_pct"].astype(np.float64)
             self.image_hz = swings["image_hz"].astype(np.float64)
         self.loudness = np.fmax.reduce(self.sizes * AS_MHZ, axis=1)
-        self.untold = np.ones(len(swings), np.bool_)
+        self.untold = self.rows >= 0
 
     def same_as(self, hz: float) -> Flags:
         return (self.up_to_hz >= hz) & (self.hz <= same_swing_up_to_hz(np.asarray(hz)))
@@ -93,6 +101,23 @@ class _Reported:
         return claimed
 
 
+def _claims_beside(areas: Ints, swings: Swings, told: Sequence[Notice]) -> tuple[Ints, Swings]:
+    """The claims that are not among these areas' swings."""
+    claims = [(notice, claim) for notice in told for claim in notice.claims]
+    if claims:
+        own_hz = (round(hz, DECIMALS) for hz in swings["hz"].tolist())
+        known = set(zip(areas.tolist(), own_hz, strict=True))
+        claims = [(n, c) for n, c in claims if (c.area, c.frequency_hz) not in known]
+    claimed = np.zeros(len(claims), SWING)
+    said = np.array([astuple(claim) for _, claim in claims], float).reshape(-1, 2 + len(SIZES))
+    claimed["hz"], claimed["damping_pct"] = said[:, 1], np.nan
+    claimed["kind"] = [SWING_KINDS.index(notice.kind) for notice, _ in claims]
+    claimed["image_hz"] = [notice.image_hz or np.nan for notice, _ in claims]
+    for size, stated in zip(SIZES, said[:, 2:].T.astype(np.float32), strict=True):
+        claimed[size] = np.nextafter(stated, 0)  # or it might be rounded up a second time
+    return said[:, 0].astype(np.int64), claimed
+
+
 def list_notices(
     estimates: LocalEstimates, roster: Sequence[int], hostile: int, told: Sequence[Notice] = ()
 ) -> list[Notice]:
@@ -102,8 +127,8 @@ def list_notices(
     """
     if not estimates.swings["hz"].any():
         return []
-    reported, notices = _Reported(estimates, roster), []
     told = [notice for notice in told if notice.kind in SWING_KINDS]
+    reported, notices = _Reported(estimates, roster, told), []
     for notice in told:
         reported.strike_out(notice)
     confirmed = [notice for notice in told if notice.confirmed]
@@ -124,10 +149,11 @@ def awaits_confirmation(
 ) -> bool:
     """Whether more than `hostile` areas report one swing that `told` does not confirm, at its kind
     and half its size. Unlike `list_notices`, it takes no longer for liars' many swings."""
-    reported = _Reported(estimates, roster)
+    told = [notice for notice in told if notice.kind in SWING_KINDS]
+    reported = _Reported(estimates, roster, told)
     beyond = reported.kinds >= np.arange(len(SWING_KINDS))[:, None]  # [kind, swing]
     for notice in told:
-        if notice.confirmed and notice.kind in SWING_KINDS:
+        if notice.confirmed:
             doubled = 2 * _confirmed_sizes(notice)[AMPLITUDES]
             is_as_large = _reach(doubled, reported.sizes[:, AMPLITUDES])
             is_confirmed = reported.same_as(notice.frequency_hz) & is_as_large

@@ -1,4 +1,4 @@
-"""The C module. Everything else about the package is in pyproject.toml."""
+"""The C modules. Everything else about the package is in pyproject.toml."""
 
 from pathlib import Path
 
@@ -24,8 +24,9 @@ class BuildWithAdvice(build_ext):
 setup(
     ext_modules=[
         Extension(
-            "swingwatch.native._kernels",
-            sources=sorted(map(str, NATIVE.glob("*.c"))),
+            f"swingwatch.native.{name}",
+            sources=[str(NATIVE / f"{name}.c"), str(NATIVE / "module.c")],
+            define_macros=[("MODULE_NAME", f'"{name}"'), ("MODULE_INIT", f"PyInit_{name}")],
             depends=sorted(map(str, NATIVE.glob("*.h"))),
             libraries=["m"],
             py_limited_api=True,
@@ -35,6 +36,7 @@ setup(
                 *("-fcx-limited-range", "-fno-math-errno", "-fopenmp-simd", "-fno-wrapv"),
             ],
         )
+        for name in sorted({path.stem for path in NATIVE.glob("*.c")} - {"module"})
     ],
     cmdclass={"build_ext": BuildWithAdvice},
     options={"bdist_wheel": {"py_limited_api": "cp311"}},

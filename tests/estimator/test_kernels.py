@@ -14,7 +14,7 @@ from swingwatch.estimator.area.kernels import (
     tapered_sums,
     whitening_of,
 )
-from swingwatch.native._kernels import checksum
+from swingwatch.native.signals import checksum
 
 BINS, SPAN_S, PARTS = 31, 14.0, 7
 POLES = np.array([-0.2 + 2j, 0.05 + 5.3j, 2j * np.pi * 6 / SPAN_S, -2.5 + 0.05j])
@@ -72,6 +72,8 @@ def test_arrays_of_a_wrong_size_or_type_are_refused(noise):
         lambda: mode_rows(whitening, SPAN_S, POLES, starts.real.copy()),
         lambda: mode_rows(whitening, SPAN_S, POLES[:0], starts[:0]),
         lambda: whitening_of(directions, powers[1:], 1),
+        lambda: whitening_of(directions, powers.astype(int), 1),
+        lambda: checksum(b"one", b"too many"),
         lambda: regression(powers, powers[0], powers[0], powers[0]),
         lambda: tapered_sums(powers, powers[0, 1:], powers[0]),
         lambda: whitening_of(directions, np.ones((PARTS, 100_000)), 1),

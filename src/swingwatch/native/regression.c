@@ -1,7 +1,4 @@
 // Small dense least squares. At these sizes the calls into BLAS cost more than its arithmetic.
-#include <math.h>
-#include <string.h>
-
 #include "kernels.h"
 
 enum { TILE_ROWS = 4, TILE_COLUMNS = 8 };
@@ -9,7 +6,7 @@ enum { TILE_ROWS = 4, TILE_COLUMNS = 8 };
 static int padded(int size) { return (size + TILE_COLUMNS - 1) / TILE_COLUMNS * TILE_COLUMNS; }
 
 // One tile of the product of `left` and `right`. `out` has the same stride as `right`.
-static inline void tile(int depth, const double *left, int left_stride, const double *right,
+INLINE void tile(int depth, const double *left, int left_stride, const double *right,
                         int stride, double *out) {
     Lanes sums[TILE_ROWS][2] = {0};
     EACH(k, depth)
@@ -22,7 +19,7 @@ static inline void tile(int depth, const double *left, int left_stride, const do
 
 // Gaussian elimination in place: the inverse factor grows where the eliminated columns were.
 // It reads the upper triangle. False if the matrix is not positive definite.
-WIDE bool inverse_root(int size, int stride, double rounding, const double *ridge, double *matrix) {
+WIDE static bool inverse_root(int size, int stride, double rounding, const double *ridge, double *matrix) {
     EACH(i, size) matrix[i * stride + i] += rounding * matrix[i * stride + i] + ridge[i];
     EACH(j, size) {
         double *restrict pivot = matrix + j * stride;
@@ -39,18 +36,21 @@ WIDE bool inverse_root(int size, int stride, double rounding, const double *ridg
     return true;
 }
 
-size_t regression_scratch(int unknowns, int count) {
-    size_t n = padded(unknowns), m = padded(count);
-    return n * (2 * m + n);
+KERNEL(inverse_root, "dDx>n", Array ridge, matrix; double rounding) {
+    NEED(a.matrix.count == a.ridge.count * a.ridge.count);
+    return inverse_root(a.ridge.count, a.ridge.count, a.rounding, a.ridge.d, a.matrix.d);
 }
 
-// `scratch` must be zeroed. `results` are root, basis, solution, residual and leverages in turn.
-WIDE bool regression(int unknowns, int count, double rounding, const double *rows,
-                     const double *data, const double *ridge, const double *bias, double *scratch,
-                     double *results) {
-    int n = padded(unknowns), m = padded(count);
-    double *own = scratch, *turned = own + n * m, *square = turned + n * m, *product = turned;
-    double *restrict root = results, *restrict basis = root + unknowns * unknowns;
+// `results` are root, basis, solution, residual and leverages in turn.
+KERNEL(regression, "ddddDx>n", Array rows, data, ridge, bias, results; double rounding) {
+    long unknowns = a.rows.rows, count = a.rows.columns, n = padded(unknowns), m = padded(count);
+    NEED(a.data.count == count && a.ridge.count == unknowns && a.bias.count == unknowns);
+    NEED(a.results.count == unknowns * (unknowns + count + 1) + 2 * count);
+    const double *rows = a.rows.d, *data = a.data.d, *bias = a.bias.d;
+    SCRATCH(double, own, n * (2 * m + n));
+    memset(own, 0, n * (2 * m + n) * sizeof(double));
+    double *turned = own + n * m, *square = turned + n * m, *product = turned;
+    double *restrict root = a.results.d, *restrict basis = root + unknowns * unknowns;
     double *restrict solution = basis + unknowns * count, *restrict left = solution + unknowns;
     double *restrict leverages = left + count;
     EACH(i, unknowns) memcpy(own + i * m, rows + i * count, count * sizeof(double));
@@ -59,7 +59,7 @@ WIDE bool regression(int unknowns, int count, double rounding, const double *row
     for (int i = 0; i < unknowns; i += TILE_ROWS)
         for (int j = i - i % TILE_COLUMNS; j < n; j += TILE_COLUMNS)
             tile(count, own + i * m, m, turned + j, n, square + i * n + j);
-    if (!inverse_root(unknowns, n, rounding, ridge, square)) return false;
+    if (!inverse_root(unknowns, n, a.rounding, a.ridge.d, square)) return false;
     for (int i = 0; i < unknowns; i += TILE_ROWS)
         for (int k = 0; k < m; k += TILE_COLUMNS)
             tile(i + TILE_ROWS, square + i * n, n, own + k, m, product + i * m + k);

@@ -1,14 +1,13 @@
 // The transforms of modes, and the noise in each bin.
-#include <math.h>
-#include <string.h>
-
 #include "kernels.h"
 
-static inline double norm2(Complex z) { return creal(z) * creal(z) + cimag(z) * cimag(z); }
+// Scratch arrays are on the stack, where these take under 3 MB.
+enum { MOST_BINS = 1 << 14, MOST_CHANNELS = 8 };
+#define FITS(channels, bins) (channels > 0 && channels <= MOST_CHANNELS && bins > 0 && bins <= MOST_BINS)
 
 // The transform of t^power exp(pole t), by parts, where t counts from a moment `left` before the
 // span's end. `first` is that moment's delay in each bin.
-static inline void transform(int bins, double span, double left, const Complex *first, Complex pole,
+INLINE void transform(int bins, double span, double left, const Complex *first, Complex pole,
                              int power, Complex *out) {
     Complex inverse[bins], last = cexp(pole * left);
     EACH(b, bins) {
@@ -23,7 +22,7 @@ static inline void transform(int bins, double span, double left, const Complex *
 }
 
 // What the whitening makes of one direction across the channels, in one channel out.
-static inline void seen_in(int channels, int bins, const Complex *whitening, int out,
+INLINE void seen_in(int channels, int bins, const Complex *whitening, int out,
                            const Complex *direction, Complex *seen) {
     EACH(b, bins) seen[b] = 0;
     EACH(in, out + 1) {
@@ -33,9 +32,14 @@ static inline void seen_in(int channels, int bins, const Complex *whitening, int
     }
 }
 
-WIDE void mode_rows(int modes, int each, int channels, int bins, double span, double from,
-                           int power, const Complex *whitening, const Complex *poles,
-                           const Complex *starts, Complex *restrict rows) {
+KERNEL(mode_rows, "zzzZxxn", Array whitening, poles, starts, rows; double span, from; long power) {
+    long modes = a.poles.count, channels = a.starts.columns, bins = a.whitening.columns;
+    NEED(FITS(channels, bins) && a.whitening.rows == channels * channels);
+    NEED(modes && a.starts.rows % modes == 0 && a.rows.count == 2 * a.starts.count * bins);
+    long each = a.starts.rows / modes, power = a.power;
+    double span = a.span, from = a.from;
+    const Complex *whitening = a.whitening.z, *poles = a.poles.z, *starts = a.starts.z;
+    Complex *restrict rows = a.rows.z;
     Complex upper[bins], lower[bins], seen[bins], mirrored[bins], mirror[channels];
     Complex first[bins], turn = cexp(-2 * M_PI * I * from / span);
     EACH(b, bins) first[b] = b && from ? first[b - 1] * turn : turn;
@@ -61,11 +65,15 @@ WIDE void mode_rows(int modes, int each, int channels, int bins, double span, do
             starts += channels;
         }
     }
+    return 0;
 }
 
-WIDE void whitening_of(int parts, int channels, int bins, double coherence,
-                              const Complex *directions, const double *powers,
-                              Complex whitening[channels][channels][bins]) {
+KERNEL(whitening, "zdZx", Array directions, powers, whitening; double coherence) {
+    long parts = a.directions.rows, channels = a.directions.columns, bins = a.powers.columns;
+    NEED(FITS(channels, bins) && a.powers.rows == parts);
+    NEED(a.whitening.count == channels * channels * bins);
+    Complex *directions = a.directions.z, (*whitening)[channels][bins] = a.whitening.any;
+    double *powers = a.powers.d, coherence = a.coherence;
     Complex covariance[channels][bins], shared[bins];
     double own[bins];
     EACH(out, channels) {
@@ -91,11 +99,16 @@ WIDE void whitening_of(int parts, int channels, int bins, double coherence,
         EACH(in, out + 1)
             EACH(b, bins) whitening[in][out][b] *= own[b];
     }
+    return 0;
 }
 
-WIDE void noise_scores(int parts, int channels, int bins, const Complex *whitening,
-                              const Complex *directions, const double *profiles,
-                              const Complex *residual, const double *freedoms, double *scores) {
+KERNEL(noise_scores, "zzdzdD", Array whitening, directions, profiles, residual, freedoms, scores) {
+    long parts = a.directions.rows, channels = a.directions.columns, bins = a.whitening.columns;
+    NEED(FITS(channels, bins) && a.whitening.rows == channels * channels);
+    NEED(a.profiles.count == parts * bins && a.scores.count == 2 * parts);
+    NEED(a.residual.count == channels * bins && a.freedoms.count == channels * bins);
+    Complex *whitening = a.whitening.z, *directions = a.directions.z, *residual = a.residual.z;
+    double *profiles = a.profiles.d, *freedoms = a.freedoms.d, *scores = a.scores.d;
     Complex seen[bins], found[bins];
     double expected[bins];
     EACH(p, parts) {
@@ -115,4 +128,5 @@ WIDE void noise_scores(int parts, int channels, int bins, const Complex *whiteni
         }
         scores[p] = all_found, scores[parts + p] = all_expected;
     }
+    return 0;
 }

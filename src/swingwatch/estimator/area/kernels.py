@@ -9,7 +9,9 @@ from typing import NamedTuple
 import numpy as np
 
 from swingwatch.arrays import Complexes, Floats
-from swingwatch.native import _kernels
+from swingwatch.native import regression as _regression
+from swingwatch.native import ringdown as _ringdown
+from swingwatch.native import signals as _signals
 
 ROUNDING = 1e-9  # added to a diagonal, in proportion, so that dependent rows do no harm
 
@@ -31,7 +33,7 @@ def mode_rows(
     modes, each, channels = starts.shape
     bins = whitening.shape[2]
     rows = np.empty((2, modes * each, channels * bins), np.complex128)
-    _kernels.mode_rows(starts.shape, bins, span_s, from_s, power, whitening, poles, starts, rows)
+    _ringdown.mode_rows(whitening, poles, starts, rows, span_s, from_s, power)
     return rows
 
 
@@ -43,7 +45,7 @@ def whitening_of(directions: Complexes, powers: Floats, coherence: float) -> Com
     """
     channels, bins = directions.shape[1], powers.shape[1]
     whitening = np.empty((channels, channels, bins), np.complex128)
-    _kernels.whitening(directions.shape, bins, coherence, directions, powers, whitening)
+    _ringdown.whitening(directions, powers, whitening, coherence)
     return whitening
 
 
@@ -56,18 +58,15 @@ def noise_scores(
 ) -> Floats:
     """For each part, the sums over bins of profile |residualᴴ W d|² and profile freedoms·|W d|²."""
     scores = np.empty((2, len(directions)))
-    arrays = whitening, directions, profiles, residual, freedoms, scores
-    _kernels.noise_scores(directions.shape, whitening.shape[2], *arrays)
+    _ringdown.noise_scores(whitening, directions, profiles, residual, freedoms, scores)
     return scores
 
 
 def inverse_root(gram: Floats, ridge: Floats | float) -> Floats:
     """Lower triangular R with RᵀR = (gram + diag(ridge))⁻¹."""
     root = gram.copy()
-    try:
-        _kernels.inverse_root(len(root), ROUNDING, np.full(len(root), ridge, float), root)
-    except ArithmeticError as error:
-        raise np.linalg.LinAlgError(error) from None
+    if not _regression.inverse_root(np.full(len(root), ridge, float), root, ROUNDING):
+        raise np.linalg.LinAlgError("the rows are dependent")
     return root
 
 
@@ -83,10 +82,8 @@ def regression(
     basis_at = unknowns * unknowns
     x_at = basis_at + rows.size
     results = np.empty(x_at + unknowns + 2 * count)
-    try:
-        _kernels.regression(rows.shape, ROUNDING, rows, data, ridge, bias, results)
-    except ArithmeticError as error:
-        raise np.linalg.LinAlgError(error) from None
+    if not _regression.regression(rows, data, ridge, bias, results, ROUNDING):
+        raise np.linalg.LinAlgError("the rows are dependent")
     return (
         results[:basis_at].reshape(unknowns, unknowns),
         results[basis_at:x_at].reshape(unknowns, count),
@@ -106,7 +103,7 @@ class Bends(NamedTuple):
 def bends(signals: Floats) -> Bends:
     rows, count = signals.shape
     sizes, totals = np.empty((rows, count - 2)), np.empty((3, rows))
-    _kernels.bends(signals.shape, np.ascontiguousarray(signals, float), sizes, totals)
+    _signals.bends(np.ascontiguousarray(signals, float), sizes, totals)
     return Bends(sizes, totals[0], totals[1], totals[2])
 
 
@@ -116,5 +113,5 @@ def tapered_sums(signals: Floats, lengths: Floats, turns: Floats) -> Complexes:
     Each wave has a length in samples, and turns in cycles a sample. The last sample's age is 1/2.
     """
     sums = np.empty((len(signals), len(turns)), np.complex128)
-    _kernels.tapered_sums(signals.shape, len(turns), signals, lengths, turns, sums)
+    _signals.tapered_sums(signals, lengths, turns, sums)
     return sums

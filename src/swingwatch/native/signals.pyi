@@ -1,0 +1,6 @@
+from swingwatch.arrays import Complexes, Floats
+
+def bends(signals: Floats, sizes: Floats, totals: Floats, /) -> None: ...
+def tapered_sums(signals: Floats, lengths: Floats, turns: Floats, sums: Complexes, /) -> None: ...
+def checksum(content: bytes | memoryview, /) -> int:
+    """CRC-CCITT. Over a whole intact frame it is zero."""

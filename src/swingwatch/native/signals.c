@@ -1,10 +1,10 @@
 // Passes over an area's samples and frames, each of which would take numpy several.
-#include <math.h>
-
 #include "kernels.h"
 
-WIDE void bends(int rows, int count, const double *signals, double *restrict sizes,
-                double *totals) {
+KERNEL(bends, "dDD", Array signals, sizes, totals) {
+    long rows = a.signals.rows, count = a.signals.columns;
+    NEED(count >= 2 && a.sizes.count == rows * (count - 2) && a.totals.count == 3 * rows);
+    double *signals = a.signals.d, *restrict sizes = a.sizes.d, *totals = a.totals.d;
     EACH(row, rows) {
         double sum = 0, most = 0, flat = 0;
 #pragma omp simd reduction(+ : sum, flat) reduction(max : most)
@@ -15,10 +15,11 @@ WIDE void bends(int rows, int count, const double *signals, double *restrict siz
         totals[row] = sum, totals[rows + row] = most, totals[2 * rows + row] = flat;
         signals += count, sizes += count - 2;
     }
+    return 0;
 }
 
 // exp(j step (age + 1/2)) at each place, where the last has age 0. It doubles what it has so far.
-static inline void spiral(int count, double step, double *real, double *imaginary) {
+INLINE void spiral(int count, double step, double *real, double *imaginary) {
     real[count - 1] = cos(step / 2), imaginary[count - 1] = sin(step / 2);
     Complex turn = cexp(I * step);
     for (int have = 1; have < count; have *= 2, turn *= turn) {
@@ -31,10 +32,12 @@ static inline void spiral(int count, double step, double *real, double *imaginar
     }
 }
 
-// `scratch` holds three signals.
-WIDE void tapered_sums(int rows, int count, int waves, const double *signals, const double *lengths,
-                       const double *turns, double *scratch, Complex *sums) {
-    double *cosines = scratch, *sines = cosines + count, *taper = sines + count;
+KERNEL(tapered_sums, "dddZ", Array signals, lengths, turns, sums) {
+    long rows = a.signals.rows, count = a.signals.columns, waves = a.turns.count;
+    NEED(count > 0 && a.lengths.count == waves && a.sums.count == rows * waves);
+    const double *signals = a.signals.d, *lengths = a.lengths.d, *turns = a.turns.d;
+    SCRATCH(double, cosines, 3 * count);
+    double *sines = cosines + count, *taper = sines + count;
     EACH(wave, waves) {
         int used = fmax(1, fmin(count, ceil(lengths[wave] - 0.5)));
         if (!wave || lengths[wave] != lengths[wave - 1])
@@ -43,15 +46,17 @@ WIDE void tapered_sums(int rows, int count, int waves, const double *signals, co
         EACH(k, used) cosines[k] *= taper[k], sines[k] *= taper[k];
         EACH(row, rows) {
             const double *signal = signals + (row + 1L) * count - used;
-            sums[row * waves + wave] = CMPLX(dot(used, signal, cosines), dot(used, signal, sines));
+            a.sums.z[row * waves + wave] =
+                CMPLX(dot(used, signal, cosines), dot(used, signal, sines));
         }
     }
+    return 0;
 }
 
 // CRC-CCITT, eight bytes at a time. Row n is for a byte that has n more after it.
 static unsigned short REMAINDERS[8][256];
 
-void prepare_checksum(void) {
+__attribute__((constructor)) static void prepare_checksum(void) {
     EACH(byte, 256) {
         unsigned short crc = byte << 8;
         EACH(row, 8) {
@@ -61,7 +66,9 @@ void prepare_checksum(void) {
     }
 }
 
-unsigned checksum(const unsigned char *bytes, size_t count) {
+KERNEL(checksum, "b>n", Array content) {
+    const unsigned char *bytes = a.content.b;
+    long count = a.content.count;
     unsigned short crc = 0xFFFF;
     for (; count >= 8; count -= 8, bytes += 8) {
         crc = REMAINDERS[7][bytes[0] ^ crc >> 8] ^ REMAINDERS[6][bytes[1] ^ (crc & 0xFF)];

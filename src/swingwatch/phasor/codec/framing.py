@@ -4,7 +4,7 @@ import struct
 from enum import IntEnum
 from operator import itemgetter
 
-from swingwatch.native._kernels import checksum as checksum
+from swingwatch.native.signals import checksum as checksum
 
 SYNC = 0xAA
 VERSION_2005, VERSION_2011, VERSION_2024 = 1, 2, 3

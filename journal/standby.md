@@ -88,7 +88,6 @@ All on two cores of a busy 32-core machine, and each once unless stated.
 
 ## Open ends
 
-- SB1: holds and backlogs go by area, so a lying half can still cost the other its held samples, and some room.
 - This added about 1,150 lines, and replaced no mechanism. Areas with no standby still need the `unshipped` file, the reload and the rule for a restart.
 - A liar with a standby can make each solve wait 0.1 s longer. `bench delay` was not run with standbys, nor was anything over 40 areas.
 - A first half that is back takes over after 28 s, with the outage as a hole in its ambient trace. A reader also stays with a partner that hangs. In the trial above, witnesses fell from 10 to 6 for a few records. The halves could fill each other's traces.

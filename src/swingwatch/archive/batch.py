@@ -109,6 +109,7 @@ class Batch(Struct):
     name: BatchName
     claims: list[Claim]
     blob: bytes
+    spared_bytes: int = 0  # by its echoes, as its writer says
 
 
 class _Body(Struct, array_like=True):
@@ -117,6 +118,7 @@ class _Body(Struct, array_like=True):
     end_ms: Millisecond
     claims: Claims
     compressed: memoryview
+    spared_bytes: Annotated[int, Meta(ge=0, le=MAX_CONTENT_BYTES)] = 0
 
     def name(self, digest: bytes) -> BatchName:
         digest += BY_STANDBY * is_standby(self.half)
@@ -144,14 +146,21 @@ def checked(stored: bytes) -> bytes | None:
 
 
 def make_batch(
-    half: int, start_ms: int, end_ms: int, claims: Sequence[Claim], contents: Contents
+    half: int,
+    start_ms: int,
+    end_ms: int,
+    claims: Sequence[Claim],
+    contents: Contents,
+    whole_bytes: int = 0,
 ) -> Batch:
+    """`whole_bytes` is its size without echoes, if it has any."""
     runs = [replace(run, frames=to_columns(run)) for run in contents.runs]
     compressed = _compressor.compress(msgspec.msgpack.encode(replace(contents, runs=runs)))
-    body = _Body(half, start_ms, end_ms, list(claims), memoryview(compressed))
+    spared_bytes = max(0, whole_bytes - len(compressed))
+    body = _Body(half, start_ms, end_ms, list(claims), memoryview(compressed), spared_bytes)
     encoded = msgspec.msgpack.encode(body)
     digest = digest_of(encoded)
-    return Batch(body.name(digest), body.claims, FORMAT + digest + encoded)
+    return Batch(body.name(digest), body.claims, FORMAT + digest + encoded, spared_bytes)
 
 
 def verify(blob: bytes, expected: BatchName | None = None) -> Batch:
@@ -170,7 +179,7 @@ def verify(blob: bytes, expected: BatchName | None = None) -> Batch:
         raise DamagedBatch("it accounts for times outside its own span")
     if expected not in (None, name):
         raise DamagedBatch("it is not the batch that was asked for")
-    return Batch(name, body.claims, blob)
+    return Batch(name, body.claims, blob, body.spared_bytes)
 
 
 def contents_of(batch: Batch, most_bytes: int = MAX_CONTENT_BYTES) -> Contents:

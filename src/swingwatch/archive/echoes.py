@@ -6,13 +6,16 @@ echo takes their place. A batch never changes, so a liar can do nothing to frame
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import lru_cache
 
 from swingwatch.archive.batch import (
+    MAX_BATCH_BYTES,
+    MAX_CLAIMS,
     MAX_CONTENT_BYTES,
     Batch,
     BatchName,
+    Contents,
     DamagedBatch,
     Echo,
     contents_of,
@@ -20,7 +23,7 @@ from swingwatch.archive.batch import (
     memory_bytes,
     unpack,
 )
-from swingwatch.archive.spans import Span, merged
+from swingwatch.archive.spans import Span, claims_within, merged, without
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.excerpt import Excerpt
 from swingwatch.phasor.codec.framing import kind_of
@@ -68,7 +71,8 @@ class Sources:
         contents, name = contents_of(batch), batch.name
         rests = [self._rest(run, contents.echoes) for run in contents.runs]
         contents.runs = [run for run in rests if run.times_s]
-        return make_batch(name.half, name.start_ms, name.end_ms, batch.claims, contents)
+        span = name.start_ms, name.end_ms
+        return make_batch(name.half, *span, batch.claims, contents, len(batch.blob))
 
     def _rest(self, run: RawRun, echoes: list[Echo]) -> RawRun:
         """Adds to `echoes`, and gives the frames that they do not stand for."""
@@ -83,6 +87,32 @@ class Sources:
                     rest = (i for i, t in enumerate(run.times_s) if not first_s <= t <= last_s)
                     run = run.only(list(rest))
         return run
+
+
+def span_of(echo: Echo) -> Span:
+    return math.floor(echo.first_s * 1000), math.floor(echo.last_s * 1000) + 1
+
+
+def echoed_frames(name: BatchName, get: Callable[[BatchName], Batch | None]) -> list[Batch]:
+    """A further batch of that half, with the frames that this one echoes, if any can be had."""
+    try:
+        echoes = contents_of(batch).echoes if (batch := get(name)) else []
+    except DamagedBatch:
+        return []
+    sources, runs, found, lost = Sources(), list[RawRun](), list[Span](), list[Span]()
+    for each in {echo.source for echo in echoes}:
+        if each.half == ~name.half and not sources.is_full and (source := get(each)):
+            sources.add(source)
+    for echo in echoes:
+        runs += (parts := sources.runs_of(echo))
+        (found if parts else lost).append(span_of(echo))
+        if sources.echoed_bytes > MAX_CONTENT_BYTES:
+            return []
+    if not (batch and runs):
+        return []
+    claims = claims_within(batch.claims, without(merged(found), merged(lost)))[:MAX_CLAIMS]
+    made = make_batch(name.half, name.start_ms, name.end_ms, claims, Contents(runs, []))
+    return [made] if len(made.blob) <= MAX_BATCH_BYTES else []
 
 
 def _is_plain(run: RawRun) -> bool:

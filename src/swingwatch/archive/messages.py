@@ -175,6 +175,7 @@ class Hold(Struct, array_like=True):
     rank: int  # the lowest are released first, and of those the oldest
     released: bool = False
     released_areas: list[Span] = []  # the ids of those for which it is released, as ranges
+    released_halves: list[int] = []  # of pairs whose other half still has it
 
 
 class PutHold(StoreMessage):

@@ -18,7 +18,7 @@ from swingwatch.archive.batch import (
     unpack,
 )
 from swingwatch.archive.copies import Copies
-from swingwatch.archive.echoes import Sources, differing
+from swingwatch.archive.echoes import Sources, differing, span_of
 from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.messages import Found
 from swingwatch.archive.spans import ALL_TIME, Claim, Span, claims_within, joined, merged, without
@@ -110,7 +110,7 @@ class PageReader:
         for echo in echoes:
             contents.runs += (runs := sources.runs_of(echo))
             if not runs:
-                lost.append((math.floor(echo.first_s * 1000), math.floor(echo.last_s * 1000) + 1))
+                lost.append(span_of(echo))
             if sources.echoed_bytes > MAX_CONTENT_BYTES:
                 raise DamagedBatch("its echoes stand for more than a batch can hold")
         return merged(lost)

@@ -66,6 +66,7 @@ class StoreDisk(StoreFolder):
             raise UserError(f"another store is using {self.folder}") from None
         super().__init__(self.folder, self.settings.retention_s)
         self.held_usage: Counter[int] = Counter()  # by half, in slots that have expired
+        self.lent_usage: Counter[int] = Counter()  # likewise, kept by the other half's backlog
         for folder in (self.folder, self.folder.parent, self.folder.parent.parent):
             sync_folder(folder)
         marked = (int(each.suffix[1:]) for each in self.folder.glob(f"{EXPIRED_PREFIX}*"))
@@ -98,10 +99,10 @@ class StoreDisk(StoreFolder):
         earliest_ms = max(first_ms - backlog_ms(self.settings), self.expired_before_ms)
         self.accepted_ms = (earliest_ms, last_ms + FUTURE_MS)
 
-    def note_acknowledging(self, area: int, start_ms: int) -> None:
+    def note_acknowledging(self, half: int, start_ms: int) -> None:
         """The note must be saved before the answer. It takes in the slot that reaches there."""
         if (slot := start_ms // SLOT_MS) < (due := self._timely_slot()):
-            self.backlogs.merge([(area, due, slot - 1)])
+            self.backlogs.merge([(half, due, slot - 1)])
 
     def _timely_slot(self) -> int:
         return slot_acknowledged_at(self.settings, round(1000 * self.clock.now_s()))
@@ -136,7 +137,7 @@ class StoreDisk(StoreFolder):
 
     def used_bytes(self, half: int) -> int:
         """Of its share. What is held has a budget of its own."""
-        return self.samples.usage[half] - self.held_usage[half]
+        return self.samples.usage[half] - self.held_usage[half] - self.lent_usage[half]
 
     def _used_by_larger_half(self, area: int) -> int:
         return max(self.used_bytes(area), self.used_bytes(~area))
@@ -159,8 +160,8 @@ class StoreDisk(StoreFolder):
 
     def digest_at(self, slot: int) -> bytes:
         """Changes whenever what is to be kept of that slot may have."""
-        areas = self.backlogs.areas_in(slot)
-        return self.holds.digest_at(slot) + (digest_of(repr(areas).encode()) if areas else b"")
+        late = self.backlogs.halves_in(slot)
+        return self.holds.digest_at(slot) + (digest_of(repr(late).encode()) if late else b"")
 
     def kept_spans(self, area: int) -> list[Span]:
         if not self.holds.is_confirmed:

@@ -21,7 +21,7 @@ from swingwatch.files import OWNER_ONLY, read_at_most, write_durably
 TIMELY_MS = 3_600_000  # release 0.6.0 took no older backlog by default, and noted none
 NOTES_A_RETENTION = 24  # for one area. Each may keep its samples longer by that part of one
 MOST_FILE_BYTES = 16 << 20
-Note = tuple[int, int, int]  # an area, the slot that they expire with, and its first such slot
+Note = tuple[int, int, int]  # a half, the slot that they expire with, and its first such slot
 
 
 def slot_acknowledged_at(settings: ArchiveSettings, time_ms: int) -> int:
@@ -58,18 +58,18 @@ class Backlogs:
         self._step = max(1, 1000 * retention_s // NOTES_A_RETENTION // SLOT_MS)  # in slots
         self._path = folder / "backlogs"
         self._slots: dict[tuple[int, int], int] = {}
-        self.first_slots: dict[int, int] = {}  # by area: none of its samples from there on expire
+        self.first_slots: dict[int, int] = {}  # by half: its area's later samples do not expire
         self.earliest_due, self.latest_due = 0, 1 << 62
         if content := checked(read_at_most(self._path, MOST_FILE_BYTES)):
             self.merge(msgspec.msgpack.decode(content, type=list[Note]))
         self._is_saved = True
 
     def notes(self) -> list[Note]:
-        return [(area, due, slot) for (area, due), slot in self._slots.items()]
+        return [(half, due, slot) for (half, due), slot in self._slots.items()]
 
     def merge(self, notes: Iterable[Note]) -> None:
-        for area, due, slot in notes:
-            key = area, -(-min(due, self.latest_due) // self._step) * self._step
+        for half, due, slot in notes:
+            key = half, -(-min(due, self.latest_due) // self._step) * self._step
             is_timely = slot + 1 >= self.latest_due  # and was noted by a clock that is ahead
             if (
                 not is_timely
@@ -77,7 +77,7 @@ class Backlogs:
                 and slot < self._slots.get(key, key[1])
             ):
                 self._slots[key], self._is_saved = slot, False
-                self.first_slots[area] = min(slot, self.first_slots.get(area, slot))
+                self.first_slots[half] = min(slot, self.first_slots.get(half, slot))
 
     def revise(self) -> None:
         """Once the bounds have moved. A note from a clock that was ahead is brought back."""
@@ -94,7 +94,8 @@ class Backlogs:
             self._is_saved = True
 
     def first_slot(self, area: int, usual: int) -> int:
-        return min(usual, self.first_slots.get(area, usual))
+        """Either half's backlog may be echoes of the other's samples."""
+        return min(usual, self.first_slots.get(area, usual), self.first_slots.get(~area, usual))
 
-    def areas_in(self, slot: int) -> list[int]:
-        return sorted(area for area, first in self.first_slots.items() if first <= slot)
+    def halves_in(self, slot: int) -> list[int]:
+        return sorted(half for half, first in self.first_slots.items() if first <= slot)

@@ -17,8 +17,9 @@ from swingwatch.archive.batch import (
     with_checksum,
 )
 from swingwatch.archive.messages import MAX_HOLD_MS, MAX_HOLDS, Hold
-from swingwatch.archive.spans import Span, includes, merged
+from swingwatch.archive.spans import Span, includes, merged, ranges_of
 from swingwatch.files import OWNER_ONLY, write_durably
+from swingwatch.halves import area_of
 
 log = logging.getLogger(__name__)
 
@@ -29,11 +30,12 @@ class HoldList:
     def __init__(self, holds: list[Hold]) -> None:
         self._set(holds)
 
-    def covers(self, name: BatchName) -> bool:
+    def covers(self, name: BatchName, half: int | None = None) -> bool:
+        """Its time, for the half that wrote it unless another is given."""
         return any(
             hold.from_ms < name.end_ms and name.start_ms < hold.to_ms
             for hold in self.by_slot.get(name.slot, ())
-            if applies(hold, name.area)
+            if applies_to_half(hold, name.half if half is None else half)
         )
 
     def spans(self, area: int) -> list[Span]:
@@ -78,6 +80,18 @@ def applies(hold: Hold, area: int) -> bool:
     return is_named and not hold.released and not includes(hold.released_areas, area)
 
 
+def applies_to_half(hold: Hold, half: int) -> bool:
+    return applies(hold, area_of(half)) and half not in hold.released_halves
+
+
+def released_for(hold: Hold, halves: Iterable[int]) -> Hold:
+    """An area has given it up once both its halves have."""
+    gone = {*hold.released_halves, *halves}
+    areas = merged(hold.released_areas + ranges_of(area_of(h) for h in gone if ~h in gone))
+    singles = sorted(half for half in gone if not includes(areas, area_of(half)))
+    return replace(hold, released_areas=areas, released_halves=singles)
+
+
 def joined_by_name(holds: Iterable[Hold]) -> list[Hold]:
     """One for each name, and no more than MAX_HOLDS that are in force. Of two that are too far
     apart to be joined, the later gets a name of its own."""
@@ -116,8 +130,11 @@ def _joined(one: Hold, other: Hold) -> Hold:
     from_ms, to_ms = min(one.from_ms, other.from_ms), max(one.to_ms, other.to_ms)
     areas = None if one.areas is None or other.areas is None else sorted({*one.areas, *other.areas})
     rank, released = max(one.rank, other.rank), one.released or other.released
-    released_areas = [] if released else merged(one.released_areas + other.released_areas)
-    return Hold(one.name, from_ms, to_ms, areas, rank, released, released_areas)
+    hold = Hold(one.name, from_ms, to_ms, areas, rank, released)
+    if released:
+        return hold
+    hold.released_areas = one.released_areas + other.released_areas
+    return released_for(hold, one.released_halves + other.released_halves)
 
 
 def read_holds(path: Path) -> list[Hold] | None:

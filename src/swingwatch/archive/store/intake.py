@@ -41,7 +41,7 @@ class Intake:
         self._failure, self._failed_at_s = "", -math.inf
 
     def add_batch(self, batch: Batch, asker: Asker) -> None:
-        self._disk.note_acknowledging(batch.name.area, batch.name.start_ms)
+        self._disk.note_acknowledging(batch.name.half, batch.name.start_ms)
         self._batches[batch.name.slot].append((batch, asker))
         self._disk.room_bytes -= len(batch.blob)
         self._gathered_bytes += len(batch.blob)

@@ -205,7 +205,7 @@ class Store:
             current=self.peers.current,
             stores=list(self.peers.links.stores),
             has_left=area not in disk.areas,
-            backlogs=[note for note in disk.backlogs.notes() if note[0] == area],
+            backlogs=[note for note in disk.backlogs.notes() if area_of(note[0]) == area],
             held=held if disk.holds.is_confirmed else None,
             perhaps_held=[] if disk.holds.is_confirmed else held,
         )
@@ -237,7 +237,7 @@ class Store:
             if max(start, earliest_ms) < end and (end <= latest_ms or link.role != "area")
         ]
         if rows and link.role == "area":
-            self.disk.note_acknowledging(request.area, min(row[2] for row in rows))
+            self.disk.note_acknowledging(self._half_of[link.peer], min(row[2] for row in rows))
         self.intake.add_promises(rows, (link, request.id))
         return None
 

@@ -12,18 +12,20 @@ from contextlib import closing
 from msgspec.structs import replace
 
 from swingwatch.archive.batch import SLOT_MS, BatchName
+from swingwatch.archive.echoes import echoed_frames
 from swingwatch.archive.messages import MAX_HOLDS, Hold
-from swingwatch.archive.spans import length_of, ranges_of
+from swingwatch.archive.spans import length_of
 from swingwatch.archive.store.disk import StoreDisk
-from swingwatch.archive.store.holds import applies, worth
+from swingwatch.archive.store.holds import applies, applies_to_half, released_for, worth
 from swingwatch.archive.store.peers import StorePeers
 from swingwatch.archive.store.repair import Repairer
 from swingwatch.archive.store.slots import Slots
-from swingwatch.halves import area_of
+from swingwatch.halves import name_of
 
 log = logging.getLogger(__name__)
 
 BATCHES_PER_STEP = 256
+SPARED = b"spared "  # with a half, it names a cursor that has the bytes which its echoes spare
 NEARLY_FULL = 0.8
 RELEASE_SHOWN_S = 86_400.0
 UNREADABLE_S = 3600.0  # for which a held batch that cannot be read or replaced stops a trim
@@ -81,43 +83,50 @@ class Trimmer:
         seen = kept, budget, areas, {slot: state.tip for slot, state in expired.items()}
         if seen == self._settled:
             return
+        for slot in holds.by_slot:  # before any trim, as a source may be in the next slot
+            await self._fill_in_echoes(slot)
         for slot in expired:
+            if kept[1] != holds.digest:
+                return
             if holds.is_confirmed and slot in samples.slots and disk.keeps(slot):
                 await self._trim(slot)
         held = [slot for slot in expired if slot in samples.states and disk.keeps(slot)]
-        disk.held_usage = Counter()
+        disk.held_usage, disk.lent_usage = Counter(), Counter()
         for slot in held:
-            late = set(disk.backlogs.areas_in(slot))  # a backlog counts towards its area's share
-            disk.held_usage.update(
-                {a: n for a, n in samples.states[slot].usage.items() if area_of(a) not in late}
-            )
+            late = set(disk.backlogs.halves_in(slot))
+            for half, size_bytes in samples.states[slot].usage.items():
+                if half not in late:  # a backlog counts towards its own half's share
+                    (disk.lent_usage if ~half in late else disk.held_usage)[half] += size_bytes
         if holds.is_confirmed and samples.is_surveyed and all(map(self._is_trimmed, held)):
             holds.merge(self._releases(held, budget, areas))
             holds.merge(self._emptied())
             self._settled = seen
 
     def _releases(self, slots: list[int], budget: int, areas: set[int]) -> list[Hold]:
-        """Each area that is over its share gives up its least hold. Copies that were made for an
-        absent or retiring store do not count, as they are within that store's budget."""
-        usage = {a: self._disk.held_usage[a] + self._disk.held_usage[~a] for a in areas}
-        share_bytes = _share(usage.values(), budget)
+        """Each half that is over its area's share gives up its least hold. It is counted as if it
+        had no echoes, so nothing that the other half stores can put it over. Copies that were made
+        for an absent or retiring store do not count, as they are within that store's budget."""
+        usage = self._disk.held_usage.copy()
+        for slot in slots:
+            cursors = self._samples.states[slot].cursors.items()
+            usage.update(
+                {int(key[len(SPARED) :]): n for key, n in cursors if key.startswith(SPARED)}
+            )
+        share_bytes = _share((max(usage[area], usage[~area]) for area in areas), budget)
         ranked = sorted(
             (hold for slot in slots for hold in self._holds.by_slot.get(slot, ())), key=worth
         )
         least: defaultdict[int, list[int]] = defaultdict(list)
-        for area in sorted(area for area, size in usage.items() if size > share_bytes):
-            if (
-                at := next((at for at, h in enumerate(ranked) if applies(h, area)), None)
-            ) is not None:
-                least[at].append(area)
+        for half in (h for area in sorted(areas) for h in (area, ~area) if usage[h] > share_bytes):
+            own = (at for at, hold in enumerate(ranked) if applies_to_half(hold, half))
+            if (at := next(own, None)) is not None:
+                is_single = half >= 0 and half not in self._disk.paired and not usage[~half]
+                least[at] += [half, ~half] if is_single else [half]
         for at, losers in least.items():
             self._released = time.monotonic(), ranked[at].name
-            log.info(
-                "released %s for areas %s, as archive.held_bytes is used up",
-                ranked[at].name,
-                losers,
-            )
-        return [replace(ranked[at], released_areas=ranges_of(ids)) for at, ids in least.items()]
+            names = ", ".join(name_of(half) for half in losers if usage[half])
+            log.info("released %s for %s, as the space for events is full", ranked[at].name, names)
+        return [released_for(ranked[at], losers) for at, losers in least.items()]
 
     def _emptied(self) -> list[Hold]:
         """A hold that every area has given up leaves the list."""
@@ -143,17 +152,34 @@ class Trimmer:
             for name, at_s in list(self._samples.unreadable.get(slot, {}).items())
         )
 
+    async def _fill_in_echoes(self, slot: int) -> None:
+        """A half that keeps a hold alone gets its own copy of the frames that it has echoed."""
+        holds = self._holds.by_slot.get(slot, ())
+        alone = {~half for hold in holds for half in hold.released_halves}
+        if not alone or slot not in self._samples.slots or self._is_trimmed(slot):
+            return
+        for names in self._samples.walk(slot):
+            for name in (name for name in names if name.half in alone):
+                if not self._holds.covers(name, ~name.half) and self._holds.covers(name):
+                    self._samples.add(slot, echoed_frames(name, self._samples.get))
+            await asyncio.sleep(0)
+
     async def _trim(self, slot: int) -> None:
         """Copies what is held and then swaps the files, so that it can be read throughout."""
         if self._is_trimmed(slot) or self._awaits_reading(slot):
             return
-        state, done = self._samples.state(slot), {self._mark(slot): 1}
+        state, done = self._samples.state(slot), Counter({self._mark(slot): 1})
+        done.update({key: 0 for key in state.cursors if key.startswith(SPARED)})
         wanted: list[BatchName] = []
         surplus = 0
         for names in self._samples.walk(slot):
             held = list(filter(self._disk.wants, names))
             wanted += held
             surplus += len(names) - len(held)
+            for name in held:
+                may_echo = state.usage[~name.half] and self._holds.covers(name, ~name.half)
+                if may_echo and self._disk.has_expired(name) and (batch := self._samples.get(name)):
+                    done[SPARED + b"%d" % name.half] += batch.spared_bytes
             await asyncio.sleep(0)
         shutil.rmtree(self._drafts, ignore_errors=True)
         with closing(Slots(self._drafts)) as drafts:
@@ -162,8 +188,8 @@ class Trimmer:
                 batches = map(self._samples.get, wanted[first : first + BATCHES_PER_STEP])
                 drafts.add(slot, [batch for batch in batches if batch])
                 await asyncio.sleep(0)
-        if self._samples.states.get(slot) is not state:  # a read failed, or it was removed
-            return
+        if self._samples.states.get(slot) is not state or self._mark(slot) not in done:
+            return  # a read failed, it was removed, or its holds have changed
         if surplus:
             await self._samples.replace(slot, drafts)
         else:

@@ -13,7 +13,7 @@ from swingwatch.halves import area_of, half_of, name_of
 from swingwatch.phasor.clock import EARLY_S
 from swingwatch.protocol.area import Area, Fitted
 from swingwatch.protocol.coordinator import Coordinator
-from swingwatch.protocol.messages import FromArea, FromPeer, Health, Subject, Target, ToArea
+from swingwatch.protocol.messages import Duty, FromArea, FromPeer, Health, Subject, Target, ToArea
 from swingwatch.protocol.ready import LedgerRequest
 
 NOTICE_CUT_S = 3.0
@@ -82,6 +82,7 @@ class SimulatedCoordinator(Process):
         super().__init__(name, cluster.network)
         self._cluster = cluster
         self.last_target_s = -inf
+        self._duties: dict[int, Duty] = {}  # the last for each standby
 
     def start(self) -> None:
         self.machine = Coordinator(self.name, self._cluster.config)
@@ -111,7 +112,15 @@ class SimulatedCoordinator(Process):
         if isinstance(message, Target):
             self.last_target_s = self.network.now_s
         to = self._cluster.areas[area]
-        self.network.carry(self.name, to, lambda: to.received(self.name, message))
+        if isinstance(message, Duty):
+            self._duties[area] = message
+
+        def arrive() -> None:
+            """A duty holds until the next, so it relies on a link's order."""
+            if not isinstance(message, Duty) or message is self._duties[area]:
+                to.received(self.name, message)
+
+        self.network.carry(self.name, to, arrive)
 
     def _to_ledger(self, request: LedgerRequest) -> None:
         machine = self.machine

@@ -94,10 +94,11 @@ def test_the_solve_waits_for_a_standby_that_is_slower_than_all_the_areas(noticed
     assert [(r.version, r.silent) for _, r in records(cluster, since_s)] == [(1, [])] * 3
 
 
-def test_the_standby_of_an_area_that_is_always_slow_rests_until_that_fails():
+def test_a_standby_that_is_as_slow_as_its_area_rests_until_that_fails():
     cluster = settled()
-    area, send, fit, fitted = cluster.areas[4], cluster.areas[4]._send, cluster.areas[~4].fit, []
-    area._send = lambda *what: cluster.network.after(0.4, lambda: send(*what))
+    area, fit, fitted = cluster.areas[4], cluster.areas[~4].fit, []
+    slow_down(cluster, 4, 0.4)
+    slow_down(cluster, ~4, 0.4)
     cluster.areas[~4].fit = lambda subject, *rest: fitted.append(subject) or fit(subject, *rest)
     wait(cluster, 4)
     fitted.clear()
@@ -192,3 +193,79 @@ def test_the_half_whose_report_did_not_stand_has_no_say_in_the_rounds():
     since_s, forestalled = cluster.network.now_s, []
     wait(cluster, 10)
     assert forestalled and all(4 in record.contributing for _, record in records(cluster, since_s))
+
+
+def cut(cluster, coordinator, *halves):
+    """Until the returned function is called. Both sides notice at once."""
+    ways = [(coordinator.name, cluster.areas[half].name) for half in halves]
+    ways += [way[::-1] for way in ways]
+    cluster.network.cuts.update(ways)
+    cluster.relink()
+    return lambda: (cluster.network.cuts.subtract(ways), cluster.relink())
+
+
+def slow_down(cluster, half, by_s):
+    send = cluster.areas[half]._send
+    cluster.areas[half]._send = lambda *what: cluster.network.after(by_s, lambda: send(*what))
+
+
+def silent_since(cluster, since_s):
+    firsts = [record for _, record in records(cluster, since_s) if record.version == 1]
+    assert firsts
+    return [area for record in firsts for area in record.silent]
+
+
+def test_ck8_a_standby_is_called_on_a_new_link_though_the_followers_let_it_rest():
+    cluster = settled()
+    cut(cluster, cluster.leader(), 4)
+    heal = cut(cluster, cluster.leader(), ~4)
+    cluster.network.run_until(since_s := latest_end(cluster.network.now_s) + 7)
+    heal()
+    wait(cluster, 6)
+    assert not silent_since(cluster, since_s)
+
+
+def test_ck8_a_report_that_a_cut_held_up_does_not_put_off_the_next_call():
+    cluster = settled()
+    end = latest_end(cluster.network.now_s) + 4
+    cluster.network.run_until(end - 1)
+    slow_down(cluster, 4, 1.5)
+    wait(cluster, 8)
+    assert not silent_since(cluster, end - 1)
+
+
+def test_ck8_a_half_that_has_only_just_linked_is_waited_for():
+    cluster = settled()
+    cluster.kill(cluster.areas[4], noticed=True)
+    slow_down(cluster, ~4, 0.09)
+    cluster.network.run_until(since_s := latest_end(cluster.network.now_s) + 5)
+    cut(cluster, cluster.leader(), ~4)()
+    wait(cluster, 2)
+    assert not silent_since(cluster, since_s)
+
+
+def test_ck8_a_report_that_found_no_link_is_sent_once_there_is_one():
+    cluster = settled()
+    for area in range(5, AREAS):
+        slow_down(cluster, area, 0.2)
+    end = latest_end(cluster.network.now_s) + 4
+    cluster.network.run_until(end - 0.5)
+    heal = cut(cluster, cluster.leader(), 4, ~4)
+    cluster.kill(cluster.areas[~4], noticed=True)
+    cluster.network.run_until(end + 0.1)
+    heal()
+    wait(cluster, 1.5)
+    assert not silent_since(cluster, end - 1)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_ck8_of_those_that_could_take_over_the_one_that_hears_most_does(seed):
+    cluster = settled(seed)
+    leader = cluster.leader()
+    cut(cluster, next(c for c in cluster.coordinators.values() if c is not leader), 4, ~4)
+    cluster.network.run_until(since_s := latest_end(cluster.network.now_s) + 6.5)
+    cluster.kill(leader, noticed=True)
+    cut(cluster, leader, 4, ~4)  # they have yet to dial again
+    cluster.start(leader)
+    wait(cluster, 5)
+    assert not silent_since(cluster, since_s)

@@ -93,6 +93,7 @@ class Area:
         self._kept_offset_s: float | None = None  # confirmed time, less the monotonic clock
         self._awaited_samples_until_s = self._glanced_at_s = 0.0
         self._timely_reports: list[tuple[str, WindowClosed]] = []  # the last, unless it was early
+        self._newly_linked: set[str] = set()
 
     @property
     def is_resting(self) -> bool:
@@ -115,7 +116,7 @@ class Area:
             return self._rest(now_s, steady_s, wall_s)
         if self._rested_end is not None:  # its work is due only from now
             self._rested_end, self._awaited_samples_until_s = None, now_s
-        messages = self._glance(now_s, wall_s)
+        messages = self._repeat(now_s, steady_s, wall_s)
         if end != self._closed_end:
             complete = self._samples.complete_until(end, now_s)
             left_s = end + self._sample_wait_s - now_s
@@ -143,16 +144,18 @@ class Area:
             self._with_offer(end, messages) if messages else [], steady_s + due_s - now_s
         )
 
-    def _glance(self, now_s: float, wall_s: float) -> list[tuple[str, FromArea]]:
-        """If the stamps have jumped ahead, it says so at once, by sending its last report again."""
-        if not self._timely_reports or 0 <= now_s - self._glanced_at_s < 0.9 * GLANCE_S:
+    def _repeat(self, now_s: float, steady_s: float, wall_s: float) -> list[tuple[str, FromArea]]:
+        """Its last report: for a new link, and for all if the stamps have jumped ahead."""
+        sent, wanting, self._newly_linked = self._timely_reports, self._newly_linked, set()
+        if not sent or (not wanting and 0 <= now_s - self._glanced_at_s < 0.9 * GLANCE_S):
             return []
         self._glanced_at_s, newest_s = now_s, self._samples.glance_s(now_s)
-        if newest_s is None or newest_s <= now_s + EARLY_S:
-            return []
-        sent, self._timely_reports = self._timely_reports, []
-        news = {"wall_s": wall_s, "newest_sample_s": newest_s, "late_span_s": None}
-        return [(coordinator, replace(said, **news)) for coordinator, said in sent]
+        if newest_s is not None and newest_s > now_s + EARLY_S:
+            wanting, self._timely_reports = set(self._coordinators), []
+        kept_s = None if self._kept_offset_s is None else steady_s + self._kept_offset_s
+        news = {"wall_s": wall_s, "steady_s": steady_s, "kept_s": kept_s}
+        news |= {"newest_sample_s": newest_s, "late_span_s": None}
+        return [(name, replace(said, **news)) for name, said in sent if name in wanting]
 
     def received(
         self, coordinator: str, message: ToArea, steady_s: float, wall_s: float
@@ -168,6 +171,7 @@ class Area:
             if message.hand_over_since_s is None:
                 return None
             self._newest_epoch = 0  # the link is new, and a recovered ledger's epoch may be lower
+            self._newly_linked.add(coordinator)
             return self._owed.offer_afresh()
         if isinstance(message, Duty):
             self._may_rest[coordinator] = message.may_rest

@@ -17,6 +17,7 @@ Safety rests on the ledger alone. The other rules decide only how soon an answer
 5. A follower takes over, from the last checkpoint, when it could have begun a window and the
    leader has been silent for clearly longer than it has been lately. A leader that beats but
    makes no progress gets as long as the areas took to report, if that is longer.
+   One that hears fewer areas than a peer, as after a restart or a cut, lets that peer try first.
 6. A leader that is new, or that is unheard but still appends, gets WHOLE_SOLVE_S. Otherwise two
    that cannot hear each other would depose one another for ever.
 7. A leader that waits only for the ledger is deposed only once the ledger has worked for the
@@ -221,6 +222,8 @@ class Coordinator:
             return inf
         end = self._next_end(now_s)
         due_s = end - EARLY_S if now_s < end - EARLY_S else self._take_over_at_s(end, now_s)
+        if now_s >= end - EARLY_S and self._areas_unheard(now_s) > 0:
+            due_s += BEAT_S
         # It reads ahead, since the claim fails if the ledger has changed after the read.
         if now_s < (read_at_s := max(due_s - BEAT_S, end - EARLY_S)):
             self._ledger.confirm(now_s - 1.5 * STEP_S, now_s)  # keeps its connections warm
@@ -269,11 +272,13 @@ class Coordinator:
         if now_s >= end + LAST_RESORT_S:
             return end + LAST_RESORT_S
         closes_at_s = self._roster.reports_of(end, now_s).quorum.closes_at_s
-        if closes_at_s <= now_s:
-            best = max(self._peers.reaches(now_s).values(), default=0)
-            if best - self._roster.reach(now_s) > self._roster.hostile_budget:
-                closes_at_s = inf
+        if closes_at_s <= now_s and self._areas_unheard(now_s) > self._roster.hostile_budget:
+            closes_at_s = inf
         return min(closes_at_s, end + LAST_RESORT_S)
+
+    def _areas_unheard(self, now_s: float) -> int:
+        """How many more the best placed peer hears."""
+        return max(self._peers.reaches(now_s).values(), default=0) - self._roster.reach(now_s)
 
     def _wait(self, term: Term, now_s: float) -> float:
         background = term.background

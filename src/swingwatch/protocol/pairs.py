@@ -4,7 +4,7 @@
 2. The speaker is the half that has had whole windows for longer, then the one with more usable
    sensors, and then the first. Only its clocks and its health count for the area.
 3. The speaker's report stands. Once that is overdue the standby is called, and either's may.
-   An area that was too slow for the last solve gets longer, as its standby would be no faster.
+   If neither was in time for the last solve, the first gets longer, as its standby is no faster.
 4. All of a solve's targets go to the half whose report stood, and only its replies count.
 
 A half that lies can take the vote, so its pair is then one of the hostile areas.
@@ -35,26 +35,27 @@ class Pair:
     def __init__(self, area: int) -> None:
         self.speaker = self._area = area
         self._linked: dict[int, _Half] = {}
-        self._called_end = self._called_at_s = -inf
-        self._lag_s = 0.0  # by which the first half's last report was overdue
-        self._is_resting = False  # as the standby was last told on this link
+        self._called_end = self._called_at_s = self._reported_end = -inf
+        self._lag_s = 0.0  # by which the sooner of the last window's reports was overdue
+        self._is_resting: bool | None = None  # as the standby was last told on this link
         self._sound_at_s: dict[int, float] = {}
 
     def link_up(self, half: int) -> None:
         self._linked[half] = _Half()
-        self._is_resting &= half == self._area
+        self._is_resting = self._is_resting if half == self._area else None
 
     def link_down(self, half: int) -> None:
         self._linked.pop(half, None)
 
     def forget_times(self) -> None:
         self._linked = {half: _Half() for half in self._linked}
-        self._called_end, self._sound_at_s = -inf, {}
+        self._called_end, self._reported_end, self._sound_at_s = -inf, -inf, {}
 
     def closed(self, half: int, said: WindowClosed, now_s: float) -> None:
         own = self._linked.setdefault(half, _Half())
         is_repeat = own.said is not None and own.said.end == said.end
-        if half == self._area and not is_repeat:
+        if not said.is_resting and said.end > self._reported_end:
+            self._reported_end = said.end
             self._lag_s = now_s - self._called_at_s if said.end == self._called_end else 0.0
         own.said = own.said if is_repeat and said.is_resting else said
         if said.report or said.is_resting:
@@ -76,7 +77,7 @@ class Pair:
     def call(self, end: int, now_s: float) -> bool:
         """The speaker's report is overdue. True if either half's is worth waiting for."""
         self._called_end, self._called_at_s = end, now_s
-        return any(own.last_end >= end - STEP_S for own in self._linked.values())
+        return any(not own.said or own.last_end >= end - STEP_S for own in self._linked.values())
 
     def standing(self, end: int) -> tuple[int, WindowClosed] | None:
         """The half whose report of that window may stand now, and what it said."""

@@ -60,7 +60,7 @@ def run(options: argparse.Namespace) -> int:
             return _measure(stage, options)
         with stage.running():
             time.sleep(WINDOW_S + options.duration)
-        _print_delays(np.loadtxt(synchronous.delays_file(stage.context.root), ndmin=1).tolist())
+        print_delays(np.loadtxt(synchronous.delays_file(stage.context.root), ndmin=1).tolist())
         return 0
 
 
@@ -88,10 +88,10 @@ def _measure(stage: Stage, options: argparse.Namespace) -> int:
                 readings += cost.follow(context, until_s)
         if not options.fail_every:
             print(cost.describe([*readings, cost.measure(context)], options.areas))
-    return _report(stage, list(deliveries.values()), window_ends(from_s, until_s), options)
+    return report(stage, list(deliveries.values()), window_ends(from_s, until_s), options)
 
 
-def _report(
+def report(
     stage: Stage, deliveries: list[audience.Delivery], ends: range, options: argparse.Namespace
 ) -> int:
     clients = options.clients
@@ -121,11 +121,11 @@ def _report(
         print(timeline.describe(stage.context.root, {r.window.end: d for r, d in answered}))
     delays_s = [delivery.last_at_s - record.window.end for record, delivery in answered]
     np.savetxt(stage.context.root / "delays.txt", delays_s, "%.4f")
-    _print_delays(delays_s)
+    print_delays(delays_s)
     return int(bool(undelivered))
 
 
-def _print_delays(delays_s: Sequence[float]) -> None:
+def print_delays(delays_s: Sequence[float]) -> None:
     p50, p90, p99, worst = np.quantile(delays_s, [0.5, 0.9, 0.99, 1])
     print(
         f"delay over {len(delays_s)} answered windows: p50 {p50:.3f} s, p90 {p90:.3f} s, "

@@ -19,7 +19,7 @@ from swingwatch.cluster.local import create_local
 from swingwatch.cluster.preflight import check_machine
 from swingwatch.cluster.supervisor import Runner, Supervisor
 from swingwatch.cluster.survey import coordinator_statuses, leading_coordinator, process_of
-from swingwatch.config import Node, NodeContext
+from swingwatch.config import Node, NodeContext, save_config
 from swingwatch.drill import lying_area
 from swingwatch.drill.scripted_faults import signal_all
 from swingwatch.errors import UserError
@@ -40,6 +40,9 @@ class Stage:
         self.context = NodeContext(root, create_local(root, areas, free_port()), OPERATOR)
         save_simulation(root, load_scenario(scenario), areas, seed, time.time())
         self.simulation = load_simulation(root)
+        if self.simulation.fleet:
+            self.simulation.describe_areas(self.context.config)
+            save_config(root, self.context.config)
         self._runners: dict[str, Runner] = lying_area.runners(self.simulation)
         self._absent: set[str] = set()
         self._guests: set[str] = set()  # areas that run in another's process

@@ -54,10 +54,7 @@ def run(options: argparse.Namespace) -> None:
     claim_folder(root, "init")
     if description.simulation:
         _simulate(root, description.simulation, options.description.parent)
-        simulation = load_simulation(root)
-        for node in config.with_role("area", "standby"):
-            if node.number < simulation.areas:
-                node.lines = simulation.line_settings(node.number)
+        load_simulation(root).describe_areas(config)
     revoked = deploy(root, config, before, renew=options.renew, rekey=options.rekey)
     _report(root, config, revoked)
     rekeyed = sorted({node.machine for node in config.nodes if node.name in options.rekey})

@@ -162,8 +162,8 @@ def _describe_areas(
     was_replay: bool,
 ) -> None:
     """A recording names its areas for as long as it is the source. A simulated grid has lines."""
+    simulation.describe_areas(config)
     for node in config.with_role("area", "standby"):
-        node.lines = simulation.line_settings(node.number)
         if play or was_replay:
             node.label = play.area_names[play.area_ids[node.number]] if play else ""
     if config != load_config(root):

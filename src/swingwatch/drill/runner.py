@@ -76,6 +76,7 @@ def run_drill(
     allow_descriptors(config)
     find_etcd()
     save_simulation(root, scenario, grid.areas, grid.seed, time.time())
+    load_simulation(root).describe_areas(config)
     deploy(root, config, None)
     tapped = partial(tapped_area.run, root)
     runners: dict[str, Runner] = {node.name: tapped for node in config.with_role("area", "standby")}

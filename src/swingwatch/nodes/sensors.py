@@ -1,4 +1,4 @@
-"""The simulated sensors: a C37.118 server in which a command's IDCODE, less one, picks the area."""
+"""The simulated sensors: a C37.118 server in which a command's IDCODE, less one, picks a stream."""
 
 import asyncio
 import math
@@ -25,12 +25,12 @@ class Client(StreamClient):
     def __init__(self, server: "SensorServer") -> None:
         super().__init__()
         self._server = server
-        self.area = 0
+        self.stream = 0
         self.outbox: Outbox | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
-        if len(self._server.clients) >= MAX_CLIENTS_PER_AREA * self._server.simulation.areas:
+        if len(self._server.clients) >= MAX_CLIENTS_PER_AREA * self._server.streams:
             self.transport.abort()
         else:
             self._server.clients.add(self)
@@ -39,18 +39,18 @@ class Client(StreamClient):
         self._server.clients.discard(self)
 
     def obey(self, idcode: int, command: int) -> None:
-        simulation, second, area = self._server.simulation, int(time.time()), idcode - 1
-        if not 0 <= area < simulation.areas or self.transport.is_closing():
+        simulation, second, stream = self._server.simulation, int(time.time()), idcode - 1
+        if not 0 <= stream < self._server.streams or self.transport.is_closing():
             return
-        if command == Command.START and (self.outbox is None or area != self.area):
-            self.area, self.outbox = area, Outbox(simulation, area, self._server.tick() + 1)
+        if command == Command.START and (self.outbox is None or stream != self.stream):
+            self.stream, self.outbox = stream, Outbox(simulation, stream, self._server.tick() + 1)
         elif command == Command.STOP:
             self.outbox = None
         elif command == Command.SEND_HEADER:
             text = b"swingwatch: " + (b"a replay" if simulation.replay else b"a simulated grid")
-            self.send(encode_frame(Kind.HEADER, area + 1, text, second))
+            self.send(encode_frame(Kind.HEADER, stream + 1, text, second))
         elif kind := CONFIGURATION_KINDS.get(command):
-            self.send(encode_configuration(simulation.layout(area).configuration, kind, second))
+            self.send(encode_configuration(simulation.layout(stream).configuration, kind, second))
 
 
 class SensorServer:
@@ -58,6 +58,7 @@ class SensorServer:
 
     def __init__(self, simulation: Simulation) -> None:
         self.simulation = simulation
+        self.streams = len(simulation.stream_areas)
         self.clients: set[Client] = set()
 
     def tick(self) -> int:
@@ -66,7 +67,7 @@ class SensorServer:
     async def serve(self, host: str, port: int) -> None:
         Outbox(self.simulation, 0, self.tick() + BLOCK).prepare_block()  # the first is the slowest
         listener = await asyncio.get_running_loop().create_server(
-            lambda: Client(self), host, port, backlog=self.simulation.areas + 100
+            lambda: Client(self), host, port, backlog=self.streams + 100
         )
         try:
             while True:
@@ -86,7 +87,7 @@ class SensorServer:
             if client.outbox is None:
                 continue
             if abs(tick - client.outbox.next_tick) > MAX_BACKLOG_TICKS:
-                client.outbox = Outbox(self.simulation, client.area, tick)
+                client.outbox = Outbox(self.simulation, client.stream, tick)
             client.send(client.outbox.take(tick))
 
     def _prepare(self, tick: int, deadline_s: float) -> None:

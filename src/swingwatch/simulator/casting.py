@@ -6,7 +6,7 @@ from typing import TypeVar
 
 import numpy as np
 
-from swingwatch.arrays import Flags, Floats
+from swingwatch.arrays import Flags, Floats, Ints
 from swingwatch.config import default_hostile_budget
 from swingwatch.errors import UserError
 from swingwatch.simulator.chance import generator
@@ -43,7 +43,9 @@ def cast_faults(faults: Sequence[T], areas: int, seed: int, purpose: str) -> dic
     return cast
 
 
-def cast_attacks(attacks: Sequence[Attack], grid: Grid, seed: int) -> list[list[int]]:
+def cast_attacks(
+    attacks: Sequence[Attack], grid: Grid, sensor_counts: Ints, seed: int
+) -> list[list[int]]:
     """The areas of each attack. Those that give no number share what is left of the budget."""
     wanted = [_wanted(attack, grid.areas, otherwise=0) for attack in attacks]
     unsized = [i for i, a in enumerate(attacks) if (a.areas, a.count, a.share) == (None,) * 3]
@@ -54,6 +56,7 @@ def cast_attacks(attacks: Sequence[Attack], grid: Grid, seed: int) -> list[list[
     least_damped = damping_pct(grid.poles[: grid.modes]).argmin()
     orders = {
         "leverage": np.argsort(-np.abs(grid.shapes[:, least_damped])).tolist(),
+        "largest": np.argsort(-sensor_counts, kind="stable").tolist(),
         "random": generator(seed, "attackers").permutation(grid.areas).tolist(),
     }
     taken = {area for attack in attacks for area in attack.areas or ()}

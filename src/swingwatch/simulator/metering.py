@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
+from scipy.optimize import brentq
 
 from swingwatch.arrays import Complexes, Floats, Ints
 from swingwatch.simulator.chance import generator
@@ -17,6 +18,7 @@ NOISE_MW_PER_MHZ = 0.2  # a sensor's noise in power goes with that in frequency
 STANDING_RAD = 0.15
 MAX_SENSORS = 600
 LARGE_SHARE, LARGE_FACTOR = 0.02, 8
+FLEET_LEAST = 0.08  # of the mean
 SPIKE_SHARE = 0.01
 DEFAULT_MHZ = {"spiking": 500.0, "quantised": 10.0, "noisy": 20.0}
 
@@ -65,10 +67,22 @@ def sensor_counts(areas: int, mean: int, seed: int) -> Ints:
     return counts
 
 
-def place_sensors(grid: Grid, area: int, count: int, seed: int) -> Sensors:
+def fleet_counts(areas: int, mean: int, seed: int) -> Ints:
+    """They add up as those do, and fall steeply with an area's rank, as control centres' do."""
+    least = max(1, round(FLEET_LEAST * mean))
+    spare = areas * (mean - least)
+    most = min(LARGE_FACTOR * mean - least, spare // 2)
+    ranks = np.linspace(1, 0, areas)
+    power = brentq(lambda power: most * (ranks**power).sum() - spare, 1e-3, 1e3) if spare else 1
+    counts = np.diff(np.rint(np.cumsum(most * ranks**power)), prepend=0).astype(np.int64)
+    return generator(seed, "sensor counts").permutation(least + counts)
+
+
+def place_sensors(grid: Grid, area: int, count: int, seed: int, reach: float = 0.5) -> Sensors:
+    """With a `reach` of 1, an area spans the plants at the far ends of its lines too."""
     rng = generator(seed, "sensor places", area)
     machines = np.concatenate([[area], grid.neighbours(area)])
-    blend, distance = np.zeros((count, len(machines))), rng.uniform(0, 0.5, count)
+    blend, distance = np.zeros((count, len(machines))), rng.uniform(0, reach, count)
     blend[:, 0] = 1 - distance
     blend[np.arange(count), rng.integers(1, len(machines), count)] = distance
     standing_rad = generator(seed, "power flow").uniform(-STANDING_RAD, STANDING_RAD, grid.areas)

@@ -10,9 +10,9 @@ from swingwatch.simulator.setup import Simulation
 class Outbox:
     """Ticks count frame periods from the origin. The first is `tick`."""
 
-    def __init__(self, simulation: Simulation, area: int, tick: int) -> None:
-        self._simulation, self._area = simulation, area
-        early_s, late_s = simulation.source.mistiming_s(area)
+    def __init__(self, simulation: Simulation, stream: int, tick: int) -> None:
+        self._simulation, self._stream = simulation, stream
+        early_s, late_s = simulation.sender.mistiming_s(stream)
         self._early_ticks = int(np.ceil(early_s * RATE_HZ))
         self._block = max(0, int(tick - late_s * RATE_HZ) // BLOCK)
         self._due: dict[int, bytes] = {}
@@ -24,12 +24,12 @@ class Outbox:
         return self._block * BLOCK - self._early_ticks
 
     def prepare_block(self) -> None:
-        delivery = self._simulation.source.delivery(self._area, self._block)
+        delivery = self._simulation.sender.delivery(self._stream, self._block)
         ticks = np.ceil(delivery.leaves_s * RATE_HZ - 1e-4)
-        ticks += self._simulation.rate(self._area) > RATE_HZ  # no later frame may leave early
+        ticks += self._simulation.rate(self._stream) > RATE_HZ  # no later frame may leave early
         wanted = np.flatnonzero(np.isfinite(ticks) & (ticks >= self.next_tick))
         if len(wanted):
-            frames = self._simulation.block_frames(self._area, self._block)
+            frames = self._simulation.block_frames(self._stream, self._block)
             copies = (1 + delivery.repeated).tolist()
             for index, tick in zip(wanted.tolist(), map(int, ticks[wanted].tolist()), strict=True):
                 self._due[tick] = self._due.get(tick, b"") + frames[index] * copies[index]

@@ -22,6 +22,7 @@ Millihertz = Annotated[float, Meta(ge=0, le=2000)]
 Index = Annotated[int, Meta(ge=0)]
 Strength = Annotated[float, Meta(ge=-1e6, le=1e6)]
 Stable = Annotated[float, Meta(ge=1, le=30)]
+Latency = Annotated[float, Meta(ge=0, le=10)]
 FamilyName = Literal["stiff", "crowded", "close", "damped", "meshed"]
 
 
@@ -33,7 +34,7 @@ class GridSettings(Settings, kw_only=True):
     top_hz: Annotated[float, Meta(ge=0.6, le=3)] | None = None  # the highest inter-area mode
     ambient_mhz: Annotated[float, Meta(ge=0.001, le=100)] = 1.0
     noise_mhz: Millihertz = 0.5
-    sensors_per_area: Annotated[int, Meta(ge=1, le=100)] = 30
+    sensors_per_area: Annotated[int, Meta(ge=1, le=250)] = 30
     frames_per_s: Literal[30, 60] = 30
     voltage_noise_pct: Annotated[float, Meta(ge=0, le=5)] = 0.0
 
@@ -42,6 +43,14 @@ class GridSettings(Settings, kw_only=True):
             raise ValueError("damping_range_pct must be [lowest, highest]")
         if self.damping_range_pct and self.least_damping_pct:
             raise ValueError("give damping_range_pct or least_damping_pct, not both")
+
+
+class FleetSettings(Settings, kw_only=True):
+    latency_s: tuple[Latency, Latency] = (0.05, 0.3)  # each concentrator's is drawn here
+
+    def __post_init__(self) -> None:
+        if self.latency_s[0] > self.latency_s[1]:
+            raise ValueError("latency_s must be [lowest, highest]")
 
 
 class GridEvent(Settings, kw_only=True, tag_field="kind"):
@@ -168,7 +177,7 @@ LINK_STRENGTH_RANGES = {
 
 
 class Attack(Trouble, kw_only=True):
-    choose: Literal["leverage", "random"] = "leverage"
+    choose: Literal["leverage", "random", "largest"] = "leverage"
 
 
 class Forgery(Attack, kw_only=True):
@@ -194,6 +203,7 @@ class Scenario(Settings, kw_only=True):
     format: int = SCENARIO_FORMAT
     description: str = ""
     grid: GridSettings = msgspec.field(default_factory=GridSettings)
+    fleet: FleetSettings | msgspec.UnsetType = msgspec.UNSET  # left out, 0.6.0 reads the plan
     events: list[Injecting | DampingChange] = msgspec.field(default_factory=list)
     converters: list[Converter] = msgspec.field(default_factory=list)
     sensor_faults: list[SensorFault] = msgspec.field(default_factory=list)

@@ -2,16 +2,17 @@
 
 import io
 from dataclasses import fields
-from functools import lru_cache
+from functools import cache
 from itertools import pairwise
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from swingwatch.arrays import RATE_HZ, STEP_S, Floats
-from swingwatch.config import SIMULATION_PLAN, Line, load_versioned
+from swingwatch.config import SIMULATION_PLAN, ClusterConfig, load_versioned
 from swingwatch.errors import UserError
 from swingwatch.files import make_private, write_durably
 from swingwatch.phasor.codec.configuration import Configuration
@@ -19,6 +20,7 @@ from swingwatch.phasor.codec.data import STAT_INVALID, Layout
 from swingwatch.simulator.chance import generator
 from swingwatch.simulator.converters import add_swings, at_rate
 from swingwatch.simulator.dynamics import BLOCK, BLOCK_S, first_sample
+from swingwatch.simulator.fleet import Fleet
 from swingwatch.simulator.grid import Grid
 from swingwatch.simulator.metering import BlockPhasors
 from swingwatch.simulator.playback import Playback, first_frames, unpack
@@ -51,7 +53,14 @@ class Simulation:
         self.source = source
         self.liars = source.liars if isinstance(source, World) else []
         self.ends_s = self.origin_s + source.duration_s if isinstance(source, Playback) else None
-        self.layout = lru_cache(maxsize=plan.areas)(self._make_layout)
+        settings = plan.scenario.fleet
+        self.fleet = Fleet(source, settings) if settings and isinstance(source, World) else None
+        self.sender = self.fleet or source
+        # Stream N has the IDCODE N + 1. It is area N's first, and only a fleet has any more.
+        self.stream_areas = (
+            [each.area for each in self.fleet.concentrators] if self.fleet else range(plan.areas)
+        )
+        self.layout = cache(self._make_layout)
 
     @classmethod
     def of(cls, scenario: Scenario, areas: int, seed: int, origin_s: int) -> "Simulation":
@@ -65,76 +74,88 @@ class Simulation:
             raise UserError("this cluster plays a recording, whose true modes are not known")
         return self.source
 
-    def line_settings(self, area: int) -> list[Line]:
-        """Where the area's metered lines lead. A recording does not say."""
-        return self.source.line_settings(area) if isinstance(self.source, World) else []
+    def describe_areas(self, config: ClusterConfig) -> None:
+        """Gives its areas their streams, and the ends of their lines, which a recording lacks."""
+        for node in config.with_role("area", "standby"):
+            if node.number < self.areas:
+                own = (n for n, area in enumerate(self.stream_areas) if area == node.number)
+                node.streams = [replace(node.streams[0], idcode=n + 1) for n in own]
+                node.lines = [] if self.replay else self.world.line_settings(node.number)
 
-    def frames(self, area: int, from_s: float, to_s: float) -> bytes:
+    def frames(self, stream: int, from_s: float, to_s: float) -> bytes:
         """The data frames sent with timestamps in [from_s, to_s): in time order, once each."""
         first, last = first_sample(from_s - self.origin_s), first_sample(to_s - self.origin_s)
         wanted = []
         for block in range(first // BLOCK, (last - 1) // BLOCK + 1):
             numbers = np.arange(block * BLOCK, (block + 1) * BLOCK)
-            sent = np.isfinite(self.source.delivery(area, block).leaves_s)
+            sent = np.isfinite(self.sender.delivery(stream, block).leaves_s)
             sent &= (numbers >= first) & (numbers < last)
             if sent.any():
-                frames = self.block_frames(area, block)
+                frames = self.block_frames(stream, block)
                 wanted += [frames[index] for index in np.flatnonzero(sent)]
         return b"".join(wanted)
 
-    def block_frames(self, area: int, block: int) -> list[bytes]:
+    def block_frames(self, stream: int, block: int) -> list[bytes]:
         """For each sample of the block, its frame and any that come before the next sample."""
-        layout, rate, own = self.layout(area), self.rate(area), self.layout(area).terminal_stations
+        layout, rate, own = (
+            self.layout(stream),
+            self.rate(stream),
+            self.layout(stream).terminal_stations,
+        )
         times_s = np.arange(block * BLOCK_S * rate, (block + 1) * BLOCK_S * rate) / rate
         if self.replay:
-            hz, phasors = self.source.reported_hz(area, block), self.source.phasors(area, block)
+            hz, phasors = self.sender.reported_hz(stream, block), self.sender.phasors(stream, block)
         else:
-            hz, phasors = self._simulated(area, block, times_s)
+            hz, phasors = self._simulated(stream, block, times_s)
         volts, angle_rad, power_mva = phasors
         # A sensor that knows of its fault says so. Forged and replayed NaNs keep a good status.
-        knows = isinstance(self.source, World) and area not in self.source.forgers
+        knows = not self.replay and self.stream_areas[stream] not in self.world.forgers
         with np.errstate(invalid="ignore"):
+            amperes = np.abs(power_mva) * 1e6 / (3 * volts[own])
+            voltages, currents = (volts, angle_rad), (amperes, angle_rad[own] - np.angle(power_mva))
+            if self.fleet:
+                layout = self.fleet.writer(stream)
+                voltages, currents = self.fleet.every_phasor(stream, block, voltages, currents)
             content = layout.encode(
                 self.origin_s + times_s,
                 hz,
-                angle_rad,
-                volts,
+                voltages[1],
+                voltages[0],
                 status=np.isnan(hz) * (STAT_INVALID if knows else 0),
                 rocof_hz_s=np.gradient(hz, 1 / rate, axis=1),
-                currents=(
-                    np.abs(power_mva) * 1e6 / (3 * volts[own]),
-                    angle_rad[own] - np.angle(power_mva),
-                ),
+                currents=currents,
             )
         starts = (first * layout.frame_bytes for first in first_frames(rate))
         return [content[start:end] for start, end in pairwise(starts)]
 
-    def rate(self, area: int) -> int:
-        source = self.source
-        return (
-            source.rate(area) if isinstance(source, Playback) else self.scenario.grid.frames_per_s
-        )
+    def rate(self, stream: int) -> int:
+        source = self.sender
+        return self.scenario.grid.frames_per_s if isinstance(source, World) else source.rate(stream)
 
-    def _simulated(self, area: int, block: int, times_s: Floats) -> tuple[Floats, BlockPhasors]:
-        rate, own = self.rate(area), self.layout(area).terminal_stations
-        hz = at_rate(self.source.reported_hz(area, block), rate)
+    def _simulated(self, stream: int, block: int, times_s: Floats) -> tuple[Floats, BlockPhasors]:
+        rate, own = self.rate(stream), self.layout(stream).terminal_stations
+        hz = at_rate(self.sender.reported_hz(stream, block), rate)
         if rate > RATE_HZ:  # a sensor that moves has its own noise in the further frames too
-            noise = generator(self.seed, "further noise", area, block).standard_normal(
+            noise = generator(self.seed, "further noise", stream, block).standard_normal(
                 hz[:, ::2].shape
             )
             hz[:, 1::2] += self.scenario.grid.noise_mhz / 1000 * noise * (hz[:, 1::2] != hz[:, ::2])
-        phasors = BlockPhasors(*(at_rate(each, rate) for each in self.source.phasors(area, block)))
+        phasors = BlockPhasors(
+            *(at_rate(each, rate) for each in self.sender.phasors(stream, block))
+        )
         add_swings(
-            [c for c in self.scenario.converters if c.area == area], times_s, hz, phasors, own
+            [c for c in self.scenario.converters if c.area == stream], times_s, hz, phasors, own
         )
         volts = phasors.volts
         if noise_pct := self.scenario.grid.voltage_noise_pct:
-            noise = generator(self.seed, "voltage noise", area, block).standard_normal(volts.shape)
+            noise = generator(self.seed, "voltage noise", stream, block).standard_normal(
+                volts.shape
+            )
             volts *= 1 + noise_pct / 100 * noise
         return hz, phasors
 
-    def _make_layout(self, area: int) -> Layout:
-        return Layout(Configuration(area + 1, self.source.stations(area), self.rate(area)))
+    def _make_layout(self, stream: int) -> Layout:
+        return Layout(Configuration(stream + 1, self.sender.stations(stream), self.rate(stream)))
 
 
 def has_simulation(root: Path) -> bool:

@@ -28,6 +28,7 @@ from swingwatch.simulator.metering import (
     VOLTS,
     BlockPhasors,
     Sensors,
+    fleet_counts,
     meter_lines,
     place_sensors,
     sensor_counts,
@@ -58,16 +59,19 @@ class World:
         self.grid = grid or build_grid(scenario.grid, areas, seed)
         self.events = Events(scenario, self.grid, seed)
         self.dynamics = Dynamics(self.grid, self.events, scenario.grid.ambient_mhz, seed, cache_mib)
-        self.sensor_counts = sensor_counts(areas, scenario.grid.sensors_per_area, seed)
+        counts, reach = (fleet_counts, 1.0) if scenario.fleet else (sensor_counts, 0.5)
+        self.sensor_counts = counts(areas, scenario.grid.sensors_per_area, seed)
         self.sensor_faults = cast_faults(scenario.sensor_faults, areas, seed, "sensor faults")
         self.link_faults = cast_faults(scenario.link_faults, areas, seed, "link faults")
         self._sensors = lru_cache(maxsize=areas)(
-            lambda area: place_sensors(self.grid, area, self.sensor_count(area), seed)
+            lambda area: place_sensors(self.grid, area, self.sensor_count(area), seed, reach)
         )
         self.lines = lru_cache(maxsize=areas)(
             lambda area: meter_lines(self.grid, self._sensors(area))
         )
-        cast = cast_attacks([*scenario.forgeries, *scenario.liars], self.grid, seed)
+        cast = cast_attacks(
+            [*scenario.forgeries, *scenario.liars], self.grid, self.sensor_counts, seed
+        )
         self.hostile = {area for group in cast for area in group}
         self.forgers: dict[int, Forger] = {}
         for forgery, group in zip(scenario.forgeries, cast, strict=False):

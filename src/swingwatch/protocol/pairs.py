@@ -4,6 +4,7 @@
 2. The speaker is the half that has had whole windows for longer, then the one with more usable
    sensors, and then the first. Only its clocks and its health count for the area.
 3. The speaker's report stands. Once that is overdue the standby is called, and either's may.
+   One of a shorter run of samples stands only once the wait for the speaker is over.
    If neither was in time for the last solve, the first gets longer, as its standby is no faster.
 4. All of a solve's targets go to the half whose report stood, and only its replies count.
 
@@ -70,22 +71,27 @@ class Pair:
             own = self._linked[half]
             if now_s is None or own.said is None or now_s - own.said.end > FRESH_S:
                 return -inf, -1, half
-            return min(now_s - own.first_end, WHOLE_S), own.said.health.usable_sensors, half
+            return self._run_s(half, now_s), own.said.health.usable_sensors, half
 
         self.speaker = max(self._linked, key=rank, default=self._area)
+
+    def _run_s(self, half: int, now_s: float) -> float:
+        return min(now_s - self._linked[half].first_end, WHOLE_S)
 
     def call(self, end: int, now_s: float) -> bool:
         """The speaker's report is overdue. True if either half's is worth waiting for."""
         self._called_end, self._called_at_s = end, now_s
         return any(not own.said or own.last_end >= end - STEP_S for own in self._linked.values())
 
-    def standing(self, end: int) -> tuple[int, WindowClosed] | None:
+    def standing(self, end: int, now_s: float) -> tuple[int, WindowClosed] | None:
         """The half whose report of that window may stand now, and what it said."""
         for half in self.speaker, ~self.speaker:
             said = self._linked[half].said if half in self._linked else None
             if said is None or said.end != end or said.is_resting:
                 continue
-            if half == self.speaker or (said.report and end <= self._called_end):
+            is_shorter = self._run_s(half, now_s) < self._run_s(self.speaker, now_s)
+            is_due = now_s >= self._called_at_s + STANDBY_WAIT_S[0] * is_shorter
+            if half == self.speaker or (said.report and end <= self._called_end and is_due):
                 return half, said
         return None
 

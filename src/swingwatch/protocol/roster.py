@@ -16,7 +16,14 @@ from swingwatch.protocol.owed import Receipts
 from swingwatch.protocol.pairs import Pair
 from swingwatch.protocol.quorum import Quorum
 from swingwatch.protocol.status import AreaStatus
-from swingwatch.protocol.timing import BEHIND_S, EARLY_S, REVISABLE_S, Pace, latest_end
+from swingwatch.protocol.timing import (
+    BEHIND_S,
+    EARLY_S,
+    REVISABLE_S,
+    STANDBY_WAIT_S,
+    Pace,
+    latest_end,
+)
 
 LIVE_FOR_S = STEP_S + 1.0
 TELL_TIME_EVERY_S = 30.0
@@ -83,7 +90,7 @@ class Roster:
         self.linked: dict[int, LinkedArea] = {}  # by area, so a pair has only its speaker here
         self._pairs = {area: Pair(area) for area in paired}
         self._duties: list[tuple[int, Duty]] = []
-        self._called_end = 0
+        self._called_end, self._review_at_s = 0, inf
         self.heard, self.receipts = Heard(), Receipts()
         self.late_by_end: defaultdict[int, set[int]] = defaultdict(set)
         self._windows: dict[int, Reports] = {}
@@ -128,24 +135,26 @@ class Roster:
             self._duties.append((~area, duty))
         if end is None or now_s is None or area in self.reports_of(end, now_s).by_area:
             return False
-        standing = pair.standing(end)
+        standing = pair.standing(end, now_s)
         return standing is not None and self._count(*standing, now_s)
 
     def call_at_s(self, now_s: float) -> float:
         """When the standbys of the areas that have not reported the newest window are due."""
         end = latest_end(now_s + EARLY_S)
         if not self._pairs or end == self._called_end:
-            return inf
+            return self._review_at_s
         latest_s = end + min(self._pace.patience_s, BEHIND_S)
         return min(self.reports_of(end, now_s).quorum.closes_at_s, latest_s)
 
     def take_duties(self, now_s: float | None) -> list[tuple[int, Duty]]:
         if now_s is not None and now_s >= self.call_at_s(now_s):
-            end = self._called_end = latest_end(now_s + EARLY_S)
+            end, self._review_at_s = latest_end(now_s + EARLY_S), inf
             quorum = self.reports_of(end, now_s).quorum
             overdue = self._pairs.keys() - self._windows[end].by_area.keys()
-            awaited = {area for area in overdue if self._pairs[area].call(end, now_s)}
-            quorum.wait_for_standbys(awaited, now_s)
+            if end != self._called_end:
+                self._called_end, self._review_at_s = end, now_s + STANDBY_WAIT_S[0]
+                awaited = {area for area in overdue if self._pairs[area].call(end, now_s)}
+                quorum.wait_for_standbys(awaited, now_s)
             for area in overdue:
                 self._review(area, end, now_s)
         duties, self._duties = self._duties, []

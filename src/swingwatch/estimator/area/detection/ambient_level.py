@@ -8,12 +8,14 @@ is also never below that floor. If the floor falls far, all is learnt afresh.
 Until it is learnt, a default stands in.
 """
 
+import math
+
 import msgspec
 import numpy as np
 
-from swingwatch.arrays import STEP_S, Flags, Floats
+from swingwatch.arrays import STEP_S, Flags, Floats, Ints
 from swingwatch.estimator.area.detection.bank import LENGTHS, TURNS
-from swingwatch.estimator.area.detection.signals import FAST, RATES_HZ, VOLTAGE
+from swingwatch.estimator.area.detection.signals import FAST, RATES_HZ, SLOW, VOLTAGE
 from swingwatch.estimator.tuning.detection import (
     AMBIENT_MEMORY_S,
     DEFAULT_AMBIENT_MHZ,
@@ -37,7 +39,7 @@ MOST_FLOOR_LOOKS = AMBIENT_MEMORY_S / FLOOR_EVERY_S
 FILTERS_HZ = np.reshape(RATES_HZ, (-1, 1, 1)) * TURNS
 _LOOKS_A_WINDOW = np.minimum(STEP_S * np.reshape(RATES_HZ, (-1, 1, 1)) / LENGTHS, 1)
 _MOST_LOOKS = _LOOKS_A_WINDOW * AMBIENT_MEMORY_S / STEP_S
-_NOISE_BAND = FILTERS_HZ[FAST, 0] > NOISE_BAND_HZ
+FIRST_NOISE_FILTER = int(FILTERS_HZ[FAST, 0].searchsorted(NOISE_BAND_HZ))
 _WANDER = np.maximum(WANDER_HZ / FILTERS_HZ, 1)
 # A real grid's ambient falls so steeply past its main modes that they tower over the floor.
 _USUAL_POWERS = (DEFAULT_AMBIENT_MHZ * np.minimum(WANDER_HZ / FILTERS_HZ, 1)) ** 2
@@ -55,18 +57,12 @@ class AmbientLevel:
     def __init__(self, stored: bytes) -> None:
         self.names, self._table = _restored(stored)  # the table has four such parts
         self._noise_powers = np.zeros(FILTERS_HZ.shape)  # of the frequency's sensors
-        self._bound()
+        self.follow(self.names)
 
     def powers(self) -> Floats:
         mean, looks = self._table[MEAN], self._table[MEAN_LOOKS]
-        worth = np.full((len(self.names), 1), TERMINAL_DEFAULT_LOOKS)
-        worth[0] = DEFAULT_LOOKS
-        learnt = (mean * looks + self._default * worth) / (looks + worth)
+        learnt = (mean * looks + self._default_sum) / (looks + self._default_looks)
         return np.asarray(np.maximum(np.minimum(learnt, self._most), self._least))
-
-    @property
-    def lacks_floor(self) -> Flags:
-        return np.asarray(self._table[FLOOR_LOOKS, ..., -1] == 0)
 
     def floor_is_due(self, end: int) -> bool:
         is_learnt = self._table[FLOOR_LOOKS, 0, 0, 0] >= MOST_FLOOR_LOOKS / 3
@@ -78,50 +74,54 @@ class AmbientLevel:
         np.minimum(looks + new, _MOST_LOOKS, out=looks)
         mean += (powers - mean) * new / (looks + 1e-12)
 
-    def learn_floor(self, view: int, floors: Floats, noise: Floats, seen: Flags) -> None:
-        log_floor, looks = self._table[LOG_FLOOR, view], self._table[FLOOR_LOOKS, view]
-        rises = np.log(floors + 1e-12) - log_floor
-        looks[seen] = np.minimum(looks[seen] + 1, MOST_FLOOR_LOOKS)
-        log_floor[seen] += rises[seen] / looks[seen]
+    def learn_floor(self, view: int, channels: Ints, floors: Floats, noise: Floats) -> None:
+        looks = np.minimum(self._table[FLOOR_LOOKS, view, channels] + 1, MOST_FLOOR_LOOKS)
+        log_floor, self._table[FLOOR_LOOKS, view, channels] = self._table[LOG_FLOOR, view], looks
+        log_floor[channels] += (np.log(floors + 1e-12) - log_floor[channels]) / looks
         self._noise_powers[view] = noise
-        self._bound()
+        self._bound(view)
 
-    def forget_if_quieter(self, floors: Floats, seen: Flags) -> None:
-        """Starts a channel afresh if its newest floors [channel, filter] are far below the learnt.
+    def forget_if_quieter(self, channels: Ints, floors: Floats) -> None:
+        """Starts each channel afresh whose newest floors are far below the learnt.
 
         Only the fast filters are compared: they have many bins, and mostly read the sensors' noise.
         """
-        falls = (self._table[LOG_FLOOR, FAST] - np.log(floors + 1e-12))[:, _NOISE_BAND].mean(1)
-        is_quieter = seen & ~self.lacks_floor[FAST] & (falls > 2 * np.log(QUIETER))
-        # A floor this low has lifted no level above the least.
-        is_quieter &= (self._most > self._least)[FAST][:, _NOISE_BAND].any(1)
-        if is_quieter.any():
-            self._table[:, :, is_quieter] = 0
-            self._bound()
+        falls = self._table[LOG_FLOOR, FAST, channels, FIRST_NOISE_FILTER:] - np.log(floors + 1e-12)
+        if len(quieter := channels[falls.sum(1) > 2 * math.log(QUIETER) * falls.shape[1]]):
+            self._table[:, :, quieter] = 0
+            self.follow(self.names)
 
     def follow(self, names: tuple[str, ...]) -> list[int | None]:
         """Takes on these channels, and returns each one's old place if it had one."""
         old = {name: place for place, name in enumerate(self.names)}
         padded = np.pad(self._table, ((0, 0), (0, 0), (0, 1), (0, 0)))
         self.names, self._table = names, padded[:, :, [old.get(name, -1) for name in names]].copy()
-        self._bound()
+        is_voltage = [[name.startswith(VOLTAGE)] for name in names]
+        least = np.where(is_voltage, LEAST_AMBIENT_VOLTAGE_PCT, LEAST_AMBIENT_MW)
+        self._default_looks = np.full((len(names), len(TURNS)), TERMINAL_DEFAULT_LOOKS)
+        least[0], self._default_looks[0] = LEAST_AMBIENT_MHZ, DEFAULT_LOOKS
+        self._least_ever = (least * _WANDER) ** 2
+        self._most, self._least, self._default_sum = np.empty((3, *self._least_ever.shape))
+        for view in FAST, SLOW:
+            self._bound(view)
         return [old.get(name) for name in names]
 
     def stored(self) -> bytes:
         fast, slow = (view.astype("<f4").tobytes() for view in self._table.transpose(1, 2, 0, 3))
         return msgspec.msgpack.encode(_StoredLevels(LEVELS_FORMAT, self.names, (fast, slow)))
 
-    def _bound(self) -> None:
-        floor, looks = np.exp(self._table[LOG_FLOOR]), self._table[FLOOR_LOOKS]
+    def _bound(self, view: int) -> None:
+        floor, looks = np.exp(self._table[LOG_FLOOR, view]), self._table[FLOOR_LOOKS, view, :, :1]
         most = floor * (MOST_AMBIENT_OVER_FLOOR * (1 + 1 / np.maximum(looks, 1))) ** 2
-        most[:, :1] = np.maximum(most[:, :1], _USUAL_POWERS)
-        self._most, self._default = most, most.copy()
-        at_first = np.maximum(DEFAULT_AMBIENT_MHZ**2, 2 * self._noise_powers)
-        self._default[:, :1] = np.minimum(most[:, :1], at_first)
-        is_voltage = [[name.startswith(VOLTAGE)] for name in self.names]
-        least = np.where(is_voltage, LEAST_AMBIENT_VOLTAGE_PCT, LEAST_AMBIENT_MW)
-        least[0] = LEAST_AMBIENT_MHZ
-        self._least = np.maximum(floor * (looks / MOST_FLOOR_LOOKS) ** 2, (least * _WANDER) ** 2)
+        most[0] = np.maximum(most[0], _USUAL_POWERS[view, 0])
+        least = np.maximum(floor * (looks / MOST_FLOOR_LOOKS) ** 2, self._least_ever[view])
+        self._most[view], self._least[view] = most, least
+        self.lacks_floor: Flags = self._table[FLOOR_LOOKS, ..., -1] == 0
+        if view == FAST:  # the channels whose floor may have lifted their level above the least
+            self.is_lifted = (most > least)[:, FIRST_NOISE_FILTER:].any(1) & ~self.lacks_floor[FAST]
+        at_first = np.maximum(DEFAULT_AMBIENT_MHZ**2, 2 * self._noise_powers[view, 0])
+        most[0] = np.minimum(most[0], at_first)
+        self._default_sum[view] = most * self._default_looks
 
 
 def _restored(content: bytes) -> tuple[tuple[str, ...], Floats]:

@@ -3,11 +3,11 @@
 from functools import lru_cache
 
 import numpy as np
-from scipy import fft
 
-from swingwatch.arrays import RATE_HZ, WINDOW_S, Flags, Floats, Ints, hann
-from swingwatch.estimator.area.detection.signals import Singles
+from swingwatch.arrays import RATE_HZ, WINDOW_S, Flags, Floats, Ints, Singles, hann
+from swingwatch.estimator.area.detection import sums
 from swingwatch.estimator.tuning.detection import FLOOR_BINS, FLOOR_QUANTILE
+from swingwatch.native import swings
 
 CYCLES = 3
 REACH = WINDOW_S * RATE_HZ
@@ -37,76 +37,66 @@ def _filters() -> Floats:
 FILTERS = _filters().astype(np.float32)
 # The power that each filter reads from white noise of unit variance.
 WHITE_POWERS = (np.diff(FILTERS, axis=0, append=0) ** 2).sum((0, 1))
-_SHARES = ((np.arange(REACH, 0, -1)[:, None] <= LENGTHS) / LENGTHS).astype(np.float32)
+_FLOOR_GAINS: Floats = WHITE_POWERS / TURNS * MEAN_OVER_QUANTILE
+_TAPS = [FILTERS[-length:, :, at].T.copy() for at, length in enumerate(LENGTHS)]
+_ALL_TAPS = np.concatenate(_TAPS, None)
 
 
 def powers(changes: Singles) -> Singles:
     """[..., filter]: the square of the amplitude."""
-    parts = (changes[..., -REACH:] @ FILTERS.reshape(REACH, -1)) ** 2
-    return parts[..., : len(TURNS)] + parts[..., len(TURNS) :]
+    found = np.empty((*changes.shape[:-1], len(TURNS)), np.float32)
+    swings.bank_powers(changes, _ALL_TAPS, LENGTHS, found)
+    return found
 
 
-def shares_left(changes: Singles, at: int, turns: Floats) -> Floats:
+def shares_left(changes: Singles, rows: Ints, at: int, turns: Floats) -> Floats:
     """[row]: the share of that filter's power which steady swings at these frequencies leave."""
-    length = LENGTHS[at]
-    recent, weights = changes[:, -length:], FILTERS[-length:, :, at]
-    phases = 2 * np.pi * np.outer(np.arange(length), turns)
-    waves = np.linalg.qr(np.c_[np.cos(phases), np.sin(phases)])[0]
-    left = recent @ (weights - waves @ (waves.T @ weights))
-    return np.asarray((left**2).sum(1) / ((recent @ weights) ** 2).sum(1))
+    swings.shares_left(changes, rows, _TAPS[at], turns, shares := np.empty(len(rows)))
+    return shares
 
 
-def coverage(known: Flags) -> Singles:
-    """[..., filter]: the share of its samples that are known."""
-    if known.all():
-        return np.ones((*known.shape[:-1], len(TURNS)), np.float32)
-    return known[..., -REACH:].astype(np.float32) @ _SHARES
+def coverage(known: Flags, lengths: Ints) -> Singles:
+    """[..., length]: the share of the last so many samples that are known."""
+    shares = np.empty((*known.shape[:-1], len(lengths)), np.float32)
+    swings.coverage(known, lengths, shares)
+    return shares
 
 
-def spectra(changes: Singles, length: int) -> Singles:
-    """[row, bin]: the square of the amplitude over the last `length` samples.
+def spectra(changes: Singles, rows: Ints) -> Singles:
+    """[row, bin]: the square of the amplitude in the window, at (bin + 1) cycles in it."""
+    taper, scales, *_ = _spectrum_plan(REACH)
+    return sums.spectra(changes, rows, taper, REACH, 1, scales)
 
-    Bin b is at (b + 1) / length cycles a sample.
+
+def floor_powers(changes: Singles, known: Flags, rows: Ints, sensors: int, first: int) -> Floats:
+    """[channel, filter]: what each from the `first` would read if the spectrum had no peaks.
+
+    `known` is for the last samples, which alone are read. Frequency goes by the mean of the rows
+    of its `sensors`, which come first.
     """
-    taper, scale = _spectrum_weights(length)
-    recent = changes[:, -length:]
-    bins = fft.rfft((recent - (recent @ taper)[:, None]) * taper)[:, 1 : length // 4]
-    return np.asarray((bins.real**2 + bins.imag**2) * scale)
+    length = known.shape[1] - int(known[rows].any(0).argmax())
+    taper, _, scales, spans = _spectrum_plan(length)
+    density = sums.spectra(changes, rows, taper, length, 1, scales)
+    if not (known := known[rows, -length:]).all():
+        density /= (known @ taper**2 / (taper @ taper) + 1e-10)[:, None]
+    if sensors > 1:
+        density[sensors - 1] = density[:sensors].sum(0) / sensors
+    return sums.ranked(density[max(sensors - 1, 0) :], spans[first:]) * _FLOOR_GAINS[first:]
 
 
 @lru_cache(maxsize=4)
-def _spectrum_weights(length: int) -> tuple[Singles, Singles]:
-    taper, turns = hann(length), np.arange(1, length // 4) / length
-    return (taper / taper.sum()).astype(np.float32), ((2 / gain(turns)) ** 2).astype(np.float32)
+def _spectrum_plan(length: int) -> tuple[Singles, Singles, Singles, Ints]:
+    """The taper, each bin's scale for a power and for a density, and each filter's span of bins.
 
-
-def floor_powers(changes: Singles, known: Flags, sensors: Ints, first_terminal: int) -> Floats:
-    """[channel, filter]: what each would read if the spectrum had no peaks.
-
-    Each octave of a grid's ambient holds about the same power, so bins are compared on that basis.
-    Frequency goes by the mean of these `sensors`.
+    Each octave of a grid's ambient holds about the same power, so densities are on that basis.
     """
-    rows = np.r_[sensors, first_terminal : len(changes)]
-    known = known[rows, -REACH:]
-    length = REACH - int(known.any(0).argmax())
-    squares = _spectrum_weights(length)[0] ** 2
-    density = spectra(changes[rows], length) / (4 * known[:, -length:] @ squares + 1e-12)[:, None]
-    density = np.vstack([density[: len(sensors)].mean(0), density[len(sensors) :]])
-    density *= np.arange(1, length // 4) / length
-    near, ranks = _neighbourhoods(length)
-    ordered = np.sort(np.c_[density, np.full(len(density), np.inf, np.float32)][:, near])
-    floors = ordered[:, np.arange(len(TURNS)), ranks] * (WHITE_POWERS / TURNS * MEAN_OVER_QUANTILE)
-    return np.asarray(floors)
-
-
-@lru_cache(maxsize=4)
-def _neighbourhoods(length: int) -> tuple[Ints, Ints]:
-    """The bins around each filter, padded with -1, and the floor's rank among them."""
-    at, count = TURNS * length, length // 4 - 1
-    low = np.minimum(at / 2, at - FLOOR_BINS).clip(0).astype(np.int64)
-    high = np.maximum(1.5 * at, at + FLOOR_BINS).clip(max=count).astype(np.int64)
-    near = low[:, None] + np.arange((high - low).max())
-    return np.where(near < high[:, None], near, -1), (FLOOR_QUANTILE * (high - low)).astype(int)
+    taper, turns = hann(length) * (2 / (length + 1)), np.arange(1, length // 4) / length
+    scales, at = (2 / gain(turns)) ** 2, TURNS * length
+    densities = scales * turns / (4 * taper @ taper)
+    low = np.minimum(at / 2, at - FLOOR_BINS).clip(0) // 1
+    high = np.maximum(1.5 * at, at + FLOOR_BINS).clip(max=len(turns)) // 1
+    spans = np.column_stack([low, high, FLOOR_QUANTILE * (high - low)]).astype(np.int64)
+    return taper.astype("f"), scales.astype("f"), densities.astype("f"), spans
 
 
 def noise_powers(changes: Singles) -> Floats:

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, STEP_S, WINDOW_S, Floats, Terminals
+from swingwatch.arrays import RATE_HZ, STEP_S, WINDOW_S, Floats, Singles, Terminals
 from swingwatch.estimator.area.detection.ambient_level import AmbientLevel
 from swingwatch.estimator.area.detection.bank import TURNS
 from swingwatch.estimator.area.detection.envelope import (
@@ -31,7 +31,6 @@ from swingwatch.estimator.area.detection.signals import (
     SLOW,
     SLOWER,
     Signals,
-    Singles,
     SlowHistory,
     channel_names,
 )
@@ -143,7 +142,7 @@ class _Search:
         for view in FAST, SLOW:
             searched: set[int] = set()
             leads = self._reading.leads(view) + self._leads_from_before(view)
-            if is_fine and view == FAST:
+            if is_fine and view == FAST and self._reading.is_stirred[FAST]:
                 leads += self._reading.fine_leads()
             for row, hz, reach_hz in leads:
                 is_told = any(abs(hz - swing.hz) < reach_hz for swing in self._found)
@@ -252,8 +251,9 @@ class _Search:
         sensors, first_voltage = self._signals.sensors, self._signals.first_voltage
         clear = sizes[:sensors] >= SWING_OVER_AMBIENT * self._reading.noise_at(view, hz)
         clear[row : row + 1] = True
-        others = np.where(self._signals.known[view].any(1), sizes, np.nan)
-        _, *parts = np.split(others, [sensors, (sensors + first_voltage) // 2, first_voltage])
+        others = np.where(self._reading.whole_coverage[view], sizes, np.nan)
+        first_mvar = (sensors + first_voltage) // 2
+        parts = others[sensors:first_mvar], others[first_mvar:first_voltage], others[first_voltage:]
         mw, mvar, voltage_pct = (float(np.fmax.reduce(own, initial=np.nan)) for own in parts)
         mhz = float((sizes[:sensors] * clear).max())
         return {"mhz": mhz, "mw": mw, "mvar": mvar, "voltage_pct": voltage_pct}

@@ -1,15 +1,13 @@
 """A swing's amplitude over time, and whether it is growing, steady or dying."""
 
-import cmath
 import math
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 
-from swingwatch.arrays import Complexes, Flags, Floats, Ints, hann
+from swingwatch.arrays import Complexes, Flags, Floats, Ints, Singles, hann
 from swingwatch.estimator.area.detection.bank import CYCLES, gain
-from swingwatch.estimator.area.detection.signals import Singles
 from swingwatch.estimator.model import GROWING, OSCILLATING, SUSTAINED
 from swingwatch.estimator.tuning.detection import (
     DYING_PER_S,
@@ -23,6 +21,7 @@ from swingwatch.estimator.tuning.detection import (
     YOUNG_DECAY,
 )
 from swingwatch.estimator.tuning.warnings import STEADY_CHANGE
+from swingwatch.native import swings
 from swingwatch.swing import WELL_DAMPED_PCT, same_swing
 
 MOST_FRAMES = 28
@@ -83,24 +82,18 @@ def amplitude_span(turns: float, rate_hz: float, most: int) -> int:
     return min(round(max(CYCLES / turns, LEAST_AMPLITUDE_S * rate_hz)), most)
 
 
-def _taper(length: int) -> Floats:
-    return np.sin(np.pi / length * (np.arange(length) + 0.5)) ** 2
-
-
 def amplitudes(changes: Singles, turns: float, length: int) -> Floats:
-    """Each row's, over its last `length` samples."""
-    taper = _taper(length)
-    wave = np.exp(2j * np.pi * turns * np.arange(length))
-    weights = taper * (wave - taper @ wave / (length / 2)) * (4 / length / gain(turns))
-    parts = changes[:, -length:] @ weights.astype(np.complex64).view(np.float32).reshape(-1, 2)
-    return np.asarray(np.hypot(*parts.T))
+    """Each row's, over its last `length` samples, less their mean and under a Hann taper."""
+    sizes = np.empty(len(changes))
+    swings.amplitudes(changes, turns, length, 2 / length / math.sin(math.pi * turns), sizes)
+    return sizes
 
 
 def amplitudes_beside(changes: Singles, turns: float, other: float, length: int) -> Floats:
     """The same, fitted together with a steady swing of `other` turns, so as not to hear that."""
     phases = 2 * np.pi * np.outer([turns, other], np.arange(length))
     terms = np.vstack([np.cos(phases), np.sin(phases), np.ones(length)])
-    weighted = terms * _taper(length)
+    weighted = terms * np.sin(np.pi / length * (np.arange(length) + 0.5)) ** 2
     weights = np.linalg.solve(weighted @ terms.T, weighted)[[0, 2]]
     return np.asarray(np.hypot(*(weights @ changes[:, -length:].T)) / gain(turns))
 
@@ -125,18 +118,16 @@ class SwingEnvelope:
     """A swing's phasor in frames of whole cycles that overlap by half, newest first."""
 
     def __init__(self, changes: Singles, known: Flags, turns: float, rate_hz: float) -> None:
-        # Frames have sharp edges, which would let in noise and hum from far above the swing.
-        taps = hann(round(0.25 / turns))
-        smooth = np.convolve(changes, taps / taps.sum())[: len(changes)]
         frame = math.ceil(LEAST_FRAME_S * rate_hz * turns) / turns
         self._hz, self._hop_s = turns * rate_hz, frame / 2 / rate_hz
         length = min(len(changes) - int(known.argmax()), math.ceil(MOST_FRAMES * frame))
-        edges, time = np.arange(0, length + 1e-9, frame / 2), np.arange(length + 1)
-        turned = np.full(length + 1, cmath.exp(2j * math.pi * turns)).cumprod()
-        turned[0], turned[1:] = 0, turned[1:] * smooth[: -length - 1 : -1]
-        sums = np.interp(edges, time, turned.cumsum())
-        self._phasors: Complexes = (sums[2:] - sums[:-2]) * (2 / frame / gain(turns))
+        edges = np.arange(0, length + 1e-9, frame / 2)
+        self._phasors: Complexes = np.empty(max(len(edges) - 2, 0), np.complex128)
+        # Frames have sharp edges, which would let in noise and hum from far above the swing.
+        swings.phasors(changes, hann(round(0.25 / turns)), turns, length, frame / 2, self._phasors)
+        self._phasors /= frame * math.sin(math.pi * turns)
         if not known[-length:].all():
+            time = np.arange(length + 1)
             counts = np.interp(edges, time, np.r_[0, known[: -length - 1 : -1].cumsum()])
             self._phasors[counts[2:] - counts[:-2] < 0.9 * frame] = np.nan
 

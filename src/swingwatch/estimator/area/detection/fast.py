@@ -5,17 +5,21 @@ be learnt. A fault, a step or a spike lifts a peak and that noise alike.
 """
 
 import math
+from bisect import bisect
 from collections.abc import Sequence
 from dataclasses import replace
+from functools import cached_property, lru_cache
+from itertools import accumulate, pairwise
+from statistics import median_high
 from typing import NamedTuple
 
 import numpy as np
 from scipy import fft
 
-from swingwatch.arrays import LATE_S, Floats, Readings, bridged, hann
+from swingwatch.arrays import LATE_S, Flags, Floats, Readings, Singles, bridged, hann
 from swingwatch.estimator.area.detection.bank import gain
 from swingwatch.estimator.area.detection.envelope import UNKNOWN, SeenSwing, lasting_kind
-from swingwatch.estimator.area.detection.signals import Singles
+from swingwatch.estimator.area.detection.sums import medians, spectra
 from swingwatch.estimator.model import FASTEST_SWING_HZ, OSCILLATING, Watch
 from swingwatch.estimator.tuning import detection as tuning
 from swingwatch.pace import steps_of, value_rates
@@ -59,9 +63,8 @@ def look_fast(readings: Sequence[Readings], back_s: int = 0) -> FastSighting:
         else:
             found[at] = _joined(found[at], swing)
     found.sort(key=lambda swing: (-(swing.kind or 0), -swing.over_ambient))
-    watches = [stream.watch() for stream in streams]
-    counts = np.cumsum([len(stream.readings.stations) for stream in streams])
-    usual = watches[int(counts.searchsorted(counts[-1] / 2, "right"))] if streams else Watch()
+    counts = list(accumulate(len(stream.readings.stations) for stream in streams))
+    usual = streams[bisect(counts, counts[-1] / 2)].watch() if streams else Watch()
     return FastSighting(found[:MOST_SWINGS], usual)
 
 
@@ -100,39 +103,48 @@ class _Stream:
 
     def __init__(self, readings: Readings, end: int) -> None:
         self.readings, self.rate, self._end = readings, readings.rate, end
-        parts = _quantities(readings)
-        self._quantities = np.repeat(np.arange(len(parts)), [len(part) for part in parts])
-        self._values, shares = self._recent(SPAN_S)
-        self._is_seen = (shares > tuning.LEAST_COVERAGE) & (np.ptp(self._values, axis=1) > 0)
-        self._changes = np.diff(self._values) * self._is_seen[:, None]
-        self._hz, self._powers = _spectra(self._changes, self.rate, 1)
+        counts = list(map(len, _quantities(readings)))
+        self._rows = [slice(*ends) for ends in pairwise([0, *accumulate(counts)])]  # by quantity
+        self._least = LEAST_AMBIENT.repeat(counts)
+        self._values, is_covered = self._recent(SPAN_S)
+        self._changes = self._values[:, 1:] - self._values[:, :-1]
+        self._changes[~is_covered] = 0
+        self._is_seen = np.asarray(self._changes.any(1))
+        self._powers = _spectra(self._changes, self.rate, 1)[1]
 
-    def _recent(self, seconds: int) -> tuple[Singles, Floats]:
-        """In mHz, percent, MW or Mvar, with a line across each gap; and each row's known share."""
-        span = np.s_[:, max(self._end - seconds * self.rate - 1, 0) : self._end]
-        hz, kv, mw, mvar = (part[span] for part in _quantities(self.readings))
+    def _recent(self, seconds: int) -> tuple[Singles, Flags]:
+        """In mHz, percent, MW or Mvar, with a line across each gap; and the rows mostly known."""
+        first = max(self._end - seconds * self.rate - 1, 0)
+        values = np.concatenate([own[:, first : self._end] for own in _quantities(self.readings)])
+        hz, kv, mw, mvar = (values[rows] for rows in self._rows)
+        middle = _middle(values[: len(hz) + len(kv)])
         with np.errstate(all="ignore"):
-            hz = hz - _middle(hz)
-            parts = [1000 * hz, 100 * kv / _middle(kv), mw, mvar]
-            values = np.concatenate(parts, dtype=np.float32)
-            is_lost = (mw == 0) & ~(abs(mvar) > 0)  # senders fill a lost current with zeros
-            known = np.concatenate([abs(hz) < FARTHEST_HZ, kv > 0, ~is_lost, ~is_lost])
-            known &= abs(values) < 1e6
+            hz[:], kv[:] = 1000 * (hz - middle[: len(hz)]), kv * (100 / abs(middle[len(hz) :]))
+            singles = values.astype(np.float32)
+        known = abs(singles) < 1e6
+        known[self._rows[MHZ]] &= abs(hz) < 1000 * FARTHEST_HZ
+        known[self._rows[VOLTAGE]] &= kv > 0
+        if not mw.all():  # senders fill a lost current with zeros
+            known[len(middle) :] &= np.tile((mw != 0) | (abs(mvar) > 0), (2, 1))
         if known.all():
-            return values, np.ones(len(values))
-        return bridged(values, known).astype(np.float32), known.mean(1)  # type: ignore[arg-type]
+            return singles, known[:, 0]
+        return bridged(values, known).astype(np.float32), known.mean(1) > tuning.LEAST_COVERAGE
+
+    @cached_property
+    def _trend_values(self) -> Singles:
+        return self._recent(TREND_S)[0]
 
     def watch(self) -> Watch:
-        least, rate = np.full(MVAR, np.nan), float(self.rate)
-        for quantity in MHZ, VOLTAGE, MW:
-            if len(rows := np.flatnonzero(self._is_seen & (self._quantities == quantity))):
-                noise = np.sort(self._powers[rows].mean(1))[len(rows) // 2] if len(self._hz) else 0
-                ambient = max(LEAST_AMBIENT[quantity], NOISE_LOOKS * math.sqrt(noise))
-                least[quantity] = tuning.SWING_OVER_AMBIENT * ambient
-        if len(rows := np.flatnonzero(self._is_seen)):
-            rate = self._rate_of(self._values[rows[0]])
+        noise = NOISE_LOOKS * np.sqrt(self._powers.sum(1) / max(self._powers.shape[1], 1))
+        ambient = (np.maximum(self._least, noise) * self._is_seen).tolist()
+        mhz, voltage_pct, mw = (
+            tuning.SWING_OVER_AMBIENT * median_high([*filter(None, ambient[rows])] or [math.nan])
+            for rows in self._rows[:MVAR]
+        )
+        row = self._is_seen.argmax()
+        rate = self._rate_of(self._values[row]) if self._is_seen[row] else self.rate
         top_hz = min(TOP_SHARE * rate, FASTEST_SWING_HZ)
-        return Watch(up_to_hz=top_hz, mhz=least[MHZ], mw=least[MW], voltage_pct=least[VOLTAGE])
+        return Watch(up_to_hz=top_hz, mhz=mhz, mw=mw, voltage_pct=voltage_pct)
 
     def _rate_of(self, values: Singles) -> float:
         """Its rows may be filled from a slower source."""
@@ -141,17 +153,17 @@ class _Stream:
     def swings(self) -> list[tuple[SeenSwing, float]]:
         """Each with the rate of the values that show it."""
         # A swing that wanders spreads over several bins.
-        least = LEAST_AMBIENT[self._quantities] * (tuning.SWING_OVER_AMBIENT / 2)
+        least = self._least * (tuning.SWING_OVER_AMBIENT / 2)
         peaks = self._powers.max(1, initial=0)
-        if not len(rows := np.flatnonzero(peaks > least**2)):
+        if not len(rows := (peaks > least**2).nonzero()[0]):
             return []
-        hz, powers = _spectra(self._changes, self.rate, PADDING)
         # Noisy sensors must not use up the searches.
-        floors = np.median(self._powers[rows], axis=1) * NOISE_LOOKS**2
-        ratios = peaks[rows] / np.maximum(LEAST_AMBIENT[self._quantities[rows]] ** 2, floors)
+        floors = medians(self._powers[rows]) * NOISE_LOOKS**2
+        rows = rows[np.argsort(-peaks[rows] / np.maximum(self._least[rows] ** 2, floors))]
+        hz, searched = _spectra(self._changes[rows[:MOST_ROWS]], self.rate, PADDING)
         found: list[tuple[SeenSwing, float]] = []
-        for row in rows[np.argsort(-ratios)][:MOST_ROWS].tolist():
-            left = powers[row].copy()
+        for row, powers in zip(rows.tolist(), searched, strict=False):
+            left = powers.copy()
             for swing, rate in found:
                 left[_band(hz, folded_hz(swing.hz, rate))] = 0
             while len(found) <= MOST_SWINGS and (each := self._swing(row, hz, powers, left)):
@@ -165,32 +177,29 @@ class _Stream:
         """At the highest peak that is `left` of the row's spectrum."""
         peak_hz = float(hz[at := int(left.argmax())])
         band = _band(hz, peak_hz)
-        if left[at] < powers[row, band].max():
+        if left[at] < powers[band].max():
             return None  # it is the flank of another
-        ambient = self._ambient(row, peak_hz)
-        sizes = np.sqrt(powers[:, band].sum(1) / (1.5 * PADDING))  # a Hann window's width in bins
-        if sizes[row] < tuning.SWING_OVER_AMBIENT * ambient:
+        size = float(_size(powers[band])) / tuning.SWING_OVER_AMBIENT
+        if size < self._least[row] or size < (ambient := self._ambient(row, peak_hz)):
             return None
-        values = self._recent(TREND_S)[0][row]
+        sizes = _size(_spectra(self._changes, self.rate, PADDING)[1][:, band])
+        values = self._trend_values[row]
         rate, step = self._rate_of(values), float(steps_of(values[None].astype(np.float64))[0])
         if (
             peak_hz > rate / 2 + BAND_HZ
             or sizes[row] < tuning.FLICKER_STEPS * step < np.ptp(values) / 1.5
         ):
             return None  # it comes from the filling of the rows, or from their rounding
-        peak_hz = float(hz[band] @ powers[row, band] / powers[row, band].sum())
+        peak_hz = float(hz[band] @ powers[band] / powers[band].sum())
         kind = lasting_kind(_envelope(values, peak_hz, self.rate), 0.5, ambient)
         # Another row's noise is no part of the swing.
-        floors = np.median(self._powers, axis=1)
+        floors = medians(self._powers)
         clear = np.where(
             sizes**2 > (tuning.SWING_OVER_AMBIENT * NOISE_LOOKS) ** 2 * floors, sizes, 0
         )
         clear[row] = sizes[row]
         mhz, voltage_pct, mw, mvar = (
-            float(clear[own].max())
-            if (own := self._is_seen & (self._quantities == quantity)).any()
-            else math.nan
-            for quantity in range(len(LEAST_AMBIENT))
+            float(clear[own].max()) if self._is_seen[own].any() else math.nan for own in self._rows
         )
         frequencies_hz = [peak_hz, rate - peak_hz]
         if self._is_image(peak_hz, rate, sizes, clear):
@@ -227,18 +236,18 @@ class _Stream:
         )
         floor = np.quantile(powers[near], NOISE_QUANTILE) / -math.log(1 - NOISE_QUANTILE)
         noise = math.sqrt(floor) / float(gain(peak_hz / self.rate))
-        return max(float(LEAST_AMBIENT[self._quantities[row]]), NOISE_LOOKS * noise)
+        return max(float(self._least[row]), NOISE_LOOKS * noise)
 
     def _is_image(self, hz: float, rate: float, sizes: Floats, clear: Floats) -> bool:
         """A swing of A Hz at f Hz turns the angle by A / f rad, wherever the samples show it."""
-        stations = clear[self._quantities == MHZ]
+        stations = clear[self._rows[MHZ]]
         if self.readings.angle_rad is None or not stations.any():
             return False
         row, count = int(stations.argmax()), self._changes.shape[1]
         turns = np.diff(self.readings.angle_rad[row, self._end - count - 1 : self._end])
         turns = np.nan_to_num((turns + np.pi) % (2 * np.pi) - np.pi)
         bins_hz, powers = _spectra(turns[None].astype(np.float32), self.rate, PADDING)
-        rad = math.sqrt(powers[0, _band(bins_hz, hz)].sum() / (1.5 * PADDING))
+        rad = float(_size(powers[0, _band(bins_hz, hz)]))
         told_hz = sizes[row] / 1000 / (rad + 1e-12)
         return bool(abs(told_hz - (rate - hz)) < IMAGE_MARGIN * (rate - hz) < told_hz - hz)
 
@@ -246,17 +255,28 @@ class _Stream:
 def _middle(values: Floats) -> Floats:
     """[row, 1]: a value that few of its samples can spoil."""
     some = np.sort(values[:, :: max(values.shape[1] // 7, 1)])
-    return np.take_along_axis(some, np.isfinite(some).sum(1, keepdims=True) // 2, axis=1)
+    return some[np.arange(len(some)), np.isfinite(some).sum(1) // 2, None]
 
 
 def _spectra(changes: Singles, rate: int, padding: int) -> tuple[Floats, Singles]:
     """The band's frequencies, and [row, frequency]: the square of the amplitude."""
-    count = changes.shape[1]
+    hz, plan = _spectrum_plan(changes.shape[1], rate, padding)
+    return hz, spectra(changes, np.arange(len(changes)), *plan, is_centred=False)
+
+
+@lru_cache(maxsize=16)
+def _spectrum_plan(
+    count: int, rate: int, padding: int
+) -> tuple[Floats, tuple[Singles, int, int, Singles]]:
     hz = fft.rfftfreq(padding * count, 1 / rate)
-    band = slice(*hz.searchsorted([FROM_HZ, FASTEST_SWING_HZ]).tolist())
-    bins = fft.rfft(changes * hann(count).astype(np.float32), padding * count)[:, band]
-    scale = (4 / (count + 1) / gain(hz[band] / rate)) ** 2
-    return hz[band], (bins.real**2 + bins.imag**2) * scale.astype(np.float32)
+    first, end = hz.searchsorted([FROM_HZ, FASTEST_SWING_HZ]).tolist()
+    scales = (4 / (count + 1) / gain(hz[first:end] / rate)) ** 2
+    return hz[first:end], (hann(count).astype("f"), padding * count, first, scales.astype("f"))
+
+
+def _size(powers: Singles) -> Floats:
+    """Of a swing, from the padded spectrum's bins in its band. A Hann window is 1.5 bins wide."""
+    return np.asarray(np.sqrt(powers.sum(-1) / (1.5 * PADDING)))
 
 
 def _band(hz: Floats, peak_hz: float) -> np.ndarray:

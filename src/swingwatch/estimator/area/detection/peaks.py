@@ -3,16 +3,14 @@
 A long span places an old swing finely, and only a short one sees a new swing.
 """
 
-import math
-from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
-from scipy import fft
 
-from swingwatch.arrays import Flags, Floats, Ints, hann
+from swingwatch.arrays import Flags, Floats, Ints, Singles, hann
 from swingwatch.estimator.area.detection.bank import CYCLES, TURNS, gain
-from swingwatch.estimator.area.detection.signals import SAMPLES, Singles
+from swingwatch.estimator.area.detection.signals import SAMPLES
+from swingwatch.estimator.area.detection.sums import spectra
 from swingwatch.estimator.tuning.detection import (
     GAP_LEAKAGE,
     LEAKAGE_SHARE,
@@ -20,13 +18,15 @@ from swingwatch.estimator.tuning.detection import (
     PEAK_VALLEY_SHARE,
     SWING_OVER_AMBIENT,
 )
+from swingwatch.native import swings
 
 SPANS = np.rint(SAMPLES * 2 ** (-np.arange(13) / 2)).astype(np.int64)
 PADDED = 2048
 BINS = np.arange(int(1.15 * TURNS[-1] * PADDED)) / PADDED  # cycles a sample
 _HALF_GAINS = gain(BINS) / 2 + 1e-9
 MAIN_LOBE, SIDE_LOBES = 2, 5  # a Hann window's, in cycles a span
-_TIME = np.arange(SAMPLES, dtype=np.float32)
+_LOBE_BINS = PADDED * np.array([MAIN_LOBE, SIDE_LOBES])  # times the span
+_UNSCALED = np.ones(len(BINS), np.float32)
 
 
 class SpectralPeak(NamedTuple):
@@ -56,56 +56,32 @@ def find_peaks(
         shorter = 0.85 * reach > SPANS
         spans = np.append(reach, SPANS[shorter])
         tapers = np.vstack([_tapers(spans[:1]), _TAPERS[shorter]])
-    count = np.count_nonzero(2 * band[1] * spans > LEAST_HALF_CYCLES)  # shorter ones hold no swing
-    spans, tapers = spans[:count], tapers[:count]
-    centred = changes - (tapers @ changes)[:, None]
-    sizes = np.abs(fft.rfft(tapers * centred, PADDED)[:, : len(BINS)])
+    (low, high), lengths = band.tolist(), spans.tolist()
+    count = sum(2 * high * span > LEAST_HALF_CYCLES for span in lengths)  # the rest hold no swing
+    sizes = np.sqrt(spectra(changes, np.zeros(count, int), tapers[:count], PADDED, 0, _UNSCALED))
     usual = _HALF_GAINS * np.interp(BINS, TURNS, ambient)  # of these sizes
-    first, last = int(band[0] * PADDED) + 1, int(band[1] * PADDED) + 1
-    inner = sizes[:, first:last]
-    tops = (inner > sizes[:, first - 1 : last - 1]) & (inner >= sizes[:, first + 1 : last + 1])
-    tops &= inner > SWING_OVER_AMBIENT * usual[first:last]
-    if not known.all():  # gaps spread some of the loudest swing to other frequencies
-        swings = inner / _HALF_GAINS[first:last] * tops
-        tops &= swings >= (np.minimum(GAP_LEAKAGE * (tapers @ ~known), 1) * swings.max(1))[:, None]
+    # Each top's span, size, bin and offset from that; the higher of the valleys in its main lobe;
+    # and the largest size among its side lobes.
+    tops, bins = np.empty((sizes.size // 2, 6)), (int(low * PADDED) + 1, int(high * PADDED) + 1)
+    lobes = _LOBE_BINS / spans[:count, None]
+    tops = tops[: swings.tops(sizes, SWING_OVER_AMBIENT * usual, lobes, *bins, tops)]
+    if not known[-reach:].all():  # gaps spread some of the loudest swing to other frequencies
+        places, loudness = tops[:, 0].astype(int), tops[:, 1] / _HALF_GAINS[tops[:, 2].astype(int)]
+        np.maximum.at(loudest := np.zeros(len(spans)), places, loudness)
+        tops = tops[loudness >= (np.minimum(GAP_LEAKAGE * (tapers @ ~known), 1) * loudest)[places]]
     peaks: list[SpectralPeak] = []
     taken = told.copy()
-    for place, at in _loudest_first(inner, tops, first):
-        span, size = int(spans[place]), sizes[place]
-        if any(abs(at / PADDED - turns) < MAIN_LOBE / span for turns in taken):
+    for row, top, at, offset, valley, largest in sorted(tops.tolist(), key=lambda t: (t[0], -t[1])):
+        span, turns = lengths[place := int(row)], (at + offset) / PADDED
+        stands_out = valley < PEAK_VALLEY_SHARE * top and LEAKAGE_SHARE * largest <= top
+        if not stands_out or any(abs(at / PADDED - own) < MAIN_LOBE / span for own in taken):
             continue
-        if _stands_out(size, at, PADDED / span):
-            below, top, above = size[at - 1 : at + 2].tolist()
-            turns = (at + (above - below) / (2 * (2 * top - below - above))) / PADDED
-            if (half_cycles := _half_cycles(centred[place, -span:], turns)) > LEAST_HALF_CYCLES:
-                ratios = size / usual
-                clearest = ratios[at] > (1 - LEAKAGE_SHARE) * ratios[PADDED // span :].max()
-                is_old = turns * span > 2 * CYCLES
-                peaks.append(SpectralPeak(turns, 2 * turns / half_cycles, clearest, is_old))
-                taken.append(turns)
+        # How many share in the peak. A spike or a step puts all of it into one.
+        half_cycles = swings.half_cycles(changes[-span:], tapers[place] @ changes, turns)
+        if half_cycles > LEAST_HALF_CYCLES:
+            ratios = sizes[place] / usual
+            clearest = ratios[int(at)] > (1 - LEAKAGE_SHARE) * ratios[PADDED // span :].max()
+            is_old = turns * span > 2 * CYCLES
+            peaks.append(SpectralPeak(turns, 2 * turns / half_cycles, clearest, is_old))
+            taken.append(turns)
     return peaks
-
-
-def _loudest_first(sizes: Singles, tops: Flags, first: int) -> Iterator[tuple[int, int]]:
-    places, bins = np.divmod(np.flatnonzero(tops), tops.shape[1])
-    order = np.lexsort((-sizes[places, bins], places))
-    return zip(places[order].tolist(), (bins[order] + first).tolist(), strict=True)
-
-
-def _stands_out(sizes: Singles, at: int, bins_a_cycle: float) -> bool:
-    lobe, lobes = round(MAIN_LOBE * bins_a_cycle), round(SIDE_LOBES * bins_a_cycle)
-    top = float(sizes[at])
-    return bool(
-        sizes[max(at - lobe, 1) : at + 1].min() < PEAK_VALLEY_SHARE * top
-        and sizes[at : at + lobe + 1].min() < PEAK_VALLEY_SHARE * top
-        and LEAKAGE_SHARE * sizes[max(at - lobes, 0) : at + lobes].max() <= top
-    )
-
-
-def _half_cycles(changes: Singles, turns: float) -> float:
-    """How many half cycles share in the peak. A spike or a step puts all of it into one."""
-    phases = 2 * math.pi * turns * _TIME[: len(changes)]
-    phases -= math.atan2(changes @ np.sin(phases), changes @ np.cos(phases))
-    halves = (phases / math.pi + 1.5).astype(np.int64)
-    shares = np.bincount(halves, changes * np.cos(phases))
-    return float(shares.sum() ** 2 / (shares @ shares))

@@ -1,22 +1,25 @@
 """The bank's reading of one window against the ambient level, and where it says to search."""
 
 import math
+from statistics import median_high
 from typing import NamedTuple
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, Flags, Floats, Ints
+from swingwatch.arrays import RATE_HZ, Flags, Floats, Ints, Singles
 from swingwatch.estimator.area.detection import bank
-from swingwatch.estimator.area.detection.ambient_level import FILTERS_HZ, AmbientLevel
+from swingwatch.estimator.area.detection.ambient_level import (
+    FILTERS_HZ,
+    FIRST_NOISE_FILTER,
+    AmbientLevel,
+)
 from swingwatch.estimator.area.detection.signals import (
     FAST,
-    RATES_HZ,
     SAMPLES,
     SLOW,
     SLOWER,
     STEP,
     Signals,
-    Singles,
 )
 from swingwatch.estimator.model import SWING_BAND_HZ, Watch
 from swingwatch.estimator.tuning.detection import (
@@ -35,11 +38,14 @@ HANDOVER_HZ = bank.TURNS[0] * RATE_HZ  # slower swings are sought in the slow vi
 BANDS_HZ = np.array([[HANDOVER_HZ, SWING_BAND_HZ[1]], [SWING_BAND_HZ[0], HANDOVER_HZ]])
 BANDS_HZ *= [1 / BAND_MARGIN, BAND_MARGIN]
 _IN_BAND = (BANDS_HZ[:, None, :1] < FILTERS_HZ) & (BANDS_HZ[:, None, 1:] > FILTERS_HZ)
+_STIRRING = np.where(_IN_BAND, STIRRED_OVER_AMBIENT**2, np.inf)
+_RECENT = bank.REACH // 2  # the samples in which a quieter floor is sought
+_COVERED = np.array([*bank.LENGTHS, _RECENT, SAMPLES])
 _NOISE_POWERS = np.array([bank.WHITE_POWERS, bank.WHITE_POWERS / SLOWER])[:, None]
 # [view, filter]: the oldest stretch whose noise counts. One alone measures it too roughly.
 _STRETCHES = (np.outer([1, SLOWER], bank.LENGTHS) // STEP).clip(1, SAMPLES // STEP - 1)
 _OCTAVE = int(np.searchsorted(bank.TURNS, 2 * bank.TURNS[0]))  # filters
-_WATCH_FILTERS = FILTERS_HZ[FAST, 0] > 0.2  # as `record.Watched` says
+_FIRST_WATCHED = int(FILTERS_HZ[FAST, 0].searchsorted(0.2))  # as `record.Watched` says
 WATCHED_CYCLES = 3  # a swing needs two, in samples that have no edge
 _BIN_TURNS = np.arange(1, bank.REACH // 4) / bank.REACH
 _NEAREST_FILTERS = abs(np.log(_BIN_TURNS[:, None] / bank.TURNS)).argmin(1)
@@ -58,7 +64,9 @@ class BankReading:
 
     def __init__(self, signals: Signals, level: AmbientLevel) -> None:
         self.signals, self._level, sensors = signals, level, signals.sensors
-        coverage = self._coverage = bank.coverage(signals.known)
+        shares = bank.coverage(signals.known, _COVERED)
+        coverage = self._coverage = shares[..., :-2].copy()
+        self._recent_coverage, self.whole_coverage = shares[FAST, :, -2], shares[..., -1]
         self._seen = coverage[..., -1] > LEAST_COVERAGE
         # A poor sensor is watched too, but a swing there must stand out from its noise and leaps.
         self._own = signals.excess_noise[:, _STRETCHES].swapaxes(0, 1) * _NOISE_POWERS
@@ -67,7 +75,7 @@ class BankReading:
             self._learn_floors(lacking)
         self._usual = level.powers()
         channels = np.maximum(np.arange(1 - sensors, len(level.names)), 0)
-        self._ambient = self._usual[:, channels]
+        self._ambient = self._usual.take(channels, 1)
         self._ambient[:, :sensors] += self._own
         powers = bank.powers(signals.changes)
         # The lines across a fast swing's gaps stray from its mean, which looks like a slow swing.
@@ -78,7 +86,7 @@ class BankReading:
         self._ratios = (
             powers / (self._ambient * np.maximum(coverage, LEAST_COVERAGE) ** 2) * readable
         )
-        self._stirred = (self._ratios > STIRRED_OVER_AMBIENT**2) & _IN_BAND
+        self._stirred = self._ratios > _STIRRING
         self.is_stirred: list[bool] = self._stirred.any((1, 2)).tolist()  # in each view
 
     @property
@@ -87,31 +95,24 @@ class BankReading:
 
         Voltages do not count, as every switching stirs them.
         """
+        if not any(self.is_stirred):
+            return False
         fast, slow = self._stirred[:, : self.signals.first_voltage].any(2)
-        if fast.any() or not slow.any():
-            return bool(fast.any())
         sensors = self.signals.sensors
         is_most = 2 * slow[:sensors].sum() >= max(self._seen[SLOW, :sensors].sum(), 1)
-        return bool(is_most or slow[sensors:].any())
+        return bool(fast.any() or is_most or slow[sensors:].any())
 
     def watch(self) -> Watch:
         """Of the median signal of each quantity."""
-        signals, ambient = self.signals, self._ambient[FAST][:, _WATCH_FILTERS].max(1)
-        flickers = (signals.steps_mhz * (FLICKER_STEPS / SWING_OVER_AMBIENT)) ** 2
-        ambient[: signals.sensors] = np.maximum(ambient[: signals.sensors], flickers)
-        is_live = self._seen[FAST] & (self._ratios[FAST].max(1) > 1e-9)
-        mw_end = (signals.sensors + signals.first_voltage) // 2
-        sizes = []
-        for rows in (
-            np.s_[: signals.sensors],
-            np.s_[signals.sensors : mw_end],
-            np.s_[signals.first_voltage :],
-        ):
-            seen = np.sort(ambient[rows][is_live[rows]])
-            sizes.append(
-                SWING_OVER_AMBIENT * math.sqrt(seen[len(seen) // 2]) if len(seen) else math.nan
-            )
-        known_s = max(signals.known[view].sum(1).max() / RATES_HZ[view] for view in (FAST, SLOW))
+        signals, ambient = self.signals, self._ambient[FAST, :, _FIRST_WATCHED:].max(1)
+        sensors, first_voltage = signals.sensors, signals.first_voltage
+        least = SWING_OVER_AMBIENT * np.sqrt(ambient)
+        least[:sensors] = np.maximum(least[:sensors], FLICKER_STEPS * signals.steps_mhz)
+        live = (least * (self._seen[FAST] & (self._ratios[FAST].max(1) > 1e-9))).tolist()
+        parts = live[:sensors], live[sensors : (sensors + first_voltage) // 2], live[first_voltage:]
+        sizes = (median_high([*filter(None, part)] or [math.nan]) for part in parts)
+        fast, slow = self.whole_coverage.max(1).tolist()
+        known_s = round(max(fast, SLOWER * slow) * SAMPLES) / RATE_HZ
         return Watch(
             max(WATCHED_CYCLES / max(known_s, 1), SWING_BAND_HZ[0]), SWING_BAND_HZ[1], *sizes
         )
@@ -148,7 +149,7 @@ class BankReading:
         """From a spectrum of each row, which parts swings in different rows that the bank blurs."""
         if len(rows := np.flatnonzero(self._stirred[FAST].any(1))) < 2:
             return []
-        ratios = bank.spectra(self.signals.changes[FAST, rows], bank.REACH)
+        ratios = bank.spectra(self.signals.changes[FAST], rows)
         ratios /= self._ambient[FAST, rows][:, _NEAREST_FILTERS]
         valleys = np.maximum(ratios[:, :-4], ratios[:, 4:])
         ratios = ratios[:, 2:-2] * self._stirred[FAST, rows][:, _NEAREST_FILTERS[2:-2]]
@@ -163,9 +164,9 @@ class BankReading:
         rows = np.flatnonzero(ratios.max(1) > SWING_OVER_AMBIENT**2)
         filters, left = ratios[rows].argmax(1), np.zeros(len(ratios))
         turns = np.array(swings_hz) / RATE_HZ
-        for at in np.unique(filters).tolist():
+        for at in set(filters.tolist()):
             own = rows[filters == at]
-            shares = bank.shares_left(self.signals.changes[FAST, own], at, turns)
+            shares = bank.shares_left(self.signals.changes[FAST], own, at, turns)
             left[own] = ratios[own, at] * shares * (shares > APART_SHARE**2)
         return int(left.argmax()) if left.max() > SWING_OVER_AMBIENT**2 else None
 
@@ -176,51 +177,57 @@ class BankReading:
         # A terminal's level starts high, so a swing that a disturbance starts may not stir it.
         usable[:, 1:] &= is_calm
         # Nor may one that a sensor's leaps hide be learnt, for it would stay hidden.
-        leaping = np.flatnonzero(self.signals.leaps_mhz > COARSEST_MHZ / 2)
-        usable[:, 0] &= (self._ratios[:, leaping] < 1).all(1)
+        if len(leaping := (self.signals.leaps_mhz > COARSEST_MHZ / 2).nonzero()[0]):
+            usable[:, 0] &= (self._ratios[:, leaping] < 1).all(1)
         for hz in swings_hz:
             usable &= (hz > 2 * FILTERS_HZ) | (2 * hz < FILTERS_HZ)
         self._level.learn_mean(ratios * self._usual, usable)
-        self._forget_past_noise(None if floor_is_due else self.signals.first_voltage)
+        self._forget_past_noise(
+            None if floor_is_due else self.signals.channel_of(self.signals.first_voltage)
+        )
         if floor_is_due:
             self._learn_floors(np.ones_like(self._level.lacks_floor))
 
-    def _forget_past_noise(self, rows: int | None) -> None:
-        """A level that was learnt from noisy sensors would hide swings once they are mended."""
-        signals, recent = self.signals, np.arange(SAMPLES) >= SAMPLES - bank.REACH // 2
-        known = signals.known[FAST] & recent
-        seen = signals.by_channel(known[:, recent].mean(1, keepdims=True))[:, 0] > LEAST_COVERAGE
-        if not (seen[0] and known[self._typical(FAST)][:, recent].mean() > LEAST_COVERAGE):
+    def _forget_past_noise(self, count: int | None) -> None:
+        """A level that was learnt from noisy sensors would hide swings once they are mended.
+
+        The first so many channels are tested.
+        """
+        shares, typical = self._recent_coverage, self._typical(FAST)
+        if shares[typical].sum() <= LEAST_COVERAGE * len(typical):
             return  # too few samples for a spectrum
-        floors = bank.floor_powers(
-            signals.changes[FAST, :rows], known, self._typical(FAST), signals.sensors
-        )
-        floors = np.pad(floors, ((0, len(seen) - len(floors)), (0, 0)), constant_values=np.inf)
-        self._level.forget_if_quieter(floors, seen)
+        seen = shares[self.signals.sensors - 1 :] > LEAST_COVERAGE
+        seen[0] = True
+        if len(channels := (seen & self._level.is_lifted)[:count].nonzero()[0]):
+            floors = self._floors(FAST, channels, typical, _RECENT, FIRST_NOISE_FILTER)
+            self._level.forget_if_quieter(channels, floors)
 
     def _typical(self, view: int) -> Ints:
         """The sensors from which the level is learnt."""
-        typical = self._seen[view, : self.signals.sensors] & (self._own[view, :, 0] == 0)
-        return np.flatnonzero(typical) if typical.any() else np.arange(self.signals.sensors)
+        is_typical = self._seen[view, : self.signals.sensors] & (self._own[view, :, 0] == 0)
+        return rows if len(rows := is_typical.nonzero()[0]) else np.arange(self.signals.sensors)
+
+    def _floors(self, view: int, channels: Ints, typical: Ints, reach: int, first: int) -> Floats:
+        signals, typical = self.signals, typical[:0] if channels[0] else typical
+        rows = np.concatenate([typical, channels[channels > 0] + (signals.sensors - 1)])
+        known = signals.known[view, :, -reach:]
+        return bank.floor_powers(signals.changes[view], known, rows, len(typical), first)
 
     def _learn_floors(self, wanted: Flags) -> None:
         signals = self.signals
         # A few seconds give a floor far below that of a real grid's slow ambient swings.
-        is_old = signals.by_channel(signals.known[FAST, :, : 1 - bank.REACH // 2]).any(1)
-        wanted = wanted & is_old & signals.by_channel(self._seen[..., None]).any(2)
+        is_old = signals.by_channel(signals.known[FAST, :, : 1 - _RECENT].max(1, keepdims=True))
+        wanted = wanted & np.logical_and(is_old, signals.by_channel(self._seen[..., None]))[..., 0]
         for view in FAST, SLOW:
-            if wanted[view].any():
-                changes, known = signals.changes[view], signals.known[view]
-                sensors = self._typical(view)
-                floors = bank.floor_powers(changes, known, sensors, signals.sensors)
-                noise = bank.noise_powers(changes[sensors])
-                self._level.learn_floor(view, floors, noise, wanted[view])
+            if len(channels := wanted[view].nonzero()[0]):
+                typical = self._typical(view)
+                floors = self._floors(view, channels, typical, bank.REACH, 0)
+                noise = bank.noise_powers(signals.changes[view, typical])
+                self._level.learn_floor(view, channels, floors, noise)
 
 
 def _peaks(ratios: Floats | Singles) -> list[tuple[int, int]]:
     """The row and column of each peak of the columns' maxima, highest first."""
-    best = np.zeros(ratios.shape[1] + 2)
-    inner = best[1:-1] = ratios.max(0)
-    tops = np.flatnonzero((inner > best[:-2]) & (inner >= best[2:]))
-    tops = tops[np.argsort(-inner[tops])]
-    return list(zip(ratios[:, tops].argmax(0).tolist(), tops.tolist(), strict=True))
+    best, rows = [0.0, *ratios.max(0).tolist(), 0.0], ratios.argmax(0).tolist()
+    tops = [at for at in range(len(rows)) if best[at] < best[at + 1] >= best[at + 2]]
+    return [(rows[at], at) for at in sorted(tops, key=lambda at: -best[at + 1])]

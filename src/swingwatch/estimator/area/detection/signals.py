@@ -5,11 +5,12 @@ samples at a tenth of the rate, so one set of filters, in cycles a sample, serve
 """
 
 from dataclasses import dataclass, replace
+from statistics import median_low
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.ndimage import maximum_filter1d, median_filter
+from scipy.ndimage import maximum_filter1d
 
 from swingwatch.arrays import (
     LATE_S,
@@ -19,11 +20,12 @@ from swingwatch.arrays import (
     WINDOW_S,
     Flags,
     Floats,
+    Singles,
     Terminals,
     bridged,
     hann,
 )
-from swingwatch.estimator.area.algebra import lower_median
+from swingwatch.estimator.area.detection.sums import medians, ranked, spectra
 from swingwatch.estimator.area.detection.voltage import Voltages, drop_switching
 from swingwatch.estimator.area.mending import Mended
 from swingwatch.estimator.tuning.detection import (
@@ -33,11 +35,13 @@ from swingwatch.estimator.tuning.detection import (
     FLICKER_SHARE,
     LAG_COST,
     LEAST_AMBIENT_MW,
+    LEAST_AMBIENT_VOLTAGE_PCT,
     LEAST_AMPLITUDE_S,
     LEAST_COVERAGE,
     NOISE_MARGIN,
 )
 from swingwatch.estimator.tuning.fit import SPIKE
+from swingwatch.native import swings
 from swingwatch.pace import coarse_steps
 
 SAMPLES = (LEAD_S + WINDOW_S) * RATE_HZ
@@ -52,16 +56,15 @@ STEP = STEP_S * RATE_HZ
 STILL_MHZ = 1e-6  # the rounding of a resampled constant
 MEAN_BEND = np.sqrt(12 / np.pi)  # of white noise, over its deviation
 BEND_POWER = 6  # and the mean square of its bends, over its variance
-_BEND_GAINS = (2 * np.sin(np.pi * np.fft.rfftfreq(SAMPLES)[1:])) ** 2
+_BEND_GAINS = (2 * np.sin(np.pi * np.fft.rfftfreq(SAMPLES)[1:], dtype=np.float32)) ** 4  # of power
+_UNBENT = hann(SAMPLES).astype(np.float32), SAMPLES, 1, 1 / _BEND_GAINS
 BURST_REACH = 45  # samples: a burst is an outlier among so many
+_BURST_SPAN = np.array([0, BURST_REACH, BURST_REACH // 2])
+_MIRRORED = np.pad(np.arange(SAMPLES), BURST_REACH // 2, "reflect")
 
 # A triangle, twice over: what would fold into the slow band is 60 dB down.
 _TRIANGLE = np.convolve(np.ones(SLOWER), np.ones(SLOWER)) / SLOWER**2
-_SLOW_TAPS = np.pad(np.convolve(_TRIANGLE, _TRIANGLE), (2, 1)) * SLOWER
-_SLOW_BLOCKS = _SLOW_TAPS.reshape(-1, SLOWER).astype(np.float32)
-FRESH = SAMPLES // SLOWER - len(_SLOW_BLOCKS) + 1  # slow samples that a window gives
-
-Singles = NDArray[np.float32]
+_SLOW_TAPS = np.pad(np.convolve(_TRIANGLE, _TRIANGLE) * SLOWER, (2, 1)).astype(np.float32)
 
 
 @dataclass(frozen=True)
@@ -86,7 +89,7 @@ class Signals:
         """As they were so many seconds before, without the slow view."""
         changes, known = np.zeros_like(self.changes), np.zeros_like(self.known)
         for now, then in (self.changes, changes), (self.known, known):
-            _copy_shifted(now[FAST], then[FAST], -by_s * RATE_HZ)
+            then[FAST, :, by_s * RATE_HZ :] = now[FAST, :, : -by_s * RATE_HZ]
         return replace(self, changes=changes, known=known)
 
     def coarse_step(self, row: int) -> float:
@@ -115,8 +118,8 @@ class SlowHistory:
     """The last 280 s of each row. It is rebuilt after a restart."""
 
     def __init__(self, channels: int) -> None:
-        self._changes = np.zeros((channels, SAMPLES), np.float32)
-        self._known = np.zeros((channels, SAMPLES), np.bool_)
+        self._changes = np.zeros((2, channels, SAMPLES), np.float32)
+        self._known = np.zeros((2, channels, SAMPLES), np.bool_)
         self._sensors, self._end = 1, 0
 
     def signals(
@@ -127,17 +130,15 @@ class SlowHistory:
         voltages: Voltages | None,
         is_new: bool,
     ) -> Signals:
-        """Takes in the window that ends at `end`. An old one is only read."""
+        """A new window overwrites the last one's signals. An old one changes nothing."""
         sensors = min(len(mended.known), MAX_SENSORS)
         beyond = len(mended.known) - sensors
         beyond += max(len(terminals.names) - MAX_TERMINALS, 0) if terminals else 0
         self._match_sensors(sensors)
-        changes = np.zeros((2, *self._changes.shape), np.float32)
-        known = np.zeros(changes.shape, np.bool_)
+        changes = self._changes if is_new else self._changes.copy()
+        known = self._known if is_new else self._known.copy()
         first_voltage = changes.shape[1] - len(voltages.names if voltages else ())
-        if voltages:
-            changes[FAST, first_voltage:], known[FAST, first_voltage:] = voltages[1:]
-        _fill_fast_view(changes[FAST], known[FAST], mended, sensors, terminals)
+        _fill_fast_view(changes[FAST], known[FAST], mended, sensors, terminals, voltages)
         stretches_mhz = _noise_mhz(mended.bends_hz[:sensors])
         noise_mhz = stretches_mhz.max(1)
         watched = (noise_mhz > STILL_MHZ) & np.isinf(mended.slow_rates_hz[:sensors])
@@ -145,20 +146,17 @@ class SlowHistory:
         steps_mhz = np.minimum(1000 * mended.steps_hz[:sensors], COARSEST_MHZ)
         steps_mhz *= steps_mhz > FINE_STEP_MHZ
         leaps_mhz = np.maximum(leaps_mhz, FLICKER_SHARE * steps_mhz)
-        most_mhz = NOISE_MARGIN * lower_median(noise_mhz[watched]) if watched.any() else 0.0
-        if len(rough := np.flatnonzero(noise_mhz > most_mhz)):
+        usual_mhz = median_low(noise_mhz[watched].tolist() or [0.0])
+        if len(rough := (noise_mhz > NOISE_MARGIN * usual_mhz).nonzero()[0]):
             changes[FAST, rough] = _without_bursts(changes[FAST, rough])
-        ahead = (end - self._end) * RATE_HZ // SLOWER
-        _copy_shifted(self._changes, changes[SLOW], ahead)
-        _copy_shifted(self._known, known[SLOW], ahead)
-        changes[SLOW, :, -FRESH:] = _decimated(changes[FAST])
-        known[SLOW, :, -FRESH:] = known[FAST, :, -FRESH * SLOWER :: SLOWER]
-        if is_new:
-            self._changes, self._known, self._end = changes[SLOW].copy(), known[SLOW].copy(), end
+        # The slow view moves on, and ends with the fast one through the filter.
+        ahead = min(max((end - self._end) * RATE_HZ // SLOWER, -SAMPLES), SAMPLES)
+        swings.advance(changes, known, _SLOW_TAPS, SLOWER, ahead)
+        self._end = end if is_new else self._end
         if not known[FAST, :, -STRETCH:].all():
             changes, known = _brought_forward(changes, known)
             watched &= known[FAST, :sensors, -STRETCH:].mean(1) > LEAST_COVERAGE
-        usual_mhz = lower_median(noise_mhz[watched]) if watched.any() else 0.0
+            usual_mhz = median_low(noise_mhz[watched].tolist() or [0.0])
         excess = np.maximum(noise_mhz**2 - usual_mhz**2, 0)[:, None].repeat(SAMPLES // STEP, 1)
         if len(rough):
             lately = _recent_noise(changes[FAST, rough], known[FAST, rough]) * NOISE_MARGIN**2
@@ -170,40 +168,54 @@ class SlowHistory:
 
     def keep(self, places: list[int | None]) -> None:
         """Follows a change of channels: each new one's old place, if it had one."""
-        blank = len(self._changes)
+        blank = self._changes.shape[1]
         rows = [blank if place is None else self._sensors - 1 + place for place in places[1:]]
         rows = [*range(self._sensors), *rows]
-        self._changes = np.pad(self._changes, ((0, 1), (0, 0)))[rows]
-        self._known = np.pad(self._known, ((0, 1), (0, 0)))[rows]
+        self._changes = np.pad(self._changes, ((0, 0), (0, 1), (0, 0))).take(rows, 1)
+        self._known = np.pad(self._known, ((0, 0), (0, 1), (0, 0))).take(rows, 1)
 
     def _match_sensors(self, count: int) -> None:
         """When sensors come or go, all start from the best known past, which they mostly share."""
         if count != self._sensors:
-            best = int(self._known[: self._sensors].sum(1).argmax())
-            rows = [*[best] * count, *range(self._sensors, len(self._known))]
-            self._changes, self._known = self._changes[rows], self._known[rows]
+            best = int(self._known[SLOW, : self._sensors].sum(1).argmax())
+            rows = [*[best] * count, *range(self._sensors, self._known.shape[1])]
+            self._changes, self._known = self._changes.take(rows, 1), self._known.take(rows, 1)
             self._sensors = count
 
 
 def _fill_fast_view(
-    changes: Singles, known: Flags, mended: Mended, sensors: int, terminals: Terminals | None
+    changes: Singles,
+    known: Flags,
+    mended: Mended,
+    sensors: int,
+    terminals: Terminals | None,
+    voltages: Voltages | None,
 ) -> None:
     hz = mended.deviations_hz[:sensors]
-    np.subtract(hz[:, 1:], hz[:, :-1], out=changes[:sensors, 1:], casting="same_kind")
+    np.subtract(hz[:, 1:], hz[:, :-1], out=changes[:sensors, 1:])
     changes[:sensors] *= 1000
     known[:sensors] = mended.known[:sensors]
-    if terminals is not None:
-        power = np.concatenate([terminals.mw[:MAX_TERMINALS], terminals.mvar[:MAX_TERMINALS]])
-        rows = slice(sensors, sensors + len(power))
-        known[rows] = metered = np.isfinite(power)
-        if not metered.all():
-            power = bridged(power, metered)
-        changes[rows, 1:] = power[:, 1:] - power[:, :-1]
-        drop_switching(changes[rows][len(power) // 2 :], LEAST_AMBIENT_MW)
+    count = len(terminals.names[:MAX_TERMINALS]) if terminals else 0
+    mvar, kv = sensors + count, sensors + 2 * count  # their first rows
+    if terminals:
+        _fill(changes[sensors:mvar], known[sensors:mvar], terminals.mw[:count])
+        _fill(changes[mvar:kv], known[mvar:kv], terminals.mvar[:count])
+    if voltages:
+        lines = _fill(changes[kv:], known[kv:], voltages.kv)
+        changes[kv:] *= np.float32(100 * SAMPLES / (lines.sum(1, keepdims=True) + 1e-6))
+    least = [LEAST_AMBIENT_MW] * count + [LEAST_AMBIENT_VOLTAGE_PCT] * (len(changes) - kv)
+    drop_switching(changes[mvar:], np.array(least))
     if not known.all():  # a line across a sample or two is as good as a measurement
         known[:, 1:-2] |= known[:, :-3] & known[:, 3:]
         known[:, 1:-1] |= known[:, :-2] & known[:, 2:]
         known[:sensors] |= mended.measured[:sensors]
+
+
+def _fill(changes: Singles, known: Flags, values: Floats) -> Floats:
+    """Returns the values, with a line across each gap."""
+    lines = values if np.isfinite(values, out=known).all() else bridged(values, known)
+    np.subtract(lines[:, 1:], lines[:, :-1], out=changes[:, 1:])
+    return lines
 
 
 def _brought_forward(changes: Singles, known: Flags) -> tuple[Singles, Flags]:
@@ -231,13 +243,24 @@ def _noise_mhz(bends_hz: Floats) -> Floats:
     return np.asarray(sums * (1000 / STEP / MEAN_BEND))
 
 
-def _without_bursts(changes: Singles) -> Floats:
+def _without_bursts(changes: Singles) -> Singles:
     """[sensor, sample], with a straight line across each burst that is over in half a second."""
-    bends = abs(np.diff(changes, prepend=changes[:, :1]))
-    is_wild = bends > SPIKE * median_filter(bends, (1, BURST_REACH), mode="mirror") + STILL_MHZ
-    is_wild &= bends > SPIKE * np.median(bends, axis=1, keepdims=True)
-    lines = bridged(changes.cumsum(1, np.float64), ~maximum_filter1d(is_wild, 5))
-    return np.diff(lines, prepend=lines[:, :1])
+    bends = abs(_steps(changes))
+    is_wild = bends > SPIKE * medians(bends)[:, None]
+    rows, columns = is_wild.nonzero()
+    spans = np.outer(rows * len(_MIRRORED) + columns, [1, 1, 0]) + _BURST_SPAN
+    around = ranked(bends[:, _MIRRORED].ravel(), spans)
+    is_wild[rows, columns] = bends[rows, columns] > SPIKE * around + STILL_MHZ
+    if not is_wild.any():
+        return changes
+    return _steps(bridged(changes.cumsum(1, np.float64), ~maximum_filter1d(is_wild, 5)))
+
+
+def _steps(values: NDArray[Any]) -> Singles:
+    """To each sample from the one before."""
+    steps = np.zeros(values.shape, np.float32)
+    np.subtract(values[:, 1:], values[:, :-1], out=steps[:, 1:])
+    return steps
 
 
 def _recent_noise(changes: Singles, known: Flags) -> Floats:
@@ -245,13 +268,13 @@ def _recent_noise(changes: Singles, known: Flags) -> Floats:
 
     NaN where too few samples are known.
     """
-    bends, shape = np.diff(changes, prepend=changes[:, :1]), (len(changes), -1, STEP)
+    bends, shape = _steps(changes), (len(changes), -1, STEP)
     energies = (bends**2 / BEND_POWER).reshape(shape).sum(2)[:, ::-1].cumsum(1)
     counts = known.reshape(shape).sum(2)[:, ::-1].cumsum(1)
     # A fast tone bends a signal too. The spectrum's median is blind to it.
-    powers = abs(np.fft.rfft(bends * hann(SAMPLES))[:, 1:]) ** 2
-    white = np.median(powers / _BEND_GAINS**2, axis=1) * (BEND_POWER / np.log(2))
-    shares = np.minimum(NOISE_MARGIN * white / (powers.mean(1) + 1e-30), 1)
+    powers = spectra(bends, np.arange(len(bends)), *_UNBENT)
+    white = medians(powers) * (BEND_POWER / np.log(2) * len(_BEND_GAINS))
+    shares = np.minimum(NOISE_MARGIN * white / (powers @ _BEND_GAINS + 1e-30), 1)
     return np.asarray(shares[:, None] * energies / np.where(counts > STEP / 2, counts, np.nan))
 
 
@@ -270,18 +293,3 @@ def _leaps_mhz(changes: Singles, known: Flags, noise_mhz: Floats) -> Floats:
         leaps_mhz[stalls] = sizes[stalls].max(1)
         leaps_mhz[leaps_mhz < 1.5 * step_mhz] = 0
     return leaps_mhz
-
-
-def _decimated(changes: Singles) -> Singles:
-    parts = (_SLOW_BLOCKS @ changes.reshape(-1, SLOWER).T).reshape(
-        -1, len(changes), SAMPLES // SLOWER
-    )
-    return np.asarray(sum(part[:, at : at + FRESH] for at, part in enumerate(parts)))
-
-
-def _copy_shifted(history: np.ndarray, into: np.ndarray, ahead: int) -> None:
-    kept = SAMPLES - abs(ahead)
-    if kept > 0 and ahead >= 0:
-        into[:, :kept] = history[:, ahead:]
-    elif kept > 0:
-        into[:, -kept:] = history[:, :kept]

@@ -1,17 +1,18 @@
 """Each station's voltage magnitude, as a signal in which slow swings are sought."""
 
 from collections.abc import Sequence
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 from scipy.ndimage import maximum_filter1d
 
-from swingwatch.arrays import RATE_HZ, Flags, Floats, Readings, bridged
-from swingwatch.estimator.tuning.detection import LEAST_AMBIENT_VOLTAGE_PCT, SWITCHING_STEPS
+from swingwatch.arrays import RATE_HZ, Floats, Readings, Singles
+from swingwatch.estimator.tuning.detection import SWITCHING_STEPS
+from swingwatch.native import swings
 from swingwatch.resampling import resample
 
 MAX_VOLTAGES = 1000  # in one area
+MOST_KV = 1e30  # more would overflow
 # Of a period, and of a jump. Four jumps that go up and down so evenly are a square wave.
 UNEVEN, UNEQUAL = 0.08, 0.25
 JUMP_ROWS = 5  # over which a PMU's filter and resampling spread one
@@ -19,8 +20,7 @@ JUMP_ROWS = 5  # over which a PMU's filter and resampling spread one
 
 class Voltages(NamedTuple):
     names: tuple[str, ...]
-    changes_pct: Floats  # [station, sample] at RATE_HZ, from each sample to the next
-    known: Flags
+    kv: Floats  # [station, sample] at RATE_HZ, NaN where missing
 
 
 def voltages_of(readings: Sequence[Readings]) -> Voltages | None:
@@ -30,33 +30,35 @@ def voltages_of(readings: Sequence[Readings]) -> Voltages | None:
         if own.voltage_kv is not None:
             names += own.stations
             kv = own.voltage_kv
-            is_live = (kv > 0) & (kv < np.inf)
+            is_live = (kv > 0) & (kv < MOST_KV)
             parts.append(resample(kv if is_live.all() else np.where(is_live, kv, np.nan), own.rate))
     if not names:
         return None
-    kv = np.concatenate(parts)[:MAX_VOLTAGES]
-    if not (known := np.isfinite(kv)).all():
-        kv = bridged(kv, known)
-    changes = np.diff(kv, prepend=kv[:, :1])
-    changes *= 100 / (kv.mean(1, keepdims=True) + 1e-9)
-    drop_switching(changes, LEAST_AMBIENT_VOLTAGE_PCT)
-    return Voltages(tuple(names[:MAX_VOLTAGES]), changes, known)
+    return Voltages(tuple(names[:MAX_VOLTAGES]), np.concatenate(parts)[:MAX_VOLTAGES])
 
 
-def drop_switching(changes: NDArray[Any], least_ambient: float) -> None:
+def drop_switching(changes: Singles, least_ambient: Floats) -> None:
     """Taps, capacitors and faults make the voltage and Mvar jump, and a few jumps in a row would
-    pass for a slow swing."""
-    sizes = abs(changes)
-    sizes[:, 1:-1] = abs(changes[:, :-2] + changes[:, 1:-1] + changes[:, 2:])  # a jump takes rows
-    for row in np.flatnonzero(sizes.max(1) > SWITCHING_STEPS * sizes.mean(1)):
-        # A jump dwarfs the changes of the second before it, and of the one after it.
-        usual = np.median(sizes[row].reshape(-1, RATE_HZ), axis=1)
-        usual = np.maximum(maximum_filter1d(usual, 3), least_ambient / RATE_HZ)
-        is_jump = maximum_filter1d(sizes[row] > SWITCHING_STEPS * usual.repeat(RATE_HZ), JUMP_ROWS)
-        firsts = np.flatnonzero(np.diff(is_jump.astype(np.int8), prepend=0) > 0)
-        jumps = np.add.reduceat(changes[row] * is_jump, firsts) if len(firsts) else firsts
-        ratios = -jumps[1:] / (jumps[:-1] + 1e-12)
-        turns, periods = abs(ratios - 1) < UNEQUAL, firsts[2:] - firsts[:-2]
-        is_even = abs(np.diff(periods)) <= UNEVEN * periods[1:] + 1
-        if not (turns[:-2] & turns[1:-1] & turns[2:] & is_even).any():
-            changes[row, is_jump] = 0
+    pass for a slow swing.
+
+    Over three rows, a jump dwarfs the mean change, and the median one of each second around it.
+    """
+    is_jump = np.empty(changes.shape, np.bool_)
+    if not swings.outliers(changes, RATE_HZ, SWITCHING_STEPS, least_ambient / RATE_HZ, is_jump):
+        return
+    rows = np.flatnonzero(is_jump.any(1))
+    is_jump = maximum_filter1d(is_jump[rows], JUMP_ROWS)
+    is_first = is_jump.copy()
+    is_first[:, 1:] &= ~is_jump[:, :-1]
+    firsts = np.flatnonzero(is_first)
+    owners = firsts // changes.shape[1]
+    if (is_square := owners[3:] == owners[:-3]).any():
+        jumps = np.add.reduceat((changes[rows] * is_jump).ravel(), firsts)
+        turns, periods = (
+            abs(jumps[1:] + jumps[:-1]) < UNEQUAL * abs(jumps[:-1]),
+            firsts[2:] - firsts[:-2],
+        )
+        is_square &= turns[:-2] & turns[1:-1] & turns[2:]
+        is_square &= abs(np.diff(periods)) <= UNEVEN * periods[1:] + 1
+        is_jump[owners[3:][is_square]] = False
+    changes[rows] *= ~is_jump

@@ -1,0 +1,37 @@
+"""Spectra and ranks of many signals, each in one call: numpy's set-up costs more than the sums."""
+
+import numpy as np
+
+from swingwatch.arrays import Ints, Singles
+from swingwatch.native import swings
+
+
+def spectra(
+    signals: Singles,
+    rows: Ints,
+    tapers: Singles,
+    points: int,
+    first: int,
+    scales: Singles,
+    is_centred: bool = True,
+) -> Singles:
+    """[row, bin]: the squared transforms of the last samples, from bin `first`, times `scales`.
+
+    The rows share a taper, or each has its own. To centre a signal, its taper must sum to 1.
+    """
+    powers = np.empty((len(rows), len(scales)), np.float32)
+    swings.spectra(signals, rows, tapers, is_centred, points, first, scales, powers)
+    return powers
+
+
+def ranked(values: Singles, spans: Ints) -> Singles:
+    """[..., span]. A span is a first column, an end, and the rank that is wanted among those."""
+    found = np.empty((*values.shape[:-1], len(spans)), np.float32)
+    swings.ranked(values, spans, found)
+    return found
+
+
+def medians(values: Singles) -> Singles:
+    count = values.shape[1]
+    middle = ranked(values, np.array([[0, count, (count - 1) // 2], [0, count, count // 2]]))
+    return (middle[:, 0] + middle[:, 1]) / 2

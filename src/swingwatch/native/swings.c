@@ -1,0 +1,337 @@
+// The sums of detection. Signals are [row, sample], in single precision, with the newest last.
+#include "kernels.h"
+
+enum { LANES = 8 };
+typedef float Singles __attribute__((vector_size(4 * LANES), aligned(4), may_alias));
+typedef struct {
+    Singles real, imaginary;
+} Pairs;
+
+#define NEED_ROWS(rows, count) \
+    EACH(k, (rows).columns) NEED(0 <= (rows).i[k] && (rows).i[k] < count)
+
+INLINE const float *last_of(Array signals, long row, long length) {
+    return signals.f + (row + 1) * signals.columns - length;
+}
+
+// The squared size of a signal's products with a filter [cosine or sine, sample].
+INLINE float power_of(long length, const float *signal, const float *filter) {
+    Singles reals = {0}, imaginaries = {0};
+    long k = 0;
+    for (; k + LANES <= length; k += LANES) {
+        reals += *(Singles *)(signal + k) * *(Singles *)(filter + k);
+        imaginaries += *(Singles *)(signal + k) * *(Singles *)(filter + length + k);
+    }
+    float real = 0, imaginary = 0;
+    for (; k < length; k++)
+        real += signal[k] * filter[k], imaginary += signal[k] * filter[length + k];
+    EACH(lane, LANES) real += reals[lane], imaginary += imaginaries[lane];
+    return real * real + imaginary * imaginary;
+}
+
+// The value that `rank` others come before. Counting is all vectors, and each count narrows it.
+INLINE float of_rank(long count, const float *values, long rank) {
+    float over = -INFINITY, at_most = INFINITY;
+    EACH(at, count) {
+        if (!((values[at] > over) & (values[at] < at_most))) continue;
+        int reached = 0;
+        EACH(k, count) reached += values[k] <= values[at];
+        if (reached == rank + 1) return values[at];
+        *(reached > rank ? &at_most : &over) = values[at];
+    }
+    return at_most;
+}
+
+KERNEL(ranked, "fiF", Array values, spans, found) {
+    NEED(a.spans.columns == 3 && a.found.count == a.values.rows * a.spans.rows);
+    long (*spans)[3] = a.spans.any;
+    EACH(n, a.spans.rows) NEED(0 <= spans[n][0] && spans[n][0] < spans[n][1]);
+    EACH(n, a.spans.rows) NEED(spans[n][1] <= a.values.columns);
+    EACH(row, a.values.rows)
+        EACH(n, a.spans.rows) {
+            const float *own = a.values.f + row * a.values.columns + spans[n][0];
+            a.found.f[row * a.spans.rows + n] =
+                of_rank(spans[n][1] - spans[n][0], own, spans[n][2]);
+        }
+    return 0;
+}
+
+KERNEL(outliers, "fnxdB>n", Array changes; long block; double times; Array least, found) {
+    long count = a.changes.columns, total = 0;
+    NEED(count > 1 && a.block > 0 && count % a.block == 0);
+    NEED(a.least.count == a.changes.rows && a.found.count == a.changes.count);
+    SCRATCH(float, sizes, 2 * count + 2);
+    float *medians = sizes + count + 1;
+    memset(a.found.b, 0, a.found.count);
+    EACH(row, a.changes.rows) {
+        const float *own = a.changes.f + row * count;
+        sizes[0] = fabsf(own[0]), sizes[count - 1] = fabsf(own[count - 1]);
+        EACH(k, count - 2) sizes[k + 1] = fabsf(own[k] + own[k + 1] + own[k + 2]);
+        float sum = 0, most = 0;
+#pragma omp simd reduction(+ : sum) reduction(max : most)
+        EACH(k, count) sum += sizes[k], most = sizes[k] > most ? sizes[k] : most;
+        if (!(most > a.times * larger(sum / count, a.least.d[row]))) continue;
+        medians[-1] = medians[count / a.block] = 0;
+        EACH(n, count / a.block) {
+            float lower = of_rank(a.block, sizes + n * a.block, (a.block - 1) / 2);
+            medians[n] = (lower + of_rank(a.block, sizes + n * a.block, a.block / 2)) / 2;
+        }
+        EACH(n, count / a.block) {
+            double usual = larger(larger(medians[n - 1], medians[n]), medians[n + 1]);
+            float limit = a.times * larger(usual, a.least.d[row]);
+            for (long k = n * a.block; k < (n + 1) * a.block; k++)
+                total += a.found.b[row * count + k] = sizes[k] > limit;
+        }
+    }
+    return total;
+}
+
+// Moves a row's bytes to the front, or to the back if `by` is negative, and fills with zeros.
+INLINE void shift(long count, void *bytes, long by) {
+    long gone = labs(by) < count ? labs(by) : count;
+    memmove(bytes + (by < 0 ? gone : 0), bytes + (by < 0 ? 0 : gone), count - gone);
+    memset(bytes + (by < 0 ? 0 : count - gone), 0, gone);
+}
+
+KERNEL(advance, "FBfnn", Array changes, known, taps; long stride, by) {
+    long count = a.changes.columns, rows = a.changes.rows / 2, taps = a.taps.count;
+    NEED(a.known.count == a.changes.count && a.changes.rows == 2 * rows && taps % LANES == 0);
+    NEED(0 < a.stride && a.stride <= taps && taps <= count && -count <= a.by && a.by <= count);
+    long fresh = (count - taps) / a.stride + 1;
+    EACH(row, rows) {
+        float *fast = a.changes.f + row * count, *slow = fast + rows * count;
+        unsigned char *known = a.known.b + row * count, *slow_known = known + rows * count;
+        shift(4 * count, slow, 4 * a.by), shift(count, slow_known, a.by);
+        EACH(k, fresh) {
+            Singles s = {0};
+            EACH(n, taps / LANES)
+                s += ((Singles *)a.taps.f)[n] * ((Singles *)(fast + k * a.stride))[n];
+            slow[count - fresh + k] = s[0] + s[1] + (s[2] + s[3]) + (s[4] + s[5] + (s[6] + s[7]));
+            slow_known[count - fresh + k] = known[count - (fresh - k) * a.stride];
+        }
+    }
+    return 0;
+}
+
+KERNEL(bank_powers, "ffiF", Array signals, filters, lengths, powers) {
+    long total = 0, filters = a.lengths.count, *lengths = a.lengths.i;
+    EACH(n, filters) NEED(0 < lengths[n] && lengths[n] <= a.signals.columns);
+    EACH(n, filters) total += 2 * lengths[n];
+    NEED(a.filters.count == total && a.powers.count == a.signals.rows * filters);
+    float *power = a.powers.f;
+    EACH(row, a.signals.rows)
+        for (long n = 0, at = 0; n < filters; at += 2 * lengths[n++])
+            *power++ = power_of(lengths[n], last_of(a.signals, row, lengths[n]), a.filters.f + at);
+    return 0;
+}
+
+KERNEL(coverage, "biF", Array known, lengths, shares) {
+    EACH(n, a.lengths.count) NEED(0 < a.lengths.i[n] && a.lengths.i[n] <= a.known.columns);
+    NEED(a.shares.count == a.known.rows * a.lengths.count);
+    long count = a.known.columns;
+    EACH(row, a.known.rows) {
+        const unsigned char *own = a.known.b + row * count;
+        float *shares = a.shares.f + row * a.lengths.count;
+        bool is_as_last = row && !memcmp(own - count, own, count);  // as a stream's rows are
+        EACH(n, a.lengths.count) {
+            int sum = 0, length = a.lengths.i[n];
+            EACH(k, is_as_last ? 0 : length) sum += own[count - length + k];
+            shares[n] = is_as_last ? shares[n - a.lengths.count] : (float)sum / length;
+        }
+    }
+    return 0;
+}
+
+INLINE Pairs turned(Pairs own, float complex by) {
+    float c = crealf(by), s = cimagf(by);
+    return (Pairs){own.real * c - own.imaginary * s, own.real * s + own.imaginary * c};
+}
+
+// Cooley and Tukey's transform, in each lane, of every `stride`th of the `given` values and then
+// zeros. `spare` has room for the largest factor of `points`.
+WIDE static void transform(const Pairs *values, long given, long points, long stride,
+                           const float complex *roots, Pairs *out, Pairs *spare) {
+    if (given <= stride) {
+        EACH(k, points) out[k] = given > 0 ? *values : (Pairs){0};
+        return;
+    }
+    int ways = 2;
+    while ((int)points % ways) ways++;
+    long part = (int)points / ways;
+    EACH(n, ways)
+        if (part == 1)
+            out[n] = n * stride < given ? values[n * stride] : (Pairs){0};
+        else
+            transform(values + n * stride, given - n * stride, part, stride * ways, roots,
+                      out + n * part, spare);
+    EACH(k, ways == 2 ? part : 0) {
+        Pairs even = out[k], odd = turned(out[part + k], roots[k * stride]);
+        out[k] = (Pairs){even.real + odd.real, even.imaginary + odd.imaginary};
+        out[part + k] = (Pairs){even.real - odd.real, even.imaginary - odd.imaginary};
+    }
+    EACH(k, ways == 2 ? 0 : part) {
+        EACH(n, ways) spare[n] = turned(out[n * part + k], roots[n * k * stride]);
+        EACH(m, ways) {
+            Pairs sum = spare[0];
+            for (long n = 1, turn = m; n < ways; n++, turn += turn + m < ways ? m : m - ways) {
+                Pairs own = turned(spare[n], roots[turn * part * stride]);
+                sum.real += own.real, sum.imaginary += own.imaginary;
+            }
+            out[m * part + k] = sum;
+        }
+    }
+}
+
+// Sixteen go at once, in the lanes of the real and the imaginary parts.
+KERNEL(spectra, "fifnnnfF", Array signals, rows, tapers; long is_centred, points, first;
+       Array scales, powers) {
+    long rows = a.rows.count, length = a.tapers.columns, bins = a.scales.count;
+    NEED(a.rows.rows == 1 && (a.tapers.rows == 1 || a.tapers.rows == rows));
+    NEED(0 < length && length <= a.signals.columns && length <= a.points && a.points < 1 << 20);
+    NEED(0 <= a.first && a.first <= a.points - bins && a.powers.count == rows * bins);
+    NEED_ROWS(a.rows, a.signals.rows);
+    SCRATCH(Pairs, room, 3 * a.points + 1);
+    SCRATCH(float complex, roots, a.points);
+    Pairs *values = (Pairs *)(((size_t)room + 63) & -64), *out = values + a.points;
+    Complex root = 1, turn = cexp(-2 * M_PI * I / a.points);
+    EACH(k, a.points) roots[k] = root, root *= turn;
+    for (long done = 0; done < rows; done += 2 * LANES) {
+        long lanes = rows - done < 2 * LANES ? rows - done : 2 * LANES;
+        // Two signals share each transform, so the rounding of a loud one would drown a faint one.
+        float energies[2 * LANES];
+        memset(values, 0, length * sizeof(Pairs));
+        EACH(lane, lanes) {
+            const float *signal = last_of(a.signals, a.rows.i[done + lane], length);
+            const float *taper = a.tapers.f + (done + lane) % a.tapers.rows * length;
+            float mean = 0, energy = 0, *into = (float *)values + lane;
+#pragma omp simd reduction(+ : mean, energy)
+            EACH(k, length) mean += taper[k] * signal[k], energy += powf(taper[k] * signal[k], 2);
+            float unit = 1 / sqrtf(energy), level = a.is_centred ? mean : 0;
+            EACH(k, isnormal(unit) ? length : 0)
+                into[2 * LANES * k] = unit * taper[k] * (signal[k] - level);
+            energies[lane] = energy / 4;
+        }
+        transform(values, length, a.points, 1, roots, out, out + a.points);
+        EACH(bin, bins) {
+            Pairs up = out[a.first + bin], down = out[a.first + bin ? a.points - a.first - bin : 0];
+            Singles p = up.real + down.real, q = up.imaginary - down.imaginary;
+            Singles r = up.real - down.real, s = up.imaginary + down.imaginary;
+            Singles squares[2] = {p * p + q * q, r * r + s * s};
+            EACH(lane, lanes)
+                a.powers.f[(done + lane) * bins + bin] =
+                    ((float *)squares)[lane] * energies[lane] * a.scales.f[bin];
+        }
+    }
+    return 0;
+}
+
+KERNEL(tops, "fddnnD>n", Array sizes, least, reaches; long first, last; Array table) {
+    long bins = a.sizes.columns, found = 0;
+    NEED(0 < a.first && a.last < bins && a.least.count == bins);
+    NEED(a.reaches.count == 2 * a.sizes.rows && a.table.columns == 6);
+    EACH(k, a.reaches.count) NEED(0 <= a.reaches.d[k] && a.reaches.d[k] < 1 << 30);
+    EACH(row, a.sizes.rows) {
+        const float *size = a.sizes.f + row * bins;
+        long near = lrint(a.reaches.d[2 * row]), far = lrint(a.reaches.d[2 * row + 1]);
+        for (long at = a.first; at < a.last; at++) {
+            double below = size[at - 1], top = size[at], above = size[at + 1];
+            if (!(top > a.least.d[at] && top > below && top >= above)) continue;
+            double left = top, right = top, most = top;
+            for (long k = larger(at - near, 1); k < at; k++) left = lesser(size[k], left);
+            for (long k = at; k <= at + near && k < bins; k++) right = lesser(size[k], right);
+            for (long k = larger(at - far, 0); k < at + far && k < bins; k++)
+                most = larger(size[k], most);
+            double offset = (above - below) / (2 * (2 * top - below - above));
+            double figures[] = {row, top, at, offset, larger(left, right), most};
+            NEED(found < a.table.rows);
+            memcpy(a.table.d + 6 * found++, figures, sizeof figures);
+        }
+    }
+    return found;
+}
+
+KERNEL(half_cycles, "fxx>x", Array signal; double level, turns) {
+    NEED(0 < a.turns && a.turns <= 0.5);
+    long count = a.signal.count, halves = 2 * a.turns * count + 4;
+    SCRATCH(double, shares, halves);
+    memset(shares, 0, halves * sizeof(double));
+    Complex sum = 0, wave = 1, turn = cexp(2 * M_PI * I * a.turns);
+    EACH(k, count) sum += (a.signal.f[k] - a.level) * wave, wave *= turn;
+    double start = 1.5 - carg(sum) / M_PI;
+    if (isnan(start)) return NAN;
+    wave = conj(sum) / cabs(sum);
+    EACH(k, count)
+        shares[(long)(start + 2 * a.turns * k)] += (a.signal.f[k] - a.level) * creal(wave),
+            wave *= turn;
+    return norm2(sum) / dot(halves, shares, shares);
+}
+
+KERNEL(amplitudes, "fxnxD", Array signals; double turns; long length; double scale; Array sizes) {
+    NEED(0 < a.length && a.length <= a.signals.columns && a.sizes.count == a.signals.rows);
+    SCRATCH(float, real, 3 * a.length);
+    float *imaginary = real + a.length, *taper = imaginary + a.length;
+    Complex wave = 1, turn = cexp(2 * M_PI * I * a.turns), mean = 0;
+    Complex arc = cexp(I * M_PI / a.length / 2), bend = arc * arc;
+    EACH(k, a.length) {
+        taper[k] = cimag(arc) * cimag(arc), real[k] = creal(wave), imaginary[k] = cimag(wave);
+        mean += taper[k] * wave * (2.0 / a.length), arc *= bend, wave *= turn;
+    }
+    EACH(k, a.length) real[k] = taper[k] * (real[k] - creal(mean));
+    EACH(k, a.length) imaginary[k] = taper[k] * (imaginary[k] - cimag(mean));
+    EACH(row, a.signals.rows)
+        a.sizes.d[row] =
+            a.scale * sqrtf(power_of(a.length, last_of(a.signals, row, a.length), real));
+    return 0;
+}
+
+KERNEL(phasors, "fdxnxZ", Array signal, taps; double turns; long length; double hop; Array sums) {
+    long count = a.signal.count, first = count - a.length;
+    NEED(0 < a.length && a.length <= count && 0 < a.hop && a.hop < INFINITY);
+    SCRATCH(double, smooth, count);
+    SCRATCH(Complex, totals, a.length + 2);
+    memset(smooth, 0, count * sizeof(double));
+    EACH(lag, a.taps.count)
+        for (long k = larger(first, lag); k < count; k++)
+            smooth[k] += a.taps.d[lag] * a.signal.f[k - lag];
+    double weight = 0;
+    EACH(lag, a.taps.count) weight += a.taps.d[lag];
+    Complex turn = cexp(2 * M_PI * I * a.turns), wave = 1 / weight, edges[3] = {0};
+    totals[0] = totals[a.length + 1] = 0;
+    EACH(k, a.length) totals[k + 1] = totals[k] + wave * smooth[count - 1 - k], wave *= turn;
+    EACH(n, a.sums.count + 2) {
+        double at = lesser(n * a.hop, a.length);
+        Complex *total = totals + (long)at;
+        edges[n % 3] = total[0] + (at - (long)at) * (total[1] - total[0]);
+        if (n >= 2) a.sums.z[n - 2] = edges[n % 3] - edges[(n - 2) % 3];
+    }
+    return 0;
+}
+
+// By Gram and Schmidt.
+KERNEL(shares_left, "fifdD", Array signals, rows, filter, turns, shares) {
+    long length = a.filter.columns, waves = 2 * a.turns.count;
+    NEED(a.filter.rows == 2 && length <= a.signals.columns);
+    NEED(a.rows.rows == 1 && a.shares.count == a.rows.count);
+    NEED_ROWS(a.rows, a.signals.rows);
+    SCRATCH(double, basis, (waves + 2) * length);
+    SCRATCH(float, left, 2 * length);
+    EACH(n, a.turns.count) {
+        double *own = basis + 2 * n * length;
+        Complex wave = 1, turn = cexp(2 * M_PI * I * a.turns.d[n]);
+        EACH(k, length) own[k] = creal(wave), own[length + k] = cimag(wave), wave *= turn;
+    }
+    EACH(k, 2 * length) basis[waves * length + k] = a.filter.f[k];
+    EACH(n, waves) {
+        double *own = basis + n * length, energy = dot(length, own, own);
+        for (long later = n + 1; later < waves + 2 && energy > 1e-20; later++) {
+            double share = dot(length, own, basis + later * length) / energy;
+            EACH(k, length) basis[later * length + k] -= share * own[k];
+        }
+    }
+    EACH(k, 2 * length) left[k] = basis[waves * length + k];
+    EACH(n, a.rows.count) {
+        const float *signal = last_of(a.signals, a.rows.i[n], length);
+        a.shares.d[n] = power_of(length, signal, left) / power_of(length, signal, a.filter.f);
+    }
+    return 0;
+}

@@ -24,7 +24,6 @@ from swingwatch.simulator.world import World
 
 PMUS_A_STREAM = 100  # whose names about fill a CFG-2 frame
 FORMAT_SHARES = {ALL_FLOAT_POLAR: 0.8, ALL_FLOAT_POLAR ^ POLAR: 0.1, POLAR: 0.05, 0: 0.05}
-SLOW_EVERY = 10  # so many streams have one at RATE_HZ
 PARTS = {
     "1": Component.POSITIVE,
     "A": Component.PHASE_A,
@@ -59,10 +58,11 @@ class Fleet:
             for area, count in enumerate(counts)
             if count > at
         ]
+        self._slow_share = settings.slow_share
         self.writer = cache(self._make_writer)
 
     def rate(self, stream: int) -> int:
-        is_slow = stream % SLOW_EVERY == SLOW_EVERY - 1
+        is_slow = int((stream + 1) * self._slow_share) > int(stream * self._slow_share)
         return RATE_HZ if is_slow else self._world.scenario.grid.frames_per_s
 
     def stations(self, stream: int) -> tuple[Station, ...]:

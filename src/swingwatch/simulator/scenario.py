@@ -47,6 +47,7 @@ class GridSettings(Settings, kw_only=True):
 
 class FleetSettings(Settings, kw_only=True):
     latency_s: tuple[Latency, Latency] = (0.05, 0.3)  # each concentrator's is drawn here
+    slow_share: Annotated[float, Meta(ge=0, le=1)] = 0.1  # of them, which send 30 frames a second
 
     def __post_init__(self) -> None:
         if self.latency_s[0] > self.latency_s[1]:

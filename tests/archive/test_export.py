@@ -2,6 +2,7 @@
 
 import asyncio
 import io
+import json
 import zipfile
 from contextlib import aclosing
 from datetime import UTC, datetime, timedelta, timezone
@@ -17,7 +18,7 @@ from support.namesakes import levels_hz, namesakes
 from support.recordings import all_samples
 
 from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans
-from swingwatch.archive.export import NoSamples, stream_export
+from swingwatch.archive.export import NoSamples, area_files, stream_export, zipped
 from swingwatch.cli.main import dispatch
 from swingwatch.config import Stream, save_config
 from swingwatch.errors import UserError
@@ -238,3 +239,26 @@ async def test_an_area_stores_frames_whose_connection_broke_before_their_configu
     await rig.deliver()
     runs = rig.archive.replay(0, rig.origin_s, rig.origin_s + 5)
     assert b"".join([run.frames async for run in runs]) == rig.frames(0, 2)
+
+
+@pytest.mark.parametrize("kind", ["c37", "csv"])
+async def test_one_request_replays_many_areas_and_names_the_one_that_lacks_a_span(
+    rig, tmp_path, kind
+):
+    rig.start()
+    await rig.store_three_copies(0, 6)
+    await rig.store_three_copies(2, 8, area=1)
+    await rig.lose(4.5, area=1)
+    span = rig.origin_s, rig.origin_s + 100
+    chunks = zipped(area_files(rig.archive, [1, 0], *span, kind))
+    bundle = zipfile.ZipFile(io.BytesIO(b"".join([chunk async for chunk in chunks])))
+    short, whole = json.loads(bundle.read("replay.json"))["areas"]
+    assert whole == {"area": 0, "files": [f"area-0.{kind}"], "problem": None}
+    assert "samples are missing" in short["problem"] in bundle.read("area-1.partial.txt").decode()
+    assert bundle.read(f"area-0.{kind}") == await streamed(rig, kind)
+    with pytest.raises(UserError, match=r"areas \[1\] could not be replayed whole"):
+        await replay(rig, *span, tmp_path / f"a.{kind}", "all")
+    for area, name in enumerate(["a-0", "a-1.partial"]):
+        assert (tmp_path / f"{name}.{kind}").read_bytes() == bundle.read(f"area-{area}.{kind}")
+    with pytest.raises(NoSamples):
+        await anext(area_files(rig.archive, [0, 1], span[1], span[1] + 9))

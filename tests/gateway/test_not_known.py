@@ -116,6 +116,7 @@ async def test_no_route_gives_a_stale_figure_or_a_false_none_after_a_loss(rig, l
         "/v1/areas/{area}/sensors": has("sensors"),
         "/v1/areas/{area}/waveforms": lambda said: any(said["frequency_hz"]) or not said["whole"],
         "/v1/areas/{area}/samples": len,
+        "/v1/samples": len,
     } | dict.fromkeys(CSV_ROUTES, lambda text: len(text.splitlines()) > 1)
     values = VALUES | {"id": event, "end": rig.end, "from": rig.end - 20, "to": rig.end}
     query = "&".join(f"{name}={value}" for name, value in values.items())

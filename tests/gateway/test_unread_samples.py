@@ -1,5 +1,8 @@
 """A replay from the API says whose frames it may have left out, and can give them."""
 
+import io
+import zipfile
+
 from support import pmu
 
 from swingwatch.phasor.raw import RawRun
@@ -22,4 +25,7 @@ async def test_frames_with_no_configuration_are_named_and_can_be_had(rig):
             assert (await response.read()).endswith(frames)
     async with rig.session.get(f"{rig.urls[0]}{path}&quarantined=1") as response:
         assert await response.read() == b"unread"
+    bundle = zipfile.ZipFile(io.BytesIO((await rig.get("/v1/samples?from=0&to=2&areas=1,0")).body))
+    assert bundle.namelist() == ["area-1.c37", "area-0.c37", "replay.json"]
+    assert bundle.read("area-0.c37").endswith(frames)
     assert (await rig.get(f"{path}&quarantined=1&format=csv")).status == 400

@@ -3,13 +3,23 @@
 import asyncio
 import io
 import tempfile
-from collections.abc import AsyncGenerator, Callable, Collection, Iterator
-from contextlib import aclosing
-from itertools import groupby
-from operator import itemgetter
+from collections import deque
+from collections.abc import (
+    AsyncGenerator,
+    AsyncIterable,
+    Awaitable,
+    Callable,
+    Collection,
+    Iterable,
+    Iterator,
+)
+from contextlib import ExitStack, aclosing
+from itertools import islice
 from pathlib import Path
 from typing import Literal
-from zipfile import ZIP_DEFLATED, ZipFile
+from zipfile import ZIP_DEFLATED, ZIP_STORED, ZipFile
+
+import msgspec
 
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import MissingSpans
@@ -24,6 +34,8 @@ from swingwatch.phasor.readers.scratch import Scratch
 Format = Literal["c37", "csv", "comtrade"]
 Table = Callable[[FrameStore, Collection[int]], Iterator[Piece]]
 TABLE_OF_SUFFIX: dict[str, Table | None] = {".c37": None, ".csv": as_csv, ".cfg": as_comtrade}
+AREAS_AT_ONCE = 4  # the stores look for the next ones while one is written
+ZIP_CHUNK_BYTES = 1 << 18
 
 
 class NoSamples(UserError):
@@ -68,17 +80,76 @@ async def stream_export(
     side: Side | None = None,
 ) -> AsyncGenerator[bytes]:
     """COMTRADE comes as a zip of its two files. NoSamples is raised before the first chunk, and
-    MissingSpans after the last: call `archive.check` first to know of it beforehand."""
-
-    def as_zip(store: FrameStore, idcodes: Collection[int]) -> Iterator[Piece]:
-        return _zipped(as_comtrade(store, idcodes), f"area-{area}")
-
-    table = {"c37": None, "csv": as_csv, "comtrade": as_zip}[kind]
+    MissingSpans at the end: call `archive.check` first to know of it beforehand."""
     runs = archive.replay(area, from_s, to_s, quarantined, side)
-    pieces = _pieces(runs, table, scratch or Scratch(), archive.idcodes(area))
-    async with aclosing(pieces):
-        async for _, content in pieces:
-            yield content
+    async with aclosing(_files(archive, area, runs, kind, scratch)) as files:
+        chunks = zipped(files) if kind == "comtrade" else (content async for _, content in files)
+        async for chunk in chunks:
+            yield chunk
+
+
+async def area_files(
+    archive: Archive,
+    areas: Iterable[int],
+    from_s: float,
+    to_s: float,
+    kind: Format = "c37",
+    scratch: Scratch | None = None,
+    quarantined: bool = False,
+    side: Side | None = None,
+) -> AsyncGenerator[Piece]:
+    """Each area's files in turn, as names and pieces, and then a list that says which are whole.
+
+    One area's loss does not keep back the others. NoSamples is raised if there is nothing to give.
+    """
+    replays = ((area, archive.replay(area, from_s, to_s, quarantined, side)) for area in areas)
+    ahead: deque[tuple[int, AsyncGenerator[RawRun], asyncio.Future[RawRun | None]]] = deque()
+    listed: list[dict[str, object]] = []
+    try:
+        while True:
+            for area, runs in islice(replays, AREAS_AT_ONCE - len(ahead)):
+                ahead.append((area, runs, asyncio.ensure_future(anext(runs, None))))
+            if not ahead:
+                break
+            (area, runs, first), names, problem = ahead[0], dict[str, None](), None
+            try:
+                async for name, piece in _files(archive, area, _after(first, runs), kind, scratch):
+                    names[name] = None
+                    yield name, piece
+            except MissingSpans as missing:
+                problem = str(missing)
+                yield f"area-{area}.partial.txt", f"{problem}\n".encode()
+            except NoSamples:
+                pass
+            listed.append({"area": ahead.popleft()[0], "files": list(names), "problem": problem})
+    finally:
+        for *_, first in ahead:
+            first.cancel()
+        await asyncio.gather(*(first for *_, first in ahead), return_exceptions=True)
+        await asyncio.gather(*(runs.aclose() for _, runs, _ in ahead))
+    if not any(each["files"] or each["problem"] for each in listed):
+        raise NoSamples("the stores have no samples for that span")
+    yield "replay.json", msgspec.json.format(msgspec.json.encode({"areas": listed}))
+
+
+async def _after(
+    first: Awaitable[RawRun | None], rest: AsyncIterable[RawRun]
+) -> AsyncGenerator[RawRun]:
+    if run := await first:
+        yield run
+    async for run in rest:
+        yield run
+
+
+async def _files(
+    archive: Archive, area: int, runs: AsyncGenerator[RawRun], kind: Format, scratch: Scratch | None
+) -> AsyncGenerator[Piece]:
+    table = {"c37": None, "csv": as_csv, "comtrade": as_comtrade}[kind]
+    async with aclosing(_pieces(runs, table, scratch or Scratch(), archive.idcodes(area))) as own:
+        async for suffix, content in own:
+            yield f"area-{area}{suffix}", content
+    if scratch:
+        scratch.clear()
 
 
 async def _pieces(
@@ -117,17 +188,25 @@ class _Pipe(io.BytesIO):
     def tell(self) -> int:
         raise io.UnsupportedOperation
 
-    def take(self) -> Piece:
+    def take(self) -> bytes:
         content = self.getvalue()
         self.truncate(self.seek(0))
-        return ".zip", content
+        return content
 
 
-def _zipped(pieces: Iterator[Piece], stem: str) -> Iterator[Piece]:
-    with ZipFile(pipe := _Pipe(), "w", ZIP_DEFLATED, compresslevel=1) as bundle:
-        for suffix, own in groupby(pieces, itemgetter(0)):
-            with bundle.open(stem + suffix, "w", force_zip64=True) as member:
-                for _, content in own:
-                    member.write(content)
-                    yield pipe.take()
+async def zipped(files: AsyncIterable[Piece]) -> AsyncGenerator[bytes]:
+    """Each file's pieces must come together. Frames are mostly noise, and are not deflated."""
+    with ZipFile(pipe := _Pipe(), "w", compresslevel=1) as bundle, ExitStack() as writing:
+        current = None
+        async for name, content in files:
+            if name != current:
+                writing.close()
+                bundle.compression = ZIP_STORED if name.endswith(".c37") else ZIP_DEFLATED
+                member = writing.enter_context(bundle.open(current := name, "w", force_zip64=True))
+            if bundle.compression == ZIP_STORED:
+                member.write(content)
+            else:
+                await asyncio.to_thread(member.write, content)
+            if pipe.seek(0, io.SEEK_CUR) > ZIP_CHUNK_BYTES:
+                yield pipe.take()
     yield pipe.take()

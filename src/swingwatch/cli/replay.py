@@ -1,9 +1,11 @@
-"""Exports an area's raw samples from the stores."""
+"""Exports areas' raw samples from the stores."""
 
 import argparse
 import asyncio
 import logging
 import sys
+import time
+from collections import Counter
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 from pathlib import Path
@@ -17,8 +19,9 @@ from swingwatch.archive.errors import (
     HalvesDiffer,
     MissingSpans,
     UncertainRanges,
+    UnknownArea,
 )
-from swingwatch.archive.export import NoSamples, export, partial_name
+from swingwatch.archive.export import AREAS_AT_ONCE, NoSamples, export, partial_name
 from swingwatch.cli.arguments import instant
 from swingwatch.cluster.preflight import operator_of
 from swingwatch.config import NodeContext
@@ -33,7 +36,8 @@ log = logging.getLogger(__name__)
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--dir", type=Path, required=True, help="the cluster's folder")
-    parser.add_argument("--area", type=int, required=True)
+    many = "or all. With several, each goes to a file of its own, as NAME-AREA.EXT"
+    parser.add_argument("--area", type=_areas, required=True, metavar="AREA,...", help=many)
     when = "Unix seconds, or ISO 8601 (UTC unless it has an offset)"
     parser.add_argument(
         "--from", dest="from_s", type=instant, required=True, metavar="T", help=when
@@ -54,6 +58,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--half", choices=get_args(Side), help="only what that half of a pair had")
 
 
+def _areas(text: str) -> list[int]:
+    """Empty for all."""
+    try:
+        return [] if text == "all" else list(dict.fromkeys(map(int, text.split(","))))
+    except ValueError:
+        raise argparse.ArgumentTypeError(f"{text!r} is neither all nor ids like 3,17") from None
+
+
 def run(options: argparse.Namespace) -> None:
     if options.to_s <= options.from_s:
         raise UserError("--to must be later than --from")
@@ -63,50 +75,80 @@ def run(options: argparse.Namespace) -> None:
 
 
 async def _replay(context: NodeContext, options: argparse.Namespace) -> None:
-    area, from_s, to_s = options.area, options.from_s, options.to_s
-    frames, oddities = 0, _Oddities()
+    frames: Counter[int] = Counter()
+    async with Archive(context) as archive:
+        if len(options.area) == 1:
+            await _replay_one(archive, options.area[0], options.out, options, frames)
+            print(f"{frames.total()} frames written to {options.out}", file=sys.stderr)
+            return
+        areas, failed = options.area or await archive.areas(), list[int]()
+        left = iter(tqdm(areas, unit=" areas", leave=False, disable=None))
 
-    async def counted(archive: Archive, last_s: float) -> AsyncGenerator[RawRun]:
-        nonlocal frames
-        first_s = None
-        replay = archive.replay(area, from_s, to_s, options.quarantined, options.half)
+        async def take_turns() -> None:
+            for area in left:
+                out = options.out.with_stem(f"{options.out.stem}-{area}")
+                try:
+                    await _replay_one(archive, area, out, options, frames)
+                except NoSamples as error:
+                    log.warning("%s", error)
+                except (MissingSpans, UnknownArea) as error:
+                    log.error("%s", error)
+                    failed.append(area)
+
+        await asyncio.gather(*(take_turns() for _ in range(AREAS_AT_ONCE)))
+    if not frames and not failed:
+        raise UserError("none of the areas has samples in that span")
+    named = options.out.with_stem(f"{options.out.stem}-AREA")
+    print(f"{frames.total()} frames of {len(frames)} areas written to {named}", file=sys.stderr)
+    if failed:
+        raise UserError(f"areas {sorted(failed)} could not be replayed whole")
+
+
+async def _replay_one(
+    archive: Archive, area: int, out: Path, options: argparse.Namespace, frames: Counter[int]
+) -> None:
+    oddities, last_s = _Oddities(), min(options.to_s, time.time())
+
+    async def counted() -> AsyncGenerator[RawRun]:
+        first_s, is_hidden = None, len(options.area) != 1 or None
+        replay = archive.replay(
+            area, options.from_s, options.to_s, options.quarantined, options.half
+        )
         async with aclosing(replay) as runs:
-            with tqdm(unit=" s of samples", leave=False, disable=None) as bar:
+            with tqdm(unit=" s of samples", leave=False, disable=is_hidden) as bar:
                 async for raw in runs:
                     first_s = first_s or raw.arrival_s
-                    frames += len(raw.times_s)
+                    frames[area] += len(raw.times_s)
                     oddities.note(raw)
                     bar.total = max(1, round(last_s - first_s) + 1)
                     bar.update(max(0, min(bar.total, round(raw.arrival_s - first_s)) - bar.n))
                     yield raw
 
-    async with Archive(context) as archive:
-        ranges, held = [], "none"  # only for the progress bar and a message
-        try:
-            ranges = await archive.acknowledged(area)
-        except UncertainRanges as uncertain:
-            ranges = uncertain.ranges
-        except ArchiveUnavailable:  # showing ranges can take a write, and a replay takes none
-            held = "not known"
-        try:
-            runs = counted(archive, min(to_s, ranges[-1][1] if ranges else to_s))
-            await export(runs, options.out, archive.idcodes(area))
-        except NoSamples:
-            held = f"from {moment(ranges[0][0])} to {moment(ranges[-1][1])}" if ranges else held
-            kind = "quarantined frames" if options.quarantined else "samples"
-            raise UserError(
-                f"area {area} has no {kind} in that span (acknowledged: {held})"
-            ) from None
-        except MissingSpans as missing:
-            if frames:
-                note_area(partial_name(options.out), area)
+    try:
+        await export(counted(), out, archive.idcodes(area))
+    except NoSamples:
+        kind = "quarantined frames" if options.quarantined else "samples"
+        held = await _acknowledged(archive, area)
+        raise NoSamples(f"area {area} has no {kind} in that span (acknowledged: {held})") from None
+    except MissingSpans as missing:
+        if frames[area]:
+            note_area(partial_name(out), area)
             what = "both are" if isinstance(missing, HalvesDiffer) else "the rest is"
-            rest = f"; {what} in {partial_name(options.out)}" if frames else ""
-            raise UserError(f"{missing}{rest}") from None
-        finally:
-            oddities.report()
-    note_area(options.out, area)
-    print(f"{frames} frames written to {options.out}", file=sys.stderr)
+            missing.args = (f"{missing}; {what} in {partial_name(out)}",)
+        raise
+    finally:
+        oddities.report()
+    note_area(out, area)
+
+
+async def _acknowledged(archive: Archive, area: int) -> str:
+    try:
+        ranges = await archive.acknowledged(area)
+    except UncertainRanges as uncertain:
+        ranges = uncertain.ranges
+    except ArchiveUnavailable:  # showing ranges can take a write, and a replay takes none
+        return "not known"
+    return f"from {moment(ranges[0][0])} to {moment(ranges[-1][1])}" if ranges else "none"
 
 
 class _Oddities:

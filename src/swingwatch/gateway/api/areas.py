@@ -10,7 +10,7 @@ import numpy as np
 from aiohttp import web
 from msgspec import Meta
 
-from swingwatch.archive.export import Format, stream_export
+from swingwatch.archive.export import Format, area_files, stream_export, zipped
 from swingwatch.arrays import RATE_HZ, Floats
 from swingwatch.gateway.api.downloads import DOWNLOADS, download
 from swingwatch.gateway.api.routes import (
@@ -91,6 +91,31 @@ async def samples(
 
     name = f"area-{area}-{from_:.15g}-{to:.15g}.{suffix}"
     return await download(request, name, content_type, whole_or_nothing(), headers)
+
+
+@routes.add("/v1/samples", "application/zip", at_once=None)
+async def many_samples(
+    gateway: Gateway,
+    request: web.Request,
+    from_: Instant,
+    to: Instant,
+    areas: AreaList | None = None,
+    format: Format = "c37",
+) -> object:
+    """Up to 24 h of raw samples of those areas, or of all, as a zip file. In it, replay.json lists
+    each area's files, and names any spans that are missing."""
+    check_span(from_, to, LONGEST_EXPORT_S)
+    chosen = known_areas(gateway, areas.split(",")) if areas else sorted(gateway.areas)
+
+    async def chunks() -> AsyncGenerator[bytes]:
+        with request.app[DOWNLOADS].spool() as spool:
+            async with aclosing(
+                area_files(gateway.archive, chosen, from_, to, format, spool)
+            ) as own:
+                async for chunk in zipped(own):
+                    yield chunk
+
+    return await download(request, f"areas-{from_:.15g}-{to:.15g}.zip", "application/zip", chunks())
 
 
 @routes.add("/v1/areas/{area}/waveforms", WAVEFORMS, at_once=4)

@@ -28,6 +28,11 @@ class Scratch:
         self._file.flush()
         return len(content)
 
+    def clear(self) -> None:
+        if file := vars(self).pop("_file", None):
+            file.close()
+        self.size, self._purpose = 0, None
+
     def read(self, offsets: Iterable[int], size: int) -> bytes:
         return b"".join([os.pread(self._file.fileno(), size, offset) for offset in offsets])
 

@@ -5,7 +5,7 @@ in a stretch that is too straight for its signal, and a source is slow if it ben
 Arrays are [signal, row], at any rate. journal/pace.md has the trials behind the constants.
 """
 
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,6 +13,7 @@ from scipy import fft
 from scipy.ndimage import maximum_filter1d, uniform_filter1d
 
 from swingwatch.arrays import Flags, Floats, Ints, bridged
+from swingwatch.native import samples
 
 SAME = 1e-9  # the rounding of a resampled constant
 FINEST = 1e-5  # no step counts as less: it is what single precision and five decimals leave in Hz
@@ -30,13 +31,26 @@ SPIKES = 2  # so many short rises or falls prove nothing
 BEAT_DEPTH, BEAT_EVIDENCE, UNLIKE = 0.5, 10.0, 0.2
 RARE, RESTS, CORNER_STEPS = 1e-6, 0.45, 2.5  # these only spare the work on sound signals
 BLURRED = 1 / 12  # of the sharpest corner: what resampling leaves between corners
+SLACK = 1.5  # in steps. Rounding bends a line by one at most, at any lag
+RESTING_S = 10  # the newest, which tell whether a signal often rests
+LEVEL, RISING, FALLING, STRAIGHT = range(4)
+
+
+class Runs(NamedTuple):
+    steps: Floats  # [signal]: the step to which it is rounded, or less. 0 if it never moves by one
+    longest: Floats  # [one of those four kinds, signal]: the most such rows in a row
+    counts: Floats  # and all such rows. One in a gap counts as level
+
+
+def runs_of(values: Floats) -> Runs:
+    figures = np.empty((9, len(values)))
+    runs = Runs(figures[0], figures[1:5], figures[5:])
+    samples.runs(np.ascontiguousarray(values, np.float64), SAME, FINEST, SLACK, *runs)
+    return runs
 
 
 def steps_of(values: Floats) -> Floats:
-    """[signal]: the step to which it is rounded, or less. 0 if it never moves by one."""
-    sizes = abs(np.hstack([changes := np.diff(values), np.diff(changes)]))
-    least = np.where(sizes > FINEST, sizes, np.inf).min(1, initial=np.inf)
-    return np.asarray(np.where(np.isfinite(least), least, 0))
+    return runs_of(values).steps
 
 
 def coarse_steps(changes: NDArray[Any], known: Flags) -> Floats:
@@ -48,18 +62,19 @@ def coarse_steps(changes: NDArray[Any], known: Flags) -> Floats:
     return steps
 
 
-def made_up(values: Floats, rate: int) -> Flags:
+def made_up(values: Floats, rate: int, runs: Runs | None = None) -> Flags:
     """The rows that were held or filled with a line. The values have NaN in their gaps."""
-    found, changes = np.zeros(values.shape, np.bool_), np.diff(values)
-    for row in _with_rare_run(~(abs(changes) >= SAME), LEAST_ROWS, rate):
+    found, runs = np.zeros(values.shape, np.bool_), runs or runs_of(values)
+    # A signal is worth a closer look if a run is longer than its share of such rows makes likely.
+    is_rare = (runs.counts / values.shape[1]) ** runs.longest < RARE
+    is_rare |= runs.longest >= LINE_S * rate - 2
+    is_rare &= runs.longest >= [[LEAST_ROWS], *[[rate // 2]] * 3]
+    for row in is_rare[LEVEL].nonzero()[0]:
         given = np.flatnonzero(np.isfinite(values[row]))  # so that a gap ends no run
         found[row, given[_held(values[row, given], rate)]] = True
     # Noise soon turns a signal back, but neither a line nor its rounding does.
-    one_way = (_with_rare_run(own, rate // 2, rate) for own in (changes > -SAME, changes < SAME))
-    if len(rows := np.union1d(*one_way)):
-        steps = steps_of(values[rows])[:, None]
-        kept = _with_rare_run(abs(np.diff(changes[rows])) <= _tolerance(steps), rate // 2, rate)
-        rows, steps = rows[kept], steps[kept]
+    if len(rows := ((is_rare[RISING] | is_rare[FALLING]) & is_rare[STRAIGHT]).nonzero()[0]):
+        steps = runs.steps[rows, None]
         for row, starts, step in zip(rows, _starts(values[rows], steps), steps[:, 0], strict=True):
             found[row] |= _ruled(values[row], starts, step, rate)
     return found
@@ -107,7 +122,7 @@ def value_rates(values: Floats, rate: int, least: float = 0.4) -> Floats:
 def beats(values: Floats, rate: int, least: float = 0.4) -> tuple[Floats, Floats]:
     """[signal]: as `value_rates`, and the time of a corner in seconds."""
     rates, corners_s = np.full(len(values), float(rate)), np.zeros(len(values))
-    if not len(rows := np.flatnonzero(_often_rests(values[:, -10 * rate - 2 :], rate))):
+    if not len(rows := _often_rests(values, rate).nonzero()[0]):
         return rates, corners_s
     own: NDArray[Any] = (values[rows] - values[rows, -1:]).astype(np.float32)
     steps: NDArray[Any] = steps_of(values[rows]).astype(np.float32)[:, None]
@@ -136,20 +151,16 @@ def beats(values: Floats, rate: int, least: float = 0.4) -> tuple[Floats, Floats
 
 def _often_rests(values: Floats, rate: int) -> Flags:
     """[signal]: whether about half of its rows are level or straight, as a filled one's are."""
-    changes = np.diff(values[:, (values.shape[1] - 2) % rate :])
-    bends = abs(np.diff(changes)).reshape(len(values), changes.shape[1] // rate, rate)
-    steps = np.where(bends > FINEST, bends, np.inf).min((1, 2), keepdims=True, initial=np.inf)
-    sharpest = bends.max(2, keepdims=True, initial=0)
-    most_steps = (sharpest / steps).max((1, 2), initial=0)
-    is_blurred = (bends <= BLURRED * sharpest).mean((1, 2)) > RESTS
-    # Noise that is rounded rests as often, but it also turns back from one row to the next.
-    is_level = abs(changes[:, 1:]) < SAME
-    rests = (bends <= _tolerance(steps)).reshape(is_level.shape) | is_level
-    turns_back = (changes[:, 1:] * changes[:, :-1] < -(SAME**2)).mean(1) > 1 / 8
+    figures = np.zeros((6, len(values)))
+    if (seconds := min((values.shape[1] - 2) // rate, RESTING_S)) > 0:
+        values = np.ascontiguousarray(values, np.float64)
+        samples.rests(values, rate, seconds, SAME, FINEST, SLACK, BLURRED, figures)
+    steps, most_steps, blurred, rests, level, turning_back = figures
     # A coarse sensor that only flickers has no corners to tell it by.
-    can_tell = (most_steps > 1.5) | (steps[:, 0, 0] < FINE / 2) | (is_level.mean(1) > 1 - 1 / rate)
-    is_exact = (rests.mean(1) > RESTS) & ~turns_back & can_tell
-    return np.asarray(is_exact | (is_blurred & (most_steps > CORNER_STEPS)))
+    can_tell = (most_steps > SLACK) | (steps < FINE / 2) | (level > 1 - 1 / rate)
+    # Noise that is rounded rests as often, but it also turns back from one row to the next.
+    is_exact = (rests > RESTS) & (turning_back <= 1 / 8) & can_tell
+    return np.asarray(is_exact | ((blurred > RESTS) & (most_steps > CORNER_STEPS)))
 
 
 def _beats(
@@ -194,37 +205,17 @@ def _evidence(depths: Floats) -> Floats:
     return np.asarray(-np.log1p(-(np.minimum(depths, 0.9) ** 2)))
 
 
-def _tolerance(steps: Floats) -> Floats:
-    """Rounding bends a line by one step at most, at any lag."""
-    return np.maximum(1.5 * steps, FINEST)
-
-
 def _bends(values: Floats, lag: int) -> Floats:
     return values[:, : -2 * lag] - 2 * values[:, lag:-lag] + values[:, 2 * lag :]
-
-
-def _with_rare_run(flags: Flags, least: int, rate: int) -> Ints:
-    """The signals that are worth a closer look: they have so many raised in a row, and more than
-    their share of raised flags makes likely."""
-    runs, reach = flags, 1
-    while reach < least and runs.any():
-        lag = min(reach, least - reach)
-        runs, reach = runs[:, lag:] & runs[:, :-lag], reach + lag
-    if not len(rows := np.flatnonzero(runs.any(1))):
-        return rows
-    at = np.arange(1, flags.shape[1] + 1, dtype=np.int32)
-    longest = (at - np.maximum.accumulate(at * ~flags[rows], axis=1)).max(1)
-    return np.asarray(
-        rows[(flags[rows].mean(1) ** longest < RARE) | (longest >= LINE_S * rate - 2)]
-    )
 
 
 def _starts(values: Floats, steps: Floats) -> Ints:
     """The first row of the straight stretch that ends at each row."""
     at, starts, lag = np.arange(values.shape[1]), np.zeros(values.shape, np.int64), 1
+    tolerance = np.maximum(SLACK * steps, FINEST)
     while 2 * lag < len(at):
         bends = abs(_bends(values, lag))
-        is_bent = bends > _tolerance(steps) if lag > 1 else ~(bends <= _tolerance(steps))
+        is_bent = bends > tolerance if lag > 1 else ~(bends <= tolerance)
         np.maximum(
             starts[:, 2 * lag :], is_bent * at[1 : 1 - 2 * lag or None], out=starts[:, 2 * lag :]
         )

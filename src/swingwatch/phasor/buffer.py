@@ -302,8 +302,10 @@ def _merged(parts: list[tuple[str, list[Key], Floats]]) -> tuple[list[tuple[str,
     places = [
         [rows.setdefault((stream, key), len(rows)) for key in keys] for stream, keys, _ in parts
     ]
+    if len(rows) == sum(map(len, places)):
+        return list(rows), np.concatenate([values for *_, values in parts], axis=-2)
     *quantities, _, count = parts[0][2].shape
-    merged = np.full((*quantities, len(rows), count), np.nan)
+    merged = np.full((*quantities, len(rows), count), np.nan, parts[0][2].dtype)
     for place, (*_, values) in zip(places, parts, strict=True):
         merged[..., place, :] = np.fmax(merged[..., place, :], values)
     return list(rows), merged

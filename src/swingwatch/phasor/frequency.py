@@ -6,7 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swingwatch.arrays import RATE_HZ, Flags, Floats, Ints, bridged
-from swingwatch.pace import LEAST_RATE, MOST_MOVES, beats, made_up, steps_of
+from swingwatch.native import frames
+from swingwatch.pace import LEAST_RATE, LEVEL, MOST_MOVES, beats, made_up, runs_of
 from swingwatch.resampling import in_long_runs, resample
 
 MIN_RATE = 10
@@ -38,19 +39,19 @@ def believable(
 
     A sensor that reports in steps of 1 mHz or more is read from its angle, if the two agree.
     """
-    values = deviation_hz.astype(np.float64)
+    values = deviation_hz.astype(float, order="C")
     implausible = np.abs(deviation_hz) > PLAUSIBLE_HZ
-    if implausible.any():
+    if np.count_nonzero(implausible):
         _clear_implausible(values, implausible, nominal_hz)
     if angle_rad is None:
         return values
-    if (still := angle_rad[:, 1:] == angle_rad[:, :-1]).any():
+    if np.count_nonzero(still := angle_rad[:, 1:] == angle_rad[:, :-1]):
         # Off nominal, a live sensor's angle must turn.
         repeats = still & (values[:, 1:] == values[:, :-1]) & (values[:, 1:] != 0)
         values[:, 1:][held(repeats, still, rate)] = np.nan
     coarse = _coarse_rows(values)
     if len(coarse):
-        values[coarse] = _finer(values[coarse], angle_rad[coarse].astype(np.float64), rate)
+        values[coarse] = _finer(values[coarse], angle_rad[coarse].astype(float, order="C"), rate)
     return values
 
 
@@ -60,11 +61,11 @@ def held(repeats: Flags, still: Flags, rate: int) -> Flags:
     A few in a row are enough if the phasor is seldom `still`. One that is sent in coarse steps
     often is, and only a long run of repeats tells against it.
     """
-    if not (repeats[:, 1:] & repeats[:, :-1]).any():
-        return np.zeros_like(repeats)
+    briefly = in_long_runs(repeats, max(round(HELD_S * rate), 2))
+    if not np.count_nonzero(briefly):
+        return briefly
     seldom = np.count_nonzero(still, axis=1) < SELDOM_STILL * still.shape[1]
-    briefly = in_long_runs(repeats & seldom[:, None], max(round(HELD_S * rate), 2))
-    return briefly | in_long_runs(repeats, FROZEN_S * rate)
+    return np.asarray(briefly & seldom[:, None] | in_long_runs(repeats, FROZEN_S * rate))
 
 
 def in_absolute_hz(frequency_hz: Floats, angle_rad: Floats | None, rate: int) -> Floats:
@@ -85,40 +86,37 @@ def resampled_hz(deviation_hz: Floats, rate: int, nominal_hz: Floats) -> Floats:
     if rate == RATE_HZ:
         return deviation_hz + nominal_hz[:, None]
     # Resampling blurs the steps and corners by which filled rows are known, so they are found here.
-    known, filled = np.isfinite(deviation_hz), made_up(deviation_hz, rate)
+    known, runs = np.isfinite(deviation_hz), runs_of(deviation_hz)
     whole = deviation_hz if known.all() else bridged(deviation_hz, known)
-    resampled = resample(
-        np.where(filled, np.nan, deviation_hz) if filled.any() else deviation_hz, rate
-    )
-    for row in np.flatnonzero((np.diff(whole) != 0).mean(1) < MOST_MOVES):
-        if step_hz := steps_of(deviation_hz[row : row + 1])[0]:  # a coarse sensor stays coarse
-            level_hz = whole[row, -1]
-            resampled[row] = level_hz + np.rint((resampled[row] - level_hz) / step_hz) * step_hz
+    if np.count_nonzero(filled := made_up(deviation_hz, rate, runs)):
+        deviation_hz = np.where(filled, np.nan, deviation_hz)
+    resampled, changes = resample(deviation_hz, rate), whole.shape[1] - 1
+    if len(rows := (runs.counts[LEVEL] > (1 - MOST_MOVES) * changes).nonzero()[0]):
+        rows = rows[((np.diff(whole[rows]) != 0).mean(1) < MOST_MOVES) & (runs.steps[rows] > 0)]
+        level_hz, step_hz = whole[rows, -1:], runs.steps[rows, None]  # a coarse one stays coarse
+        resampled[rows] = level_hz + np.rint((resampled[rows] - level_hz) / step_hz) * step_hz
     rates, corners_s = beats(whole, rate)
     given_s, wanted_s = np.arange(whole.shape[1]) / rate, np.arange(resampled.shape[1]) / RATE_HZ
     for row in np.flatnonzero(rates < LEAST_RATE):
         at_s = np.arange(corners_s[row] % (1 / rates[row]), given_s[-1], 1 / rates[row])
         lines = np.interp(wanted_s, at_s, np.interp(at_s, given_s, whole[row]))
         np.copyto(resampled[row], lines, where=np.isfinite(resampled[row]))
-    return resampled + nominal_hz[:, None]
+    resampled += nominal_hz[:, None]
+    return resampled
 
 
 def deviation_from_angle(angle_rad: Floats, rate: int) -> Floats:
     """The angle's slope: central differences, and second-order one-sided ones beside a gap."""
-    turns = np.diff(angle_rad, axis=1) / (2 * np.pi)
-    steps = np.pad((turns - np.rint(turns)) * rate, ((0, 0), (2, 2)), constant_values=np.nan)
-    earlier, before, after, later = steps[:, :-3], steps[:, 1:-2], steps[:, 2:-1], steps[:, 3:]
-    slope = (before + after) / 2
-    slope = np.where(np.isnan(slope), 1.5 * before - 0.5 * earlier, slope)
-    return np.where(np.isnan(slope), 1.5 * after - 0.5 * later, slope)
+    slope = np.empty(angle_rad.shape)
+    frames.angle_slopes(np.ascontiguousarray(angle_rad, np.float64), rate, slope)
+    return slope
 
 
 def deviation_from_angle_alone(angle_rad: Floats, rate: int) -> Floats:
     """A rounded line of angles gives a held value, and not the flicker of its rounding."""
     slope = deviation_from_angle(angle_rad, rate)
-    for row, own_rad in enumerate(angle_rad):
-        for line, inner in _lines(own_rad, rate):
-            slope[row, line] = np.nanmean(slope[row, inner])
+    for row, line, inner in _lines(np.ascontiguousarray(angle_rad, np.float64), rate):
+        slope[row, line] = np.nanmean(slope[row, inner])
     return slope
 
 
@@ -147,56 +145,38 @@ def _finer(reported: Floats, angle_rad: Floats, rate: int) -> Floats:
     """An angle may be a placeholder, or taken against another bus. Then the report stands."""
     derived = deviation_from_angle(np.where(np.isnan(reported), np.nan, angle_rad), rate)
     derived[np.abs(derived) > PLAUSIBLE_HZ] = np.nan
-    known = np.isfinite(derived) & np.isfinite(reported)
-    count = known.sum(axis=1)
-    reported_or_0 = np.where(known, reported, 0)
-    mean = reported_or_0.sum(axis=1) / count.clip(1)
-    swing = np.where(known, np.abs(reported - mean[:, None]), 0).sum(axis=1) / count.clip(1)
     block = max(rate // 4, 1)  # averaging over it removes the derivative's noise
-    starts = np.arange(0, reported.shape[1], block)
-    errors = np.add.reduceat(np.where(known, derived - reported, 0), starts, axis=1)
-    agrees = np.abs(errors).sum(axis=1) / count.clip(1) <= COARSE_STEP_HZ + swing / 2
+    frames.agreement(reported, derived, block, figures := np.empty((5, len(reported))))
+    covered, turning, swing_hz, error_hz, worst_hz = figures
+    agrees = error_hz <= COARSE_STEP_HZ + swing_hz / 2
     # With two decimals, a calm grid's report can rest half a step from the truth for minutes.
-    is_rounding = np.abs(errors).max(axis=1) / block < 0.75 * TWO_DECIMALS_HZ
-    agrees |= is_rounding & _in_whole_steps(reported, TWO_DECIMALS_HZ)
-    turns = (known & (derived != 0)).any(axis=1)
-    covers = count >= 0.9 * np.isfinite(reported).sum(axis=1)
-    is_taken = agrees & turns & covers
-    for row in np.flatnonzero(is_taken):
-        for line, inner in _lines(angle_rad[row], rate):
-            # A rounded line's slope flickers, which would pass for a live sensor's noise.
-            changes = np.diff(reported[row, inner])
-            is_live = (changes > 0).any() and (changes < 0).any()
-            derived[row, line] = reported[row, line] if is_live else np.nan
-    return np.where(is_taken[:, None], derived, reported)
+    if len(rows := (~agrees & (worst_hz < 0.75 * TWO_DECIMALS_HZ)).nonzero()[0]):
+        agrees[rows] = _in_whole_steps(reported[rows], TWO_DECIMALS_HZ)
+    for row, line, inner in _lines(angle_rad, rate):
+        # A rounded line's slope flickers, which would pass for a live sensor's noise.
+        changes = np.diff(reported[row, inner])
+        is_live = (changes > 0).any() and (changes < 0).any()
+        derived[row, line] = reported[row, line] if is_live else np.nan
+    stands = ~(agrees & (turning > 0) & (covered >= 0.9))
+    derived[stands] = reported[stands]
+    return derived
 
 
-def _lines(angle_rad: Floats, rate: int) -> Iterator[tuple[slice, slice]]:
-    """Each stretch where only rounding bends the angle, and that stretch less its blurred ends.
+def _lines(angle_rad: Floats, rate: int) -> Iterator[tuple[int, slice, slice]]:
+    """Each row and stretch where only rounding bends the angle, and that less its blurred ends.
 
     No grid keeps so straight for 4 s in steps of 0.01 degrees. Coarser steps need longer.
     """
-    single_rad = SINGLE_SHARE * np.fmax.reduce(np.abs(angle_rad), initial=np.pi)
-    bends_rad = np.abs(np.diff(angle_rad, 2))
-    bends_rad = bends_rad[(bends_rad > single_rad) & (bends_rad < 1)]  # and so is no wrap
-    if not len(bends_rad):
-        return  # its slope does not flicker
-    step_rad = bends_rad.min()
-    reach = round(rate * max(step_rad / FINE_ANGLE_RAD, 1) ** 0.5)
-    is_straight, lag = np.ones(len(angle_rad), np.bool_), reach
-    while lag:  # several, as a swing does not show at a lag of whole cycles
-        is_straight &= _bends_rad(angle_rad, lag) < 1.9 * step_rad + single_rad
-        if np.count_nonzero(is_straight) < LINE_REACHES * reach:
-            return
-        lag //= 2
-    runs = np.flatnonzero(np.diff(is_straight, prepend=False, append=False)).reshape(-1, 2)
-    for first, end in runs.tolist():
-        if end - first >= LINE_REACHES * reach:
-            yield slice(first - reach, end + reach), slice(first, end)
-
-
-def _bends_rad(angle_rad: Floats, lag: int) -> Floats:
-    """Second differences over so many samples, whatever the wrapping. NaN near the ends."""
-    bends = np.full(len(angle_rad), np.nan)
-    bends[lag:-lag] = angle_rad[: -2 * lag] - 2 * angle_rad[lag:-lag] + angle_rad[2 * lag :]
-    return np.asarray(np.abs(bends - 2 * np.pi * np.rint(bends / (2 * np.pi))))
+    single_rad = SINGLE_SHARE * np.fmax.reduce(np.abs(angle_rad), axis=1, initial=np.pi)
+    steps_rad = np.empty(len(angle_rad))  # NaN if its slope does not flicker
+    frames.least_bends(angle_rad, single_rad, 1, steps_rad)  # a larger bend is a wrap
+    reaches = np.rint(rate * np.fmax(steps_rad / FINE_ANGLE_RAD, 1) ** 0.5).astype(np.int64)
+    is_straight, counts, lags = np.ones(angle_rad.shape, np.bool_), np.empty_like(reaches), reaches
+    while lags.any():  # several, as a swing does not show at a lag of whole cycles
+        frames.keep_straight(angle_rad, lags, 1.9 * steps_rad + single_rad, is_straight, counts)
+        lags = lags // 2 * (counts >= LINE_REACHES * reaches)
+    for row in (counts >= LINE_REACHES * reaches).nonzero()[0].tolist():
+        edges = np.flatnonzero(np.diff(is_straight[row], prepend=False, append=False))
+        for first, end in edges.reshape(-1, 2).tolist():
+            if end - first >= LINE_REACHES * (reach := reaches[row]):
+                yield row, slice(first - reach, end + reach), slice(first, end)

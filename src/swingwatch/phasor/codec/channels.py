@@ -1,13 +1,14 @@
 """Where a station's channels lie in a data frame, and how each number format holds a value."""
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
 from swingwatch.arrays import Floats, Ints
+from swingwatch.native.frames import read_pairs
 from swingwatch.phasor.codec.configuration import (
     FLOAT_ANALOGS,
     FLOAT_FREQUENCY,
@@ -21,6 +22,7 @@ COUNTS_PER_RAD = 1e4
 COUNTS_PER_HZ = 1e3
 COUNTS_PER_HZ_S = 1e2
 WORD_BYTES = 2  # every field is a whole number of 16-bit words
+IN_FLOATS, IN_POLAR, IS_FREQUENCY = 1, 2, 4  # a channel's form, for `read_pairs`
 
 Words = NDArray[np.uint16]  # [frame, word], in the stream's byte order
 Group = TypeVar("Group", bound="_Pairs")
@@ -47,22 +49,46 @@ class Channel(NamedTuple):
     place: int  # among the station's pairs
     status_word: int  # where its station starts
 
+    @property
+    def first_word(self) -> int:
+        return self.status_word + 1 + 2 * self.place * _number_words(self.station, FLOAT_PHASORS)
+
+
+class ChannelReader:
+    """Reads channels of any number formats in one pass. A row that has no channel is NaN."""
+
+    def __init__(self, channels: Iterable[Channel], rows: int, frame_bytes: int) -> None:
+        self._places, self._scales = np.full((rows, 2), -1), np.ones((rows, 2))
+        self._frame_bytes = frame_bytes
+        for channel in channels:
+            row, station, place, _ = channel
+            if place == len(station.phasors):
+                floats, form = bool(station.format & FLOAT_FREQUENCY), IS_FREQUENCY
+                self._scales[row] = 1 if floats else COUNTS_PER_HZ, station.nominal_hz
+            else:
+                floats, own = bool(station.format & FLOAT_PHASORS), station.phasors[place]
+                form = IN_POLAR * bool(station.format & POLAR)
+                self._scales[row] = own.float_scale if floats else own.scale, own.angle_offset_rad
+            self._places[row] = WORD_BYTES * channel.first_word, form + IN_FLOATS * floats
+
+    def read(self, frames: bytes) -> tuple[Floats, Floats]:
+        """[row, frame]: magnitudes or frequencies, and angles."""
+        shape = len(self._places), len(frames) // self._frame_bytes
+        sizes, angles_rad = np.empty(shape), np.empty(shape)
+        read_pairs(frames, self._frame_bytes, self._places, self._scales, sizes, angles_rad)
+        return sizes, angles_rad
+
 
 class _Pairs:
-    """Channels of one number format, which are read and written together."""
+    """Channels of one number format, which are written together."""
 
     def __init__(self, channels: list[Channel], float_bit: int) -> None:
         station = channels[0].station
         self.rows = np.array([channel.row for channel in channels])
         self._floats = bool(station.format & float_bit)
         self._type = np.dtype(">f4" if self._floats else ">i2")
-        phasor_words = 2 * _number_words(station, FLOAT_PHASORS)
-        starts = [channel.status_word + 1 + channel.place * phasor_words for channel in channels]
+        starts = [channel.first_word for channel in channels]
         self._words = np.add.outer(starts, range(2 * _number_words(station, float_bit))).ravel()
-
-    def _take(self, words: Words) -> tuple[NDArray[Any], NDArray[Any]]:
-        numbers = words.take(self._words, axis=1).view(self._type).T
-        return numbers[::2], numbers[1::2]
 
     def _put(self, words: Words, first: NDArray[Any], second: NDArray[Any]) -> None:
         numbers = np.empty((len(words), 2 * len(self.rows)), self._type)
@@ -74,10 +100,6 @@ class Frequencies(_Pairs):
     def __init__(self, channels: list[Channel]) -> None:
         super().__init__(channels, FLOAT_FREQUENCY)
         self._nominal_hz = np.array([[channel.station.nominal_hz] for channel in channels])
-
-    def read(self, words: Words) -> NDArray[Any]:
-        sent = self._take(words)[0]
-        return sent if self._floats else self._nominal_hz + _from_integers(sent) / COUNTS_PER_HZ
 
     def write(self, words: Words, frequency_hz: NDArray[Any], rocof_hz_s: NDArray[Any]) -> None:
         if self._floats:
@@ -94,21 +116,6 @@ class Phasors(_Pairs):
         phasors = [channel.station.phasors[channel.place] for channel in channels]
         self._scale = np.array([[p.float_scale if self._floats else p.scale] for p in phasors])
         self._offset_rad = np.array([[phasor.angle_offset_rad] for phasor in phasors])
-
-    def read(self, words: Words) -> tuple[NDArray[Any], NDArray[Any]]:
-        """Magnitudes and angles."""
-        first, second = self._take(words)
-        if self._floats and self._polar:
-            magnitude, angle_rad = first, second
-        elif self._polar:
-            angle_rad = _from_integers(second) / COUNTS_PER_RAD
-            magnitude = np.where(np.isnan(angle_rad), np.nan, first.astype(np.uint16))
-        else:
-            real, imaginary = (
-                p.astype(np.float64) if self._floats else _from_integers(p) for p in (first, second)
-            )
-            magnitude, angle_rad = np.hypot(real, imaginary), np.arctan2(imaginary, real)
-        return magnitude * self._scale, angle_rad - self._offset_rad
 
     def write(self, words: Words, magnitude: Floats, angle_rad: Floats) -> None:
         magnitude, angle_rad = magnitude / self._scale, angle_rad + self._offset_rad
@@ -133,10 +140,6 @@ def by_format(group: Callable[[list[Channel]], Group], channels: list[Channel]) 
 
 def _number_words(station: Station, float_bit: int) -> int:
     return 2 if station.format & float_bit else 1
-
-
-def _from_integers(counts: NDArray[Any]) -> Floats:
-    return np.where(counts == MISSING_INTEGER, np.nan, counts)
 
 
 def _to_integers(values: Floats, highest: int = 0x7FFF) -> Ints:

@@ -14,6 +14,7 @@ from swingwatch.arrays import Flags, Floats, Ints
 from swingwatch.phasor.codec.channels import (
     WORD_BYTES,
     Channel,
+    ChannelReader,
     Frequencies,
     Phasors,
     block_words,
@@ -93,15 +94,11 @@ class Layout:
             [choice(n, line.voltages) for n, line in self._lines]
             + [choice(n, [line.second]) for n, line in self._lines if line.second is not None]
         )
-        self._row_count = len(read)
-        self._phasors = by_format(
-            Phasors,
-            [self.channel(row, n, index) for (n, index), row in read.items() if index is not None],
-        )
         used = [n for n, own in enumerate(self.mapped) if own.frequency.quantity != "unused"]
-        self._frequencies = by_format(
-            Frequencies, [self.channel(n, n, len(stations[n].phasors)) for n in used]
-        )
+        self._used = [self.channel(n, n, len(stations[n].phasors)) for n in used]
+        channels = [self.channel(row, n, at) for (n, at), row in read.items() if at is not None]
+        channels += [own._replace(row=len(read) + own.row) for own in self._used]
+        self._reader = ChannelReader(channels, len(read) + len(stations), self.frame_bytes)
         self.nominal_hz = np.array([float(station.nominal_hz) for station in stations])
         self._stamp_fields = struct.Struct(f">6xII{self.frame_bytes - HEADER.size}x")
         self._header = np.dtype(
@@ -136,17 +133,10 @@ class Layout:
 
     def decode(self, frames: bytes) -> "Measurements":
         """Missing values are NaN."""
-        words = np.frombuffer(frames, np.uint16).reshape(-1, self.frame_bytes // WORD_BYTES)
-        count = len(self.nominal_hz)
-        frequency_hz, size, angle = np.full((3, self._row_count, len(words)), np.nan)
-        with np.errstate(invalid="ignore"):  # a signalling NaN warns when it is widened
-            for frequencies in self._frequencies:
-                frequency_hz[frequencies.rows] = frequencies.read(words)
-            for phasors in self._phasors:
-                size[phasors.rows], angle[phasors.rows] = phasors.read(words)
+        count, (size, angle) = len(self.nominal_hz), self._reader.read(frames)
         return Measurements(
             self.heeded_status(frames),
-            frequency_hz[:count],
+            size[-count:],
             size[:count],
             angle[:count],
             size[count + self._powered],
@@ -218,6 +208,10 @@ class Layout:
             for at in range(0, len(content), length)
         ]
         return words.tobytes()
+
+    @cached_property
+    def _frequencies(self) -> list[Frequencies]:
+        return by_format(Frequencies, self._used)
 
     @cached_property
     def _every_phasor(self) -> list[Phasors]:

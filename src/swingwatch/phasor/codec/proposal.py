@@ -5,7 +5,7 @@ import warnings
 import numpy as np
 
 from swingwatch.arrays import Floats
-from swingwatch.phasor.codec.channels import WORD_BYTES, Phasors
+from swingwatch.phasor.codec.channels import ChannelReader
 from swingwatch.phasor.codec.data import Layout
 from swingwatch.phasor.codec.mapped import MappedStation
 from swingwatch.phasor.codec.voltages import DEAD_SHARE, INDUCED_V
@@ -18,7 +18,6 @@ DRAFTED_FRAMES = 30
 
 def stream_signals(layout: Layout, frames: bytes) -> list[Signal]:
     """`frames` are at least one of its data frames."""
-    words = np.frombuffer(frames, np.uint16).reshape(-1, layout.frame_bytes // WORD_BYTES)
     rows, status = [], np.bitwise_or.reduce(layout.status(frames), axis=1)
     with warnings.catch_warnings(action="ignore"):  # a channel may have no value at all
         hz = np.nanmedian(layout.decode(frames).frequency_hz, axis=1)
@@ -28,7 +27,8 @@ def stream_signals(layout: Layout, frames: bytes) -> list[Signal]:
             )
             rows.append(merged([Signal(quantity="flag", reads=f"0x{status[n]:04X}"), own.status]))
             if channels := [layout.channel(at, n, at) for at in range(len(own.said))]:
-                rows += _phasor_signals(own, *Phasors(channels).read(words))
+                reader = ChannelReader(channels, len(channels), layout.frame_bytes)
+                rows += _phasor_signals(own, *reader.read(frames))
     return rows
 
 

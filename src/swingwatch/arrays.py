@@ -7,6 +7,8 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
+from swingwatch.native.samples import bridge
+
 Floats = NDArray[np.float64]
 Singles = NDArray[np.float32]
 Complexes = NDArray[np.complex128]
@@ -68,17 +70,9 @@ def bridged(values: Floats, known: Flags) -> Floats:
 
     Each is level before its first known sample and after its last, and 0 if none is known.
     """
-    lines = np.ascontiguousarray(np.where(known, values, 0.0)).reshape(-1, values.shape[-1])
-    known, rows = known.reshape(lines.shape).copy(), np.arange(len(lines))
-    lines[:, 0] = lines[rows, known.argmax(1)]
-    lines[:, -1] = lines[rows, -1 - known[:, ::-1].argmax(1)]
-    known[:, 0] = known[:, -1] = True  # so no line runs from one signal into the next
-    flat, gaps = lines.ravel(), np.flatnonzero(~known)
-    if len(gaps):
-        ends = np.stack([gaps - 1, gaps + 1], axis=1).ravel()
-        ends = ends[known.ravel()[ends]]
-        flat[gaps] = np.interp(gaps, ends, flat[ends])
-    return lines.reshape(values.shape)
+    lines = np.ascontiguousarray(np.where(known, values, np.nan), np.float64)
+    bridge(lines)
+    return lines
 
 
 def low_pass_taps(offsets: Floats, cutoff: float, reach: float, beta: float) -> Floats:

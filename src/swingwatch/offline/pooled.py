@@ -125,7 +125,8 @@ def _fit_span(recording: Recording, roster: Sequence[int], start_s: float, end_s
             " another span with --from and --to"
         )
     signals = np.array(rows)
-    mend_spikes(signals)
+    mend_spikes(deviations := (signals - signals[:, -1:]).astype(np.float32))
+    signals = signals[:, -1:] + deviations
     fit = fit_pooled(signals)
     swings, residuals = signals - fit.trend, signals - fit.trend - fit.modelled
     used = {area for area, _ in sensors}

@@ -6,7 +6,7 @@ them. Those below have no entry of their own, because none is a trade between de
 | Switch | Why it is off |
 |---|---|
 | `api = "network"`, `tls_certificate`, `tls_key` | A gateway exposes nothing until an operator asks for it and has tokens to hand out. |
-| `[gateway.c37]` and its `allow` | C37.118 has no authentication, so only the operator can say which network is trusted. |
+| `[gateway.c37]`, `[gateway.dnp3]`, `[gateway.iec104]` and their `allow` | They have no authentication, so only the operator can say which network is trusted. |
 | `[[gateway.modes]]`, `webhook_url`, `webhook_token_file` | Only the operator knows the grid's bands, and where alarms should go. |
 | The role `retiring-store` | It is a step of a change, and not a way to run. |
 | `init --renew`, `init --rekey` | Each makes every machine need a new bundle. |

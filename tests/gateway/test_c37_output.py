@@ -15,8 +15,8 @@ from support.records import mode, notice, record
 
 from swingwatch.alarms.alarm import Alarm
 from swingwatch.config import C37Output, NamedMode
-from swingwatch.gateway.c37.frames import ALARM_BITS, ResultFrames, Snapshot
-from swingwatch.gateway.c37.server import MAX_CLIENTS, ResultServer
+from swingwatch.gateway.outputs.c37 import MAX_CLIENTS, ResultFrames, ResultServer
+from swingwatch.gateway.outputs.points import ALARM_BITS, Snapshot
 from swingwatch.net.addresses import free_port
 from swingwatch.phasor.codec.configuration import decode_configuration, encode_configuration
 from swingwatch.phasor.codec.framing import Command, Kind, body_of, checksum, encode_command
@@ -196,7 +196,7 @@ def test_tshark_reads_values_alarm_bits_and_invalid_data(tmp_path, kind):
     assert re.search(r'"MODE_HZ *", 0\.25', estimate)
     assert re.search(r'"DAMPING_PCT *", 6\.5', estimate)
     good = [part.count("Good measurement data") for part in (estimate, overdue)]
-    assert good == [2, 0] and overdue.count("do not use") == 6
+    assert good == [3, 0] and overdue.count("do not use") == 7
 
 
 async def test_pc26_frames_say_when_their_time_is_not_reliable(tmp_path):

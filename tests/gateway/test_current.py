@@ -17,10 +17,10 @@ from support.streams import collected, subscribed
 from swingwatch.config import C37Output
 from swingwatch.events.lines import outline
 from swingwatch.gateway import clock, feed
-from swingwatch.gateway.c37.frames import ResultFrames, Snapshot
-from swingwatch.gateway.c37.server import ResultServer
 from swingwatch.gateway.events import heartbeat, record_event
 from swingwatch.gateway.follow import Late, Published, follow, read_stream
+from swingwatch.gateway.outputs.c37 import ResultFrames, ResultServer
+from swingwatch.gateway.outputs.points import Snapshot
 from swingwatch.ledger.chain import Head, plan_append
 from swingwatch.net.addresses import free_port
 from swingwatch.phasor.codec.framing import Command, body_of, encode_command

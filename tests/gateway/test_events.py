@@ -195,10 +195,10 @@ async def test_a_report_is_still_made_without_the_stores_or_the_logs_old_entries
 
 
 async def test_a_report_draws_the_thresholds_of_its_named_mode(rig, monkeypatch):
-    async def thresholds(material):
-        return f"{material.settings.alert_below_pct:g}".encode()
+    async def thresholds(work, within_s):
+        return f"{work.args[0].settings.alert_below_pct:g}".encode()
 
-    monkeypatch.setattr(reporter, "_drawn", thresholds)
+    monkeypatch.setattr(reporter, "done_aside", thresholds)
     rig.config.gateway.modes = [NamedMode(name="North", from_hz=0.2, to_hz=0.3, alert_below_pct=7)]
     await rig.start(0)
     rig.publish(mode(damping=2), count=5)

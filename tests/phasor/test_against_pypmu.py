@@ -14,8 +14,8 @@ import pytest
 from support.pmu import drained, free_port, reading
 
 from swingwatch.config import C37Output
-from swingwatch.gateway.c37.frames import Snapshot
-from swingwatch.gateway.c37.server import ResultServer
+from swingwatch.gateway.outputs.c37 import ResultServer
+from swingwatch.gateway.outputs.points import Snapshot
 from swingwatch.phasor.codec.data import layout_of
 
 # pypmu uses a name that Python 3.10 removed.

@@ -17,7 +17,7 @@ TOKEN_VARIABLE = "SWINGWATCH_TOKEN"
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.epilog = f"A gateway's token, if it needs one, is read from {TOKEN_VARIABLE}."
     parser.add_argument(
-        "--url", action="append", required=True, type=_gateway_url, help="a gateway; repeat it"
+        "--url", action="append", required=True, type=gateway_url, help="a gateway; repeat it"
     )
     parser.add_argument(
         "--json", action="store_true", help="each whole record, as one JSON object a line"
@@ -47,7 +47,7 @@ async def _watch(options: argparse.Namespace) -> None:
         await asyncio.gather(alarms, return_exceptions=True)
 
 
-def _gateway_url(text: str) -> str:
+def gateway_url(text: str) -> str:
     try:
         url = urlsplit(text)
         if url.scheme in ("http", "https") and url.hostname and url.port != 0:

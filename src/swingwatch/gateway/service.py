@@ -9,11 +9,11 @@ from functools import partial
 from swingwatch.alarms.alarm import AlarmEvent
 from swingwatch.archive.client import Archive
 from swingwatch.config import NodeContext
+from swingwatch.control_room import import_extra
+from swingwatch.errors import UserError
 from swingwatch.events import Event
 from swingwatch.files import read_at_most
 from swingwatch.gateway.alarms.service import AlarmService
-from swingwatch.gateway.c37.frames import Snapshot
-from swingwatch.gateway.c37.server import ResultServer
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.gateway.coordinators import Coordinators
 from swingwatch.gateway.feed import Feed
@@ -25,6 +25,9 @@ from swingwatch.gateway.history.digest import Digest
 from swingwatch.gateway.history.event_index import Behind, EventIndex
 from swingwatch.gateway.history.retention import keep_retaining
 from swingwatch.gateway.modes import known_modes
+from swingwatch.gateway.outputs.c37 import ResultServer
+from swingwatch.gateway.outputs.ems import Outstation
+from swingwatch.gateway.outputs.points import Snapshot, points
 from swingwatch.gateway.overdue import lag_problem
 from swingwatch.gateway.recent import Recent
 from swingwatch.gateway.report.reporter import Reporter
@@ -38,6 +41,7 @@ log = logging.getLogger(__name__)
 
 RESTART_AFTER_S = 5.0
 MOST_TOKEN_BYTES = 1 << 16
+OUTPUTS = {"c37": "C37.118 frames", "dnp3": "DNP3 points", "iec104": "IEC 60870-5-104 points"}
 
 
 class Gateway:
@@ -77,37 +81,53 @@ class Gateway:
                 tasks.create_task(self._keep_running("alarms", self._run_alarms))
                 tasks.create_task(self._keep_running("events", self._run_events))
                 tasks.create_task(self._keep_running("baselines", self.digest.run))
-                run = partial(self.context.rerun, self._run_c37, self._c37_settings)
-                tasks.create_task(self._keep_running("C37.118 frames", run))
+                for key, part in OUTPUTS.items():
+                    tasks.create_task(self._keep_running(part, partial(self._run_output, key)))
 
     async def _keep_running(self, part: str, run: Callable[[], Awaitable[None]]) -> None:
         """A fault in one part must not stop the records, or another part."""
         while True:
+            why = ". Its log says why."
             try:
                 # In a task of its own: on Python 3.11, a task group whose child has failed leaves
                 # its task marked as cancelled.
                 await asyncio.ensure_future(run())
-            except Exception:
+            except* UserError as errors:
+                log.error("the %s have failed%s", part, why := f": {errors.exceptions[0]}.")
+            except* Exception:
                 log.exception("the %s have failed, and will start again", part)
             # A task group that fails while it is cancelled raises the failure in its place.
             if (task := asyncio.current_task()) and task.cancelling():
                 raise asyncio.CancelledError
-            self._failures[part] = f"This gateway's {part} have failed. Its log says why."
+            self._failures[part] = f"This gateway's {part} have failed{why}"
             await asyncio.sleep(RESTART_AFTER_S)
             del self._failures[part]
 
-    def _c37_settings(self) -> object:
-        return self.settings.c37, [(m.name, m.from_hz, m.to_hz) for m in self.settings.modes]
+    def _snapshot(self) -> Snapshot:
+        records = self.current("window"), self.current("ambient")
+        modes = known_modes(self.recent, self.clock.now_s(), self.current)
+        return Snapshot(*records, self.alarms.listed(), self.feed.doubt() is not None, modes)
 
-    async def _run_c37(self) -> None:
-        def snapshot() -> Snapshot:
-            records = self.current("window"), self.current("ambient")
-            modes = known_modes(self.recent, self.clock.now_s(), self.current)
-            return Snapshot(*records, self.alarms.listed(), self.feed.doubt() is not None, modes)
+    async def _run_output(self, key: str) -> None:
+        async def run() -> None:
+            output, named, now_s = (
+                getattr(self.settings, key),
+                self.settings.modes,
+                self.clock.now_s,
+            )
+            if output and key == "c37":
+                await ResultServer(output, named, now_s, self._snapshot).run(self.context.node.host)
+            elif output and (name := self.context.name) in output.listen:
+                station = Outstation(
+                    output, name, now_s, lambda: points(named, self._snapshot(), now_s())
+                )
+                await import_extra(f"swingwatch.gateway.outputs.{key}", key).serve(station)
 
-        if output := self.settings.c37:
-            server = ResultServer(output, self.settings.modes, self.clock.now_s, snapshot)
-            await server.run(self.context.node.host)
+        def basis() -> object:
+            bands = [(mode.name, mode.from_hz, mode.to_hz) for mode in self.settings.modes]
+            return getattr(self.settings, key), bands
+
+        await self.context.rerun(run, basis)
 
     async def _run_alarms(self) -> None:
         async def run() -> None:

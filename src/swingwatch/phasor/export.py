@@ -9,30 +9,29 @@ from datetime import UTC, datetime
 from functools import reduce
 from typing import Any
 
+import msgspec
 import numpy as np
 
 from swingwatch.arrays import Floats, Ints
 from swingwatch.phasor.codec.configuration import Configuration
-from swingwatch.phasor.codec.data import Layout, layout_of
+from swingwatch.phasor.codec.data import Layout, Measurements, layout_of
 from swingwatch.phasor.codec.framing import idcode_of
+from swingwatch.phasor.codec.voltages import with_spares
 from swingwatch.phasor.copies import STATION_SLACK, Copies, Rows, in_several, pmu_of
 from swingwatch.phasor.doubts import labelled
-from swingwatch.phasor.names import spreadsheet_text
+from swingwatch.phasor.names import numbered, spreadsheet_text
+from swingwatch.phasor.power import power_of
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.readers.frames import FrameStore, station_names
 from swingwatch.phasor.track import sensor_keys
 from swingwatch.phasor.twins import SENDER, twin_header, with_stream
-from swingwatch.phasor.validity import STAT_MODIFIED, faults, filled_in
+from swingwatch.phasor.validity import STAT_MODIFIED, SampleFault, faults, filled_in
 
 SLICE_S = 10
 ROWS_AT_ONCE, VALUES_AT_ONCE = 600, 1 << 20
-# For each station: a channel's name, its unit, and how CSV prints it.
-CHANNELS = (
-    ("Frequency", "Hz", "%.6f"),
-    ("VoltageMag", "V", "%.7g"),
-    ("VoltageAng", "deg", "%.6f"),
-    ("Status", "", "%.0f"),
-)
+# For each station, and for each of its lines: a channel's name and its unit.
+CHANNELS = ("Frequency", "Hz"), ("VoltageMag", "V"), ("VoltageAng", "deg"), ("Status", "")
+LINE_CHANNELS = ("CurrentMag", "A"), ("CurrentAng", "deg"), ("MW", "MW"), ("Mvar", "Mvar")
 
 Piece = tuple[str, bytes]  # a file's suffix, and the next of its bytes
 
@@ -65,16 +64,17 @@ def _repeated(idcodes: Collection[int]) -> set[int]:
 
 
 def as_csv(store: FrameStore, idcodes: Collection[int] = ()) -> Iterator[Piece]:
-    """Times are in Unix seconds. Values are as sent; a missing one is empty."""
+    """Times are in Unix seconds. Values have up to six decimals, and a missing one is empty."""
     table = _WideTable(store, idcodes)
-    names = [spreadsheet_text(name) + f" ({unit})" * bool(unit) for name, unit, _ in table.channels]
+    names = [spreadsheet_text(name) + f" ({unit})" * bool(unit) for name, unit in table.channels]
     header = io.StringIO()
     csv.writer(header, lineterminator="\n").writerow(["time", *names])
-    line = ",".join(["%.6f", *(form for *_, form in table.channels)]) + "\n"
     yield ".csv", header.getvalue().encode()
     for times_s, values in table.slices():
-        rows = np.column_stack([times_s, values]).tolist()
-        yield ".csv", "".join(line % tuple(row) for row in rows).replace("nan", "").encode()
+        values = np.where(np.abs(values) < 1000, values.round(6), values.round(3))
+        # JSON's encoder prints numbers 2.5 times as fast as Python's own formatting.
+        lines = msgspec.json.Encoder().encode_lines(np.c_[times_s.round(6), values].tolist())
+        yield ".csv", lines.replace(b".0,", b",").replace(b".0]", b"").translate(None, b"[]nul")
 
 
 def as_comtrade(store: FrameStore, idcodes: Collection[int] = ()) -> Iterator[Piece]:
@@ -120,6 +120,7 @@ class _WideTable:
                 self._pmus[part.stream].setdefault(column, pmu)
         every_s = np.concatenate([np.empty(0), *(part.times_s for part in stored)])
         self._slices, self._width = np.unique(every_s // SLICE_S).tolist(), len(columns)
+        self._line_columns, self._line_count = list[list[int]](), 0
         self._shown = self._first_copies()
         shown = [key for key, column in columns.items() if self._shown[column]]
         names = Counter(name for _, name in shown)
@@ -129,13 +130,13 @@ class _WideTable:
             with_stream(name, at) if names[name] > 1 or (at in twins and all(self._shown)) else name
             for at, name in shown
         ]
-        self.channels = [
-            (f"{s}:{c}", unit, form) for s in self.stations for c, unit, form in CHANNELS
-        ]
+        self.channels = [(f"{s}:{c}", unit) for s in self.stations for c, unit in CHANNELS]
+        lines = self._place_lines()
+        self.channels += [(f"{n}:{c}", unit) for n in lines for c, unit in LINE_CHANNELS]
         # A station of a stream that is silent in this file may have the same name.
         senders = {part.stream: part.layout.configuration.idcode for part in stored}
         self._senders = [senders[stream] for stream, _ in shown] * (len(set(idcodes)) > 1)
-        self.channels += [(f"{s}:{SENDER}", "", "%.0f") for s in self.stations if self._senders]
+        self.channels += [(f"{s}:{SENDER}", "") for s in self.stations if self._senders]
         self.first_s, self.last_s = map(float, (every_s.min(), every_s.max()) if stored else (0, 0))
         rates = {part.layout.configuration.rate for part in stored}
         self.rate: int = max(rates.pop(), 0) if len(rates) == 1 else 0
@@ -145,7 +146,7 @@ class _WideTable:
         """For each column. A PMU whose copies differ anywhere in the table has one for each."""
         distinct, shown, seen = set[Hashable](), [False] * self._width, set[Hashable]()
         if in_several((stream, own.values()) for stream, own in self._pmus.items()):
-            for _, values in self._as_sent():
+            for _, values, _ in self._as_sent():
                 distinct |= self._merge(values)
         for own in self._pmus.values():
             own |= {column: column for column, pmu in own.items() if pmu in distinct}
@@ -153,6 +154,25 @@ class _WideTable:
                 shown[column] = pmu not in seen
             seen.update(own.values())
         return shown
+
+    def _place_lines(self) -> list[str]:
+        """Returns their names. The copies of a PMU share their lines' columns."""
+        names = dict(zip(np.flatnonzero(self._shown).tolist(), self.stations, strict=True))
+        firsts: dict[Hashable, str] = {}
+        for column, pmu in (pair for own in self._pmus.values() for pair in own.items()):
+            names.setdefault(column, firsts.setdefault(pmu, names.get(column, "")))
+        columns: dict[str, int] = {}
+        for part, own in self._parts:
+            lines = numbered(
+                [
+                    f"{names[column]}:{mapped.station.phasors[line.current].name}"
+                    for column, mapped in zip(own, part.layout.mapped, strict=True)
+                    for line in mapped.wiring.lines
+                ]
+            )
+            self._line_columns.append([columns.setdefault(line, len(columns)) for line in lines])
+        self._line_count = len(columns)
+        return list(columns)
 
     def _merge(self, values: Floats) -> set[Hashable]:
         """Fills the first copies, and returns the PMUs whose copies differ."""
@@ -164,15 +184,18 @@ class _WideTable:
 
     def slices(self) -> Iterator[tuple[Floats, Floats]]:
         """Times, and [time, channel]."""
-        for times_s, values in self._as_sent():
+        for times_s, values, lines in self._as_sent():
             if not all(self._shown):
                 self._merge(values)
             shown = values[-len(CHANNELS) :, self._shown].T.reshape(len(times_s), -1)
-            yield times_s, np.hstack([shown, np.tile(self._senders, (len(times_s), 1))])
+            senders = np.tile(self._senders, (len(times_s), 1))
+            yield times_s, np.hstack([shown, lines.T.reshape(len(times_s), -1), senders])
 
-    def _as_sent(self) -> Iterator[tuple[Floats, Floats]]:
-        """Times, and [quantity, column, time]: what copies are compared by, and then CHANNELS."""
-        step = max(1, min(ROWS_AT_ONCE, VALUES_AT_ONCE // (len(CHANNELS) * self._width + 1)))
+    def _as_sent(self) -> Iterator[tuple[Floats, Floats, Floats]]:
+        """Times, and two of [quantity, column, time]. The stations' has what copies are compared
+        by, and then CHANNELS. The lines' has LINE_CHANNELS, once the lines have their places."""
+        width = len(CHANNELS) * self._width + len(LINE_CHANNELS) * self._line_count
+        step = max(1, min(ROWS_AT_ONCE, VALUES_AT_ONCE // (width + 1)))
         quantities = len(STATION_SLACK) + len(CHANNELS)
         for number in self._slices:
             edges_s = [number * SLICE_S, (number + 1) * SLICE_S]
@@ -186,16 +209,30 @@ class _WideTable:
             for top in range(0, len(times_s), step):
                 shown_s = times_s[top : top + step]
                 values = np.full((quantities, self._width, len(shown_s)), np.nan)
-                for (part, columns), (at, _), own in zip(self._parts, places, rows, strict=True):
-                    first, stop = np.searchsorted(own, [top, top + step])
+                lines = np.full((len(LINE_CHANNELS), self._line_count, len(shown_s)), np.nan)
+                for n, (part, columns) in enumerate(self._parts):
+                    first, stop = np.searchsorted(rows[n], [top, top + step])
                     if first < stop:
-                        sent = _quantities(part.layout, part.in_time_order(at + first, at + stop))
-                        values[:, np.array(columns)[:, None], own[first:stop] - top] = sent
-                yield shown_s, values
+                        frames = part.in_time_order(places[n][0] + first, places[n][0] + stop)
+                        sent, at = part.layout.decode(frames), rows[n][first:stop] - top
+                        values[:, np.c_[columns], at] = _quantities(part.layout, frames, sent)
+                        if self._line_count and self._line_columns[n]:
+                            cells = np.s_[:, np.c_[self._line_columns[n]], at]
+                            own, earlier = _line_quantities(part.layout, frames, sent), lines[cells]
+                            lines[cells] = np.where(np.isnan(earlier[2]), own, earlier)
+                yield shown_s, values, lines
 
 
-def _quantities(layout: Layout, frames: bytes) -> Floats:
-    sent = layout.decode(frames)
+def _line_quantities(layout: Layout, frames: bytes, sent: Measurements) -> Floats:
+    """Currents are as sent. No power is worked out from a sample that its own flags rule out."""
+    power = power_of(sent.terminal_v, sent.terminal_rad, sent.current_a, sent.current_rad)
+    found = faults(sent, layout.time_quality(frames))[layout.power_stations]
+    power[:, found > SampleFault.NO_VOLTAGE] = np.nan
+    mw, mvar, *_ = with_spares(power, layout.spared)
+    return np.stack([sent.current_a[: len(mw)], np.degrees(sent.current_rad[: len(mw)]), mw, mvar])
+
+
+def _quantities(layout: Layout, frames: bytes, sent: Measurements) -> Floats:
     is_usable = faults(sent, layout.time_quality(frames)) == 0
     is_usable &= ~filled_in(sent.status & STAT_MODIFIED != 0, is_usable)
     deviation_hz = np.where(is_usable, sent.frequency_hz - layout.nominal_hz[:, None], np.nan)
@@ -225,7 +262,7 @@ def _rows(parts: list[tuple[str, Floats]]) -> tuple[Floats, list[Ints]]:
 def _cfg_lines(table: _WideTable, rates: list[str], tick_us: int) -> list[str]:
     channels = [
         f"{name.replace(',', ' ')},,,{unit or 'NONE'},1,0,0,-3.4e38,3.4e38,1,1,P"
-        for name, unit, _ in table.channels
+        for name, unit in table.channels
     ]
     start = datetime.fromtimestamp(table.first_s, UTC).strftime("%d/%m/%Y,%H:%M:%S.%f")
     return [

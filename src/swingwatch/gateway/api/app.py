@@ -27,9 +27,9 @@ from swingwatch.gateway.api.connections import CONNECTIONS, Connections
 from swingwatch.gateway.api.downloads import DOWNLOADS, Downloads
 from swingwatch.gateway.api.openapi import describe
 from swingwatch.gateway.api.routes import GATEWAY, Problem, Turns, answer, handle
+from swingwatch.gateway.aside import Busy
 from swingwatch.gateway.history.database import DiskTrouble
 from swingwatch.gateway.history.event_index import Behind
-from swingwatch.gateway.report.reporter import Busy
 from swingwatch.gateway.service import Gateway
 from swingwatch.ledger.chain import RecordsLost
 from swingwatch.ledger.client import BrokenChain, Unavailable
@@ -55,7 +55,7 @@ SHUTDOWN_S = 0.2
 def make_app(gateway: Gateway, access: Access) -> web.Application:
     app = web.Application(middlewares=[_guard, _explain], client_max_size=4096)
     app[GATEWAY], app[ACCESS], app[DOWNLOADS] = gateway, access, Downloads()
-    app[CONNECTIONS] = Connections()
+    app[CONNECTIONS], app[events.PACKING] = Connections(), asyncio.Lock()
     for route in ROUTES:
         # Streams, downloads and reports are too costly to make for a HEAD request.
         is_cheap = route.gives == metrics.CONTENT_TYPE or not isinstance(route.gives, str)

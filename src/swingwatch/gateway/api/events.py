@@ -1,27 +1,42 @@
-"""Events, and their reports."""
+"""Events, their reports and their packages."""
 
+import asyncio
+from collections.abc import AsyncGenerator
+from contextlib import aclosing
 from typing import Annotated, Literal, get_args
 
+import msgspec
 from aiohttp import web
 from msgspec import Meta
 
 from swingwatch.alarms.alarm import AlarmEvent
+from swingwatch.archive.messages import MAX_HOLD_MS
 from swingwatch.events import Event
 from swingwatch.events.sightings import Kind
+from swingwatch.gateway.api.downloads import download
 from swingwatch.gateway.api.routes import (
     LARGEST_NUMBER,
+    AreaList,
     Instant,
     Problem,
     Routes,
+    Second,
     check_span,
+    known_areas,
     parsed,
 )
+from swingwatch.gateway.aside import Busy, detached, stream_aside
 from swingwatch.gateway.history.event_index import Query
+from swingwatch.gateway.report.material import AFTER_S, BEFORE_S, STORED_WITHIN_S
+from swingwatch.gateway.report.package import Manifest, Order, PackedArea
 from swingwatch.gateway.service import Gateway
+from swingwatch.record import Series
 
 routes = Routes()
 
 LARGEST_PAGE = 10_000
+LONGEST_PACKAGE_S = MAX_HOLD_MS // 1000  # all that the stores keep of an old event
+PACKING = web.AppKey("packing", asyncio.Lock)
 REPORT_POLICY = "default-src 'none'; style-src 'unsafe-inline'; img-src data:; sandbox allow-modals"
 PAGE = {"events": [Event], "next_after": str | None, "lacking": list[tuple[int, int]]}
 EventId = Annotated[str, Meta(pattern=r"^[0-9]{1,11}-[0-9]{1,9}$")]
@@ -67,6 +82,55 @@ async def report(gateway: Gateway, id: EventId) -> object:
         "Content-Disposition": f'inline; filename="event-{found.id}.html"',
     }
     return web.Response(body=page, content_type="text/html", charset="utf-8", headers=headers)
+
+
+@routes.add("/v1/events/{id}/package", "application/zip", at_once=None)
+async def package(
+    gateway: Gateway,
+    request: web.Request,
+    id: EventId,
+    areas: AreaList | None = None,
+    from_: Second | None = None,
+    to: Second | None = None,
+) -> object:
+    """An event's samples as COMTRADE, CSV and frames, with the signal map, the records and the
+    report. By default it has every area, from 50 s before the event, for up to half an hour."""
+    found = await _event_of(gateway, id)
+    chosen = known_areas(gateway, areas.split(",") if areas else sorted(gateway.areas))
+    from_s = found.start - BEFORE_S if from_ is None else from_
+    to_s = to or min((found.end or LARGEST_NUMBER) + AFTER_S, from_s + LONGEST_PACKAGE_S)
+    to_s = min(to_s, int(gateway.clock.now_s()) - STORED_WITHIN_S)
+    check_span(from_s, to_s, LONGEST_PACKAGE_S)
+
+    async def chunks() -> AsyncGenerator[bytes]:
+        if request.app[PACKING].locked():
+            raise Busy("this gateway is packing another event")
+        async with request.app[PACKING]:
+            order = await _order(gateway, found, chosen, from_s, to_s)
+            async with aclosing(stream_aside(order)) as packed:
+                async for chunk in packed:
+                    yield chunk
+
+    return await download(request, f"event-{found.id}.zip", "application/zip", chunks())
+
+
+async def _order(gateway: Gateway, event: Event, areas: list[int], from_s: int, to_s: int) -> Order:
+    context, alarms, records = gateway.context, await gateway.alarms_of(event), bytearray()
+    manifest = Manifest(
+        event=event,
+        from_s=from_s,
+        to_s=to_s,
+        hostile_budget=context.config.hostile_budget * len(areas) // len(gateway.areas),
+        alarms=alarms,
+        areas=[PackedArea(area, gateway.names[area], gateway.areas[area].lines) for area in areas],
+    )
+    for series in get_args(Series):
+        async for page in gateway.feed.standing(series, from_s, to_s):
+            records += msgspec.json.Encoder().encode_lines(page)
+    report = await gateway.reporter.report(event, alarms)
+    return Order(
+        detached(context), manifest, {"report.html": report, "records.jsonl": bytes(records)}
+    )
 
 
 async def _event_of(gateway: Gateway, event_id: str) -> Event:

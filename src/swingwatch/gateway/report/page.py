@@ -1,9 +1,6 @@
-"""The report's HTML. As a program, it reads pickled material and writes the page."""
+"""The report's HTML."""
 
 import base64
-import os
-import pickle
-import sys
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from xml.etree.ElementTree import Element, tostring
@@ -132,8 +129,3 @@ def _node(tag: str, *content: str | Element, **attributes: str) -> Element:
     node.text = "".join(each for each in content if isinstance(each, str))
     node.extend(each for each in content if isinstance(each, Element))
     return node
-
-
-if __name__ == "__main__":
-    os.nice(10)
-    sys.stdout.buffer.write(page_of(pickle.load(sys.stdin.buffer)))

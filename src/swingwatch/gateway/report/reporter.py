@@ -1,16 +1,16 @@
-"""Gathers what a report needs, and has another process draw it: matplotlib would cost the gateway
-60 MiB, and hold up the records for seconds."""
+"""Gathers what a report needs, and has another process draw it."""
 
 import asyncio
-import pickle
-import sys
 from contextlib import suppress
+from functools import partial
+from typing import BinaryIO
 
 from swingwatch.alarms.alarm import AlarmEvent
 from swingwatch.alarms.rules import settings_at
 from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.config import NodeContext
 from swingwatch.events import Event
+from swingwatch.gateway.aside import Busy, done_aside
 from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.report.material import Material, areas_of_interest, fitted_shape, span_shown
 from swingwatch.gateway.waveforms import WaveformReader, rate_for
@@ -20,10 +20,6 @@ from swingwatch.swing import same_swing
 MOST_WAITING = 4
 DRAW_S = 60.0
 AREAS_DRAWN = 3
-
-
-class Busy(Exception):
-    pass
 
 
 class Reporter:
@@ -38,7 +34,7 @@ class Reporter:
         self._waiting += 1
         try:
             async with self._turn:
-                return await _drawn(await self._gather(event, alarms))
+                return await done_aside(partial(_draw, await self._gather(event, alarms)), DRAW_S)
         finally:
             self._waiting -= 1
 
@@ -79,20 +75,7 @@ class Reporter:
         )
 
 
-async def _drawn(material: Material) -> bytes:
-    pipe = asyncio.subprocess.PIPE
-    process = await asyncio.create_subprocess_exec(
-        sys.executable, "-P", "-m", "swingwatch.gateway.report.page", stdin=pipe, stdout=pipe
-    )
-    try:
-        async with asyncio.timeout(DRAW_S):
-            page, _ = await process.communicate(pickle.dumps(material))
-    except TimeoutError:
-        raise Busy("the report took too long to draw") from None
-    finally:
-        if process.returncode is None:
-            process.kill()
-            await process.wait()
-    if process.returncode:
-        raise RuntimeError(f"the report's process ended with {process.returncode}")
-    return page
+def _draw(material: Material, output: BinaryIO) -> None:
+    from swingwatch.gateway.report.page import page_of  # only that process loads matplotlib
+
+    output.write(page_of(material))

@@ -1,26 +1,17 @@
-"""What the stream holds. docs/c37-output.md lists it.
-
-C37.118 marks data as invalid for a whole station, so each thing that can be unknown by itself is
-a station. FREQ means the grid's own frequency to every receiver, so it is always 0 Hz, as from a
-PMU without a voltage. NaN would be plainer, but pypmu and its forks drop a frame that has it there.
-"""
+"""The one list of points that every output serves."""
 
 import math
-import struct
 from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import partial
+from itertools import zip_longest
+from typing import NamedTuple
 
 from swingwatch.alarms.alarm import Alarm
-from swingwatch.config import C37Output, NamedMode
+from swingwatch.config import NamedMode
 from swingwatch.events.size import Size
 from swingwatch.gateway.modes import Answer, KnownMode
-from swingwatch.phasor.codec.configuration import Configuration, Station
-from swingwatch.phasor.codec.framing import Kind, encode_frame
 from swingwatch.record import Record, gravest_first
 
-STAT_ABSENT = 0x8000  # "absent data tags have been inserted: do not use values"
-CLOCK_FAILURE = 0xF << 24  # the time quality, above the fraction: "time not reliable"
 ALARM_ANALOGS = ("ALARM_LEVEL", "AGE_S")
 ALARM_BITS = ("ADVISORY", "ALERT", "EMERGENCY", "UNACKNOWLEDGED", "ESTIMATE", "QUIET", "OVERDUE")
 SWING_ANALOGS = ("SWING_HZ", "AMPLITUDE_MHZ", "AMPLITUDE_MW", "CONFIRMED", "SOURCE_AREA")
@@ -29,7 +20,7 @@ MODE_ANALOGS = ("MODE_HZ", "DAMPING_PCT", "DAMPING_LOW", "DAMPING_HIGH", "AMPLIT
 NOW_ANALOGS = (*MODE_ANALOGS, "WARNS", "AGE_S")
 WHOLE_BAND = NamedMode(name="LEAST DAMPED", from_hz=0, to_hz=math.inf)
 
-Values = Sequence[float | None] | None  # a station's analogs; None if it is invalid
+Values = Sequence[float | None] | None  # None if the whole group is invalid
 
 
 @dataclass(frozen=True)
@@ -43,42 +34,40 @@ class Snapshot:
     modes: Sequence[KnownMode] = ()
 
 
-class ResultFrames:
-    def __init__(self, output: C37Output, named: Sequence[NamedMode]) -> None:
-        self._bands = [WHOLE_BAND, *named]
-        station = partial(Station, nominal_hz=output.nominal_hz, phasors=())
-        names = [f"{series} {band.name}" for band in self._bands for series in ("W", "A")]
-        stations = [
-            station("ALARMS", 1, analogs=ALARM_ANALOGS, digital_words=1, bit_names=ALARM_BITS),
-            station("SWING", 2, analogs=SWING_ANALOGS),
-            *(station(name, n, analogs=MODE_ANALOGS) for n, name in enumerate(names, 3)),
-            station("SWING VOLTAGE", len(names) + 3, analogs=VOLTAGE_ANALOGS),
+class Group(NamedTuple):
+    """Points that are known or unknown together."""
+
+    name: str
+    channels: tuple[str, ...]
+    values: Values
+
+
+def groups(named: Sequence[NamedMode], now: Snapshot, time_s: float) -> list[Group]:
+    """The named modes come last, so that adding one moves no other point."""
+    swing, voltage = _swing(now.window)
+    found = [
+        Group("HEARTBEAT", ("SECOND",), [time_s % 3600 // 1] if now.window else None),
+        Group("ALARMS", ALARM_ANALOGS, _alarms(now, time_s)),
+        Group("STATE", ALARM_BITS, alarm_bits(now) if now.window else None),
+        Group("SWING", SWING_ANALOGS, swing),
+        Group("SWING VOLTAGE", VOLTAGE_ANALOGS, voltage),
+    ]
+    for band in (WHOLE_BAND, *named):
+        found += [
+            Group(f"N {band.name}", NOW_ANALOGS, _answer(now.modes, band)),
+            Group(f"W {band.name}", MODE_ANALOGS, _mode(now.window, band)),
+            Group(f"A {band.name}", MODE_ANALOGS, _mode(now.window and now.ambient, band)),
         ]
-        for band in self._bands:
-            stations.append(station(f"N {band.name}", len(stations) + 1, analogs=NOW_ANALOGS))
-        self.configuration = Configuration(output.idcode, tuple(stations), output.rate)
-
-    def frame(self, tick: int, now: Snapshot) -> bytes:
-        """`tick` counts frames since 1970."""
-        configuration = self.configuration
-        modes = (
-            _mode(record, band) for band in self._bands for record in (now.window, now.ambient)
-        )
-        swing, voltage = _swing(now.window)
-        values = [_alarms(now, tick / configuration.rate), swing, *modes, voltage]
-        values += (_answer(now.modes, band) for band in self._bands)
-        blocks = list(map(_block, configuration.stations, values))
-        blocks[0] += _alarm_bits(now).to_bytes(2)
-        second, step = divmod(tick, configuration.rate)
-        fraction = round(step * configuration.time_base / configuration.rate)
-        fraction |= CLOCK_FAILURE * now.is_time_in_doubt
-        return encode_frame(Kind.DATA, configuration.idcode, b"".join(blocks), second, fraction)
+    return found
 
 
-def _block(station: Station, values: Values) -> bytes:
-    numbers = [0, 0, *(values or [None] * len(station.analogs))]
-    floats = (math.nan if number is None else number for number in numbers)
-    return struct.pack(f">H{len(numbers)}f", 0 if values else STAT_ABSENT, *floats)
+def points(named: Sequence[NamedMode], now: Snapshot, time_s: float) -> list[float | None]:
+    """By number, with None for an invalid one. Ages go up by whole seconds, to spare the link."""
+    return [
+        math.ceil(value) if value and channel == "AGE_S" else value
+        for _, channels, values in groups(named, now, time_s)
+        for channel, value in zip_longest(channels, values or ())
+    ]
 
 
 def _alarms(now: Snapshot, time_s: float) -> Values:
@@ -88,7 +77,7 @@ def _alarms(now: Snapshot, time_s: float) -> Values:
     return level, time_s - now.window.window.end
 
 
-def _alarm_bits(now: Snapshot) -> int:
+def alarm_bits(now: Snapshot) -> list[bool]:
     raised = {alarm.level.upper() for alarm in now.alarms if alarm.ended_at is None}
     if any(alarm.acknowledged_at is None for alarm in now.alarms):
         raised.add("UNACKNOWLEDGED")
@@ -98,7 +87,7 @@ def _alarm_bits(now: Snapshot) -> int:
         raised.add("ESTIMATE")
     elif now.window.reason == "quiet":
         raised.add("QUIET")
-    return sum(1 << bit for bit, name in enumerate(ALARM_BITS) if name in raised)
+    return [name in raised for name in ALARM_BITS]
 
 
 def _swing(record: Record | None) -> tuple[Values, Values]:

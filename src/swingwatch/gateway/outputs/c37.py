@@ -1,24 +1,70 @@
-"""Serves the stream to a bounded number of allowed clients."""
+"""The points as an IEEE C37.118 stream, for a bounded number of allowed clients.
+
+C37.118 marks data as invalid for a whole station, so each group of points is a station.
+FREQ means the grid's own frequency to every receiver, so it is always 0 Hz, as from a
+PMU without a voltage. NaN would be plainer, but pypmu and its forks drop a frame that has it there.
+"""
 
 import asyncio
-import ipaddress
 import logging
 import math
+import struct
 from collections.abc import Callable, Sequence
 
+from msgspec.structs import replace
+
 from swingwatch.config import C37Output, NamedMode
-from swingwatch.gateway.c37.frames import ResultFrames, Snapshot
 from swingwatch.gateway.delivery import UNDELIVERED_S, drop_if_undelivered
-from swingwatch.phasor.codec.configuration import encode_configuration
+from swingwatch.gateway.outputs.ems import is_among
+from swingwatch.gateway.outputs.points import ALARM_BITS, Group, Snapshot, alarm_bits, groups
+from swingwatch.phasor.codec.configuration import Configuration, Station, encode_configuration
 from swingwatch.phasor.codec.framing import Command, Kind, encode_frame
 from swingwatch.phasor.server import CONFIGURATION_KINDS, StreamClient
 
 log = logging.getLogger(__name__)
 
-LOOPBACK = ipaddress.ip_network("127.0.0.0/8"), ipaddress.ip_network("::1")
+STAT_ABSENT = 0x8000  # "absent data tags have been inserted: do not use values"
+CLOCK_FAILURE = 0xF << 24  # the time quality, above the fraction: "time not reliable"
+# Receivers count stations, so each kind keeps the place that it had when it was added.
+PLACES = {"ALARMS": 0, "SWING": 1, "W": 2, "A": 2, "SWING VOLTAGE": 3, "N": 4, "HEARTBEAT": 5}
+LOOPBACK = "127.0.0.0/8", "::1"
 MAX_CLIENTS = 16
 LONGEST_HELD_S = 0.1  # of a frame that is made, as the gateway may be paused between two receivers
 HEADER_TEXT = b"swingwatch: oscillation modes and alarms. The values are in the analog channels."
+
+
+class ResultFrames:
+    def __init__(self, output: C37Output, named: Sequence[NamedMode]) -> None:
+        self._named = named
+        stations = [
+            Station(name, idcode, nominal_hz=output.nominal_hz, phasors=(), analogs=channels)
+            for idcode, (name, channels, _) in enumerate(
+                self._groups(Snapshot(None, None, []), 0), 1
+            )
+        ]
+        stations[0] = replace(stations[0], digital_words=1, bit_names=ALARM_BITS)
+        self.configuration = Configuration(output.idcode, tuple(stations), output.rate)
+
+    def _groups(self, now: Snapshot, time_s: float) -> list[Group]:
+        """STATE is the digital word of ALARMS."""
+        analog = (group for group in groups(self._named, now, time_s) if group.name != "STATE")
+        return sorted(analog, key=lambda g: PLACES[g.name if g.name in PLACES else g.name[0]])
+
+    def frame(self, tick: int, now: Snapshot) -> bytes:
+        """`tick` counts frames since 1970."""
+        configuration = self.configuration
+        blocks = list(map(_block, self._groups(now, tick / configuration.rate)))
+        blocks[0] += sum(is_set << bit for bit, is_set in enumerate(alarm_bits(now))).to_bytes(2)
+        second, step = divmod(tick, configuration.rate)
+        fraction = round(step * configuration.time_base / configuration.rate)
+        fraction |= CLOCK_FAILURE * now.is_time_in_doubt
+        return encode_frame(Kind.DATA, configuration.idcode, b"".join(blocks), second, fraction)
+
+
+def _block(group: Group) -> bytes:
+    numbers = [0, 0, *(group.values or [None] * len(group.channels))]
+    floats = (math.nan if number is None else number for number in numbers)
+    return struct.pack(f">H{len(numbers)}f", 0 if group.values else STAT_ABSENT, *floats)
 
 
 class _Client(StreamClient):
@@ -57,7 +103,6 @@ class ResultServer:
         self.frames, self.now_s = ResultFrames(output, named), now_s
         self.clients: dict[_Client, None] = {}  # oldest first
         self._output, self._snapshot = output, snapshot
-        self._allowed = [*LOOPBACK, *map(ipaddress.ip_network, output.allow)]
 
     def admit(self, client: _Client) -> None:
         """When all places are taken, the oldest client that asked for no data gives way."""
@@ -73,7 +118,7 @@ class ResultServer:
         self.clients[client] = None
 
     def allows(self, address: str) -> bool:
-        return any(ipaddress.ip_address(address) in network for network in self._allowed)
+        return is_among(address, [*LOOPBACK, *self._output.allow])
 
     def listening_hosts(self, own_host: str) -> list[str]:
         """C37.118 has no authentication, so it stays on this machine unless others are allowed."""

@@ -1,0 +1,1 @@
+"""Results for energy management systems. docs/outputs.md is their manual."""

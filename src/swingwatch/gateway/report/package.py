@@ -1,0 +1,169 @@
+"""An event's package: one zip file with all that a neighbour needs. docs/reports.md lists it.
+
+Each area's files are in a zip file of their own inside it, so that many processes can pack at once.
+"""
+
+import asyncio
+import multiprocessing
+import os
+import shutil
+import tempfile
+from collections import deque
+from collections.abc import Generator, Iterable
+from contextlib import aclosing, closing
+from dataclasses import dataclass
+from itertools import chain, groupby, islice
+from operator import itemgetter
+from pathlib import Path
+from typing import IO, BinaryIO
+from zipfile import ZIP_DEFLATED, ZIP_STORED, ZipFile
+
+import msgspec
+from msgspec import Struct
+
+from swingwatch.alarms.alarm import AlarmEvent
+from swingwatch.archive.client import Archive
+from swingwatch.archive.errors import MissingSpans
+from swingwatch.config import Line, NodeContext
+from swingwatch.errors import UserError
+from swingwatch.events import Event
+from swingwatch.linux import worker_pool
+from swingwatch.phasor.codec.framing import FrameError
+from swingwatch.phasor.codec.proposal import DRAFTED_FRAMES, stream_signals
+from swingwatch.phasor.doubts import blanked
+from swingwatch.phasor.export import FrameCopy, as_comtrade, as_csv
+from swingwatch.phasor.readers.frames import FrameStore
+from swingwatch.phasor.readers.scratch import Scratch
+from swingwatch.phasor.readers.source import BadFile
+from swingwatch.phasor.signal_map import Signal, as_text
+
+MANIFEST, PACKAGE_FORMAT = "swingwatch-event.json", 1
+MOST_WORKERS = 16
+MOST_SIGNALS = 20_000  # of one area in the map. A thousand PMUs of 12 phasors have 14,000
+LEAST_FREE_BYTES = 1 << 30  # that packing leaves in the temporary folder
+README = """\
+An oscillation event, recorded by swingwatch. Times are in UTC, or in Unix seconds.
+
+report.html            The event on one page.
+swingwatch-event.json  The event, its alarms, and each area's name and lines. It also says which
+                       samples could not be had.
+records.jsonl          What the monitor published, one record a line.
+signal-map.csv         What each channel was taken for.
+area-N.zip             That area's own samples. The .csv file and the COMTRADE pair (.cfg, .dat)
+                       have each station's frequency and voltage (phase to neutral), and each
+                       line's current, MW and Mvar (three-phase). The .c37 file has every phasor,
+                       in the IEEE C37.118 frames as they came.
+
+To work the event out again from the samples, run: swingwatch analyze THIS-FILE.zip
+"""
+
+
+class PackedArea(Struct):
+    area: int
+    name: str
+    lines: list[Line]
+    has_samples: bool = False  # or else it was silent, or its samples have expired
+    lacks: str = ""  # why its files are not all that it sent
+
+    @property
+    def stem(self) -> str:
+        return f"area-{self.area}"
+
+
+class Manifest(Struct, kw_only=True):
+    format: int = PACKAGE_FORMAT
+    event: Event
+    from_s: int
+    to_s: int
+    hostile_budget: int  # these areas' share of the cluster's
+    alarms: list[AlarmEvent]
+    areas: list[PackedArea]
+
+
+@dataclass
+class Order:
+    """What the gateway hands to the process that packs."""
+
+    context: NodeContext
+    manifest: Manifest
+    files: dict[str, bytes]
+
+    def __call__(self, output: BinaryIO) -> None:
+        self.manifest.areas, wanted, signals = [], self.manifest.areas, list[Signal]()
+        with (
+            tempfile.TemporaryDirectory(prefix="swingwatch-") as folder,
+            closing(self._packed(wanted, Path(folder))) as results,
+        ):
+            package = None  # nothing is written before the first samples, so a refusal can be told
+            for area, own in results:
+                self.manifest.areas.append(area)
+                signals += own
+                path = Path(folder, f"{area.stem}.zip")
+                if area.has_samples:
+                    package = package or ZipFile(output, "w")
+                    package.write(path, path.name)
+                path.unlink()
+        if package is None:
+            why = next(filter(None, (area.lacks for area in self.manifest.areas)), "")
+            raise UserError(why or "the stores have no samples of it: they may have expired")
+        manifest = msgspec.json.format(msgspec.json.encode(self.manifest))
+        texts = {"signal-map.csv": as_text(signals).encode("utf-8-sig"), MANIFEST: manifest}
+        with package:
+            for name, content in ({"README.txt": README.encode()} | self.files | texts).items():
+                package.writestr(name, content, ZIP_DEFLATED)
+
+    def _packed(
+        self, areas: list[PackedArea], folder: Path
+    ) -> Generator[tuple[PackedArea, list[Signal]]]:
+        """In order. The workers are only a few areas ahead, so a slow reader fills no disk."""
+        workers = min(MOST_WORKERS, len(os.sched_getaffinity(0)), len(areas))
+        span, pool = (self.manifest.from_s, self.manifest.to_s), worker_pool(workers)
+        due = (pool.submit(_pack, self.context, area, span, folder) for area in areas)
+        try:
+            running = deque(islice(due, 2 * workers))
+            while running:
+                yield running.popleft().result()
+                running += islice(due, 1)
+        finally:
+            for worker in multiprocessing.active_children():
+                worker.kill()
+            pool.shutdown()
+
+
+def _pack(
+    context: NodeContext, area: PackedArea, span: tuple[int, int], folder: Path
+) -> tuple[PackedArea, list[Signal]]:
+    archive, store = Archive(context), FrameStore(Scratch())
+    idcodes = archive.idcodes(area.area)
+
+    def write(member: IO[bytes], contents: Iterable[bytes]) -> None:
+        for content in contents:
+            if shutil.disk_usage(folder).free < LEAST_FREE_BYTES:
+                raise UserError("this gateway's temporary folder has too little room for a package")
+            member.write(content)
+
+    async def copy_frames(member: IO[bytes]) -> None:
+        copy = FrameCopy(idcodes)
+        async with archive, aclosing(archive.replay(area.area, *span)) as runs:
+            async for run in runs:
+                area.has_samples = True
+                write(member, [copy.encode(run)])
+                if run.configuration:
+                    store.add(run.stream, run.configuration, blanked(run))
+
+    with ZipFile(folder / f"{area.stem}.zip", "w", compresslevel=1) as own:
+        with own.open(f"{area.stem}.c37", "w", force_zip64=True) as member:
+            try:
+                asyncio.run(copy_frames(member))
+            except (MissingSpans, FrameError, BadFile) as error:  # a liar spoils only its own
+                area.lacks = str(error)
+        tables = chain(as_csv(store, idcodes), as_comtrade(store, idcodes)) if store.parts else ()
+        for suffix, pieces in groupby(tables, itemgetter(0)):
+            own.compression = ZIP_STORED if suffix == ".dat" else ZIP_DEFLATED  # it barely shrinks
+            with own.open(area.stem + suffix, "w", force_zip64=True) as member:
+                write(member, map(itemgetter(1), pieces))
+    drafts = (
+        stream_signals(p.layout, p.in_time_order(0, DRAFTED_FRAMES)) for p in store.parts.values()
+    )
+    rows = {row.channel: row for row in islice(chain.from_iterable(drafts), MOST_SIGNALS)}
+    return area, [row._replace(area=str(area.area)) for row in rows.values()]

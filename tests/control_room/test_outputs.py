@@ -52,8 +52,9 @@ def test_tshark_decodes_the_traffic(cluster, tmp_path):
     with subprocess.Popen(["tshark", "-q", "-i", "lo", "-f", wanted, "-w", path]) as capture:
         try:
             wait_until(path.exists)
-            with masters(cluster):
-                pass
+            with masters(cluster) as (master, _):
+                master.read_class(1)
+                time.sleep(1)  # for the capture to catch up
         finally:
             capture.terminate()
     named = "-d", f"tcp.port=={dnp3},dnp3", "-d", f"tcp.port=={iec104},iec60870_104"
@@ -61,4 +62,5 @@ def test_tshark_decodes_the_traffic(cluster, tmp_path):
     assert "Malformed" not in report and "Status: Bad" not in report
     for words in ("32-Bit Analog Input", "Quality: Online", "Comm Fail", "M_ME_TF_1", "M_ME_NC_1"):
         assert words in report
+    assert "32-Bit Analog Change Event with Time" in report
     assert "IV: Invalid" in report and "IV: Valid" in report

@@ -71,9 +71,9 @@ async def test_dnp3_events_hold_no_old_value_and_controls_are_refused(tmp_path):
             assert not master.read_analog_inputs(1, 900)
             assert not master.direct_operate_binary(0, True)
             rig.now_s = rig.end + 2 + 3.6
-            events = master.read_class(1).analog_inputs
-            assert len(events) == POINTS
-            assert set(master.values_of(events).values()) == {None}
+            events = master.read_class(1).raw_response  # this master misreads timed events
+            assert events[:4] == bytes([32, 3, 0x17, POINTS])
+            assert set(events[5::12]) == {4}  # each one's flags are COMM_LOST alone
 
     async with serving(tmp_path, "dnp3") as (rig, port):
         await asyncio.to_thread(read)

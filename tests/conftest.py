@@ -24,6 +24,7 @@ CLUSTER_TESTS = (
     "tests/drill/test_drill.py",
     "tests/ledger/",
     "tests/live/",
+    "tests/control_room/",
     "tests/cluster/test_up",
 )
 

@@ -13,6 +13,7 @@ from zlib import crc32
 import msgspec
 from msgspec import Struct
 
+from swingwatch.control_room import EmsOutput
 from swingwatch.errors import UserError
 from swingwatch.files import read_at_most, write_durably
 
@@ -149,7 +150,7 @@ class NamedMode(Settings, kw_only=True, omit_defaults=True):
 
 
 class C37Output(Settings, kw_only=True):
-    """docs/c37-output.md explains each."""
+    """docs/outputs.md explains each."""
 
     port: Annotated[int, msgspec.Meta(ge=1, le=65535)] = 4712
     idcode: Annotated[int, msgspec.Meta(ge=1, le=65534)] = 1
@@ -186,9 +187,11 @@ class GatewaySettings(Settings, kw_only=True):
     # Its gain was not measured. It is empty since the bands differ from grid to grid. Name the
     # modes that your studies know: journal/switches.md.
     modes: list[NamedMode] = []
-    # Gives the results to a historian. Its gain was not measured. It is off since C37.118 has no
-    # authentication. Turn it on for a receiver on a trusted network: journal/switches.md.
+    # These give the results to a historian or an EMS. Their gain was not measured. They are off
+    # since they have no authentication. Turn one on for a trusted network: journal/switches.md.
     c37: C37Output | None = None
+    dnp3: EmsOutput | None = None
+    iec104: EmsOutput | None = None
     # Posts each change of an alarm, with the token if one is named. Its gain was not measured. It
     # is off since it needs your receiver's address. Set it to page people: journal/switches.md.
     webhook_url: str | None = None

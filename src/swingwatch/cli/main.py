@@ -17,6 +17,7 @@ COMMANDS = {
     "analyze": "run the estimator over a recording",
     "map": "show what each channel of a stream or recording is taken for",
     "replay": "export an area's raw samples",
+    "package": "fetch an event's samples, records and report, as one file",
     "audit": "verify the ledger's chain, and recompute a window",
     "drill": "run a cluster under faults and check each promise",
     "bench": "repeat the measurements in the docs",

@@ -19,6 +19,7 @@ from swingwatch.errors import UserError
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.offline import analysis
 from swingwatch.offline.lines import read_lines, recording_area
+from swingwatch.offline.package import Package, package_at
 from swingwatch.offline.pooled import Pooled, pool
 from swingwatch.offline.story import Story, pooled_lines
 from swingwatch.phasor.names import folded
@@ -74,7 +75,7 @@ class Study:
         self._options = options
         self._picture = _checked_picture(Path(options.plot)) if options.plot else None
         from_, to = _time("--from", options.from_), _time("--to", options.to)
-        self.recording = _read(given, options)
+        self.recording, package = _read(given, options)
         self._from_s = _seconds("--from", from_, self.recording, options.timezone)
         self._to_s = _seconds("--to", to, self.recording, options.timezone)
         self._chosen = self.recording.between(
@@ -84,6 +85,10 @@ class Study:
         self.roster = _roster(self.recording, options.without)
         self.hostile_budget = _hostile_budget(options.max_hostile, len(self.recording.area_ids))
         self._lines = read_lines(Path(options.lines), self.recording) if options.lines else {}
+        if package and not options.area_map:  # it is read as its cluster read it
+            self._lines = self._lines or package.lines
+            if options.max_hostile is None:
+                self.hostile_budget = package.contents.hostile_budget
         self._settings = _alarm_settings(options.settings)
         self.story = Story(self.recording.area_names, self._settings)
 
@@ -173,7 +178,7 @@ def record_as_json(record: Record, verdict: Verdict) -> bytes:
     return msgspec.json.encode(msgspec.structs.asdict(record) | own)
 
 
-def _read(given: Iterable[Any], options: Options) -> Recording:
+def _read(given: Iterable[Any], options: Options) -> tuple[Recording, Package | None]:
     each = [one for part in given for one in (part if isinstance(part, list | tuple) else [part])]
     if not each:
         raise UserError("there is no recording to analyze")
@@ -184,10 +189,12 @@ def _read(given: Iterable[Any], options: Options) -> Recording:
     paths = [Path(one) for one in each if isinstance(one, str | os.PathLike)]
     if paths and len(paths) < len(each):
         raise UserError("give either files or samples")
+    if len(paths) == 1 and (package := package_at(paths[0])):
+        return package.recording(options, area_map), package
     sources = (
         read_files(paths, options) if paths else (s for x in each for s in read_samples(x, options))
     )
-    return Recording(sources, area_map, longest_s=MAX_SPAN_S)
+    return Recording(sources, area_map, longest_s=MAX_SPAN_S), None
 
 
 class _Description(msgspec.Struct):

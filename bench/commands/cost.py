@@ -30,7 +30,7 @@ from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.setup import Simulation
 
 WARM_UP_S = 40  # these windows are compared, but their cost is not counted
-DRAFT_S, TEND_S = -0.1, 0.3  # from a window's end
+DRAFT_S, TEND_S = -0.1, 0.3  # from a window's close
 CLOSE = "at the close"
 SAME = 1e-3  # numbers that differ by a smaller share count as the same
 
@@ -75,6 +75,8 @@ def _replay(scenario: str, options: argparse.Namespace, answers: Answers) -> dic
     else:
         simulation = Simulation.of(load_scenario(scenario), len(roster), options.seed, ORIGIN_S)
         sources = [simulated(simulation, number) for number in roster]
+    fleet = load_scenario(scenario).fleet
+    wait_s = max(fleet.latency_s) if fleet else 0.0  # for the last frames
     counted = len(roster) * ((options.seconds - WARM_UP_S) // STEP_S)
 
     def charge(end: int, *totals: str) -> None:
@@ -86,14 +88,18 @@ def _replay(scenario: str, options: argparse.Namespace, answers: Answers) -> dic
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         areas = [_start(stack, folder, n, options, sources[n]) for n in roster]
         for end in range(STEP_S, options.seconds + 1, STEP_S):
-            for n in roster:
-                areas[n]("draft", end + DRAFT_S, [own.take(end + DRAFT_S) for own in sources[n]])
+            draft_s, close_s = end + wait_s + DRAFT_S, end + wait_s
+            for call, own in zip(areas, sources, strict=True):
+                call("draft", draft_s, [source.take(draft_s) for source in own])
             charge(end)
-            reports = {n: areas[n]("close", end, [s.take(end) for s in sources[n]]) for n in roster}
+            reports = {
+                n: areas[n]("close", end, close_s, [source.take(close_s) for source in sources[n]])
+                for n in roster
+            }
             charge(end, CLOSE)
             _play_rounds(areas, {n: report for n, report in reports.items() if report})
             for n in roster:
-                areas[n]("tend", end + TEND_S)
+                areas[n]("tend", close_s + TEND_S)
                 answers[f"{scenario}, area {n}, {end} s"] = areas[n]("answers")
             charge(end)
     return spent

@@ -71,12 +71,12 @@ class ReplayedArea:
         self._send(frames)
         self._meter.charging("fit", self.samples.fit_ahead)(ORIGIN_S + now_s)
 
-    def close(self, end: int, frames: Sequence[bytes]) -> bytes:
+    def close(self, end: int, now_s: float, frames: Sequence[bytes]) -> bytes:
         self._send(frames)
-        end, self._fit = ORIGIN_S + end, None
-        self._meter.charging("decode", self.samples.complete_until)(end, end)
+        end, now_s, self._fit = ORIGIN_S + end, ORIGIN_S + now_s, None
+        self._meter.charging("decode", self.samples.complete_until)(end, now_s)
         fit = self._meter.charging("report", self.samples.fit)
-        self._fitted = fit(Subject("window", end), end, lambda: 0.0)
+        self._fitted = fit(Subject("window", end), now_s, lambda: 0.0)
         return self._fitted.respondent.report if self._fitted else b""
 
     def reply(self, plan: bytes, target: bytes, probes: bytes) -> Any:

@@ -46,15 +46,20 @@ class Source(NamedTuple):
 
 
 def simulated(simulation: Simulation, area: int) -> list[Source]:
-    outbox = Outbox(simulation, area, 0)
+    streams = (stream for stream, own in enumerate(simulation.stream_areas) if own == area)
+    return [_simulated(simulation, stream) for stream in streams]
+
+
+def _simulated(simulation: Simulation, stream: int) -> Source:
+    outbox = Outbox(simulation, stream, 0)
 
     def take(until_s: float) -> bytes:
-        tick = round(until_s * RATE_HZ) - (simulation.rate(area) <= RATE_HZ)
+        tick = round(until_s * RATE_HZ) - (simulation.rate(stream) <= RATE_HZ)
         while outbox.ready_until <= tick:
             outbox.prepare_block()
         return outbox.take(tick)
 
-    return [Source(simulation.layout(area).configuration, take)]
+    return Source(simulation.layout(stream).configuration, take)
 
 
 def real(area: int, pmus: int, rings: bool) -> list[Source]:

@@ -59,6 +59,23 @@ def test_ranks(rng):
     assert_array_equal(sums.medians(values), np.median(values, axis=1))
 
 
+@pytest.mark.parametrize("is_relative", [False, True])
+def test_changes(rng, is_relative):
+    values = rng.normal(50, 1, (5, rng.integers(1, 900)))
+    values[rng.random(values.shape) < 0.001] = np.nan
+    wanted = 7 * np.diff(values) / (values.mean(1, keepdims=True) if is_relative else 1)
+    found, finite = np.ones(values.shape, np.float32), np.zeros(values.shape, bool)
+    assert swings.changes(values, 7, is_relative, found, finite) == np.isnan(values).sum()
+    assert_allclose(found, np.pad(wanted, ((0, 0), (1, 0))), 1e-6)
+    assert_array_equal(finite, np.isfinite(values))
+
+
+def test_block_sums(rng):
+    values, block = rng.random((3, rng.integers(60, 900))), rng.integers(1, 61)
+    wanted = np.add.reduceat(values, np.arange(0, values.shape[1], block), axis=1)
+    assert_allclose(sums.block_sums(values, block, 7), 7 * wanted)
+
+
 def test_outliers(rng):
     own, block = signals(rng), rng.choice([15, 30, 840])
     own *= np.where(rng.random(own.shape) < 0.002, rng.uniform(1, 60, own.shape), 1)
@@ -174,6 +191,8 @@ PEAKY = np.tile(np.float32([0, 1]), (1, 5))
         (swings.ranked, (f(2, 9), i([0, 10, 0]), f(2))),
         (swings.ranked, (f(2, 9), i([-1, 9, 0]), f(2))),
         (swings.ranked, (f(2, 9), i([0, 9, 0]), f(1))),
+        (swings.changes, (np.ones((2, 9)), 1, 0, f(2, 9), b(2, 8))),
+        (swings.block_sums, (np.ones((2, 9)), 4, 1, np.ones((2, 2)))),
         (swings.outliers, (f(2, 9), 4, 8, np.ones(2), b(2, 9))),
         (swings.outliers, (f(2, 9), 3, 8, np.ones(1), b(2, 9))),
         (swings.advance, (f(2, 9), b(2, 9), f(16), 2, 0)),

@@ -3,6 +3,7 @@
 
 enum { LANES = 8 };
 typedef float Singles __attribute__((vector_size(4 * LANES), aligned(4), may_alias));
+typedef int Places __attribute__((vector_size(4 * LANES)));
 typedef struct {
     Singles real, imaginary;
 } Pairs;
@@ -14,6 +15,12 @@ INLINE const float *last_of(Array signals, long row, long length) {
     return signals.f + (row + 1) * signals.columns - length;
 }
 
+INLINE float total_of(const Singles *all) {
+    Singles lanes = *all + __builtin_shuffle(*all, (Places){4, 5, 6, 7, 0, 1, 2, 3});
+    lanes += __builtin_shuffle(lanes, (Places){2, 3, 0, 1, 6, 7, 4, 5});
+    return lanes[0] + lanes[1];
+}
+
 // The squared size of a signal's products with a filter [cosine or sine, sample].
 INLINE float power_of(long length, const float *signal, const float *filter) {
     Singles reals = {0}, imaginaries = {0};
@@ -22,10 +29,9 @@ INLINE float power_of(long length, const float *signal, const float *filter) {
         reals += *(Singles *)(signal + k) * *(Singles *)(filter + k);
         imaginaries += *(Singles *)(signal + k) * *(Singles *)(filter + length + k);
     }
-    float real = 0, imaginary = 0;
+    float real = total_of(&reals), imaginary = total_of(&imaginaries);
     for (; k < length; k++)
         real += signal[k] * filter[k], imaginary += signal[k] * filter[length + k];
-    EACH(lane, LANES) real += reals[lane], imaginary += imaginaries[lane];
     return real * real + imaginary * imaginary;
 }
 
@@ -56,6 +62,40 @@ KERNEL(ranked, "fiF", Array values, spans, found) {
     return 0;
 }
 
+KERNEL(changes, "dxnFB>n", Array values; double scale; long is_relative; Array changes, finite) {
+    long count = a.values.columns, missing = 0;
+    NEED(count > 0 && a.changes.count == a.values.count && a.finite.count == a.values.count);
+    EACH(row, a.values.rows) {
+        double *own = a.values.d + row * count, sum = 0;
+        float *changes = a.changes.f + row * count;
+#pragma omp simd reduction(+ : sum) simdlen(16)
+        EACH(k, count) sum += own[k];
+        double scale = a.is_relative ? a.scale / (sum / count + 1e-9) : a.scale;
+        changes[0] = 0;
+        EACH(k, count - 1) changes[k + 1] = scale * (own[k + 1] - own[k]);
+        memset(a.finite.b + row * count, true, count);
+        EACH(k, isfinite(sum) ? 0 : count)
+            missing += !(a.finite.b[row * count + k] = isfinite(own[k]));
+    }
+    return missing;
+}
+
+KERNEL(block_sums, "dnxD", Array values; long block; double scale; Array sums) {
+    long count = a.values.columns;
+    NEED(0 < a.block && a.block <= count &&
+         a.sums.count == a.values.rows * ((count - 1) / a.block + 1));
+    double *into = a.sums.d;
+    EACH(row, a.values.rows)
+        for (long first = 0; first < count; first += a.block) {
+            long length = count - first < a.block ? count - first : a.block;
+            double sum = 0;
+#pragma omp simd reduction(+ : sum)
+            EACH(k, length) sum += a.values.d[row * count + first + k];
+            *into++ = a.scale * sum;
+        }
+    return 0;
+}
+
 KERNEL(outliers, "fnxdB>n", Array changes; long block; double times; Array least, found) {
     long count = a.changes.columns, total = 0;
     NEED(count > 1 && a.block > 0 && count % a.block == 0);
@@ -72,15 +112,21 @@ KERNEL(outliers, "fnxdB>n", Array changes; long block; double times; Array least
         EACH(k, count) sum += sizes[k], most = sizes[k] > most ? sizes[k] : most;
         if (!(most > a.times * larger(sum / count, a.least.d[row]))) continue;
         medians[-1] = medians[count / a.block] = 0;
+        EACH(n, count / a.block) medians[n] = NAN;
         EACH(n, count / a.block) {
-            float lower = of_rank(a.block, sizes + n * a.block, (a.block - 1) / 2);
-            medians[n] = (lower + of_rank(a.block, sizes + n * a.block, a.block / 2)) / 2;
-        }
-        EACH(n, count / a.block) {
-            double usual = larger(larger(medians[n - 1], medians[n]), medians[n + 1]);
-            float limit = a.times * larger(usual, a.least.d[row]);
-            for (long k = n * a.block; k < (n + 1) * a.block; k++)
-                total += a.found.b[row * count + k] = sizes[k] > limit;
+            float *block = sizes + n * a.block, top = 0, usual = a.least.d[row];
+#pragma omp simd reduction(max : top)
+            EACH(k, a.block) top = block[k] > top ? block[k] : top;
+            int dwarfed = 0;
+            EACH(k, a.block) dwarfed += block[k] <= (float)(top / a.times);
+            if (2 * dwarfed < a.block) continue;  // its own median is too high, whatever that is
+            for (long m = n - 1; m <= n + 1; usual = larger(usual, medians[m++]))
+                if (isnan(medians[m]))
+                    medians[m] = (of_rank(a.block, sizes + m * a.block, (a.block - 1) / 2) +
+                                  of_rank(a.block, sizes + m * a.block, a.block / 2)) /
+                                 2;
+            EACH(k, a.block)
+                total += a.found.b[row * count + n * a.block + k] = block[k] > a.times * usual;
         }
     }
     return total;
@@ -106,22 +152,33 @@ KERNEL(advance, "FBfnn", Array changes, known, taps; long stride, by) {
             Singles s = {0};
             EACH(n, taps / LANES)
                 s += ((Singles *)a.taps.f)[n] * ((Singles *)(fast + k * a.stride))[n];
-            slow[count - fresh + k] = s[0] + s[1] + (s[2] + s[3]) + (s[4] + s[5] + (s[6] + s[7]));
+            slow[count - fresh + k] = total_of(&s);
             slow_known[count - fresh + k] = known[count - (fresh - k) * a.stride];
         }
     }
     return 0;
 }
 
+// Four rows go at once, so that each tap is loaded once for them all.
 KERNEL(bank_powers, "ffiF", Array signals, filters, lengths, powers) {
     long total = 0, filters = a.lengths.count, *lengths = a.lengths.i;
     EACH(n, filters) NEED(0 < lengths[n] && lengths[n] <= a.signals.columns);
+    EACH(n, filters) NEED(lengths[n] % LANES == 0);
     EACH(n, filters) total += 2 * lengths[n];
     NEED(a.filters.count == total && a.powers.count == a.signals.rows * filters);
-    float *power = a.powers.f;
-    EACH(row, a.signals.rows)
-        for (long n = 0, at = 0; n < filters; at += 2 * lengths[n++])
-            *power++ = power_of(lengths[n], last_of(a.signals, row, lengths[n]), a.filters.f + at);
+    for (long first = 0; first < a.signals.rows; first += 4)
+        for (long n = 0, at = 0; n < filters; at += 2 * lengths[n++]) {
+            long steps = lengths[n] / LANES, rows[4];
+            Singles sums[4][2] = {0}, *taps = (Singles *)(a.filters.f + at), *own[4];
+            EACH(i, 4) rows[i] = first + i < a.signals.rows ? first + i : first;
+            EACH(i, 4) own[i] = (Singles *)last_of(a.signals, rows[i], lengths[n]);
+            EACH(k, steps)
+                EACH(i, 4)
+                    sums[i][0] += own[i][k] * taps[k], sums[i][1] += own[i][k] * taps[steps + k];
+            EACH(i, 4)
+                a.powers.f[rows[i] * filters + n] =
+                    powf(total_of(sums[i]), 2) + powf(total_of(sums[i] + 1), 2);
+        }
     return 0;
 }
 

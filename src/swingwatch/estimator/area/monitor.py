@@ -4,6 +4,8 @@ import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
+from itertools import compress
+from statistics import median_low
 
 import numpy as np
 
@@ -12,13 +14,11 @@ from swingwatch.arrays import (
     RATE_HZ,
     STEP_S,
     WINDOW_S,
-    Flags,
     Floats,
     Readings,
     Terminals,
     hann,
 )
-from swingwatch.estimator.area.algebra import lower_median
 from swingwatch.estimator.area.conditioning import (
     MIN_KNOWN,
     NEWEST_S,
@@ -32,6 +32,7 @@ from swingwatch.estimator.area.detection.envelope import SeenSwing
 from swingwatch.estimator.area.detection.fast import TOP_SHARE, folded_hz, look_fast
 from swingwatch.estimator.area.detection.kinds import Classifier
 from swingwatch.estimator.area.detection.signals import MAX_SENSORS
+from swingwatch.estimator.area.detection.sums import block_sums
 from swingwatch.estimator.area.detection.voltage import voltages_of
 from swingwatch.estimator.area.energy_flow import energy_flows
 from swingwatch.estimator.area.local import fit_conditioned
@@ -47,7 +48,10 @@ from swingwatch.pace import is_alive, proven_rates
 from swingwatch.swing import FAST_ABOVE_HZ, POORLY_DAMPED_PCT
 
 MEAN_TAPER = hann(MEAN_S) / hann(MEAN_S).sum()
-SECOND_TAPS = np.full(RATE_HZ, 1 / RATE_HZ)
+# [second, mean]: over the last two stretches of MEAN_S, and over the newest seconds.
+_MEANS = np.c_[
+    np.kron(np.eye(2), MEAN_TAPER).T, (np.arange(-2 * MEAN_S, 0) >= -NEWEST_S) / NEWEST_S
+]
 MOVED_MHZ = 2 * SWING_OVER_AMBIENT * DEFAULT_AMBIENT_MHZ  # a swing's, from peak to peak
 DOUBTFUL_RATE_HZ, LEAKED_SHARE = 24, 0.01
 CALM_FIT_S = 10  # all areas fit the same calm windows, so that their votes can certify a mode
@@ -128,11 +132,13 @@ class Monitor:
                 replace(each, kind=OSCILLATING) for each in next(filter(None, past), [])
             ]
         self._is_first = False
-        beat_hz = lower_median(mended.rates_hz)
+        beat_hz = median_low(mended.rates_hz.tolist())
         rate_hz = min(beat_hz, max((own.rate for own in readings), default=RATE_HZ))
         seen_swings = _without_images(slow_swings, fast_swings, mended, rate_hz)
-        seconds_hz = _by_second(mended.deviations_hz) + mended.last_hz[:, None]
-        known = _by_second(mended.known)
+        seconds_hz = (
+            block_sums(mended.deviations_hz, RATE_HZ, 1 / RATE_HZ) + mended.last_hz[:, None]
+        )
+        known = block_sums(mended.known.astype(np.float64), RATE_HZ, 1 / RATE_HZ)
         has_frequency = not readings or any(own.hz is not None for own in readings)
         can_tell_quiet = (
             _can_tell_quiet(samples, mended) if has_frequency else _has_new_values(readings)
@@ -147,12 +153,13 @@ class Monitor:
             found, self._moved_end = window.fitted, max(self._moved_end, end)
         swings = self._classifier.swings(end, seen_swings, found)
         flows = energy_flows(terminals, _driven_hz(swings, found)) if len(swings) else []
+        earlier_hz, later_hz, newest_hz = _means_hz(seconds_hz, known)
         return replace(
             found,
             swings=swings,
             stirred=stirred,
-            means_hz=_means_hz(seconds_hz, known),
-            newest_hz=_newest_hz(seconds_hz, known),
+            means_hz=(earlier_hz, later_hz),
+            newest_hz=newest_hz,
             flows=flows,
             tones_hz=self._prelude.tones_hz(end, found, swings),
             unwatched=unwatched if has_frequency else 0,
@@ -162,8 +169,12 @@ class Monitor:
 
 def _can_tell_quiet(samples: Floats, mended: Mended) -> bool:
     """Having seen no swing counts only if some sensor has watched the window, up to its end."""
-    watching = is_current(mended) & (mended.live_s(WINDOW_S) >= MIN_KNOWN / RATE_HZ)
-    return bool(is_alive(np.where(mended.known, samples, np.nan)[watching], RATE_HZ).any())
+    for rows in slice(1), slice(1, None):  # the first will mostly do
+        own = mended.of(rows)
+        watching = is_current(own) & (own.live_s(WINDOW_S) >= MIN_KNOWN / RATE_HZ)
+        if is_alive(np.where(own.known, samples[rows], np.nan)[watching], RATE_HZ).any():
+            return True
+    return False
 
 
 def _has_new_values(readings: Sequence[Readings]) -> bool:
@@ -185,9 +196,8 @@ def _proven_rate(samples: Floats, readings: Sequence[Readings]) -> float:
         if len(given) > 1 and (is_low := rates[-1] < own.rate).any():
             others = proven_rates(given[1][is_low], own.rate)
             rates[-1][is_low] = np.maximum(rates[-1][is_low], others)
-    every = np.concatenate(rates)
-    live = every[every > 1 / WINDOW_S]
-    return float(lower_median(live)) if len(live) else 0.0
+    live = [rate for own in rates for rate in own.tolist() if rate > 1 / WINDOW_S]
+    return float(median_low(live or [0]))
 
 
 def _without_images(
@@ -205,16 +215,15 @@ def _without_images(
         return float(own_hz if own_hz < RATE_HZ else rate_hz)
 
     def explains(original: SeenSwing, swing: SeenSwing) -> bool:
-        sizes, larger = (np.array([s.mhz, s.mw, s.mvar, s.voltage_pct]) for s in (swing, original))
-        if original is swing or (sizes > larger).any():
+        if original is swing or swing.exceeds(original):
             return False
         if swing.row < 0 and original.row >= 0:  # a square wave's harmonics fall with their number
             is_harmonic = folded_hz(swing.hz, original.hz) < swing.width_hz / 2
-            if is_harmonic and not (sizes * swing.hz > 1.5 * larger * original.hz).any():
+            if is_harmonic and not swing.exceeds(original, 1.5 * original.hz / swing.hz):
                 return True
         rate = rate_of(swing)
         if original.hz > max(swing.hz, FAST_ABOVE_HZ):  # what resampling leaves of a fast swing
-            is_faint = not (sizes > LEAKED_SHARE * larger).any()
+            is_faint = not swing.exceeds(original, LEAKED_SHARE)
             return is_faint and abs(folded_hz(original.hz, RATE_HZ) - swing.hz) < swing.width_hz
         apart_hz = abs(folded_hz(swing.hz, rate) - folded_hz(original.hz, rate))
         return original.hz < swing.hz and swing.hz > rate / 2 and apart_hz < 1 / WINDOW_S
@@ -243,8 +252,8 @@ def _watch(slow: Watch, fast: Watch, beat_hz: float, proven_hz: float) -> Watch:
     up_to_hz = slow.up_to_hz if math.isnan(fast.up_to_hz) else fast.up_to_hz
     has_beat = beat_hz < min(RATE_HZ, 1.6 * proven_hz)  # values that are held twice prove 2/3
     up_to_hz = min(up_to_hz, TOP_SHARE * (beat_hz if has_beat else proven_hz))
-    least = np.where(np.isnan(slow[2:]), np.nan, np.fmax(slow[2:], fast[2:]))
-    return Watch(slow.from_hz, max(up_to_hz, slow.from_hz), *least.tolist())
+    least = map(max, slow[2:], fast[2:])  # NaN only where the slow one is
+    return Watch(slow.from_hz, max(up_to_hz, slow.from_hz), *least)
 
 
 def _driven_hz(swings: Swings, fit: LocalFit) -> list[float]:
@@ -273,25 +282,11 @@ def _has_moved(seconds_hz: Floats, known: Floats) -> bool:
     return bool(1000 * (max(total_hz) - min(total_hz)) / live > MOVED_MHZ)
 
 
-def _means_hz(seconds_hz: Floats, known: Floats) -> tuple[float, float]:
-    """Over the last two stretches of MEAN_S.
-
-    NaN where gaps or frozen sensors would make the area seem to leave the others.
-    """
-    hz, shares = (own[:, -2 * MEAN_S :].reshape(-1, 2, MEAN_S) for own in (seconds_hz, known))
-    sound = (shares @ MEAN_TAPER > FULL_COVERAGE) & (hz != hz[..., :1]).any(2)
-    means_hz = np.sort(np.where(sound, hz @ MEAN_TAPER, np.nan), axis=0)
-    earlier, later = means_hz[(sound.sum(0) - 1) // 2, [0, 1]].tolist()
-    return earlier, later
-
-
-def _newest_hz(seconds_hz: Floats, known: Floats) -> float:
-    sound = known[:, -NEWEST_S:].mean(1) > FULL_COVERAGE
-    return float(lower_median(seconds_hz[sound, -NEWEST_S:].mean(1))) if sound.any() else math.nan
-
-
-def _by_second(values: Floats | Flags) -> Floats:
-    """[sensor, second]: the mean of each."""
-    if values.dtype == np.bool_ and values.all():
-        return np.ones((len(values), values.shape[1] // RATE_HZ))
-    return np.reshape(values.reshape(-1, RATE_HZ) @ SECOND_TAPS, (len(values), -1))
+def _means_hz(seconds_hz: Floats, known: Floats) -> list[float]:
+    """The median sensor's. NaN where gaps or frozen sensors would make the area seem to leave the
+    others."""
+    hz, sound = seconds_hz[:, -2 * MEAN_S :], known[:, -2 * MEAN_S :] @ _MEANS > FULL_COVERAGE
+    stretches = hz.reshape(-1, 2, MEAN_S)
+    sound[:, :2] &= (stretches != stretches[..., :1]).any(2)
+    means_hz = map(compress, (hz @ _MEANS).T.tolist(), sound.T.tolist())
+    return [median_low(list(own) or [math.nan]) for own in means_hz]

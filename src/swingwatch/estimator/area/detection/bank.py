@@ -39,13 +39,14 @@ FILTERS = _filters().astype(np.float32)
 WHITE_POWERS = (np.diff(FILTERS, axis=0, append=0) ** 2).sum((0, 1))
 _FLOOR_GAINS: Floats = WHITE_POWERS / TURNS * MEAN_OVER_QUANTILE
 _TAPS = [FILTERS[-length:, :, at].T.copy() for at, length in enumerate(LENGTHS)]
-_ALL_TAPS = np.concatenate(_TAPS, None)
+_PADDED_LENGTHS = -(-LENGTHS // 8) * 8  # whole vectors
+_ALL_TAPS = np.concatenate([FILTERS[-n:, :, at].T for at, n in enumerate(_PADDED_LENGTHS)], None)
 
 
 def powers(changes: Singles) -> Singles:
     """[..., filter]: the square of the amplitude."""
     found = np.empty((*changes.shape[:-1], len(TURNS)), np.float32)
-    swings.bank_powers(changes, _ALL_TAPS, LENGTHS, found)
+    swings.bank_powers(changes, _ALL_TAPS, _PADDED_LENGTHS, found)
     return found
 
 
@@ -74,11 +75,12 @@ def floor_powers(changes: Singles, known: Flags, rows: Ints, sensors: int, first
     `known` is for the last samples, which alone are read. Frequency goes by the mean of the rows
     of its `sensors`, which come first.
     """
-    length = known.shape[1] - int(known[rows].any(0).argmax())
+    is_whole = np.count_nonzero(known := known[rows]) == known.size
+    length = known.shape[1] - (0 if is_whole else int(known.any(0).argmax()))
     taper, _, scales, spans = _spectrum_plan(length)
     density = sums.spectra(changes, rows, taper, length, 1, scales)
-    if not (known := known[rows, -length:]).all():
-        density /= (known @ taper**2 / (taper @ taper) + 1e-10)[:, None]
+    if not is_whole:
+        density /= (known[:, -length:] @ taper**2 / (taper @ taper) + 1e-10)[:, None]
     if sensors > 1:
         density[sensors - 1] = density[:sensors].sum(0) / sensors
     return sums.ranked(density[max(sensors - 1, 0) :], spans[first:]) * _FLOOR_GAINS[first:]

@@ -24,6 +24,7 @@ from swingwatch.estimator.tuning.warnings import STEADY_CHANGE
 from swingwatch.native import swings
 from swingwatch.swing import WELL_DAMPED_PCT, same_swing
 
+SIZES = "mhz", "mw", "mvar", "voltage_pct"
 MOST_FRAMES = 28
 # Each is longer than the last, and so deafer to neighbouring swings and blinder to a jump.
 SMOOTHINGS = [hann(length) * 2 / (length + 1) for length in (1, 3, 7)]
@@ -58,6 +59,10 @@ class SeenSwing:
     row: int = -1  # the slow signal that it was found in
     image_hz: float = math.nan
     kind: int | None = None  # of one that can be no healthy mode, by `lasting_kind`
+
+    def exceeds(self, other: "SeenSwing", times: float = 1.0) -> bool:
+        """In any quantity."""
+        return any(getattr(self, size) > times * getattr(other, size) for size in SIZES)
 
 
 def lasting_kind(sizes: Floats, hop_s: float, ambient: float) -> int:

@@ -18,7 +18,7 @@ from scipy import fft
 
 from swingwatch.arrays import LATE_S, Flags, Floats, Readings, Singles, bridged, hann
 from swingwatch.estimator.area.detection.bank import gain
-from swingwatch.estimator.area.detection.envelope import UNKNOWN, SeenSwing, lasting_kind
+from swingwatch.estimator.area.detection.envelope import SIZES, UNKNOWN, SeenSwing, lasting_kind
 from swingwatch.estimator.area.detection.sums import medians, spectra
 from swingwatch.estimator.model import FASTEST_SWING_HZ, OSCILLATING, Watch
 from swingwatch.estimator.tuning import detection as tuning
@@ -78,7 +78,7 @@ def _is_seen_at(hz: float, seen_hz: float, rate: float) -> bool:
 
 
 def _joined(first: SeenSwing, other: SeenSwing) -> SeenSwing:
-    names = "mhz", "mw", "mvar", "voltage_pct", "over_ambient"
+    names = *SIZES, "over_ambient"
     sizes = {name: float(np.fmax(getattr(first, name), getattr(other, name))) for name in names}
     return replace(first, kind=max(first.kind or 0, other.kind or 0), **sizes)  # type: ignore[arg-type]
 

@@ -149,18 +149,21 @@ def _is_harmonic(swing: SeenSwing, of: SeenSwing) -> bool:
     """A large swing bends the grid's equations. What that adds is no second danger."""
     number = round(swing.hz / of.hz)
     is_at = number in (2, 3) and abs(swing.hz - number * of.hz) < min(swing.width_hz, HARMONIC_HZ)
-    sizes, larger = (np.array([each.mhz, each.mw, each.voltage_pct]) for each in (swing, of))
-    return is_at and swing.over_ambient < of.over_ambient and not (sizes > larger / 2).any()
+    is_large = (
+        2 * swing.mhz > of.mhz or 2 * swing.mw > of.mw or 2 * swing.voltage_pct > of.voltage_pct
+    )
+    return is_at and swing.over_ambient < of.over_ambient and not is_large
 
 
 def _fitted(hz: float, fit: LocalFit) -> _Damping | None:
     """The least damped mode of the area's own fit at that frequency, if its model holds."""
     if fit.state == "disturbance_in_progress":  # so few seconds blend the modes
         return None
-    near = fit.modes[[same_swing(hz, own_hz) for own_hz in fit.modes[:, HZ].tolist()]]
-    sound = near[model_holds(near)][:, [DAMPING_PCT, ERROR_PCT]]
-    fitted = min((_Damping(*row) for row in sound), default=None)
+    near = [
+        (_Damping(mode[DAMPING_PCT], mode[ERROR_PCT]), holds)
+        for mode, holds in zip(fit.modes.tolist(), model_holds(fit.modes).tolist(), strict=True)
+        if same_swing(hz, mode[HZ])
+    ]
+    fitted = min((own for own, holds in near if holds), default=None)
     # A healthy mode says nothing of a poorly damped one beside it, whose own model failed.
-    if fitted and near[:, DAMPING_PCT].min() < min(fitted.pct, POORLY_DAMPED_PCT):
-        return None
-    return fitted
+    return None if fitted and min(near)[0].pct < min(fitted.pct, POORLY_DAMPED_PCT) else fitted

@@ -3,11 +3,12 @@
 A long span places an old swing finely, and only a short one sees a new swing.
 """
 
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
 
-from swingwatch.arrays import Flags, Floats, Ints, Singles, hann
+from swingwatch.arrays import Flags, Floats, Singles, hann
 from swingwatch.estimator.area.detection.bank import CYCLES, TURNS, gain
 from swingwatch.estimator.area.detection.signals import SAMPLES
 from swingwatch.estimator.area.detection.sums import spectra
@@ -20,12 +21,11 @@ from swingwatch.estimator.tuning.detection import (
 )
 from swingwatch.native import swings
 
-SPANS = np.rint(SAMPLES * 2 ** (-np.arange(13) / 2)).astype(np.int64)
+SPANS = [round(SAMPLES * 2 ** (-step / 2)) for step in range(13)]
 PADDED = 2048
 BINS = np.arange(int(1.15 * TURNS[-1] * PADDED)) / PADDED  # cycles a sample
 _HALF_GAINS = gain(BINS) / 2 + 1e-9
 MAIN_LOBE, SIDE_LOBES = 2, 5  # a Hann window's, in cycles a span
-_LOBE_BINS = PADDED * np.array([MAIN_LOBE, SIDE_LOBES])  # times the span
 _UNSCALED = np.ones(len(BINS), np.float32)
 
 
@@ -36,14 +36,14 @@ class SpectralPeak(NamedTuple):
     is_old: bool  # its span is longer than the last few cycles
 
 
-def _tapers(spans: Ints) -> Singles:
+@lru_cache(maxsize=3)
+def _spans(reach: int) -> tuple[list[int], Singles, Floats]:
+    """Those that so many samples allow, each with its taper and the bins of its lobes."""
+    spans = [reach, *(span for span in SPANS if span < 0.85 * reach)]
     tapers = np.zeros((len(spans), SAMPLES), np.float32)
-    for taper, span in zip(tapers, spans.tolist(), strict=True):
+    for taper, span in zip(tapers, spans, strict=True):
         taper[-span:] = hann(span) * (2 / (span + 1))
-    return tapers
-
-
-_TAPERS = _tapers(SPANS)
+    return spans, tapers, np.outer(PADDED / np.array(spans), [MAIN_LOBE, SIDE_LOBES])
 
 
 def find_peaks(
@@ -51,28 +51,24 @@ def find_peaks(
 ) -> list[SpectralPeak]:
     """`ambient` is an amplitude for each filter. The band, and the frequencies of the swings that
     are already `told`, are in cycles a sample."""
-    spans, tapers = SPANS, _TAPERS
-    if (reach := SAMPLES - int(known.argmax())) < SAMPLES:
-        shorter = 0.85 * reach > SPANS
-        spans = np.append(reach, SPANS[shorter])
-        tapers = np.vstack([_tapers(spans[:1]), _TAPERS[shorter]])
-    (low, high), lengths = band.tolist(), spans.tolist()
-    count = sum(2 * high * span > LEAST_HALF_CYCLES for span in lengths)  # the rest hold no swing
+    (spans, tapers, lobes), (low, high) = _spans(SAMPLES - int(known.argmax())), band.tolist()
+    count = sum(2 * high * span > LEAST_HALF_CYCLES for span in spans)  # the rest hold no swing
+    if not count:
+        return []
     sizes = np.sqrt(spectra(changes, np.zeros(count, int), tapers[:count], PADDED, 0, _UNSCALED))
     usual = _HALF_GAINS * np.interp(BINS, TURNS, ambient)  # of these sizes
     # Each top's span, size, bin and offset from that; the higher of the valleys in its main lobe;
     # and the largest size among its side lobes.
     tops, bins = np.empty((sizes.size // 2, 6)), (int(low * PADDED) + 1, int(high * PADDED) + 1)
-    lobes = _LOBE_BINS / spans[:count, None]
-    tops = tops[: swings.tops(sizes, SWING_OVER_AMBIENT * usual, lobes, *bins, tops)]
-    if not known[-reach:].all():  # gaps spread some of the loudest swing to other frequencies
+    tops = tops[: swings.tops(sizes, SWING_OVER_AMBIENT * usual, lobes[:count], *bins, tops)]
+    if not known[-spans[0] :].all():  # gaps spread some of the loudest swing to other frequencies
         places, loudness = tops[:, 0].astype(int), tops[:, 1] / _HALF_GAINS[tops[:, 2].astype(int)]
         np.maximum.at(loudest := np.zeros(len(spans)), places, loudness)
         tops = tops[loudness >= (np.minimum(GAP_LEAKAGE * (tapers @ ~known), 1) * loudest)[places]]
     peaks: list[SpectralPeak] = []
     taken = told.copy()
     for row, top, at, offset, valley, largest in sorted(tops.tolist(), key=lambda t: (t[0], -t[1])):
-        span, turns = lengths[place := int(row)], (at + offset) / PADDED
+        span, turns = spans[place := int(row)], (at + offset) / PADDED
         stands_out = valley < PEAK_VALLEY_SHARE * top and LEAKAGE_SHARE * largest <= top
         if not stands_out or any(abs(at / PADDED - own) < MAIN_LOBE / span for own in taken):
             continue

@@ -69,10 +69,10 @@ class BankReading:
         self._recent_coverage, self.whole_coverage = shares[FAST, :, -2], shares[..., -1]
         self._seen = coverage[..., -1] > LEAST_COVERAGE
         # A poor sensor is watched too, but a swing there must stand out from its noise and leaps.
-        self._own = signals.excess_noise[:, _STRETCHES].swapaxes(0, 1) * _NOISE_POWERS
+        self._own = signals.excess_noise.take(_STRETCHES, 1).swapaxes(0, 1) * _NOISE_POWERS
         self._own += (signals.leaps_mhz[:, None] / STIRRED_OVER_AMBIENT) ** 2
-        if (lacking := level.lacks_floor).any():
-            self._learn_floors(lacking)
+        if np.count_nonzero(level.lacks_floor):
+            self._learn_floors(level.lacks_floor)
         self._usual = level.powers()
         channels = np.maximum(np.arange(1 - sensors, len(level.names)), 0)
         self._ambient = self._usual.take(channels, 1)
@@ -81,13 +81,12 @@ class BankReading:
         # The lines across a fast swing's gaps stray from its mean, which looks like a slow swing.
         strays = powers[FAST, :, _OCTAVE:].max(1) * (1 - coverage[FAST, :, 0]) ** 2
         self._ambient[SLOW] += strays[:, None]
-        readable = (coverage > LEAST_COVERAGE) & ~level.lacks_floor[:, channels, None]
+        powers *= coverage > LEAST_COVERAGE
+        powers[level.lacks_floor.take(channels, 1)] = 0
         # A filter that lacks samples, as a slow one does after a restart, reads that much less.
-        self._ratios = (
-            powers / (self._ambient * np.maximum(coverage, LEAST_COVERAGE) ** 2) * readable
-        )
+        self._ratios = powers / np.maximum(coverage, LEAST_COVERAGE) ** 2 / self._ambient
         self._stirred = self._ratios > _STIRRING
-        self.is_stirred: list[bool] = self._stirred.any((1, 2)).tolist()  # in each view
+        self.is_stirred = [np.count_nonzero(view) > 0 for view in self._stirred]
 
     @property
     def grid_is_stirred(self) -> bool:
@@ -108,7 +107,7 @@ class BankReading:
         sensors, first_voltage = signals.sensors, signals.first_voltage
         least = SWING_OVER_AMBIENT * np.sqrt(ambient)
         least[:sensors] = np.maximum(least[:sensors], FLICKER_STEPS * signals.steps_mhz)
-        live = (least * (self._seen[FAST] & (self._ratios[FAST].max(1) > 1e-9))).tolist()
+        live = (least * (self._seen[FAST] & (self._ratios[FAST] > 1e-9).any(1))).tolist()
         parts = live[:sensors], live[sensors : (sensors + first_voltage) // 2], live[first_voltage:]
         sizes = (median_high([*filter(None, part)] or [math.nan]) for part in parts)
         fast, slow = self.whole_coverage.max(1).tolist()
@@ -161,7 +160,7 @@ class BankReading:
         """The clearest other row whose main swing is none of these, which its filter may hear."""
         ratios = self._ratios[FAST] * self._stirred[FAST]
         ratios[their_rows] = 0
-        rows = np.flatnonzero(ratios.max(1) > SWING_OVER_AMBIENT**2)
+        rows = (ratios > SWING_OVER_AMBIENT**2).any(1).nonzero()[0]
         filters, left = ratios[rows].argmax(1), np.zeros(len(ratios))
         turns = np.array(swings_hz) / RATE_HZ
         for at in set(filters.tolist()):
@@ -228,6 +227,6 @@ class BankReading:
 
 def _peaks(ratios: Floats | Singles) -> list[tuple[int, int]]:
     """The row and column of each peak of the columns' maxima, highest first."""
-    best, rows = [0.0, *ratios.max(0).tolist(), 0.0], ratios.argmax(0).tolist()
-    tops = [at for at in range(len(rows)) if best[at] < best[at + 1] >= best[at + 2]]
-    return [(rows[at], at) for at in sorted(tops, key=lambda at: -best[at + 1])]
+    best = [*ratios.max(0).tolist(), 0.0]
+    tops = [at for at in range(len(best) - 1) if best[at - 1] < best[at] >= best[at + 1]]
+    return [(int(ratios[:, at].argmax()), at) for at in sorted(tops, key=lambda at: -best[at])]

@@ -25,7 +25,7 @@ from swingwatch.arrays import (
     bridged,
     hann,
 )
-from swingwatch.estimator.area.detection.sums import medians, ranked, spectra
+from swingwatch.estimator.area.detection.sums import block_sums, medians, ranked, spectra
 from swingwatch.estimator.area.detection.voltage import Voltages, drop_switching
 from swingwatch.estimator.area.mending import Mended
 from swingwatch.estimator.tuning.detection import (
@@ -42,7 +42,7 @@ from swingwatch.estimator.tuning.detection import (
 )
 from swingwatch.estimator.tuning.fit import SPIKE
 from swingwatch.native import swings
-from swingwatch.pace import coarse_steps
+from swingwatch.pace import LEAST_RATE, coarse_steps
 
 SAMPLES = (LEAD_S + WINDOW_S) * RATE_HZ
 SLOWER = 10
@@ -139,9 +139,10 @@ class SlowHistory:
         known = self._known if is_new else self._known.copy()
         first_voltage = changes.shape[1] - len(voltages.names if voltages else ())
         _fill_fast_view(changes[FAST], known[FAST], mended, sensors, terminals, voltages)
-        stretches_mhz = _noise_mhz(mended.bends_hz[:sensors])
+        # Swings bend a signal too little to pass for noise here.
+        stretches_mhz = block_sums(mended.bends_hz[:sensors], STEP, 1000 / STEP / MEAN_BEND)
         noise_mhz = stretches_mhz.max(1)
-        watched = (noise_mhz > STILL_MHZ) & np.isinf(mended.slow_rates_hz[:sensors])
+        watched = (noise_mhz > STILL_MHZ) & (mended.rates_hz[:sensors] >= LEAST_RATE)
         leaps_mhz = _leaps_mhz(changes[FAST, :sensors], mended.known[:sensors], stretches_mhz)
         steps_mhz = np.minimum(1000 * mended.steps_hz[:sensors], COARSEST_MHZ)
         steps_mhz *= steps_mhz > FINE_STEP_MHZ
@@ -161,7 +162,7 @@ class SlowHistory:
         if len(rough):
             lately = _recent_noise(changes[FAST, rough], known[FAST, rough]) * NOISE_MARGIN**2
             excess[rough] = np.fmin(excess[rough], np.maximum(lately - usual_mhz**2, 0))
-        unwatched = beyond + sensors - int(watched.sum())
+        unwatched = beyond + sensors - int(np.count_nonzero(watched))
         return Signals(
             changes, known, sensors, first_voltage, excess, leaps_mhz, steps_mhz, unwatched
         )
@@ -191,9 +192,7 @@ def _fill_fast_view(
     terminals: Terminals | None,
     voltages: Voltages | None,
 ) -> None:
-    hz = mended.deviations_hz[:sensors]
-    np.subtract(hz[:, 1:], hz[:, :-1], out=changes[:sensors, 1:])
-    changes[:sensors] *= 1000
+    _fill(changes[:sensors], known[:sensors], mended.deviations_hz[:sensors], 1000)
     known[:sensors] = mended.known[:sensors]
     count = len(terminals.names[:MAX_TERMINALS]) if terminals else 0
     mvar, kv = sensors + count, sensors + 2 * count  # their first rows
@@ -201,8 +200,7 @@ def _fill_fast_view(
         _fill(changes[sensors:mvar], known[sensors:mvar], terminals.mw[:count])
         _fill(changes[mvar:kv], known[mvar:kv], terminals.mvar[:count])
     if voltages:
-        lines = _fill(changes[kv:], known[kv:], voltages.kv)
-        changes[kv:] *= np.float32(100 * SAMPLES / (lines.sum(1, keepdims=True) + 1e-6))
+        _fill(changes[kv:], known[kv:], voltages.kv, 100, is_relative=True)
     least = [LEAST_AMBIENT_MW] * count + [LEAST_AMBIENT_VOLTAGE_PCT] * (len(changes) - kv)
     drop_switching(changes[mvar:], np.array(least))
     if not known.all():  # a line across a sample or two is as good as a measurement
@@ -211,11 +209,13 @@ def _fill_fast_view(
         known[:sensors] |= mended.measured[:sensors]
 
 
-def _fill(changes: Singles, known: Flags, values: Floats) -> Floats:
-    """Returns the values, with a line across each gap."""
-    lines = values if np.isfinite(values, out=known).all() else bridged(values, known)
-    np.subtract(lines[:, 1:], lines[:, :-1], out=changes[:, 1:])
-    return lines
+def _fill(
+    changes: Singles, known: Flags, values: Floats, scale: float = 1, is_relative: bool = False
+) -> None:
+    """A gap's changes are those of a line across it. Relative ones are shares of the row's mean."""
+    values = np.ascontiguousarray(values, np.float64)
+    if swings.changes(values, scale, is_relative, changes, known):
+        swings.changes(bridged(values, known), scale, is_relative, changes, np.empty_like(known))
 
 
 def _brought_forward(changes: Singles, known: Flags) -> tuple[Singles, Flags]:
@@ -235,12 +235,6 @@ def _brought_forward(changes: Singles, known: Flags) -> tuple[Singles, Flags]:
             for values in moved:
                 values[view, late, lag:], values[view, late, :lag] = values[view, late, :-lag], 0
     return moved
-
-
-def _noise_mhz(bends_hz: Floats) -> Floats:
-    """[sensor, stretch of 2 s]. Swings bend a signal too little to pass for noise here."""
-    sums = np.add.reduceat(bends_hz, np.arange(0, SAMPLES, STEP), axis=1)
-    return np.asarray(sums * (1000 / STEP / MEAN_BEND))
 
 
 def _without_bursts(changes: Singles) -> Singles:

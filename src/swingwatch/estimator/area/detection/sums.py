@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from swingwatch.arrays import Ints, Singles
+from swingwatch.arrays import Floats, Ints, Singles
 from swingwatch.native import swings
 
 
@@ -22,6 +22,12 @@ def spectra(
     powers = np.empty((len(rows), len(scales)), np.float32)
     swings.spectra(signals, rows, tapers, is_centred, points, first, scales, powers)
     return powers
+
+
+def block_sums(values: Floats, block: int, scale: float) -> Floats:
+    sums = np.empty((len(values), -(-values.shape[1] // block)))
+    swings.block_sums(np.ascontiguousarray(values, np.float64), block, scale, sums)
+    return sums
 
 
 def ranked(values: Singles, spans: Ints) -> Singles:

@@ -12,7 +12,6 @@ from swingwatch.native import swings
 from swingwatch.resampling import resample
 
 MAX_VOLTAGES = 1000  # in one area
-MOST_KV = 1e30  # more would overflow
 # Of a period, and of a jump. Four jumps that go up and down so evenly are a square wave.
 UNEVEN, UNEQUAL = 0.08, 0.25
 JUMP_ROWS = 5  # over which a PMU's filter and resampling spread one
@@ -27,11 +26,11 @@ def voltages_of(readings: Sequence[Readings]) -> Voltages | None:
     names: list[str] = []
     parts = []
     for own in readings:
-        if own.voltage_kv is not None:
+        if (kv := own.voltage_kv) is not None:
             names += own.stations
-            kv = own.voltage_kv
-            is_live = (kv > 0) & (kv < MOST_KV)
-            parts.append(resample(kv if is_live.all() else np.where(is_live, kv, np.nan), own.rate))
+            if not 0 < kv.min(initial=1) <= kv.max(initial=1) < np.inf:
+                kv = np.where((kv > 0) & (kv < np.inf), kv, np.nan)
+            parts.append(resample(kv, own.rate))
     if not names:
         return None
     return Voltages(tuple(names[:MAX_VOLTAGES]), np.concatenate(parts)[:MAX_VOLTAGES])

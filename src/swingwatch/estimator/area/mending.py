@@ -43,7 +43,7 @@ class Mended:
         """The same where those are too few for a fit, and infinite elsewhere."""
         return np.where(self.rates_hz < LEAST_RATE, self.rates_hz, np.inf)
 
-    def of(self, sensors: Flags) -> "Mended":
+    def of(self, sensors: Flags | slice) -> "Mended":
         return Mended(*(part[sensors] for part in vars(self).values()))
 
     def live_s(self, last_s: int) -> Floats:

@@ -6,6 +6,7 @@ their work fit only in turns, and then not at all, so that their swings are repo
 No area repeats an earlier window's votes. Release 0.5.0 did, and `replay` recomputes those too.
 """
 
+import math
 from collections.abc import Callable
 from dataclasses import replace
 
@@ -50,7 +51,7 @@ class Turns:
         self._turn = int(area * GOLDEN_RATIO % 1 * TURNS)
         self._drafts = areas >= FEWEST_AREAS
         self._last, self._fitted_end, self._ahead_s = LocalFit("quiet"), 0, 0.0
-        self._draft: tuple[Floats, LocalFit | None] | None = None
+        self._draft: tuple[bytes, LocalFit | None] | None = None
 
     def wants_draft(self, end: int) -> bool:
         """Whether a ringdown is under way."""
@@ -62,8 +63,8 @@ class Turns:
 
     def draft(self, samples: Floats) -> LocalFit | None:
         """Fits all but the last AHEAD_S of a window. Calling it early changes no result."""
-        early = _without_last(samples, AHEAD_S)
-        if not (self._draft and np.array_equal(self._draft[0], early, equal_nan=True)):
+        early = _without_last(samples, AHEAD_S).tobytes()
+        if not (self._draft and self._draft[0] == early):
             self._draft = early, _fit_ahead(samples, AHEAD_S)
         return self._draft[1]
 
@@ -181,12 +182,14 @@ def repeated(fit: LocalFit, age_s: float) -> LocalFit:
     The samples that have left the window were the largest, so a vote may claim only the precision
     that the others give, and a mode that has died away gets none.
     """
-    modes = fit.modes.copy()
-    poles = poles_of(modes[:, HZ], modes[:, DAMPING_PCT])
-    remaining = np.exp(poles.real * max(0, _span_s(fit) + age_s - WINDOW_S))
-    modes[:, AMPLITUDE_MHZ] *= remaining
-    modes[:, ERROR_PCT] /= remaining.clip(max=1)
-    modes[:, PHASE_RAD] = (modes[:, PHASE_RAD] + poles.imag * age_s + np.pi) % (2 * np.pi) - np.pi
+    rows, gone_s = fit.modes.tolist(), max(0, _span_s(fit) + age_s - WINDOW_S)
+    poles = poles_of(fit.modes[:, HZ], fit.modes[:, DAMPING_PCT]).tolist()
+    for row, pole in zip(rows, poles, strict=True):
+        remaining = math.exp(pole.real * gone_s)
+        row[AMPLITUDE_MHZ] *= remaining
+        row[ERROR_PCT] /= min(remaining, 1)
+        row[PHASE_RAD] = math.remainder(row[PHASE_RAD] + pole.imag * age_s, math.tau)
+    modes = np.array(rows).reshape(fit.modes.shape)
     return replace(fit, modes=modes[worth_a_vote(modes)], age_s=age_s)
 
 

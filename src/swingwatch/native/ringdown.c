@@ -1,132 +1,410 @@
-// The transforms of modes, and the noise in each bin.
-#include "kernels.h"
+// The algebra of a ringdown's fit: ringdown.pyi states what each kernel computes. Which modes
+// there are, what the priors ask of each, how far they move and when to stop is the caller's.
+#include "dense.h"
 
-// Scratch arrays are on the stack, where these take under 3 MB.
-enum { MOST_BINS = 1 << 14, MOST_CHANNELS = 8 };
-#define FITS(channels, bins) (channels > 0 && channels <= MOST_CHANNELS && bins > 0 && bins <= MOST_BINS)
+// Arrays of so many bins are on the stack, where they take under 3 MB.
+enum { MOST_BINS = 1 << 14, MOST_CHANNELS = 8, MOST_ROWS = 4096 };
 
-// The transform of t^power exp(pole t), by parts, where t counts from a moment `left` before the
-// span's end. `first` is that moment's delay in each bin.
-INLINE void transform(int bins, double span, double left, const Complex *first, Complex pole,
-                             int power, Complex *out) {
-    Complex inverse[bins], last = cexp(pole * left);
-    EACH(b, bins) {
-        Complex apart = I * (2 * M_PI / span * (b + 1)) - pole;
-        inverse[b] = conj(apart) * (1 / norm2(apart));
-        out[b] = (first[b] - last) * inverse[b];
-    }
-    for (int order = 1; order <= power; order++) {
-        last *= left;
-        EACH(b, bins) out[b] = (order * out[b] - last) * inverse[b];
-    }
+typedef struct {
+    Complex *whitening;
+    long channels, bins, data, width;  // a row has `data` complex numbers in `width` doubles
+    double span;
+} Frame;
+
+INLINE Frame frame_of(Array whitening, double span) {
+    long channels = sqrt(whitening.rows), bins = whitening.columns;
+    return (Frame){whitening.z, channels, bins, channels * bins, padded(2 * channels * bins), span};
 }
 
-// What the whitening makes of one direction across the channels, in one channel out.
-INLINE void seen_in(int channels, int bins, const Complex *whitening, int out,
-                           const Complex *direction, Complex *seen) {
-    EACH(b, bins) seen[b] = 0;
-    EACH(in, out + 1) {
-        const Complex *blend = whitening + (in * channels + out) * bins;
-        if (direction[in] != 0)
-            EACH(b, bins) seen[b] += direction[in] * blend[b];
-    }
+#define FRAME(f)                                                                  \
+    const Frame f = frame_of(a.whitening, a.span);                                \
+    NEED(f.data && f.channels <= MOST_CHANNELS && f.bins <= MOST_BINS);           \
+    NEED(a.whitening.rows == f.channels * f.channels)
+
+INLINE Complex *blend_of(Frame f, long in, long out) {
+    return f.whitening + (in * f.channels + out) * f.bins;
 }
 
-KERNEL(mode_rows, "zzzZxxn", Array whitening, poles, starts, rows; double span, from; long power) {
-    long modes = a.poles.count, channels = a.starts.columns, bins = a.whitening.columns;
-    NEED(FITS(channels, bins) && a.whitening.rows == channels * channels);
-    NEED(modes && a.starts.rows % modes == 0 && a.rows.count == 2 * a.starts.count * bins);
-    long each = a.starts.rows / modes, power = a.power;
-    double span = a.span, from = a.from;
-    const Complex *whitening = a.whitening.z, *poles = a.poles.z, *starts = a.starts.z;
-    Complex *restrict rows = a.rows.z;
-    Complex upper[bins], lower[bins], seen[bins], mirrored[bins], mirror[channels];
-    Complex first[bins], turn = cexp(-2 * M_PI * I * from / span);
-    EACH(b, bins) first[b] = b && from ? first[b - 1] * turn : turn;
-    Complex *restrict turned = rows + modes * each * channels * bins;
-    EACH(k, modes) {
-        // On a bin the transform is 0 / 0, and near one its higher powers lose their digits.
-        double least = (power > 1 ? 1e-2 : 1e-4) / span, decay = creal(poles[k]);
-        Complex pole = CMPLX(fabs(decay) < least ? least : decay, cimag(poles[k]));
-        transform(bins, span, span - from, first, pole, power, upper);
-        transform(bins, span, span - from, first, conj(pole), power, lower);
-        EACH(start, each) {
-            EACH(c, channels) mirror[c] = conj(starts[c]);
-            EACH(out, channels) {
-                seen_in(channels, bins, whitening, out, starts, seen);
-                seen_in(channels, bins, whitening, out, mirror, mirrored);
-                EACH(b, bins) {
-                    Complex up = seen[b] * upper[b], down = mirrored[b] * lower[b];
-                    rows[b] = up + down;
-                    turned[b] = CMPLX(cimag(down - up), creal(up - down));
-                }
-                rows += bins, turned += bins;
-            }
-            starts += channels;
+INLINE void shape_of(long channels, const Complex *start, Complex *shape) {
+    double length = 1e-300;
+    EACH(c, channels) length += norm2(start[c]);
+    EACH(c, channels) shape[c] = start[c] * (1 / sqrt(length));
+}
+
+// The transforms of 2 Re(t^power exp(pole t)), and of 2 Re(j ...), by parts. t counts from `from`.
+WIDE static void transform(Frame f, Complex pole, double from, long power, Complex *restrict wave) {
+    // On a bin the transform is 0 / 0, and near one its higher powers lose their digits.
+    double least = (power > 1 ? 1e-2 : 1e-4) / f.span, left = f.span - from;
+    if (fabs(creal(pole)) < least) pole = CMPLX(least, cimag(pole));
+    int bins = f.bins;
+    Complex inverse[2][bins], last = cexp(pole * left), *mirror = wave + bins;
+    Complex turn = from ? cexp(-2 * M_PI * I * from / f.span) : 1, first = 1;
+    if (from)
+        EACH(b, bins) wave[b] = mirror[b] = first *= turn;
+    else
+        EACH(b, 2 * bins) wave[b] = 1;
+    EACH(side, 2)
+        for (int b = 0; b < bins; b++) {
+            double apart = 2 * M_PI / f.span * (b + 1) + (side ? 1 : -1) * cimag(pole);
+            double scale = -1 / (apart * apart + creal(pole) * creal(pole));
+            inverse[side][b] = CMPLX(creal(pole) * scale, apart * scale);
         }
-    }
-    return 0;
-}
-
-KERNEL(whitening, "zdZx", Array directions, powers, whitening; double coherence) {
-    long parts = a.directions.rows, channels = a.directions.columns, bins = a.powers.columns;
-    NEED(FITS(channels, bins) && a.powers.rows == parts);
-    NEED(a.whitening.count == channels * channels * bins);
-    Complex *directions = a.directions.z, (*whitening)[channels][bins] = a.whitening.any;
-    double *powers = a.powers.d, coherence = a.coherence;
-    Complex covariance[channels][bins], shared[bins];
-    double own[bins];
-    EACH(out, channels) {
-        memset(covariance, 0, sizeof covariance);
-        EACH(in, out + 1)
-            EACH(p, parts) {
-                const Complex *direction = directions + p * channels;
-                Complex weight = direction[out] * conj(direction[in]) * (in < out ? coherence : 1);
-                EACH(b, bins) covariance[in][b] += weight * powers[p * bins + b];
-            }
-        EACH(in, channels)
-            EACH(b, bins) whitening[in][out][b] = in == out;
-        EACH(b, bins) own[b] = creal(covariance[out][b]);
-        EACH(earlier, out) {
-            EACH(b, bins) shared[b] = 0;
-            EACH(in, earlier + 1)
-                EACH(b, bins) shared[b] += covariance[in][b] * conj(whitening[in][earlier][b]);
-            EACH(in, earlier + 1)
-                EACH(b, bins) whitening[in][out][b] -= shared[b] * whitening[in][earlier][b];
-            EACH(b, bins) own[b] -= norm2(shared[b]);
-        }
-        EACH(b, bins) own[b] = 1 / sqrt(own[b]);
-        EACH(in, out + 1)
-            EACH(b, bins) whitening[in][out][b] *= own[b];
-    }
-    return 0;
-}
-
-KERNEL(noise_scores, "zzdzdD", Array whitening, directions, profiles, residual, freedoms, scores) {
-    long parts = a.directions.rows, channels = a.directions.columns, bins = a.whitening.columns;
-    NEED(FITS(channels, bins) && a.whitening.rows == channels * channels);
-    NEED(a.profiles.count == parts * bins && a.scores.count == 2 * parts);
-    NEED(a.residual.count == channels * bins && a.freedoms.count == channels * bins);
-    Complex *whitening = a.whitening.z, *directions = a.directions.z, *residual = a.residual.z;
-    double *profiles = a.profiles.d, *freedoms = a.freedoms.d, *scores = a.scores.d;
-    Complex seen[bins], found[bins];
-    double expected[bins];
-    EACH(p, parts) {
-        EACH(b, bins) found[b] = expected[b] = 0;
-        EACH(out, channels) {
-            seen_in(channels, bins, whitening, out, directions + p * channels, seen);
-            EACH(b, bins) {
-                found[b] += seen[b] * conj(residual[out * bins + b]);
-                expected[b] += norm2(seen[b]) * freedoms[out * bins + b];
-            }
-        }
-        double all_found = 0, all_expected = 0;
-#pragma omp simd reduction(+ : all_found, all_expected)
+    for (long order = 0; order <= power; order++, last *= left)
         EACH(b, bins) {
-            all_found += norm2(found[b]) * profiles[p * bins + b];
-            all_expected += expected[b] * profiles[p * bins + b];
+            wave[b] = (larger(order, 1) * wave[b] - last) * inverse[0][b];
+            mirror[b] = (larger(order, 1) * mirror[b] - conj(last)) * inverse[1][b];
         }
-        scores[p] = all_found, scores[parts + p] = all_expected;
+    EACH(b, bins) {
+        Complex up = wave[b], down = mirror[b];
+        wave[b] = up + down, mirror[b] = CMPLX(cimag(down - up), creal(up - down));
+    }
+}
+
+// Whitens a signal of one channel, and adds it to a row.
+INLINE void add_signal(Frame f, long in, const Complex *signal, double *row) {
+    for (long out = in; out < f.channels; out++) {
+        Complex *restrict sums = (Complex *)row + out * f.bins, *blend = blend_of(f, in, out);
+        EACH(b, f.bins) sums[b] += signal[b] * blend[b];
+    }
+}
+
+// The same for a mode that starts at `factor` times `start`.
+WIDE static void add_mode(Frame f, const Complex *wave, Complex factor, const Complex *start,
+                          double *row) {
+    Complex signal[f.bins];
+    EACH(in, f.channels) {
+        Complex size = factor * start[in];
+        if (size == 0) continue;
+        EACH(b, f.bins) signal[b] = creal(size) * wave[b] + cimag(size) * wave[f.bins + b];
+        add_signal(f, in, signal, row);
+    }
+}
+
+KERNEL(mode_rows, "zxzzD", Array whitening; double span; Array poles, starts, rows) {
+    FRAME(f);
+    NEED(a.poles.count && a.starts.columns == f.channels && a.starts.rows % a.poles.count == 0);
+    NEED(a.rows.count == a.starts.rows * f.width);
+    long each = a.starts.rows / a.poles.count;
+    Complex wave[2 * f.bins];
+    memset(a.rows.d, 0, a.rows.count * sizeof(double));
+    EACH(i, a.starts.rows) {
+        if (i % each == 0) transform(f, a.poles.z[i / each], 0, 0, wave);
+        add_mode(f, wave, 1, a.starts.z + i * f.channels, a.rows.d + i * f.width);
     }
     return 0;
+}
+
+KERNEL(inverse_root, "ddD>n", Array gram, ridge, root) {
+    long size = a.ridge.count, n = padded(size);
+    NEED(a.gram.count == size * size && a.root.count == size * size);
+    ZEROS(double, gram, 2 * n * n);
+    EACH(i, size) memcpy(gram + i * n, a.gram.d + i * size, size * sizeof(double));
+    if (!orthonormalise(size, gram, a.ridge.d, 0, NULL, gram + n * n)) return false;
+    EACH(i, size) memcpy(a.root.d + i * size, gram + (n + i) * n, size * sizeof(double));
+    return true;
+}
+
+KERNEL(model_rows, "zxzzdzzzzdxnDD", Array whitening; double span;
+       Array values, background, restarts, poles, starts, kicks, phases, levers; double ago;
+       long moves; Array rows, data) {
+    FRAME(f);
+    long modes = a.poles.count, channels = f.channels, restarts = a.restarts.count, m = f.width;
+    long fixed = 2 * modes * channels, kicked = fixed + a.background.rows * channels;
+    long turns = kicked + 2 * modes * restarts, slopes = turns + (a.levers.count ? 2 : 0);
+    NEED(a.values.count == f.data && a.background.columns == f.bins && a.data.count == m);
+    NEED(a.starts.count == modes * channels && a.kicks.count == modes * restarts);
+    NEED(a.phases.count == modes && (!a.levers.count || a.levers.count == 2 * modes));
+    NEED(a.rows.count == padded(a.moves ? slopes + 2 * modes : turns) * m);
+    double(*rows)[m] = memset(a.rows.d, 0, a.rows.count * sizeof(double));
+    Complex wave[2 * f.bins], shape[channels], alone[2 * MOST_CHANNELS] = {[MOST_CHANNELS] = 1};
+    EACH(k, modes) {
+        const Complex *start = a.starts.z + k * channels, factors[] = {1, I};
+        transform(f, a.poles.z[k], 0, 0, wave);
+        EACH(part, 2)
+            EACH(c, channels)
+                add_mode(f, wave, factors[part] * a.phases.z[k], alone + MOST_CHANNELS - c,
+                         rows[(part * modes + k) * channels + c]);
+        if (a.moves && a.levers.count) {
+            double *turning = memset(a.data.d, 0, sizeof *rows);
+            add_mode(f, wave, I * a.levers.d[k], start, turning);
+            add_times(m, 1, turning, rows[turns]);
+            add_times(m, a.levers.d[modes + k], turning, rows[turns + 1]);
+            add_times(m, a.ago, turning, rows[slopes + modes + k]);
+        }
+        if (a.moves) {
+            transform(f, a.poles.z[k], 0, 1, wave);
+            EACH(part, 2) add_mode(f, wave, factors[part], start, rows[slopes + part * modes + k]);
+        }
+        EACH(r, restarts)
+            EACH(power, a.moves ? 2 : 1) {
+                Complex kick = power ? a.kicks.z[k * restarts + r] : 1;
+                long i = (power ? slopes : kicked + 2 * modes * r) + k;
+                shape_of(channels, start, shape);
+                transform(f, a.poles.z[k], a.restarts.d[r], power, wave);
+                EACH(part, 2) add_mode(f, wave, factors[part] * kick, shape, rows[i + part * modes]);
+            }
+    }
+    memset(a.data.d, 0, sizeof *rows);
+    EACH(c, channels) {
+        add_signal(f, c, a.values.z + c * f.bins, a.data.d);
+        EACH(term, a.background.rows)
+            add_signal(f, c, a.background.z + term * f.bins, rows[fixed + term * channels + c]);
+    }
+    return 0;
+}
+
+KERNEL(regress, "DDdnDDD>x", Array rows, data, priors; long first; Array root, unknowns, freedoms) {
+    long size = a.priors.count / 2, n = padded(size), m = a.data.count;
+    NEED(m == padded(m) && a.rows.count == n * m && a.root.count == n * n);
+    NEED(a.unknowns.count == 3 * size && 2 * a.freedoms.count <= m && size <= MOST_ROWS);
+    ZEROS(double, gram, n * n + 2 * m);
+    double *fitted = gram + n * n, *leverages = fitted + m, spare = 0;
+    double *x = memset(a.unknowns.d, 0, 3 * size * sizeof(double)), *variances = x + size;
+    products(size, size, m, a.rows.d, a.rows.d, gram);
+    EACH(i, size) gram[i * n + i] += 1e-300;
+    memset(a.root.d, 0, n * n * sizeof(double));
+    if (!orthonormalise(size, gram, a.priors.d, m, a.rows.d, a.root.d)) return NAN;
+    EACH(i, size) {
+        const double *factor = a.root.d + i * n, *axis = a.rows.d + i * m;
+        double along = dot(m, axis, a.data.d) + dot(i + 1, factor, a.priors.d + size);
+        EACH(k, m) leverages[k] += axis[k] * axis[k], fitted[k] += along * axis[k];
+        EACH(j, i + 1) x[j] += along * factor[j], variances[j] += factor[j] * factor[j];
+        if (i + 1 == a.first) memcpy(variances + size, variances, size * sizeof(double));
+    }
+    add_times(m, -1, fitted, a.data.d);
+    EACH(k, a.freedoms.count)
+        spare += a.freedoms.d[k] = fabs(2 - leverages[2 * k] - leverages[2 * k + 1]);
+    return spare;
+}
+
+// A complex unknown, whose parts are `apart`. It adds their chi-squared to the evidence.
+INLINE Complex taken(const double *x, long apart, long size, double *evidence) {
+    *evidence += x[0] * x[0] / x[2 * size] + x[apart] * x[apart] / x[2 * size + apart];
+    return CMPLX(x[0], x[apart]);
+}
+
+KERNEL(read_starts, "dznZZD", Array unknowns, phases; long kicked; Array starts, kicks, evidence) {
+    long modes = a.phases.count, channels = a.starts.columns, restarts = a.kicks.columns;
+    long size = a.unknowns.count / 3;
+    NEED(a.starts.rows == modes && a.kicks.rows == modes && a.evidence.count == modes);
+    NEED(2 * a.starts.count <= a.kicked && a.kicked <= size - 2 * a.kicks.count);
+    NEED(channels <= MOST_CHANNELS);
+    EACH(k, modes) {
+        Complex *start = a.starts.z + k * channels, old[MOST_CHANNELS], new[MOST_CHANNELS];
+        Complex along = 0;
+        double *x = a.unknowns.d, *evidence = a.evidence.d + k;
+        *evidence = 0;
+        shape_of(channels, start, old);
+        EACH(c, channels)
+            start[c] = taken(x + k * channels + c, a.starts.count, size, evidence) * a.phases.z[k];
+        shape_of(channels, start, new);
+        EACH(c, channels) along += conj(new[c]) * old[c];
+        EACH(r, restarts)
+            a.kicks.z[k * restarts + r] =
+                taken(x + a.kicked + 2 * modes * r + k, modes, size, evidence) * along;
+    }
+    return 0;
+}
+
+KERNEL(neighbours, "zzbxD", Array poles, starts, counted; double reach; Array squares) {
+    long modes = a.poles.count, channels = a.starts.columns, size = a.starts.count;
+    NEED(a.starts.rows == modes && a.counted.count == modes && a.squares.count == 2 * size);
+    double *own = a.squares.d, *near = own + size;
+    EACH(i, size) own[i] = norm2(a.starts.z[i]), near[i] = 0;
+    EACH(k, modes)
+        EACH(j, modes) {
+            double weight = a.counted.b[j] / (1 + norm2((a.poles.z[k] - a.poles.z[j]) / a.reach));
+            add_times(channels, weight, own + j * channels, near + k * channels);
+        }
+    return 0;
+}
+
+KERNEL(resonances, "zxD", Array poles; double span; Array profiles) {
+    int bins = a.profiles.columns;
+    NEED(a.profiles.rows == a.poles.count);
+    EACH(k, a.poles.count) {
+        double decay = lesser(creal(a.poles.z[k]), -1 / a.span), speed = cimag(a.poles.z[k]);
+        for (int b = 0; b < bins; b++) {
+            double omega = 2 * M_PI / a.span * (b + 1), square = omega * omega;
+            double apart = decay * decay + speed * speed - square;
+            a.profiles.d[k * bins + b] = 4 * square / (apart * apart + 4 * square * decay * decay);
+        }
+    }
+    return 0;
+}
+
+// One part of the noise: a mode's, or else one floor of one channel.
+typedef struct {
+    Complex direction[MOST_CHANNELS];
+    double *profile, *power;
+} Part;
+
+INLINE void learn(Frame f, Part part, const Complex *residual, const double *freedoms,
+                  double variance) {
+    Complex seen[f.bins], found[f.bins];
+    double expected[f.bins], energies[f.bins];
+    EACH(b, f.bins) found[b] = expected[b] = 0;
+    EACH(out, f.channels) {
+        EACH(b, f.bins) seen[b] = part.direction[0] * blend_of(f, 0, out)[b];
+        EACH(in, out)
+            EACH(b, f.bins) seen[b] += part.direction[in + 1] * blend_of(f, in + 1, out)[b];
+        EACH(b, f.bins) found[b] += seen[b] * conj(residual[out * f.bins + b]);
+        EACH(b, f.bins) expected[b] += norm2(seen[b]) * freedoms[out * f.bins + b];
+    }
+    EACH(b, f.bins) energies[b] = norm2(found[b]);
+    *part.power *= (*part.power * dot(f.bins, energies, part.profile) + variance) /
+                   (*part.power * dot(f.bins, expected, part.profile) + 1);
+}
+
+// The column of the whitening for one channel out, from that channel's row of the covariance.
+INLINE void whiten_channel(Frame f, long out, const Complex *covariance) {
+    Complex shared[f.bins];
+    double own[f.bins];
+    EACH(in, f.channels)
+        EACH(b, f.bins) blend_of(f, in, out)[b] = in == out;
+    EACH(b, f.bins) own[b] = creal(covariance[out * f.bins + b]);
+    EACH(earlier, out) {
+        EACH(b, f.bins) shared[b] = 0;
+        EACH(in, earlier + 1)
+            EACH(b, f.bins)
+                shared[b] += covariance[in * f.bins + b] * conj(blend_of(f, in, earlier)[b]);
+        EACH(in, earlier + 1)
+            EACH(b, f.bins) blend_of(f, in, out)[b] -= shared[b] * blend_of(f, in, earlier)[b];
+        EACH(b, f.bins) own[b] -= norm2(shared[b]);
+    }
+    EACH(b, f.bins) own[b] = 1 / sqrt(own[b]);
+    EACH(in, out + 1)
+        EACH(b, f.bins) blend_of(f, in, out)[b] *= own[b];
+}
+
+KERNEL(whiten, "ZxxzdDdDddx", Array whitening; double span, coherence;
+       Array starts, resonances, powers, floors, floor_powers, residual, freedoms;
+       double variance) {
+    FRAME(f);
+    long modes = a.powers.count, channels = f.channels, bins = f.bins;
+    NEED(a.starts.count == modes * channels && a.resonances.count == modes * bins);
+    NEED(a.floors.columns == bins && a.floor_powers.count == a.floors.rows * channels);
+    NEED(a.residual.count == f.width && a.freedoms.count == f.data);
+    ZEROS(Complex, covariance, channels * f.data);
+    EACH(p, modes + a.floor_powers.count) {
+        Part part = {.power = p < modes ? a.powers.d + p : a.floor_powers.d + (p - modes)};
+        if (p < modes) {
+            shape_of(channels, a.starts.z + p * channels, part.direction);
+            part.profile = a.resonances.d + p * bins;
+        } else {
+            part.direction[(p - modes) % channels] = 1;
+            part.profile = a.floors.d + (p - modes) / channels * bins;
+        }
+        if (a.variance) learn(f, part, a.residual.z, a.freedoms.d, a.variance);
+        EACH(out, channels)
+            EACH(in, out + 1) {
+                Complex weight = part.direction[out] * conj(part.direction[in]) * *part.power;
+                weight *= in < out ? a.coherence : 1;
+                EACH(b, bins) covariance[out * f.data + in * bins + b] += weight * part.profile[b];
+            }
+    }
+    EACH(out, channels) whiten_channel(f, out, covariance + out * f.data);
+    return 0;
+}
+
+// What further rows would take off the residual's squares, and their sizes then. `scratch` has
+// count (unknowns + 2 padded(count)) zeros. A row's ridge is `ridge` plus a share of its energy.
+WIDE static double gain_of(long count, const double *rows, const double *ridge, double share,
+                           Array basis, const double *residual, double *scratch, double *sizes) {
+    long n = padded(count), m = basis.columns;
+    double *gram = scratch, *taken = gram + count * n, *covered = taken + count * n, gain = 0;
+    products(count, basis.rows, m, rows, basis.d, covered);
+    products(count, count, m, rows, rows, gram);
+    products(count, count, basis.rows, covered, covered, taken);
+    EACH(i, count) {
+        gram[i * n + i] += share * gram[i * n + i] + ridge[i] + 1e-300;
+        add_times(count - i, -1, taken + i * n + i, gram + i * n + i);
+        sizes[i] = dot(m, rows + i * m, residual);
+    }
+    EACH(j, count)
+        for (long i = j + 1; i < count; i++) {
+            double part = gram[j * n + i] / gram[j * n + j];
+            add_times(count - i, -part, gram + j * n + i, gram + i * n + i);
+            sizes[i] -= part * sizes[j];
+        }
+    for (long j = count - 1; j >= 0; j--) {
+        double *pivot = gram + j * n + j;
+        gain += sizes[j] * sizes[j] / *pivot;
+        sizes[j] = (sizes[j] - dot(count - j - 1, pivot + 1, sizes + j + 1)) / *pivot;
+    }
+    return gain;
+}
+
+#define NEED_FIT(f) \
+    NEED(a.basis.columns == f.width && a.basis.rows % PANEL == 0 && a.residual.count == f.width)
+
+KERNEL(try_modes, "zxddzzdidxDD", Array whitening; double span;
+       Array basis, residual, poles, starts, froms, powers, ridge; double share;
+       Array gains, sizes) {
+    FRAME(f);
+    NEED_FIT(f);
+    long trials = a.poles.count, count = a.ridge.count;
+    NEED(a.powers.count && count % a.powers.count == 0 && count <= MOST_ROWS);
+    long each = count / a.powers.count;
+    NEED(a.starts.count == a.gains.count * each * f.channels);
+    NEED(a.gains.count == a.froms.count * trials && a.sizes.count == a.gains.count * count);
+    ZEROS(double, rows, count * (f.width + a.basis.rows + 2 * padded(count)));
+    Complex wave[2 * f.bins];
+    EACH(t, a.gains.count) {
+        memset(rows, 0, count * f.width * sizeof(double));
+        EACH(p, a.powers.count) {
+            transform(f, a.poles.z[t % trials], a.froms.d[t / trials], a.powers.i[p], wave);
+            EACH(i, each)
+                add_mode(f, wave, 1, a.starts.z + (t * each + i) * f.channels,
+                         rows + (p * each + i) * f.width);
+        }
+        a.gains.d[t] = gain_of(count, rows, a.ridge.d, a.share, a.basis, a.residual.d,
+                               rows + count * f.width, a.sizes.d + t * count);
+    }
+    return 0;
+}
+
+KERNEL(try_delays, "zxddddxnDI>n", Array whitening; double span;
+       Array basis, residual, freedoms, rows; double share; long each; Array gains, picked) {
+    FRAME(f);
+    NEED_FIT(f);
+    long count = a.rows.rows, n = padded(count), m = f.width, w = padded(2 * f.bins), each = a.each;
+    NEED(count && count <= MOST_ROWS && each > 0 && each <= MOST_ROWS && a.rows.columns == m);
+    NEED(a.freedoms.count == f.data && a.picked.count == a.gains.count);
+    ZEROS(double, rows, count * (m + a.basis.rows + 2 * n));
+    ZEROS(double, gram, (n + each) * (n + w));
+    double *matched = gram + n * n, *delays = matched + n * w, *pulls = delays + each * w;
+    double ridge[count], sizes[count];
+    EACH(i, count)
+        EACH(c, f.channels)
+            EACH(b, f.bins) {
+                long k = c * f.bins + b;
+                Complex own = a.rows.z[i * m / 2 + k];
+                ((Complex *)(rows + i * m))[k] = own * (a.freedoms.d[k] / 2);
+                ((Complex *)(matched + i * w))[b] += conj(own) * a.residual.z[k];
+            }
+    products(count, count, m, rows, a.rows.d, gram);
+    EACH(i, count) ridge[i] = a.share * gram[i * n + i] + 1e-300;
+    if (!orthonormalise(count, gram, ridge, w, matched, NULL)) return false;
+    Complex turn[f.bins], delay[f.bins];
+    EACH(b, f.bins) turn[b] = cexp(-2 * M_PI * I * (b + 1) / f.span / each), delay[b] = 1;
+    EACH(second, a.gains.count) {
+        EACH(t, each)
+            EACH(b, f.bins) ((Complex *)(delays + t * w))[b] = delay[b] *= turn[b];
+        products(each, count, w, delays, matched, pulls);
+        long best = 0;
+        EACH(t, each) {
+            pulls[t * n] = dot(count, pulls + t * n, pulls + t * n);
+            if (pulls[t * n] > pulls[best * n]) best = t;
+        }
+        EACH(i, count * f.channels) {
+            long k = i / f.channels * m / 2 + i % f.channels * f.bins;
+            EACH(b, f.bins)
+                ((Complex *)rows)[k + b] = a.rows.z[k + b] * ((Complex *)(delays + best * w))[b];
+        }
+        a.picked.i[second] = second * each + best + 1;
+        a.gains.d[second] =
+            gain_of(count, rows, ridge, 0, a.basis, a.residual.d, rows + count * m, sizes);
+    }
+    return true;
 }

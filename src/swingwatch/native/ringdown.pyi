@@ -1,16 +1,24 @@
-from swingwatch.arrays import Complexes, Floats
+# A whitening W is [channel in, channel out, bin], and zero where the channel in is the later one.
+# Bin b lies at s = 2πj (b + 1) / span. A row or a residual is [channel out, bin, real or
+# imaginary], flattened, and padded with zeros to a multiple of 8. So is a model's number of rows.
+# A mode's row is W applied to the transform of 2 Re(start t^power exp(pole t)) over the span.
+# An undamped pole is given a trace of growth, to keep it off the bins.
+# ringdown.c names the arguments, and test_ringdown_kernels.py has each in plain numpy.
+from typing import TypeAlias
 
-def mode_rows(
-    whitening: Complexes,
-    poles: Complexes,
-    starts: Complexes,
-    rows: Complexes,
-    span_s: float,
-    from_s: float,
-    power: int,
-    /,
-) -> None: ...
-def whitening(
-    directions: Complexes, powers: Floats, whitening: Complexes, coherence: float, /
-) -> None: ...
-def noise_scores(*arrays: Complexes | Floats) -> None: ...
+from swingwatch.arrays import Complexes, Floats, Ints
+
+_Given: TypeAlias = Complexes | Floats | Ints | float
+
+def mode_rows(*given: _Given) -> None: ...
+def model_rows(*given: _Given) -> None: ...
+def regress(*given: _Given) -> float: ...
+def read_starts(*given: _Given) -> None: ...
+def neighbours(poles: Complexes, starts: Complexes, counted: bytes, *given: _Given) -> None:
+    """Each |start|², and its sum over the counted modes, each over 1 + (distance / reach)²."""
+
+def resonances(poles: Complexes, span_s: float, profiles: Floats, /) -> None: ...
+def whiten(*given: _Given) -> None: ...
+def try_modes(*given: _Given) -> None: ...
+def try_delays(*given: _Given) -> int: ...
+def inverse_root(gram: Floats, ridge: Floats, root: Floats, /) -> int: ...

@@ -4,6 +4,7 @@ import numpy as np
 from scipy.linalg import lapack
 
 from swingwatch.arrays import Complexes, Floats
+from swingwatch.native import steps as native
 
 
 def principal_axes(signals: Floats, count: int) -> Floats:
@@ -18,15 +19,23 @@ def principal_axes(signals: Floats, count: int) -> Floats:
     return np.asarray(axes[:, :found].T[::-1])
 
 
+def sorted_columns(values: Floats) -> Floats:
+    """Of numbers, without NaN."""
+    native.sort_columns(ordered := np.array(values, float, order="C"))
+    return ordered
+
+
 def middle(signals: Floats) -> Floats:
     """The mean of the middle half of the rows, which no few bad sensors can move."""
     trimmed = (len(signals) + 1) // 4
-    kept = np.sort(signals, axis=0)[trimmed : len(signals) - trimmed]
+    kept = sorted_columns(signals)[trimmed : len(signals) - trimmed]
     return np.asarray(kept.sum(0) / len(kept))
 
 
 def lower_median(values: Floats) -> float:
-    return float(np.sort(values)[(len(values) - 1) // 2])
+    ordered = np.array(values)
+    ordered.sort()
+    return float(ordered[(len(values) - 1) // 2])
 
 
 def squared(values: Complexes) -> Floats:

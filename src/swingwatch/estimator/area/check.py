@@ -7,6 +7,7 @@ span is judged: what came before it is the coordinator's to weigh, in `certify/t
 A misfit is 1 where the evidence is significant and the effect is large enough to matter.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -20,8 +21,10 @@ from swingwatch.estimator.area.modes import MOMENTS
 from swingwatch.estimator.area.ringdown import Ringdown
 from swingwatch.estimator.model import hz_and_pct
 from swingwatch.estimator.tuning import fit as tuning
+from swingwatch.native import ringdown as native
 
 TRIED_A_SECOND = 10
+QUADRATURE = np.array([[1], [1j]])  # real multiples of these make any complex one
 
 
 class Suspect(NamedTuple):
@@ -40,7 +43,7 @@ def any_disturbance(ringdown: Ringdown) -> Suspect:
     shapes = (modes.shapes() * np.sign(modes.starts[:, :1]).conj()).real
     speeds = modes.poles / (1j * modes.poles.imag)
     starts = np.asarray(shapes * speeds[:, None], np.complex128)
-    return _likeliest_moment(ringdown, _endless(ringdown, starts)[0])
+    return _likeliest_moment(ringdown, ringdown.rows(_endless(ringdown, starts)))
 
 
 def same_disturbance(ringdown: Ringdown) -> Suspect:
@@ -49,36 +52,33 @@ def same_disturbance(ringdown: Ringdown) -> Suspect:
     modes, line = ringdown.modes, ringdown.line
     if line is None:
         return NO_SUSPECT
-    back = np.exp(-modes.poles * line.ago_s) * priors.struck(modes.poles)
+    back = np.exp(-modes.poles * line.ago_s) * priors.struck(modes.poles.tolist())
     back[0] = 1
-    rows = _endless(ringdown, modes.starts * back[:, None])
-    return _likeliest_moment(ringdown, np.concatenate([rows[:, 1:].sum(1), rows[:, 0]]))
+    rows = ringdown.rows(_endless(ringdown, modes.starts * back[:, None])[:, None] * QUADRATURE)
+    return _likeliest_moment(ringdown, np.concatenate([rows[1:].sum(0), rows[0]]))
 
 
 def _endless(ringdown: Ringdown, starts: Complexes) -> Complexes:
-    """The rows of modes that outlast the span. A delay then merely turns each bin."""
+    """The starts of modes that outlast the span. A delay then merely turns each bin."""
     poles = ringdown.modes.poles
     folds = 1 - np.exp((poles + 1e-9) * ringdown.spectrum.span_s)
-    return ringdown.rows(poles, starts / folds[:, None])
+    return np.asarray(starts / folds[:, None])
 
 
-def _likeliest_moment(ringdown: Ringdown, rows: Complexes) -> Suspect:
+def _likeliest_moment(ringdown: Ringdown, rows: Floats) -> Suspect:
     fit, spectrum, count = ringdown.fit, ringdown.spectrum, len(rows)
     if count >= fit.spare - 1:
         return NO_SUSPECT
-    channels, delays = len(spectrum.values), spectrum.delays(TRIED_A_SECOND)
     # A rough score, which ignores what the fit could take up, picks one moment of each second.
-    gram = (rows * (fit.freedoms / 2)).view(np.float64) @ rows.view(np.float64).T
-    ridge = tuning.KICK_RIDGE * gram.diagonal() + 1e-300
-    matched = (rows.conj() * fit.residual).reshape(count, channels, -1).sum(1)
-    pulls = delays.view(np.float64) @ matched.view(np.float64).T
-    rough = np.vecdot(pulls @ np.linalg.inv(gram + np.diag(ridge)), pulls)
-    picked = rough.reshape(-1, TRIED_A_SECOND).argmax(1) + np.arange(0, len(rough), TRIED_A_SECOND)
-    trials = np.concatenate([delays[picked]] * channels, axis=1)[:, None] * rows
-    scores = fit.try_rows(trials, ridge)[0] * _doubted(ringdown, ringdown.modes.evidence[1:].sum())
-    best = scores.argmax()
-    chance = fdtrc(count, fit.spare - count, max(scores[best], 0) / count)
-    return Suspect(float(-np.log(chance + 1e-300)), (int(picked[best]) + 1) / TRIED_A_SECOND)
+    seconds = int(spectrum.span_s - 1)
+    gains, picked = np.empty(seconds), np.empty(seconds, np.int64)
+    fitted = ringdown.noise.whitening, spectrum.span_s, fit.basis, fit.residual, fit.freedoms
+    if not native.try_delays(*fitted, rows, tuning.KICK_RIDGE, TRIED_A_SECOND, gains, picked):
+        raise np.linalg.LinAlgError("the fit ran away")
+    best, evidence = gains.argmax(), ringdown.modes.evidence[1:].sum()
+    score = float(fit.chi_squared(gains[best], count) * _doubted(ringdown, evidence))
+    chance = fdtrc(count, fit.spare - count, max(score, 0) / count)
+    return Suspect(-math.log(chance + 1e-300), picked.item(best) / TRIED_A_SECOND)
 
 
 def _doubted(ringdown: Ringdown, evidence: Floats) -> Floats:
@@ -98,16 +98,13 @@ def fall_doubts(ringdown: Ringdown, drifts_pct: Floats) -> Floats:
     matters = falls_pct > tuning.FALL_PCT
     moments_s = ringdown.spectrum.span_s - np.array(tuning.FALLS_AGO_S)
     moments_s = moments_s[moments_s > tuning.SOONEST_RESTART_S]
-    whole = ringdown.rows(modes.poles, modes.starts)[0]
-    doubted = _doubted(ringdown, np.vecdot(whole, whole).real)
-    odds = np.zeros(len(pct))
-    for at_s in moments_s.tolist():
-        starts = modes.starts * np.exp(modes.poles * at_s)[:, None]
-        rows = np.ascontiguousarray(ringdown.rows(modes.poles, starts, 1, at_s)[0][:, None])
-        scores, rates = ringdown.fit.try_rows(rows, 1e-7 * np.vecdot(rows, rows).real)
-        shares = falls_pct * np.abs(modes.poles)[:, None] / (100 * rates)  # of the likeliest fall
-        logs = tuning.FALL_WEIGHT * (scores * doubted)[:, None] * shares * (1 - shares / 2)
-        odds += np.exp(logs.clip(max=100)).sum(1, where=matters)
+    starts = modes.starts * np.exp(modes.poles * moments_s[:, None])[..., None]
+    scores, rates = ringdown.try_modes(modes.poles, starts[:, :, None], None, (1,), moments_s)
+    whole = ringdown.rows(modes.starts)
+    scores *= tuning.FALL_WEIGHT * _doubted(ringdown, np.vecdot(whole, whole))
+    shares = falls_pct * (np.abs(modes.poles) / 100)[:, None] / rates  # of the likeliest fall
+    logs = scores[..., None] * shares * (1 - shares / 2)
+    odds = np.exp(np.minimum(logs, 100)).sum(0).sum(1, where=matters)
     odds /= np.maximum(len(moments_s) * matters.sum(1), 1)
     return np.asarray(odds * np.sqrt(drifts_pct * np.abs(pct).clip(max=tuning.MOST_AT_STAKE_PCT)))
 
@@ -118,11 +115,11 @@ def drifts(ringdown: Ringdown) -> tuple[Floats, Floats]:
     That adds t² and t³ to its amplitude.
     """
     modes = ringdown.modes
-    rows = np.concatenate([ringdown.rows(modes.poles, modes.starts, power) for power in (2, 3)])
-    rows = np.ascontiguousarray(rows.transpose(1, 0, 2))
-    scores, sizes = ringdown.fit.try_rows(rows, 1e-7 * np.vecdot(rows, rows).real)
-    whole = ringdown.rows(modes.poles, modes.starts)[0]
-    scores *= _doubted(ringdown, np.vecdot(whole, whole).real)
+    [scores], [sizes] = ringdown.try_modes(
+        modes.poles, modes.starts[:, None] * QUADRATURE, None, (2, 3)
+    )
+    whole = ringdown.rows(modes.starts)
+    scores *= _doubted(ringdown, np.vecdot(whole, whole))
     times_s = MOMENTS * ringdown.spectrum.span_s
     moves = sizes.view(np.complex128) @ np.array([2 * times_s, 3 * times_s**2])
     # How much each moment's pole counts in the fitted one.

@@ -46,10 +46,14 @@ def estimates_of(ringdown: Ringdown, typical: Floats, middle_s: float) -> tuple[
 
 def worth_a_vote(estimates: Floats) -> Flags:
     """Roughly measured modes vote too: the areas' median averages their scatter away."""
-    hz, pct, error_pct = estimates[:, HZ], estimates[:, DAMPING_PCT], estimates[:, ERROR_PCT]
-    useful = (hz > BAND_HZ[0]) & (hz < BAND_HZ[1]) & (np.abs(pct) < MAX_DAMPING_PCT)
-    useful &= (error_pct < tuning.MAX_ERROR_PCT) & (error_pct * hz / 100 < tuning.MAX_ERROR_HZ)
-    return np.asarray(useful)
+    useful = [
+        BAND_HZ[0] < row[HZ] < BAND_HZ[1]
+        and abs(row[DAMPING_PCT]) < MAX_DAMPING_PCT
+        and row[ERROR_PCT] < tuning.MAX_ERROR_PCT
+        and row[ERROR_PCT] * row[HZ] / 100 < tuning.MAX_ERROR_HZ
+        for row in estimates.tolist()
+    ]
+    return np.array(useful, bool)
 
 
 def _mean_starts(ringdown: Ringdown, waves: Complexes, folded: Floats) -> Complexes:
@@ -66,5 +70,5 @@ def _residual_near(ringdown: Ringdown, poles: Complexes) -> Floats:
     """The first channel's residual power around each pole, which no model of noise can hide."""
     fit, omega = ringdown.fit, ringdown.spectrum.s.imag
     near = np.exp(-0.5 * ((omega - poles.imag[:, None]) / tuning.RESIDUAL_RAD_S) ** 2)
-    left = near @ (squared(fit.residual[: len(omega)]) * ringdown.noise.first_channel())
+    left = near @ (fit.powers()[: len(omega)] * ringdown.noise.first_channel())
     return np.asarray(left / (near @ fit.freedoms[: len(omega)]))

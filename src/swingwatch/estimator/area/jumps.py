@@ -8,8 +8,8 @@ the motion of just afterwards, which no ringdown does.
 import numpy as np
 
 from swingwatch.arrays import Flags, Floats
-from swingwatch.estimator.area.algebra import lower_median, middle
-from swingwatch.estimator.area.channels import STEP_HZ, frames
+from swingwatch.estimator.area.algebra import lower_median, middle, sorted_columns
+from swingwatch.estimator.area.channels import STEP_HZ, clear_of, frames
 from swingwatch.estimator.tuning.detection import BURST_OVER_RANGE
 
 RIPPLE, CALM = 4, 3 * STEP_HZ  # steps: a burst's tail, and the stretches that it is compared with
@@ -19,16 +19,16 @@ REACH = RIPPLE + CALM
 def last_jump_end(steps: Floats, holes: Flags) -> int | None:
     """The step at which the last burst was over, if there is one. `steps` is [sensor, step]."""
     typical = middle(steps)
-    stretches = np.sort(frames(typical[None], CALM)[0])
-    highs, lows = stretches[:, -2], stretches[:, 1]  # a stray step is no motion
+    stretches = sorted_columns(frames(typical[None], CALM)[0].T)
+    highs, lows = stretches[-2], stretches[1]  # a stray step is no motion
     ranges = highs - lows
     # Each step is set against the stretch after its tail, and one before its burst can have begun.
     inner, after = typical[REACH + CALM : -REACH], np.s_[2 * REACH + 1 :]
-    before = stretches[: len(inner), CALM // 2]  # a trip's fall stays between the two levels
+    before = stretches[CALM // 2, : len(inner)]  # a trip's fall stays between the two levels
     top, foot = np.maximum(highs[after], before), np.minimum(lows[after], before)
-    excess = np.maximum(inner - top, foot - inner)
-    if holes.any():
-        excess[np.convolve(holes, np.ones(CALM), "valid")[after] > 0] = 0
+    excess = np.maximum(inner - top, foot - inner) * clear_of(holes, CALM)[after]
+    if not np.count_nonzero(excess > BURST_OVER_RANGE * ranges[after]):
+        return None
     # The earlier one may hold another burst. A coarse sensor's stretches count if they move at all.
     earlier = np.minimum(ranges[: len(inner)], lower_median(ranges[ranges >= ranges.max() * 1e-6]))
     usual = np.maximum(ranges[after], earlier)

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from swingwatch.arrays import Complexes, Flags, Floats, Ints
+from swingwatch.arrays import Complexes, Floats, Ints
 
 MOMENTS = (np.arange(20) + 0.5) / 20  # of a span, to average a mode over
 
@@ -30,8 +30,8 @@ class Modes:
         starts[:, 0] = 1
         return cls(poles, starts, kicks, np.ones((count, channels)), *np.zeros((5, count)))
 
-    def __getitem__(self, which: Flags | Ints) -> "Modes":
-        return Modes(*(column[which] for column in vars(self).values()))
+    def __getitem__(self, which: Ints) -> "Modes":
+        return Modes(*[column.take(which, 0) for column in vars(self).values()])
 
     def __add__(self, more: "Modes") -> "Modes":
         columns = zip(vars(self).values(), vars(more).values(), strict=True)

@@ -1,5 +1,7 @@
 """Which poles a ringdown needs: drops the needless, merges twins, and finds the missing."""
 
+from itertools import combinations
+
 import numpy as np
 
 from swingwatch.estimator.area import priors
@@ -8,7 +10,8 @@ from swingwatch.estimator.area.modes import MOMENTS, Modes
 from swingwatch.estimator.area.ringdown import Ringdown
 from swingwatch.estimator.tuning import fit as tuning
 
-TRIAL_POLES = 42  # half a bin apart
+TRIAL_RAD_S = np.linspace(*tuning.SWING_RAD_S, 43)[1:]  # half a bin apart
+TRIAL_TRENDS = priors.decay_trend(TRIAL_RAD_S)
 
 
 def within_room(ringdown: Ringdown) -> Modes:
@@ -25,35 +28,37 @@ def pruned(modes: Modes, variance: float, needed: float) -> Modes:
 
     Of two neighbours that could stand in for each other, only the weaker goes.
     """
-    poles, evidence = modes.poles, modes.evidence
-    apart = np.where(evidence[:, None] > evidence, np.abs(poles[:, None] - poles), np.inf)
-    nearest = apart.min(1)  # of the weaker poles
-    kept = (evidence > needed * variance) | (nearest < tuning.NEIGHBOURS_RAD_S)
-    strong = nearest.argmin()
-    weak = apart[strong].argmin()
-    doubt = variance * (modes.decay_variances[strong] + modes.decay_variances[weak])
-    if kept[weak] and nearest[strong] ** 2 < min(tuning.TWINS_RAD_S**2, tuning.NEEDED * doubt):
-        share = evidence[weak] / (evidence[weak] + evidence[strong])
-        poles[strong] += share * (poles[weak] - poles[strong])
-        modes.starts[strong] += modes.starts[weak]
-        kept[weak] = False
-    return modes if np.count_nonzero(kept) == len(kept) else modes[kept]
+    poles, evidence = modes.poles.tolist(), modes.evidence.tolist()
+    kept, neighbours = [own > needed * variance for own in evidence], []
+    for one, other in combinations(range(len(poles)), 2):
+        apart = abs(poles[one] - poles[other])
+        if apart < tuning.NEIGHBOURS_RAD_S and evidence[one] != evidence[other]:
+            strong, weak = (one, other) if evidence[one] > evidence[other] else (other, one)
+            kept[strong] = True
+            neighbours.append((apart, strong, weak))
+    apart, strong, weak = min(neighbours, default=(np.inf, 0, 0))
+    if apart < tuning.TWINS_RAD_S and kept[weak]:
+        doubt = variance * (modes.decay_variances[strong] + modes.decay_variances[weak])
+        if apart**2 < tuning.NEEDED * doubt:
+            share = evidence[weak] / (evidence[weak] + evidence[strong])
+            modes.poles[strong] += share * (poles[weak] - poles[strong])
+            modes.starts[strong] += modes.starts[weak]
+            kept[weak] = False
+    return modes if all(kept) else modes[np.array(kept).nonzero()[0]]
 
 
 def missing_mode(ringdown: Ringdown) -> Modes | None:
     """A mode that the pencil missed. It would be in line with the onset, and decay as usual."""
     modes, fit, line = ringdown.modes, ringdown.fit, ringdown.line
-    channels, hit = modes.starts.shape[1], priors.struck(modes.poles)
+    channels, hit = modes.starts.shape[1], priors.struck(modes.poles.tolist())
     # Its starts and pole must leave a degree of freedom for each power of the noise.
     needed = channels + 2 + len(modes.poles) + len(ringdown.noise.floor_powers)
-    if line is None or not hit.any() or fit.spare <= needed:
+    if line is None or not any(hit) or fit.spare <= needed:
         return None
-    omega = np.linspace(*tuning.SWING_RAD_S, TRIAL_POLES + 1)[1:]
-    rate = modes.usual_decays[0] / priors.decay_trend(modes.poles[0].imag)
-    poles = 1j * omega - rate * priors.decay_trend(omega)
-    phases = line.phases(poles)
-    trials = ringdown.rows_by_channel(poles, phases)[0].reshape(len(poles), channels, -1)
-    scores, sizes = fit.try_rows(trials, fit.variance / squared(modes.starts[hit]).max(0))
+    rate = modes.usual_decays.item(0) / priors.decay_trend(modes.poles.item(0).imag)
+    poles = 1j * TRIAL_RAD_S - rate * TRIAL_TRENDS
+    phases, ridge = line.phases(poles.tolist()), fit.variance / squared(modes.starts[hit]).max(0)
+    [scores], [sizes] = ringdown.try_modes(poles, phases[:, None, None] * np.eye(channels), ridge)
     best = scores.argmax()
     if not scores[best] > tuning.NEEDED:
         return None
@@ -72,16 +77,14 @@ def without_an_unresolved_pair(ringdown: Ringdown) -> Modes | None:
     pole is a mode. As one, it leaves the check something to find.
     """
     modes, span_s = ringdown.modes, ringdown.spectrum.span_s
-    omega = modes.poles.imag
-    near = np.abs(omega[:, None] - omega) < tuning.RESOLVED_BINS * 2 * np.pi / span_s
-    for first, second in np.argwhere(near).tolist():
-        pair = [first, second]
-        if not 0 < first < second or _told_apart(ringdown, first, second):
+    omega, near = modes.poles.imag.tolist(), tuning.RESOLVED_BINS * 2 * np.pi / span_s
+    for first, second in combinations(range(1, len(omega)), 2):
+        if abs(omega[first] - omega[second]) >= near or _told_apart(ringdown, first, second):
             continue
-        times_s = MOMENTS[:, None] * span_s
+        pair, times_s = [first, second], MOMENTS[:, None] * span_s
         waves = np.exp(times_s * modes.poles[pair])
         swing, slope = waves @ modes.starts[pair], (waves * modes.poles[pair]) @ modes.starts[pair]
-        merged = modes[np.arange(len(omega)) != second]
+        merged = modes[np.delete(np.arange(len(omega)), second)]
         merged.poles[first] = np.vdot(swing, slope) / np.vdot(swing, swing)
         wave = np.exp(times_s[:, 0] * merged.poles[first])
         merged.starts[first] = wave.conj() @ swing / np.vdot(wave, wave)
@@ -99,7 +102,11 @@ def _told_apart(ringdown: Ringdown, first: int, second: int) -> bool:
     modes, pair = ringdown.modes, [first, second]
     apart = modes.poles[first] - modes.poles[second]
     alike = 2 * abs(apart.real) < abs(apart.imag)
-    plausible = bool(alike and ringdown.line and modes.slack[pair, 0].max() < priors.TAILS)
+    plausible = bool(
+        alike
+        and ringdown.line
+        and max(modes.slack[first, 0], modes.slack[second, 0]) < priors.TAILS
+    )
     if modes.starts.shape[1] > 1:
         return plausible or _shapes_differ(ringdown, first, second)
     return plausible and modes.evidence[pair].min() > tuning.NEEDED_UNSHAPED * ringdown.variance

@@ -1,10 +1,12 @@
 """First guesses of the poles, by the matrix pencil of the channels."""
 
+import cmath
+
 import numpy as np
 from scipy.linalg import lapack
 
 from swingwatch.arrays import Complexes, Flags, Floats
-from swingwatch.estimator.area.channels import STEP_HZ, frames, low_pass
+from swingwatch.estimator.area.channels import STEP_HZ, clear_of, filtered, frames, low_pass
 from swingwatch.estimator.model import BAND_HZ
 from swingwatch.estimator.tuning import fit as tuning
 
@@ -17,15 +19,14 @@ def pencil_poles(channels: Floats, holes: Flags, struck: bool, top_hz: float) ->
 
     There are none if the channels look like load noise, unless they are known to have been struck.
     """
-    rises = frames(channels, len(RISE_TAPS), STRIDE) @ RISE_TAPS
+    rises = filtered(channels, RISE_TAPS, STRIDE)
     # Halfway between leaving the later channels as weak as they are, and making them equals.
     rises *= (np.vecdot(rises, rises)[:, None] + 1e-30) ** -0.25
     rows = _hankel_rows(rises, holes)
     lags: int = rows.shape[1]
     energies, axes, _ = lapack.dsyevd(rows.T @ rows)
-    order = min(
-        int((energies > 1e-10 * energies[-1]).sum()), tuning.PENCIL_ORDER, lags * 4 // 5 - 1
-    )
+    rank = np.count_nonzero(energies > 1e-10 * energies[-1])
+    order = min(int(rank), tuning.PENCIL_ORDER, lags * 4 // 5 - 1)
     ambient = tuning.OVER_AMBIENT * energies[-min(tuning.PENCIL_LAGS // 3, lags)]
     if order < 2 or (energies[-1] < ambient and not struck):
         return np.zeros(0, np.complex128)
@@ -33,17 +34,14 @@ def pencil_poles(channels: Floats, holes: Flags, struck: bool, top_hz: float) ->
     last, shift = signal[-1], signal[:-1].T @ signal[1:]
     shift += last[:, None] * (last @ shift) / (1 - last @ last + 1e-12)
     real, imaginary, *_ = lapack.dgeev(shift, compute_vl=0, compute_vr=0)
-    poles = np.log((real + 1j * imaginary)[imaginary > 0]) * STEP_HZ / STRIDE
-    likely = (poles.imag > 2 * np.pi * BAND_HZ[0]) & (poles.imag < 2 * np.pi * top_hz)
-    return np.asarray(poles[likely & (np.abs(poles.real) < tuning.FASTEST_DECAY_PER_S)])
+    roots = map(complex, real.tolist(), imaginary.tolist())
+    poles = [cmath.log(root) * (STEP_HZ / STRIDE) for root in roots if root.imag > 0]
+    in_band = [pole for pole in poles if BAND_HZ[0] < pole.imag / cmath.tau < top_hz]
+    return np.array([p for p in in_band if abs(p.real) < tuning.FASTEST_DECAY_PER_S], complex)
 
 
 def _hankel_rows(rises: Floats, holes: Flags) -> Floats:
-    if not holes.any():
-        lags = min(rises.shape[1] * 2 // 3, tuning.PENCIL_LAGS)
-        return frames(rises, lags).reshape(-1, lags)
-    spoilt = np.convolve(holes, np.ones(len(RISE_TAPS)), "valid")[::STRIDE] > 0
-    longest = np.diff(np.flatnonzero(np.r_[True, spoilt, True])).max() - 1
+    spoilt = ~clear_of(holes, len(RISE_TAPS))[::STRIDE]
+    longest = max(map(len, spoilt.tobytes().split(b"\1")))
     lags = max(1, min(longest * 2 // 3, tuning.PENCIL_LAGS))
-    whole = np.convolve(spoilt, np.ones(lags), "valid") == 0
-    return frames(rises, lags)[:, whole].reshape(-1, lags)
+    return frames(rises, lags).compress(clear_of(spoilt, lags), 1).reshape(-1, lags)

@@ -24,19 +24,19 @@ class PronyProblem:
         planned, variance = len(plan_poles), self.ringdown.variance
         trial, all_own = self._laid_out_by(plan_poles)
         count, offsets = len(trial.modes.poles), trial.modes.poles[:planned] - plan_poles
-        steps = np.r_[:planned, count : count + planned] - 2 * count
+        steps = np.array([*range(-2 * count, planned - 2 * count), *range(-count, planned - count)])
         try:
             with np.errstate(all="ignore"):
                 if not all_own:  # the new poles need starts first
                     trial.step(move_poles=False)
                 trial.step()
-                root = trial.fit.root[:, steps]
+                root = trial.fit.root.take(steps + trial.fit.unknowns.shape[1], 1)
                 precision = np.linalg.inv(root.T @ root) / variance
-        except np.linalg.LinAlgError:
+        except (np.linalg.LinAlgError, ArithmeticError):
             return np.zeros((2 * planned, 2 * planned)), np.zeros(2 * planned)
         curvature = precision - np.eye(2 * planned) / (tuning.STEP_RAD_S**2 * variance)
         start = np.concatenate([offsets.real, offsets.imag])
-        return curvature, precision @ trial.fit.solution[steps] + curvature @ start
+        return curvature, precision @ trial.fit.unknowns[0][steps] + curvature @ start
 
     def _laid_out_by(self, plan_poles: Complexes) -> tuple[Ringdown, bool]:
         """First a mode for each of the plan's poles: the area's own if it has that one, or else a

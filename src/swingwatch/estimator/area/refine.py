@@ -13,7 +13,7 @@ from swingwatch.estimator.tuning import fit as tuning
 
 def refine(spectrum: SpanSpectrum, guesses: Complexes, onset_ago_s: float | None) -> Ringdown:
     """`onset_ago_s` counts back from the span, if one was seen."""
-    ringdown = Ringdown(spectrum, np.r_[tuning.SLOW_POLE, guesses])
+    ringdown = Ringdown(spectrum, np.array([tuning.SLOW_POLE, *guesses.tolist()]))
     ringdown.step(move_poles=False)
     ringdown.noise.begin(ringdown.modes, ringdown.fit)
     ringdown.modes = order.within_room(ringdown)
@@ -44,7 +44,7 @@ def settle(ringdown: Ringdown, least_passes: int) -> None:
 
 def _find_line(ringdown: Ringdown, onset_ago_s: float) -> None:
     modes = ringdown.modes
-    variances = ringdown.fit.variances()[: 2 * modes.starts.size].reshape(2, *modes.starts.shape)
+    variances = ringdown.fit.unknowns[1, : 2 * modes.starts.size].reshape(2, *modes.starts.shape)
     since_onset = (modes.decay_variances * onset_ago_s**2)[:, None] * squared(modes.starts)
     doubts = ((variances[0] + variances[1]) / 2 + since_onset) * ringdown.variance
     ringdown.line = priors.find_line(modes, doubts, onset_ago_s)

@@ -1,56 +1,42 @@
 """Ridge regression, with what the fit asks of it: covariances, leverages and score tests."""
 
+import math
+
 import numpy as np
 
-from swingwatch.arrays import Complexes, Floats
-from swingwatch.estimator.area.kernels import regression
+from swingwatch.arrays import Floats
+from swingwatch.native import ringdown as native
+
+
+def padded(size: int) -> int:
+    """The kernels take rows of a multiple of 8 numbers, and such a number of them."""
+    return -(-size // 8) * 8
 
 
 class Regression:
-    """The real x that minimises |data - x rows|² + ridge·x² - 2 bias·x. Add unknowns, then solve.
+    """The real x that minimises |data - x rows|² + ridge·x² - 2 bias·x, for `count` complex data.
 
-    Variances and gains are for unit noise: `variance` scales them.
+    It turns `rows` into the basis, root @ rows, and `data` into the residual. `priors` is the ridge
+    and then the bias. Variances and gains are for unit noise: `variance` scales them.
     """
 
-    def __init__(self, most: int) -> None:
-        self._blocks: list[Complexes] = []
-        self._count = 0
-        self.ridge, self.bias = np.zeros(most), np.zeros(most)
-
-    def add(self, rows: Complexes) -> slice:
-        """One unknown for each row along the last axis. Returns their places."""
-        self._blocks.append(rows.reshape(-1, rows.shape[-1]))
-        first, self._count = self._count, self._count + len(self._blocks[-1])
-        return slice(first, self._count)
-
-    def solve(self, data: Complexes) -> None:
-        rows, real = np.concatenate(self._blocks).view(np.float64), data.view(np.float64)
-        self._blocks.clear()
-        ridge, bias = self.ridge[: len(rows)] + 1e-300, self.bias[: len(rows)]
-        # The root is lower triangular, so its first n rows are that of the first n unknowns alone.
-        self.root, self.basis, self.solution, left, leverages = regression(rows, real, ridge, bias)
-        self.residual: Complexes = left.view(np.complex128)
-        # What the fit leaves of each complex datum's two degrees of freedom.
-        self.freedoms: Floats = np.abs(2 - leverages[::2] - leverages[1::2])
-        self.spare = max(float(self.freedoms.sum()), 1.0)
-        self.squares = float(left @ left)
+    def __init__(self, rows: Floats, data: Floats, count: int, priors: Floats, first: int) -> None:
+        self.basis, self.residual = rows, data
+        self.root = np.empty((len(rows), len(rows)))  # lower triangular, of the covariance
+        # x, its variances, and those of the `first` unknowns if all later ones are known.
+        self.unknowns = np.empty((3, len(priors) // 2))
+        self.freedoms = np.empty(count)  # what the fit leaves of each complex datum's two
+        spare = native.regress(rows, data, priors, first, self.root, self.unknowns, self.freedoms)
+        self.spare, self.squares = max(spare, 1.0), float(data.dot(data))
         self.variance = self.squares / self.spare + 1e-30
-        if not self.variance < np.inf:
-            raise np.linalg.LinAlgError("the fit ran away")
+        if not self.variance < math.inf:
+            raise np.linalg.LinAlgError("the rows are dependent, or the fit ran away")
 
-    def variances(self, beyond: int | None = None) -> Floats:
-        """Of the unknowns before `beyond`, taking all later ones as known."""
-        part = self.root[:beyond, :beyond]
-        return np.asarray(np.vecdot(part.T, part.T))
+    def powers(self) -> Floats:
+        """Of the residual, in each complex datum."""
+        squares = np.square(self.residual[: 2 * len(self.freedoms)])
+        return squares[::2] + squares[1::2]
 
-    def try_rows(self, trials: Complexes, ridge: Floats) -> tuple[Floats, Floats]:
-        """For further rows [trial, row, datum]: the chi-squared of each trial, and its x."""
-        rows = trials.view(np.float64)
-        count = rows.shape[1]
-        covered = (rows.reshape(-1, rows.shape[2]) @ self.basis.T).reshape(len(rows), count, -1)
-        gram = rows @ rows.mT - covered @ covered.mT
-        gram.reshape(len(gram), -1)[:, :: count + 1] += ridge + 1e-300
-        scores = rows @ self.residual.view(np.float64)
-        sizes = np.asarray(np.linalg.solve(gram, scores[..., None])[..., 0], float)
-        gains = np.vecdot(sizes, scores)
-        return gains * max(self.spare - count, 1) / np.maximum(self.squares - gains, 1e-30), sizes
+    def chi_squared(self, gains: Floats, count: int) -> Floats:
+        """Of trials of `count` further rows, which would take `gains` off the squares."""
+        return gains * max(self.spare - count, 1) / np.maximum(self.squares - gains, 1e-30)

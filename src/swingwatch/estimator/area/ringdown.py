@@ -7,24 +7,31 @@ In the bins, channel c is the transform of
 and a smooth background. A restart t_r is a moment at which the grid may have been struck unseen.
 """
 
+import cmath
+import math
+from operator import truediv
+
 import numpy as np
 
-from swingwatch.arrays import Complexes, Flags, Floats
+from swingwatch.arrays import Complexes, Floats
 from swingwatch.estimator.area import priors
-from swingwatch.estimator.area.kernels import mode_rows
 from swingwatch.estimator.area.modes import Modes
 from swingwatch.estimator.area.noise import Noise
-from swingwatch.estimator.area.regression import Regression
-from swingwatch.estimator.area.spectrum import ALIKE_TERMS, SpanSpectrum
+from swingwatch.estimator.area.regression import Regression, padded
+from swingwatch.estimator.area.spectrum import SpanSpectrum, alike_terms
 from swingwatch.estimator.tuning import fit as tuning
+from swingwatch.native import ringdown as native
 
 SLOWEST_TURN_RAD_S = 0.05  # a pole stays off the real axis, where it would meet its mirror
 FASTEST_GROWTH_PER_S = 1.0
+LEAST_RIDGE = 1e-7  # of a trial, as a share of its energy
+FROM_THE_START = np.zeros(1)
 
 
 class Ringdown:
     """`fit` is the last solve. Its first unknowns are the starts along `phases`, [mode, channel],
-    and then across them. Its last are the poles' steps in decay, and then in frequency."""
+    and then across them. The background's, the kicks and the line's two follow. Its last are the
+    poles' steps in decay, and then in frequency."""
 
     fit: Regression
     phases: Complexes
@@ -37,120 +44,139 @@ class Ringdown:
         self.line: priors.PhaseLine | None = None
         self.variance = 1.0  # of the whitened residual
         self.settled = False
-        self._each_channel = np.eye(channels, dtype=complex)
-        self._background_ridge = np.zeros((len(ALIKE_TERMS), channels))
+        self._background_ridge = [0.0] * (len(spectrum.background) * channels)
 
     def restart_at(self, at_s: float) -> None:
         self.restarts_s += (at_s,)
         self.modes.kicks = np.pad(self.modes.kicks, ((0, 0), (0, 1)))
 
-    def rows(
-        self, poles: Complexes, starts: Complexes, power: int = 0, from_s: float = 0.0
-    ) -> Complexes:
-        """The whitened bins of each start [mode, channel] times t^power, and of j times it."""
-        span_s = self.spectrum.span_s
-        return mode_rows(self.noise.whitening, span_s, poles, starts[:, None], power, from_s)
+    def rows(self, starts: Complexes) -> Floats:
+        """The whitened bins of the modes, for each of these starts [mode, ..., channel]."""
+        rows = np.empty((*starts.shape[:-1], len(self.fit.residual)))
+        native.mode_rows(self.noise.whitening, self.spectrum.span_s, self.modes.poles, starts, rows)
+        return rows
 
-    def rows_by_channel(self, poles: Complexes, phases: Complexes) -> Complexes:
-        starts = phases[:, None, None] * self._each_channel
-        return mode_rows(self.noise.whitening, self.spectrum.span_s, poles, starts)
+    def try_modes(
+        self,
+        poles: Complexes,
+        starts: Complexes,
+        ridge: Floats | None = None,
+        powers: tuple[int, ...] = (0,),
+        from_s: Floats = FROM_THE_START,
+    ) -> tuple[Floats, Floats]:
+        """The chi-squared [moment, pole] of further terms, and their sizes [..., power and start].
+
+        Each trial has a real multiple of start t^power exp(pole t) from its moment on, for each
+        power and each of `starts` [moment, pole, start, channel].
+        """
+        fit, gains = self.fit, np.empty((len(from_s), len(poles)))
+        count = len(powers) * starts.shape[-2]
+        sizes = np.empty((*gains.shape, count))
+        ridges = (np.zeros(count), LEAST_RIDGE) if ridge is None else (ridge, 0)
+        fitted = self.noise.whitening, self.spectrum.span_s, fit.basis, fit.residual
+        native.try_modes(*fitted, poles, starts, from_s, np.array(powers), *ridges, gains, sizes)
+        return fit.chi_squared(gains, count), sizes
 
     def step(self, move_poles: bool = True) -> None:
         """Solves for everything linear, and for a step of the poles, which it then takes."""
-        modes, spectrum, line = self.modes, self.spectrum, self.line
-        (count, channels), hit = modes.starts.shape, priors.struck(modes.poles)
-        shapes = modes.shapes() if self.restarts_s else modes.starts
-        self.phases = line.phases(modes.poles) if line else np.ones(count, complex)
-
-        each_mode = 2 * (channels + len(self.restarts_s) + 1)
-        fit = self.fit = Regression(count * each_mode + len(spectrum.background) * channels + 2)
-        along, across = map(fit.add, self.rows_by_channel(modes.poles, self.phases))
-        if line:
-            precisions = priors.phase_precisions(modes, hit, self.variance, spectrum.span_s)
-            fit.ridge[across] = (precisions / modes.slack).ravel()
-        background = self._add_background(fit)
-        kicks = [self._add_kicks(fit, shapes, at_s) for at_s in self.restarts_s]
-        linear = self._add_slopes(fit, shapes, hit) if move_poles else None
-        fit.solve(np.einsum("ib,iob->ob", spectrum.values, self.noise.whitening).ravel())
-
-        x, self.variance = fit.solution, fit.variance
-        variances, given_poles = fit.variances(), fit.variances(linear)
-        scores = x[:linear] ** 2 / given_poles
-        modes.starts = (x[along] + 1j * x[across]).reshape(count, -1) * self.phases[:, None]
-        modes.evidence = (scores[along] + scores[across]).reshape(count, -1).sum(1)
-        modes.evidence[0] = np.inf
-        for restart, place in enumerate(kicks):
-            along_new_shape = np.vecdot(modes.shapes(), shapes)
-            modes.kicks[:, restart] = (1, 1j) @ x[place].reshape(2, -1) * along_new_shape
-            modes.evidence += scores[place].reshape(2, -1).sum(0)
-        if line:
-            strays = x[across] ** 2 * precisions.ravel() / fit.variance
-            priors.let_strays_go(modes, hit, strays, 1 - fit.ridge[across] * variances[across])
-        if linear:
-            self._shrink_background(x[background], given_poles[background])
-            modes.decay_variances = variances[-2 * count : -count]
-            self._move(x[linear:], hit)
-
-    def _add_background(self, fit: Regression) -> slice:
-        """Returns the place of the fixed terms, which come before the holes'."""
-        rows = self.spectrum.background[:, None, None] * self.noise.whitening
-        first = fit.add(rows.reshape(-1, self.spectrum.values.size)).start
-        fixed = slice(first, first + self._background_ridge.size)
-        fit.ridge[fixed] = self._background_ridge.ravel()
-        return fixed
-
-    def _add_kicks(self, fit: Regression, shapes: Complexes, at_s: float) -> slice:
-        rows = self.rows(self.modes.poles, shapes, 0, at_s)
-        place = fit.add(rows)
-        fit.ridge[place] = tuning.KICK_RIDGE * np.vecdot(rows, rows).real.ravel()
-        return place
-
-    def _add_slopes(self, fit: Regression, shapes: Complexes, hit: Flags) -> int:
-        """Adds the line's unknowns and the poles', and returns the place of the first."""
         modes, line = self.modes, self.line
-        slopes = self.rows(modes.poles, modes.starts, 1)
-        for at_s, kicks in zip(self.restarts_s, modes.kicks.T, strict=True):
-            slopes += self.rows(modes.poles, shapes * kicks[:, None], 1, at_s)
-        if line:  # a struck mode's start turns with the line, and as its pole moves along it
-            turning = self.rows(modes.poles, modes.starts * hit[:, None])[1]
-            slopes[1] += line.ago_s * turning
-            levers = np.array([hit, modes.poles.imag - priors.PIVOT_RAD_S], complex)
-            turn = fit.add(levers @ turning).start
-            fit.ridge[turn], fit.ridge[turn + 1] = 1, tuning.ONSET_DOUBT_S**-2
-            fit.bias[turn + 1] = (line.seen_ago_s - line.ago_s) / tuning.ONSET_DOUBT_S**2
-        decays, speeds = fit.add(slopes[0]), fit.add(slopes[1])
-        fit.ridge[speeds] = tuning.STEP_RAD_S**-2
-        fit.ridge[decays] = tuning.STEP_RAD_S**-2 + modes.pulls
-        fit.bias[decays] = -modes.pulls * (modes.usual_decays + modes.poles.real)
-        return turn if line else int(decays.start)
+        poles: list[complex] = modes.poles.tolist()
+        hit, size = priors.struck(poles), modes.starts.size
+        precisions = across = [0.0] * size
+        if line:
+            precisions = priors.phase_precisions(modes, hit, self.variance, self.spectrum.span_s)
+            across = list(map(truediv, precisions, modes.slack.ravel().tolist()))
+        ridge = [0.0] * size + across + self._background_ridge
+        fit = self.fit = self._solve(poles, hit, ridge, move_poles)
+        self.variance = fit.variance
+        native.read_starts(
+            fit.unknowns, self.phases, len(ridge), modes.starts, modes.kicks, modes.evidence
+        )
+        modes.evidence[0] = math.inf
+        if line:
+            sizes, variances, _ = fit.unknowns[:, size : 2 * size].tolist()
+            modes.slack.ravel()[:] = priors.slacks(
+                sizes, variances, precisions, across, fit.variance
+            )
+        if move_poles:
+            self._shrink_background(*fit.unknowns[::2, 2 * size : len(ridge)].tolist())
+            self._move(poles, hit, fit.unknowns[0, len(ridge) + 2 * modes.kicks.size :].tolist())
 
-    def _shrink_background(self, sizes: Floats, variances: Floats) -> None:
+    def _solve(
+        self, poles: list[complex], hit: list[bool], ridge: list[float], move_poles: bool
+    ) -> Regression:
+        """`ridge` is that of the unknowns before the kicks."""
+        modes, spectrum, line = self.modes, self.spectrum, self.line
+        self.phases = line.phases(poles) if line else np.array([1 + 0j] * len(poles))
+        kicks = slice(len(ridge), len(ridge) + 2 * modes.kicks.size)
+        step_ridge, step_bias = self._step_priors(poles) if move_poles else ([], [])
+        terms = np.array(
+            ridge + [0.0] * 2 * modes.kicks.size + step_ridge + [0.0] * kicks.stop + step_bias
+        )
+        data = np.empty(padded(2 * spectrum.values.size))
+        rows = np.empty((padded(len(terms) // 2), len(data)))
+        # A struck mode's start turns with the line, and as its pole moves along it.
+        levers = [*hit, *[pole.imag - priors.PIVOT_RAD_S for pole in poles]] if line else []
+        native.model_rows(
+            *(self.noise.whitening, spectrum.span_s, spectrum.values, spectrum.background),
+            *(np.array(self.restarts_s), modes.poles, modes.starts, modes.kicks, self.phases),
+            *(np.array(levers, float), line.ago_s if line else 0, move_poles, rows, data),
+        )
+        if self.restarts_s:
+            terms[kicks] = tuning.KICK_RIDGE * np.vecdot(rows[kicks], rows[kicks])
+        return Regression(rows, data, spectrum.values.size, terms, kicks.stop)
+
+    def _step_priors(self, poles: list[complex]) -> tuple[list[float], list[float]]:
+        """The ridge and the bias of the line's unknowns and the poles'."""
+        ridge, bias, least = [], [], tuning.STEP_RAD_S**-2
+        if line := self.line:
+            ridge = [1.0, tuning.ONSET_DOUBT_S**-2]
+            bias = [0.0, (line.seen_ago_s - line.ago_s) * ridge[1]]
+        pulls, usuals = self.modes.pulls.tolist(), self.modes.usual_decays.tolist()
+        for pole, pull, usual in zip(poles, pulls, usuals, strict=True):
+            ridge.append(least + pull)
+            bias.append(-pull * (usual + pole.real))
+        return ridge + [least] * len(poles), bias + [0.0] * len(poles)
+
+    def _shrink_background(self, sizes: list[float], variances: list[float]) -> None:
         """A short span cannot spare data for terms that are not needed (MacKay's update)."""
         ridge = self._background_ridge
-        variances = variances.reshape(ridge.shape)
-        used = ALIKE_TERMS @ np.abs(1 - ridge * variances)
-        energies = ALIKE_TERMS @ (sizes * sizes + 1e-100).reshape(ridge.shape)
-        # A term that is all but gone shrinks no further, or `used` would be lost in rounding.
-        most = np.where(used < 1e-4, ridge, 1e3 / variances)
-        self._background_ridge = np.minimum(used / energies, most)
+        for alike in alike_terms(len(self.spectrum.values)):
+            used = energy = 0.0
+            for term in alike:
+                used += abs(1 - ridge[term] * variances[term])
+                energy += sizes[term] * sizes[term] + 1e-100
+            # A term that is all but gone shrinks no further, or `used` would be lost in rounding.
+            for term in alike:
+                most = ridge[term] if used < 1e-4 else 1e3 / variances[term]
+                ridge[term] = most if most * energy < used else used / energy
 
-    def _move(self, changes: Floats, hit: Flags) -> None:
-        modes, line, count = self.modes, self.line, len(self.modes.poles)
-        steps = changes[-2 * count : -count] + 1j * changes[-count:]
-        sizes = np.abs(steps)
-        moving = sizes * sizes > modes.decay_variances  # by over a standard error
-        self.settled = not np.count_nonzero(moving & priors.swings(modes.poles))
-        steps /= np.maximum(sizes / tuning.STEP_RAD_S, 1)
+    def _move(self, poles: list[complex], hit: list[bool], changes: list[float]) -> None:
+        modes, line, count = self.modes, self.line, len(poles)
+        moved = self.line = line and line.moved(*changes[:2])
+        modes.decay_variances = self.fit.unknowns[1, -2 * count : -count]
+        self.settled, turns = True, [1 + 0j] * count
+        for mode, variance in enumerate(modes.decay_variances.tolist()):
+            pole, step = poles[mode], changes[mode - 2 * count] + 1j * changes[mode - count]
+            size = abs(step)
+            if size * size > variance and priors.swings(pole):  # by over a standard error
+                self.settled = False
+            if size > tuning.STEP_RAD_S:
+                step *= tuning.STEP_RAD_S / size
+            if line and moved and hit[mode]:
+                turn = moved.turn_at(pole.imag) - line.turn_at(pole.imag - step.imag)
+                turns[mode] = cmath.rect(1.0, turn)
+            pole += step
+            if not -tuning.FASTEST_DECAY_PER_S < pole.real < FASTEST_GROWTH_PER_S:
+                rate = FASTEST_GROWTH_PER_S if pole.real > 0 else -tuning.FASTEST_DECAY_PER_S
+                pole = complex(rate, pole.imag)
+            is_slow = pole.imag < SLOWEST_TURN_RAD_S
+            poles[mode] = complex(pole.real, SLOWEST_TURN_RAD_S) if is_slow else pole
+        modes.poles = np.array(poles)
         if line:
-            self.line = moved = line.moved(*changes[:2].tolist())
-            turns = moved.turns_rad(modes.poles) - line.turns_rad(modes.poles)
-            modes.starts *= np.exp(1j * hit * (turns + line.ago_s * steps.imag))[:, None]
-        poles = modes.poles = modes.poles + steps
-        poles.real = np.maximum(poles.real, -tuning.FASTEST_DECAY_PER_S)
-        poles.real = np.minimum(poles.real, FASTEST_GROWTH_PER_S)
-        poles.imag = np.maximum(poles.imag, SLOWEST_TURN_RAD_S)
+            modes.starts *= np.array(turns)[:, None]
 
     def noise_density(self) -> float:
         """The first channel's, as a geometric mean over the swings."""
-        noise = self.noise.first_channel()[priors.swings(self.spectrum.s)]
+        noise = self.noise.first_channel()[list(map(priors.swings, self.spectrum.s.tolist()))]
         return float(np.exp(np.log(noise).mean())) * self.variance / self.spectrum.span_s

@@ -53,7 +53,7 @@ class Signals:
         self.window_start = max(self.end - WINDOW_S * STEP_HZ, 0)
         self._holes = np.zeros(self.end, np.bool_)
         self.spoilt = self._holes  # steps that draw on a hole
-        if conditioned.holes.any():
+        if np.count_nonzero(conditioned.holes):
             self._holes = np.asarray(conditioned.holes.reshape(-1, BLOCK).any(1))
             self.spoilt = np.convolve(self._holes, np.ones(3))[: self.end] > 0
         self._mean = conditioned.weights @ self.steps / conditioned.weights.sum()
@@ -67,10 +67,10 @@ class Signals:
 
     def known(self, first: int, beyond: int, least: int) -> slice | None:
         """These steps without the holes at their ends. None if under `least` are known."""
-        known = first + np.flatnonzero(~self._holes[first:beyond])
+        [known] = (~self._holes[first:beyond]).nonzero()
         if len(known) < least:
             return None
-        return slice(int(known[0]), int(known[-1]) + 1)
+        return slice(first + known.item(0), first + known.item(-1) + 1)
 
     def fit(self, span: slice, onset: int | None) -> SpanFit | None:
         """None if there is nothing to start from. `onset` is the step that set it ringing."""

@@ -6,13 +6,12 @@ no samples at the edges and lets nothing alias. Load noise is independent from b
 """
 
 from dataclasses import dataclass
+from functools import cache
 
 import numpy as np
 
 from swingwatch.arrays import RATE_HZ, Complexes, Flags, Floats
 
-# The background starts with a polynomial, whose three terms are about as large, and then a ramp.
-ALIKE_TERMS = np.array([[1.0, 1, 1, 0]] * 3 + [[0, 0, 0, 1]])
 MOST_RESTARTS = 2
 HOLE_RANK = 1e-3
 
@@ -25,27 +24,28 @@ class SpanSpectrum:
     span_s: float
     holes_s: tuple[float, ...]  # the middles of the longest holes
 
-    def delays(self, a_second: int) -> Complexes:
-        """[moment, bin]: what a delay does to the bins, for each moment but the last second's."""
-        turn = np.exp(-self.s / a_second)
-        return turn[None].repeat(int(self.span_s - 1) * a_second, 0).cumprod(0)
+
+@cache
+def alike_terms(channels: int) -> list[tuple[int, ...]]:
+    """Places in [term, channel]: a polynomial's three terms are about as large. A ramp follows."""
+    polynomials = [tuple(range(channel, 3 * channels, channels)) for channel in range(channels)]
+    return polynomials + [(3 * channels + channel,) for channel in range(channels)]
 
 
 def spectrum_of(channels: Floats, holes: Flags, top_hz: float) -> SpanSpectrum:
     """`channels` is [channel, sample]. Time 0 is half a sample before the first."""
     span_s = len(holes) / RATE_HZ
-    count = int(top_hz * span_s)
-    s = np.asarray(2j * np.pi / span_s * np.arange(1, count + 1), np.complex128)
+    s = np.arange(1, int(top_hz * span_s) + 1, dtype=complex) * (2j * np.pi / span_s)
     scaled = s / s[-1].imag
     # A polynomial for the modes outside the band, and a ramp for a frequency that drifts.
     background = np.array([scaled**0, scaled, scaled * scaled, 1 / s])
     holes_s: tuple[float, ...] = ()
-    if holes.any():
+    if np.count_nonzero(holes):
         background = np.concatenate([background, _hole_terms(s, holes)])
         edges = np.flatnonzero(np.diff(holes, prepend=False, append=False)).reshape(-1, 2)
         longest = (edges[:, 0] - edges[:, 1]).argsort(kind="stable")[:MOST_RESTARTS]
         holes_s = tuple(edges[longest].mean(1) / RATE_HZ)
-    values = np.fft.rfft(channels)[:, 1 : count + 1] * (np.exp(-s / (2 * RATE_HZ)) / RATE_HZ)
+    values = np.fft.rfft(channels)[:, 1 : len(s) + 1] * (np.exp(s / (-2 * RATE_HZ)) / RATE_HZ)
     return SpanSpectrum(values, s, background, span_s, holes_s)
 
 

@@ -1,6 +1,0 @@
-from swingwatch.arrays import Floats
-
-def inverse_root(ridge: Floats, matrix: Floats, rounding: float, /) -> int: ...
-def regression(
-    rows: Floats, data: Floats, ridge: Floats, bias: Floats, results: Floats, rounding: float, /
-) -> int: ...

@@ -9,12 +9,11 @@ from unittest.mock import patch
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, Complexes, Flags, Floats
+from swingwatch.arrays import RATE_HZ, Complexes, Floats
 from swingwatch.estimator.area import refine
 from swingwatch.estimator.area.ambient.estimate import fit_traces
 from swingwatch.estimator.area.ambient.trace import MARGIN_S, PARTS, PIECE_S, make_piece
 from swingwatch.estimator.area.priors import TAILS
-from swingwatch.estimator.area.regression import Regression
 from swingwatch.estimator.area.ringdown import Ringdown
 from swingwatch.estimator.area.spectrum import SpanSpectrum
 from swingwatch.estimator.model import ERROR_PCT, HZ, no_modes
@@ -51,15 +50,14 @@ class _Informed(Ringdown):
         self._omegas = 2 * np.pi * known[:, HZ]
         self._spreads = DOUBT * np.hypot(self._omegas * known[:, ERROR_PCT] / 100, 0.01)
 
-    def _add_slopes(self, fit: Regression, shapes: Complexes, hit: Flags) -> int:
-        first, omegas = super()._add_slopes(fit, shapes, hit), self.modes.poles.imag
-        speeds = first + 2 * bool(self.line) + len(omegas)
+    def _step_priors(self, poles: list[complex]) -> tuple[list[float], list[float]]:
+        (ridge, bias), omegas = super()._step_priors(poles), self.modes.poles.imag
         for omega, spread in zip(self._omegas, self._spreads, strict=True):
             mode = abs(omegas - omega).argmin()
             apart = omega - omegas[mode]
             if mode and abs(apart) <= min(REACH_RAD_S, abs(self._omegas - omegas[mode]).min()):
                 unlike = max(apart**2 - self.modes.decay_variances[mode] * self.variance, 0)
                 pull = (TAILS + 1) / (TAILS * spread**2 + unlike)
-                fit.ridge[speeds + mode] += pull
-                fit.bias[speeds + mode] += pull * apart
-        return first
+                ridge[mode - len(poles)] += pull
+                bias[mode - len(poles)] += pull * apart
+        return ridge, bias

@@ -87,7 +87,7 @@ def _fit_once(signals: Floats, channels: int) -> Floats:
     steps, holes = to_steps(signals), np.zeros(signals.shape[1], np.bool_)
     noise = np.diff(steps, 4).std(axis=1) + 1e-12
     weights = np.minimum(np.median(noise) / noise, 1)  # a quiet sensor gains no extra weight
-    with np.errstate(all="ignore"), suppress(np.linalg.LinAlgError):  # a fit can run away
+    with np.errstate(all="ignore"), suppress(np.linalg.LinAlgError, ArithmeticError):  # it ran away
         blends, _ = blends_of(steps, weights, channels)
         guesses = pencil_poles(blends @ steps, holes[::BLOCK], True, tuning.TOP_HZ)
         ringdown = refine(spectrum_of(blends @ signals, holes, tuning.TOP_HZ), guesses, None)

@@ -44,7 +44,7 @@ def fit_conditioned(conditioned: Conditioned, *, has_time: bool = True) -> Local
         with np.errstate(all="ignore"):
             found = _fit(Signals(conditioned), has_time)
             return replace(found, modes=conditioned.clear_of_bridges(found.modes))
-    except np.linalg.LinAlgError:
+    except (np.linalg.LinAlgError, ArithmeticError):
         return LocalFit("too_uncertain")
 
 

@@ -2,52 +2,24 @@
 
 import sqlite3
 import time
-import zlib
 from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 
-import numpy as np
 import psutil
-import zstandard
 from msgspec.structs import astuple
 
-from bench.archive.traffic import PATTERNS, Traffic
-from swingwatch.archive.batch import Batch, to_columns
+from bench.archive.traffic import Traffic
+from swingwatch.archive.batch import Batch
 from swingwatch.archive.packer import Packer
 from swingwatch.archive.store.database import connect
 from swingwatch.archive.store.log import BatchLog
 from swingwatch.archive.store.slot import SCHEMA, SlotFile
-from swingwatch.phasor.raw import RawRun
 
 AREAS, SECONDS = 750, 40  # one store's share of 1,000 areas
 GROUP = 45  # batches that arrive while a store gathers a commit
 FIRST_S = 1_800_000_000
 Writer = Callable[[Sequence[Batch]], object]
-
-
-def compare_codecs(traffic: Traffic) -> None:
-    runs = [traffic.second(area, FIRST_S + n) for area in range(PATTERNS) for n in range(60)]
-    fast, thorough = zstandard.ZstdCompressor(1), zstandard.ZstdCompressor(9)
-
-    def transposed(run: RawRun) -> bytes:
-        return np.frombuffer(run.frames, np.uint8).reshape(len(run.times_s), -1).T.tobytes()
-
-    codecs: dict[str, Callable[[RawRun], bytes]] = {
-        "zlib 1, as received": lambda run: zlib.compress(run.frames, 1),
-        "zstd 1, as received": lambda run: fast.compress(run.frames),
-        "zstd 1, columns": lambda run: fast.compress(transposed(run)),
-        "zstd 1, column differences (in use)": lambda run: fast.compress(to_columns(run)),
-        "zstd 9, column differences": lambda run: thorough.compress(to_columns(run)),
-        "configuration alone, zstd 1": lambda run: fast.compress(run.configuration),
-    }
-    raw_bytes = sum(len(run.frames) for run in runs)
-    print(f"a second of an area is {raw_bytes / len(runs):.0f} bytes of frames")
-    for name, codec in codecs.items():
-        started_s = time.thread_time()
-        size = sum(len(codec(run)) for run in runs)
-        each_us = (time.thread_time() - started_s) / len(runs) * 1e6
-        print(f"{name:38} {size / raw_bytes:6.1%} {each_us:6.0f} us a batch")
 
 
 def compare_engines(folder: Path, traffic: Traffic) -> None:

@@ -7,7 +7,8 @@ from pathlib import Path
 
 import uvloop
 
-from bench.archive.alternatives import compare_codecs, compare_engines
+from bench.archive.alternatives import compare_engines
+from bench.archive.codecs import compare_codecs
 from bench.archive.day import Day
 from bench.archive.load import run_load
 from bench.archive.traffic import Traffic
@@ -31,7 +32,7 @@ def run(options: argparse.Namespace) -> int:
         if options.part == "day":
             uvloop.run(Day(folder, traffic).run())
         elif options.part == "codecs":
-            compare_codecs(traffic)
+            compare_codecs(options.seed)
         else:
             compare_engines(folder, traffic)
     return 0

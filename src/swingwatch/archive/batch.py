@@ -10,11 +10,11 @@ from collections.abc import Sequence
 from typing import Annotated, Final
 
 import msgspec
-import numpy as np
 import zstandard
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from swingwatch.archive.packing import packed, unpack_run
 from swingwatch.archive.spans import ALL_TIME, STANDBY_LANES, Claim
 from swingwatch.halves import area_of, is_standby
 from swingwatch.phasor.codec.data import layout_of
@@ -152,9 +152,10 @@ def make_batch(
     claims: Sequence[Claim],
     contents: Contents,
     whole_bytes: int = 0,
+    for_old_readers: bool = False,
 ) -> Batch:
     """`whole_bytes` is its size without echoes, if it has any."""
-    runs = [replace(run, frames=to_columns(run)) for run in contents.runs]
+    runs = [packed(run, for_old_readers) for run in contents.runs]
     compressed = _compressor.compress(msgspec.msgpack.encode(replace(contents, runs=runs)))
     spared_bytes = max(0, whole_bytes - len(compressed))
     body = _Body(half, start_ms, end_ms, list(claims), memoryview(compressed), spared_bytes)
@@ -190,9 +191,9 @@ def contents_of(batch: Batch, most_bytes: int = MAX_CONTENT_BYTES) -> Contents:
             raise DamagedBatch("it is too large when decompressed")
         contents = _decode_contents(_decompressor.decompress(compressed))
         for run in contents.runs:
+            most_bytes -= unpack_run(run, most_bytes)
             if not math.isfinite(sum(run.times_s)):
                 raise ValueError("a frame's time is not a number")
-            run.frames = _from_columns(run)
     except (zstandard.ZstdError, ValueError) as error:
         raise DamagedBatch(str(error)) from None
     return contents
@@ -222,19 +223,3 @@ def memory_bytes(contents: Contents) -> int:
     entries: list[RawRun | Ruling] = [*contents.runs, *contents.rulings]
     layouts = sum(len(each.configuration) + len(each.doubts) + 256 for each in entries)
     return 128 * (len(contents.marks) + len(contents.echoes)) + frames + layouts
-
-
-def to_columns(run: RawRun) -> bytes:
-    """Each byte position down the frames, as differences: most change slowly or never."""
-    rows = np.frombuffer(run.frames, np.uint8).reshape(len(run.times_s), -1)
-    steps = rows.copy()
-    steps[1:] -= rows[:-1]
-    return steps.T.tobytes()
-
-
-def _from_columns(run: RawRun) -> bytes:
-    """A running sum by doubling, which is three times as fast as `cumsum` on bytes."""
-    rows = np.frombuffer(run.frames, np.uint8).reshape(-1, len(run.times_s)).T.copy()
-    for power in range((len(rows) - 1).bit_length()):
-        rows[1 << power :] += rows[: -(1 << power)].copy()
-    return rows.tobytes()

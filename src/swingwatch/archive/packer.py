@@ -61,8 +61,8 @@ class Packer:
     With no `streams`, it claims nothing in the area's lane.
     """
 
-    def __init__(self, half: int, streams: int = 1) -> None:
-        self._half, self._count = half, streams
+    def __init__(self, half: int, streams: int = 1, for_old_readers: bool = False) -> None:
+        self._half, self._count, self.for_old_readers = half, streams, for_old_readers
         self._started_s, self._first_arrival_s = time.monotonic(), 0.0
         self._streams: defaultdict[str, _Stream] = defaultdict(_Stream)
         self.held: list[RawRun] = []
@@ -124,7 +124,8 @@ class Packer:
         marks = [entry for entry in draft.entries if isinstance(entry, Mark)]
         rulings = [entry for entry in draft.entries if isinstance(entry, Ruling)]
         extent = min(span[0] for span in spans), max(span[1] for span in spans)
-        return make_batch(self._half, *extent, claims[:MAX_CLAIMS], Contents(runs, marks, rulings))
+        claims, contents = claims[:MAX_CLAIMS], Contents(runs, marks, rulings)
+        return make_batch(self._half, *extent, claims, contents, 0, self.for_old_readers)
 
     def _doubted(self) -> list[Span]:
         """The last process may have lost frames of these times, which a later stream still brings.

@@ -139,6 +139,7 @@ class Shipper:
 
     def _take_settings(self, context: NodeContext) -> None:
         self._packer.expect(len(context.node.streams))
+        self._packer.for_old_readers = not context.config.version  # 0.6.0 runs on no later bundle
         self._is_paired = any(n.number == self._area for n in context.config.with_role("standby"))
 
     def add(self, *entries: RawRun | Ruling) -> None:
@@ -184,7 +185,7 @@ class Shipper:
         of those times, so they are not acknowledged."""
         since_s = time.time() - self._backlog_ms / 1000
         timely = [r for r in runs if (r.arrival_s if r.quarantined else min(r.times_s)) > since_s]
-        self._recovered = Packer(self._half, 0).pack(timely, [])
+        self._recovered = Packer(self._half, 0, self._packer.for_old_readers).pack(timely, [])
         for batch in self._recovered:
             self._take_on(batch, time.monotonic())
 

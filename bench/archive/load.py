@@ -142,9 +142,9 @@ class Trial:
     async def _steady(self, phase_s: float) -> None:
         stores, areas = self._processes("store"), self._processes("area")[:-FLOODERS]
         stored = await self._stored_bytes()
-        before, started_s = [_cpu_s(process) for process in stores + areas], time.monotonic()
+        before, started_s = [cpu_s(process) for process in stores + areas], time.monotonic()
         await self._phase("steady", asyncio.sleep(phase_s))
-        cores = np.array([_cpu_s(process) for process in stores + areas]) - before
+        cores = np.array([cpu_s(process) for process in stores + areas]) - before
         cores /= (elapsed_s := time.monotonic() - started_s)
         self._ingest = (await self._stored_bytes() - stored) / elapsed_s / len(stores)
         area_mib = np.mean([process.memory_full_info().uss for process in areas[:20]]) / 2**20
@@ -188,7 +188,7 @@ class Trial:
     async def _replay(self, end_s: int) -> None:
         times_s: dict[str, list[float]] = {"cached": [], "from disk": []}
         for area in self._areas[:AREAS_WITH_HISTORY]:
-            await asyncio.to_thread(_drop_cached_pages, self._context.root)
+            await asyncio.to_thread(drop_cached_pages, self._context.root)
             for kind in ("from disk", "cached"):
                 started_s = time.monotonic()
                 runs = [run async for run in self._archive.replay(area, end_s - HISTORY_S, end_s)]
@@ -263,9 +263,10 @@ def _say(line: str) -> None:
     print(line, flush=True)
 
 
-def _cpu_s(process: psutil.Process) -> float:
+def cpu_s(process: psutil.Process) -> float:
     """The scheduler's own count: `cpu_times` is too coarse for a process that barely runs."""
-    return int(Path(f"/proc/{process.pid}/schedstat").read_text().split()[0]) / 1e9
+    threads = Path(f"/proc/{process.pid}/task").glob("*/schedstat")
+    return sum(int(each.read_text().split()[0]) for each in threads) / 1e9
 
 
 def _peak_bytes(process: psutil.Process) -> int:
@@ -273,7 +274,7 @@ def _peak_bytes(process: psutil.Process) -> int:
     return int(status.split("VmHWM:")[1].split()[0]) * 1024
 
 
-def _drop_cached_pages(root: Path) -> None:
+def drop_cached_pages(root: Path) -> None:
     for path in root.glob("data/*/samples/*.log"):
         with path.open("rb") as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)

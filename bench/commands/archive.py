@@ -11,11 +11,12 @@ from bench.archive.alternatives import compare_engines
 from bench.archive.codecs import compare_codecs
 from bench.archive.day import Day
 from bench.archive.load import run_load
+from bench.archive.refill import Refill
 from bench.archive.traffic import Traffic
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parts = ["load", "day", "codecs", "engines"]
+    parts = ["load", "refill", "day", "codecs", "engines"]
     parser.add_argument("part", nargs="?", choices=parts, default="load")
     parser.add_argument("--areas", type=int, default=400, help="of the load")
     parser.add_argument("--seconds", type=float, default=20, help="of each phase of the load")
@@ -29,6 +30,8 @@ def run(options: argparse.Namespace) -> int:
         traffic = Traffic(folder, options.seed)
         if options.part == "load":
             return run_load(folder, traffic, options.areas, options.seconds, options.seed)
+        if options.part == "refill":
+            return Refill(folder, traffic, options.areas, options.seconds).run()
         if options.part == "day":
             uvloop.run(Day(folder, traffic).run())
         elif options.part == "codecs":

@@ -47,7 +47,7 @@ def unpack_run(run: RawRun, most_bytes: int) -> int:
     columns.unpack(rest[:times_bytes], times := bytearray(rows * TIME_BYTES), rows)
     columns.unpack(rest[times_bytes:], frames := bytearray(rows * row_bytes), rows)
     run.frames, run.times_s = bytes(frames), list(struct.unpack(f">{rows}d", times))
-    return size_bytes
+    return int(size_bytes)
 
 
 def _packed_table(table: bytes, widths: bytes) -> memoryview:

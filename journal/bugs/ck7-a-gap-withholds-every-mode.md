@@ -8,6 +8,9 @@ Three were still withheld so in the next ringdown, 34 s after the stall. The run
 **Cause.** After a gap of 6 s, `certify/marks.py` no longer trusts its history. It takes the areas' word for a tone, even one that they cannot place, and marks every mode for 28 s.
 The three windows were solved as revisions, but the later ones did not gain by that. Release 0.6.0 has the same rule.
 
-**To try next.** Take a gap off the live history once its windows have been solved. Let a tone that the history knew before the gap explain the areas' unplaced marks.
+**Fixed.** A report could only point at one of its four swings, or say that its tone was at none of them. It now gives the tones' frequencies, so there is no unplaced tone and no special rule for a gap.
+The area also keeps naming a tone through one more fault (`area/prelude.py`), which the coordinator used to do for it. So `certify/marks.py` went, with the history's marks and its count of the gap.
 
-**Test.** `tests/known/test_after_a_gap.py`. It passes without the gap. A story of ten areas did not show the bug.
+**Cost.** While a cluster is upgraded, a coordinator does not get these tones from areas of the other release. Its own history of tones works as usual.
+
+**Test.** `tests/estimator/test_after_a_gap.py`.

@@ -12,7 +12,8 @@ from bench.protocol import faults
 from bench.protocol.trial import warmed_up
 from swingwatch.estimator import solve
 from swingwatch.estimator.area.monitor import Monitor
-from swingwatch.estimator.model import LocalFit
+from swingwatch.estimator.area.prelude import Prelude
+from swingwatch.estimator.model import SUSTAINED, LocalFit
 from swingwatch.estimator.solve import after_missed
 from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.world import World
@@ -75,12 +76,12 @@ def test_and_while_areas_see_it_but_have_too_few_samples_to_vote():
 def test_after_a_gap_a_ringdown_is_withheld_if_the_areas_saw_a_tone_before_it(gap):
     ringdown = [*FAULT[:2], OVER_A_TONE, OVER_A_TONE]
     flagged = [over_swing(fits) for fits in ringdown]
-    unplaced = [over_swing(fits, hz=1.5) for fits in ringdown]  # which counts only after a gap
-    assert told(QUIET, *[gap] * 8, *unplaced) == "near_forced_tone"
+    unseen = [{a: replace(fit, tones_hz=(HZ,)) for a, fit in fits.items()} for fits in ringdown]
+    assert told(QUIET, *[gap] * 8, *unseen) == "near_forced_tone"  # no area has a swing there
     assert told(QUIET, *[gap] * 8, *flagged) == "near_forced_tone"
     assert told(QUIET, *[gap] * 8, *ringdown) == "natural"
     assert told(QUIET, *[gap] * 8, *[over_swing(f, range(HOSTILE)) for f in ringdown]) == "natural"
-    assert told(QUIET, *[gap] * 8, *flagged, *[QUIET] * 6, *unplaced) == "natural"
+    assert told(QUIET, *[gap] * 8, *flagged, *[QUIET] * 6, *ringdown) == "natural"
 
 
 @pytest.mark.parametrize("pct", [2, 3.5, 6])
@@ -111,15 +112,11 @@ def after_an_earlier_swing(earlier, pct, areas=range(AREAS)):
     """The windows up to a ringdown of `pct`, at a fault whose tone `areas` have marked."""
     first, second = [*FAULT, *[rung(6, mhz=40)] * 4], [*FAULT, *[rung(pct, mhz=40)] * 4]
     faded, rough = [*first, rung(6, mhz=3, error=2), QUIET], swing(0.4, 1.3, error=1.8)
-    unmarked, marked, then = {
-        "doubtful tone": ([rough], second, []),
-        "faded mode": (faded, second, []),
-        "marks that run out": ([], [*first, *second[:5]], second[5:]),
-    }[earlier]
-    return [QUIET, *unmarked, *[over_swing(fits, areas) for fits in marked], *then]
+    before = {"doubtful tone": [rough], "faded mode": faded}[earlier]
+    return [QUIET, *before, *[over_swing(fits, areas) for fits in second]]
 
 
-EARLIER_SWINGS = ["doubtful tone", "faded mode", "marks that run out"]
+EARLIER_SWINGS = ["doubtful tone", "faded mode"]
 
 
 @pytest.mark.parametrize("earlier", EARLIER_SWINGS)
@@ -134,11 +131,16 @@ def test_nor_do_marks_withhold_anything_unless_more_than_f_honest_areas_make_the
     assert told(*after_an_earlier_swing(earlier, pct, range(2 * HOSTILE))) == "natural"
 
 
-def test_marks_are_forgotten_half_a_minute_after_the_areas_last_made_them():
-    ringdown = [*FAULT, *[rung(6, mhz=40)] * 4]
-    marked = [QUIET, *map(over_swing, ringdown)]
-    assert told(*marked, *ringdown) == "near_forced_tone"
-    assert told(*marked, *ringdown, *ringdown) == "natural"
+def test_an_area_names_a_tone_through_one_more_fault_and_then_forgets_it():
+    prelude, heard = Prelude(), swinging(swing(0))[0].swings.copy()
+    heard["kind"] = SUSTAINED
+    prelude.tones_hz(2, LocalFit("quiet"), heard)
+    states = (["disturbance_in_progress"] * 3 + ["ringdown"] * 8) * 3
+    named = [
+        len(prelude.tones_hz(4 + 2 * step, LocalFit(state), heard[:0]))
+        for step, state in enumerate(states)
+    ]
+    assert named == [len(heard)] * 22 + [0] * 11 and len(heard)
 
 
 def test_the_marks_of_a_sure_tone_beside_a_mode_do_not_withhold_that_mode():
@@ -157,7 +159,8 @@ def test_the_marks_of_a_tone_that_is_known_to_have_stopped_withhold_nothing(faul
 
 @pytest.mark.parametrize("gap", [CUT, MISSED])
 def test_but_not_for_a_tone_at_another_frequency(gap):
-    assert told(QUIET, *[gap] * 8, over_swing(OVER_A_TONE, hz=OTHER_MODE[0])) == "natural"
+    for hz in OTHER_MODE[0], 1.5:
+        assert told(QUIET, *[gap] * 8, over_swing(OVER_A_TONE, hz=hz)) == "natural"
 
 
 @pytest.mark.parametrize("missed", [swing(6, 90, error=1.0), rung(2, 60, 0.3, TRAVELLING)])
@@ -195,13 +198,15 @@ def test_a_cluster_that_starts_in_a_ringdown_or_is_cut_off_finds_no_tone_in_it(s
 
 
 def test_the_solve_after_an_outage_of_the_ledger_knows_of_the_gap(monkeypatch):
-    cluster, gaps_s, survey = warmed_up(seed=1), [], solve.survey_window
+    cluster, missed, unwatched = warmed_up(seed=1), [], solve.unwatched
+    monkeypatch.setattr(solve, "unwatched", lambda known: missed.append(known) or unwatched(known))
+    free_s, survey = [], solve.survey_window
     monkeypatch.setattr(
-        solve, "survey_window", lambda *given: gaps_s.append(given[2].gap_s) or survey(*given)
+        solve, "survey_window", lambda *given: free_s.append(given[2].free_s) or survey(*given)
     )
     faults.lose_quorum(cluster, cluster.leader(), 15)
     cluster.network.run_until(cluster.network.now_s + 25)
-    assert max(gaps_s) >= 10
+    assert len(missed) >= 5 and missed[-1].free_s + 2 in free_s
 
 
 def test_a_swing_that_came_with_a_fault_and_has_stayed_level_is_a_tone_at_the_next():

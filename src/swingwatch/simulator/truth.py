@@ -104,9 +104,9 @@ def _ringing(grid: Grid, events: Events, dynamics: Dynamics, first: int, last: i
     states: Complexes = gather(dynamics.states, first, last)[: grid.modes]
     poles = events.poles(times_s)[: grid.modes, None]
     for injection in events.injections(times_s[0], last / RATE_HZ):
-        if isinstance(injection, Cycle):  # which is the mode itself
-            continue
         drive = grid.inputs[: grid.modes] @ injection.force[: grid.coupled] / RATE_HZ
+        if isinstance(injection, Cycle):  # it is its own mode's motion, and a tone to the others
+            drive *= np.arange(grid.modes) != injection.mode
         lag = -np.expm1((poles - injection.rates[:, None] + 1e-9) / RATE_HZ)
         states = states - drive[:, None] * (injection.terms(times_s) / lag).sum(1)
     return states

@@ -28,6 +28,7 @@ class Evidence:
     candidate: Candidate  # its error allows for its history, and for any tone beneath it
     track: SwingTrack  # with this window's reading
     kind: kind.Kind
+    is_over_a_tone: bool
     others: list[Candidate]
     history: SwingHistory
     areas: int
@@ -74,7 +75,7 @@ def _doubt(it: Evidence) -> float:
 
 
 def _is_over_a_tone(it: Evidence) -> bool:
-    return it.kind != "forced" and tones.is_over_a_tone(it.track, it.history)
+    return it.kind != "forced" and it.is_over_a_tone
 
 
 def _error_beside_a_tone(it: Evidence) -> float:

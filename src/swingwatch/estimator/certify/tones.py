@@ -5,12 +5,13 @@ Every area fits a mode and a tone beneath it as one pole, with a small error and
 
 from collections.abc import Callable
 
+import numpy as np
 from msgspec import structs
 
-from swingwatch.arrays import STEP_S, WINDOW_S
+from swingwatch.arrays import STEP_S, WINDOW_S, Floats
 from swingwatch.estimator.certify.candidate import ERRORS_IN_95
 from swingwatch.estimator.certify.witness import TOLERANCE_PCT
-from swingwatch.estimator.consensus.memory import Mark, SwingHistory, SwingTrack, Tone
+from swingwatch.estimator.consensus.memory import SwingHistory, SwingTrack, Tone
 from swingwatch.estimator.tuning.certify import (
     DWARFED,
     FADED_SHARE,
@@ -87,11 +88,19 @@ def aged(
     return kept
 
 
-def is_over_a_tone(track: SwingTrack, history: SwingHistory) -> bool:
-    """Whether a sure tone lies beneath it, by the history or by the areas' marks."""
-    is_marked = any(_apart(mark, track) < 1 for mark in history.marks)
+def is_over_a_tone(
+    track: SwingTrack, history: SwingHistory, named_hz: Floats, hostile: int
+) -> bool:
+    """Whether a sure tone lies beneath it, by the history or by those that areas name [area, slot].
+
+    That takes a quorum, so that the liars and one honest area's hum cannot take away an emergency.
+    """
     beneath = _beneath(track, history.tones)
-    return is_marked or any(tone.is_sure and not _is_dwarfed(tone, track) for tone in beneath)
+    if any(tone.is_sure and not _is_dwarfed(tone, track) for tone in beneath):
+        return True
+    hz = track.frequency_hz
+    is_named = np.count_nonzero((abs(named_hz - hz) < RESOLUTION_HZ).any(1)) > 2 * hostile
+    return bool(is_named) and all(abs(hz - each) > 2 * RESOLUTION_HZ for each in history.known_hz)
 
 
 def is_beside_a_tone(track: SwingTrack, history: SwingHistory) -> bool:
@@ -133,7 +142,7 @@ def _wanders(track: SwingTrack) -> bool:
     return _is_sure(track) and any(abs(r.damping_pct) > WANDER_PCT for r in track.readings[-3:])
 
 
-def _apart(tone: Tone | Mark, track: SwingTrack) -> float:
+def _apart(tone: Tone, track: SwingTrack) -> float:
     """In the least distances at which a window tells two swings apart."""
     return abs(tone.frequency_hz - track.frequency_hz) / RESOLUTION_HZ
 

@@ -22,6 +22,7 @@ from swingwatch.estimator.certify.tones import (
 )
 from swingwatch.estimator.certify.witness import TOLERANCE_PCT
 from swingwatch.estimator.consensus.memory import Reading, SwingHistory, SwingTrack
+from swingwatch.estimator.model import MARKED_S
 from swingwatch.estimator.tuning.certify import (
     FAINT_MHZ,
     MAX_ERROR_PCT,
@@ -55,7 +56,16 @@ def interrupted(history: SwingHistory) -> SwingHistory:
         tone for tone in history.tones if tone.unread_s or not has_faded(tone, history.tracks)
     ]
     tones = tones_at_a_disturbance(list(filter(_may_be_a_tone, history.tracks)), earlier)
-    return structs.replace(history, tracks=tracks, free_s=FIRST_SPAN_S, tones=tones[:MAX_TRACKS])
+    # Areas name any lasting swing as a tone. Of these, the history knows better.
+    known_hz = [track.frequency_hz for track in history.tracks if _still_rings(track)]
+    known_hz += [tone.frequency_hz for tone in tones if tone.is_sure] + history.known_hz
+    known_hz = list(dict.fromkeys(known_hz))
+    return SwingHistory(tracks, FIRST_SPAN_S, tones[:MAX_TRACKS], known_hz[:MAX_TRACKS])
+
+
+def _still_rings(track: SwingTrack) -> bool:
+    is_sharp = any(reading.error_pct < TOLERANCE_PCT for reading in track.readings[-1:])
+    return track.origin in ("rung", "unstable") and is_sharp and not track.windows_unseen
 
 
 def _driven_if_steady(track: SwingTrack) -> SwingTrack:
@@ -199,11 +209,10 @@ def carried_on(
         for t in aged(history.tones, seen, may_sound)
         if t.windows_unseen <= MOST_UNSEEN or t.unread_s
     ]
-    free_s = history.free_s + STEP_S
-    return structs.replace(history, tracks=tracks[:MAX_TRACKS], free_s=free_s, tones=tones)
+    known_hz = history.known_hz if history.free_s <= MARKED_S + FIRST_SPAN_S else []
+    return SwingHistory(tracks[:MAX_TRACKS], history.free_s + STEP_S, tones, known_hz)
 
 
 def unwatched(history: SwingHistory) -> SwingHistory:
     """After a window in which too few areas were heard to show anything."""
-    history = carried_on(history, [], may_sound=lambda _: True)
-    return structs.replace(history, gap_s=history.gap_s + STEP_S)
+    return carried_on(history, [], may_sound=lambda _: True)

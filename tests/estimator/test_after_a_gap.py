@@ -3,7 +3,6 @@
 import msgspec
 import pytest
 from support.estimates import verdict_of
-from support.known import xfail_mostly
 
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.simulator.scenario import Scenario
@@ -27,8 +26,7 @@ STORY = {
 
 
 @pytest.mark.slow
-@xfail_mostly(reason="CK7: after a gap of 6 s, modes far from any tone are withheld as near one")
-def test_ck7_a_gap_withholds_no_mode_that_is_far_from_the_tone():
+def test_a_gap_withholds_no_mode_that_is_far_from_the_tone():
     world, memory, withheld_hz = World(msgspec.convert(STORY, Scenario), AREAS, 1), b"", []
     monitors = [Monitor(areas=AREAS) for _ in range(AREAS)]
     for end in range(140, 214, 2):

@@ -6,7 +6,7 @@ from typing import Literal, NamedTuple, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from swingwatch.arrays import STEP_S, Complexes, Flags, Floats
+from swingwatch.arrays import LEAD_S, STEP_S, WINDOW_S, Complexes, Flags, Floats
 from swingwatch.estimator.flows import SwingFlows
 from swingwatch.record import NoticeKind
 from swingwatch.swing import FAST_ABOVE_HZ
@@ -24,6 +24,7 @@ SPAN_H = MODEL_HOLDS  # in the ambient series it says for how long the model has
 SWING_BAND_HZ = (0.02, FAST_ABOVE_HZ)  # of slow swings
 FASTEST_SWING_HZ = 120.0
 MAX_SWINGS = 4
+MARKED_S = LEAD_S + WINDOW_S  # after a disturbance, for which an area names the tones before it
 SWING_KINDS: tuple[NoticeKind, ...] = ("oscillating", "poorly_damped", "sustained", "growing")
 OSCILLATING, POORLY_DAMPED, SUSTAINED, GROWING = range(4)  # each is graver than the last
 # What an area sees swinging, with no model. Amplitudes are zero to peak, over the last three

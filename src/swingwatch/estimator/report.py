@@ -33,10 +33,6 @@ from swingwatch.swing import same_swing_up_to_hz
 REPORT_FORMAT = 2
 STATES = ("ringdown", "quiet", "disturbance_in_progress", "too_uncertain", "overloaded")
 STIRRED, AFTER_ONSET = 1, 4  # the bits of a report's flags
-# The others place the tones that sounded at the last disturbance: at each of the report's swings,
-# or at none of them.
-TONE_BITS, UNPLACED_TONE = 16 << np.arange(MAX_SWINGS), 8
-TONE_REACH_HZ = 0.1  # a tone disturbs the fit of a mode that is this near
 MAX_DAMPING_PCT, MAX_ERROR_PCT, MAX_AMPLITUDE_MHZ = 60.0, 100.0, 1e4
 VOTE_LIMITS = {
     HZ: BAND_HZ,
@@ -86,6 +82,7 @@ REPORT = np.dtype(
         ("watch", "<f2", (len(Watch._fields),)),
         ("clock_hz", "<f2"),
         ("newest_hz", "<f4"),
+        ("tones_hz", "<f2", (MAX_SWINGS,)),
     ]
 )
 _OLD_SIZE, _ADDED_AT = (REPORT.fields[name][1] for name in ("unwatched_mark", "added_mark"))  # type: ignore[index]
@@ -129,15 +126,13 @@ def encode_report(fit: LocalFit) -> bytes:
     clipped = filter(None, map(_clipped, fit.swings[:MAX_SWINGS].tolist()))
     for slot, swing in enumerate(clipped):
         swings[slot] = swing
-    for hz in fit.tones_hz:
-        apart_hz = np.where(swings["hz"] > 0, abs(swings["hz"] - hz), np.inf)
-        is_placed = apart_hz.min() < TONE_REACH_HZ / 2
-        flags |= int(TONE_BITS[apart_hz.argmin()]) if is_placed else UNPLACED_TONE
     old = swings[list(_OLD_SWING.names or ())].astype(_OLD_SWING)
     old["hz"] = old["hz"].clip(max=_OLD_TOP_HZ)
     fixed = REPORT_FORMAT, STATES.index(fit.state), flags, fit.means_hz, modes, old
     added = swings[_ADDED].tolist(), np.minimum(fit.watch, MAX_WATCHED), fit.clock_hz, fit.newest_hz
-    report = np.array((*fixed, _MARK, min(fit.unwatched, MAX_UNWATCHED), _MARK, *added), REPORT)
+    tones_hz = (*fit.tones_hz, *[np.nan] * MAX_SWINGS)[:MAX_SWINGS]
+    unwatched = min(fit.unwatched, MAX_UNWATCHED)
+    report = np.array((*fixed, _MARK, unwatched, _MARK, *added, tones_hz), REPORT)
     return report.tobytes() + (fit.outlooks or encode_flows(fit.flows))
 
 
@@ -192,7 +187,7 @@ class LocalEstimates:
     means_hz: Floats  # [area, stretch]; NaN if unknown
     unwatched: Ints  # sensors
     after_onset: Flags
-    tone_bits: Ints
+    tones_hz: Floats  # [area, slot]: what sounded before the ringdown; NaN in an unused slot
     watches: Floats  # [area, field of Watch]
     clocks_hz: Floats  # NaN if unknown, like the next
     newest_hz: Floats
@@ -206,9 +201,9 @@ class LocalEstimates:
             swings[list(_OLD_SWING.names or ())], swings[_ADDED] = old, added
             is_fast = (old["hz"] == _OLD_TOP_HZ) & (added["hz"] > _OLD_TOP_HZ)
             swings["hz"] = np.where(is_fast, added["hz"], old["hz"])
-            modes, means_hz, watches, clocks_hz, newest_hz = (
+            modes, means_hz, watches, clocks_hz, newest_hz, tones_hz = (
                 table[name].astype(np.float64)
-                for name in ("modes", "means_hz", "watch", "clock_hz", "newest_hz")
+                for name in ("modes", "means_hz", "watch", "clock_hz", "newest_hz", "tones_hz")
             )
             no_mode, no_swing = modes[..., HZ] == 0, swings["hz"] == 0
             valid = (table["format"] == REPORT_FORMAT) & (table["state"] < len(STATES))
@@ -217,16 +212,15 @@ class LocalEstimates:
         modes[no_mode | ~valid[:, None]], swings[no_swing | ~valid[:, None]] = 0, 0
         means_hz[~(valid[:, None] & (abs(means_hz) < MAX_MEAN_HZ))] = np.nan
         watches[~(valid[:, None] & (watches > 0) & (watches <= MAX_WATCHED))] = np.nan
-        for own_hz in clocks_hz, newest_hz:
+        for own_hz in clocks_hz, newest_hz, tones_hz.T:
             own_hz[~(valid & (abs(own_hz) < MAX_MEAN_HZ))] = np.nan
         heard = np.array([area in reports for area in roster], dtype=bool)
         states = np.where(valid, table["state"].astype(np.int64), -1)
-        tone_bits = valid * (table["flags"] & (TONE_BITS.sum() | UNPLACED_TONE))
         stirred, after_onset = (
             valid & (table["flags"] & bit > 0) for bit in (STIRRED, AFTER_ONSET)
         )
         unwatched = valid * table["unwatched"].astype(np.int64)
-        own = states, modes, swings, stirred, means_hz, unwatched, after_onset, tone_bits
+        own = states, modes, swings, stirred, means_hz, unwatched, after_onset, tones_hz
         return cls(valid, heard & ~valid, *own, watches, clocks_hz, newest_hz)
 
     def unknown(self, hostile: int) -> int:
@@ -256,14 +250,6 @@ class LocalEstimates:
         swings_hz = self.swings["hz"]
         same = np.maximum(swings_hz, hz) <= same_swing_up_to_hz(np.minimum(swings_hz, hz))
         return np.asarray(same & (swings_hz > 0))
-
-    def heard_a_tone_near(self, hz: float) -> int:
-        """How many areas say that one may lie beneath a ringdown there."""
-        return self.heard_a_tone_within(TONE_REACH_HZ, hz, UNPLACED_TONE)
-
-    def heard_a_tone_within(self, reach_hz: float, hz: float, other_bits: int = 0) -> int:
-        is_near = abs(self.swings["hz"] - hz) < reach_hz
-        return int(np.count_nonzero(self.tone_bits & (is_near @ TONE_BITS | other_bits)))
 
     def in_state(self, *states: str) -> int:
         return sum(int((self.states == STATES.index(state)).sum()) for state in states)

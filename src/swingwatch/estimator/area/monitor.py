@@ -10,7 +10,6 @@ from statistics import median_low
 import numpy as np
 
 from swingwatch.arrays import (
-    LEAD_S,
     RATE_HZ,
     STEP_S,
     WINDOW_S,
@@ -27,7 +26,7 @@ from swingwatch.estimator.area.conditioning import (
     choose_current,
     is_current,
 )
-from swingwatch.estimator.area.detection.detector import HISTORY_S, Detector
+from swingwatch.estimator.area.detection.detector import Detector
 from swingwatch.estimator.area.detection.envelope import SeenSwing
 from swingwatch.estimator.area.detection.fast import TOP_SHARE, folded_hz, look_fast
 from swingwatch.estimator.area.detection.kinds import Classifier
@@ -37,6 +36,7 @@ from swingwatch.estimator.area.detection.voltage import voltages_of
 from swingwatch.estimator.area.energy_flow import energy_flows
 from swingwatch.estimator.area.local import fit_conditioned
 from swingwatch.estimator.area.mending import Mended, mend
+from swingwatch.estimator.area.prelude import Prelude
 from swingwatch.estimator.model import DAMPING_PCT, OSCILLATING, SUSTAINED, LocalFit, Swings, Watch
 from swingwatch.estimator.tuning.detection import (
     DEFAULT_AMBIENT_MHZ,
@@ -73,24 +73,6 @@ class _Fitting:
         return self.fit(self.conditioned) if self.conditioned else LocalFit("too_uncertain")
 
 
-class _Prelude:
-    """The swings that were not dying away at the last disturbance. A coordinator may miss them."""
-
-    def __init__(self) -> None:
-        self._end, self._ends = 0, range(0)
-        self._lasting_hz: tuple[float, ...] = ()  # in the last window, if that was undisturbed
-        self._tones_hz: tuple[float, ...] = ()
-
-    def tones_hz(self, end: int, found: LocalFit, swings: Swings) -> tuple[float, ...]:
-        if not 0 <= self._end - end < HISTORY_S:  # or else it is a revision
-            is_disturbed = found.state == "disturbance_in_progress"
-            if is_disturbed and self._lasting_hz:
-                self._tones_hz, self._ends = self._lasting_hz, range(end, end + LEAD_S + WINDOW_S)
-            lasting = swings["hz"][swings["kind"] >= SUSTAINED].tolist()
-            self._end, self._lasting_hz = end, () if is_disturbed else tuple(lasting)
-        return self._tones_hz if end in self._ends else ()
-
-
 class Monitor:
     """It remembers the ambient level and slow swings, so give it each window in order."""
 
@@ -98,7 +80,7 @@ class Monitor:
         """`areas` is the size of the roster."""
         self.detector = Detector(stored_levels)
         self._classifier = Classifier(areas)
-        self._prelude, self._moved_end = _Prelude(), 0
+        self._prelude, self._moved_end = Prelude(), 0
         self._is_first = True
 
     def observe(

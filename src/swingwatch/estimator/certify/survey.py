@@ -4,7 +4,6 @@ import math
 from dataclasses import replace
 
 import numpy as np
-from msgspec import structs
 
 from swingwatch.arrays import STEP_S, WINDOW_S, Flags
 from swingwatch.estimator.certify.candidate import (
@@ -20,7 +19,6 @@ from swingwatch.estimator.certify.candidate import (
 from swingwatch.estimator.certify.dissent import in_islands, with_dissent, with_islands
 from swingwatch.estimator.certify.errors import margins_pct, standard_error_pct
 from swingwatch.estimator.certify.kind import classify
-from swingwatch.estimator.certify.marks import explained_hz, with_marks
 from swingwatch.estimator.certify.rules import Evidence, ruled
 from swingwatch.estimator.certify.shape import amplitude_mhz
 from swingwatch.estimator.certify.tones import RESOLUTION_HZ, is_over_a_tone, tone_bias_pct
@@ -61,9 +59,7 @@ def survey_window(estimates: LocalEstimates, hostile: int, history: SwingHistory
     # The first estimates after a disturbance come while it is still in progress.
     is_first = bool(measured) and history.span_s <= FIRST_SPAN_S + STEP_S
     if disturbed == 1 and not is_first:
-        struck = interrupted(history)
-        history = structs.replace(struck, explained_hz=explained_hz(history, struck))
-    history = with_marks(history, measured, estimates, hostile)
+        history = interrupted(history)
     fitted_s = history.span_s
     followed = [_follow(each, measured, history, estimates, hostile, widening) for each in examined]
     if not measured and hears_too_few(estimates, hostile):
@@ -73,8 +69,6 @@ def survey_window(estimates: LocalEstimates, hostile: int, history: SwingHistory
         history = carried_on(history, seen, lambda hz: estimates.swinging_at(hz) > hostile)
         if history.free_s > WINDOW_S:
             history = with_unread_tones(history, estimates, hostile)
-        if np.count_nonzero(estimates.tone_bits) <= hostile:
-            history = structs.replace(history, gap_s=0)
     return Survey(
         poll=poll,
         candidates=[candidate for candidate, _ in followed],
@@ -117,14 +111,15 @@ def _follow(
     peak = candidate.peak
     track = track_of(history, candidate, [other.peak.hz for other in measured])
     error_pct, is_gone = faded_error_pct(track, candidate), has_died_away(track, candidate)
-    is_listed, may_warn = _listing(candidate, track, measured, history, estimates, hostile)
+    is_read = candidate.objection not in UNMEASURED
+    read = extended(track, candidate, history, hostile) if is_read else track
+    is_over = is_read and is_over_a_tone(read, history, estimates.tones_hz, hostile)
+    is_listed, may_warn = _listing(candidate, track, measured, is_over, estimates, hostile)
     candidate = replace(candidate, is_listed=is_listed, may_warn=may_warn)
-    if candidate.objection in UNMEASURED:
+    if not is_read:
         return _with_error(candidate, widening * error_pct), None
-    track = extended(track, candidate, history, hostile)
     struck = history.span_s < WINDOW_S or _most_witnesses(estimates.after_onset, peak, hostile)
-    is_over = is_over_a_tone(track, history)
-    kind, track = classify(track, measured, struck, is_over)
+    kind, track = classify(read, measured, struck, is_over)
     bias_pct = 0 if is_over or kind == "forced" else tone_bias_pct(track, history)
     candidate = _with_error(candidate, widening * math.hypot(error_pct, bias_pct))
     if candidate.objection == "second_camp" and (is_over or track.origin == "driven"):
@@ -134,6 +129,7 @@ def _follow(
         candidate=candidate,
         track=track,
         kind=kind,
+        is_over_a_tone=is_over,
         others=measured,
         history=history,
         areas=len(estimates.valid),
@@ -149,7 +145,7 @@ def _listing(
     candidate: Candidate,
     track: SwingTrack,
     measured: list[Candidate],
-    history: SwingHistory,
+    is_over: bool,
     estimates: LocalEstimates,
     hostile: int,
 ) -> tuple[bool, bool]:
@@ -176,8 +172,7 @@ def _listing(
     if candidate.objection == "second_camp" or (is_a_mode and (swings or not warns)):
         return True, True
     if has_died_away(track, candidate):  # what is left is load noise, or a tone that it hid
-        may_be_a_tone = candidate.objection not in UNMEASURED and is_over_a_tone(track, history)
-        return warns and may_be_a_tone, True
+        return warns and is_over, True
     may_warn = is_loud or error_pct < TOLERANCE_PCT or pct + error_pct < WELL_DAMPED_PCT
     is_rung = _most_witnesses(estimates.after_onset, peak, hostile)
     return is_a_mode and (may_warn or is_rung), may_warn

@@ -48,20 +48,11 @@ class Tone(Struct, array_like=True, frozen=True):
     unread_s: int = 0  # for which areas have lately seen it, while no fit could read it
 
 
-class Mark(NamedTuple):
-    """Where more than 2f areas told of a tone beneath a ringdown, and nothing explains that."""
-
-    frequency_hz: float
-    left_s: int
-
-
 class SwingHistory(Struct, array_like=True, frozen=True):
     tracks: list[SwingTrack] = []
     free_s: int = WINDOW_S  # for which the next window's end has been free of disturbance
     tones: list[Tone] = []
-    gap_s: int = 0  # for which too few areas were heard, until what they saw meanwhile is known
-    explained_hz: list[float] = []  # at the last disturbance: sure tones, and modes that rang
-    marks: list[Mark] = []
+    known_hz: list[float] = []  # sure tones and ringing modes at a recent disturbance
 
     @property
     def span_s(self) -> int:

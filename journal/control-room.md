@@ -38,3 +38,21 @@ and that the cluster had listed by then, 12 had the same id and all had the same
 - The first 104 test read only zeros. The standard answers an interrogation without time stamps, and c104 drops a value whose type differs from its point's. Every point now follows once more, with its time.
 - The first DNP3 test timed out, as nfm-dnp3 asks for link confirmations without resetting the link. That is its fault, and the test turns them off.
 - The ambient points used to outlast an overdue window by up to 30 s. Now every point needs a current window.
+
+## Sign-in and the security log
+
+joserfc (BSD) checks the ID token. The browser keeps the PKCE verifier, from which the state and the nonce follow, so a gateway remembers nothing of a sign-in that is under way, and there are no cookies.
+
+| A session could be | Why not, or why |
+|---|---|
+| The provider's ID token, sent with each request | It lasts minutes, so a dead provider would blank every screen. |
+| A token that the gateway signs | It cannot be ended before it expires. |
+| A refresh token that the gateway uses | It would notice a disabled account sooner, but is a secret on disk, and providers differ in what a refresh gives. |
+| One more entry in a file of tokens (chosen) | It reuses the tokens' code, survives a restart, and can be revoked. |
+
+An expired session is removed only after the provider has answered a probe. Until then it can read, but not acknowledge.
+A provider that answers the probe while its own directory is down still ends sessions, so a wall that must never ask needs a viewer's token.
+
+The tests sign in with Chromium through Debian's Glewlwyd 2.7.5, with PKCE required. A real provider gives no forged tokens, so a small mock gives eight kinds of wrong one.
+
+A change of settings is logged by the command that makes it, since only that knows the person. Python's `SysLogHandler` has no timeout and hides failures, so each entry is sent on a socket of its own.

@@ -11,6 +11,7 @@ from msgspec import Meta, Struct
 from swingwatch.errors import UserError
 
 GatewayName = Annotated[str, Meta(pattern=r"^gateway-[0-9]+$")]
+Syslog = Annotated[str, Meta(pattern=r"^(/[^:]+|(udp|tcp)://[\w.:\[\]-]+:[1-9][0-9]{0,4})$")]
 
 
 class _Settings(Struct, kw_only=True, forbid_unknown_fields=True):
@@ -29,6 +30,34 @@ class EmsOutput(_Settings, kw_only=True):
             host_and_port(address)
         for network in self.allow:
             ipaddress.ip_network(network)  # its ValueError names the entry
+
+
+class OpenId(_Settings, kw_only=True):
+    """docs/access.md explains each."""
+
+    issuer: str
+    client_id: str
+    viewers: list[str] = []  # groups
+    operators: list[str] = []
+    scope: str = "openid profile"
+    name_claim: str = "preferred_username"
+    groups_claim: str = "groups"
+    session_hours: Annotated[float, Meta(gt=0, le=24 * 366)] = 13  # a long shift, and its handover
+    # Files on each gateway's machine: absolute, or relative to the cluster's folder.
+    client_secret_file: str | None = None
+    authority_file: str | None = None
+
+    def __post_init__(self) -> None:
+        if not is_safe_url(self.issuer):
+            raise ValueError("issuer must start with https://")
+        if not self.viewers + self.operators:
+            raise ValueError("name a group in viewers or in operators")
+
+
+def is_safe_url(url: str) -> bool:
+    parts = urlsplit(url)
+    is_local = parts.scheme == "http" and parts.hostname in ("localhost", "127.0.0.1", "::1")
+    return parts.scheme == "https" or is_local
 
 
 def host_and_port(address: str) -> tuple[str, int]:

@@ -1,11 +1,16 @@
 """One real cluster with a control room's settings, for every test in this folder."""
 
+import shutil
+
 import pytest
+from playwright.sync_api import expect, sync_playwright
 from support.masters import output
+from support.provider import SECRET, issuer_at
 
 from bench.live import LiveCluster
 from swingwatch.cluster.local import create_local
 from swingwatch.config import NamedMode, save_config
+from swingwatch.control_room import OpenId
 from swingwatch.net.addresses import free_port
 
 AREAS = 6
@@ -28,6 +33,24 @@ def cluster(tmp_path_factory):
         node.label = f"=<b>{node.number}</b>"
     config.gateway.modes = [NamedMode(name="<i>Any</i>", from_hz=0.1, to_hz=2)]
     config.gateway.dnp3, config.gateway.iec104 = output(free_port()), output(free_port())
+    (root / "secret").write_text(SECRET)
+    config.gateway.oidc = OpenId(
+        issuer=issuer_at(free_port()),
+        client_id="swingwatch",
+        client_secret_file="secret",
+        scope="openid",
+        viewers=["staff"],
+        operators=["desk"],
+    )
     save_config(root, config)
     with LiveCluster(root, AREAS, scenario=scenario, port=port) as cluster:
         yield cluster
+
+
+@pytest.fixture
+def browser():
+    if not (chromium := shutil.which("chromium")):
+        pytest.skip("needs chromium on PATH")
+    expect.set_options(timeout=30_000)
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=chromium)

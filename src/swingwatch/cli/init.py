@@ -8,6 +8,7 @@ from swingwatch.archive.limits import PMU_BYTES_PER_S, needed_bytes
 from swingwatch.archive.placement import COPIES, centres, writable_stores
 from swingwatch.cluster.bundles import deploy, gateway_files
 from swingwatch.cluster.certificates import OPERATOR
+from swingwatch.cluster.changes import note_settings
 from swingwatch.cluster.cores import cores_needed
 from swingwatch.cluster.description import Description, Simulated, configure
 from swingwatch.cluster.layout import BUNDLES
@@ -56,6 +57,7 @@ def run(options: argparse.Namespace) -> None:
         _simulate(root, description.simulation, options.description.parent)
         load_simulation(root).describe_areas(config)
     revoked = deploy(root, config, before, renew=options.renew, rekey=options.rekey)
+    note_settings(root, before, config)
     _report(root, config, revoked)
     rekeyed = sorted({node.machine for node in config.nodes if node.name in options.rekey})
     if len(rekeyed) > 1:

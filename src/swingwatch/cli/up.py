@@ -11,6 +11,7 @@ from pathlib import Path
 from swingwatch.cli.arguments import between
 from swingwatch.cli.hints import add_hints, hints_of
 from swingwatch.cli.terminal import Terminal
+from swingwatch.cluster.changes import note_settings
 from swingwatch.cluster.description import OneServer
 from swingwatch.cluster.layout import API_PORT
 from swingwatch.cluster.local import (
@@ -99,16 +100,20 @@ def _run_on_streams(options: argparse.Namespace) -> int:
         if getattr(options, name) is not None:
             raise UserError(f"--{name.replace('_', '-')} does not go with --streams")
     root = options.dir or Path("swingwatch-data", options.streams.stem)
-    config = lay_out_server(load_toml(options.streams, OneServer), load_local(root), options.port)
+    config = lay_out_server(
+        load_toml(options.streams, OneServer), before := load_local(root), options.port
+    )
     attach_maps(config, options.streams.parent)
     if options.apply:
         if not holder(root, "supervisor"):
             raise UserError(f"`up` is not running in {root}: start it without --apply")
         claim_folder(root, "init")
         log.info("the running nodes now take version %d", install_local(root, config).version)
+        note_settings(root, before, config)
         return 0
     claim_folder(root)
     with check_machine(root, install_local(root, config), config.nodes) as reserved:
+        note_settings(root, before, config)
         reserve_c37_port(config, reserved)
         _announce(root, config)
         log.warning("%s", ONE_SERVER)

@@ -31,6 +31,7 @@ from swingwatch.gateway.outputs.points import Snapshot, points
 from swingwatch.gateway.overdue import lag_problem
 from swingwatch.gateway.recent import Recent
 from swingwatch.gateway.report.reporter import Reporter
+from swingwatch.gateway.security_log import SecurityLog
 from swingwatch.gateway.shared_read import SharedRead
 from swingwatch.gateway.waveforms import WaveformReader
 from swingwatch.ledger.client import Ledger
@@ -57,6 +58,7 @@ class Gateway:
         self.digest = Digest(self.feed, self.database)
         self.waveforms = WaveformReader(archive)
         self.reporter = Reporter(context, self.feed, self.waveforms)
+        self.security = SecurityLog(context)
         self._alarm_copy = AlarmCopy(self.database)
         self._failures: dict[str, str] = {}
         self.is_hidden = False  # it has TLS for the network, but listens only on loopback
@@ -210,7 +212,7 @@ class Gateway:
         problems += [f"{name} is not heard." for name, state in gateways if not state.is_up]
         if not self.knows_alarms():
             problems.append("This gateway has not read the alarms yet.")
-        problems += self._failures.values()
+        problems += [*self._failures.values(), *filter(None, self.security.problems.values())]
         if notice := renewal_notice(self.expiry):
             problems.append(f"A certificate on this gateway's machine {notice}.")
         if self.alarms.webhook is not None and self.alarms.webhook.is_failing:

@@ -3,11 +3,13 @@
 import asyncio
 import logging
 import ssl
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from urllib.parse import urlsplit
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from swingwatch.config import NodeContext
 from swingwatch.gateway.api.routes import Problem
@@ -17,9 +19,11 @@ from swingwatch.net.tls import api_tls_context
 
 log = logging.getLogger(__name__)
 
-OPEN_PATHS = ("/", "/healthz", "/openapi.json")
+SIGN_IN = "/v1/sign-in"
+OPEN_PATHS = ("/", "/healthz", "/openapi.json", SIGN_IN, f"{SIGN_IN}/finish")
 CONSOLE_PREFIX = "/console/"
 RECHECK_S = 1.0
+MOST_USES = 100_000
 
 
 class Access:
@@ -29,9 +33,12 @@ class Access:
         self.tls = api_tls_context(settings := context.config.gateway, context.bundle)
         context.follow(lambda: self._present(api_tls_context(settings, context.bundle)))
         self.host = context.node.host
-        self._root = context.root
+        self._root, self._sessions = context.root, context.data_dir
+        self._uses: set[tuple[str, str | None, int]] = set()
         self._running: dict[int, web.Request] = {}
-        if not is_loopback(self.host) and not (self.tls and load_holders(context.root)):
+        if not is_loopback(self.host) and not (
+            self.tls and (settings.oidc or load_holders(context.root))
+        ):
             log.warning("listening on loopback, not %s: that needs TLS and a token", self.host)
             self.host = "127.0.0.1"
 
@@ -73,19 +80,32 @@ class Access:
         return self.tls is not None and not is_open
 
     def operator(self, request: web.Request) -> str:
-        """Returns the operator's name. Every attempt goes into the gateway's log."""
-        try:
-            if (holder := self._holder(request)).role != "operator":
-                raise Problem(403, "this needs an operator's token")
-        except Problem as problem:
-            log.warning("refused %.200r for %s: %s", request.path_qs, request.remote, problem)
-            raise
-        log.info("%r at %s asks for %.200r", holder.name, request.remote, request.path_qs)
+        """Returns the operator's name."""
+        if (holder := self._holder(request)).role != "operator":
+            raise Problem(403, "this needs an operator's token")
         return holder.name
 
     def signed_in(self, request: web.Request) -> Holder | None:
-        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-        return holder_of(self._root, token.strip()) if scheme.lower() == "bearer" else None
+        """A session that has expired may still read, until the provider is seen to be up."""
+        if holder := holder_of(self._root, token := _token_in(request)):
+            return None if holder.has_expired() else holder
+        holder = holder_of(self._sessions, token)
+        return replace(holder, role="viewer") if holder and holder.has_expired() else holder
+
+    def is_new(self, request: web.Request, holder: Holder) -> bool:
+        """A token signs in by its first use of the day from an address. So does a session."""
+        use = holder.sha256, request.remote, int(time.time() // 86400)
+        if len(self._uses) > MOST_USES:
+            self._uses.clear()
+        is_new = use not in self._uses
+        self._uses.add(use)
+        return is_new
+
+    def person(self, request: web.Request) -> str | None:
+        """For the security log, which also names the holder of an expired token."""
+        token = _token_in(request)
+        holder = holder_of(self._root, token) or holder_of(self._sessions, token)
+        return holder.name if holder else None
 
     def _holder(self, request: web.Request) -> Holder:
         holder = self.signed_in(request)
@@ -95,6 +115,11 @@ class Access:
 
 
 ACCESS = web.AppKey("access", Access)
+
+
+def _token_in(request: web.Request) -> str:
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    return token.strip() if scheme.lower() == "bearer" else ""
 
 
 def _host_named_in(request: web.Request) -> str:

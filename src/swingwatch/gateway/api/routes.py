@@ -33,9 +33,9 @@ Handler = Callable[..., Awaitable[object]]
 class Problem(Exception):
     """It is answered as `{"error": message}`."""
 
-    def __init__(self, status: int, message: str) -> None:
+    def __init__(self, status: int, message: str, person: str | None = None) -> None:
         super().__init__(message)
-        self.status = status
+        self.status, self.person = status, person  # who is refused, if no token says
 
 
 class Route(NamedTuple):

@@ -6,15 +6,17 @@ const USUAL_MS = 15_000;
 const PATIENT_MS = 600_000;
 const FAILURE_SHOWN_MS = 12_000;
 
-async function request(path, { method = "GET", timeoutMs = USUAL_MS } = {}) {
+async function request(path, { method = "GET", body, timeoutMs = USUAL_MS } = {}) {
   const token = sessionStorage.getItem("token");
   const response = await fetch(path, {
     method,
+    body,
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     signal: AbortSignal.timeout(timeoutMs),
   }).catch((error) => {
     throw new Error(error.name === "TimeoutError" ? "the gateway did not answer in time" : "the gateway cannot be reached");
   });
+  byId("provider").hidden = !response.headers.has("Swingwatch-Sign-In");
   if (response.ok) return response;
   const { error } = await response.json().catch(() => ({}));
   throw Object.assign(new Error(error ?? `HTTP ${response.status}`), { status: response.status });
@@ -37,6 +39,35 @@ export async function download(path, name) {
   const href = URL.createObjectURL(content);
   el("a", { href, download: name }).click();
   URL.revokeObjectURL(href);
+}
+
+const redirectUri = location.origin + location.pathname;
+const beginSignIn = () => get(`v1/sign-in?${new URLSearchParams({ redirect_uri: redirectUri })}`);
+
+// The page is left only once the provider has answered, so a dead one blanks nothing.
+byId("provider").firstChild.onclick = async () => {
+  try {
+    const begun = await beginSignIn();
+    sessionStorage.setItem("sign-in", JSON.stringify({ ...begun, view: location.hash }));
+    location.assign(begun.url);
+  } catch (error) {
+    setText("token-reason", `Could not sign in: ${error.message}.`);
+  }
+};
+
+// Takes what the provider has sent this page back with, if it has.
+export async function finishSignIn() {
+  const [begun, answer] = [JSON.parse(sessionStorage.getItem("sign-in")), new URLSearchParams(location.search)];
+  if (!begun || answer.get("state") !== begun.state) return;
+  sessionStorage.removeItem("sign-in");
+  history.replaceState(null, "", redirectUri + begun.view);
+  try {
+    if (!answer.has("code")) throw new Error(`the provider said ${answer.get("error")}`);
+    const body = new URLSearchParams({ code: answer.get("code"), verifier: begun.verifier, redirect_uri: redirectUri });
+    sessionStorage.setItem("token", (await (await request("v1/sign-in/finish", { method: "POST", body })).json()).token);
+  } catch (error) {
+    askForToken(`Could not sign in: ${error.message}.`);
+  }
 }
 
 let asking = null;
@@ -65,7 +96,8 @@ export async function signIn() {
   }
 }
 
-export function signOut() {
+export async function signOut() {
+  await request("v1/sign-out", { method: "POST", timeoutMs: QUICK_MS }).catch(() => {}); // the tab forgets it anyway
   sessionStorage.removeItem("token");
   location.reload(); // so that nothing it could read stays on the screen
 }

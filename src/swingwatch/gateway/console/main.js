@@ -1,5 +1,5 @@
 // Polls the gateway, and hands what it says to the frame and to the view that is open.
-import { QUICK_MS, askForToken, attempt, clearFailure, get, signIn, signOut } from "./api.js";
+import { QUICK_MS, askForToken, attempt, clearFailure, finishSignIn, get, signIn, signOut } from "./api.js";
 import { byId, el, patch, setText } from "./dom.js";
 import { checkLiveness, markLive } from "./liveness.js";
 import { showAlarmBanner } from "./panels/alarm-banner.js";
@@ -124,4 +124,4 @@ arrivals.addEventListener("arrival", draw);
 document.addEventListener("visibilitychange", checkLiveness);
 setInterval(checkLiveness, POLL_MS / 2);
 draw();
-poll();
+finishSignIn().then(poll);

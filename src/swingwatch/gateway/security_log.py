@@ -1,0 +1,121 @@
+"""Who did what: one JSON object a line, in a file for each day, and to syslog if that is set."""
+
+import getpass
+import json
+import logging
+import os
+import queue
+import socket
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable
+from contextlib import suppress
+from datetime import UTC, datetime
+from pathlib import Path
+
+from swingwatch.config import ClusterConfig, NodeContext
+from swingwatch.control_room import host_and_port
+from swingwatch.files import open_private
+
+log = logging.getLogger(__name__)
+
+FOLDER = Path("logs", "security")
+KEPT_FILES = 400  # NERC's CIP-007 asks for 90 days
+MOST_A_MINUTE, MOST_FROM_STRANGERS = 1200, 60  # of one person's action. The rest are only counted
+MOST_WAITING, LONGEST_DETAIL = 10_000, 300
+SYSLOG_HEAD = "<86>swingwatch: "  # the facility authpriv, and the severity info
+SYSLOG_S = RETRY_S = 2.0
+
+
+def _line(node: str, action: str, person: str | None, **details: object) -> str:
+    """JSON escapes whatever in a name could pass for another line, or steer a terminal."""
+    time_utc = datetime.now(UTC).isoformat(timespec="milliseconds")
+    details = {k: v[:LONGEST_DETAIL] if isinstance(v, str) else v for k, v in details.items()}
+    return json.dumps(
+        {"time": time_utc, "node": node, "action": action, "person": person} | details
+    )
+
+
+def _to_file(context: NodeContext, line: str) -> None:
+    (folder := context.root / FOLDER).mkdir(parents=True, exist_ok=True)
+    if not (path := folder / f"{context.name}.{datetime.now(UTC):%F}.jsonl").exists():
+        for old in sorted(folder.glob(f"{context.name}.*"))[:-KEPT_FILES]:
+            old.unlink()
+    with open(path, "ab", buffering=0, opener=open_private) as file:
+        file.write(f"{line}\n".encode())
+        os.fsync(file)
+
+
+def _to_syslog(context: NodeContext, line: str) -> None:
+    """Python's own handler would neither time out nor say that it has failed."""
+    if not (target := context.config.gateway.syslog):
+        return
+    scheme, _, address = target.partition("://")
+    kind = socket.SOCK_STREAM if scheme == "tcp" else socket.SOCK_DGRAM
+    found = socket.getaddrinfo(*host_and_port(address))[0] if address else None
+    with socket.socket(found[0] if found else socket.AF_UNIX, kind) as connection:
+        connection.settimeout(SYSLOG_S)
+        connection.connect(found[-1] if found else target)
+        connection.sendall(f"{SYSLOG_HEAD}{line}\n".encode())
+
+
+WRITERS = {"its file": _to_file, "syslog": _to_syslog}
+
+
+def note_command(root: Path, config: ClusterConfig, action: str, **details: object) -> None:
+    """For a command that has changed the settings or the tokens. It goes by the login name."""
+    try:
+        login = os.environ.get("SUDO_USER") or getpass.getuser()
+    except (KeyError, OSError):
+        login = f"user {os.getuid()}"
+    line = _line("command", action, f"{login}@{socket.gethostname()}", **details)
+    for place, write in WRITERS.items():
+        try:
+            write(NodeContext(root, config, "command"), line)
+        except (OSError, ValueError) as error:
+            log.warning("the security log cannot be written to %s: %s", place, error)
+
+
+class SecurityLog:
+    """A gateway's. Each place has a thread, so neither a disk nor syslog can hold up the other."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context, self._minute, self._counts = context, 0, Counter[tuple[str, str | None]]()
+        self._waiting = {place: queue.Queue[str](MOST_WAITING) for place in WRITERS}
+        self.problems: dict[str, str] = dict.fromkeys(WRITERS, "")
+        for place, write in WRITERS.items():
+            threading.Thread(target=self._keep_writing, args=(place, write), daemon=True).start()
+
+    def note(self, action: str, person: str | None, **details: object) -> None:
+        self.count_the_rest()
+        self._counts[action, person] += 1
+        if self._counts[action, person] <= _most(person):
+            self._put(_line(self._context.name, action, person, **details))
+
+    def count_the_rest(self) -> None:
+        """Once a minute is over, says how many of its entries were left out."""
+        if self._minute != (minute := int(time.monotonic() // 60)):
+            for (action, person), count in self._counts.items():
+                if (more := count - _most(person)) > 0:
+                    self._put(_line(self._context.name, action, person, left_out=more))
+            self._minute, self._counts = minute, Counter()
+
+    def _put(self, line: str) -> None:
+        for waiting in self._waiting.values():
+            with suppress(queue.Full):  # it has long been failing, and `problems` says so
+                waiting.put_nowait(line)
+
+    def _keep_writing(self, place: str, write: Callable[[NodeContext, str], None]) -> None:
+        line = ""
+        while line := line or self._waiting[place].get():
+            try:
+                write(self._context, line)
+                line = self.problems[place] = ""
+            except (OSError, ValueError) as error:
+                self.problems[place] = f"The security log cannot be written to {place}: {error}."
+                time.sleep(RETRY_S)
+
+
+def _most(person: str | None) -> int:
+    return MOST_A_MINUTE if person else MOST_FROM_STRANGERS

@@ -13,7 +13,7 @@ from zlib import crc32
 import msgspec
 from msgspec import Struct
 
-from swingwatch.control_room import EmsOutput
+from swingwatch.control_room import EmsOutput, OpenId, Syslog
 from swingwatch.errors import UserError
 from swingwatch.files import read_at_most, write_durably
 
@@ -201,6 +201,10 @@ class GatewaySettings(Settings, kw_only=True):
     # a certificate. Set both when browsers must trust the gateways: journal/switches.md.
     tls_certificate: str | None = None
     tls_key: str | None = None
+    # Named sign-in, and a copy of the security log. They have no gain to measure, and are off since
+    # they need your servers' addresses. Set them if you have those: journal/control-room.md.
+    oidc: OpenId | None = None
+    syslog: Syslog | None = None
 
     def __post_init__(self) -> None:
         if not self.emergency_below_pct <= self.alert_below_pct:

@@ -2,12 +2,14 @@
 
 from collections.abc import Iterable, Iterator
 from fnmatch import fnmatch
+from pathlib import Path
 from typing import get_args
 
 from msgspec.structs import asdict
 
 from swingwatch.archive.placement import centres
 from swingwatch.config import ClusterConfig, Role, Settings
+from swingwatch.gateway.security_log import note_command
 
 EVERY_ROLE = " ".join(get_args(Role))
 # The first row that names a setting applies. `nodes.ROLE` is which nodes have that role, and
@@ -49,6 +51,12 @@ def must_restart(before: ClusterConfig, after: ClusterConfig) -> set[str]:
     if "ledger" in roles and centres(after):  # then the stores use the ledger too
         roles.add("store")
     return names | {name for name in staying if new[name].acts_as in roles}
+
+
+def note_settings(root: Path, before: ClusterConfig | None, after: ClusterConfig) -> None:
+    """Tells the security log who has changed which."""
+    if changed := set(_differences(before, after)) - {"version"} if before else {"all"}:
+        note_command(root, after, "settings", version=after.version, changed=sorted(changed))
 
 
 def restarted_roles(settings: Iterable[str]) -> set[str]:

@@ -9,6 +9,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from swingwatch.estimator.area.algebra import sorted_columns
 from swingwatch.estimator.area.channels import filtered
 from swingwatch.estimator.area.kernels import inverse_root
+from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.area.regression import Regression, padded
 from swingwatch.native import ringdown, steps
 
@@ -91,7 +92,7 @@ def test_the_model_has_a_row_for_each_unknown(seed, moves, has_line):
     restarts_s, own, shapes = p.rng.uniform(1, 7, seed // 4), np.eye(p.channels), unit(p.starts)
     values, background = p.normal(p.channels, p.bins), p.normal(5, p.bins)
     kicks, phases = p.normal(p.modes, len(restarts_s)), p.normal(p.modes)
-    levers = p.rng.normal(size=(2 * has_line, p.modes))
+    hit = p.rng.random(p.modes * has_line) < 0.7
     parts = [np.stack([p.rows(j * phases[:, None] * one) for one in own], 1) for j in (1, 1j)]
     parts += [p.whitened(own[..., None] * term) for term in background]
     parts += [p.rows(j * shapes, 0, at_s) for at_s in restarts_s for j in (1, 1j)]
@@ -99,12 +100,12 @@ def test_the_model_has_a_row_for_each_unknown(seed, moves, has_line):
     for at_s, kick in zip(restarts_s, kicks.T, strict=True):
         slopes += [p.rows(j * shapes * kick[:, None], 1, at_s) for j in (1, 1j)]
     if moves and has_line:
-        turning = p.rows(1j * p.starts * levers[0][:, None])
+        turning = p.rows(1j * p.starts * hit[:, None])
         slopes[1] += 0.7 * turning
-        parts += [turning.sum(0), levers[1] @ turning]
+        parts += [turning.sum(0), (p.poles.imag - 3) @ turning]
     expected = np.concatenate([part.reshape(-1, p.width) for part in parts + [slopes] * moves])
     rows, data = np.ones((padded(len(expected)), p.width)), np.ones(p.width)
-    model = values, background, restarts_s, p.poles, p.starts, kicks, phases, levers, 0.7, moves
+    model = values, background, restarts_s, p.poles, p.starts, kicks, phases, hit, 3, 0.7, moves
     strictly(ringdown.model_rows, *p.frame, *model, rows, data)
     assert all(map(close, rows, expected)) and not rows[len(expected) :].any()
     assert close(data, p.whitened(values[None])[0])
@@ -252,3 +253,42 @@ def test_a_forecast_is_weighted_least_squares(lags):
     past = sliding_window_view(signal, lags)
     taps = np.linalg.lstsq(past * scales[:, None], targets * scales)[0]
     assert close(errors, targets - past @ taps)
+
+
+@seeded
+@pytest.mark.parametrize("has_line", [False, True])
+def test_modes_move_within_their_limits_and_turn_with_the_line(seed, has_line):
+    p = Problem(seed)
+    hit, changes = p.rng.random(p.modes * has_line) < 0.7, 0.3 * p.rng.normal(size=(2, p.modes))
+    strictly(ringdown.phases, p.poles, 0.2, 0.7, phases := np.empty(p.modes, complex))
+    assert close(phases, np.exp(1j * (0.2 + 0.7 * p.poles.imag)) * np.sign(-1j * p.poles))
+    moves = [1, 1j] @ changes / (np.hypot(*changes) / 0.3).clip(1)
+    turns = (0.1 + 0.02 * p.poles.imag + 0.7 * moves.imag) * (hit if has_line else 0)
+    poles, starts = p.poles + moves, p.starts * np.exp(1j * turns)[:, None]
+    strictly(
+        ringdown.move_modes, changes, 0.3, -0.8, -0.1, 3, hit, 0.1, 0.02, 0.7, p.poles, p.starts
+    )
+    assert close(p.poles, poles.real.clip(-0.8, -0.1) + 1j * poles.imag.clip(3))
+    assert close(p.starts, starts)
+
+
+@seeded
+def test_each_group_of_terms_gets_mackays_ridge(seed):
+    rng, groups = np.random.default_rng(seed), np.array([0, 1, 0, 1, 2, 3])
+    unknowns, ridge = rng.random((3, 11)), rng.random(6)
+    x, _, variances = unknowns[:, 2:8]
+    x[4], ridge[5] = 0, 1 / variances[5]  # one term is not needed, and one is gone
+    alike = groups[:, None] == groups
+    used = alike @ abs(1 - ridge * variances)
+    most = np.where(used < 1e-4, ridge, 1e3 / variances)
+    strictly(ringdown.shrink, unknowns, 2, groups, ridge)
+    assert np.allclose(ridge, np.minimum(used / (alike @ (x * x + 1e-100)), most))
+
+
+def test_the_kernels_that_work_in_place_leave_a_fit_as_it_was_for_the_next_plan():
+    rng, times_s = np.random.default_rng(1), (np.arange(840) / 30 - 12).clip(0)
+    poles = np.array([-0.15 + 2j, -0.25 + 4.5j])
+    swings = rng.normal(size=(4, 2)) @ np.exp(poles[:, None] * times_s).imag
+    problem = fit_window(60 + 0.03 * swings + 1e-3 * rng.normal(size=swings.shape)).problem
+    first, _, again = (problem.quadratic(plan) for plan in (poles, poles + 1j, poles))
+    assert all(map(np.array_equal, first, again))

@@ -1,4 +1,4 @@
-// The algebra of a ringdown's fit: ringdown.pyi states what each kernel computes. Which modes
+// The algebra of a ringdown's fit: ringdown.pyi gives the layout of its arrays. Which modes
 // there are, what the priors ask of each, how far they move and when to stop is the caller's.
 #include "dense.h"
 
@@ -104,16 +104,17 @@ KERNEL(inverse_root, "ddD>n", Array gram, ridge, root) {
     return true;
 }
 
-KERNEL(model_rows, "zxzzdzzzzdxnDD", Array whitening; double span;
-       Array values, background, restarts, poles, starts, kicks, phases, levers; double ago;
+// A row for each unknown, in the order that `Ringdown` gives. `hit` is empty if it has no line.
+KERNEL(model_rows, "zxzzdzzzzbxxnDD", Array whitening; double span;
+       Array values, background, restarts, poles, starts, kicks, phases, hit; double pivot, ago;
        long moves; Array rows, data) {
     FRAME(f);
     long modes = a.poles.count, channels = f.channels, restarts = a.restarts.count, m = f.width;
     long fixed = 2 * modes * channels, kicked = fixed + a.background.rows * channels;
-    long turns = kicked + 2 * modes * restarts, slopes = turns + (a.levers.count ? 2 : 0);
+    long turns = kicked + 2 * modes * restarts, slopes = turns + (a.hit.count ? 2 : 0);
     NEED(a.values.count == f.data && a.background.columns == f.bins && a.data.count == m);
     NEED(a.starts.count == modes * channels && a.kicks.count == modes * restarts);
-    NEED(a.phases.count == modes && (!a.levers.count || a.levers.count == 2 * modes));
+    NEED(a.phases.count == modes && (!a.hit.count || a.hit.count == modes));
     NEED(a.rows.count == padded(a.moves ? slopes + 2 * modes : turns) * m);
     double(*rows)[m] = memset(a.rows.d, 0, a.rows.count * sizeof(double));
     Complex wave[2 * f.bins], shape[channels], alone[2 * MOST_CHANNELS] = {[MOST_CHANNELS] = 1};
@@ -124,11 +125,11 @@ KERNEL(model_rows, "zxzzdzzzzdxnDD", Array whitening; double span;
             EACH(c, channels)
                 add_mode(f, wave, factors[part] * a.phases.z[k], alone + MOST_CHANNELS - c,
                          rows[(part * modes + k) * channels + c]);
-        if (a.moves && a.levers.count) {
+        if (a.moves && a.hit.count && a.hit.b[k]) {
             double *turning = memset(a.data.d, 0, sizeof *rows);
-            add_mode(f, wave, I * a.levers.d[k], start, turning);
+            add_mode(f, wave, I, start, turning);
             add_times(m, 1, turning, rows[turns]);
-            add_times(m, a.levers.d[modes + k], turning, rows[turns + 1]);
+            add_times(m, cimag(a.poles.z[k]) - a.pivot, turning, rows[turns + 1]);
             add_times(m, a.ago, turning, rows[slopes + modes + k]);
         }
         if (a.moves) {
@@ -153,6 +154,7 @@ KERNEL(model_rows, "zxzzdzzzzdxnDD", Array whitening; double span;
     return 0;
 }
 
+// See `Regression`. Returns the sum of the freedoms, or NaN if the rows are dependent.
 KERNEL(regress, "DDdnDDD>x", Array rows, data, priors; long first; Array root, unknowns, freedoms) {
     long size = a.priors.count / 2, n = padded(size), m = a.data.count;
     NEED(m == padded(m) && a.rows.count == n * m && a.root.count == n * n);
@@ -206,11 +208,59 @@ KERNEL(read_starts, "dznZZD", Array unknowns, phases; long kicked; Array starts,
     return 0;
 }
 
+KERNEL(phases, "zxxZ", Array poles; double turn, ago; Array phases) {
+    NEED(a.phases.count == a.poles.count);
+    EACH(k, a.poles.count) {
+        Complex pole = a.poles.z[k];
+        a.phases.z[k] = cexp(I * (a.turn + a.ago * cimag(pole))) * -I * pole / sqrt(norm2(pole));
+    }
+    return 0;
+}
+
+KERNEL(move_modes, "dxxxxbxxxZZ", Array changes; double longest, lowest, highest, slowest;
+       Array hit; double turn, later, ago; Array poles, starts) {
+    long modes = a.poles.count, channels = a.starts.columns;
+    NEED(a.changes.count == 2 * modes && a.starts.rows == modes && a.hit.count <= modes);
+    EACH(k, modes) {
+        Complex pole = a.poles.z[k], step = CMPLX(a.changes.d[k], a.changes.d[modes + k]);
+        step /= larger(sqrt(norm2(step)) / a.longest, 1);
+        if (k < a.hit.count && a.hit.b[k]) {
+            Complex turn = cexp(I * (a.turn + a.later * cimag(pole) + a.ago * cimag(step)));
+            EACH(c, channels) a.starts.z[k * channels + c] *= turn;
+        }
+        double rate = lesser(a.highest, larger(a.lowest, creal(pole + step)));
+        a.poles.z[k] = CMPLX(rate, larger(a.slowest, cimag(pole + step)));
+    }
+    return 0;
+}
+
+KERNEL(shrink, "dniD", Array unknowns; long first; Array groups, ridge) {
+    long size = a.unknowns.count / 3, count = a.groups.count;
+    NEED(a.first >= 0 && a.first <= size - count && count <= a.ridge.count);
+    const double *x = a.unknowns.d + a.first, *variances = x + 2 * size;
+    SCRATCH(double, old, count);
+    memcpy(old, a.ridge.d, count * sizeof(double));
+    EACH(i, count) {
+        double used = 0, energy = 0;
+        EACH(j, count)
+            if (a.groups.i[j] == a.groups.i[i])
+                used += fabs(1 - old[j] * variances[j]), energy += x[j] * x[j] + 1e-100;
+        // A term that is all but gone shrinks no further, or `used` would be lost in rounding.
+        a.ridge.d[i] = lesser(used / energy, used < 1e-4 ? old[i] : 1e3 / variances[i]);
+    }
+    return 0;
+}
+
+// Each |start|², its weighted sum over the counted modes, and its share of its own mode's.
 KERNEL(neighbours, "zzbxD", Array poles, starts, counted; double reach; Array squares) {
     long modes = a.poles.count, channels = a.starts.columns, size = a.starts.count;
-    NEED(a.starts.rows == modes && a.counted.count == modes && a.squares.count == 2 * size);
+    NEED(a.starts.rows == modes && a.counted.count == modes && a.squares.count == 3 * size);
     double *own = a.squares.d, *near = own + size;
     EACH(i, size) own[i] = norm2(a.starts.z[i]), near[i] = 0;
+    EACH(i, size) {
+        const double *start = (double *)(a.starts.z + i - i % channels);
+        near[size + i] = own[i] / (dot(2 * channels, start, start) + 1e-300);
+    }
     EACH(k, modes)
         EACH(j, modes) {
             double weight = a.counted.b[j] / (1 + norm2((a.poles.z[k] - a.poles.z[j]) / a.reach));
@@ -364,6 +414,7 @@ KERNEL(try_modes, "zxddzzdidxDD", Array whitening; double span;
     return 0;
 }
 
+// Tries the rows at `each` delays a second. Gives each second's roughly best one, and its gain.
 KERNEL(try_delays, "zxddddxnDI>n", Array whitening; double span;
        Array basis, residual, freedoms, rows; double share; long each; Array gains, picked) {
     FRAME(f);

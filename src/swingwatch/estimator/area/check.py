@@ -52,7 +52,7 @@ def same_disturbance(ringdown: Ringdown) -> Suspect:
     modes, line = ringdown.modes, ringdown.line
     if line is None:
         return NO_SUSPECT
-    back = np.exp(-modes.poles * line.ago_s) * priors.struck(modes.poles.tolist())
+    back = np.exp(-modes.poles * line.ago_s) * priors.struck(modes.poles)
     back[0] = 1
     rows = ringdown.rows(_endless(ringdown, modes.starts * back[:, None])[:, None] * QUADRATURE)
     return _likeliest_moment(ringdown, np.concatenate([rows[1:].sum(0), rows[0]]))

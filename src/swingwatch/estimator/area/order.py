@@ -50,14 +50,14 @@ def pruned(modes: Modes, variance: float, needed: float) -> Modes:
 def missing_mode(ringdown: Ringdown) -> Modes | None:
     """A mode that the pencil missed. It would be in line with the onset, and decay as usual."""
     modes, fit, line = ringdown.modes, ringdown.fit, ringdown.line
-    channels, hit = modes.starts.shape[1], priors.struck(modes.poles.tolist())
+    channels, hit = modes.starts.shape[1], priors.struck(modes.poles)
     # Its starts and pole must leave a degree of freedom for each power of the noise.
     needed = channels + 2 + len(modes.poles) + len(ringdown.noise.floor_powers)
-    if line is None or not any(hit) or fit.spare <= needed:
+    if line is None or not np.count_nonzero(hit) or fit.spare <= needed:
         return None
     rate = modes.usual_decays.item(0) / priors.decay_trend(modes.poles.item(0).imag)
     poles = 1j * TRIAL_RAD_S - rate * TRIAL_TRENDS
-    phases, ridge = line.phases(poles.tolist()), fit.variance / squared(modes.starts[hit]).max(0)
+    phases, ridge = line.phases(poles), fit.variance / squared(modes.starts[hit]).max(0)
     [scores], [sizes] = ringdown.try_modes(poles, phases[:, None, None] * np.eye(channels), ridge)
     best = scores.argmax()
     if not scores[best] > tuning.NEEDED:

@@ -15,14 +15,14 @@ from typing import NamedTuple, TypeVar
 
 import numpy as np
 
-from swingwatch.arrays import Complexes, Floats
+from swingwatch.arrays import Complexes, Flags, Floats
 from swingwatch.estimator.area.algebra import squared
 from swingwatch.estimator.area.modes import Modes
 from swingwatch.estimator.tuning import fit as tuning
 from swingwatch.native import ringdown as native
 
 PIVOT_RAD_S = 3.0  # where the line's offset is taken: mid-band
-TAILS = 3  # degrees of freedom of both priors' Student distributions
+TAILS = 3.0  # degrees of freedom of both priors' Student distributions
 ONSET_DOUBTS = np.linspace(-3, 3, 25)
 
 Omega = TypeVar("Omega", float, Floats)
@@ -33,10 +33,9 @@ def swings(pole: complex) -> bool:
     return tuning.SWING_RAD_S[0] < pole.imag < tuning.SWING_RAD_S[1]
 
 
-def struck(poles: list[complex]) -> list[bool]:
+def struck(poles: Complexes) -> Flags:
     """A tone or a growing mode owes nothing to the disturbance."""
-    slowest, least = tuning.SWING_RAD_S[0], tuning.LEAST_DECAY_PER_S
-    return [pole.imag > slowest and pole.real < -least for pole in poles]
+    return (poles.imag > tuning.SWING_RAD_S[0]) & (poles.real < -tuning.LEAST_DECAY_PER_S)
 
 
 class PhaseLine(NamedTuple):
@@ -46,11 +45,13 @@ class PhaseLine(NamedTuple):
     ago_s: float
     seen_ago_s: float  # when the onset was seen, before the span
 
-    def turn_at(self, omega: float) -> float:
-        return self.turn_rad + self.ago_s * (omega - PIVOT_RAD_S)
+    @property
+    def offset_rad(self) -> float:
+        return self.turn_rad - self.ago_s * PIVOT_RAD_S
 
-    def phases(self, poles: list[complex]) -> Complexes:
-        return np.array([cmath.rect(1 / abs(p), self.turn_at(p.imag)) * p * -1j for p in poles])
+    def phases(self, poles: Complexes) -> Complexes:
+        native.phases(poles, self.offset_rad, self.ago_s, phases := np.empty(len(poles), complex))
+        return phases
 
     def moved(self, turn_rad: float, ago_s: float) -> "PhaseLine":
         """By no more than a pole may step: a line has aliases close by."""
@@ -61,8 +62,8 @@ class PhaseLine(NamedTuple):
 
 def find_line(modes: Modes, start_variances: Floats, seen_ago_s: float) -> PhaseLine | None:
     """From a fit with free phases. A line has many aliases, so it is a search."""
-    hit = struck(modes.poles.tolist())
-    if sum(hit) < 2:
+    hit = struck(modes.poles)
+    if np.count_nonzero(hit) < 2:
         return None
     starts = modes.starts * (1j / np.sign(modes.poles))[:, None]
     doubts = start_variances + tuning.PHASE_SPREAD_RAD**2 * squared(starts) + 1e-300
@@ -73,34 +74,22 @@ def find_line(modes: Modes, start_variances: Floats, seen_ago_s: float) -> Phase
     return PhaseLine(cmath.phase(sums[best]) / 2, float(agos_s[best]), seen_ago_s)
 
 
-def phase_precisions(modes: Modes, hit: list[bool], variance: float, span_s: float) -> list[float]:
-    """Of each start's part across the line, [mode, channel]. Uneven damping mixes in some of each
+def phase_precisions(modes: Modes, hit: Flags, variance: float, span_s: float) -> Floats:
+    """Of each start's part across the line. Uneven damping mixes in some of each
     neighbour, a quarter turn away, and load noise had set the mode ringing already."""
-    squares, spread = np.empty((2, *modes.starts.shape)), tuning.PHASE_SPREAD_RAD**2 / variance
-    native.neighbours(modes.poles, modes.starts, bytes(hit), tuning.NEIGHBOURS_RAD_S, squares)
-    columns = hit, modes.poles.tolist(), modes.noise_powers.tolist(), *squares.tolist()
-    precisions = []
-    for is_hit, pole, noise_power, own, near in zip(*columns, strict=True):
-        memory = 1 / max(-span_s * pole.real, 1.0)  # as a share of the span
-        ambient = 2 * noise_power * memory / (sum(own) + 1e-300)
-        for channel, size in enumerate(own):
-            precisions.append(is_hit / (spread * near[channel] + ambient * size + 1e-40))
-    return precisions
+    squares = np.empty((3, *modes.starts.shape))
+    native.neighbours(modes.poles, modes.starts, hit, tuning.NEIGHBOURS_RAD_S, squares)
+    mixed = tuning.PHASE_SPREAD_RAD**2 / variance * squares[1]
+    # A mode remembers the load noise of the whole span at most.
+    ambient = modes.noise_powers / np.maximum(-span_s / 2 * modes.poles.real, 0.5)
+    return np.asarray(hit[:, None] / (mixed + ambient[:, None] * squares[2] + 1e-40)).ravel()
 
 
-def slacks(
-    sizes: list[float],
-    variances: list[float],
-    precisions: list[float],
-    ridge: list[float],
-    noise: float,
-) -> list[float]:
-    """Student's weights, which let strays go. They set the square of each size across the line,
-    over the prior's variance, against how far the data set it."""
-    return [
-        (TAILS - 1 + size * size * prior / noise) / (TAILS - own * variance) if prior else 1.0
-        for size, variance, prior, own in zip(sizes, variances, precisions, ridge, strict=True)
-    ]
+def let_strays_go(modes: Modes, hit: Flags, strays: Floats, held: Floats) -> None:
+    """Student's weights. `strays` are the squares across the line, over the prior's variance, and
+    `held` says how far the prior set each."""
+    modes.slack = ((TAILS - 1 + strays) / (TAILS - held)).reshape(modes.slack.shape)
+    modes.slack[~hit] = 1.0
 
 
 def decay_trend(omega: Omega) -> Omega:
@@ -121,8 +110,8 @@ def pull_decays_together(modes: Modes, variance: float) -> None:
     spread = TAILS * tuning.LIKENESS**2
     for mode, (decay, swing, trend, doubt) in enumerate(columns):
         usual = modes.usual_decays[mode] = rate * trend
-        unlike = max((decay - usual) ** 2 - doubt, 0.0)
-        modes.pulls[mode] = swing * (TAILS + 1) / (spread * usual * usual + unlike)
+        unlike = (decay - usual) * (decay - usual) - doubt
+        modes.pulls[mode] = swing * (TAILS + 1) / (spread * usual * usual + unlike * (unlike > 0))
 
 
 def own_poles(modes: Modes) -> tuple[Complexes, Floats]:

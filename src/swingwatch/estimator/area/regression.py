@@ -24,7 +24,7 @@ class Regression:
         self.basis, self.residual = rows, data
         self.root = np.empty((len(rows), len(rows)))  # lower triangular, of the covariance
         # x, its variances, and those of the `first` unknowns if all later ones are known.
-        self.unknowns = np.empty((3, len(priors) // 2))
+        self.unknowns = np.empty((3, priors.size // 2))
         self.freedoms = np.empty(count)  # what the fit leaves of each complex datum's two
         spare = native.regress(rows, data, priors, first, self.root, self.unknowns, self.freedoms)
         self.spare, self.squares = max(spare, 1.0), float(data.dot(data))

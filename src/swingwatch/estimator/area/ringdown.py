@@ -7,25 +7,21 @@ In the bins, channel c is the transform of
 and a smooth background. A restart t_r is a moment at which the grid may have been struck unseen.
 """
 
-import cmath
-import math
-from operator import truediv
-
 import numpy as np
 
-from swingwatch.arrays import Complexes, Floats
+from swingwatch.arrays import Complexes, Flags, Floats
 from swingwatch.estimator.area import priors
 from swingwatch.estimator.area.modes import Modes
 from swingwatch.estimator.area.noise import Noise
 from swingwatch.estimator.area.regression import Regression, padded
-from swingwatch.estimator.area.spectrum import SpanSpectrum, alike_terms
+from swingwatch.estimator.area.spectrum import ALIKE_TERMS, SpanSpectrum
 from swingwatch.estimator.tuning import fit as tuning
 from swingwatch.native import ringdown as native
 
 SLOWEST_TURN_RAD_S = 0.05  # a pole stays off the real axis, where it would meet its mirror
 FASTEST_GROWTH_PER_S = 1.0
 LEAST_RIDGE = 1e-7  # of a trial, as a share of its energy
-FROM_THE_START = np.zeros(1)
+FROM_THE_START, NONE_HIT = np.zeros(1), np.zeros(0, bool)
 
 
 class Ringdown:
@@ -44,7 +40,8 @@ class Ringdown:
         self.line: priors.PhaseLine | None = None
         self.variance = 1.0  # of the whitened residual
         self.settled = False
-        self._background_ridge = [0.0] * (len(spectrum.background) * channels)
+        self._background_ridge = np.zeros(len(spectrum.background) * channels)
+        self._alike = np.array([n * channels + c for n in ALIKE_TERMS for c in range(channels)])
 
     def restart_at(self, at_s: float) -> None:
         self.restarts_s += (at_s,)
@@ -79,102 +76,76 @@ class Ringdown:
 
     def step(self, move_poles: bool = True) -> None:
         """Solves for everything linear, and for a step of the poles, which it then takes."""
-        modes, line = self.modes, self.line
-        poles: list[complex] = modes.poles.tolist()
-        hit, size = priors.struck(poles), modes.starts.size
-        precisions = across = [0.0] * size
+        modes, line, size = self.modes, self.line, self.modes.starts.size
+        across, background = (
+            slice(size, 2 * size),
+            slice(2 * size, 2 * size + len(self._background_ridge)),
+        )
+        kicks = slice(background.stop, background.stop + 2 * modes.kicks.size)
+        terms = np.zeros((2, kicks.stop + 2 * move_poles * (len(modes.poles) + bool(line))))
+        terms[0, background] = self._background_ridge
+        hit = priors.struck(modes.poles) if line else NONE_HIT
         if line:
             precisions = priors.phase_precisions(modes, hit, self.variance, self.spectrum.span_s)
-            across = list(map(truediv, precisions, modes.slack.ravel().tolist()))
-        ridge = [0.0] * size + across + self._background_ridge
-        fit = self.fit = self._solve(poles, hit, ridge, move_poles)
-        self.variance = fit.variance
-        native.read_starts(
-            fit.unknowns, self.phases, len(ridge), modes.starts, modes.kicks, modes.evidence
-        )
-        modes.evidence[0] = math.inf
-        if line:
-            sizes, variances, _ = fit.unknowns[:, size : 2 * size].tolist()
-            modes.slack.ravel()[:] = priors.slacks(
-                sizes, variances, precisions, across, fit.variance
-            )
+            terms[0, across] = ridge = precisions / modes.slack.ravel()
         if move_poles:
-            self._shrink_background(*fit.unknowns[::2, 2 * size : len(ridge)].tolist())
-            self._move(poles, hit, fit.unknowns[0, len(ridge) + 2 * modes.kicks.size :].tolist())
-
-    def _solve(
-        self, poles: list[complex], hit: list[bool], ridge: list[float], move_poles: bool
-    ) -> Regression:
-        """`ridge` is that of the unknowns before the kicks."""
-        modes, spectrum, line = self.modes, self.spectrum, self.line
-        self.phases = line.phases(poles) if line else np.array([1 + 0j] * len(poles))
-        kicks = slice(len(ridge), len(ridge) + 2 * modes.kicks.size)
-        step_ridge, step_bias = self._step_priors(poles) if move_poles else ([], [])
-        terms = np.array(
-            ridge + [0.0] * 2 * modes.kicks.size + step_ridge + [0.0] * kicks.stop + step_bias
-        )
-        data = np.empty(padded(2 * spectrum.values.size))
-        rows = np.empty((padded(len(terms) // 2), len(data)))
-        # A struck mode's start turns with the line, and as its pole moves along it.
-        levers = [*hit, *[pole.imag - priors.PIVOT_RAD_S for pole in poles]] if line else []
-        native.model_rows(
-            *(self.noise.whitening, spectrum.span_s, spectrum.values, spectrum.background),
-            *(np.array(self.restarts_s), modes.poles, modes.starts, modes.kicks, self.phases),
-            *(np.array(levers, float), line.ago_s if line else 0, move_poles, rows, data),
-        )
+            self._set_step_priors(terms[0], terms[1])
+        rows, data = self._model(hit, move_poles, terms.shape[1])
         if self.restarts_s:
-            terms[kicks] = tuning.KICK_RIDGE * np.vecdot(rows[kicks], rows[kicks])
-        return Regression(rows, data, spectrum.values.size, terms, kicks.stop)
+            terms[0, kicks] = tuning.KICK_RIDGE * np.vecdot(rows[kicks], rows[kicks])
+        fit = self.fit = Regression(rows, data, self.spectrum.values.size, terms, kicks.stop)
 
-    def _step_priors(self, poles: list[complex]) -> tuple[list[float], list[float]]:
-        """The ridge and the bias of the line's unknowns and the poles'."""
-        ridge, bias, least = [], [], tuning.STEP_RAD_S**-2
-        if line := self.line:
-            ridge = [1.0, tuning.ONSET_DOUBT_S**-2]
-            bias = [0.0, (line.seen_ago_s - line.ago_s) * ridge[1]]
-        pulls, usuals = self.modes.pulls.tolist(), self.modes.usual_decays.tolist()
-        for pole, pull, usual in zip(poles, pulls, usuals, strict=True):
-            ridge.append(least + pull)
-            bias.append(-pull * (usual + pole.real))
-        return ridge + [least] * len(poles), bias + [0.0] * len(poles)
-
-    def _shrink_background(self, sizes: list[float], variances: list[float]) -> None:
-        """A short span cannot spare data for terms that are not needed (MacKay's update)."""
-        ridge = self._background_ridge
-        for alike in alike_terms(len(self.spectrum.values)):
-            used = energy = 0.0
-            for term in alike:
-                used += abs(1 - ridge[term] * variances[term])
-                energy += sizes[term] * sizes[term] + 1e-100
-            # A term that is all but gone shrinks no further, or `used` would be lost in rounding.
-            for term in alike:
-                most = ridge[term] if used < 1e-4 else 1e3 / variances[term]
-                ridge[term] = most if most * energy < used else used / energy
-
-    def _move(self, poles: list[complex], hit: list[bool], changes: list[float]) -> None:
-        modes, line, count = self.modes, self.line, len(poles)
-        moved = self.line = line and line.moved(*changes[:2])
-        modes.decay_variances = self.fit.unknowns[1, -2 * count : -count]
-        self.settled, turns = True, [1 + 0j] * count
-        for mode, variance in enumerate(modes.decay_variances.tolist()):
-            pole, step = poles[mode], changes[mode - 2 * count] + 1j * changes[mode - count]
-            size = abs(step)
-            if size * size > variance and priors.swings(pole):  # by over a standard error
-                self.settled = False
-            if size > tuning.STEP_RAD_S:
-                step *= tuning.STEP_RAD_S / size
-            if line and moved and hit[mode]:
-                turn = moved.turn_at(pole.imag) - line.turn_at(pole.imag - step.imag)
-                turns[mode] = cmath.rect(1.0, turn)
-            pole += step
-            if not -tuning.FASTEST_DECAY_PER_S < pole.real < FASTEST_GROWTH_PER_S:
-                rate = FASTEST_GROWTH_PER_S if pole.real > 0 else -tuning.FASTEST_DECAY_PER_S
-                pole = complex(rate, pole.imag)
-            is_slow = pole.imag < SLOWEST_TURN_RAD_S
-            poles[mode] = complex(pole.real, SLOWEST_TURN_RAD_S) if is_slow else pole
-        modes.poles = np.array(poles)
+        found, self.variance = fit.unknowns, fit.variance
+        native.read_starts(
+            found, self.phases, kicks.start, modes.starts, modes.kicks, modes.evidence
+        )
+        modes.evidence[0] = np.inf
         if line:
-            modes.starts *= np.array(turns)[:, None]
+            strays = found[0, across] ** 2 * precisions / fit.variance
+            priors.let_strays_go(modes, hit, strays, ridge * found[1, across])
+        if move_poles:
+            # A short span cannot spare data for terms that are not needed (MacKay's update).
+            self._background_ridge = self._background_ridge.copy()  # a trial shares the old one
+            native.shrink(found, background.start, self._alike, self._background_ridge)
+            self._move(hit)
+
+    def _model(self, hit: Flags, has_slopes: bool, unknowns: int) -> tuple[Floats, Floats]:
+        """The rows and the data. A hit mode's start turns with the line, and as it moves along."""
+        modes, spectrum, line = self.modes, self.spectrum, self.line
+        self.phases = line.phases(modes.poles) if line else modes.poles**0
+        data = np.empty(padded(2 * spectrum.values.size))
+        rows = np.empty((padded(unknowns), len(data)))
+        given = self.noise.whitening, spectrum.span_s, spectrum.values, spectrum.background
+        rung = np.array(self.restarts_s), modes.poles, modes.starts, modes.kicks, self.phases
+        turning = hit, priors.PIVOT_RAD_S, line.ago_s if line else 0
+        native.model_rows(*given, *rung, *turning, has_slopes, rows, data)
+        return rows, data
+
+    def _set_step_priors(self, ridge: Floats, bias: Floats) -> None:
+        modes, count, least = self.modes, len(self.modes.poles), tuning.STEP_RAD_S**-2
+        decays, ago = slice(-2 * count, -count), -2 * count - 1
+        ridge[decays], ridge[-count:] = least + modes.pulls, least
+        bias[decays] = -modes.pulls * (modes.usual_decays + modes.poles.real)
+        if line := self.line:
+            ridge[ago - 1], ridge[ago] = 1.0, tuning.ONSET_DOUBT_S**-2
+            bias[ago] = (line.seen_ago_s - line.ago_s) / tuning.ONSET_DOUBT_S**2
+
+    def _move(self, hit: Flags) -> None:
+        modes, line, count = self.modes, self.line, len(self.modes.poles)
+        modes.decay_variances = self.fit.unknowns[1, -2 * count : -count]
+        steps, turning = self.fit.unknowns[0, -2 * count :], (0.0, 0.0, 0.0)
+        squares = steps * steps
+        moving = squares[:count] + squares[count:] > modes.decay_variances  # over a standard error
+        self.settled = not any(map(priors.swings, modes.poles[moving].tolist()))
+        if line:
+            moved = self.line = line.moved(
+                *self.fit.unknowns[0, -2 * count - 2 : -2 * count].tolist()
+            )
+            turning = moved.offset_rad - line.offset_rad, moved.ago_s - line.ago_s, line.ago_s
+        limits = -tuning.FASTEST_DECAY_PER_S, FASTEST_GROWTH_PER_S, SLOWEST_TURN_RAD_S
+        native.move_modes(
+            steps, tuning.STEP_RAD_S, *limits, hit, *turning, modes.poles, modes.starts
+        )
 
     def noise_density(self) -> float:
         """The first channel's, as a geometric mean over the swings."""

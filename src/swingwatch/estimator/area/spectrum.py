@@ -6,12 +6,13 @@ no samples at the edges and lets nothing alias. Load noise is independent from b
 """
 
 from dataclasses import dataclass
-from functools import cache
 
 import numpy as np
 
 from swingwatch.arrays import RATE_HZ, Complexes, Flags, Floats
 
+# The background starts with a polynomial, whose three terms are about as large, and then a ramp.
+ALIKE_TERMS = (0, 0, 0, 1)
 MOST_RESTARTS = 2
 HOLE_RANK = 1e-3
 
@@ -23,13 +24,6 @@ class SpanSpectrum:
     background: Complexes  # [term, bin]: the fixed terms, then whatever the holes might hold
     span_s: float
     holes_s: tuple[float, ...]  # the middles of the longest holes
-
-
-@cache
-def alike_terms(channels: int) -> list[tuple[int, ...]]:
-    """Places in [term, channel]: a polynomial's three terms are about as large. A ramp follows."""
-    polynomials = [tuple(range(channel, 3 * channels, channels)) for channel in range(channels)]
-    return polynomials + [(3 * channels + channel,) for channel in range(channels)]
 
 
 def spectrum_of(channels: Floats, holes: Flags, top_hz: float) -> SpanSpectrum:

@@ -50,14 +50,14 @@ class _Informed(Ringdown):
         self._omegas = 2 * np.pi * known[:, HZ]
         self._spreads = DOUBT * np.hypot(self._omegas * known[:, ERROR_PCT] / 100, 0.01)
 
-    def _step_priors(self, poles: list[complex]) -> tuple[list[float], list[float]]:
-        (ridge, bias), omegas = super()._step_priors(poles), self.modes.poles.imag
+    def _set_step_priors(self, ridge: Floats, bias: Floats) -> None:
+        super()._set_step_priors(ridge, bias)
+        omegas = self.modes.poles.imag
         for omega, spread in zip(self._omegas, self._spreads, strict=True):
             mode = abs(omegas - omega).argmin()
             apart = omega - omegas[mode]
             if mode and abs(apart) <= min(REACH_RAD_S, abs(self._omegas - omegas[mode]).min()):
                 unlike = max(apart**2 - self.modes.decay_variances[mode] * self.variance, 0)
                 pull = (TAILS + 1) / (TAILS * spread**2 + unlike)
-                ridge[mode - len(poles)] += pull
-                bias[mode - len(poles)] += pull * apart
-        return ridge, bias
+                ridge[mode - len(omegas)] += pull
+                bias[mode - len(omegas)] += pull * apart

@@ -161,10 +161,10 @@ def test_starts_and_kicks_are_read_from_the_unknowns(seed):
 @seeded
 def test_neighbours_are_weighted_by_distance(seed):
     p = Problem(seed)
-    counted, squares = p.rng.random(p.modes) < 0.7, np.empty((2, *p.starts.shape))
+    counted, squares = p.rng.random(p.modes) < 0.7, np.empty((3, *p.starts.shape))
     strictly(ringdown.neighbours, p.poles, p.starts, counted, 0.75, squares)
     near, own = counted / (1 + abs((p.poles[:, None] - p.poles) / 0.75) ** 2), abs(p.starts) ** 2
-    assert close(squares, np.array([own, near @ own]))
+    assert close(squares, np.array([own, near @ own, own / own.sum(1, keepdims=True)]))
 
 
 @seeded

@@ -88,7 +88,8 @@ class Detector:
         """Only a new window teaches. An old one is a revision, unless the clock was put right."""
         self.learn()
         is_new = self._end is None or not 0 <= self._end - end < HISTORY_S
-        if (names := channel_names(terminals, voltages)) != self._level.names:
+        names = channel_names(*(own.names if own else () for own in (terminals, voltages)))
+        if names != self._level.names:
             self._slow.keep(self._level.follow(names))
         signals = self._slow.signals(end, mended, terminals, voltages, is_new)
         reading = BankReading(signals, self._level)

@@ -179,30 +179,29 @@ class _Stream:
         band = _band(hz, peak_hz)
         if left[at] < powers[band].max():
             return None  # it is the flank of another
-        size = float(_size(powers[band])) / tuning.SWING_OVER_AMBIENT
-        if size < self._least[row] or size < (ambient := self._ambient(row, peak_hz)):
+        size = float(_size(powers[band]))
+        most = size / tuning.SWING_OVER_AMBIENT
+        if most < self._least[row] or most < (ambient := self._ambient(row, peak_hz)):
             return None
-        sizes = _size(_spectra(self._changes, self.rate, PADDING)[1][:, band])
         values = self._trend_values[row]
         rate, step = self._rate_of(values), float(steps_of(values[None].astype(np.float64))[0])
         if (
             peak_hz > rate / 2 + BAND_HZ
-            or sizes[row] < tuning.FLICKER_STEPS * step < np.ptp(values) / 1.5
+            or size < tuning.FLICKER_STEPS * step < np.ptp(values) / 1.5
         ):
             return None  # it comes from the filling of the rows, or from their rounding
         peak_hz = float(hz[band] @ powers[band] / powers[band].sum())
         kind = lasting_kind(_envelope(values, peak_hz, self.rate), 0.5, ambient)
+        sizes = _size(_spectra(self._changes, self.rate, PADDING)[1][:, band])
         # Another row's noise is no part of the swing.
-        floors = medians(self._powers)
-        clear = np.where(
-            sizes**2 > (tuning.SWING_OVER_AMBIENT * NOISE_LOOKS) ** 2 * floors, sizes, 0
-        )
-        clear[row] = sizes[row]
+        least = tuning.SWING_OVER_AMBIENT * NOISE_LOOKS * np.sqrt(medians(self._powers))
+        clear = np.where(sizes > least, sizes, 0)
+        clear[row] = size
         mhz, voltage_pct, mw, mvar = (
             float(clear[own].max()) if self._is_seen[own].any() else math.nan for own in self._rows
         )
         frequencies_hz = [peak_hz, rate - peak_hz]
-        if self._is_image(peak_hz, rate, sizes, clear):
+        if self._is_image(peak_hz, rate, clear[self._rows[MHZ]]):
             frequencies_hz.reverse()
         others = np.array([voltage_pct, mw, mvar]) / LEAST_AMBIENT[VOLTAGE:]
         if (
@@ -217,7 +216,7 @@ class _Stream:
             mw=mw,
             mvar=mvar,
             voltage_pct=voltage_pct,
-            over_ambient=float(sizes[row]) / ambient,
+            over_ambient=size / ambient,
             trend=UNKNOWN,
             image_hz=frequencies_hz[1],
             kind=kind,
@@ -238,17 +237,16 @@ class _Stream:
         noise = math.sqrt(floor) / float(gain(peak_hz / self.rate))
         return max(float(self._least[row]), NOISE_LOOKS * noise)
 
-    def _is_image(self, hz: float, rate: float, sizes: Floats, clear: Floats) -> bool:
+    def _is_image(self, hz: float, rate: float, mhz: Floats) -> bool:
         """A swing of A Hz at f Hz turns the angle by A / f rad, wherever the samples show it."""
-        stations = clear[self._rows[MHZ]]
-        if self.readings.angle_rad is None or not stations.any():
+        if self.readings.angle_rad is None or not mhz.any():
             return False
-        row, count = int(stations.argmax()), self._changes.shape[1]
+        row, count = int(mhz.argmax()), self._changes.shape[1]
         turns = np.diff(self.readings.angle_rad[row, self._end - count - 1 : self._end])
         turns = np.nan_to_num((turns + np.pi) % (2 * np.pi) - np.pi)
         bins_hz, powers = _spectra(turns[None].astype(np.float32), self.rate, PADDING)
         rad = float(_size(powers[0, _band(bins_hz, hz)]))
-        told_hz = sizes[row] / 1000 / (rad + 1e-12)
+        told_hz = mhz[row] / 1000 / (rad + 1e-12)
         return bool(abs(told_hz - (rate - hz)) < IMAGE_MARGIN * (rate - hz) < told_hz - hz)
 
 

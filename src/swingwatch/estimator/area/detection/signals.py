@@ -5,6 +5,7 @@ samples at a tenth of the rate, so one set of filters, in cycles a sample, serve
 """
 
 from dataclasses import dataclass, replace
+from functools import lru_cache
 from statistics import median_low
 from typing import Any
 
@@ -108,10 +109,10 @@ class Signals:
         return np.concatenate([loudest, sizes[..., self.sensors :, :]], axis=-2)
 
 
-def channel_names(terminals: Terminals | None, voltages: Voltages | None) -> tuple[str, ...]:
-    metered = terminals.names[:MAX_TERMINALS] if terminals else ()
-    power = (f"{unit} {name}" for unit in ("MW", "Mvar") for name in metered)
-    return "frequency", *power, *(VOLTAGE + name for name in (voltages.names if voltages else ()))
+@lru_cache(maxsize=1)
+def channel_names(terminals: tuple[str, ...], stations: tuple[str, ...]) -> tuple[str, ...]:
+    power = (f"{unit} {name}" for unit in ("MW", "Mvar") for name in terminals[:MAX_TERMINALS])
+    return "frequency", *power, *(VOLTAGE + name for name in stations)
 
 
 class SlowHistory:
@@ -215,7 +216,10 @@ def _fill(
     """A gap's changes are those of a line across it. Relative ones are shares of the row's mean."""
     values = np.ascontiguousarray(values, np.float64)
     if swings.changes(values, scale, is_relative, changes, known):
-        swings.changes(bridged(values, known), scale, is_relative, changes, np.empty_like(known))
+        rows = ~known.all(1)
+        lines, mended = bridged(values[rows], known[rows]), changes[rows]
+        swings.changes(lines, scale, is_relative, mended, np.empty(lines.shape, np.bool_))
+        changes[rows] = mended
 
 
 def _brought_forward(changes: Singles, known: Flags) -> tuple[Singles, Flags]:
@@ -228,7 +232,7 @@ def _brought_forward(changes: Singles, known: Flags) -> tuple[Singles, Flags]:
     np.cumsum(known[FAST, rows, ::-1], axis=1, out=newer[:, 1:])
     skipped = newer[:, :-STRETCH]
     lags = (newer[:, STRETCH:] - skipped - LAG_COST * skipped).argmax(1)
-    moved = changes.copy(), known.copy()
+    moved = (changes.copy(), known.copy()) if lags.any() else (changes, known)
     for view, own_lags in (FAST, lags), (SLOW, lags // SLOWER):
         for lag in np.unique(own_lags[own_lags > 0]).tolist():
             late = rows[own_lags == lag]
@@ -274,16 +278,14 @@ def _recent_noise(changes: Singles, known: Flags) -> Floats:
 
 def _leaps_mhz(changes: Singles, known: Flags, noise_mhz: Floats) -> Floats:
     """A sensor that stands still while others move is frozen or coarse, and so moves by leaps."""
-    still = noise_mhz < STILL_MHZ
-    if not still.any():
-        return np.zeros(len(still))
+    still, leaps_mhz = noise_mhz < STILL_MHZ, np.zeros(len(changes))
+    if not np.count_nonzero(still):
+        return leaps_mhz
     measured = known.reshape(len(known), -1, STEP).all(2)
-    stalls = (still & measured & (measured & ~still).any(0)).any(1)
-    leaps_mhz, sizes = np.zeros(len(still)), np.abs(changes)
-    if stalls.any():
-        # Sensors that are all as coarse rest by turns, and one step is then no leap.
-        moves = sizes[sizes > STILL_MHZ]
-        step_mhz = min(np.quantile(moves, 0.1), COARSEST_MHZ)
+    if (stalls := (still & measured & (measured & ~still).any(0)).any(1)).any():
+        sizes = np.abs(changes)
         leaps_mhz[stalls] = sizes[stalls].max(1)
+        # Sensors that are all as coarse rest by turns, and one step is then no leap.
+        step_mhz = min(np.quantile(sizes[sizes > STILL_MHZ], 0.1), COARSEST_MHZ)
         leaps_mhz[leaps_mhz < 1.5 * step_mhz] = 0
     return leaps_mhz

@@ -9,6 +9,7 @@ import tempfile
 import time
 from collections import defaultdict
 from functools import cache, partial
+from itertools import cycle
 from pathlib import Path
 
 import msgspec
@@ -16,6 +17,7 @@ import numpy as np
 import psutil
 import uvloop
 
+from bench.delay.timeline import target_in
 from swingwatch.arrays import LEAD_S, STEP_S, WINDOW_S
 from swingwatch.cluster.local import create_local
 from swingwatch.cluster.preflight import allow_descriptors
@@ -26,8 +28,17 @@ from swingwatch.ledger.chain import Head, plan_append
 from swingwatch.ledger.client import Ledger
 from swingwatch.net.links import Link, keep_linked
 from swingwatch.nodes.area import COORDINATOR_LIMITS
+from swingwatch.nodes.area_relay import Inbox, Relay
 from swingwatch.nodes.coordinator import CoordinatorNode
-from swingwatch.protocol.messages import FromArea, Health, Reply, Target, ToArea, WindowClosed
+from swingwatch.protocol.messages import (
+    FromArea,
+    Health,
+    Reply,
+    Table,
+    Target,
+    ToArea,
+    WindowClosed,
+)
 from swingwatch.protocol.ready import AppendRecords, Claim, LedgerAnswer, LedgerRequest, ReadRecent
 from swingwatch.protocol.timing import latest_end
 from swingwatch.simulator.scenario import Scenario, ShortCircuit
@@ -68,7 +79,7 @@ def run(options: argparse.Namespace) -> None:
             start(target=_be_areas, args=(context, fits, share, options.sites)).start()
         for node in config.with_role("coordinator")[1:]:
             (standby := start(target=_stand_by, args=(context, node))).start()
-        leader = _Leader(context, options.windows, options.sites, psutil.Process(standby.pid))
+        leader = _Leader(context, options.windows, psutil.Process(standby.pid))
         if options.profile:
             with cProfile.Profile() as profile:
                 uvloop.run(leader.measure())
@@ -94,44 +105,55 @@ def _fitted(world: World, area: int) -> Participant:
 
 class _Area:
     def __init__(self, fit: Participant, round_trip_s: float) -> None:
-        self.links: set[Link] = set()
-        self.report, self._answer = fit.report, cache(partial(answer, fit))
+        self.links: dict[str, Link] = {}
+        self.report, self._reply = fit.report, cache(partial(answer, fit))
+        self.inbox, self._relay = Inbox(self._answer), Relay(self._send)
         self._round_trip_s = round_trip_s
 
     def link_up(self, link: Link) -> None:
-        self.links.add(link)
+        self.links[link.peer] = link
+        self.inbox.link_up(link.peer)
 
     def link_down(self, link: Link) -> None:
-        self.links.remove(link)
+        del self.links[link.peer]
 
     def close_window(self, end: int) -> None:
         closed = WindowClosed(end, self.report, time.time(), end, None, Health())
-        for link in self.links:
-            _send(link, closed, self._round_trip_s / 2)
+        for name in self.links:
+            closed.mailbox = self.inbox.mailbox(name)
+            self._send(name, closed, trips=0.5)
 
     def received(self, link: Link, payload: bytes) -> None:
-        said = _decode(payload)
-        if isinstance(said, Target) and (
-            reply := self._answer(said.plan, said.target, said.probes)
-        ):
-            _send(link, Reply(said.epoch, said.subject, said.round, reply), self._round_trip_s)
+        if isinstance(said := _decode(payload), Table):
+            self._relay.hand_out(link.peer, said)
+        elif reply := self._answer(link.peer, said):
+            self._send(link.peer, reply)
 
+    def _answer(self, coordinator: str, said: ToArea) -> Reply | None:
+        if isinstance(said, Target) and (reply := self._reply(said.plan, said.target, said.probes)):
+            return Reply(said.epoch, said.subject, said.round, reply)
+        return None
 
-def _send(link: Link, message: FromArea, delay_s: float) -> None:
-    asyncio.get_running_loop().call_later(delay_s, link.send, msgspec.msgpack.encode(message))
+    def _send(self, coordinator: str, message: FromArea, trips: float = 1) -> None:
+        send, payload = self.links[coordinator].send, msgspec.msgpack.encode(message)
+        asyncio.get_running_loop().call_later(trips * self._round_trip_s, send, payload)
 
 
 def _be_areas(context: NodeContext, fits: list[Participant], numbers: range, sites: bool) -> None:
     trips_s = SITE_ROUND_TRIPS_S if sites else (0.0,)
-    areas = {n: _Area(fits[n % len(fits)], trips_s[n % len(trips_s)]) for n in numbers}
+    machines = {n.number: n.machine for n in context.config.with_role("area")}
+    trip_s = dict(zip(sorted(set(machines.values())), cycle(trips_s)))
+    areas = {n: _Area(fits[n % len(fits)], trip_s[machines[n]]) for n in numbers}
     gc.disable()  # a real area has only its own few objects to collect
 
     async def report_for_ever() -> None:
         async with asyncio.TaskGroup() as tasks:
             for number, area in areas.items():
                 own = NodeContext(context.root, context.config, f"area-{number}")
+                tasks.create_task(area.inbox.run())
                 for node in context.config.with_role("coordinator"):
                     tasks.create_task(keep_linked(own, node, area, COORDINATOR_LIMITS))
+                await asyncio.sleep(0.02)  # or thousands of handshakes would all time out
             while True:
                 end = latest_end(time.time() + 1) + STEP_S
                 await asyncio.sleep(end - time.time())
@@ -158,14 +180,12 @@ class _Standby(CoordinatorNode):
 class _Leader(CoordinatorNode):
     """Its ledger is in memory, and forgets reputations so that each window is the same."""
 
-    def __init__(
-        self, context: NodeContext, windows: int, sites: bool, standby: psutil.Process
-    ) -> None:
+    def __init__(self, context: NodeContext, windows: int, standby: psutil.Process) -> None:
         super().__init__(context)
         self.spent_s: dict[str, list[tuple[float, float]]] = defaultdict(list)  # CPU, and delay
         self.standby_cpu_s: list[float] = []
         self._windows, self._counted, self._done = windows, -WARM_UP_WINDOWS, asyncio.Event()
-        self._sites, self._standby = sites, standby
+        self._standby = standby
         self._marks: dict[str, tuple[float, float]] = {}
         self._appended_s = 0.0
 
@@ -174,17 +194,14 @@ class _Leader(CoordinatorNode):
         await self._done.wait()
         running.cancel()
 
-    def nearby_peers(self) -> list[str]:
-        return [] if self._sites else super().nearby_peers()
-
     def from_area(self, area: int, message: FromArea) -> None:
         if isinstance(message, WindowClosed):
             self._mark("first report")
         super().from_area(area, message)
 
     def to_area(self, area: int, message: ToArea) -> None:
-        if isinstance(message, Target):
-            self._mark(f"round {message.round} opens")
+        if target := target_in(message):
+            self._mark(f"round {target.round} opens")
         super().to_area(area, message)
 
     def to_ledger(self, request: LedgerRequest) -> None:

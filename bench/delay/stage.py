@@ -25,6 +25,7 @@ from swingwatch.drill.scripted_faults import signal_all
 from swingwatch.errors import UserError
 from swingwatch.net.addresses import free_port
 from swingwatch.nodes.coordinator import CoordinatorNode
+from swingwatch.protocol.messages import FromArea, WindowClosed
 from swingwatch.protocol.timing import Pace, latest_end
 from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.setup import load_simulation, save_simulation
@@ -121,10 +122,12 @@ class Stage:
 
 
 class _FlatCoordinator(CoordinatorNode):
-    """It never relays through a standby."""
+    """It never sends a table."""
 
-    def nearby_peers(self) -> list[str]:
-        return []
+    def from_area(self, area: int, message: FromArea) -> None:
+        if isinstance(message, WindowClosed):
+            message.mailbox = None
+        super().from_area(area, message)
 
 
 async def _flat(context: NodeContext) -> None:

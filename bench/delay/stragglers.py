@@ -35,6 +35,8 @@ class Straggler(LyingArea):
         self._floor_s = FLOOR_S + SLOW_S * slow
         self._chance = Random(context.name)
         self._clear_at_s: dict[tuple[str, str], float] = {}
+        if slow:  # or a neighbour's relay would spare it its slow link
+            self._inbox._network = -context.node.number - 1
 
     def send(self, coordinator: str, message: FromArea) -> None:
         self._delay((coordinator, "out"), partial(super().send, coordinator, message))

@@ -62,7 +62,7 @@ class SynchronousCoordinator:
         self._rounds = Rounds(EPOCH, self._subject, solve, roster, self._reports, EVERYBODY)
         while not solve.done:
             if self._rounds.advance(time.time()):
-                for area, target in self._rounds.targets(time.time(), is_relayed=False):
+                for area, target in self._rounds.targets(time.time()):
                     self.to_area(area, target)
             await asyncio.sleep(LOOK_S)
         return bool(solve.conclude().modes)

@@ -12,13 +12,21 @@ import numpy as np
 from bench.delay.audience import Delivery
 from swingwatch.config import NodeContext
 from swingwatch.nodes.coordinator import CoordinatorNode
-from swingwatch.protocol.messages import FromArea, Target, ToArea, WindowClosed
+from swingwatch.protocol.messages import FromArea, Table, Target, ToArea, WindowClosed
 from swingwatch.protocol.ready import AppendRecords, LedgerRequest
+from swingwatch.protocol.tables import NUMBER_BYTES, SIGNATURE_BYTES
 
 WRITE_AFTER_S = 0.5  # clear of the delivery
 SLOWEST_SHARE = 0.1
 
 Marks = dict[str, float]  # seconds from the window's end
+
+
+def target_in(message: ToArea) -> Target | None:
+    if isinstance(message, Table) and message.wants_replies:
+        row = message.rows[0][-1]
+        return msgspec.msgpack.decode(row[SIGNATURE_BYTES + NUMBER_BYTES :], type=Target)
+    return message if isinstance(message, Target) else None
 
 
 class TimedCoordinator(CoordinatorNode):
@@ -43,9 +51,9 @@ class TimedCoordinator(CoordinatorNode):
         super().from_area(area, message)
 
     def to_area(self, area: int, message: ToArea) -> None:
-        if isinstance(message, Target) and self._round != (message.subject.end, message.round):
-            self._round = message.subject.end, message.round
-            self._mark(message.subject.end, f"round {message.round} opens")
+        if (target := target_in(message)) and self._round != (target.subject.end, target.round):
+            self._round = target.subject.end, target.round
+            self._mark(target.subject.end, f"round {target.round} opens")
         super().to_area(area, message)
 
     def to_ledger(self, request: LedgerRequest) -> None:

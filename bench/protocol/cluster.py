@@ -1,8 +1,11 @@
 """Coordinators and areas as simulated processes."""
 
 from collections.abc import Callable, Sequence
-from itertools import product
+from functools import partial
+from itertools import count, product
 from math import inf
+
+from msgspec.structs import replace
 
 from bench.protocol.ledger import MemoryLedger
 from bench.protocol.network import Network, Process
@@ -13,11 +16,26 @@ from swingwatch.halves import area_of, half_of, name_of
 from swingwatch.phasor.clock import EARLY_S
 from swingwatch.protocol.area import Area, Fitted
 from swingwatch.protocol.coordinator import Coordinator
-from swingwatch.protocol.messages import Duty, FromArea, FromPeer, Health, Subject, Target, ToArea
+from swingwatch.protocol.messages import (
+    Duty,
+    FromArea,
+    FromPeer,
+    Health,
+    Mailbox,
+    Replies,
+    Reply,
+    Subject,
+    Table,
+    Target,
+    ToArea,
+    WindowClosed,
+)
 from swingwatch.protocol.ready import LedgerRequest
+from swingwatch.protocol.tables import Addressee
 
 NOTICE_CUT_S = 3.0
 REDIAL_S = 0.5
+MACHINES = 3  # as the coordinators group the areas, so that a few are enough for a table
 
 
 class Cluster:
@@ -39,8 +57,9 @@ class Cluster:
             half: SimulatedArea(half, self)
             for half in sorted(map(half_of, config.with_role("area", "standby")))
         }
-        self.nearby = [name for name in self.coordinators if network.chance.random() < 0.5]
+        self.with_relays = [m for m in range(MACHINES) if network.chance.random() < 0.5]
         self._links: set[tuple[str, int]] = set()
+        self._keys = count()
 
     def window_number(self, end: int) -> int:
         return end // STEP_S % len(self._fits)
@@ -70,6 +89,9 @@ class Cluster:
                 if up != ((name, number) in self._links):
                     self._links ^= {(name, number)}
                     coordinator.link_changed(number, up)
+                    if up:
+                        key = next(self._keys).to_bytes(8)
+                        area.addressees[name] = Addressee(Mailbox(b"", 0, key))
                 if area.alive and not up:
                     area.machine.unlinked(name)
 
@@ -85,12 +107,13 @@ class SimulatedCoordinator(Process):
         self._duties: dict[int, Duty] = {}  # the last for each standby
 
     def start(self) -> None:
-        self.machine = Coordinator(self.name, self._cluster.config)
+        config = self._cluster.config
+        nodes = [replace(n, machine=f"{n.role} {n.number % MACHINES}") for n in config.nodes]
+        self.machine = Coordinator(self.name, replace(config, nodes=nodes))
         super().start()
 
     def poll(self) -> float:
         peers = [peer for peer in self._cluster.coordinators if peer != self.name]
-        self.machine.nearby_peers = [peer for peer in peers if peer in self._cluster.nearby]
         ready = self.machine.poll(self.steady_s, self.wall_s)
         for peer, said in [*ready.to_one_peer, *product(peers, ready.to_all_peers)]:
             self._to_peer(peer, said)
@@ -109,7 +132,7 @@ class SimulatedCoordinator(Process):
         self.machine.peer_unlinked(peer, self.steady_s)
 
     def _to_area(self, area: int, message: ToArea) -> None:
-        if isinstance(message, Target):
+        if isinstance(message, Target) or (isinstance(message, Table) and message.wants_replies):
             self.last_target_s = self.network.now_s
         to = self._cluster.areas[area]
         if isinstance(message, Duty):
@@ -151,17 +174,36 @@ class SimulatedArea(Process):
     def start(self) -> None:
         wait_s = self._cluster.config.estimator.sample_wait_s
         self.machine = Area(list(self._cluster.coordinators), wait_s, self, lambda: self.wall_s)
+        self.addressees: dict[str, Addressee] = {}
         super().start()
 
     def poll(self) -> float:
         ready = self.machine.poll(self.steady_s, self.wall_s)
         for coordinator, message in ready.to_coordinators:
+            has_relay = area_of(self._number) % MACHINES in self._cluster.with_relays
+            if has_relay and isinstance(message, WindowClosed) and coordinator in self.addressees:
+                message.mailbox = self.addressees[coordinator].mailbox
             self._send(coordinator, message)
         return ready.poll_at_s
 
     def received(self, coordinator: str, message: ToArea) -> None:
-        if answer := self.machine.received(coordinator, message, self.steady_s, self.wall_s):
+        if isinstance(message, Table):
+            self.hand_out(coordinator, message)
+        elif answer := self.machine.received(coordinator, message, self.steady_s, self.wall_s):
             self._send(coordinator, answer)
+
+    def hand_out(self, coordinator: str, table: Table) -> None:
+        for half, _, row in table.rows:
+            to = self._cluster.areas[half]
+            to.schedule(0.0, partial(to.take_row, coordinator, row, self))
+
+    def take_row(self, coordinator: str, row: bytes, relay: "SimulatedArea") -> None:
+        own = self.addressees.get(coordinator)
+        if own and (message := own.read(row)):
+            reply = self.machine.received(coordinator, message, self.steady_s, self.wall_s)
+            if isinstance(reply, Reply):
+                replies = Replies([(self._number, own.seal.sign(own.number, reply))])
+                relay.schedule(0.0, lambda: relay._send(coordinator, replies))
 
     def complete_until(self, end: int, now_s: float) -> bool:
         if (newest_s := self.newest_s()) is None or newest_s > now_s + EARLY_S:

@@ -84,9 +84,11 @@ def crash_everything(cluster: Cluster, _: Process, for_s: float) -> None:
         crash(cluster, process, for_s * cluster.network.chance.uniform(0.5, 1))
 
 
-def _cut(cluster: Cluster, victim: str, others: Iterable[str], for_s: float) -> None:
-    """Outwards, inwards or both."""
-    network, ways = cluster.network, cluster.network.chance.choice(((1,), (-1,), (1, -1)))
+def _cut(
+    cluster: Cluster, victim: str, others: Iterable[str], for_s: float, ways: tuple[int, ...] = ()
+) -> None:
+    """Outwards (1), inwards (-1) or both."""
+    network, ways = cluster.network, ways or cluster.network.chance.choice(((1,), (-1,), (1, -1)))
     pairs = [(victim, other) if way == 1 else (other, victim) for other in others for way in ways]
     network.cuts.update(pairs)
     network.after(for_s, lambda: network.cuts.subtract(pairs))

@@ -116,11 +116,6 @@ async def test_another_clusters_certificates_are_refused(scene, tmp_path):
         await scene.dial("area-0", tmp_path / "theirs")
 
 
-async def test_a_link_knows_its_round_trip_while_it_is_open(scene):
-    link = await scene.dial("area-0")
-    assert 0 < link.round_trip_s() < 1
-
-
 async def test_a_message_of_many_tls_records_arrives_whole(scene):
     inbox, context = Inbox(), NodeContext(scene.root, scene.config, "area-0")
     await dial(context, scene.config.named("coordinator-0"), inbox, LARGE)

@@ -55,7 +55,7 @@ def ends_carried(records):
 
 
 def cut_off(cluster, for_s):
-    faults._cut(cluster, "area-3", cluster.coordinators, for_s)
+    faults._cut(cluster, "area-3", cluster.coordinators, for_s, ways=(1, -1))
 
 
 def no_ledger(cluster, for_s):
@@ -72,7 +72,7 @@ def failover(cluster, for_s):
 
 
 def deaf_leader(cluster, for_s):
-    faults._cut(cluster, "area-3", [cluster.leader().name], for_s)
+    faults._cut(cluster, "area-3", [cluster.leader().name], for_s, ways=(1, -1))
 
 
 @pytest.mark.slow

@@ -237,7 +237,7 @@ def test_a_solver_that_raises_costs_its_window_and_no_more(cluster, monkeypatch)
     assert versions(cluster, end + 2)[0].status == "estimate"
 
 
-def test_a_standby_that_stalls_while_it_relays_costs_no_area_its_say(cluster):
+def test_relays_that_drop_every_row_cost_no_area_its_say(cluster):
     def weights(leader):
         return [area.weight for area in leader.machine.status(leader.steady_s).areas]
 
@@ -245,11 +245,11 @@ def test_a_standby_that_stalls_while_it_relays_costs_no_area_its_say(cluster):
     unharmed.network.run_until(until_round(unharmed, 1) + 1.05)
     usual = weights(unharmed.leader())
     assert sum(weight > 0 for weight in usual) >= len(usual) - 1  # one may differ on a local mode
-    cluster.nearby = list(cluster.coordinators)
+    cluster.with_relays = [0, 1, 2]
+    for area in cluster.areas.values():
+        area.hand_out = lambda *_: None
     leader = cluster.leader()
-    end = until_round(cluster, 1)
-    for standby in set(cluster.coordinators.values()) - {leader}:
-        faults.pause(cluster, standby, 1.5)
+    end = until_round(cluster, 0)
     cluster.network.run_until(end + 0.05)
     assert versions(cluster, end) == []
     cluster.network.run_until(end + 1.05)

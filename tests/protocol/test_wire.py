@@ -21,13 +21,15 @@ REPLY = ["Reply", 3, SUBJECT, 2, b"reply"]
         (ToArea, ["ClusterTime", 100.5]),
         (FromPeer, ["Beat", 100.5, 3, 98, 400]),
         (FromPeer, ["Checkpoint", 3, 100, 0, b"delta"]),
-        (FromPeer, ["Relay", {7: TARGET}]),
-        (FromPeer, ["Relayed", [[7, REPLY]]]),
     ],
 )
 def test_an_old_message_is_read_and_written_with_new_fields_last(kind, message):
     decoded = msgspec.msgpack.decode(msgspec.msgpack.encode(message), type=kind)
     assert begins_with(msgspec.msgpack.decode(msgspec.msgpack.encode(decoded)), message)
+
+
+def test_the_last_releases_request_to_relay_is_no_error():
+    assert msgspec.msgpack.decode(msgspec.msgpack.encode(["Relay", {7: TARGET}]), type=FromPeer)
 
 
 def begins_with(new, old):

@@ -6,14 +6,12 @@ import logging
 import random
 import socket
 import ssl
-import struct
 import sys
 import termios
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping
 from contextlib import asynccontextmanager, closing
 from dataclasses import dataclass
-from math import inf
 from typing import Any, Protocol, cast
 
 from swingwatch.config import ClusterConfig, Node, NodeContext
@@ -32,7 +30,6 @@ REDIAL_S = (0.1, 1.0)
 DEAD_PEER_MS = 3000
 OFFENDER_PAUSE_S = 5.0
 _SIOCOUTQNSD = 0x894B  # from Linux's sockios.h
-_MIN_RTT_US = struct.Struct("148xI")  # tcpi_min_rtt in Linux's tcp_info
 _admitted: dict["Link", "Gate"] = {}  # this process's open links
 
 
@@ -156,15 +153,6 @@ class Link(asyncio.Protocol):
         except (OSError, AttributeError, ValueError):  # it is closing
             return 0
         return self._transport.get_write_buffer_size() + int.from_bytes(queued, sys.byteorder)
-
-    def round_trip_s(self) -> float:
-        """The shortest that TCP has seen lately. Infinite if it cannot say."""
-        connection = self._transport.get_extra_info("socket")
-        try:
-            info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _MIN_RTT_US.size)
-            return float(_MIN_RTT_US.unpack(info)[0] / 1e6)
-        except (OSError, AttributeError, struct.error):  # it is closing, or the kernel is old
-            return inf
 
     def close(self) -> None:
         if self._connected:

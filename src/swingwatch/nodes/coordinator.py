@@ -1,6 +1,7 @@
 """A coordinator's process. The ledger holds all that must last, so it can do without its disk."""
 
 import asyncio
+import gc
 import logging
 import time
 from collections.abc import Iterable
@@ -33,14 +34,15 @@ PEER_LIMITS = Limits(message_bytes=1 << 25, bytes_per_s=1e8, unsent_bytes=1 << 2
 WATCHER_LIMITS = Limits(message_bytes=0, bytes_per_s=0, unsent_bytes=1 << 21)
 GATEWAY_LIMITS = Limits(message_bytes=1 << 21, bytes_per_s=1 << 23, unsent_bytes=1 << 21)
 LIMITS_BY_ROLE = {
-    "area": Limits(message_bytes=1 << 16, bytes_per_s=1 << 15, unsent_bytes=1 << 15),
+    "area": Limits(message_bytes=1 << 16, bytes_per_s=1 << 16, unsent_bytes=1 << 15),
     "coordinator": PEER_LIMITS,
     "gateway": GATEWAY_LIMITS,
     "operator": WATCHER_LIMITS,
 }
 STATUS_EVERY_S = 0.5
 RECENT_RECORDS = 256  # more than all the versions of the windows that can be revised
-NEARBY_S = 0.002
+# A window's objects are freed without the collector, whose passes took a fifth of a leader's time.
+OBJECTS_BEFORE_COLLECTING = 30_000
 TIME_FILE = "time.json"  # the confirmed time, less the monotonic clock
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -85,6 +87,7 @@ class CoordinatorNode:
 
     async def run(self) -> None:
         context = self._context
+        gc.set_threshold(OBJECTS_BEFORE_COLLECTING)
         server = await serve(context, context.node.port, self, LIMITS_BY_ROLE)
         try:
             async with Ledger(context) as ledger, asyncio.TaskGroup() as tasks:
@@ -120,9 +123,6 @@ class CoordinatorNode:
             message.roster_checksum = self._roster_checksum
         if link := self._areas.get(area):
             link.send(_encode(message))
-
-    def nearby_peers(self) -> list[str]:
-        return [peer for peer, link in self._peers.open.items() if link.round_trip_s() < NEARBY_S]
 
     def to_ledger(self, request: LedgerRequest) -> None:
         self._ledger_requests.put_nowait(request)
@@ -187,7 +187,6 @@ class CoordinatorNode:
     async def _report_status(self) -> None:
         while True:
             await asyncio.sleep(STATUS_EVERY_S)
-            self._coordinator.nearby_peers = self.nearby_peers()
             self._send_status(self._watchers)
 
     async def _save_time(self) -> None:

@@ -9,7 +9,7 @@ from swingwatch.arrays import WINDOW_S
 from swingwatch.estimator.consensus.checkpoint import decode_events
 from swingwatch.estimator.solve import Solve
 from swingwatch.ledger.chain import Head
-from swingwatch.protocol.messages import Checkpoint, Relay, Subject, Target
+from swingwatch.protocol.messages import Checkpoint, Subject, Target
 from swingwatch.protocol.roster import Reports, Roster
 from swingwatch.protocol.rounds import Rounds
 from swingwatch.protocol.timing import LAST_CALL_S, LAST_REPORTS_S, Pace
@@ -22,8 +22,8 @@ log = logging.getLogger(__name__)
 class Step:
     """What to send."""
 
-    direct: list[tuple[int, Target]] = field(default_factory=list)
-    relayed: list[Relay] = field(default_factory=list)  # one for each standby that relays
+    repeats: list[tuple[int, Target]] = field(default_factory=list)  # these never go by a relay
+    targets: list[tuple[int, Target]] = field(default_factory=list)
     checkpoints: list[Checkpoint] = field(default_factory=list)
 
 
@@ -62,9 +62,9 @@ class Attempt:
         if self.rounds:
             self.rounds.link_down(half, now_s)
 
-    def step(self, now_s: float, pace: Pace, relays: int) -> Step:
+    def step(self, now_s: float, pace: Pace) -> Step:
         try:
-            return self._step(now_s, pace, relays)
+            return self._step(now_s, pace)
         except Exception:
             # All three coordinators get the same reports, so a crash here would take them all.
             log.exception("the solve of %s failed", self.subject)
@@ -72,7 +72,7 @@ class Attempt:
             self.record.version = self.version
             return Step()
 
-    def _step(self, now_s: float, pace: Pace, relays: int) -> Step:
+    def _step(self, now_s: float, pace: Pace) -> Step:
         if self.rounds is None:
             solve = self._begin()
             can_wait = now_s < self._last_call_s < inf and self.reports.quorum.is_lacking
@@ -99,11 +99,7 @@ class Attempt:
             step = Step()
             self._conclude(solve)
         else:
-            # A standby takes two shares to the leader's one, as the leader must also solve.
-            targets, shares = rounds.targets(now_s, is_relayed=relays > 0), 2 * relays + 1
-            pairs = (targets[n::shares] + targets[n + 1 :: shares] for n in range(1, shares, 2))
-            relayed = [Relay(dict(pair)) for pair in pairs]
-            step = Step(targets[::shares], relayed)
+            step = Step(targets=rounds.targets(now_s))
         # A solve with no deadline, or with no rounds, is simply done again.
         if (self.subject.attempt, self.version) == (None, 1) and (solve.round or not solve.done):
             deltas, self._inherited = [*self._inherited, solve.checkpoint()], []

@@ -4,6 +4,7 @@ Offsets are from the local monotonic clock, on which a confirmed time runs on.
 """
 
 import logging
+from bisect import bisect_left, bisect_right
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -29,6 +30,8 @@ DEAD_STREAM_S = RUNNING_S + 2 * STEP_S  # its last stamp may pass for timely her
 class Ratchet:
     """The highest recent offset: a message that sat in a queue can only read too early."""
 
+    __slots__ = "_recent_s", "offset_s"
+
     def __init__(self, memory: int) -> None:
         self._recent_s: deque[float] = deque(maxlen=memory)
         self.offset_s: float | None = None
@@ -48,14 +51,15 @@ class AreaClocks:
 
     machines_s: float | None = None
     samples_s: float | None = None
-    each_samples_s: Sequence[float] = ()  # of every area whose streams run
+    each_samples_s: Sequence[float] = ()  # of every area whose streams run, from the lowest
     stamps_s: Sequence[float] = ()  # their newest, as times
     kept_s: Sequence[float] = ()  # a confirmed time, of every area that has run since it had one
     stalled_s: Sequence[float] = ()  # those of `each_samples_s` that have just fallen back
 
-    def in_step(self, offset_s: float, late_s: float = OLDEST_PROOF_S) -> list[float]:
+    def in_step(self, offset_s: float, late_s: float = OLDEST_PROOF_S) -> Sequence[float]:
         """Those that a late stream explains."""
-        return [each for each in self.each_samples_s if -late_s <= each - offset_s <= EARLY_S]
+        first = bisect_left(each_s := self.each_samples_s, offset_s - late_s)
+        return each_s[first : bisect_right(each_s, offset_s + EARLY_S)]
 
 
 @dataclass(frozen=True)
@@ -137,7 +141,7 @@ class VotedClock:
         assert offset_s is not None
         timely = len(areas.in_step(offset_s, LATE_S))
         running = timely - sum(-LATE_S <= each - offset_s <= EARLY_S for each in areas.stalled_s)
-        early_s = [each for each in areas.each_samples_s if each - offset_s > EARLY_S]
+        early_s = areas.each_samples_s[bisect_right(areas.each_samples_s, offset_s + EARLY_S) :]
         self._note_early(len(early_s), steady_s)
         if 0 <= steady_s - self._early_since_s < DEAD_STREAM_S and len(early_s) > running:
             self.samples_ahead_s = median_low(early_s) - offset_s

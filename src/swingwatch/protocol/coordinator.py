@@ -33,7 +33,6 @@ Safety rests on the ledger alone. The other rules decide only how soon an answer
 """
 
 import logging
-from collections.abc import Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from math import inf
@@ -44,7 +43,7 @@ from swingwatch.arrays import DEADLINE_S, STEP_S
 from swingwatch.config import ClusterConfig
 from swingwatch.estimator.report import has_swing
 from swingwatch.estimator.solve import after_missed
-from swingwatch.halves import area_of
+from swingwatch.halves import area_of, half_of
 from swingwatch.ledger.chain import MAX_APPEND, Head
 from swingwatch.protocol.attempt import Attempt
 from swingwatch.protocol.background import Background
@@ -57,8 +56,8 @@ from swingwatch.protocol.messages import (
     FromPeer,
     HandedOver,
     PassedOn,
-    Relay,
-    Relayed,
+    Receipt,
+    Replies,
     Reply,
     Reported,
     Subject,
@@ -70,6 +69,7 @@ from swingwatch.protocol.ready import AppendRecords, Claim, LedgerAnswer, Ledger
 from swingwatch.protocol.revisions import MAX_UNWRITTEN
 from swingwatch.protocol.roster import Roster
 from swingwatch.protocol.status import CoordinatorStatus
+from swingwatch.protocol.tables import Tables
 from swingwatch.protocol.timing import (
     BEAT_S,
     EARLY_S,
@@ -144,7 +144,6 @@ class Coordinator:
     def __init__(self, name: str, config: ClusterConfig, pace: Pace | None = None) -> None:
         """`pace` replaces the usual waits for reports and replies, for comparisons."""
         self.name, self.state = name, State.STARTING
-        self.nearby_peers: Sequence[str] = ()  # a detour through these costs less than it saves
         usual = report_pace(wait_s := config.estimator.sample_wait_s)
         paired = [node.number for node in config.with_role("standby")]
         self._roster = Roster(config.area_ids(), config.hostile_budget, pace or usual, paired)
@@ -159,8 +158,7 @@ class Coordinator:
         self._missed = Missed(self._roster)
         self._passing_on: dict[int, str] = {}  # the leader, for each area that it does not hear
         self._ready = Ready()
-        self._relaying_for: str | None = None
-        self._to_relay: list[tuple[int, Reply]] = []
+        self._tables = Tables({half_of(n): n.machine for n in config.with_role("area", "standby")})
         self._beat_at_s = -inf
         self._ready_since_s = inf
         self._area_clocks = AreaClocks()
@@ -171,9 +169,6 @@ class Coordinator:
             log.info("giving way to epoch %d", self._peers.epoch)
             self._term = None
             self._go(State.STANDBY)
-        replies, self._to_relay = self._to_relay, []
-        if replies and self._relaying_for:
-            self._ready.to_one_peer.append((self._relaying_for, Relayed(replies)))
         self._ready.to_areas += self._roster.take_duties(self._clock.now(steady_s))
         if steady_s >= self._beat_at_s:
             self._beat(steady_s, wall_s)
@@ -414,14 +409,10 @@ class Coordinator:
         self._ledger.request(AppendRecords(term.head, records, reputation))
 
     def _step(self, attempt: Attempt, now_s: float) -> None:
-        """A round's time goes on one write and one read an area, so followers take a share."""
         if now_s < attempt.due_at_s:
             return
-        reaches, reach = self._peers.reaches(now_s), self._roster.reach(now_s)
-        relays = [peer for peer in self.nearby_peers if reaches.get(peer, 0) >= reach]
-        step = attempt.step(now_s, self._round_pace, len(relays))
-        self._ready.to_areas += step.direct
-        self._ready.to_one_peer += zip(relays, step.relayed, strict=False)
+        step = attempt.step(now_s, self._round_pace)
+        self._ready.to_areas += [*step.repeats, *self._tables.pack(step.targets, now_s)]
         for checkpoint in step.checkpoints:
             self._peers.checkpoints.add(checkpoint)
         self._ready.to_all_peers += step.checkpoints
@@ -438,12 +429,20 @@ class Coordinator:
             hears_peers = bool(self._peers.reaches(now_s))
             beat.waits_for_ledger = self.state == State.RECORDING and hears_peers
             if self._term:
-                beat.unheard = sorted(set(self._roster.ids) - self._roster.live(now_s))
+                beat.unheard = self._roster.unheard(now_s)
                 receipts = self._roster.receipts.take()
-                self._ready.to_areas += self._roster.to_both_halves(receipts)
+                self._send_receipts(self._roster.to_both_halves(receipts), now_s)
                 beat.receipts = {area: receipts[area] for area in beat.unheard if area in receipts}
                 beat.awaits_reports = self._awaits_reports(self._term, now_s)
         self._ready.to_all_peers.append(beat)
+
+    def _send_receipts(self, receipts: list[tuple[int, Receipt]], now_s: float) -> None:
+        """Only those that are not due yet go by a relay. If it drops one, the area asks again."""
+        routine: list[tuple[int, Receipt]] = []
+        for half, said in receipts:
+            is_due = said.old_swing or said.turned_away or min(said.reports)[0] < now_s - STEP_S
+            (self._ready.to_areas if is_due else routine).append((half, said))
+        self._ready.to_areas += self._tables.pack(routine, now_s)
 
     def _awaits_reports(self, term: Term, now_s: float) -> bool:
         """Liars may keep the leader alone waiting, beside f areas that are slow for everyone."""
@@ -505,6 +504,7 @@ class Coordinator:
     def area_unlinked(self, half: int, steady_s: float) -> None:
         now_s = self._clock.now(steady_s)
         self._roster.link_down(half, now_s)
+        self._tables.set_mailbox(half, None)
         if self._term and now_s is not None:
             for attempt in self._term.attempts():
                 attempt.link_down(half, now_s)
@@ -515,12 +515,12 @@ class Coordinator:
         if area in self._passing_on and not self._term:
             self._pass_on(area, message)
         if isinstance(message, WindowClosed):
+            self._tables.set_mailbox(half, message.mailbox)
             return self._roster.closed(half, message, steady_s, now_s)
         if isinstance(message, Reply):
-            if self._term and now_s is not None:
-                return self._replied(self._term, [(half, message)], now_s)
-            self._to_relay.append((half, message))
-            return len(self._to_relay) == 1
+            return self._replied([(half, message)], now_s)
+        if isinstance(message, Replies):
+            return self._replied(self._tables.unpack(message.rows), now_s)
         if isinstance(message, HandedOver) and now_s is not None:
             for report in message.reports:
                 self._roster.heard.add(area, *report, now_s)
@@ -528,7 +528,9 @@ class Coordinator:
             return self._term.background.reported(half, message, now_s)
         return True
 
-    def _replied(self, term: Term, replies: list[tuple[int, Reply]], now_s: float) -> bool:
+    def _replied(self, replies: list[tuple[int, Reply]], now_s: float | None) -> bool:
+        if not (term := self._term) or now_s is None:
+            return False
         changes = [each.rounds.replied(replies, now_s) for each in term.attempts() if each.rounds]
         return any(changes)
 
@@ -536,10 +538,7 @@ class Coordinator:
         now_s = self._clock.now(steady_s)
         if isinstance(message, Beat):
             self._clock.peer_said(peer, message.wall_s, message.time_s, steady_s)
-        if isinstance(message, Relay):
-            self._relaying_for = peer
-            self._ready.to_areas += message.targets.items()
-        elif now_s is not None and isinstance(message, Beat | Checkpoint):
+        if now_s is not None and isinstance(message, Beat | Checkpoint):
             self._peers.heard(peer, message, now_s)
             if isinstance(message, Beat) and message.leading_epoch >= max(self._peers.epoch, 1):
                 self._passing_on = dict.fromkeys(message.unheard, peer)
@@ -549,8 +548,6 @@ class Coordinator:
                 self._roster.heard.add(*report, now_s)
             for area, swing in message.old_swings.items():
                 self._roster.receipts.heard(area, swing)
-        elif now_s is not None and isinstance(message, Relayed) and self._term:
-            self._replied(self._term, message.replies, now_s)
 
     def _pass_on(self, area: int, said: FromArea) -> None:
         reports, old = said.reports if isinstance(said, HandedOver) else [], {}

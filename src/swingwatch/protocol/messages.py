@@ -20,6 +20,8 @@ MAX_LATE_REPORTS = 6
 MAX_HANDED_OVER = 180  # reports in one message, as an area of 0.6.0 sends so many
 MAX_AILING, MAX_NAME_CHARS = 32, 32
 MAX_STREAMS = 32
+MAX_ROWS, MAX_REPLY_ROW_BYTES = 32, 512  # of a table
+KEY_BYTES = 16
 Name = Annotated[str, Meta(max_length=MAX_NAME_CHARS)]
 
 
@@ -61,6 +63,14 @@ class OldSwing(Struct, array_like=True, frozen=True):
     amplitude_voltage_pct: Figure | None = None
 
 
+class Mailbox(Struct, array_like=True, frozen=True):
+    """Where an area takes its rows of a `Table`."""
+
+    name: Annotated[bytes, Meta(max_length=KEY_BYTES)]
+    network: int  # its namespace, since containers on one machine do not share their sockets
+    key: Annotated[bytes, Meta(max_length=KEY_BYTES)]  # a new one for each link
+
+
 class WindowClosed(Message):
     """An area tells every coordinator this every 2 s, whether or not it has samples."""
 
@@ -78,6 +88,7 @@ class WindowClosed(Message):
     old_swing: OldSwing | None = None  # one that its own windows cannot take
     steady_s: Time | None = None  # its monotonic clock, for `ClusterTime.most_offset_s`
     is_resting: bool = False  # a standby that has the samples, and makes no report unless called
+    mailbox: Mailbox | None = None
 
 
 class Duty(Message):
@@ -131,6 +142,17 @@ class Reply(Message):
     reply: bytes
 
 
+class Table(Message):
+    """For a relay to hand out (`tables.py`)."""
+
+    rows: list[tuple[int, bytes, bytes]]  # a half, the name of its mailbox, and its row
+    wants_replies: bool
+
+
+class Replies(Message):
+    rows: Annotated[list[tuple[int, bytes]], Meta(max_length=MAX_ROWS)]  # a half and its row
+
+
 class ClusterTime(Message):
     time_s: float
     hand_over_since_s: float | None = None  # on a new link, it asks for `HandedOver`
@@ -161,13 +183,7 @@ class Checkpoint(Message):
 
 
 class Relay(Message):
-    """A follower is to pass these targets on."""
-
-    targets: dict[int, Target]
-
-
-class Relayed(Message):
-    replies: list[tuple[int, Reply]]
+    """Ignored. A leader of 0.6.0 asks for help with its targets, and soon sends them itself."""
 
 
 class PassedOn(Message):
@@ -177,6 +193,7 @@ class PassedOn(Message):
     old_swings: dict[int, OldSwing] = {}  # by area
 
 
-FromArea = WindowClosed | HandedOver | Reported | Reply
-ToArea = Ask | Target | ClusterTime | Receipt | Duty
-FromPeer = Beat | Checkpoint | Relay | Relayed | PassedOn
+FromArea = WindowClosed | HandedOver | Reported | Reply | Replies
+ForArea = Ask | Target | ClusterTime | Receipt | Duty  # and not for its neighbours
+ToArea = ForArea | Table
+FromPeer = Beat | Checkpoint | Relay | PassedOn

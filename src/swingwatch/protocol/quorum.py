@@ -30,6 +30,13 @@ class Quorum:
     def heard(self, area: int, now_s: float) -> bool:
         """Call this once an area. Both return whether the wait has changed."""
         self._until_majority -= 1
+        if (
+            self._until_majority
+            and len(self.missing) > self._hostile_budget + 1
+            and not self._called
+        ):
+            self.missing.discard(area)  # as most are, it is too early to end any wait
+            return False
         return self.excuse(area, now_s)
 
     def excuse(self, area: int, now_s: float) -> bool:

@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 from math import inf
 
 from swingwatch.ledger.chain import Head
-from swingwatch.protocol.messages import Beat, Checkpoint, PassedOn, Relay, Relayed, ToArea
+from swingwatch.protocol.messages import Beat, Checkpoint, PassedOn, ToArea
 from swingwatch.record import Record
 
 
@@ -41,7 +41,7 @@ LedgerAnswer = Head | list[Record] | None  # None: fenced, or the outcome is unk
 class Ready:
     """The most urgent come first. Messages may be lost; a ledger request gets one answer."""
 
-    to_one_peer: list[tuple[str, Relay | Relayed | PassedOn]] = field(default_factory=list)
+    to_one_peer: list[tuple[str, PassedOn]] = field(default_factory=list)
     to_areas: list[tuple[int, ToArea]] = field(default_factory=list)
     to_all_peers: list[Beat | Checkpoint] = field(default_factory=list)
     to_ledger: LedgerRequest | None = None

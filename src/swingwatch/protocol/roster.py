@@ -33,7 +33,7 @@ HUNG_AFTER_S = STEP_S + DEADLINE_S  # its next report is past its deadline
 STARTING_WINDOWS = WINDOW_S // STEP_S  # an area that reports nothing by then has no samples
 
 
-@dataclass
+@dataclass(slots=True)
 class LinkedArea:
     told_time_at_s: float = -inf
     is_told_the_most: bool = False  # until then, its clock may be slow by the link's delay
@@ -64,12 +64,13 @@ class Reports:
     by_area: dict[int, bytes] = field(default_factory=dict)
     spans_s: dict[int, int] = field(default_factory=dict)  # given only when they were asked for
     standbys: set[int] = field(default_factory=set)  # the areas whose report is their standby's
+    area_by_half: dict[int, int] = field(default_factory=dict)
 
     def add(self, half: int, report: bytes, now_s: float, span_s: int | None = None) -> bool:
         """True if the wait has changed."""
         if (area := area_of(half)) in self.by_area:
             return False
-        self.by_area[area] = report
+        self.by_area[area], self.area_by_half[half] = report, area
         if half != area:
             self.standbys.add(area)
         if report and span_s is not None:
@@ -169,6 +170,12 @@ class Roster:
 
     def live(self, now_s: float) -> set[int]:
         return self.linked.keys() & self._heard_lately(now_s).keys()
+
+    def unheard(self, now_s: float) -> list[int]:
+        if len(self.ids) == len(self.linked) == self.reach(now_s):
+            return []
+        heard = self._heard_lately(now_s)
+        return [area for area in self.ids if area not in heard or area not in self.linked]
 
     def with_data(self, areas: list[int], end: int, now_s: float) -> set[int]:
         """Those of them that are worth asking again about that window."""
@@ -272,9 +279,11 @@ class Roster:
     def clocks(self) -> AreaClocks:
         present, self.have_samples_jumped = self.linked.values(), False
         walls = [p.wall.offset_s for p in present if p.wall.offset_s is not None]
-        samples = [p.sample_offset_s for p in present if p.sample_offset_s is not None]
+        running = sorted(
+            (p.sample_offset_s, p.newest_sample_s) for p in present if p.sample_offset_s is not None
+        )
+        samples, stamps_s = [each for each, _ in running], [each for _, each in running]
         medians = [median_low(v) if 2 * len(v) > len(self.ids) else None for v in (walls, samples)]
-        stamps_s = [p.newest_sample_s for p in present if p.sample_offset_s is not None]
         kept_s = [p.kept_offset_s for p in present if p.kept_offset_s is not None]
         stalled_s = [s for p in present if p.has_stalled and (s := p.sample_offset_s) is not None]
         return AreaClocks(medians[0], medians[1], samples, stamps_s, kept_s, stalled_s)

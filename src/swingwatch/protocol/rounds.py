@@ -14,7 +14,7 @@ from swingwatch.protocol.timing import Pace
 
 MOST_IN_FIRST_ROUND = 1000  # more areas take turns, and the others join in the second
 REPEAT_S = 0.5  # a link that broke and came back has lost its target
-REPEAT_RELAYED_S = 0.1
+FIRST_REPEAT_S = 0.1  # a relay may have failed
 LULL_S = 0.05  # while replies keep coming, the rest are only queued behind them
 
 
@@ -53,7 +53,7 @@ class Rounds:
         for half, reply in replies:
             if not quorum or reply.epoch != self._epoch or reply.subject != self.subject:
                 continue
-            if half != self._reports.half_of(area := area_of(half)):
+            if (area := self._reports.area_by_half.get(half)) is None:
                 continue
             if 0 <= reply.round <= current:
                 self.solve.accept(area, reply.round, reply.reply)
@@ -91,11 +91,11 @@ class Rounds:
         if not self._is_prepared:
             self._is_prepared = True
             self.solve.prepare()
-        return self.targets(now_s, is_relayed=False) if now_s >= self._repeat_at_s else []
+        return self.targets(now_s, REPEAT_S) if now_s >= self._repeat_at_s else []
 
-    def targets(self, now_s: float, *, is_relayed: bool) -> list[tuple[int, Target]]:
+    def targets(self, now_s: float, repeat_s: float = FIRST_REPEAT_S) -> list[tuple[int, Target]]:
         """For those that have not replied. They are due again if they still have not."""
-        self._repeat_after_s = now_s + (REPEAT_RELAYED_S if is_relayed else REPEAT_S)
+        self._repeat_after_s = now_s + repeat_s
         common = self._epoch, self.subject, self.solve.round, self.solve.plan
         probes, half_of = self.solve.probes, self._reports.half_of
         return [

@@ -4,7 +4,6 @@ import asyncio
 import socket
 from contextlib import asynccontextmanager
 
-import msgspec
 import pytest
 
 from bench.protocol import faults

@@ -1,6 +1,7 @@
 """An area's report on the wire, and every area's report as one validated table."""
 
 import math
+import struct
 from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Self
@@ -86,6 +87,7 @@ REPORT = np.dtype(
     ]
 )
 _OLD_SIZE, _ADDED_AT = (REPORT.fields[name][1] for name in ("unwatched_mark", "added_mark"))  # type: ignore[index]
+_SWINGS_HZ = struct.Struct("<" + f"f{_OLD_SWING.itemsize - 4}x" * MAX_SWINGS)
 _UNKNOWN = b"\xff"  # NaN in every field
 MAX_WATCHED = 6e4
 MAX_UNWATCHED = 0xFFFF
@@ -141,8 +143,9 @@ def flows_of(report: bytes) -> bytes:
 
 
 def has_swing(report: bytes) -> bool:
-    is_whole = len(report) >= _OLD_SIZE
-    return is_whole and bool(np.frombuffer(_current(report), REPORT, 1)["swings"]["hz"].any())
+    return len(report) >= _OLD_SIZE and any(
+        _SWINGS_HZ.unpack_from(report, _OLD_SIZE - _SWINGS_HZ.size)
+    )
 
 
 def shortened(report: bytes) -> bytes:

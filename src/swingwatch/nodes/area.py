@@ -13,10 +13,21 @@ from swingwatch.estimator.consensus.participant import Participant, Respondent
 from swingwatch.estimator.model import LocalFit
 from swingwatch.net.links import Limits, Link, keep_linked
 from swingwatch.nodes.area_partner import exchange_traces
+from swingwatch.nodes.area_relay import Inbox, Relay
 from swingwatch.nodes.area_samples import AreaSamples
 from swingwatch.nodes.poller import Poller
 from swingwatch.protocol.area import Area
-from swingwatch.protocol.messages import Ask, ClusterTime, Duty, FromArea, Subject, ToArea
+from swingwatch.protocol.messages import (
+    Ask,
+    ClusterTime,
+    Duty,
+    ForArea,
+    FromArea,
+    Subject,
+    Table,
+    ToArea,
+    WindowClosed,
+)
 
 COORDINATOR_LIMITS = Limits(message_bytes=1 << 16, bytes_per_s=1e6, unsent_bytes=1 << 16)
 TIME_WAIT_S = 0.5
@@ -37,6 +48,7 @@ class AreaNode:
         self._area = Area(names, wait_s, self._samples, time.time)
         self._poller = Poller(self._poll)
         self._told_time = asyncio.Event()
+        self._inbox, self._relay = Inbox(self.answer), Relay(self.send)
         context.follow(self._note_roster)
 
     def _note_roster(self) -> None:
@@ -48,6 +60,7 @@ class AreaNode:
             for node in self._coordinators:
                 tasks.create_task(keep_linked(self.context, node, self, COORDINATOR_LIMITS))
             tasks.create_task(self._samples.reader.run())
+            tasks.create_task(self._inbox.run()).add_done_callback(lambda _: self._relay.close())
             with suppress(TimeoutError):  # this machine's clock may be wrong
                 async with asyncio.timeout(TIME_WAIT_S):
                     await self._told_time.wait()
@@ -66,6 +79,8 @@ class AreaNode:
 
     def send(self, coordinator: str, message: FromArea) -> None:
         if link := self.links.get(coordinator):
+            if isinstance(message, WindowClosed):
+                message.mailbox = self._inbox.mailbox(coordinator)
             link.send(msgspec.msgpack.encode(message))
 
     def _poll(self, steady_s: float, wall_s: float) -> float:
@@ -77,19 +92,26 @@ class AreaNode:
 
     def link_up(self, link: Link) -> None:
         self.links[link.peer] = link
+        self._inbox.link_up(link.peer)
 
     def link_down(self, link: Link) -> None:
         del self.links[link.peer]
         self._area.unlinked(link.peer)
         self._poller.wake()
 
+    def answer(self, coordinator: str, message: ForArea) -> FromArea | None:
+        return self._area.received(coordinator, message, time.monotonic(), time.time())
+
     def received(self, link: Link, payload: bytes) -> None:
         message = _decode(payload)
         match message:
+            case Table():
+                self._relay.hand_out(link.peer, message)
+                return
             case Ask(subject=Subject("ambient"), roster_checksum=int(leaders)):
                 if leaders != self._roster_checksum:
                     return  # two rosters give a liar two readers, and the votes allow for one
-        if answer := self._area.received(link.peer, message, time.monotonic(), time.time()):
+        if answer := self.answer(link.peer, message):
             self.send(link.peer, answer)
         if isinstance(message, ClusterTime):
             self._told_time.set()

@@ -16,6 +16,7 @@ from swingwatch.protocol.messages import (
     Ask,
     ClusterTime,
     Duty,
+    ForArea,
     FromArea,
     Health,
     Receipt,
@@ -23,7 +24,6 @@ from swingwatch.protocol.messages import (
     Reported,
     Subject,
     Target,
-    ToArea,
     WindowClosed,
 )
 from swingwatch.protocol.owed import Owed
@@ -158,7 +158,7 @@ class Area:
         return [(name, replace(said, **news)) for name, said in sent if name in wanting]
 
     def received(
-        self, coordinator: str, message: ToArea, steady_s: float, wall_s: float
+        self, coordinator: str, message: ForArea, steady_s: float, wall_s: float
     ) -> FromArea | None:
         """The answer, for that coordinator."""
         if isinstance(message, ClusterTime):

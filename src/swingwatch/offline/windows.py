@@ -66,6 +66,7 @@ class _Share:
         return {area: reply for area, reply in replies if reply is not None}
 
     def serve(self, pipe: Connection) -> None:
+        self._recording.keep_to(self._monitors)
         while True:
             while not pipe.poll() and self.work_ahead():
                 pass

@@ -95,6 +95,12 @@ class Recording:
         part.start_s, part.end_s = max(self.start_s, from_s), min(self.end_s, to_s)
         return part
 
+    def keep_to(self, areas: Iterable[int]) -> None:
+        """This process will read no other areas, so their frames need no decoding."""
+        own = [row for area in areas for row in self._rows[area]]
+        for source, (_, rows) in _by_source(own).items():
+            source.keep_to(rows)
+
     def _bounded(self, values: Floats, start_s: float, end_s: float, rate: int = RATE_HZ) -> Floats:
         from_s, to_s = (min(max(bound_s, start_s), end_s) for bound_s in self._bounds)
         if (from_s, to_s) == (start_s, end_s):
@@ -105,14 +111,13 @@ class Recording:
 
     def samples(self, area: int, start_s: float, end_s: float) -> Floats:
         """[sensor, sample] in absolute Hz at RATE_HZ, NaN where missing, for any span."""
-        merged = np.full((len(self._rows[area]), _count(start_s, end_s)), np.nan)
-        for source, (places, rows) in self._parts[area].items():
-            if _shared_s(_extent(source), (start_s, end_s)) > 0:
-                values = source.samples(rows, start_s, end_s)
-                if len(self._parts[area]) == 1:
-                    return self._bounded(values, start_s, end_s)
-                merged[places] = np.where(np.isnan(merged[places]), values, merged[places])
-        return self._bounded(merged, start_s, end_s)
+        parts = [
+            (places, source.samples(rows, start_s, end_s)[None])
+            for source, (places, rows) in self._parts[area].items()
+            if _shared_s(_extent(source), (start_s, end_s)) > 0
+        ]
+        merged = _merged((1, len(self._rows[area]), _count(start_s, end_s)), parts)
+        return self._bounded(merged[0], start_s, end_s)
 
     def sensor_names(self, area: int) -> list[str]:
         return [row.station for row in self._rows[area]]
@@ -126,10 +131,11 @@ class Recording:
         """Power and voltage at RATE_HZ, for any span. None if the area meters no power."""
         if not (names := self.terminal_names(area)):
             return None
-        merged = np.full((4, len(names), _count(start_s, end_s)), np.nan)
-        for source, (rows, places) in self._line_ends(area, start_s, end_s).items():
-            values = source.terminals(rows, start_s, end_s)
-            merged[:, places] = np.where(np.isnan(merged[0, places]), values, merged[:, places])
+        parts = [
+            (places, source.terminals(rows, start_s, end_s))
+            for source, (rows, places) in self._line_ends(area, start_s, end_s).items()
+        ]
+        merged = _merged((4, len(names), _count(start_s, end_s)), parts)
         return Terminals(names, *self._bounded(merged, start_s, end_s))
 
     def _line_ends(self, area: int, start_s: float, end_s: float) -> _Places:
@@ -238,6 +244,16 @@ def _check_date_order(sources: Collection[SensorSource]) -> None:
                 f"some dates read both ways, and the files join only with the {order} first:"
                 " give --day-first or --month-first"
             )
+
+
+def _merged(shape: tuple[int, int, int], parts: list[tuple[list[int], Floats]]) -> Floats:
+    """[quantity, row, sample]. Each sample is from the first part that has it."""
+    if len(parts) == 1 and parts[0][0] == list(range(shape[1])):
+        return parts[0][1]
+    merged = np.full(shape, np.nan)
+    for places, values in parts:
+        merged[:, places] = np.where(np.isnan(merged[0, places]), values, merged[:, places])
+    return merged
 
 
 def _count(start_s: float, end_s: float, rate: int = RATE_HZ) -> int:

@@ -1,17 +1,16 @@
 """C37.118 frames on disk: raw files, and what captures and exports share with them."""
 
 import logging
-import math
 from array import array
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from functools import cached_property, lru_cache
+from collections.abc import Iterable, Iterator, Sequence
+from functools import cached_property
 from itertools import groupby
 from pathlib import Path
 
 import numpy as np
 
-from swingwatch.arrays import Flags, Floats, Ints, Readings
+from swingwatch.arrays import Floats, Ints, Readings
 from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import Layout, layout_of
 from swingwatch.phasor.codec.framing import UNREAD_VERSION, FrameSplitter, idcode_of
@@ -27,9 +26,10 @@ from swingwatch.phasor.readers.source import (
     SensorSource,
     open_binary,
 )
+from swingwatch.phasor.readers.spans import SpanReader
 from swingwatch.phasor.readers.timeline import stretches
 from swingwatch.phasor.signal_map import SignalMap
-from swingwatch.phasor.track import SensorKey, Track, renames, sensor_keys
+from swingwatch.phasor.track import SensorKey, renames, sensor_keys
 from swingwatch.phasor.twins import twin_named
 from swingwatch.phasor.validity import SampleFault, faults
 from swingwatch.phasor.waiting import settled_runs
@@ -147,27 +147,33 @@ def sources_of(
     usable = [part for part in usable if not all(own.is_dropped for own in part.layout.mapped)]
     if not usable:
         raise BadFile("the map drops all its stations")
-    return [_FrameSource(name, part, not heeds_change_bit, renamed[part.stream]) for part in usable]
+    return [
+        _FrameSource(name, part, not heeds_change_bit, renamed[part.stream], signal_map)
+        for part in usable
+    ]
 
 
 class _FrameSource(SensorSource):
-    """Judges frames with the same Track as a live area."""
+    """The stations of one stream under one configuration."""
 
     def __init__(
-        self, name: str, stored: StoredFrames, is_named: bool, renamed: dict[SensorKey, SensorKey]
+        self,
+        name: str,
+        stored: StoredFrames,
+        is_named: bool,
+        renamed: dict[SensorKey, SensorKey],
+        signal_map: SignalMap,
     ) -> None:
         stream = stored.stream.rpartition("/")[0] if is_named else ""
         configuration = stored.layout.configuration
         channel = f"{configuration.rate}/s"
         self.sensors, layout = [], stored.layout
-        self._terminals_of: dict[int, list[int]] = defaultdict(list)
-        for terminal, row in enumerate(layout.terminal_stations.tolist()):
-            self._terminals_of[row].append(terminal)
+        self._reader = SpanReader(name, stored.between, layout, range(len(layout.mapped)))
         keys = sensor_keys(layout)
         self._rows = [row for row, own in enumerate(layout.mapped) if not own.is_dropped]
         names = station_names(configuration)
         for row, station in ((row, names[row]) for row in self._rows):
-            terminals = tuple(layout.terminal_names[at] for at in self._terminals_of[row])
+            terminals = tuple(layout.terminal_names[at] for at in self._reader.rows_of([row])[1])
             earlier = ""
             if keys[row] in renamed:
                 earlier, (_, station, _, _) = station, renamed[keys[row]][0]
@@ -188,54 +194,32 @@ class _FrameSource(SensorSource):
         found = stretches(f"{name}, idcode {configuration.idcode}", stored.times_s)
         self.spans = [(first_s, last_s + 1 / configuration.rate) for first_s, last_s in found]
         self.summary = f"C37.118 frames of idcode {configuration.idcode}; {channel[:-2]} a second"
-        self._name, self._stored, self._problems = name, stored, set[str]()
-        self._named = np.zeros(len(layout.terminal_names), np.bool_)  # as unwatched
+        self._stored, self._signal_map = stored, signal_map
         midway_s = (found[0][0] + found[0][1]) / 2
         if frames := stored.between(midway_s, midway_s + 1):
-            self._name_problems(layout.unread(measured := layout.decode(frames)))
+            self._reader.name_problems(layout.unread(measured := layout.decode(frames)))
             worst = faults(measured, layout.time_quality(frames)).min(axis=1)
             for fault, count in Counter(worst[worst > 0].tolist()).items():
                 self.summary += (
                     f"; flagged: {SampleFault(fault).name.lower().replace('_', ' ')} ({count})"
                 )
-        self._read = lru_cache(maxsize=4)(self._read_span)  # its stations may be many areas
-        self._track = lru_cache(maxsize=2)(self._track_of)
-        self._readings = lru_cache(maxsize=2)(lambda *span: self._track(*span).readings(*span))
+
+    def keep_to(self, rows: Sequence[int]) -> None:
+        places = sorted(self._rows[row] for row in rows)
+        layout = Layout(self._stored.layout.configuration, self._signal_map, places)
+        self._reader = self._reader.narrowed(layout, places)
 
     def samples(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
-        return self._read(Track.samples, start_s, end_s).take(self._places(rows)[0], axis=0)
+        return self._reader.samples(start_s, end_s).take(self._places(rows)[0], axis=0)
 
     def readings(self, rows: Sequence[int], start_s: float, end_s: float) -> Readings:
-        return self._readings(start_s, end_s).of(*self._places(rows))
+        return self._reader.readings(start_s, end_s).of(*self._places(rows))
 
     def terminals(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
-        return self._read(Track.terminals, start_s, end_s).take(self._places(rows)[1], axis=1)
+        return self._reader.terminals(start_s, end_s).take(self._places(rows)[1], axis=1)
 
     def _places(self, rows: Sequence[int]) -> tuple[list[int], list[int]]:
-        """Of these sensors' stations and terminals in the frames."""
-        stations = [self._rows[row] for row in rows]
-        return stations, [terminal for at in stations for terminal in self._terminals_of[at]]
-
-    def _track_of(self, start_s: float, end_s: float) -> Track:
-        track = Track(self._stored.layout, keep_s=end_s - start_s + 1)
-        if frames := self._stored.between(start_s - 0.1, end_s + 0.1):
-            track.add(frames)
-        return track
-
-    def _read_span(
-        self, read: Callable[[Track, float, float], Floats], start_s: float, end_s: float
-    ) -> Floats:
-        found = read(track := self._track(start_s, end_s), start_s, end_s)
-        if read is Track.terminals and (new := track.unread_since(-math.inf) & ~self._named).any():
-            self._name_problems(new)
-        return found
-
-    def _name_problems(self, unread: Flags) -> None:
-        self._named |= unread
-        for problem in self._stored.layout.problems(unread):
-            if problem not in self._problems:
-                self._problems.add(problem)
-                log.warning("%s: %s", self._name, problem)
+        return self._reader.rows_of([self._rows[row] for row in rows])
 
 
 def frames_in_file(path: Path) -> Iterator[tuple[str, list[bytes]]]:

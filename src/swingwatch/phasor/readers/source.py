@@ -122,6 +122,9 @@ class SensorSource:
     zones: frozenset[tzinfo] = frozenset()  # in which the file wrote its times, if it says
     other_order: tuple[str, float] = "", 0  # if a date's was guessed: the other, and its shift in s
 
+    def keep_to(self, rows: Sequence[int]) -> None:
+        """This process will ask for no other rows."""
+
     def samples(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
         """[row, sample] in absolute Hz at RATE_HZ, NaN where missing."""
         raise NotImplementedError

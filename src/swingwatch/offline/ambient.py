@@ -73,6 +73,9 @@ def ambient_solver(
 
     def fit_share(task: tuple[Window, int]) -> list[tuple[int, LocalFit | None]]:
         span, share = task
+        if shares > 1 and span is spans[0]:
+            own = roster[share::shares]
+            recording.keep_to({*own, *(pairs.get(area, area) for area in own)})
         return [(area, fit_area(area, span)) for area in roster[share::shares]]
 
     def solve(reputation: bytes) -> Verdict:

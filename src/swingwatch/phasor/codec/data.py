@@ -8,6 +8,7 @@ from functools import cached_property, lru_cache
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import ArrayLike, NDArray
 
 from swingwatch.arrays import Flags, Floats, Ints
@@ -60,8 +61,13 @@ class Layout:
     voltage is read twice, so the rows of power are the terminals, and then the `spared` ones again.
     """
 
-    def __init__(self, configuration: Configuration, signal_map: SignalMap | None = None) -> None:
-        """That map overrides the configuration's own."""
+    def __init__(
+        self,
+        configuration: Configuration,
+        signal_map: SignalMap | None = None,
+        places: Sequence[int] = (),
+    ) -> None:
+        """That map overrides the configuration's own. `places` narrows it to those stations."""
         self.configuration = configuration
         stations = configuration.stations
         sizes = WORD_BYTES * np.array([block_words(station) for station in stations])
@@ -72,6 +78,11 @@ class Layout:
             raise FrameError("the configuration describes data frames too long to exist")
         self._map = _stored_map(configuration.signal_map)
         self.mapped = mapped_stations(configuration, [self._map, *filter(None, [signal_map])])
+        if places:
+            stations = tuple(stations[n] for n in places)
+            self.configuration = replace(configuration, stations=stations)
+            self.mapped = [self.mapped[n] for n in places]
+            self._status_words = self._status_words.take(places)
         self._heeded_bits = ~np.array([[own.good_bits] for own in self.mapped], np.uint16)
         self._lines = [(n, line) for n, own in enumerate(self.mapped) for line in own.wiring.lines]
         self.terminal_stations = np.array([n for n, _ in self._lines], np.int64)

@@ -19,6 +19,7 @@ from swingwatch.errors import UserError
 from swingwatch.estimator.model import hz_and_pct
 from swingwatch.estimator.pooled import fit_pooled
 from swingwatch.offline.pooled import ERRORS_IN_INTERVAL, pool
+from swingwatch.offline.signals import Signals
 from swingwatch.phasor.recording import open_recording
 from swingwatch.simulator.grid import BAND_HZ
 
@@ -79,7 +80,7 @@ def cases_in(folder: Path, noise_mhz: float) -> Iterator[Case]:
         else:
             continue
         recording = open_recording([path.with_suffix(".csv.gz")])
-        signals = pool(recording, recording.area_ids, start_s + 0.5, None).signals_mhz
+        signals = pool(Signals(recording, recording.area_ids), start_s + 0.5, None).signals
         signals += np.random.default_rng(0).normal(0, noise_mhz, signals.shape)
         yield Case(path.stem, signals, _in_band(wanted), _in_band(every, np.inf))
 

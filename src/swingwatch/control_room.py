@@ -3,7 +3,7 @@
 import ipaddress
 from importlib import import_module
 from types import ModuleType
-from typing import Annotated
+from typing import Annotated, Literal
 from urllib.parse import urlsplit
 
 from msgspec import Meta, Struct
@@ -52,6 +52,19 @@ class OpenId(_Settings, kw_only=True):
             raise ValueError("issuer must start with https://")
         if not self.viewers + self.operators:
             raise ValueError("name a group in viewers or in operators")
+
+
+class PathTerminal(_Settings, kw_only=True):
+    area: int
+    terminal: str
+    sign: Literal[1, -1] = 1
+
+
+class FlowPath(_Settings, kw_only=True):
+    """A sum of terminals' MW, as they are metered."""
+
+    name: str
+    terminals: Annotated[list[PathTerminal], Meta(min_length=1)]
 
 
 def is_safe_url(url: str) -> bool:

@@ -10,11 +10,19 @@ from support.provider import SECRET, issuer_at
 from bench.live import LiveCluster
 from swingwatch.cluster.local import create_local
 from swingwatch.config import NamedMode, save_config
-from swingwatch.control_room import OpenId
+from swingwatch.control_room import FlowPath, OpenId, PathTerminal
 from swingwatch.net.addresses import free_port
+from swingwatch.simulator.scenario import load_scenario
+from swingwatch.simulator.setup import Simulation
 
 AREAS = 6
 SCENARIO = """
+[[events]]
+kind = "short_circuit"
+at_s = 90
+every_s = 36
+size_mhz = 60
+
 [[events]]
 kind = "forced"
 at_s = 36
@@ -33,6 +41,15 @@ def cluster(tmp_path_factory):
         node.label = f"=<b>{node.number}</b>"
     config.gateway.modes = [NamedMode(name="<i>Any</i>", from_hz=0.1, to_hz=2)]
     config.gateway.dnp3, config.gateway.iec104 = output(free_port()), output(free_port())
+    simulation = Simulation.of(load_scenario(str(scenario)), AREAS, 0, 0)
+    ends = [
+        PathTerminal(
+            area=area, terminal=simulation.world.line_settings(area)[0].terminal, sign=sign
+        )
+        for area, sign in ((0, 1), (1, -1))
+    ]
+    misspelt = FlowPath(name="Misspelt", terminals=[ends[0], PathTerminal(area=1, terminal="X")])
+    config.gateway.paths = [FlowPath(name="<b>Tie</b>", terminals=ends), misspelt]
     (root / "secret").write_text(SECRET)
     config.gateway.oidc = OpenId(
         issuer=issuer_at(free_port()),

@@ -14,10 +14,12 @@ from tqdm import tqdm
 
 from swingwatch.cli.arguments import between
 from swingwatch.cli.hints import add_hints
+from swingwatch.errors import UserError
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.events.lines import describe
 from swingwatch.events.words import describe_event
-from swingwatch.offline.story import describe_alarm, pooled_lines
+from swingwatch.offline.signals import UNITS
+from swingwatch.offline.story import describe_alarm
 from swingwatch.offline.study import Options, Study, record_as_json
 from swingwatch.phasor.readers.source import MAX_SENSORS
 from swingwatch.record import Record
@@ -26,7 +28,7 @@ from swingwatch.record import Record
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("files", nargs="+", type=Path, metavar="FILE",
-        help="CSV, .xlsx, .mat, Parquet, NPZ, COMTRADE, pcap or .c37; zipped or not")  # fmt: skip
+        help="CSV, .xlsx, .mat, Parquet, NPZ, COMTRADE, pcap, .c37 or a zip file")  # fmt: skip
     add("--json", action="store_true", help="print one record, event or alarm change a line")
     add("--plot", nargs="?", const=Path("analysis.png"), type=Path, metavar="PICTURE",
         help="draw waveforms, the fit and the damping trend (.png, .svg or .pdf)")  # fmt: skip
@@ -57,12 +59,26 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--pooled", action="store_true", help="fit all signals together over any span, uncertified")
     add("--list-areas", action="store_true", help="print each area's id, name and terminals")
 
+    add = parser.add_argument_group("for the pooled fit").add_argument
+    add("--quantity", type=str.lower, choices=UNITS, default="frequency")
+    add("--signals", default="", metavar="NAME,...", help="stations or terminals; * is any text")
+    add("--compare", type=Path, metavar="MODEL", help="set a simulated ringdown beside this one")
+    add("--model-map", type=Path, metavar="CSV", help="what that file's channels are")
+    add(
+        "--model-from",
+        type=between(-1e11, 1e11),
+        metavar="S",
+        help="where its fit starts, in its own seconds",
+    )
+
     add_hints(parser)
 
 
 def run(arguments: argparse.Namespace) -> None:
     for handler in logging.getLogger().handlers:  # the readers' warnings are for a person
         handler.setFormatter(logging.Formatter("%(message)s"))
+    if arguments.compare and (arguments.events or arguments.alarms or arguments.windows):
+        raise UserError("--compare goes only with --pooled")
     options = Options(**{field.name: getattr(arguments, field.name) for field in fields(Options)})
     study = Study(arguments.files, options)
     _say(study.recording.describe(), sys.stderr)
@@ -70,9 +86,9 @@ def run(arguments: argparse.Namespace) -> None:
         for area in study.recording.area_ids:
             names = study.recording.area_names[area], *study.recording.terminal_names(area)
             _say(["\t".join([str(area), *names])])
-    elif arguments.pooled:
-        record = study.pooled().record
-        _say([msgspec.json.encode(record)] if arguments.json else ["", *pooled_lines(record)])
+    elif arguments.pooled or arguments.compare:
+        found = study.pooled()
+        _say([found.as_json()] if arguments.json else ["", *found.lines()])
     else:
         _tell(study, arguments)
     if arguments.plot and not arguments.list_areas:

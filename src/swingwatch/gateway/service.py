@@ -24,6 +24,7 @@ from swingwatch.gateway.history.database import Database
 from swingwatch.gateway.history.digest import Digest
 from swingwatch.gateway.history.event_index import Behind, EventIndex
 from swingwatch.gateway.history.retention import keep_retaining
+from swingwatch.gateway.history.survey import Survey
 from swingwatch.gateway.modes import known_modes
 from swingwatch.gateway.outputs.c37 import ResultServer
 from swingwatch.gateway.outputs.ems import Outstation
@@ -56,6 +57,7 @@ class Gateway:
         self.alarms = AlarmService(context, self.feed, self.coordinators)
         self.events = EventIndex(self.feed, self.database)
         self.digest = Digest(self.feed, self.database)
+        self.survey = Survey(context, self.feed, self.digest, self.database)
         self.waveforms = WaveformReader(archive)
         self.reporter = Reporter(context, self.feed, self.waveforms)
         self.security = SecurityLog(context)
@@ -83,6 +85,7 @@ class Gateway:
                 tasks.create_task(self._keep_running("alarms", self._run_alarms))
                 tasks.create_task(self._keep_running("events", self._run_events))
                 tasks.create_task(self._keep_running("baselines", self.digest.run))
+                tasks.create_task(self._keep_running("flows", self.survey.run))
                 for key, part in OUTPUTS.items():
                     tasks.create_task(self._keep_running(part, partial(self._run_output, key)))
 
@@ -157,6 +160,10 @@ class Gateway:
         if not self.knows_alarms():
             await self.alarms.log.refresh()
         return await self._alarm_copy.of(event, self.alarms.log, self.clock.now_s())
+
+    async def alarms_between(self, from_s: int, to_s: int) -> list[AlarmEvent]:
+        await self.alarms.log.refresh()
+        return await self._alarm_copy.up_between(from_s, to_s, self.alarms.log, self.clock.now_s())
 
     @property
     def recent(self) -> Recent:

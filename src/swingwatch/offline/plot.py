@@ -18,6 +18,7 @@ from swingwatch.estimator.pooled import fit_shapes
 from swingwatch.events import charts
 from swingwatch.offline.pooled import Pooled, PooledMode
 from swingwatch.offline.trend import Trend
+from swingwatch.phasor.names import folded
 from swingwatch.phasor.readers.timeline import moment
 from swingwatch.phasor.recording import Recording
 from swingwatch.record import Record
@@ -61,8 +62,8 @@ def draw(
 
 @charts.styled(FONT_PT)
 def draw_pooled(pooled: Pooled, path: Path) -> None:
-    record, fit = pooled.record, pooled.fit
-    times_s, swings = np.arange(fit.trend.shape[1]) / RATE_HZ, pooled.signals_mhz - fit.trend
+    record, fit, unit = pooled.record, pooled.fit, pooled.unit.words
+    times_s, swings = np.arange(fit.trend.shape[1]) / RATE_HZ, pooled.signals - fit.trend
     strongest = sorted(record.by_frequency(), key=lambda mode: -mode.energy_share)[:SHAPES_DRAWN]
     figure = Figure((12, 9 if strongest else 6))
     figure.suptitle(f"Pooled fit of {record.sensors} sensors (uncertified)")
@@ -70,20 +71,41 @@ def draw_pooled(pooled: Pooled, path: Path) -> None:
     top, *bottom = figure.subfigures(len(heights), squeeze=False, height_ratios=heights).flat
     raw, fitted = top.subplots(2, sharex=True)
     for row in _least_alike(fit.modelled if strongest else swings, SIGNALS_DRAWN):
-        raw.plot(times_s, pooled.signals_mhz[row], label=pooled.stations[row][:24])
+        raw.plot(times_s, pooled.signals[row], label=pooled.stations[row][:24])
         _draw_against_model(fitted, times_s, swings[row], fit.modelled[row])
-    raw.set_ylabel("mHz from nominal")
+    raw.set_ylabel(unit)
     raw.legend(**LEGEND)
     title = f"The modes (lines) explain {record.explained_pct:.0f}% of the swing about the trend"
-    fitted.set(title=title, xlabel=f"seconds from {moment(record.window.start)}")
+    fitted.set(title=title, ylabel=unit, xlabel=f"seconds from {moment(record.window.start)}")
     for place, mode in enumerate(sorted(strongest, key=lambda mode: mode.frequency_hz), 1):
-        _draw_shape(bottom[0].add_subplot(1, len(strongest), place, polar=True), mode)
+        _draw_shape(bottom[0].add_subplot(1, len(strongest), place, polar=True), mode, unit)
     figure.savefig(path, dpi=DOTS_AN_INCH)
 
 
-def _draw_shape(axes: Axes, mode: PooledMode) -> None:
+@charts.styled(FONT_PT)
+def draw_comparison(measured: Pooled, model: Pooled, path: Path) -> None:
+    """A signal that the model lacks is drawn beside the model's largest."""
+    ours, theirs = (each.signals - each.fit.trend for each in (measured, model))
+    places = {folded(name): at for at, name in enumerate(model.stations)}
+    shared = [at for at, name in enumerate(measured.stations) if folded(name) in places]
+    shared = shared or list(range(len(ours)))
+    rows, figure = [shared[at] for at in _least_alike(ours[shared], SHAPES_DRAWN)], Figure((12, 9))
+    for row, axes in zip(rows, figure.subplots(len(rows), squeeze=False).flat, strict=True):
+        other = places.get(folded(measured.stations[row]), int(theirs.std(axis=1).argmax()))
+        for swing, label in (
+            (ours[row], f"measured: {measured.stations[row][:24]}"),
+            (theirs[other], f"model: {model.stations[other][:24]}"),
+        ):
+            axes.plot(np.arange(len(swing)) / RATE_HZ, swing, label=label)
+        axes.set_ylabel(f"{measured.unit.words}, about the trend")
+        axes.legend(**LEGEND)
+    axes.set_xlabel("seconds from the start of each fit")
+    figure.savefig(path, dpi=DOTS_AN_INCH)
+
+
+def _draw_shape(axes: Axes, mode: PooledMode, unit: str) -> None:
     shares = mode.shares[:: len(mode.shares) // ARROWS_DRAWN + 1]
-    tips = [(math.radians(share.phase_deg), share.amplitude_mhz) for share in shares]
+    tips = [(math.radians(share.phase_deg), share.amplitude) for share in shares]
     for side in charts.draw_compass(axes, np.array([cmath.rect(r, at) for at, r in tips])):
         for rank, at in enumerate(side[:ARROWS_NAMED]):
             name, offset = shares[at].station[:16], (0, 4 - 14 * rank)
@@ -92,7 +114,7 @@ def _draw_shape(axes: Axes, mode: PooledMode) -> None:
     low, high = mode.damping_interval_pct
     figure = "" if mode.damping_pct is None else f" {mode.damping_pct:.1f}%"
     title = f"{mode.frequency_hz:.3f} Hz{figure} ({low:.1f} to {high:.1f}%)"
-    axes.set_title(f"{title}\nup to {shares[0].amplitude_mhz:.1f} mHz", loc="center", fontsize=10)
+    axes.set_title(f"{title}\nup to {shares[0].amplitude:.1f} {unit}", loc="center", fontsize=10)
 
 
 def _draw_against_model(

@@ -13,12 +13,10 @@ from swingwatch.events.lines import damping_of
 from swingwatch.events.size import Size
 from swingwatch.events.tracker import in_order
 from swingwatch.events.words import area_names, describe_event, moment
-from swingwatch.offline.pooled import PooledMode, PooledRecord
 from swingwatch.offline.trend import Trend
 from swingwatch.record import Mode, Record
 
 MOST_EVENTS, MOST_MODES, MOST_ALARMS = 10, 6, 5
-POOR_FIT_PCT = 50
 
 Item = TypeVar("Item")
 
@@ -90,35 +88,6 @@ class Story:
 
 def describe_alarm(change: AlarmEvent) -> str:
     return f"{moment(change.at)}  {change.alarm.level} {change.event}: {change.alarm.text}"
-
-
-def pooled_lines(record: PooledRecord) -> list[str]:
-    span = f"{record.window.start:g} s to {record.window.end:g} s"
-    if not moment(record.window.start).endswith(" s"):
-        span = f"{record.window.end - record.window.start:.1f} s from {moment(record.window.start)}"
-    lines = [
-        f"Pooled fit of {record.sensors} sensors, {span}. UNCERTIFIED: it trusts every sensor."
-    ]
-    if not (modes := record.by_frequency()):
-        return [*lines, "No mode stands out. Choose the span of a swing with --from and --to."]
-    lines += ["", "     Hz  damping, %        mHz  energy  shape", *map(_pooled, modes), ""]
-    lines.append(
-        f"These modes explain {record.explained_pct:.0f}% of the swing about the trend, and leave"
-        f" {record.residual_mhz:.2g} mHz."
-    )
-    poor = "That leaves much unexplained, so the weaker modes may be noise."
-    return lines + [poor] * (record.explained_pct < POOR_FIT_PCT)
-
-
-def _pooled(mode: PooledMode) -> str:
-    largest = mode.shares[0]
-    opposed = [s.station for s in mode.shares if abs(s.phase_deg) > 120]
-    pct, (low, high) = mode.damping_pct, mode.damping_interval_pct
-    damping = f"{low:5.1f} to {high:<4.1f}" if pct is None else f"{pct:5.1f} ± {high - pct:<5.1f}"
-    return (
-        f"{mode.frequency_hz:7.3f}  {damping} {mode.amplitude_mhz:7.1f}  {mode.energy_share:6.0%}"
-        f"  {largest.station} {f'against {opposed[0]}' if opposed else 'and the rest in step'}"
-    )
 
 
 def _most(items: list[Item], count: int, size: Callable[[Item], float]) -> list[Item]:

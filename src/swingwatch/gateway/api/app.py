@@ -14,6 +14,7 @@ from swingwatch.gateway.api import (
     alarms,
     areas,
     baselines,
+    daily,
     events,
     metrics,
     overview,
@@ -48,7 +49,7 @@ HEADERS = {
     "X-Content-Type-Options": "nosniff",
 }
 MODULES = stream, windows, areas, roster, overview, alarms, events, baselines, spreadsheets, metrics
-ROUTES = [route for module in (*MODULES, sign_in) for route in module.routes]
+ROUTES = [route for module in (*MODULES, daily, sign_in) for route in module.routes]
 CHANGES = "acknowledge", "shelve"
 IDLE_S = 75.0
 SHUTDOWN_S = 0.2

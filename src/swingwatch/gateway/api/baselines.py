@@ -6,9 +6,9 @@ from collections.abc import AsyncGenerator, Iterator, Sequence
 from aiohttp import web
 
 from swingwatch.gateway.api.downloads import download
-from swingwatch.gateway.api.routes import Problem, Routes
+from swingwatch.gateway.api.routes import Problem, Routes, Whole
 from swingwatch.gateway.api.spreadsheets import encode_rows, utc
-from swingwatch.gateway.history.baselines import Baselines, Days
+from swingwatch.gateway.history.baselines import DAY_S, AgainstFlow, Baselines, Days, against_flow
 from swingwatch.gateway.history.digest import FIGURES
 from swingwatch.gateway.service import Gateway
 
@@ -41,6 +41,18 @@ async def as_csv(gateway: Gateway, request: web.Request, days: Days = 1) -> obje
         yield await asyncio.to_thread(encode_rows, [COLUMNS, *rows], "utf-8-sig")
 
     return await download(request, f"baselines-{read.start}-{read.end}.csv", "text/csv", chunks())
+
+
+@routes.add("/v1/flows", {"modes": [AgainstFlow], "unread": str | None}, at_once=1)
+async def flows(gateway: Gateway, path: str, days: Whole = 30) -> object:
+    """Each mode's damping against a path's MW, for each ten minutes. The flows are the areas' own
+    word, and are not certified. `unread` names a terminal that has no power just now."""
+    if path not in (own.name for own in gateway.settings.paths):
+        raise Problem(404, "there is no such path")
+    await gateway.survey.catch_up()
+    found = await gateway.survey.flows(path, int(gateway.clock.now_s()) - days * DAY_S)
+    modes = await asyncio.to_thread(against_flow, *found, gateway.settings.modes)
+    return {"modes": modes, "unread": gateway.survey.unread.get(path)}
 
 
 def _rows(read: Baselines) -> Iterator[Sequence[object]]:

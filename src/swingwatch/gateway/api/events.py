@@ -77,9 +77,13 @@ async def report(gateway: Gateway, id: EventId) -> object:
     """An event's report, as one page to print or mail."""
     found = await _event_of(gateway, id)
     page = await gateway.reporter.report(found, await gateway.alarms_of(found))
+    return page_response(page, f"event-{found.id}.html")
+
+
+def page_response(page: bytes, name: str) -> web.Response:
     headers = {
         "Content-Security-Policy": REPORT_POLICY,
-        "Content-Disposition": f'inline; filename="event-{found.id}.html"',
+        "Content-Disposition": f'inline; filename="{name}"',
     }
     return web.Response(body=page, content_type="text/html", charset="utf-8", headers=headers)
 

@@ -51,6 +51,7 @@ async def overview(gateway: Gateway, request: web.Request) -> object:
         "late_age_s": newest and gateway.feed.late_age_s(newest),
         "problems": gateway.problems(),
         "bands": [asdict(b) | _limits(settings_at(b.from_hz, settings)) for b in settings.modes],
+        "paths": [path.name for path in settings.paths],
         "refusals": REFUSALS,
         "grid_reasons": GRID_WORDS,
         **_limits(settings),

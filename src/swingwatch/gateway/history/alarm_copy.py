@@ -54,16 +54,23 @@ class AlarmCopy:
                 await self.copy(log_now())
             await asyncio.sleep(COPY_EVERY_S)
 
-    async def of(self, event: Event, alarm_log: AlarmLog, now_s: float) -> list[AlarmEvent]:
-        """Lists the changes of that swing's alarms, until a later swing took one over."""
+    async def up_between(
+        self, from_s: float, to_s: float, alarm_log: AlarmLog, now_s: float
+    ) -> list[AlarmEvent]:
+        """Lists every change of the alarms that were up in that span."""
         with suppress(Unavailable):
             await alarm_log.refresh()
         up_since_s = min((alarm.raised_at for alarm in alarm_log.book.active()), default=now_s)
         await self.copy(alarm_log)
-        until_s = (now_s if event.end is None else event.end) + RAISED_WITHIN_S
-        during = await self._database.run(_up_between, event.start, until_s, up_since_s)
+        during = await self._database.run(_up_between, from_s, to_s, up_since_s)
         if self._database.set_asides != self._set_asides:  # since it was mended
             raise DiskTrouble(JUST_SET_ASIDE)
+        return during
+
+    async def of(self, event: Event, alarm_log: AlarmLog, now_s: float) -> list[AlarmEvent]:
+        """Lists the changes of that swing's alarms, until a later swing took one over."""
+        until_s = (now_s if event.end is None else event.end) + RAISED_WITHIN_S
+        during = await self.up_between(event.start, until_s, alarm_log, now_s)
         own = {each.alarm.id for each in during if each.at <= until_s and _is_about(each, event)}
         changes = []
         for each in during:

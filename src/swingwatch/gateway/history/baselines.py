@@ -33,6 +33,7 @@ STEP_S_BY_DAYS: dict[Days, int] = {1: PERIOD_S, 7: 3600, 30: 4 * 3600}
 USUAL_PERCENTILES = (10, 90)
 LEAST_USUAL_PERIODS = 12
 MOST_MODES = 12
+CLOUD_POINTS, LEAST_DAMPED = 2000, 100
 
 
 class Course(Struct):
@@ -70,6 +71,20 @@ class Baselines(Struct):
     lacking: list[tuple[int, int]]  # spans of the month that this gateway has yet to read
 
 
+class Cloud(Struct):
+    """Each list has a value for each period."""
+
+    starts: list[int]
+    mw: list[float]
+    damping_pct: list[float]
+
+
+class AgainstFlow(Struct):
+    name: str | None
+    frequency_hz: float
+    series: dict[Series, Cloud]
+
+
 async def read_baselines(
     digest: Digest, clock: ClusterClock, named: Sequence[NamedMode], days: Days
 ) -> Baselines:
@@ -83,6 +98,35 @@ def baselines(
     readings: Readings, named: Sequence[NamedMode], from_s: int, step_s: int
 ) -> list[Baseline]:
     """Lists the modes by frequency. `readings` are the whole month's, whatever the span."""
+    found = [_baseline(name, own, from_s, step_s) for name, own in _by_mode(readings, named)]
+    return sorted(found, key=lambda baseline: baseline.frequency_hz)
+
+
+def against_flow(
+    readings: Readings, flows_mw: dict[int, float], named: Sequence[NamedMode]
+) -> list[AgainstFlow]:
+    """Of many periods, the least damped are all given, and an even choice of the others."""
+
+    def cloud(own: Readings) -> Cloud:
+        ranks = np.argsort(own["damping_pct"])
+        own = own[np.union1d(ranks[:LEAST_DAMPED], ranks[:: len(ranks) // CLOUD_POINTS + 1])]
+        starts = own["start"].tolist()
+        return Cloud(starts, [flows_mw[start] for start in starts], _listed(own["damping_pct"]))
+
+    found = [
+        AgainstFlow(name, _listed(np.median(own["frequency_hz"], keepdims=True))[0], clouds)
+        for name, own in _by_mode(readings, named)
+        if (clouds := {series: cloud(part) for series, part in _by_series(own).items()})
+    ]
+    return sorted(found, key=lambda mode: mode.frequency_hz)
+
+
+def _by_series(readings: Readings) -> dict[Series, Readings]:
+    parts = {series: readings[readings["series"] == index] for index, series in enumerate(SERIES)}
+    return {series: own for series, own in parts.items() if len(own)}
+
+
+def _by_mode(readings: Readings, named: Sequence[NamedMode]) -> list[tuple[str | None, Readings]]:
     modes: list[tuple[str | None, Readings]] = []
     for band in named:
         hz = readings["frequency_hz"]
@@ -90,15 +134,13 @@ def baselines(
         modes += [(band.name, _least_damped(readings[is_inside]))] * bool(is_inside.any())
         readings = readings[~is_inside]
     commonest = sorted(_told_apart(readings), key=len, reverse=True)[:MOST_MODES]
-    modes += [(None, own) for own in commonest]
-    found = [_baseline(name, own, from_s, step_s) for name, own in modes]
-    return sorted(found, key=lambda baseline: baseline.frequency_hz)
+    return modes + [(None, own) for own in commonest]
 
 
 def _least_damped(readings: Readings) -> Readings:
     """One for each period and series. A median of two modes would be the figure of neither."""
-    ranked = np.sort(readings, order=["start", "series", "damping_pct"])
-    return ranked[np.unique(ranked[["start", "series"]], return_index=True)[1]]
+    ranked = readings[np.argsort(readings["damping_pct"], kind="stable")]
+    return ranked[np.unique(len(SERIES) * ranked["start"] + ranked["series"], return_index=True)[1]]
 
 
 def _told_apart(readings: Readings) -> list[Readings]:
@@ -125,11 +167,7 @@ def _is_one_mode(one: Readings, other: Readings) -> bool:
 
 def _baseline(name: str | None, readings: Readings, from_s: int, step_s: int) -> Baseline:
     low_hz, middle_hz, high_hz = _listed(np.percentile(readings["frequency_hz"], (0, 50, 100)))
-    histories = {
-        series: _history(own, from_s, step_s)
-        for index, series in enumerate(SERIES)
-        if len(own := readings[readings["series"] == index])
-    }
+    histories = {s: _history(own, from_s, step_s) for s, own in _by_series(readings).items()}
     return Baseline(name, middle_hz, low_hz, high_hz, histories)
 
 

@@ -1,1 +1,1 @@
-"""An event's report: one page to print or mail, which needs nothing else."""
+"""Reports and packages: files to print or mail, which need nothing else."""

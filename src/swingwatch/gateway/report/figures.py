@@ -48,7 +48,7 @@ def waveform_figure(material: Material) -> bytes | None:
     if _rate(material) > RATE_HZ:  # so that its cycles show. The spectrogram has its whole course
         peak_s = material.event.peak_at - material.event.start
         panels[-1].set_xlim(peak_s - FAST_SHOWN_S, peak_s)
-    return _svg(figure)
+    return as_svg(figure)
 
 
 def spectrum_figure(material: Material) -> bytes | None:
@@ -83,7 +83,7 @@ def spectrum_figure(material: Material) -> bytes | None:
     right.set(ylim=(0, top_hz), ylabel=f"Hz, in {name}")
     right.set_xlabel("Seconds from the event's start")
     right.grid(False)
-    return _svg(figure)
+    return as_svg(figure)
 
 
 def damping_figure(material: Material) -> bytes | None:
@@ -110,7 +110,7 @@ def damping_figure(material: Material) -> bytes | None:
     _legend(axes, columns=2)
     charts.draw_thresholds(axes, material.settings)
     _time_axis(axes, material)
-    return _svg(figure)
+    return as_svg(figure)
 
 
 def shape_figure(material: Material) -> bytes | None:
@@ -130,7 +130,7 @@ def shape_figure(material: Material) -> bytes | None:
     bars.barh(range(len(named)), turned.real[named], color=colours[named])
     bars.set_yticks(range(len(named)), [_name(material, ranked[at]) for at in named])
     bars.set_xlabel(f"With or against the largest,\n{unit}")
-    return _svg(figure)
+    return as_svg(figure)
 
 
 def _rate(material: Material) -> int:
@@ -199,6 +199,6 @@ def _legend(axes: Axes, columns: int = 3) -> None:
     axes.legend(loc="lower left", bbox_to_anchor=(0, 1), ncols=columns, borderaxespad=0)
 
 
-def _svg(figure: Figure) -> bytes:
+def as_svg(figure: Figure) -> bytes:
     figure.savefig(content := io.BytesIO(), format="svg", metadata={"Date": None, "Creator": None})
     return content.getvalue()

@@ -9,6 +9,8 @@ from swingwatch.alarms.alarm import AlarmEvent
 from swingwatch.arrays import RATE_HZ
 from swingwatch.config import GatewaySettings
 from swingwatch.events import Event
+from swingwatch.gateway.history.digest import Readings
+from swingwatch.gateway.history.looks import Pmu
 from swingwatch.gateway.waveforms import LONGEST_SPAN_S, Waveforms, spread_over
 from swingwatch.record import Mode
 
@@ -31,6 +33,24 @@ class Material:
     settings: GatewaySettings  # with the thresholds of its own band
     gateway: str
     made_at: float
+
+
+@dataclass
+class Day:
+    """What the daily report is made from."""
+
+    title: str
+    from_s: int
+    to_s: int
+    notes: list[tuple[str, str]]
+    readings: Readings  # of the month up to its end
+    events: list[Event]
+    alarms: list[AlarmEvent]
+    pmus: list[Pmu]
+    shares: dict[int, bytes]  # as `Survey.availability` gives them
+    names: dict[int, str]
+    settings: GatewaySettings
+    gateway: str
 
 
 def span_shown(event: Event, now_s: float, rate: int = RATE_HZ) -> tuple[int, int]:

@@ -1,9 +1,7 @@
 """The report's HTML."""
 
-import base64
 from collections.abc import Iterable, Sequence
-from pathlib import Path
-from xml.etree.ElementTree import Element, tostring
+from xml.etree.ElementTree import Element
 
 from swingwatch.alarms.alarm import AlarmEvent
 from swingwatch.events import Event, charts
@@ -22,6 +20,7 @@ from swingwatch.events.words import (
     title_of,
 )
 from swingwatch.gateway.report import figures
+from swingwatch.gateway.report.html import document, fact_list, image, node, section, table
 from swingwatch.gateway.report.material import Material
 from swingwatch.swing import FAST_ABOVE_HZ
 
@@ -41,27 +40,19 @@ def page_of(material: Material) -> bytes:
         }
     if event.frequency_hz > FAST_ABOVE_HZ or Size.of(event, "peak").is_in_voltage:
         del drawn["Shape"]  # it is of the areas' median frequencies, which show only noise of these
-    head = _node(
-        "head",
-        _node("meta", charset="utf-8"),
-        _node("title", f"{title_of(event)}, {moment(event.start)}"),
-        _node("style", Path(__file__).with_name("page.css").read_text()),
-    )
-    body = _node(
-        "body",
-        _node("h1", title_of(event)),
-        _node("dl", *(n for k, v in _facts(material) for n in (_node("dt", k), _node("dd", v)))),
-        *(_section(title, _image(title, svg)) for title, svg in drawn.items()),
-        _section("Alarms and acknowledgements", _alarm_table(material.alarms)),
-        _node(
+    return document(
+        f"{title_of(event)}, {moment(event.start)}",
+        node("h1", title_of(event)),
+        fact_list(_facts(material)),
+        *(section(title, _image(title, svg)) for title, svg in drawn.items()),
+        section("Alarms and acknowledgements", alarm_table(material.alarms, "this swing")),
+        node(
             "footer",
             f"swingwatch event {event.id}, drawn by {material.gateway} at"
             f" {moment(material.made_at)}. Amplitudes are zero to peak. The event's times are the"
             " ends of 20 s windows. Waveforms are each area's own data, and are not certified.",
         ),
     )
-    html = tostring(_node("html", head, body, lang="en"), "unicode", "html")
-    return f"<!doctype html>\n{html}".encode()
 
 
 def _facts(material: Material) -> Iterable[tuple[str, str]]:
@@ -99,33 +90,17 @@ def _source_words(event: Event, names: Names) -> str:
     return named + source_reason(first, event.source) + also
 
 
-def _alarm_table(changes: Sequence[AlarmEvent]) -> Element:
-    if not changes:
-        return _node("p", "No alarm is on record for this swing.")
-    rows = [("Time", "What", "Level", "Alarm")] + [
+def alarm_table(changes: Sequence[AlarmEvent], subject: str) -> Element:
+    rows = [
         (moment(each.at), f"acknowledged by {each.alarm.acknowledged_by}", each.alarm.level, "")
         if each.event == "acknowledged"
         else (moment(each.at), each.event, each.alarm.level, each.alarm.text)
         for each in changes
     ]
-    return _node("table", *(_node("tr", *(_node("td", cell) for cell in row)) for row in rows))
-
-
-def _section(title: str, content: Element) -> Element:
-    return _node("section", _node("h2", title), content)
+    return table(("Time", "What", "Level", "Alarm"), rows, f"No alarm is on record for {subject}.")
 
 
 def _image(title: str, svg: bytes | None) -> Element:
     if svg is None:
-        return _node("p", NO_DAMPING if title.startswith("Damping") else NO_SAMPLES)
-    return _node(
-        "img", alt=title, src=f"data:image/svg+xml;base64,{base64.b64encode(svg).decode()}"
-    )
-
-
-def _node(tag: str, *content: str | Element, **attributes: str) -> Element:
-    """A tree, and never markup, so that every name stays text."""
-    node = Element(tag, attributes)
-    node.text = "".join(each for each in content if isinstance(each, str))
-    node.extend(each for each in content if isinstance(each, Element))
-    return node
+        return node("p", NO_DAMPING if title.startswith("Damping") else NO_SAMPLES)
+    return image(title, svg)

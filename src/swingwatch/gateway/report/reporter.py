@@ -12,7 +12,13 @@ from swingwatch.config import NodeContext
 from swingwatch.events import Event
 from swingwatch.gateway.aside import Busy, done_aside
 from swingwatch.gateway.feed import Feed
-from swingwatch.gateway.report.material import Material, areas_of_interest, fitted_shape, span_shown
+from swingwatch.gateway.report.material import (
+    Day,
+    Material,
+    areas_of_interest,
+    fitted_shape,
+    span_shown,
+)
 from swingwatch.gateway.waveforms import WaveformReader, rate_for
 from swingwatch.record import Mode
 from swingwatch.swing import same_swing
@@ -34,7 +40,7 @@ class Reporter:
         self._waiting += 1
         try:
             async with self._turn:
-                return await done_aside(partial(_draw, await self._gather(event, alarms)), DRAW_S)
+                return await drawn(await self._gather(event, alarms))
         finally:
             self._waiting -= 1
 
@@ -75,7 +81,11 @@ class Reporter:
         )
 
 
-def _draw(material: Material, output: BinaryIO) -> None:
-    from swingwatch.gateway.report.page import page_of  # only that process loads matplotlib
+async def drawn(material: Material | Day) -> bytes:
+    return await done_aside(partial(_draw, material), DRAW_S)
 
-    output.write(page_of(material))
+
+def _draw(material: Material | Day, output: BinaryIO) -> None:
+    from swingwatch.gateway.report import daily, page  # only that process loads matplotlib
+
+    output.write(daily.page_of(material) if isinstance(material, Day) else page.page_of(material))

@@ -1,4 +1,4 @@
-// A chart over time, on uPlot.
+// A chart over time, or over the unit that `across` names, on uPlot.
 import { clockTime, dateTime } from "../words.js";
 
 const rootStyle = () => getComputedStyle(document.documentElement);
@@ -59,6 +59,8 @@ function optionsFor(host, colours, label) {
   };
   const hasTimes = !host.classList.contains("upper");
   const times = (_plot, ticks, _axis, _space, stepS) => ticks.map((tick) => (hasTimes ? timeLabel(tick, stepS) : ""));
+  const { across } = look();
+  const ticks = across ? { values: (_, values) => values.map((value) => `${value} ${across}`) } : { incrs: TIME_STEPS_S, values: times };
   return {
     ...sizeOf(host),
     padding: [0.5, 1.8, hasTimes ? 0 : 0.5, 0].map((rems) => rems * rem),
@@ -66,7 +68,7 @@ function optionsFor(host, colours, label) {
     cursor: { show: false },
     scales: { x: { time: false, range: () => look().spanS }, y: { range: () => look().range } },
     axes: [
-      { ...axis, size: hasTimes ? 1.6 * rem : 0, space: 5.5 * rem, incrs: TIME_STEPS_S, values: times },
+      { ...axis, size: hasTimes ? 1.6 * rem : 0, space: 5.5 * rem, ...ticks },
       { ...axis, size: 3.4 * rem, space: 1.4 * rem, label, labelSize: rem, labelFont: axis.font, values: (_, ticks) => ticks.map((tick) => String(+tick.toFixed(4))) },
     ],
     series: [{}, ...colours.map((stroke) => ({ stroke, width: rem / 12, points: { show: false } }))],

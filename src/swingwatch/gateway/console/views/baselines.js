@@ -5,11 +5,11 @@ import { paintLimits, showChart, themed } from "../panels/chart.js";
 import { Remote } from "../remote.js";
 import { chosenIn } from "../route.js";
 import { SERIES_NAMES, UNITS, age, bandAt, dateTime, fixed, hertz, modeName } from "../words.js";
+import { COLOURS, showFlows } from "./flows.js";
 
 const READ_EVERY_S = 10;
 const PERIOD_S = 600;
 const DIGITS = { damping_pct: 1, frequency_hz: 3, amplitude_mhz: 2 };
-const COLOURS = { ambient: "text", window: "accent" };
 const baselines = new Remote(async (path) => {
   const read = await get(path);
   return { ...read, isPartial: read.lacking.length > 0 };
@@ -66,6 +66,7 @@ function lackOf({ lacking }) {
 }
 
 export function showBaselinesView({ overview, options }) {
+  showFlows({ overview, options });
   const [days, quantity] = ["days", "quantity"].map((name) => chosenIn(byId(`baseline-${name}`), options));
   const { value, error } = baselines.at(`v1/baselines?days=${days}`, Math.floor(overview.time / READ_EVERY_S));
   if (!hasChanged(byId("baselines"), [value, error, quantity])) return;
@@ -74,6 +75,11 @@ export function showBaselinesView({ overview, options }) {
   patch(byId("baselines"), baselines.shown(panels));
   byId("baselines").querySelectorAll(".chart").forEach((host, at) => showCourses(host, value.modes[at], quantity, value, bandAt(value.modes[at].frequency_hz, overview)));
 }
+
+byId("day-report").onclick = (click) => {
+  const day = byId("report-day").value;
+  if (click.detail < 2) attempt("make the report", () => download(`v1/report${day && `?day=${day}`}`, `day-${day || "yesterday"}.html`));
+};
 
 byId("baseline-export").onclick = (click) => {
   const days = byId("baseline-days").value;

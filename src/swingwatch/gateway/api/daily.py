@@ -1,0 +1,68 @@
+"""The daily report."""
+
+from datetime import date, datetime, time, timedelta
+from typing import get_args
+
+from swingwatch.events.sightings import Kind
+from swingwatch.events.words import moment
+from swingwatch.gateway.api.events import page_response
+from swingwatch.gateway.api.routes import Problem, Routes
+from swingwatch.gateway.history.digest import KEPT_S
+from swingwatch.gateway.history.event_index import Query
+from swingwatch.gateway.history.retention import DANGEROUS
+from swingwatch.gateway.report.material import Day
+from swingwatch.gateway.report.reporter import drawn
+from swingwatch.gateway.service import Gateway
+from swingwatch.phasor.readers.source import zone_named
+
+routes = Routes()
+
+MOST_EVENTS = 1000
+
+
+@routes.add("/v1/report", "text/html", at_once=1)
+async def report(gateway: Gateway, day: date | None = None, timezone: str = "UTC") -> object:
+    """One of the last 30 days, by default yesterday, as one page: the modes against their usual
+    bands, the events, the alarms and each PMU's availability."""
+    now_s = int(gateway.clock.now_s())
+    if not (zone := zone_named(timezone)):
+        raise Problem(400, "timezone must be like Europe/Oslo or UTC-05:00")
+    today = datetime.fromtimestamp(now_s, zone).date()
+    day = day or today - timedelta(1)
+    if not today - timedelta(seconds=KEPT_S) < day <= today:
+        raise Problem(400, "day must be one of the last 30")
+    from_s, to_s = (
+        int(datetime.combine(day + timedelta(n), time(), zone).timestamp()) for n in (0, 1)
+    )
+    to_s = min(to_s, now_s)
+    await gateway.survey.catch_up()
+    # Asked for apart, so that routine events and liars' cannot push the dangerous ones out.
+    every = Query(from_s, to_s, MOST_EVENTS, get_args(Kind))
+    confirmed = every._replace(only_confirmed=True)
+    queries = every, confirmed, confirmed._replace(kinds=DANGEROUS)
+    events = {event.id: event for query in queries for event in await gateway.events.find(query)}
+    lacking = await gateway.digest.lacking() + gateway.events.lacking(from_s, to_s)
+    notes = [
+        ("Missing", f"This gateway lacks the records from {moment(start)} to {moment(end)}.")
+        for start, end in lacking
+        if start < to_s and end > from_s
+    ]
+    if len(events) >= MOST_EVENTS:
+        notes.append(("Cut short", "Not all events fit. Confirmed and dangerous ones came first."))
+    readings = await gateway.digest.readings()
+    pmus, shares = await gateway.survey.availability(to_s)
+    material = Day(
+        title=f"Oscillations on {day} ({timezone})",
+        from_s=from_s,
+        to_s=to_s,
+        notes=notes,
+        readings=readings[readings["start"] < to_s],
+        events=sorted(events.values(), key=lambda event: event.start),
+        alarms=await gateway.alarms_between(from_s, to_s),
+        pmus=pmus,
+        shares=shares,
+        names=gateway.names,
+        settings=gateway.settings,
+        gateway=gateway.context.name,
+    )
+    return page_response(await drawn(material), f"day-{day}.html")

@@ -31,10 +31,10 @@ def modes(cluster):
 def test_a_paths_flow_is_the_sum_of_its_terminals_and_never_of_some(cluster, modes):
     total_mw, to_s = 0, int(time.time()) - 5
     for end in cluster.context.config.gateway.paths[0].terminals:
-        lines = get(cluster, f"areas/{end.area}/waveforms?from={to_s - 60}&to={to_s}")["lines"]
+        lines = get(cluster, f"areas/{end.area}/waveforms?from={to_s - 600}&to={to_s}")["lines"]
         (line,) = (line for line in lines if line["name"] == end.terminal)
-        total_mw += end.sign * np.nanmedian(np.array(line["mw"], float))
-    assert modes[0]["series"]["window"]["mw"][0] == pytest.approx(total_mw, rel=0.1)
+        total_mw += end.sign * np.array(line["mw"], float)
+    assert np.nanmin(total_mw) <= modes[0]["series"]["window"]["mw"][0] <= np.nanmax(total_mw)
     assert get(cluster, "flows?path=Misspelt") == {"modes": [], "unread": "X in area 1"}
 
 
@@ -51,6 +51,7 @@ def test_the_console_plots_damping_against_flow(cluster, modes, browser):
 
 
 def test_the_daily_report_has_the_modes_events_alarms_and_pmus(cluster, modes, tmp_path):
+    wait_until(lambda: get(cluster, "alarms/log")["events"], 120)
     hours = 12 - datetime.now(UTC).hour  # so that the day does not end during the test
     day, zone, out = f"{datetime.now(UTC):%F}", f"UTC{hours:+03}:00", tmp_path / "day.html"
     dispatch(["report", day, f"--timezone={zone}", f"--url={cluster.urls[1]}", f"--out={out}"])

@@ -13,7 +13,7 @@ from zlib import crc32
 import msgspec
 from msgspec import Struct
 
-from swingwatch.control_room import EmsOutput, OpenId, Syslog
+from swingwatch.control_room import EmsOutput, FlowPath, OpenId, Syslog
 from swingwatch.errors import UserError
 from swingwatch.files import read_at_most, write_durably
 
@@ -187,6 +187,7 @@ class GatewaySettings(Settings, kw_only=True):
     # Its gain was not measured. It is empty since the bands differ from grid to grid. Name the
     # modes that your studies know: journal/switches.md.
     modes: list[NamedMode] = []
+    paths: list[FlowPath] = []  # whose flows are kept beside the modes: docs/reports.md
     # These give the results to a historian or an EMS. Their gain was not measured. They are off
     # since they have no authentication. Turn one on for a trusted network: journal/switches.md.
     c37: C37Output | None = None
@@ -209,6 +210,8 @@ class GatewaySettings(Settings, kw_only=True):
     def __post_init__(self) -> None:
         if not self.emergency_below_pct <= self.alert_below_pct:
             raise ValueError("emergency_below_pct must not be above alert_below_pct")
+        if len({path.name for path in self.paths}) < len(self.paths):
+            raise ValueError("two paths have the same name")
         if (self.tls_certificate is None) != (self.tls_key is None):
             raise ValueError("tls_certificate and tls_key go together")
         if self.webhook_url and not self.webhook_url.startswith(("http://", "https://")):

@@ -18,6 +18,7 @@ COMMANDS = {
     "map": "show what each channel of a stream or recording is taken for",
     "replay": "export an area's raw samples",
     "package": "fetch an event's samples, records and report, as one file",
+    "report": "fetch a day's modes, events, alarms and PMUs' availability, as one page",
     "audit": "verify the ledger's chain, and recompute a window",
     "drill": "run a cluster under faults and check each promise",
     "bench": "repeat the measurements in the docs",

@@ -18,10 +18,12 @@ from swingwatch.config import GatewaySettings, default_hostile_budget, load_toml
 from swingwatch.errors import UserError
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.offline import analysis
+from swingwatch.offline.compare import Comparison, model_fit
 from swingwatch.offline.lines import read_lines, recording_area
 from swingwatch.offline.package import Package, package_at
 from swingwatch.offline.pooled import Pooled, pool
-from swingwatch.offline.story import Story, pooled_lines
+from swingwatch.offline.signals import UNITS, Signals
+from swingwatch.offline.story import Story
 from swingwatch.phasor.names import folded
 from swingwatch.phasor.readers.files import read_files, read_map, read_samples
 from swingwatch.phasor.readers.source import MAX_SPAN_S, Hints, zone_named
@@ -46,6 +48,11 @@ class Options(Hints):
     from_: Time | None = None
     to: Time | None = None
     pooled: bool = False
+    quantity: str = "frequency"
+    signals: str | Iterable[str] = ""
+    compare: FileName | None = None
+    model_map: FileName | None = None
+    model_from: float | None = None
     plot: FileName | None = None
     jobs: int = 1
 
@@ -53,16 +60,23 @@ class Options(Hints):
         for name, kinds in _KINDS.items():
             if not isinstance(value := getattr(self, name), kinds):
                 raise UserError(f"{name} cannot be of the type {type(value).__name__}")
+        if self.quantity not in UNITS:
+            raise UserError(f"--quantity must be one of {', '.join(UNITS)}")
+        if (self.signals or self.quantity != "frequency") and not (self.pooled or self.compare):
+            raise UserError("--quantity and --signals need --pooled or --compare")
         super().__post_init__()
 
 
 _KINDS: dict[str, Any] = {
-    **dict.fromkeys(["rate", "nominal"], Real | None),
+    **dict.fromkeys(["rate", "nominal", "model_from"], Real | None),
     **dict.fromkeys(["unit", "status", "timezone", "zeros", "decimal", "time"], str | None),
-    **dict.fromkeys(["lines", "settings", "plot"], str | os.PathLike | None),
+    **dict.fromkeys(
+        ["lines", "settings", "plot", "compare", "model_map"], str | os.PathLike | None
+    ),
     "map": str | os.PathLike | SignalMap | None,
     "area_map": str | os.PathLike | Mapping | None,
-    "without": Iterable,
+    **dict.fromkeys(["without", "signals"], Iterable),
+    "quantity": str,
     "max_hostile": Integral | None,
     "jobs": Integral,
 }
@@ -118,8 +132,23 @@ class Study:
 
             draw(recording, self.roster, self.story.trend, self._settings, self._picture)
 
-    def pooled(self) -> Pooled:
-        found = pool(self.recording, self.roster, self._from_s, self._to_s)
+    def pooled(self) -> Pooled | Comparison:
+        options = self._options
+        named = options.signals.split(",") if isinstance(options.signals, str) else options.signals
+        chosen = Signals(
+            self.recording, self.roster, options.quantity, [*filter(None, named)] or ["*"]
+        )
+        found = pool(chosen, self._from_s, self._to_s)
+        if options.compare:
+            model, _ = _read(
+                [options.compare], Options(map=options.model_map, nominal=options.nominal)
+            )
+            both = Comparison(found, model_fit(model, options.model_from, chosen, found))
+            if self._picture:
+                from swingwatch.offline.plot import draw_comparison
+
+                draw_comparison(found, both.model, self._picture)
+            return both
         if self._picture:
             from swingwatch.offline.plot import draw_pooled
 
@@ -158,9 +187,9 @@ def analyze(*recordings: Any, **options: Any) -> Analysis:
     """
     chosen = Options(**options)
     study = Study(recordings, chosen)
-    if chosen.pooled:
-        record = study.pooled().record
-        encoded, lines = [msgspec.json.encode(record)], pooled_lines(record)
+    if chosen.pooled or chosen.compare:
+        found = study.pooled()
+        encoded, lines = [found.as_json()], found.lines()
     else:
         encoded = [record_as_json(*pair) for pair in study.records(study.plan())]
         lines = study.story.lines()

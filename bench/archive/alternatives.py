@@ -14,7 +14,8 @@ from swingwatch.archive.batch import Batch
 from swingwatch.archive.packer import Packer
 from swingwatch.archive.store.database import connect
 from swingwatch.archive.store.log import BatchLog
-from swingwatch.archive.store.slot import SCHEMA, SlotFile
+from swingwatch.archive.store.slot import SCHEMA
+from swingwatch.archive.store.slots import Slots
 
 AREAS, SECONDS = 750, 40  # one store's share of 1,000 areas
 GROUP = 45  # batches that arrive while a store gathers a commit
@@ -33,7 +34,7 @@ def compare_engines(folder: Path, traffic: Traffic) -> None:
     engines: dict[str, Callable[[Path], Writer]] = {
         "batches in SQLite, 4 KiB pages": lambda path: _all_in_sqlite(path, 4096),
         "batches in SQLite, 16 KiB pages": lambda path: _all_in_sqlite(path, 16384),
-        "log with a SQLite index (in use)": lambda path: partial(SlotFile(path).add, cursors={}),
+        "log with a SQLite index (in use)": lambda path: partial(Slots(path).add, 0),
         "log with no index (a floor)": _bare_log,
     }
     print(f"{len(batches)} batches, {size / 1e6:.0f} MB, synced {GROUP} at a time")

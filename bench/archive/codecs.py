@@ -7,7 +7,7 @@ import numpy as np
 import zstandard
 from scipy.special import entr, ndtr
 
-from swingwatch.archive.batch import Batch, Contents, make_batch, unpack
+from swingwatch.archive.batch import Batch, Contents, contents_of, make_batch
 from swingwatch.arrays import Floats
 from swingwatch.phasor.codec.configuration import (
     ALL_FLOAT_POLAR,
@@ -102,5 +102,5 @@ def compare_codecs(seed: int) -> None:
                 f"  {name:18} {size / pmu_s:5.0f} {size / entropy_bytes - 1:+5.0%} {rate:5.0f} MB/s"
             )
         batches, started_s = list(map(batch, runs)), time.thread_time()
-        assert all(unpack(each).runs == [run] for each, run in zip(batches, runs, strict=True))
+        assert all(contents_of(each).runs == [run] for each, run in zip(batches, runs, strict=True))
         print(f"  unpacking {raw_bytes / (time.thread_time() - started_s) / 1e6:26.0f} MB/s")

@@ -9,7 +9,9 @@ from pathlib import Path
 
 import numpy as np
 import psutil
+from msgspec.structs import replace
 
+from bench.archive.codecs import RATE, noisy_runs
 from bench.archive.load import cpu_s, drop_cached_pages
 from bench.archive.traffic import Traffic
 from swingwatch.archive.batch import Batch
@@ -24,13 +26,28 @@ from swingwatch.cluster.local import create_local
 from swingwatch.cluster.supervisor import Supervisor
 from swingwatch.cluster.survey import process_of
 from swingwatch.config import NodeContext
+from swingwatch.phasor.codec.configuration import ALL_FLOAT_POLAR
+from swingwatch.phasor.raw import RawRun
 
 HISTORY_S = 600
 VICTIM = "store-0"
 
 
+class LargeAreas:
+    """The same 2 s of real PMUs again and again, of which only the listed times move on."""
+
+    def __init__(self, pmus: int, seed: int) -> None:
+        self._run = noisy_runs(ALL_FLOAT_POLAR, pmus, seed)[0][0]
+
+    def run(self, area: int, first: int, stop: int, arrival_s: float) -> RawRun:
+        times_s = [first / RATE_HZ + n / RATE for n in range(len(self._run.times_s))]
+        return replace(self._run, times_s=times_s, arrival_s=arrival_s)
+
+
 class Refill:
-    def __init__(self, root: Path, traffic: Traffic, areas: int, phase_s: float) -> None:
+    def __init__(
+        self, root: Path, traffic: Traffic | LargeAreas, areas: int, phase_s: float
+    ) -> None:
         self._root, self._traffic, self._phase_s = root, traffic, phase_s
         self._config = create_local(root, areas, 0)
         self._stores = self._config.with_role("store")
@@ -119,8 +136,8 @@ class Refill:
 
         async def take_turns() -> None:
             for area in areas:
-                runs = archive.replay(area, self._end_s - HISTORY_S, self._end_s)
-                assert sum([len(run.times_s) async for run in runs]) == HISTORY_S * RATE_HZ
+                async for _ in archive.replay(area, self._end_s - HISTORY_S, self._end_s):
+                    pass  # it raises if a span is missing
 
         drop_cached_pages(self._root)
         self._begin()

@@ -11,7 +11,7 @@ from bench.archive.alternatives import compare_engines
 from bench.archive.codecs import compare_codecs
 from bench.archive.day import Day
 from bench.archive.load import run_load
-from bench.archive.refill import Refill
+from bench.archive.refill import LargeAreas, Refill
 from bench.archive.traffic import Traffic
 
 
@@ -20,6 +20,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("part", nargs="?", choices=parts, default="load")
     parser.add_argument("--areas", type=int, default=400, help="of the load")
     parser.add_argument("--seconds", type=float, default=20, help="of each phase of the load")
+    parser.add_argument("--pmus", type=int, help="real ones in each area, for the refill")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--scratch", type=Path, help="a folder on the disk to be measured")
 
@@ -31,7 +32,8 @@ def run(options: argparse.Namespace) -> int:
         if options.part == "load":
             return run_load(folder, traffic, options.areas, options.seconds, options.seed)
         if options.part == "refill":
-            return Refill(folder, traffic, options.areas, options.seconds).run()
+            frames = LargeAreas(options.pmus, options.seed) if options.pmus else traffic
+            return Refill(folder, frames, options.areas, options.seconds).run()
         if options.part == "day":
             uvloop.run(Day(folder, traffic).run())
         elif options.part == "codecs":

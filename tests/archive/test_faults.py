@@ -4,6 +4,7 @@ import asyncio
 import os
 import random
 import shutil
+import threading
 
 import pytest
 from support.archive import eventually
@@ -11,6 +12,7 @@ from support.archive import eventually
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans, UncertainRanges
 from swingwatch.archive.store.disk import StoreDisk
+from swingwatch.archive.store.slot import append_to
 from swingwatch.cluster.local import certify_all
 from swingwatch.config import Node
 from swingwatch.errors import UserError
@@ -305,3 +307,45 @@ async def test_stores_that_restart_together_do_not_hide_a_range_that_the_last_on
     with pytest.raises(UncertainRanges) as raised:
         await rig.ranges()
     assert rig.relative(raised.value.ranges[0]) == (0, 4)
+
+
+@pytest.mark.parametrize(("terabytes", "hours"), [(0.1, 6), (3, 12)])
+async def test_a_disk_of_any_size_is_scrubbed_within_half_a_day(rig, monkeypatch, terabytes, hours):
+    rig.start("store-0")
+    store, waits_s = rig.stores["store-0"], []
+    await rig.stop()
+    store.disk.samples.usage[0] = size_bytes = round(terabytes * 1e12)
+
+    async def sleep(seconds):
+        waits_s.append(seconds)
+
+    with monkeypatch.context() as patch:
+        patch.setattr("asyncio.sleep", sleep)
+        await store.scrubber._pace(size_bytes, paced=True)
+    assert waits_s == [pytest.approx(hours * 3600)]
+
+
+async def test_new_samples_are_synced_while_a_repair_waits_for_the_disk(rig, monkeypatch):
+    entered, may_go_on = threading.Event(), threading.Event()
+
+    def stalled(*arguments):
+        entered.set()
+        may_go_on.wait(30)
+        return append_to(*arguments)
+
+    rig.start()
+    await rig.store_three_copies(0, 20)
+    monkeypatch.setattr("swingwatch.archive.store.server.FETCH_BYTES", 1)
+    monkeypatch.setattr("swingwatch.archive.store.slots.append_to", stalled)
+    await rig.wipe(name := rig.homes()[0])
+    rig.start(name)
+    try:
+        await eventually(lambda: entered.is_set() and rig.stores[name].status().linked_areas)
+        had = len(rig.held(name))
+        await rig.store(20, 25)
+        await eventually(lambda: len(rig.held(name)) == had + 5 < 25)
+        assert len(rig.stores[name].repairer.caught_up_with) < 3
+    finally:
+        may_go_on.set()
+    await eventually(lambda: len(rig.held(name)) == 25)
+    assert all(map(rig.stores[name].disk.samples.get, rig.held(name)))

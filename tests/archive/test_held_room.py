@@ -233,3 +233,20 @@ async def test_status_gives_the_stores_warnings(rig, monkeypatch, caplog):
     await eventually(lambda: "will lose" in str(rig.stores[rig.homes()[0]].status().problems))
     await status._health(rig.context("operator"))
     assert f"{rig.homes()[0]}: events take over 80%" in caplog.text
+
+
+async def test_the_usual_room_for_events_grows_with_the_load_and_never_shrinks(rig, monkeypatch):
+    monkeypatch.setattr("swingwatch.archive.store.disk.USUAL_HELD_BYTES", 100)
+    rig.config.archive.held_bytes = 100
+    await rig.stop()
+    rig.start()
+    await rig.store_three_copies(0, 60)
+    await rig.hold("event", 0.5, 1.5)
+    rig.pass_time(600)
+    await eventually(lambda: all(rig.stores[home].disk.held_bytes > 100 for home in rig.homes()))
+    await rig.let_expire()
+    await rig.stop()
+    rig.start()
+    await eventually(lambda: all(store.trimmer._settled for store in rig.stores.values()))
+    assert await rig.retained() == {"event"}
+    assert not any(hold.released_areas for hold in await rig.archive.holds())

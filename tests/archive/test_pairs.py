@@ -178,7 +178,7 @@ async def test_an_echo_does_not_hide_the_loss_of_its_frames(rig):
         for name in rig.held(store.status().name):
             if name.half == FIRST and name.start_ms < (rig.origin_s + 3) * 1000 < name.end_ms:
                 with store.disk.samples.using(name.slot) as file:
-                    file.forget([file.get(name)[0]])
+                    file.forget([file.read([name])[0][0]])
     for side in (None, "standby"):
         with pytest.raises(MissingSpans) as missing:
             await rig.replayed(0, 6, side=side)

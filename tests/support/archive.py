@@ -238,7 +238,7 @@ class Rig:
             samples = Slots(self.context(node.name).data_dir / "samples")
             for name in samples.find(area, (at_ms, at_ms + 1), 9):
                 with samples.using(name.slot) as file:
-                    file.forget([file.get(name)[0]])
+                    file.forget([file.read([name])[0][0]])
             samples.close()
         self.start()
         await self.settled()

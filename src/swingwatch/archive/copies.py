@@ -19,7 +19,7 @@ async def fetch(
 ) -> AsyncGenerator[list[Batch]]:
     """Leaves out those that the store has lost. Raises OSError if it stops answering."""
     while names:
-        batches, answered = await _fetch_some(links, store, names)
+        batches, answered = await _fetch_some(links, store, names[:NAMES_A_FETCH])
         yield batches
         names = names[answered:]
 

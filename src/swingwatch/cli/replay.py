@@ -3,14 +3,17 @@
 import argparse
 import asyncio
 import logging
+import os
 import sys
 import time
 from collections import Counter
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
+from functools import partial
 from pathlib import Path
 from typing import get_args
 
+import uvloop
 from tqdm import tqdm
 
 from swingwatch.archive.client import Archive
@@ -21,17 +24,20 @@ from swingwatch.archive.errors import (
     UncertainRanges,
     UnknownArea,
 )
-from swingwatch.archive.export import AREAS_AT_ONCE, NoSamples, export, partial_name
+from swingwatch.archive.export import NoSamples, export, partial_name
 from swingwatch.cli.arguments import instant
 from swingwatch.cluster.preflight import operator_of
-from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.halves import Side
+from swingwatch.linux import worker_pool
 from swingwatch.phasor.area_notes import note_area
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.readers.timeline import moment
 
 log = logging.getLogger(__name__)
+
+MOST_WORKERS, TURNS_A_WORKER = 8, 4
+AREAS_AT_ONCE = 2  # in a worker, so that it need not wait for the stores
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -71,37 +77,60 @@ def run(options: argparse.Namespace) -> None:
         raise UserError("--to must be later than --from")
     if options.quarantined and options.out.suffix.lower() != ".c37":
         raise UserError("quarantined frames have no place in time, so --out must end in .c37")
-    asyncio.run(_replay(operator_of(options.dir), options))
+    if len(options.area) == 1:
+        frames, errors = _replay(options, options.area)
+        for error in errors.values():
+            raise error
+        print(f"{frames.total()} frames written to {options.out}", file=sys.stderr)
+    else:
+        _replay_many(options, options.area or asyncio.run(_all_areas(options.dir)))
 
 
-async def _replay(context: NodeContext, options: argparse.Namespace) -> None:
-    frames: Counter[int] = Counter()
-    async with Archive(context) as archive:
-        if len(options.area) == 1:
-            await _replay_one(archive, options.area[0], options.out, options, frames)
-            print(f"{frames.total()} frames written to {options.out}", file=sys.stderr)
-            return
-        areas, failed = options.area or await archive.areas(), list[int]()
-        left = iter(tqdm(areas, unit=" areas", leave=False, disable=None))
+async def _all_areas(folder: Path) -> list[int]:
+    async with Archive(operator_of(folder)) as archive:
+        return await archive.areas()
 
-        async def take_turns() -> None:
-            for area in left:
-                out = options.out.with_stem(f"{options.out.stem}-{area}")
-                try:
-                    await _replay_one(archive, area, out, options, frames)
-                except NoSamples as error:
-                    log.warning("%s", error)
-                except (MissingSpans, UnknownArea) as error:
-                    log.error("%s", error)
-                    failed.append(area)
 
-        await asyncio.gather(*(take_turns() for _ in range(AREAS_AT_ONCE)))
+def _replay_many(options: argparse.Namespace, areas: list[int]) -> None:
+    """Unpacking takes most of the time, so it is spread over the cores."""
+    frames, failed = Counter[int](), list[int]()
+    workers = min(MOST_WORKERS, len(os.sched_getaffinity(0)), len(areas))
+    turns = min(len(areas), TURNS_A_WORKER * workers)
+    with worker_pool(workers) as pool:
+        results = pool.map(partial(_replay, options), (areas[n::turns] for n in range(turns)))
+        for written, errors in tqdm(results, total=turns, leave=False, disable=None):
+            frames += written
+            failed += [area for area in errors if not isinstance(errors[area], NoSamples)]
+            for error in errors.values():
+                log.warning("%s", error)
     if not frames and not failed:
         raise UserError("none of the areas has samples in that span")
     named = options.out.with_stem(f"{options.out.stem}-AREA")
     print(f"{frames.total()} frames of {len(frames)} areas written to {named}", file=sys.stderr)
     if failed:
         raise UserError(f"areas {sorted(failed)} could not be replayed whole")
+
+
+def _replay(
+    options: argparse.Namespace, areas: list[int]
+) -> tuple[Counter[int], dict[int, UserError]]:
+    """Gives each area's frames, and why any is not whole."""
+    frames, errors, left = Counter[int](), dict[int, UserError](), iter(areas)
+
+    async def take_turns(archive: Archive) -> None:
+        for area in left:
+            out = options.out.with_stem(options.out.stem + f"-{area}" * (len(options.area) != 1))
+            try:
+                await _replay_one(archive, area, out, options, frames)
+            except (NoSamples, MissingSpans, UnknownArea) as error:
+                errors[area] = UserError(str(error)) if isinstance(error, MissingSpans) else error
+
+    async def replay_all() -> None:
+        async with Archive(operator_of(options.dir)) as archive:
+            await asyncio.gather(*(take_turns(archive) for _ in range(AREAS_AT_ONCE)))
+
+    uvloop.run(replay_all())
+    return frames, errors
 
 
 async def _replay_one(

@@ -11,7 +11,13 @@ from functools import cache
 from pathlib import Path
 
 from swingwatch.archive.batch import SLOT_MS, Batch, BatchName, digest_of
-from swingwatch.archive.limits import backlog_ms, room_bytes, shares_bytes, with_standbys
+from swingwatch.archive.limits import (
+    backlog_ms,
+    needed_bytes,
+    room_bytes,
+    shares_bytes,
+    with_standbys,
+)
 from swingwatch.archive.messages import Refusal
 from swingwatch.archive.spans import ALL_TIME, Span, common, merged
 from swingwatch.archive.store.clock import StoreClock
@@ -27,12 +33,15 @@ from swingwatch.archive.store.holds import Holds
 from swingwatch.archive.store.promises import Promises, Row
 from swingwatch.archive.store.sealed import SealedFiles
 from swingwatch.archive.store.slots import Slots
-from swingwatch.config import ClusterConfig, NodeContext
+from swingwatch.config import ArchiveSettings, ClusterConfig, NodeContext
 from swingwatch.errors import UserError
 from swingwatch.files import OWNER_ONLY, make_private, open_private, sync_folder
 from swingwatch.halves import area_of
 
 EXPIRED_PREFIX = "first-slot."  # a file's name, where no flipped bit in the data can reach it
+HELD_PREFIX = "held-room."  # likewise
+USUAL_HELD_BYTES = ArchiveSettings().held_bytes
+HELD_S = 7200  # of all samples, which is sixty events of two minutes
 FUTURE_MS = 1_200_000
 REPAIR_SHARE = 1.25  # repair may exceed an area's share by this much, as stores differ a little
 
@@ -73,6 +82,8 @@ class StoreDisk(StoreFolder):
         self.first_slot = min(marked, default=0)  # earlier ones have expired
         self.room_bytes, self._shares = 0, dict[int, float]()
         self.accepted_ms: Span = (0, 0)
+        rooms = (int(each.suffix[1:]) for each in self.folder.glob(f"{HELD_PREFIX}*"))
+        self._held_room_bytes = max(rooms, default=USUAL_HELD_BYTES)
         self._counted_at: object = None
         self._newest_ms: int | None = None
         self.measure()
@@ -199,9 +210,29 @@ class StoreDisk(StoreFolder):
         for slot in [slot for slot in self.samples.slots if not self.keeps(slot)]:
             await self.samples.remove(slot)
         if moves:  # last, as the disk may have been full
-            for marker in self.folder.glob(f"{EXPIRED_PREFIX}*"):
-                marker.unlink()
-            (self.folder / f"{EXPIRED_PREFIX}{first_slot}").touch(OWNER_ONLY)
+            self._mark(EXPIRED_PREFIX, self.first_slot)
+        if first_slot is not None:
+            self._grow_held_room()
+
+    def _grow_held_room(self) -> None:
+        states = self.samples.states.items()
+        unexpired_bytes = sum(s.usage.total() for slot, s in states if slot >= self.first_slot)
+        wanted_bytes = HELD_S * unexpired_bytes / needed_bytes(self.settings, 1)
+        if wanted_bytes > self._held_room_bytes:
+            self._held_room_bytes = round(1.05 * wanted_bytes)
+            self._mark(HELD_PREFIX, self._held_room_bytes)
+
+    @property
+    def held_bytes(self) -> int:
+        """The room for events. By default it grows with the load, and never shrinks, or a day
+        without a large area would cost the older events."""
+        is_usual = self.settings.held_bytes == USUAL_HELD_BYTES
+        return self._held_room_bytes if is_usual else self.settings.held_bytes
+
+    def _mark(self, prefix: str, number: int) -> None:
+        for marker in self.folder.glob(f"{prefix}*"):
+            marker.unlink()
+        (self.folder / f"{prefix}{number}").touch(OWNER_ONLY)
 
     async def _count_samples(self) -> int | None:
         """The first slot to keep. None while little can have changed, as a count takes a while.

@@ -4,17 +4,20 @@ The separator is random and known only to this store. So batches can be found ag
 damage, and no area can plant something in its own batch that would then pass for another's.
 """
 
+import errno
 import os
 import secrets
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
 from swingwatch.archive.batch import MAX_BATCH_BYTES, Batch, DamagedBatch, verify
+from swingwatch.archive.spans import Span, merged
 from swingwatch.files import open_private
 
 SEPARATOR_BYTES, LENGTH_BYTES = 8, 4
 SCAN_BYTES = 1 << 20
+NEAR_BYTES = 1 << 16
 
 
 class BatchLog:
@@ -35,25 +38,35 @@ class BatchLog:
     def size(self) -> int:
         return os.fstat(self._file.fileno()).st_size
 
+    def is_at(self, path: Path) -> bool:
+        return os.path.samestat(os.fstat(self._file.fileno()), path.stat())
+
     def append(self, blobs: Sequence[bytes]) -> list[int]:
-        """Synced when it returns. Gives the offset of each."""
-        at, offsets, parts = self.size(), list[int](), list[bytes]()
+        """Synced when it returns. Gives the offset of each. It is one write, so several threads may
+        append at once, each with its own `BatchLog`, to a file that has its first batch."""
         if not blobs:
             return []
-        if not (
-            separator := self._find_separator() if at else secrets.token_bytes(SEPARATOR_BYTES)
-        ):
+        if not self.size():
+            self._separator = secrets.token_bytes(SEPARATOR_BYTES)
+        if not (separator := self.find_separator()):
             raise OSError("the log's separator cannot be read, and no batch is found without it")
+        at, offsets, parts = 0, list[int](), list[bytes]()
         for blob in blobs:
             parts += [separator, len(blob).to_bytes(LENGTH_BYTES), blob]
             offsets.append(at + SEPARATOR_BYTES + LENGTH_BYTES)
             at = offsets[-1] + len(blob)
-        unwritten = memoryview(b"".join(parts))
-        while unwritten:
-            unwritten = unwritten[self._file.write(unwritten) :]
-        self._separator = separator
+        if self._file.write(b"".join(parts)) != at:
+            raise OSError(errno.ENOSPC, "the disk took only a part")
+        start = self._file.tell() - at
         os.fdatasync(self._file.fileno())
-        return offsets
+        return [start + offset for offset in offsets]
+
+    def read_soon(self, spans: Iterable[Span]) -> None:
+        """The disk then works on many reads at once, and takes near ones as one."""
+        with suppress(OSError, OverflowError):
+            for start, end in merged((start, end + NEAR_BYTES) for start, end in spans):
+                size = max(1, end - NEAR_BYTES - start)
+                os.posix_fadvise(self._file.fileno(), start, size, os.POSIX_FADV_WILLNEED)
 
     def read(self, offset: int, size: int) -> bytes | None:
         """None where the disk cannot read it, which may pass."""
@@ -63,7 +76,7 @@ class BatchLog:
             self.failed_reads += 1
             return None
 
-    def _find_separator(self) -> bytes | None:
+    def find_separator(self) -> bytes | None:
         self._separator = self._separator or self.read(0, SEPARATOR_BYTES)
         if not self._separator and self.known_offset:
             at = self.known_offset - SEPARATOR_BYTES - LENGTH_BYTES
@@ -72,7 +85,7 @@ class BatchLog:
 
     def whole_batches(self) -> Iterator[list[Batch]]:
         """Those that pass their checksum, found without an index, a megabyte at a time."""
-        header_bytes, separator = SEPARATOR_BYTES + LENGTH_BYTES, self._find_separator()
+        header_bytes, separator = SEPARATOR_BYTES + LENGTH_BYTES, self.find_separator()
         if not separator:
             return
         for start in range(0, self.size(), SCAN_BYTES):

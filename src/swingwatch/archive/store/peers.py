@@ -73,7 +73,7 @@ class StorePeers:
 
     def held_bytes(self) -> int:
         """The largest of the stores' settings, so that one store's mistake releases nothing."""
-        return max([self._disk.settings.held_bytes, *(each.held_bytes for each in self._polls())])
+        return max([self._disk.held_bytes, *(each.held_bytes for each in self._polls())])
 
     def sampled_areas(self) -> set[int]:
         """Those of which some store has samples, whether or not they are still in the cluster."""

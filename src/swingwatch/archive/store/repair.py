@@ -1,7 +1,8 @@
 """Copies from the other stores whatever this one should hold and does not.
 
 Each store's slot files are logs. This one reads every other's from where it left off, so mending a
-gap costs as much as the gap, however full the disks are.
+gap costs as much as the gap, however full the disks are. It reads from all stores at once, but
+each slot from one at a time, so that nothing is fetched twice.
 """
 
 import asyncio
@@ -9,9 +10,11 @@ import logging
 import math
 import time
 import zlib
+from collections.abc import AsyncIterator, Iterable
+from weakref import WeakValueDictionary
 
 from swingwatch.archive import messages
-from swingwatch.archive.batch import BatchName, digest_of
+from swingwatch.archive.batch import Batch, BatchName, digest_of
 from swingwatch.archive.copies import fetch
 from swingwatch.archive.links import R
 from swingwatch.archive.placement import areas_at
@@ -23,7 +26,7 @@ log = logging.getLogger(__name__)
 
 TURN_S = 10.0  # with one store, so that a long repair still sees to new samples and new placements
 FEWEST_A_FETCH = 128
-FETCHES_AT_ONCE = 3  # the peer reads some while we write others
+FETCHES_AT_ONCE = 4  # the peer reads some while we write others
 
 
 class Repairer:
@@ -40,32 +43,38 @@ class Repairer:
         self._holds_from: set[str] = set()
         self._areas: set[int] = set()
         self._placement, self._losses = b"", 0
+        self._turns: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()  # by slot
+        self._sealing = asyncio.Lock()
 
     async def run(self) -> None:
-        while True:
-            self._place()
-            self._notice_losses()
+        self._place()
+        async with asyncio.TaskGroup() as group:
             for peer in self._peers.all:
-                name, was_unsaved, poll = peer.node.name, peer.is_unsaved, peer.settled
-                try:
-                    await self._copy_holds(peer)
-                    done = await self._copy_samples(peer) & await self._copy_sealed(peer)
-                except OSError as error:
-                    log.log(
-                        logging.INFO if name in self.caught_up_with else logging.DEBUG, "%s", error
-                    )
-                    done = False
-                done &= not (was_unsaved or peer.is_unsaved)
-                peer.copied = poll if done else None
-                (self.caught_up_with.add if done else self.caught_up_with.discard)(name)
-                self._notice_losses()
+                group.create_task(self._follow(peer))
+
+    async def _follow(self, peer: Peer) -> None:
+        while True:
+            name, was_unsaved, poll = peer.node.name, peer.is_unsaved, peer.settled
+            needs = self._needs()
+            try:
+                await self._copy_holds(peer)
                 self._confirm_holds()
+                done = await self._copy_samples(peer) & await self._copy_sealed(peer)
+            except OSError as error:
+                log.log(logging.INFO if name in self.caught_up_with else logging.DEBUG, "%s", error)
+                done = False
+            done &= needs == self._needs() and not (was_unsaved or peer.is_unsaved)
+            peer.copied = poll if done else None
+            (self.caught_up_with.add if done else self.caught_up_with.discard)(name)
             await asyncio.sleep(POLL_S / 2)
 
-    def _notice_losses(self) -> None:
+    def _needs(self) -> object:
+        """Changes whenever what was caught up with may no longer be."""
+        self._place()
         if self._losses != self._disk.samples.losses:
             self._losses = self._disk.samples.losses
             self.caught_up_with.clear()
+        return self._placed_by, self._losses
 
     def _place(self) -> None:
         """An area that has left the cluster keeps its three copies."""
@@ -90,39 +99,56 @@ class Repairer:
     async def _copy_samples(self, peer: Peer) -> bool:
         if (polled := peer.settled) is None:
             return False
-        self._place()
         until_s, short = time.monotonic() + TURN_S, set[int]()
-        for slot, tip in sorted(polled.tips.items(), reverse=True) if self._areas else []:
-            while tip and self._disk.keeps(slot):
-                source = self._placement + peer.node.name.encode()
-                if peer.node.name in self.retiring:  # from which more is copied
-                    source += b" retiring"
-                if slot < self._disk.first_slot:
-                    source += self._disk.digest_at(slot)
-                state = self._disk.samples.state(slot)
-                first, areas = state.skipped.get(source, (0, {}))
-                if state.cursors.get(source, 0) >= tip and any(
-                    self._disk.has_room_for(area) or state.usage[area] != size_bytes
-                    for area, size_bytes in areas.items()
-                ):
-                    state.cursors[source] = first
-                    del state.skipped[source]
-                if (reached := state.cursors.get(source, 0)) >= tip:
-                    short.update(areas)
-                    break
-                if self._disk.room_bytes <= 0 or time.monotonic() > until_s:
+        left = sorted(
+            (slot for slot, tip in polled.tips.items() if tip and self._areas), reverse=True
+        )
+        while left:
+            left.remove(slot := next((each for each in left if each not in self._turns), left[0]))
+            async with self._turns.setdefault(slot, asyncio.Lock()):
+                if (halves := await self._copy_slot(peer, polled, slot, until_s)) is None:
                     return False
-                tail = await self._ask(peer, messages.Tail(slot, reached, tip), messages.Tailed)
-                if tail.reached < tip:
-                    self.caught_up_with.discard(peer.node.name)
-                for area in await self._copy(peer, slot, tail.names):
-                    state.skipped.setdefault(source, (reached, {}))[1][area] = state.usage[area]
-                if self._disk.samples.states.get(slot) is state:  # no damage was found meanwhile
-                    self._advance(slot, source, tail.reached, newest=slot >= max(polled.tips))
-            await asyncio.sleep(0)
+            short.update(halves)
         self.short_of_room[peer.node.name] = short
         # A liar can send each store other batches, and must not keep them from ever catching up.
         return polled.surveyed and short.issubset(polled.greedy_areas)
+
+    async def _copy_slot(
+        self, peer: Peer, polled: messages.Polled, slot: int, until_s: float
+    ) -> Iterable[int] | None:
+        """Gives the halves that it has no room for, or None if it must stop for now."""
+        tip = polled.tips[slot]
+        while self._disk.keeps(slot):
+            source, areas = self._placement + peer.node.name.encode(), self._areas
+            if is_last_chance := peer.node.name in self.retiring:  # so no area's share is a limit
+                source += b" retiring"
+            if slot < self._disk.first_slot:
+                source += self._disk.digest_at(slot)
+            if slot not in self._disk.samples.states:  # opening it takes a while
+                await asyncio.sleep(0)
+            state = self._disk.samples.state(slot)
+            first, halves = state.skipped.get(source, (0, {}))
+            if state.cursors.get(source, 0) >= tip and any(
+                self._disk.has_room_for(half) or state.usage[half] != size_bytes
+                for half, size_bytes in halves.items()
+            ):
+                state.cursors[source] = first
+                del state.skipped[source]
+            if (reached := state.cursors.get(source, 0)) >= tip:
+                return halves
+            if self._disk.room_bytes <= 0:
+                return None
+            tail = await self._ask(peer, messages.Tail(slot, reached, tip), messages.Tailed)
+            if tail.reached < tip:
+                self.caught_up_with.discard(peer.node.name)
+            names = [name for name in tail.names if name.area in areas]
+            for half in await self._copy(peer, slot, names, is_last_chance):
+                state.skipped.setdefault(source, (reached, {}))[1][half] = state.usage[half]
+            if self._disk.samples.states.get(slot) is state:  # no damage was found meanwhile
+                self._advance(slot, source, tail.reached, newest=slot >= max(polled.tips))
+            if time.monotonic() > until_s:
+                return None
+        return ()
 
     def _advance(self, slot: int, source: bytes, reached: int, newest: bool) -> None:
         """A cursor that is behind costs only some listing, so most moves are not worth a sync.
@@ -134,32 +160,38 @@ class Repairer:
         else:
             self._disk.samples.add(slot, [], {source: reached})
 
-    async def _copy(self, peer: Peer, slot: int, names: list[BatchName]) -> set[int]:
+    async def _copy(
+        self, peer: Peer, slot: int, names: list[BatchName], is_last_chance: bool
+    ) -> set[int]:
         """Gives the areas whose share has no room for some of these."""
         if not self._disk.keeps(slot):
             return set()
-        is_last_chance = peer.node.name in self.retiring  # so no area's share is a limit
-        lacking = self._disk.samples.missing(slot, [n for n in names if n.area in self._areas])
-        wanted = [name for name in lacking if self._disk.may_repair(name, is_last_chance)]
-        skipped = (n for n in set(lacking).difference(wanted) if not self._disk.has_expired(n))
+        skipped: set[int] = set()
+
+        def may_take(name: BatchName) -> bool:
+            has_room = self._disk.may_repair(name, is_last_chance)
+            if not has_room and not self._disk.has_expired(name):
+                skipped.add(name.half)
+            return has_room
+
+        async def fetched(part: list[BatchName]) -> AsyncIterator[list[Batch]]:
+            """A batch that the peer has lost is listed again once the peer has mended it."""
+            async for batches in fetch(self._peers.links, peer.node.name, part):
+                if self._disk.room_bytes <= 0:
+                    raise OSError("repair has stopped, as the disk is full")
+                taken = [batch for batch in batches if may_take(batch.name)]
+                self._disk.room_bytes -= sum(len(batch.blob) for batch in taken)
+                yield taken
+                self.repaired_batches += len(taken)
+
+        wanted = list(filter(may_take, self._disk.samples.missing(slot, names)))
         share = max(FEWEST_A_FETCH, math.ceil(len(wanted) / FETCHES_AT_ONCE))
         parts = [wanted[first : first + share] for first in range(0, len(wanted), share)]
-        fetches = [self._fetch(peer, slot, part) for part in parts]
+        fetches = [self._disk.samples.add_stream(slot, fetched(part)) for part in parts]
         for failure in await asyncio.gather(*fetches, return_exceptions=True):
             if failure is not None:
                 raise failure
-        return {name.half for name in skipped}
-
-    async def _fetch(self, peer: Peer, slot: int, names: list[BatchName]) -> None:
-        """A batch that the peer has lost is listed again once the peer has mended it."""
-        async for batches in fetch(self._peers.links, peer.node.name, names):
-            if self._disk.room_bytes <= 0:
-                raise OSError("repair has stopped, as the disk is full")
-            if not self._disk.keeps(slot):
-                return
-            wanted = self._disk.still_wanted(batches)
-            self._disk.room_bytes -= self._disk.samples.add(slot, wanted)
-            self.repaired_batches += len(batches)
+        return skipped
 
     async def _copy_holds(self, peer: Peer) -> None:
         holds = self._disk.holds
@@ -176,9 +208,11 @@ class Repairer:
             return True
         listing = await self._ask(peer, messages.ListSealed(), messages.SealedNames)
         for name in sorted(set(listing.names) - sealed.names):
-            reply = await self._ask(peer, messages.GetSealed(name), messages.Sealed)
-            if digest_of(reply.content) == reply.digest:
-                sealed.put(name, reply.content)
+            async with self._sealing:
+                if name not in sealed.names:
+                    reply = await self._ask(peer, messages.GetSealed(name), messages.Sealed)
+                    if digest_of(reply.content) == reply.digest:
+                        sealed.put(name, reply.content)
         return sealed.names.issuperset(listing.names)
 
     async def _ask(self, peer: Peer, request: messages.Request, kind: type[R]) -> R:

@@ -100,8 +100,11 @@ class Scrubber:
             self._samples.add(slot, [], {b"scrubbed": round(time.time())})
 
     async def _pace(self, read_bytes: int, paced: bool) -> None:
-        wanted = max(SLOWEST_BYTES_PER_S, self._samples.usage.total() / CYCLE_S)
-        rate = min(wanted, self._disk.settings.scrub_bytes_per_s)
+        """The setting gives way where samples would expire before their turn."""
+        used_bytes = self._samples.usage.total()
+        wanted = max(SLOWEST_BYTES_PER_S, used_bytes / CYCLE_S)
+        least = used_bytes / max(2 * CYCLE_S, self._disk.settings.retention_s / 2)
+        rate = max(least, min(wanted, self._disk.settings.scrub_bytes_per_s))
         await asyncio.sleep(read_bytes / rate if paced else 0)
 
 

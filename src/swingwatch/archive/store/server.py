@@ -30,7 +30,6 @@ log = logging.getLogger(__name__)
 
 UPKEEP_S = 1.0
 FETCH_BYTES = 1 << 20  # a reply stops growing here, which keeps each one brief
-REPAIR_BYTES = 4 << 20  # larger, as the store that asks syncs twice for each reply
 PROMISES_PER_POLL = 5000
 AREA_WORK_PER_S = 100  # messages, and fractions of one for each claim or name in them
 AREA_READING = (500_000, 256 << 20)  # bytes: in each second, and to reload the largest window
@@ -253,21 +252,17 @@ class Store:
         return messages.Found(list(found), sequences=list(found.values()))
 
     def _fetch(self, link: Link, request: messages.Fetch) -> Reply:
-        blobs, size = [], 0
-        if (
-            link.role == "area" and link.unsent_bytes() > FETCH_BYTES // 2
-        ):  # it asks, and does not read
+        is_area = link.role == "area"
+        if is_area and link.unsent_bytes() > FETCH_BYTES // 2:  # it asks, and does not read
             return Refused("busy")
-        for name in request.names:
-            batch = self.disk.samples.get(name)
-            blobs.append(batch.blob if batch else b"")
-            size += len(blobs[-1])
-            if link.role == "area" and name.area in self.disk.paired:  # it reads all of them
-                self.intake.take_turns(link, self._half_of[link.peer], len(blobs[-1]))
-            elif link.role == "area" and not self._reading[name.area].spend(len(blobs[-1])):
+        batches = self.disk.samples.get_some(request.names, FETCH_BYTES) if request.names else []
+        blobs = [batch.blob if batch else b"" for batch in batches]
+        if is_area:
+            half, size_bytes = self._half_of[link.peer], sum(map(len, blobs))
+            if area_of(half) in self.disk.paired:  # it reads all of them
+                self.intake.take_turns(link, half, size_bytes)
+            elif not self._reading[half].spend(size_bytes):
                 return Refused("busy")
-            if size >= (REPAIR_BYTES if link.role == "store" else FETCH_BYTES):
-                break
         return messages.Fetched(blobs)
 
     def _poll(self, request: messages.PeerPoll) -> Reply:
@@ -287,7 +282,7 @@ class Store:
             holds_digest=disk.holds.digest,
             sampled_areas=ranges_of(disk.sampled_areas()),
             retiring=disk.settings.retiring,
-            held_bytes=disk.settings.held_bytes,
+            held_bytes=disk.held_bytes,
             backlogs=disk.backlogs.notes(),
             greedy_areas=disk.greedy_areas(),
             current=self.peers.current,
@@ -365,7 +360,11 @@ class Store:
             )
         if abs(disk.clock.wall() - disk.clock.consensus_s()) > CLOCK_ERROR_S:
             problems.append("its clock is more than a minute from the other stores'")
-        if disk.settings.held_bytes < min(disk.held_usage.total(), self.peers.held_bytes()):
+        if (
+            disk.held_bytes
+            == disk.settings.held_bytes
+            < min(disk.held_usage.total(), self.peers.held_bytes())
+        ):
             problems.append(
                 "its archive.held_bytes is less than it holds: "
                 "events' samples will be released once every store has that setting"

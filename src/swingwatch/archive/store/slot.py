@@ -27,6 +27,8 @@ NAMED = "area = ? AND start_ms = ? AND end_ms = ? AND digest = ?"
 # How far the copying from each source has got. It is kept in the index that it describes, so a
 # slot that is lost or rolled back takes its cursors with it and is filled again.
 Cursors = dict[bytes, int]
+Places = dict[BatchName, tuple[int, int]]  # offsets in the log, and sizes
+Stored = tuple[int, bytes | None]  # a sequence number, and the bytes if the disk can read them
 
 
 class SlotFile:
@@ -58,27 +60,26 @@ class SlotFile:
     def cursors(self) -> Cursors:
         return {source: int(at) for source, at in self._db.execute("SELECT * FROM cursors")}
 
-    def add(
-        self, batches: Sequence[Batch], cursors: Cursors, unreadable: Container[BatchName]
-    ) -> Counter[int]:
-        """Syncs the log and then the index. Returns the bytes that each half has gained.
+    def append(self, batches: Sequence[Batch]) -> Places:
+        return append_to(self._log, batches)
 
-        A batch that it already has is written again only if that copy is `unreadable`.
+    def index(
+        self, places: Places, cursors: Cursors, unreadable: Container[BatchName]
+    ) -> Counter[int]:
+        """Of batches that are synced in the log. Returns the bytes that each half has gained.
+
+        A batch that it already has gets the new place only if that copy is `unreadable`.
         """
-        by_name = {batch.name: batch for batch in batches}
-        absent = set(self.missing(by_name))
-        new = [batch for name, batch in by_name.items() if name in absent or name in unreadable]
-        offsets = self._log.append([batch.blob for batch in new])
+        absent = set(self.missing(places))
+        new = [name for name in places if name in absent or name in unreadable]
         # Numbering from the clock means that a disk that was rolled back never reuses a number.
         first = max(self.tip() + 1, time.time_ns() // 1000)
+        rows = [(number, *_key(name), *places[name]) for number, name in enumerate(new, first)]
         gained: Counter[int] = Counter()
-        rows = []
-        for sequence, (batch, offset) in enumerate(zip(new, offsets, strict=True), first):
-            rows.append((sequence, *_key(batch.name), offset, len(batch.blob)))
-            if batch.name in absent:
-                gained[batch.name.half] += len(batch.blob) + ROW_COST_BYTES
+        for name in absent:
+            gained[name.half] += places[name][1] + ROW_COST_BYTES
         with self._db:
-            replaced = (_key(batch.name) for batch in new if batch.name not in absent)
+            replaced = (_key(name) for name in new if name not in absent)
             self._db.executemany(f"DELETE FROM batches WHERE {NAMED}", replaced)
             self._db.executemany("INSERT INTO batches VALUES (?, ?, ?, ?, ?, ?, ?)", rows)
             self._db.executemany(
@@ -101,11 +102,17 @@ class SlotFile:
             self._db.execute("BEGIN")  # or each query would lock and unlock the file
             return [name for name in names if not self._db.execute(query, _key(name)).fetchone()]
 
-    def get(self, name: BatchName) -> tuple[int, bytes | None] | None:
-        """Its sequence number, and its bytes if the disk can read them."""
-        query = f"SELECT sequence, at, size FROM batches WHERE {NAMED}"
-        row = self._db.execute(query, _key(name)).fetchone()
-        return row and (row[0], self._log.read(row[1], row[2]))
+    def read(self, names: Iterable[BatchName], most_bytes: int = 0) -> list[Stored | None]:
+        """The first so many, and at least one."""
+        query, rows = f"SELECT sequence, at, size FROM batches WHERE {NAMED}", []
+        with self._db:
+            self._db.execute("BEGIN")
+            for name in names:
+                rows.append(row := self._db.execute(query, _key(name)).fetchone())
+                if row and (most_bytes := most_bytes - row[2]) <= 0:
+                    break
+        self._log.read_soon((row[1], row[1] + row[2]) for row in rows if row)
+        return [row and (row[0], self._log.read(row[1], row[2])) for row in rows]
 
     def find(
         self, area: int, span: Span, limit: int, after: BatchName | None
@@ -126,6 +133,11 @@ class SlotFile:
             (sequence, until, limit),
         )
         return _numbered(rows)
+
+
+def append_to(log: BatchLog, batches: Sequence[Batch]) -> Places:
+    offsets = log.append([batch.blob for batch in batches])
+    return {b.name: (at, len(b.blob)) for b, at in zip(batches, offsets, strict=True)}
 
 
 def _numbered(rows: sqlite3.Cursor) -> list[tuple[int, BatchName]]:

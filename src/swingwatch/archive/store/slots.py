@@ -8,20 +8,23 @@ import secrets
 import sqlite3
 import time
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import AsyncIterable, Iterator, Sequence
 from dataclasses import dataclass, field
+from itertools import takewhile
 from pathlib import Path
 
 from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS, Batch, BatchName, DamagedBatch, verify
 from swingwatch.archive.spans import Span
 from swingwatch.archive.store.database import is_damage, parts_of
-from swingwatch.archive.store.slot import Cursors, SlotFile
+from swingwatch.archive.store.log import BatchLog
+from swingwatch.archive.store.slot import Cursors, Places, SlotFile, Stored, append_to
 from swingwatch.files import make_private, sync_folder
 
 log = logging.getLogger(__name__)
 
 OPEN_FILES = 16  # more than the slots that areas may write to at any moment
 NAMES_A_PAGE = 16  # few enough to read between two turns of the event loop
+UNINDEXED_BYTES = 16 << 20  # of one stream, which count towards no share yet
 IDLE_S = 10.0  # then a file is closed, as SQLite caches 2 MiB of each that is open
 
 
@@ -102,12 +105,45 @@ class Slots:
 
     def add(self, slot: int, batches: Sequence[Batch], cursors: Cursors | None = None) -> int:
         """Synced when it returns. Gives the bytes gained."""
+        by_name = {batch.name: batch for batch in batches}
+        new = [by_name[name] for name in self.missing(slot, list(by_name))]
         with self.using(slot) as file:
-            gained = file.add(batches, cursors or {}, unreadable := self.unreadable.get(slot, {}))
+            places = file.append(new)
+        return self._index(slot, places, cursors)
+
+    async def add_stream(self, slot: int, groups: AsyncIterable[list[Batch]]) -> None:
+        """As `add`, but a thread writes and syncs the log, and the index is seldom synced."""
+        places: Places = {}
+        with self.using(slot):
+            own = BatchLog(path := self._files(slot)[0])
+
+        def is_in_use() -> bool:
+            """Or it was trimmed, removed or set aside."""
+            return slot in self.slots and own.is_at(path)
+
+        try:
+            async for batches in groups:
+                if not is_in_use():
+                    return
+                if sum(size for _, size in places.values()) > UNINDEXED_BYTES:
+                    self._index(slot, places, None)
+                    places = {}
+                if self.state(slot).tip and own.find_separator():
+                    places |= await asyncio.to_thread(append_to, own, batches)
+                else:
+                    self.add(slot, batches)
+        finally:
+            if places and is_in_use():
+                self._index(slot, places, None)
+            own.close()
+
+    def _index(self, slot: int, places: Places, cursors: Cursors | None) -> int:
+        with self.using(slot) as file:
+            gained = file.index(places, cursors or {}, unreadable := self.unreadable.get(slot, {}))
             state = self.states[slot]
             state.tip = file.tip()
-        for batch in batches:
-            unreadable.pop(batch.name, None)
+        for name in unreadable.keys() & places:
+            del unreadable[name]
         state.cursors |= cursors or {}
         state.usage.update(gained)
         self.usage.update(gained)
@@ -119,12 +155,21 @@ class Slots:
         return [name for name in names if name in wanted]
 
     def get(self, name: BatchName) -> Batch | None:
+        return self.get_some([name], 0)[0]
+
+    def get_some(self, names: list[BatchName], most_bytes: int) -> list[Batch | None]:
+        """The first so many, as far as they are of one slot."""
+        slot = names[0].slot
+        own = takewhile(lambda name: name.slot == slot, names)
+        if slot not in self.slots:
+            return [None for _ in own]
+        with self.using(slot) as file:
+            rows = file.read(own, most_bytes)
+        return list(map(self._checked, names, rows))
+
+    def _checked(self, name: BatchName, row: Stored | None) -> Batch | None:
         """A copy that fails its checksum is dropped, and so gets repaired. One that the disk cannot
         read may be sound, and stays until repair has replaced it."""
-        if name.slot not in self.slots:
-            return None
-        with self.using(name.slot) as file:
-            row = file.get(name)
         if row is None:
             return None
         if row[1] is None:

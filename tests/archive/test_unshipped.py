@@ -64,12 +64,13 @@ async def test_st37_frames_that_wait_for_a_slower_stream_or_for_the_stores_are_k
         del area.shipper._spool_work.set
 
 
-async def test_ad59_frames_that_a_glance_has_read_outlive_the_process(rig):
+async def test_ad59_frames_that_came_unasked_outlive_the_process(rig):
     area = await started(rig)
     area._now_s = lambda: rig.origin_s + 2.0
     [link] = area.reader._links
     link.keep([rig.run_of(0, 2, stream=link.name)], [])
-    area.glance_s(rig.origin_s + 2.0)
+    area.shipper.ship = lambda: None
+    area.take_in()
     await eventually(area.unshipped.read, 3)
     await rig.stop("area-0")
 

@@ -190,7 +190,7 @@ async def test_a_ruling_fits_frames_from_before_and_after_a_change_of_stations(t
             for context in contexts:
                 context.adopt(changed)
         source.keep([], [Ruling(9, (ORIGIN_S, ORIGIN_S + 1), b"", bytes([0, 3, 0, 0]), True)])
-        await until(lambda: area.shared[name]._rulings)
+        await until(lambda: area.shared[name].rulings)
     assert [list(run.doubts) for run in ruled(*area.shared[name].take())] == [[3, 0], [0, 3, 0]]
     assert not splitter._parts
 

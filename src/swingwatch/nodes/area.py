@@ -49,6 +49,7 @@ class AreaNode:
         self._poller = Poller(self._poll)
         self._told_time = asyncio.Event()
         self._inbox, self._relay = Inbox(self.answer), Relay(self.send)
+        self._samples.reader.on_frames = self._on_frames
         context.follow(self._note_roster)
 
     def _note_roster(self) -> None:
@@ -83,11 +84,17 @@ class AreaNode:
                 message.mailbox = self._inbox.mailbox(coordinator)
             link.send(msgspec.msgpack.encode(message))
 
+    def _on_frames(self) -> None:
+        self._area.frames_came()
+        self._poller.wake()
+
     def _poll(self, steady_s: float, wall_s: float) -> float:
         self._samples.shipper.rest(self._area.is_resting)
+        self._area.expect_samples(*self._samples.wait_s())
         ready = self._area.poll(steady_s, wall_s)
         for coordinator, message in ready.to_coordinators:
             self.send(coordinator, message)
+        self._samples.take_in()
         return min(ready.poll_at_s, time.monotonic() + self._samples.fit_ahead(self.now_s()))
 
     def link_up(self, link: Link) -> None:

@@ -33,8 +33,7 @@ from swingwatch.nodes.area_source import forget_other_map, forget_other_source, 
 from swingwatch.nodes.area_unshipped import UnshippedFile
 from swingwatch.nodes.splitter import AreaStreams
 from swingwatch.phasor.buffer import SampleBuffer
-from swingwatch.phasor.clock import ABSURD_S, AGREEMENT_S, StreamsClock
-from swingwatch.phasor.raw import RawRun
+from swingwatch.phasor.clock import AGREEMENT_S, StreamsClock
 from swingwatch.protocol.area import Fitted
 from swingwatch.protocol.messages import (
     MAX_AILING,
@@ -65,7 +64,6 @@ class AreaSamples:
         self._now_s = now_s
         self.reader, self.shipper = AreaStreams(context), Shipper(context)
         self._buffer = SampleBuffer(keep_s=REVISABLE_S + FIT_SPAN_S + OLDEST_FIT_S)
-        self.reader.on_full = self.shipper.ship_early
         self.reader.on_dropped = self.shipper.tell_dropped
         self.reader.before_change = lambda: self._collect(now_s())
         trace, levels = context.data_dir / "ambient.trace", context.data_dir / "ambient.levels"
@@ -75,7 +73,8 @@ class AreaSamples:
         self._source_since_s = source_since_s(context)
         self.unshipped = UnshippedFile(unshipped)
         self.shipper.recover(self.unshipped.read())
-        self.shipper.keep, self.shipper.untaken = self.unshipped.keep, self._untaken
+        self.shipper.keep = self.unshipped.keep
+        self._least_wait_s = self._wait_s = context.config.estimator.sample_wait_s
         self.ambient = AreaAmbient(
             context.node.number,
             context.config.estimator.ambient_window_s,
@@ -96,6 +95,7 @@ class AreaSamples:
         self._draft_delay_s = self._number * GOLDEN_RATIO * TURNS % 1 * DRAFTS_SPREAD_S
         self._health = Health()
         self._all_decoded = False  # true just after a fit, when assessing the sensors costs least
+        self._ships_at_close = False
         self._late_span_s: tuple[float, float] | None = None
         context.follow(partial(self._take_settings, context, levels))
 
@@ -111,14 +111,20 @@ class AreaSamples:
         """Work that must not add to a window's delay."""
         if self._all_decoded and not 0 <= now_s - self._assessed_at_s < ASSESS_EVERY_S:
             self._health, self._assessed_at_s = self._assess(), now_s
-        self._all_decoded = False
-        self._collect(now_s)
+        if not self._ships_at_close:  # or it has just been done
+            self._collect(now_s)
+        self._all_decoded = self._ships_at_close = False
         self._late.tend(now_s)
         self.ambient.tend(now_s, may_fit=self._windows_on_duty > 1)
         self._monitor.detector.learn()
         self._levels.tend(now_s, self._monitor.detector.stored_levels)
         if (now_s + self._number) % TRIM_EVERY_S < STEP_S:
             return_freed_memory()
+
+    def take_in(self) -> None:
+        """The frames that came unasked. So a large area decodes them before the close."""
+        if self.reader.has_untaken:
+            self._collect(self._now_s())
 
     def _collect(self, now_s: float) -> None:
         self.reader.read()
@@ -129,6 +135,10 @@ class AreaSamples:
         self._collected_at_s = max(now_s, self._collected_at_s + 1e-6)
         taken = self.reader.take(self._collected_at_s)
         self.shipper.add(*taken.runs, *taken.rulings)
+        if taken.left:
+            self.shipper.recover(taken.left)
+        for run in taken.left:
+            self._buffer.add(run)
         for run in taken.readable:
             self._streams_clock.add(run)
             self._buffer.add(run)
@@ -144,9 +154,15 @@ class AreaSamples:
                 if is_read and run.arrival_s > self._source_since_s:
                     self._buffer.add(run)
 
+    def wait_s(self) -> tuple[float, float]:
+        """As `SampleBuffer.wait_s`."""
+        latency_s, self._wait_s = self._buffer.wait_s(self._least_wait_s)
+        return latency_s, self._wait_s
+
     def complete_until(self, end: int, now_s: float) -> bool:
         self._collect(now_s)
-        return self._buffer.complete_until(end) and not self.reader.awaits_confirmation(end)
+        has_frames = self._buffer.complete_until(end, self._wait_s)
+        return has_frames and not self.reader.awaits_confirmation(end)
 
     def fit(self, subject: Subject, now_s: float, late_s: Callable[[], float]) -> Fitted | None:
         if subject.series == "ambient":
@@ -176,7 +192,9 @@ class AreaSamples:
             fit = replace(fit, unwatched=fit.unwatched + absent)
         if fit and is_first:
             fit = replace(fit, clock_hz=fit.means_hz[1] * self.reader.drift())
-        if fit and not len(fit.modes) and is_first:  # no rounds will wait for it
+        # No rounds will wait for it. After a late close, there would be no time for an ambient fit.
+        if fit and not len(fit.modes) and is_first and now_s < subject.end + PROMPT_S:
+            self._ships_at_close = True
             self.shipper.ship_early()
         return None if fit is None else Fitted(self._respondent(fit), WINDOW_S, age_s is None)
 
@@ -245,17 +263,7 @@ class AreaSamples:
         return self._streams_clock.time_s(self._collected_at_s)
 
     def glance_s(self, now_s: float) -> float | None:
-        stamps_s = self.reader.waiting_stamps_s()
-        self.shipper.keep_now()
-        return self._streams_clock.glance_s(stamps_s, now_s)
-
-    def _untaken(self) -> list[RawRun]:
-        """As the next process would have to file them."""
-        runs, now_s = self.reader.untaken(), self._now_s()
-        for run in runs:
-            run.arrival_s = now_s
-            run.quarantined = not all(-ABSURD_S < t - now_s < AGREEMENT_S for t in run.times_s)
-        return runs
+        return self._streams_clock.glance_s(self.reader.waiting_stamps_s(), now_s)
 
     def take_late_span_s(self) -> tuple[float, float] | None:
         span_s, self._late_span_s = self._late_span_s, None
@@ -270,7 +278,8 @@ class AreaSamples:
         sensors, problems, ailing = self._buffer.quality(self._collected_at_s)
         if sensors and (unmet := self._configured - set(sent := self._buffer.terminal_names())):
             problems.append(f"`lines` names {min(unmet)!r}, but the streams' terminals are {sent}")
-        problems = [*self.shipper.problems(), *self.reader.problems(), *problems]
+        too_late = self._buffer.too_late(self._wait_s)
+        problems = [*self.shipper.problems(), *self.reader.problems(), *too_late, *problems]
         redundant = self._buffer.redundant_streams()
         return Health(
             sensors,

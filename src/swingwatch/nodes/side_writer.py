@@ -3,6 +3,8 @@
 import logging
 import threading
 from collections.abc import Callable
+from functools import cached_property
+from queue import SimpleQueue
 
 log = logging.getLogger(__name__)
 
@@ -11,21 +13,25 @@ class SideWriter:
     """One write at a time, on a thread that does not keep the process from ending."""
 
     def __init__(self, what: str) -> None:
-        self._what, self._warned = what, False
-        self._thread: threading.Thread | None = None
-
-    @property
-    def is_busy(self) -> bool:
-        return self._thread is not None and self._thread.is_alive()
+        self._what, self._warned, self.is_busy = what, False, False
 
     def start(self, write: Callable[[], None]) -> None:
-        self._thread = threading.Thread(target=self._try, args=[write], daemon=True)
-        self._thread.start()
+        self.is_busy = True
+        self._writes.put(write)
 
-    def _try(self, write: Callable[[], None]) -> None:
-        try:
-            write()
-        except OSError as error:
-            if not self._warned:
-                log.warning("a restart would lose %s: %s", self._what, error)
-            self._warned = True
+    @cached_property
+    def _writes(self) -> SimpleQueue[Callable[[], None]]:
+        """The thread stays, as starting one costs more than a write."""
+        writes = SimpleQueue[Callable[[], None]]()
+        threading.Thread(target=self._serve, args=[writes], daemon=True).start()
+        return writes
+
+    def _serve(self, writes: SimpleQueue[Callable[[], None]]) -> None:
+        while True:
+            try:
+                writes.get()()
+            except OSError as error:
+                if not self._warned:
+                    log.warning("a restart would lose %s: %s", self._what, error)
+                self._warned = True
+            self.is_busy = False

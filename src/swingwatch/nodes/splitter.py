@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from swingwatch.archive.backlog import SPANS_TOLD
 from swingwatch.archive.packer import filed_spans
 from swingwatch.archive.spans import Span, merged
+from swingwatch.arrays import STEP_S
 from swingwatch.config import NodeContext
 from swingwatch.net.links import Limits, Link, keep_linked, serve
 from swingwatch.nodes.splitter_unread import UnreadFile
@@ -25,11 +26,16 @@ from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.excerpt import Allotment, Excerpt
 from swingwatch.phasor.ports import relayed_streams
 from swingwatch.phasor.raw import RawRun, Ruling
-from swingwatch.phasor.streams import MAX_UNDRAINED_BYTES, Connections, StreamLink, StreamReader
+from swingwatch.phasor.streams import Connections, StreamLink, StreamReader
 
 log = logging.getLogger(__name__)
 
 POLL_S = 0.01
+# Each message wakes an area. So frames go on when their stamps reach these times in each window,
+# of which the last two are those of a draft and a close.
+PASSED_AT_S = 0.6, 1.2, 1.7, STEP_S
+STALL_S = 0.15  # without a new stamp, after which they go too
+MOST_LEFT = 16  # runs that are kept for an area that is away, which is enough for its restart
 # All the frames that waited for a configuration go at once, and the next must fit behind them.
 AREA_LIMITS = Limits(message_bytes=0, bytes_per_s=0, unsent_bytes=48 << 20)
 SPLITTER_LIMITS = Limits(message_bytes=64 << 20, bytes_per_s=64e6, unsent_bytes=0)
@@ -44,11 +50,14 @@ class Share(Struct, array_like=True):
     problems: list[str]
     dropped: list[Span] = []  # of frames that the splitter had for the area, and could not give
     drift: float = 0.0  # the share by which its clock runs slow
+    left: list[RawRun] = []  # that came while the area or its splitter was away
 
 
 class Splitter:
     def __init__(self, context: NodeContext) -> None:
-        self._context, self._connections = context, Connections(self._lacks_names)
+        self._context, self._connections = context, Connections(context.locker, self._lacks_names)
+        # Each stream's last stamp, when that came, and the stamp at which it is due.
+        self._reached_s: dict[str, tuple[float, float, float]] = {}
         self._links: dict[str, Link] = {}
         self._told: dict[str, dict[str, list[str]]] = {}  # problems, by area and stream
         self._dropped = defaultdict[str, list[Span]](list)  # which each area is yet to hear of
@@ -57,6 +66,8 @@ class Splitter:
         self._parts = defaultdict[int, dict[tuple[str, int], Excerpt]](dict)
         self._areas: set[str] = set()
         context.follow(self._plan)
+        self._left = {area: list(self._connections.left) for area in self._areas}
+        self._connections.left.clear()
 
     def _plan(self) -> None:
         config, streams = self._context.config, []
@@ -87,10 +98,15 @@ class Splitter:
                 tasks.create_task(self._connections.run())
                 while True:
                     for source in self._sources.values():
-                        self._pass_on(source)
+                        source.read()
+                        if self._is_due(source):
+                            self._pass_on(source)
                     await asyncio.sleep(POLL_S)
         finally:
             server.close()
+            for source in self._sources.values():
+                self._pass_on(source)
+            await asyncio.sleep(POLL_S)  # for those to leave
             for link in list(self._links.values()):
                 link.close()
 
@@ -98,9 +114,24 @@ class Splitter:
         wanted = self._wanted.get(stream)
         return bool(wanted and Allotment(configuration, wanted).lacks_names)
 
+    def _is_due(self, source: StreamLink) -> bool:
+        if source.rulings or not (stamps_s := source.last_stamps_s()) or not source.configuration:
+            return True
+        reached_s = stamps_s[-1] + 1.25 / max(layout_of(source.configuration).configuration.rate, 1)
+        due_s = min(
+            reached_s // STEP_S * STEP_S + at for at in PASSED_AT_S if at > reached_s % STEP_S
+        )
+        before_s, since_s, was_due_s = self._reached_s.get(source.name, (0.0, 0.0, 0.0))
+        if reached_s > before_s or due_s != was_due_s:
+            self._reached_s[source.name] = reached_s, time.monotonic(), due_s
+            return due_s != was_due_s
+        return time.monotonic() > since_s + STALL_S
+
     def _pass_on(self, source: StreamLink) -> None:
-        source.read()
         runs, rulings = source.take()
+        for area in self._areas - self._links.keys() if runs else ():
+            if len(left := self._left.setdefault(area, [])) < MOST_LEFT * len(self._sources):
+                left += [run for run in runs if not run.stretch]
         if owner := self._owners.get(source.name):
             return self._send(owner, Share(source.name, runs, rulings, source.problems()))
         # Without their configuration, nobody can tell whose stations frames hold.
@@ -152,7 +183,7 @@ class Splitter:
         if link := self._links.get(area):
             told = self._told[area]
             is_due = share.runs or share.rulings or share.problems != told.get(share.stream)
-            if not (is_due or self._dropped[area]):
+            if not (is_due or share.left or self._dropped[area]):
                 return
             share.drift = self._sources[share.stream].drift.share(time.monotonic())
             if link.send(msgspec.msgpack.encode(replace(share, dropped=self._dropped[area]))):
@@ -167,6 +198,15 @@ class Splitter:
 
     def link_up(self, link: Link) -> None:
         self._links[link.peer], self._told[link.peer] = link, {}
+        left = [run for run in self._left.pop(link.peer, []) if not run.is_unreadable]
+        for run in left:
+            if self._owners.get(run.stream) == link.peer:
+                self._send(link.peer, Share(run.stream, [], [], [], left=[run]))
+            elif link.peer in self._wanted.get(run.stream, ()) and (
+                own := dict(self._excerpts(run.stream, run.configuration)).get(link.peer)
+            ):
+                part = replace(run, configuration=own.configuration, frames=own.frames(run.frames))
+                self._send(link.peer, Share(run.stream, [], [], [], left=[part]))
 
     def received(self, link: Link, payload: bytes) -> None:
         """Its limits admit no message."""
@@ -184,8 +224,7 @@ class AreaStreams(StreamReader):
     """The area's side: its own connections, and its stations from its machine's splitter."""
 
     def __init__(self, context: NodeContext) -> None:
-        super().__init__([])
-        self.on_full: Callable[[], object] = lambda: None  # it should `take` what has come
+        super().__init__([], locker=context.locker)
         self.on_dropped: Callable[[list[Span]], object] = len
         self.before_change: Callable[[], object] = lambda: None  # it must `take` at once
         self._context = context
@@ -218,8 +257,8 @@ class AreaStreams(StreamReader):
         if inbox := self.shared.get(share.stream):  # the two may differ while bundles are changed
             inbox.said, self.shared_drifts[share.stream] = share.problems, share.drift
             inbox.keep(share.runs, share.rulings)
-            if inbox.undrained_bytes > MAX_UNDRAINED_BYTES:
-                self.on_full()
+            self.left += share.left
+            self.on_frames()
 
     def link_down(self, link: Link) -> None:
         self._note_absence()

@@ -1,9 +1,11 @@
 """An area's recent samples, from all its streams, on one time base."""
 
 import math
+from bisect import bisect
+from collections import deque
 from collections.abc import Container, Hashable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from itertools import groupby
+from itertools import accumulate, groupby
 from statistics import median
 from typing import TypeVar
 
@@ -32,6 +34,9 @@ from swingwatch.resampling import reach_s, resample
 MAX_CONFIGURATIONS = 4  # kept for one stream
 LIVE_S = 3.0  # a stream this far behind the others is not waited for
 NAMES_SHOWN = 3
+LAGS_KEPT = 16  # a stream's latency is the least of so many, as a stall is none
+WAIT_MARGIN_S, LONGEST_WAIT_S = 0.2, 1.8  # beyond the latency; and as the next window is then due
+HOPELESS_S = LONGEST_WAIT_S + 2  # a later stream lacks too much of a window to count in it
 
 Key = TypeVar("Key")
 
@@ -44,6 +49,11 @@ class _Feed:
     newest_s: float = -math.inf
     arrival_s: float = -math.inf
     tracks: dict[Configuration, Track] = field(default_factory=dict)
+    lags_s: deque[float] = field(default_factory=lambda: deque(maxlen=LAGS_KEPT))
+
+    @property
+    def latency_s(self) -> float:
+        return min(self.lags_s, default=0.0)
 
     @property
     def end_s(self) -> int:
@@ -87,6 +97,7 @@ class SampleBuffer:
             feed = self._feeds[run.stream] = _Feed(layout)
         if newest_s > feed.newest_s:
             feed.layout, feed.newest_s, feed.arrival_s = layout, newest_s, run.arrival_s
+            feed.lags_s.append(run.arrival_s - newest_s)
         if _has_usable_rate(layout):
             self._track(feed, layout).add(run.frames)
         self.forget_doubted(run)
@@ -158,10 +169,33 @@ class SampleBuffer:
     def terminal_names(self) -> list[str]:
         return [name for feed in self._feeds.values() for name in feed.layout.terminal_names]
 
-    def complete_until(self, end_s: float) -> bool:
-        """Whether some stream is live, and all that are have sent their last frame before end_s."""
-        live = self._live()
-        return bool(live) and all(feed.has_reached(end_s) for feed in live)
+    def wait_s(self, least_s: float) -> tuple[float, float]:
+        """After a window's end: the latency of the slowest stream that is worth waiting for, and
+        how long to wait. That is as long as most sensors need, so a few hold up no others."""
+        live = sorted((feed.latency_s, len(feed.layout.nominal_hz)) for feed in self._live())
+        counts = list(accumulate(count for _, count in live))
+        usual_s = live[bisect(counts, counts[-1] / 2)][0] if live else 0.0
+        needed_s = min(usual_s + WAIT_MARGIN_S, LONGEST_WAIT_S) if usual_s < HOPELESS_S else 0.0
+        wait_s = max(least_s, needed_s)
+        return max(
+            (max(own, 0.0) for own, _ in live if own < wait_s), default=wait_s * bool(live)
+        ), wait_s
+
+    def complete_until(self, end_s: float, wait_s: float = math.inf) -> bool:
+        """Whether some stream is live and can come within that wait, and all such have sent their
+        last frame before end_s."""
+        awaited = [
+            feed for feed in self._live() if feed.latency_s < wait_s or feed.has_reached(end_s)
+        ]
+        return bool(awaited) and all(feed.has_reached(end_s) for feed in awaited)
+
+    def too_late(self, wait_s: float) -> list[str]:
+        """As problems."""
+        return [
+            f"{name}: its frames come {feed.latency_s:.1f} s late, and windows wait {wait_s:.1f} s"
+            for name, feed in self._feeds.items()
+            if wait_s <= feed.latency_s < AGREEMENT_S
+        ]
 
     def settled_until_s(self) -> float:
         """The live streams' further frames will change no sample before this time."""

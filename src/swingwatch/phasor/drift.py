@@ -5,13 +5,16 @@ island. Its frames also come ever later than their stamps, which those of a true
 """
 
 from collections import deque
-
-import numpy as np
+from itertools import pairwise
+from statistics import median
 
 SPANS_S = 6, 12, 24  # of the slopes. A longer one is later, but stands more jitter
 KEPT_S = 24  # the two stretches in which an island is told
-LEAST_GAP_S, LEAST_FRAMES = 0.25, 6
+LEAST_GAP_S, LEAST_FRAMES = 0.25, 4  # a quiet area reads a stream, and so times it, every 2 s
+LEAST_SHARE = 1e-4  # less excuses no island
 SURE_ERRORS = 5.0  # a link's jitter must not pass for drift, and so excuse a true island
+
+Lags = list[tuple[float, float]]  # each arrival, and how long after its stamp that was
 
 
 class Drift:
@@ -29,22 +32,33 @@ class Drift:
     def share(self, now_s: float) -> float:
         """By which it has lately run slow, at most. 0 unless that is sure."""
         if not self._slopes or now_s - self._slopes[-1][0] >= 1:
-            # A large error soon shows, and soon makes an island.
-            spans = ([each for each in self._lags if each[0] > now_s - own] for own in SPANS_S)
-            self._slopes.append((now_s, max(map(_sure_slope, spans), key=abs)))
+            lags = [each for each in self._lags if each[0] > now_s - 2 * KEPT_S]
+            spans = ([each for each in lags if each[0] > now_s - own - 0.5] for own in SPANS_S)
+            self._slopes.append((now_s, max((_sure_slope(own, lags) for own in spans), key=abs)))
         return max((slope for at_s, slope in self._slopes if at_s >= now_s - KEPT_S), key=abs)
 
 
-def _sure_slope(lags: list[tuple[float, float]]) -> float:
-    """By medians, which a stall does not move."""
-    if len(lags) < LEAST_FRAMES:
+def _sure_slope(lags: Lags, longer: Lags) -> float:
+    """A few arrivals cannot show the jitter, so that comes from the `longer` span."""
+    if len(lags) < LEAST_FRAMES or len(longer) < 2 * LEAST_FRAMES:
         return 0.0
-    times_s, lags_s = (np.array(lags) - lags[0]).T
-    lag = len(lags) // 3
-    slope = float(np.median((lags_s[lag:] - lags_s[:-lag]) / (times_s[lag:] - times_s[:-lag])))
-    jitter_s = 1.5 * np.median(abs(np.diff(lags_s - slope * times_s)))
-    error = jitter_s / (times_s.std() * len(lags) ** 0.5)
+    if abs(slope := _slope(lags)) < LEAST_SHARE:
+        return 0.0
     # A step of the link's delay lies in one half alone.
-    halves = zip(np.array_split(times_s, 2), np.array_split(lags_s, 2), strict=True)
-    is_even = all(np.polyfit(*half, 1)[0] * slope > slope**2 / 3 for half in halves)
-    return slope if is_even and abs(slope) > SURE_ERRORS * error else 0.0
+    half = (len(lags) + 1) // 2
+    if any(_slope(own) / slope < 1 / 3 for own in (lags[:half], lags[-half:])):
+        return 0.0
+    steps = [(b[0] - a[0], b[1] - a[1]) for a, b in pairwise(longer)]
+    # The drift may have begun at any time, so each step may have it or not.
+    jitter_s = 1.5 * min(
+        median(abs(rise - slope * apart * (at >= first)) for at, (apart, rise) in enumerate(steps))
+        for first in (0, len(longer) - len(lags))
+    )
+    error = jitter_s / (lags[-1][0] - lags[0][0]) * (12 / len(lags)) ** 0.5
+    return slope if abs(slope) > SURE_ERRORS * error else 0.0
+
+
+def _slope(lags: Lags) -> float:
+    """By medians, which a stall does not move."""
+    pairs = zip(lags, lags[max(len(lags) // 2, 1) :], strict=False)
+    return median((b[1] - a[1]) / (b[0] - a[0]) for a, b in pairs)

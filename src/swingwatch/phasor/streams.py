@@ -4,10 +4,11 @@ import asyncio
 import os
 import socket
 import time
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import ExitStack, suppress
 from functools import partial
 from itertools import groupby
+from math import ceil
 from operator import attrgetter
 from statistics import median
 from typing import NamedTuple, TypeVar
@@ -16,7 +17,8 @@ from msgspec.structs import replace
 
 from swingwatch.arrays import STEP_S
 from swingwatch.config import Stream
-from swingwatch.phasor.clock import JUMP_FRAMES, ClockCheck
+from swingwatch.locker import Locker, Note
+from swingwatch.phasor.clock import ABSURD_S, AGREEMENT_S, JUMP_FRAMES, ClockCheck
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import (
     UNREAD_VERSION,
@@ -31,7 +33,7 @@ from swingwatch.phasor.decoder import StreamDecoder
 from swingwatch.phasor.delivery import Delivery, DeliveryMeter
 from swingwatch.phasor.drift import Drift
 from swingwatch.phasor.ports import listen_port
-from swingwatch.phasor.raw import UNCONFIRMED, RawRun, Ruling, joined
+from swingwatch.phasor.raw import UNCONFIRMED, UNREADABLE, RawRun, Ruling, joined
 from swingwatch.phasor.transport import (
     Address,
     DatagramPort,
@@ -40,6 +42,7 @@ from swingwatch.phasor.transport import (
     connect,
     read_connection,
     resolve,
+    watching,
 )
 from swingwatch.phasor.waiting import Waiting
 
@@ -51,11 +54,14 @@ ASK_AGAIN_S = 2.5  # for the configuration while a change bit is up, if no windo
 UNANSWERED_S = 10.0  # the same, if the last request has had no answer
 CFG3_TRIES = {"udp": 3, "tcp": 2, "tcp+udp": 2, "udp-listen": 0}  # if the request may be lost
 CFG3_AGAIN_S = 30.0  # after those, over UDP
-POLL_S = 0.05  # during a handshake; and for UDP, where the kernel drops what does not fit
+POLL_S = 0.05  # during a handshake or an outage
+# No clock shows that a machine was paused, but more frames then wait than an area ever leaves.
+BACKLOG_S = STEP_S + 0.3
+GLANCE_S = 0.4  # after such a backlog, and always over UDP, whose frames may just be lost
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.1, 2.0
 TROUBLE_SHOWN_S = 60.0
 MAX_UNDRAINED_BYTES = 64 << 20
-KERNEL_BYTES = 500_000  # a stream is read by the time it has sent so much, lest TCP hold it up
+KERNEL_BYTES = 1_000_000  # a stream is read once it has sent so much, which spares the close
 ANSWERS = {Command.SEND_CFG2: Kind.CFG2, Command.SEND_CFG3: Kind.CFG3}
 Entry = TypeVar("Entry", RawRun, Ruling)
 
@@ -65,24 +71,37 @@ class Taken(NamedTuple):
     rulings: list[Ruling]  # and so are these
     readable: list[RawRun]  # the runs that can now enter the windows
     revised: list[RawRun]  # those that have, and may now be in more doubt
+    left: Sequence[RawRun] = ()  # by an earlier process. They are stored, but not acknowledged
 
 
 class Connections:
     """A link for each stream. When the list changes, the links that stay are not disturbed."""
 
-    def __init__(self, lacks_names: Callable[[str, bytes], bool] = lambda *_: False) -> None:
+    def __init__(
+        self,
+        locker: Locker | None,
+        lacks_names: Callable[[str, bytes], bool] = lambda *_: False,
+        on_frames: Callable[[], object] = lambda: None,
+    ) -> None:
+        """`on_frames` is called when a link has read some without being asked."""
         self.links: dict[str, StreamLink] = {}
-        self._ports, self._lacks_names = DatagramPorts(), lacks_names
+        self.ports, self.lacks_names, self.on_frames = DatagramPorts(), lacks_names, on_frames
+        self.left = [run for each in (locker.take() if locker else []) for run in _left_in(*each)]
+        self._locker = locker
         self._changed = asyncio.Event()
 
     def follow(self, streams: Iterable[Stream]) -> None:
         def link_to(stream: Stream) -> StreamLink:
             if (link := self.links.get(stream.name)) and link.leads_to(stream):
                 return link
-            return StreamLink(stream, self._ports, partial(self._lacks_names, stream.name))
+            return StreamLink(stream, self)
 
         self.links = {stream.name: link_to(stream) for stream in streams}
         self._changed.set()
+
+    def fill_locker(self) -> None:
+        if self._locker:
+            self._locker.put([link.bequest for link in self.links.values() if link.bequest])
 
     async def run(self) -> None:
         running: dict[StreamLink, asyncio.Task[None]] = {}
@@ -93,11 +112,11 @@ class Connections:
                     for link in running.keys() - self.links.values():
                         running[link].cancel()
                         await asyncio.wait([running.pop(link)])
-                        self._ports.close_unused()
+                        self.ports.close_unused()
                     for link in (link for link in self.links.values() if link not in running):
                         running[link] = tasks.create_task(link.keep_connected())
         finally:
-            self._ports.close_unused()
+            self.ports.close_unused()
 
 
 class StreamReader:
@@ -107,8 +126,12 @@ class StreamReader:
     inbox in `shared`.
     """
 
-    def __init__(self, streams: list[Stream], relayed: Collection[str] = ()) -> None:
-        self._connections, self._clock = Connections(), ClockCheck()
+    def __init__(
+        self, streams: list[Stream], relayed: Collection[str] = (), locker: Locker | None = None
+    ) -> None:
+        self.on_frames: Callable[[], object] = lambda: None  # some have come unasked, for `take`
+        self._connections = Connections(locker, on_frames=lambda: self.on_frames())
+        self._clock, self.left = ClockCheck(), self._connections.left
         self.shared: dict[str, Inbox] = {}
         self.meters: dict[str, DeliveryMeter] = {}
         self.follow(streams, relayed)
@@ -150,13 +173,25 @@ class StreamReader:
         for link in self._links:
             link.read()
 
+    @property
+    def has_untaken(self) -> bool:
+        return any(inbox.undrained_bytes for inbox in self._inboxes)
+
     def take(self, now_s: float) -> Taken:
         """What has been read, as having arrived by that time."""
-        taken, rulings = Taken([], [], [], []), dict[str, list[Ruling]]()
+        taken, rulings = Taken([], [], [], [], []), dict[str, list[Ruling]]()
+        for run in (run for run in self.left if run.stream in self._maps):
+            is_stray = not all(-ABSURD_S < time_s - now_s < AGREEMENT_S for time_s in run.times_s)
+            taken.left.append(
+                replace(self._mapped(run.stream, run), arrival_s=now_s, quarantined=is_stray)
+            )
+        self.left.clear()
         for inbox in self._inboxes:
             runs, own = inbox.take()
-            taken.runs.extend(self._mapped(inbox, run) for run in runs)
-            rulings[inbox.name] = [replace(self._mapped(inbox, r), arrival_s=now_s) for r in own]
+            taken.runs.extend(self._mapped(inbox.name, run) for run in runs)
+            rulings[inbox.name] = [
+                replace(self._mapped(inbox.name, r), arrival_s=now_s) for r in own
+            ]
         taken.runs[:] = self._clock.stamp(taken.runs, now_s)
         by_stream = {name: list(own) for name, own in groupby(taken.runs, attrgetter("stream"))}
         for inbox in self._inboxes:
@@ -170,10 +205,10 @@ class StreamReader:
             self.meters[run.stream].add(run)
         return taken
 
-    def _mapped(self, inbox: "Inbox", entry: Entry) -> Entry:
+    def _mapped(self, stream: str, entry: Entry) -> Entry:
         """The map is stored with each configuration, so that replays read as this area did."""
         own = entry.configuration
-        return replace(entry, configuration=own and with_map(own, self._maps[inbox.name]))
+        return replace(entry, configuration=own and with_map(own, self._maps[stream]))
 
     def awaits_confirmation(self, end_s: float) -> bool:
         """Whether a device is being asked for the layout of its last frames before that time.
@@ -188,10 +223,6 @@ class StreamReader:
         """The last stamps of each stream that has frames for `drain`."""
         self.read()
         return {i.name: s for i in self._inboxes if (s := i.last_stamps_s())}
-
-    def untaken(self) -> list[RawRun]:
-        """What has been read since the last `take`. Its stamps have not been checked."""
-        return [self._mapped(inbox, run) for inbox in self._inboxes for run in inbox.untaken()]
 
     def problems(self) -> list[str]:
         found = [f"{inbox.name}: {text}" for inbox in self._inboxes for text in inbox.problems()]
@@ -216,23 +247,20 @@ class Inbox:
         self.troubles: dict[str, float] = {}  # and when each was last seen
         self.undrained_bytes = 0
         self._runs: list[RawRun] = []
-        self._rulings: list[Ruling] = []
+        self.rulings: list[Ruling] = []
 
     def keep(self, runs: list[RawRun], rulings: list[Ruling]) -> None:
         self.undrained_bytes += sum(len(run.frames) for run in runs)
         self._runs += runs
-        self._rulings += rulings
+        self.rulings += rulings
 
     def last_stamps_s(self) -> list[float]:
         runs = (run for run in self._runs[-JUMP_FRAMES:] if not run.is_unreadable)
         return [time_s for run in runs for time_s in run.times_s[-JUMP_FRAMES:]][-JUMP_FRAMES:]
 
-    def untaken(self) -> list[RawRun]:
-        return joined(self._runs)
-
     def take(self) -> tuple[list[RawRun], list[Ruling]]:
-        taken = self.untaken(), self._rulings
-        self._runs, self._rulings, self.undrained_bytes = [], [], 0
+        taken = joined(self._runs), self.rulings
+        self._runs, self.rulings, self.undrained_bytes = [], [], 0
         return taken
 
     def problems(self) -> list[str]:
@@ -241,15 +269,11 @@ class Inbox:
 
 
 class StreamLink(Inbox):
-    def __init__(
-        self,
-        stream: Stream,
-        ports: DatagramPorts,
-        lacks_names: Callable[[bytes], bool] = lambda _: False,
-    ) -> None:
+    def __init__(self, stream: Stream, owner: Connections) -> None:
         super().__init__(stream.name)
-        self._stream, self._lacks_names = stream, lacks_names
-        self._ports, self.drift = ports, Drift()
+        self._stream, self._owner, self.drift = stream, owner, Drift()
+        self.bequest: tuple[Note, socket.socket] | None = None  # what the next process may read
+        self._has_backlog = False
         self._connection: socket.socket | None = None
         self._splitter = FrameSplitter()  # the connection's; datagrams have their own
         self._port: DatagramPort | None = None
@@ -297,6 +321,7 @@ class StreamLink(Inbox):
                 self._port.read()
         except OSError as error:
             self._failure = error
+        self._bequeath()
         is_silent = not self._outage and time.monotonic() - self._heard_at > SILENCE_S
         must_ask = (was_configured and self._decoder.wants_configuration) or (
             self._decoder.announces_change and not was_announced
@@ -319,7 +344,7 @@ class StreamLink(Inbox):
         resources.callback(self._forget_sockets)
         family, self._device = await resolve(stream.host, stream.port)
         if stream.transport != "tcp":
-            self._port = self._ports.facing(family, self._device, listen_port(stream), self)
+            self._port = self._owner.ports.facing(family, self._device, listen_port(stream), self)
             receive = partial(self._on_bytes, FrameSplitter())
             resources.enter_context(self._port.listening(self._device[0], stream.idcode, receive))
         if stream.transport in ("tcp", "tcp+udp"):
@@ -339,10 +364,7 @@ class StreamLink(Inbox):
             self._send(Command.START)
             self._asked_at = cfg3_asked_at = time.monotonic()
             while not self._decoder.wants_configuration:
-                # Each wake costs, and `read` notices a silence for as long as anyone drains.
-                idle_s = ASK_AGAIN_S if self._decoder.announces_change else 4 * SILENCE_S
-                idle_s = min(idle_s, self._filling_s())
-                await self._wait(POLL_S if self._port or self._outage else idle_s)
+                await self._idle()
                 if self._decoder.wants_configuration:
                     break
                 if self._must_confirm():
@@ -363,9 +385,23 @@ class StreamLink(Inbox):
     def _window(self) -> int:
         return self._decoder.second // STEP_S
 
-    def _filling_s(self) -> float:
-        layout = layout_of(self._decoder.configuration)
-        return KERNEL_BYTES / (layout.frame_bytes * max(layout.configuration.rate, 1))
+    async def _idle(self) -> None:
+        """Each wake costs, and `read` notices a silence for as long as anyone drains."""
+        glance_s = GLANCE_S - time.time() % GLANCE_S + 0.002  # so that all links wake together
+        if self._outage:
+            await self._wait(POLL_S)
+        elif self._port:
+            await self._wait(min(max(self._port.filling_s, POLL_S), glance_s))
+        elif self._connection:
+            layout = layout_of(self.configuration)
+            backlog_bytes = layout.frame_bytes * ceil(BACKLOG_S * max(layout.configuration.rate, 1))
+            must_glance, self._has_backlog = self._has_backlog or not self.bequest, False
+            with watching(self._connection, min(backlog_bytes, KERNEL_BYTES), self._on_backlog):
+                await self._wait(glance_s if must_glance else 4 * SILENCE_S)
+
+    def _on_backlog(self) -> None:
+        self._has_backlog = True
+        self._attention.set()
 
     def _may_get_cfg3(self) -> bool:
         return self._decoder.needs_cfg3 and self._stream.transport == "udp"
@@ -418,9 +454,9 @@ class StreamLink(Inbox):
         timer = asyncio.get_running_loop().call_later(longest_s, self._attention.set)
         await self._attention.wait()
         timer.cancel()
-        may_ask = self._decoder.announces_change  # an answer vouches for what was read before
-        if self._port or may_ask or time.monotonic() - self._heard_at > min(longest_s, SILENCE_S):
-            self.read()
+        self.read()
+        if self.undrained_bytes or self.rulings:
+            self._owner.on_frames()
         self._attention.clear()
         if self._failure:
             raise self._failure
@@ -496,12 +532,38 @@ class StreamLink(Inbox):
 
     def _forget_sockets(self) -> None:
         self._connection = self._port = None
+        self._bequeath()
+
+    def _bequeath(self) -> None:
+        """Not while the layout is in doubt, as the connection is then read often."""
+        own = (
+            None
+            if self._decoder.wants_configuration or self._decoder.announces_change
+            else self._connection
+        )
+        if (bequest := ((self.name, self.configuration), own) if own else None) != self.bequest:
+            self.bequest = bequest
+            self._owner.fill_locker()
 
     def _new_decoder(self) -> StreamDecoder:
         is_asked = self._stream.transport != "udp-listen"
-        return StreamDecoder(
-            self.name, heeds_gaps=True, is_asked=is_asked, lacks_names=self._lacks_names
-        )
+        lacks_names = partial(self._owner.lacks_names, self.name)
+        return StreamDecoder(self.name, heeds_gaps=True, is_asked=is_asked, lacks_names=lacks_names)
+
+
+def _left_in(note: Note, connection: socket.socket) -> list[RawRun]:
+    """Nobody will confirm their layout, so those that need it are unreadable."""
+    (stream, configuration), parts, splitter = note, list[bytes](), FrameSplitter()
+    with connection, suppress(OSError):
+        connection.setblocking(False)
+        read_connection(connection, lambda received, _: parts.append(received))
+    frames = splitter.feed(configuration + b"".join(parts)) + splitter.finish()
+    own = [frame for frame in frames if frame[4:6] == configuration[4:6]]  # by IDCODE
+    runs, is_sure = joined(StreamDecoder(stream, heeds_gaps=True).feed(own)[0]), True
+    for run in runs:
+        if not (is_sure := is_sure and not run.stretch):
+            run.doubts, run.stretch = bytes([UNREADABLE]), 0
+    return runs
 
 
 def _cause(error: OSError) -> str:

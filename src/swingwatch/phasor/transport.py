@@ -1,6 +1,7 @@
 """Non-blocking sockets that are read when asked, so that no frame wakes the process."""
 
 import asyncio
+import mmap
 import socket
 import struct
 import time
@@ -8,15 +9,18 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
 
-READ_BYTES = 65536
-MAX_READS = 64  # in one go, so that a flood cannot starve the area's other work
+READ_BYTES = 1 << 20
+MAX_READS = 8  # in one go, so that a flood cannot starve the area's other work
 MAX_DATAGRAMS = 2048
-DATAGRAM_BUFFER_BYTES = 4 << 20
+BUFFER_BYTES = 4 << 20  # asked of the kernel for each socket
+DATAGRAM_COST_BYTES = 4096  # of that room, besides its content
+FULLEST = 1 / 4  # of it, before a UDP port must be read
 SO_TIMESTAMPNS, TIMESPEC = 35, struct.Struct("@ll")
 NOTE_BYTES = socket.CMSG_SPACE(TIMESPEC.size)
 
 Address = tuple[Any, ...]
 Receiver = Callable[[bytes, float | None], None]  # what came, and when
+_room = memoryview(mmap.mmap(-1, READ_BYTES, flags=mmap.MAP_PRIVATE))
 
 
 async def resolve(host: str, port: int) -> tuple[socket.AddressFamily, Address]:
@@ -36,16 +40,31 @@ async def connect(connection: socket.socket, address: Address) -> None:
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     connection.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
     await asyncio.get_running_loop().sock_connect(connection, address)
+    # Linux then makes room for so much, and still lets the buffer grow, as SO_RCVBUF would not.
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, BUFFER_BYTES)
+
+
+@contextmanager
+def watching(connection: socket.socket, for_bytes: int, tell: Callable[[], None]) -> Iterator[None]:
+    """Tells for as long as so much waits to be read, or the connection has ended."""
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, for_bytes)
+    (loop := asyncio.get_running_loop()).add_reader(connection.fileno(), tell)
+    try:
+        yield
+    finally:
+        loop.remove_reader(connection.fileno())
 
 
 def read_connection(connection: socket.socket, receive: Receiver) -> None:
     """Hands over what has come. Raises OSError once the connection has ended."""
     with suppress(BlockingIOError):
         for _ in range(MAX_READS):
-            received, notes, *_ = connection.recvmsg(READ_BYTES, NOTE_BYTES)
-            if not received:
+            size, notes, *_ = connection.recvmsg_into([_room], NOTE_BYTES)
+            if not size:
                 raise ConnectionError("the device closed the connection")
-            receive(received, _arrival_s(notes))
+            receive(bytes(_room[:size]), _arrival_s(notes))
+            if size < READ_BYTES:
+                return
 
 
 def _arrival_s(notes: list[tuple[int, int, bytes]]) -> float | None:
@@ -71,12 +90,14 @@ class DatagramPort:
         self.listeners: dict[tuple[str, int], Receiver] = {}
         try:
             self.socket.setblocking(False)
-            self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, DATAGRAM_BUFFER_BYTES)
+            self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, BUFFER_BYTES)
             self.socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
             self.socket.bind(address)
         except OSError:
             self.socket.close()
             raise
+        self._room_bytes = self.socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
+        self._read_at_s, self.filling_s = time.monotonic(), 0.0  # for how long it may go unread
 
     @contextmanager
     def listening(self, host: str, idcode: int, receive: Receiver) -> Iterator[None]:
@@ -89,12 +110,21 @@ class DatagramPort:
             del self.listeners[host, idcode]
 
     def read(self) -> None:
+        """Hands over each sender's datagrams together."""
+        came, last_notes, cost_bytes = dict[str, list[bytes]](), {}, 0
         with suppress(BlockingIOError):
             for _ in range(MAX_DATAGRAMS):
-                datagram, notes, _, source = self.socket.recvmsg(READ_BYTES, NOTE_BYTES)
-                for (host, _), receive in self.listeners.items():
-                    if host == source[0]:
-                        receive(datagram, _arrival_s(notes))
+                size, notes, _, (host, *_) = self.socket.recvmsg_into([_room], NOTE_BYTES)
+                came.setdefault(host, []).append(bytes(_room[:size]))
+                last_notes[host], cost_bytes = notes, cost_bytes + size + DATAGRAM_COST_BYTES
+        if came:
+            since_s, self._read_at_s = self._read_at_s, time.monotonic()
+            took_s = self._read_at_s - since_s
+            filling_s = FULLEST * self._room_bytes / cost_bytes * took_s
+            self.filling_s = min(filling_s, self.filling_s + min(took_s, 1) / 10)  # wary of a lull
+        for (host, _), receive in self.listeners.items():
+            if host in came:
+                receive(b"".join(came[host]), _arrival_s(last_notes[host]))
 
 
 class DatagramPorts:

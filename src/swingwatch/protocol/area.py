@@ -32,7 +32,6 @@ from swingwatch.protocol.timing import BEHIND_S, latest_end
 FIRST_LOOK_S = 1 / RATE_HZ - 0.006  # before the end: just after the window's last frame is due
 LOOK_AGAIN_S = 0.008
 LONGEST_WAIT_S = 1.9  # for samples: the next window is then due, and the leader's wait is over
-GLANCE_S = 0.4  # between windows, at the streams' stamps: no clock shows that a machine was paused
 KEPT_WINDOWS = 3
 RESTING_PHASE_S = 1.0
 
@@ -82,6 +81,7 @@ class Area:
     ) -> None:
         self.clock = AreaClock()
         self._coordinators, self._sample_wait_s = coordinators, min(sample_wait_s, LONGEST_WAIT_S)
+        self._latency_s = 0.0
         self._samples, self._read_wall_s = samples, read_wall_s
         self._closed_end: int | None = None
         self._windows: dict[Subject, Respondent] = {}
@@ -91,7 +91,8 @@ class Area:
         self._rested_end: int | None = None
         self._newest_epoch = 0
         self._kept_offset_s: float | None = None  # confirmed time, less the monotonic clock
-        self._awaited_samples_until_s = self._glanced_at_s = 0.0
+        self._awaited_samples_until_s = 0.0
+        self._has_news = False
         self._timely_reports: list[tuple[str, WindowClosed]] = []  # the last, unless it was early
         self._newly_linked: set[str] = set()
 
@@ -102,6 +103,15 @@ class Area:
 
     def unlinked(self, coordinator: str) -> None:
         self._may_rest.pop(coordinator, None)
+
+    def frames_came(self) -> None:
+        """Unasked, as they do after a pause of the machine, which no clock shows. Poll next."""
+        self._has_news = True
+
+    def expect_samples(self, latency_s: float, wait_s: float) -> None:
+        """It looks for them a little sooner than they came, or it would never see them hasten."""
+        self._sample_wait_s = min(wait_s, LONGEST_WAIT_S)
+        self._latency_s = min(max(latency_s - 1.25 * LOOK_AGAIN_S, 0.0), self._sample_wait_s)
 
     def poll(self, steady_s: float, wall_s: float) -> AreaReady:
         """Closes a window if one is due."""
@@ -122,12 +132,11 @@ class Area:
             left_s = end + self._sample_wait_s - now_s
             if not complete and left_s > 0:
                 self._awaited_samples_until_s = now_s
-                wait_s = min(left_s, max(LOOK_AGAIN_S, (now_s - end) / 4))
+                overdue_s = now_s - end - self._latency_s
+                wait_s = min(left_s, max(-overdue_s - FIRST_LOOK_S, LOOK_AGAIN_S, overdue_s / 4))
                 return AreaReady(messages, steady_s + wait_s)
             messages += self._close(end, now_s, steady_s, wall_s)
-        due_s = end + STEP_S - FIRST_LOOK_S
-        if self._timely_reports and self._glanced_at_s + 1.25 * GLANCE_S < due_s:
-            due_s = self._glanced_at_s + GLANCE_S
+        due_s = end + STEP_S - FIRST_LOOK_S + self._latency_s
         return AreaReady(messages, steady_s + due_s - now_s)
 
     def _rest(self, now_s: float, steady_s: float, wall_s: float) -> AreaReady:
@@ -147,9 +156,10 @@ class Area:
     def _repeat(self, now_s: float, steady_s: float, wall_s: float) -> list[tuple[str, FromArea]]:
         """Its last report: for a new link, and for all if the stamps have jumped ahead."""
         sent, wanting, self._newly_linked = self._timely_reports, self._newly_linked, set()
-        if not sent or (not wanting and 0 <= now_s - self._glanced_at_s < 0.9 * GLANCE_S):
+        has_news, self._has_news = self._has_news, False
+        if not (sent and (wanting or has_news)):
             return []
-        self._glanced_at_s, newest_s = now_s, self._samples.glance_s(now_s)
+        newest_s = self._samples.glance_s(now_s)
         if newest_s is not None and newest_s > now_s + EARLY_S:
             wanting, self._timely_reports = set(self._coordinators), []
         kept_s = None if self._kept_offset_s is None else steady_s + self._kept_offset_s
@@ -192,7 +202,8 @@ class Area:
         self._closed_end, subject, samples = end, Subject("window", end), self._samples
         if subject in self._windows:  # the clock stepped back, and a window has one report
             return []
-        late_s = self._stopwatch(now_s - max(end, min(self._awaited_samples_until_s, now_s)))
+        awaited_s = max(self._awaited_samples_until_s, end + self._latency_s)
+        late_s = self._stopwatch(now_s - max(end, min(awaited_s, now_s)))
         if fitted := samples.fit(subject, now_s, late_s):
             self._windows[subject] = fitted.respondent
         if len(self._windows) > KEPT_WINDOWS:
@@ -202,7 +213,7 @@ class Area:
         for _, closed in messages:
             closed.is_behind = is_behind
         is_timely = (newest_s := closed.newest_sample_s) is not None and newest_s <= now_s + EARLY_S
-        self._timely_reports, self._glanced_at_s = messages if is_timely else [], now_s
+        self._timely_reports = messages if is_timely else []
         return self._with_offer(end, messages)
 
     def _say_closed(

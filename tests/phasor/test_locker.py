@@ -1,0 +1,52 @@
+import asyncio
+import socket
+
+import pytest
+from support.pmu import ORIGIN_S, Device, configuration, frames, until
+
+from swingwatch.config import Stream
+from swingwatch.locker import Locker
+from swingwatch.phasor.codec.configuration import encode_configuration
+from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE
+from swingwatch.phasor.codec.framing import Command
+from swingwatch.phasor.streams import StreamReader
+
+CONFIG = configuration()
+BREAKS = {
+    "bit": frames(CONFIG, 1, 2, status=STAT_CONFIGURATION_CHANGE),
+    "size": frames(configuration(4), 1, 2),
+    "gap": frames(CONFIG, 8, 9),
+}
+
+
+@pytest.mark.parametrize("kind", BREAKS)
+def test_frames_that_were_left_are_readable_up_to_the_first_break(kind):
+    locker, stream, (device, own) = (
+        Locker(),
+        Stream(host="127.0.0.1", port=1, idcode=7),
+        socket.socketpair(),
+    )
+    with own:
+        locker.put([((stream.name, encode_configuration(CONFIG)), own)])
+    sure, later = frames(CONFIG, 0, 1), BREAKS[kind] + frames(CONFIG, 9, 10)
+    with device:
+        device.sendall(sure[-9:] + sure + later)  # the last process read part of a frame
+        reader = StreamReader([stream], locker=locker)
+        assert device.recv(1) == b""
+    first, *others = (taken := reader.take(ORIGIN_S + 10)).left
+    assert (first.frames, first.doubts) == (sure, b"") and not taken.runs
+    assert b"".join(run.frames for run in others if run.is_unreadable) == later
+    assert not reader.take(ORIGIN_S + 11).left
+    locker.close()
+
+
+async def test_a_connection_that_is_given_up_leaves_the_locker():
+    device, locker = Device(CONFIG), Locker()
+    async with device.on_tcp() as port:
+        reader = StreamReader([Stream(host="127.0.0.1", port=port, idcode=7)], locker=locker)
+        task = asyncio.create_task(reader.run())
+        await until(lambda: Command.START in device.commands and reader._links[0].bequest)
+        task.cancel()
+        await asyncio.wait([task])
+    assert not locker.take()
+    locker.close()

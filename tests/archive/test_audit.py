@@ -178,7 +178,7 @@ async def test_live_areas_fit_ahead_and_refit_as_their_window_did(tmp_path, monk
             area = AreaSamples(rig.context(f"area-{number}"), lambda fit: fit)
             area.shipper, inbox = rig.shipper(number), []
             area.reader.take = lambda at_s, inbox=inbox: Taken(
-                runs := [replace(inbox.pop(), arrival_s=at_s)], [], runs, []
+                runs := [replace(inbox.pop(), arrival_s=at_s)], [], runs, [], []
             )
             run, from_s = ringdown(rig, number, 0, 32, rate=rate), 0
             for end in ends:

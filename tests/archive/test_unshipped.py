@@ -30,7 +30,7 @@ async def test_frames_that_were_read_before_a_restart_are_stored_once(rig, fate)
     await rig.store(0, 2)
     ship, area.shipper.ship = area.shipper.ship, lambda: None
     area.shipper.add(rig.run_of(2, 4))
-    await eventually(lambda: path.exists() and not area.unshipped.writer.is_busy)
+    await eventually(lambda: any(r.times_s[-1] > rig.origin_s + 3 for r in area.unshipped.read()))
     if fate == "shipped":
         area.shipper.ship = ship
         await rig.deliver()

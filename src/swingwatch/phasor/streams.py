@@ -4,7 +4,7 @@ import asyncio
 import os
 import socket
 import time
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable
 from contextlib import ExitStack, suppress
 from functools import partial
 from itertools import groupby
@@ -71,7 +71,7 @@ class Taken(NamedTuple):
     rulings: list[Ruling]  # and so are these
     readable: list[RawRun]  # the runs that can now enter the windows
     revised: list[RawRun]  # those that have, and may now be in more doubt
-    left: Sequence[RawRun] = ()  # by an earlier process. They are stored, but not acknowledged
+    left: list[RawRun]  # by an earlier process. They are stored, but not acknowledged
 
 
 class Connections:

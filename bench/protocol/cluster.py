@@ -14,6 +14,7 @@ from swingwatch.config import ClusterConfig
 from swingwatch.estimator.consensus.participant import Respondent
 from swingwatch.halves import area_of, half_of, name_of
 from swingwatch.phasor.clock import EARLY_S
+from swingwatch.phasor.streams import GLANCE_S
 from swingwatch.protocol.area import Area, Fitted
 from swingwatch.protocol.coordinator import Coordinator
 from swingwatch.protocol.messages import (
@@ -169,7 +170,18 @@ class SimulatedArea(Process):
         super().__init__(name_of(number), cluster.network)
         self._number, self._cluster = number, cluster
         self.held_back_s = (inf, inf)  # samples from the first time on arrive at the second
-        self.stamps_error_s: float | None = 0.0  # of its sensors' clocks; None if they are down
+        self._stamps_error_s: float | None = 0.0
+
+    @property
+    def stamps_error_s(self) -> float | None:
+        """Of its sensors' clocks. None if they are down."""
+        return self._stamps_error_s
+
+    @stamps_error_s.setter
+    def stamps_error_s(self, error_s: float | None) -> None:
+        """The area hears of it as late as it can, which is at the next glance at a UDP port."""
+        self._stamps_error_s = error_s
+        self.schedule(-self.network.now_s % GLANCE_S, lambda: self.machine.frames_came())
 
     def start(self) -> None:
         wait_s = self._cluster.config.estimator.sample_wait_s

@@ -16,6 +16,7 @@ from msgspec import Struct
 from swingwatch.control_room import EmsOutput, FlowPath, OpenId, Syslog
 from swingwatch.errors import UserError
 from swingwatch.files import read_at_most, write_durably
+from swingwatch.locker import Locker
 
 Role = Literal[
     "area", "standby", "coordinator", "ledger", "store", "gateway", "sensors", "splitter"
@@ -322,6 +323,7 @@ class NodeContext:
     ) -> None:
         """`bundle` is the folder with the configuration and the keys, if that is not `root`."""
         self.root, self.config, self.name, self.bundle = root, config, name, bundle or root
+        self.locker: Locker | None = None  # from its supervisor, if it reads streams
         self._followers: list[Callable[[], object]] = []
 
     def adopt(self, config: ClusterConfig) -> None:

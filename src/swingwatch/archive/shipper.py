@@ -52,7 +52,7 @@ RESEND_S = 5.0  # after a refusal, or an answer that was lost
 BUSY_BYTES = 4096  # a link with more still to send is given no batch, so its queue stays short
 BUSY_PAUSE_S = 0.02
 SPOOL_AFTER_S = 1.5
-KEEP_AFTER_S = 0.05  # most windows' frames have been shipped by then
+KEEP_AGAIN_S = 0.05  # if the last write is under way, or the frames may yet be sent
 UNSPOOLED_S = 4.0  # a batch is on the spool by then, unless the disk is stuck or full
 IN_FLIGHT = 32  # batches of the backlog at once
 IN_FLIGHT_BYTES = 8 << 20
@@ -113,7 +113,6 @@ class Shipper:
         self._notes: list[Ruling | Mark] = []
         # Given the frames that are only in memory. It says whether it has taken them.
         self.keep: Callable[[list[RawRun]], bool] = lambda _: True
-        self.untaken: Callable[[], list[RawRun]] = list  # frames that it has yet to be given
         self._keeping: asyncio.TimerHandle | None = None
         self._loop: asyncio.AbstractEventLoop | None = None
         self._inbox_bytes = 0
@@ -153,21 +152,17 @@ class Shipper:
         if self._inbox_bytes > INBOX_BYTES:  # each stream bounds what it gives at once
             self.ship_early()
 
-    def _keep_soon(self) -> None:
+    def _keep_soon(self, in_s: float = 0.0) -> None:
         if self._loop and not self._keeping and not self.is_resting:
-            self._keeping = self._loop.call_later(KEEP_AFTER_S, self._keep)
-
-    def keep_now(self) -> None:
-        """An area with a standby loses nothing with its process, and is spared this."""
-        if not (self._is_paired or self._keeping):
-            self._keep()
+            self._keeping = self._loop.call_later(in_s, self._keep)
 
     def _keep(self) -> None:
         self._keeping = None
-        runs = self._runs + self._packer.held + self.untaken()
-        runs += [run for batch in self._unsent() for run in contents_of(batch).runs]
-        if runs and not self.keep(runs):
-            self._keep_soon()
+        if self._due.is_set():  # they are about to be shipped
+            return
+        runs = [run for batch in self._unsent() for run in contents_of(batch).runs]
+        if (runs := runs + self._packer.held + self._runs) and not self.keep(runs):
+            self._keep_soon(KEEP_AGAIN_S)
 
     def _unsent(self) -> list[Batch]:
         """New ones, which are on their way to no store and are not on the spool yet."""
@@ -185,8 +180,8 @@ class Shipper:
         of those times, so they are not acknowledged."""
         since_s = time.time() - self._backlog_ms / 1000
         timely = [r for r in runs if (r.arrival_s if r.quarantined else min(r.times_s)) > since_s]
-        self._recovered = Packer(self._half, 0, self._packer.for_old_readers).pack(timely, [])
-        for batch in self._recovered:
+        for batch in Packer(self._half, 0, self._packer.for_old_readers).pack(timely, []):
+            self._recovered.append(batch)
             self._take_on(batch, time.monotonic())
 
     def mark(
@@ -266,7 +261,7 @@ class Shipper:
             self._take_on(batch, now_s + held_s)
         self._send()
         if self._packer.held or self._unsent():
-            self._keep_soon()
+            self._keep_soon(KEEP_AGAIN_S)
         if self._struggling or self._spool.sizes:
             self._shed_memory()
             self._spool_work.set()

@@ -32,6 +32,7 @@ from swingwatch.cluster.presence import claim
 from swingwatch.cluster.sharing import prepare_to_fork
 from swingwatch.config import ClusterConfig, Node, NodeContext, load_config, saved_config
 from swingwatch.errors import UserError
+from swingwatch.locker import Locker
 from swingwatch.net.links import close_unwelcome_links
 from swingwatch.net.tls import reload_certificates
 
@@ -106,6 +107,7 @@ class Supervisor:
         self._runners: dict[str, Runner] = {}
         self._legacies: dict[str, Legacy] = {}
         self._roles: dict[str, str] = {}
+        self._lockers: dict[str, Locker] = {}
         for node in self._own_nodes():
             self._take_on(node)
         self._running: dict[int, str] = {}
@@ -130,6 +132,8 @@ class Supervisor:
             run = partial(run, legacy=self._legacies[name])
         elif node.role == "store" and name not in self._replaced:
             run = partial(run, legacy=StoreLegacy())
+        elif node.is_area_or_standby or node.role == "splitter":
+            self._lockers[name] = Locker()
         self._runners[name], self._roles[name], self._start_at_s[name] = run, node.role, 0.0
 
     def run(
@@ -160,6 +164,7 @@ class Supervisor:
             self._supervise(time.monotonic() + duration_s, renew)
             return self._companion_status or 0
         finally:
+            self._stop(n for n in self._running.values() if self._roles.get(n) == "splitter")
             self._stop(n for n in self._running.values() if self._roles.get(n) not in STOPPED_LAST)
             self._stop(self._running.values())
             with suppress(ChildProcessError):
@@ -201,6 +206,8 @@ class Supervisor:
         restarted = must_restart(before, self._config) & own.keys() - added
         for name in removed:
             del self._roles[name]
+            if locker := self._lockers.pop(name, None):
+                locker.close()
             self._start_at_s.pop(name, None)
         for name in added:
             self._take_on(own[name])
@@ -282,10 +289,14 @@ class Supervisor:
         parent_pid = os.getpid()
         if pid := os.fork():
             self._running[pid] = name
-        elif name in self._fork_servers:
+            return
+        context = self._context(name)
+        context.locker = self._lockers.pop(name, None)
+        for locker in self._lockers.values():
+            locker.close()
+        if name in self._fork_servers:
             self._be_fork_server(parent_pid, name)
-        else:
-            _be_child(parent_pid, self._context(name), self._runners[name])
+        _be_child(parent_pid, context, self._runners[name])
 
     def _be_fork_server(self, parent_pid: int, name: str) -> NoReturn:
         try:

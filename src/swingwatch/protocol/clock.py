@@ -156,6 +156,8 @@ class VotedClock:
             self._early_since_s, self._fewest_early = inf, 0
         elif areas - self._fewest_early > self._hostile_budget:
             self._early_since_s, self._fewest_early = steady_s, areas
+        elif steady_s - self._early_since_s < STEP_S:  # the news of one jump is still coming in
+            self._fewest_early = areas
         self._fewest_early = min(self._fewest_early, areas)
 
     def _follow(

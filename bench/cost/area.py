@@ -145,6 +145,7 @@ async def replayed_area(
                     if not number:
                         print(f"{name} is gone, so its caller is charged", file=sys.stderr)
         listeners = [stack.enter_context(socket.create_server((HOST, 0))) for _ in configurations]
+        listeners.sort(key=socket.socket.getsockname)  # an area orders its streams by address
         config = lay_out(areas, "127.0.0", 0)
         streams = config.named(f"area-{number}").streams
         streams[:] = [

@@ -1,0 +1,73 @@
+# What detection costs
+
+## The problem
+
+Detection runs in every window, on every signal. Once it watched voltages and fast swings too, it and its levels took 6.1 ms of an area's 22 in a ringdown,
+and 3.5 of 8.4 on a quiet grid. For 1,000 real PMUs they took 0.37 s a window, of the 0.5 s that such an area may use for everything.
+
+`bench cost` measures this. It replays frames through real areas in processes that are woken in turn, so each finds its caches cold.
+All figures are CPU time for an area and window, on an AMD EPYC that other work shared. The same code varied by a fifth from run to run, so compare only within a table.
+
+## The floor
+
+A simulated area has about 25 signals, each seen at two speeds. A quiet window needs about 2 MFLOP and touches about 0.4 MB, which is under 0.1 ms (estimated).
+The rest was the setting up of some 760 numpy arrays. Real PMUs have six signals each, and 1,000 of them hold 50 MB, so there the floor is memory: about 10 ms (estimated).
+
+## What was chosen
+
+The sums are kernels in `native/swings.c`. Every threshold and rule is still in Python, and none has changed. Each row of this table is one change, timed by the functions that it replaced.
+
+| Change, in µs | `hostile` | `quiet` | 300 PMUs that ring |
+|---|---|---|---|
+| The floor's ranks are found by counting, and only where they can decide something | 690 to 170 | 810 to 180 | 25,000 to 1,700 |
+| One kernel tapers and transforms 16 signals at once, for the floor and the fast band | 260 to 100 | 300 to 110 | 6,600 to 2,500 |
+| The same kernel and two more find and weigh the peaks | 850 to 400 | 0 | not timed |
+| A running median is taken only around a sample that could be a burst | 490 to 40 | 0 | 0 |
+| The same for switching, and no loop over rows | 280 to 30 | 100 to 20 | 42,500 to 600 |
+| A swing's phasors, amplitudes and share of a filter | 330 to 60 | 0 | not timed |
+| The slow view moves in place, and rows with the same gaps are counted once | 310 to 140 | 330 to 160 | 7,300 to 1,800 |
+| The bank skips its filters' zeros, and reads four rows at once | 130 to 65 | 130 to 60 | 3,800 to 1,600 |
+
+The last figures of the fifth and eighth rows are scaled from 1,000 PMUs. The largest gain on a quiet grid was work that need not be done: the test for a quieter floor
+ranked 26 filters of every channel, but reads only 11, and only in a channel whose floor has lifted its level.
+
+Together, old and new side by side, with the rest of the area the same:
+
+| Detection and levels, ms | Before | After |
+|---|---|---|
+| `hostile`, three seeds | 7.4, 7.4, 8.1 | 3.0, 3.2, 2.9 |
+| `quiet`, three seeds | 3.4, 3.5, 3.3 | 1.8, 1.7, 1.7 |
+| 30 real PMUs: ringing, quiet | 9.6, 7.2 | 3.6, 3.3 |
+| 300 | 107, 54 | 23, 20 |
+| 1,000 | 367, 198 | 66, 49 |
+| `fleet`, with 125 to an area | 47 | 12 |
+
+## The answers
+
+Of 9,600 windows in six scenarios, none changed its state, its swings' number or kinds, or its modes. In one, a slow swing's size over ambient moved by 1%, and in seven a flow moved by over 0.1%.
+Nothing moved by 0.1% in 5,846 further windows, with real PMUs among them. `bench detection --seed 41000` (2 trials, 12 band trials, 4 hours, 100 mixes), `bench sampling`, `bench pace`
+and `bench mains` (22 hours) print the same tables before and after. The kernels' and detection's tests also pass under the address and undefined-behaviour sanitizers.
+
+## What lost
+
+The aims were 2.5 ms in a ringdown and 0.9 ms when quiet, and both are missed. These ran in turn with the three seeds above.
+
+| Design | `hostile` | `quiet` | Why not |
+|---|---|---|---|
+| Chosen | 3.0, 3.2, 2.9 | 1.8, 1.7, 1.7 | |
+| Test the floor, and work out `watched`, only every 10 s or less often | 2.7, 2.7, 2.9 | 1.3, 1.1, 1.3 | After noisy sensors are mended, a swing is named steadily in 24 s at the median of 30 trials, and in 38 s at worst. It is 10 and 11 s now. `watched` could also be 8 s stale. |
+| scipy's transform in place of our own, which saves 80 lines of C | 3.4, 2.6, 3.6 | 1.9, 2.0, 1.7 | Against the same runs' decoding, it costs 0.4 ms and 0.2 ms more. |
+
+The second design's quiet runs met a calmer machine. Against their decoding, it gains about 0.3 ms.
+
+## Wrong guesses
+
+- The first kernel for the bank read one row at a time, and was no faster than the matrix product that multiplied all the zeros.
+- The benchmark first showed other modes in large areas. Its streams had random ports, and an area orders its streams by address. So a large area's own fit depends a little on that order: 7.7% against 8.0% in one early window.
+
+## Open ends
+
+- The profile is now flat. The kernels take 0.3 ms of a quiet window, and no line of Python takes 0.1 ms. To go much lower, the rules themselves would have to move into C, or there would have to be fewer of them.
+- `proven_rates`, `value_rates`, `is_alive` and `live_s` read samples that mending has just read, for 0.25 ms a window. `Mended` could carry their results.
+- In a large area, each window resamples and differences 28 s of every signal, though only 2 s are new. Keeping the rest would need a rule for late frames and revisions.
+- No rule could be deleted, so detection has about as many lines of Python as it had.

@@ -58,11 +58,11 @@ The aims were 2.5 ms in a ringdown and 0.9 ms when quiet, and both are missed. T
 | Test the floor, and work out `watched`, only every 10 s or less often | 2.7, 2.7, 2.9 | 1.3, 1.1, 1.3 | After noisy sensors are mended, a swing is named steadily in 24 s at the median of 30 trials, and in 38 s at worst. It is 10 and 11 s now. `watched` could also be 8 s stale. |
 | scipy's transform in place of our own, which saves 80 lines of C | 3.4, 2.6, 3.6 | 1.9, 2.0, 1.7 | Against the same runs' decoding, it costs 0.4 ms and 0.2 ms more. |
 
-The second design's quiet runs met a calmer machine. Against their decoding, it gains about 0.3 ms.
+The second design's quiet runs met a calmer machine. Against their decoding, it gains about 0.25 ms.
 
 ## Wrong guesses
 
-- The first kernel for the bank read one row at a time, and was no faster than the matrix product that multiplied all the zeros.
+- The first kernel for the bank read one row at a time, and was little faster than the matrix product that multiplied all the zeros.
 - The benchmark first showed other modes in large areas. Its streams had random ports, and an area orders its streams by address. So a large area's own fit depends a little on that order: 7.7% against 8.0% in one early window.
 
 ## Open ends

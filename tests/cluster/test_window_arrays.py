@@ -1,0 +1,51 @@
+"""Most of a window's cost is in setting up numpy's calls, so a cap on arrays keeps it down.
+
+If a change needs more, `bench cost --arrays` shows where, and `bench cost` what that costs.
+"""
+
+import numpy as np
+import pytest
+
+from bench.cost.area import replayed_area
+from bench.cost.frames import ORIGIN_S, real, simulated
+from bench.cost.meter import Meter, counting_arrays
+from swingwatch.simulator.scenario import load_scenario
+from swingwatch.simulator.setup import Simulation
+
+AREAS, SEED, AREA = 24, 1, 5
+WARM_UP_S, SECONDS = 40, 76  # between them, one fault and its ringdown
+
+
+async def arrays_a_window(folder, sources):
+    """By stage."""
+    configurations = [source.configuration for source in sources]
+    with counting_arrays() as made:
+        async with replayed_area(folder, AREA, AREAS, configurations, Meter(made)) as area:
+            for end in range(2, SECONDS + 1, 2):
+                area.draft(end - 0.1, [source.take(end - 0.1) for source in sources])
+                report = area.close(end, end, [source.take(end) for source in sources])
+                area.tend(end + 0.3)
+                assert report or end < WARM_UP_S
+                if end == WARM_UP_S:
+                    area.take_spent()
+    return {stage: 2 * n / (SECONDS - WARM_UP_S) for stage, n in area.take_spent().items()}
+
+
+def test_arrays_are_counted_and_views_are_not():
+    with counting_arrays() as made:
+        np.sqrt(np.zeros(9))[2:].reshape(-1, 1)
+    np.zeros(9)
+    assert made() == 2
+
+
+@pytest.mark.parametrize(("scenario", "most"), [("hostile", 3000), ("quiet", 800)])
+async def test_a_window_makes_few_arrays(tmp_path, scenario, most):
+    simulation = Simulation.of(load_scenario(scenario), AREAS, SEED, ORIGIN_S)
+    made = await arrays_a_window(tmp_path, simulated(simulation, AREA))
+    assert 0 < sum(made.values()) <= most, made
+
+
+@pytest.mark.parametrize("rings", [True, False])
+async def test_ten_times_the_pmus_make_few_more(tmp_path, rings):
+    few, many = [await arrays_a_window(tmp_path / str(n), real(0, n, rings)) for n in (5, 50)]
+    assert sum(many.values()) < 1.6 * sum(few.values()), (few, many)

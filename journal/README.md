@@ -10,6 +10,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [What a signal really measures](pace.md)
 - [Telling a wrong clock from an island](clocks-and-islands.md)
 - [Watching every sensor](every-sensor.md)
+- [What detection costs](detection-cost.md)
 - [From the areas' swings to notices](notices.md)
 - [When a swing is a warning](warnings.md)
 - [False alarms on real grids, at any pace](false-alarms.md)

@@ -47,3 +47,10 @@ def test_refits_hand_the_swings_history_on():
     assert [[mode.reason for mode in each.withheld] for each in records] == [
         ["near_forced_tone"]
     ] * 4
+
+
+def test_sc4_a_refusal_says_that_the_samples_are_late():
+    cluster, first = late_cluster()
+    cluster.network.run_until(first + 6)
+    assert standing(cluster)[first + 2].samples_late_s == LATE_S
+    assert standing(cluster)[first - 2].samples_late_s is None

@@ -11,6 +11,7 @@ from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.protocol.area import Fitted
 from swingwatch.protocol.messages import Beat
 from swingwatch.protocol.peers import Peers
+from swingwatch.protocol.roster import Roster
 from swingwatch.protocol.timing import BACK_OFF_S, latest_end
 from tests.protocol.test_stories import until_round, versions, wait
 
@@ -88,12 +89,15 @@ def test_liars_who_claim_overload_stop_neither_the_answer_nor_the_rounds(cluster
     assert record.modes and record.solver.rounds
 
 
-def test_areas_that_are_always_slow_order_no_refit(cluster):
+@pytest.mark.parametrize("are_awaited", [True, False])
+def test_areas_that_are_always_slow_order_no_refit(cluster, are_awaited, monkeypatch):
+    if not are_awaited:
+        monkeypatch.setattr(Roster, "set_waits", lambda _: None)
     refits = count_refits(cluster)
     for _ in range(6):
         end = slow_window(cluster, range(2), 0.9)
     cluster.network.run_until(end + 1.5)
-    assert versions(cluster, end)[0].silent == [0, 1]
+    assert versions(cluster, end)[0].silent == ([] if are_awaited else [0, 1])
     assert set(refits) == {1}
 
 

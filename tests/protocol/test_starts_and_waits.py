@@ -1,6 +1,7 @@
 """Records go on in a new or recovered ledger, after a long stop, and with late streams."""
 
 import copy
+from functools import partial
 from itertools import pairwise
 from random import Random
 
@@ -15,6 +16,7 @@ from bench.protocol.trial import CONFIG, START_S, warmed_up
 from swingwatch.cluster.local import lay_out
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import GROWING
+from swingwatch.protocol.messages import Health
 
 DAY_S = 86400
 SWINGING = Participant(fit_of([(1.13, 200, GROWING)]))
@@ -148,3 +150,33 @@ def test_ck9_a_leader_that_restarts_between_two_windows_waits_for_every_area(see
     network.run_until(end + 4)
     records = (entry.record() for _, entry in cluster.ledger.written)
     assert next(r for r in records if (r.series, r.window.end) == ("window", end)).silent == []
+
+
+def with_slow_areas(lags_s, sensors):
+    """The records of a quiet grid, once the leader knows the areas, and their delays."""
+    cluster = warmed_up(seed=1)
+    cluster.respondent, network = lambda *_: QUIET, cluster.network
+    for number, area in cluster.areas.items():
+        lag_s = lags_s.get(number, 0)
+        area.health = partial(Health, sensors.get(number, 10))
+        area._send = lambda *what, send=area._send, lag_s=lag_s: network.after(
+            lag_s, partial(send, *what)
+        )
+    network.run_until(network.now_s + 14)
+    written = [(at_s, entry.record()) for at_s, entry in cluster.ledger.written]
+    firsts = [(at_s, r) for at_s, r in written if (r.series, r.version) == ("window", 1)][-4:]
+    return [r for _, r in firsts], [at_s - r.window.end for at_s, r in firsts]
+
+
+def test_sc3_a_large_area_is_waited_for():
+    records, _ = with_slow_areas({0: 0.25}, {0: 1000, 1: 300})
+    assert not any(record.silent for record in records)
+
+
+def test_a_liar_delays_nothing_by_claiming_to_be_large():
+    assert max(with_slow_areas({0: 1.5}, {0: 10**6})[1]) < 0.15
+
+
+def test_more_than_f_areas_that_always_come_late_are_waited_for():
+    records, _ = with_slow_areas({0: 1.2, 1: 1.2}, {})
+    assert not any(record.silent for record in records)

@@ -17,7 +17,7 @@ from swingwatch.estimator.certify import findings
 from swingwatch.estimator.certify.ambient import list_ambient_notices, survey_ambient
 from swingwatch.estimator.certify.candidate import Survey
 from swingwatch.estimator.certify.notices import list_notices
-from swingwatch.estimator.certify.sources import Lines, SwingSize, name_sources
+from swingwatch.estimator.certify.sources import Lines, SwingSize, driven_swings, name_sources
 from swingwatch.estimator.certify.split import count_strays, split_notices
 from swingwatch.estimator.certify.survey import survey_window
 from swingwatch.estimator.certify.tracks import unwatched
@@ -56,6 +56,7 @@ class Solve:
     consensus_type = Consensus
     _estimates: LocalEstimates
     _survey: Survey
+    _splits: list[Notice]
 
     def __init__(
         self,
@@ -193,9 +194,10 @@ class Solve:
         )
         withheld = findings.list_withheld(survey, roots, swinging)
         notices = self._list_notices() if self._notices is None else self._notices
-        valid = {area: self._reports[area] for area in self._areas(estimates.valid)}
-        silent = self._areas(~estimates.valid)
-        _add_sources(modes, withheld, notices, valid, silent, lines or {})
+        if driven_swings(modes, notices):
+            valid = {area: self._reports[area] for area in self._areas(estimates.valid)}
+            silent = self._areas(~estimates.valid)
+            _add_sources(modes, withheld, notices, valid, silent, lines or {})
         reasons = self._exclusions()
         weights = self._consensus.weights if self.round else standing.trust(self._suspicion)
         heard = estimates.valid | estimates.malformed
@@ -258,15 +260,14 @@ class Solve:
     def _list_notices(self) -> list[Notice]:
         given = self._estimates, self._roster, self._hostile
         swings = list_ambient_notices(*given) if self._series == "ambient" else list_notices(*given)
-        return self._list_splits() + swings
-
-    def _list_splits(self) -> list[Notice]:
-        return split_notices(self._estimates, self._roster, self._hostile, (), self._memory.strayed)
+        return self._splits + swings
 
     def _weigh_estimates(self) -> None:
         self._is_weighed = True
         suspicion = standing.suspicion_by_row(self._memory.suspicion, self._roster)
-        in_islands = [area for notice in self._list_splits() for area in notice.areas]
+        strayed = self._memory.strayed
+        self._splits = split_notices(self._estimates, self._roster, self._hostile, (), strayed)
+        in_islands = [area for notice in self._splits for area in notice.areas]
         self._judged = self._estimates.valid & ~np.isin(self._roster, in_islands)
         self._judged &= self._survey.judges_areas
         self._suspicion = standing.after_votes(suspicion, self._constraints.certified, self._judged)

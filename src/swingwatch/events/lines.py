@@ -32,6 +32,8 @@ def describe(record: Record) -> str:
         words = _missed_run(record) or REFUSALS.get(reason, "")
         if (record.series, reason) == ("ambient", "too_uncertain"):
             words = "No mode is precise enough yet."  # also said before anything is visible
+        if record.samples_late_s:
+            words += f" The samples come {record.samples_late_s:g} s late."
         parts.append(f"no trustworthy estimate ({reason}). {words}".rstrip())
     return "  ".join(parts + _cautions(record))
 

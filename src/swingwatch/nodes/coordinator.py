@@ -22,7 +22,7 @@ from swingwatch.net.links import Limits, Link, keep_linked, serve
 from swingwatch.nodes.poller import Poller
 from swingwatch.protocol.clock import AGREEMENT_S, Ratchet
 from swingwatch.protocol.coordinator import Coordinator, State
-from swingwatch.protocol.messages import Ask, FromArea, FromPeer, ToArea, WindowClosed
+from swingwatch.protocol.messages import Ask, FromArea, FromPeer, Reported, ToArea, WindowClosed
 from swingwatch.protocol.ready import AppendRecords, Claim, LedgerAnswer, LedgerRequest, ReadHead
 from swingwatch.protocol.status import GatewayAnswer
 from swingwatch.protocol.timing import Pace
@@ -40,6 +40,7 @@ LIMITS_BY_ROLE = {
     "operator": WATCHER_LIMITS,
 }
 STATUS_EVERY_S = 0.5
+BATCH_S = (0.001, 0.01)  # how often the leader, and a follower, reads while reports keep coming
 RECENT_RECORDS = 256  # more than all the versions of the windows that can be revised
 # A window's objects are freed without the collector, whose passes took a fifth of a leader's time.
 OBJECTS_BEFORE_COLLECTING = 30_000
@@ -80,10 +81,11 @@ class CoordinatorNode:
         self._peers = PeerLinks()
         self._watchers: dict[Link, Ratchet] = {}  # its monotonic clock, less this machine's
         self._doubts = False
+        self._next_batch_s = -inf
         self._ledger_requests: asyncio.Queue[LedgerRequest] = asyncio.Queue(maxsize=1)
         self._roster_checksum = context.config.roster_checksum()
         self._versions: dict[str, int] = {}
-        context.follow(lambda: self._coordinator.set_lines(context.config))
+        context.follow(lambda: self._coordinator.take_settings(context.config))
 
     async def run(self) -> None:
         context = self._context
@@ -157,9 +159,11 @@ class CoordinatorNode:
             return self.from_area(self._half_of[link.peer], message)
         if link.role == "gateway":
             return self._from_gateway(link, msgspec.msgpack.decode(payload, type=GatewayAnswer))
-        if link.role == "coordinator":
-            self._coordinator.from_peer(link.peer, _from_peer(payload), time.monotonic())
-        return self._poller.wake()
+        if link.role == "coordinator" and self._coordinator.from_peer(
+            link.peer, _from_peer(payload), time.monotonic()
+        ):
+            self._poller.wake()
+        return None
 
     def _from_gateway(self, link: Link, answer: GatewayAnswer) -> None:
         if answer.steady_s is not None:
@@ -169,8 +173,17 @@ class CoordinatorNode:
                 self._send_status([link])
 
     def from_area(self, area: int, message: FromArea) -> None:
-        if self._coordinator.from_area(area, message, time.monotonic()):
+        if self._coordinator.from_area(area, message, steady_s := time.monotonic()):
             self._poller.wake()
+            self._next_batch_s = -inf
+        elif steady_s > self._next_batch_s and isinstance(message, WindowClosed | Reported):
+            self._next_batch_s = steady_s + BATCH_S[self._coordinator.state == State.STANDBY]
+            asyncio.get_running_loop().call_soon(self._let_reports_gather)
+
+    def _let_reports_gather(self) -> None:
+        """To be woken for each report costs more than to read it, and costs its area as much."""
+        if (left_s := self._next_batch_s - time.monotonic()) > 0:
+            time.sleep(left_s)
 
     async def _use_ledger(self, ledger: Ledger) -> None:
         while True:

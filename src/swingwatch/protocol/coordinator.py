@@ -147,7 +147,7 @@ class Coordinator:
         usual = report_pace(wait_s := config.estimator.sample_wait_s)
         paired = [node.number for node in config.with_role("standby")]
         self._roster = Roster(config.area_ids(), config.hostile_budget, pace or usual, paired)
-        self.set_lines(config)
+        self.take_settings(config)
         self._round_pace = pace or ROUND_PACE
         self._peers = Peers(len(self._roster.ids))
         self._clock = VotedClock(
@@ -322,6 +322,8 @@ class Coordinator:
             return attempt.due_at_s
         if attempt.record.modes and self._are_samples_ahead(now_s):
             term.attempt = None  # this machine may have been paused, so the estimate may be old
+        elif not attempt.record.modes:
+            attempt.record.samples_late_s = self._roster.samples_late_s(self._clock.now(0.0) or 0.0)
         self._go(State.RECORDING)
         return now_s  # the verdict took time, so look at the clock again
 
@@ -473,6 +475,7 @@ class Coordinator:
                 roster.tell_time(area, steady_s, now_s, clock.is_confirmed) for area in owed
             ]
         if is_due:
+            roster.set_waits()
             roster.heard.forget_old(self._peers.last_window_end or 0, now_s, leads=bool(self._term))
 
     def _are_samples_ahead(self, now_s: float) -> bool:
@@ -486,8 +489,9 @@ class Coordinator:
 
     # These events only add to what is known. The next `poll` acts on it.
 
-    def set_lines(self, config: ClusterConfig) -> None:
+    def take_settings(self, config: ClusterConfig) -> None:
         self._roster.lines = {node.number: node.lines for node in config.with_role("area")}
+        self._roster.sizes = {node.number: node.pmus for node in config.with_role("area")}
 
     def recall_time(self, offset_s: float) -> None:
         """Its last run's confirmed time, less the monotonic clock."""
@@ -534,8 +538,9 @@ class Coordinator:
         changes = [each.rounds.replied(replies, now_s) for each in term.attempts() if each.rounds]
         return any(changes)
 
-    def from_peer(self, peer: str, message: FromPeer, steady_s: float) -> None:
-        now_s = self._clock.now(steady_s)
+    def from_peer(self, peer: str, message: FromPeer, steady_s: float) -> bool:
+        """False if it can wait for the next `poll`, as most beats can."""
+        now_s, before = self._clock.now(steady_s), self._peers.gist()
         if isinstance(message, Beat):
             self._clock.peer_said(peer, message.wall_s, message.time_s, steady_s)
         if now_s is not None and isinstance(message, Beat | Checkpoint):
@@ -548,6 +553,7 @@ class Coordinator:
                 self._roster.heard.add(*report, now_s)
             for area, swing in message.old_swings.items():
                 self._roster.receipts.heard(area, swing)
+        return not isinstance(message, Beat) or self._peers.gist() != before
 
     def _pass_on(self, area: int, said: FromArea) -> None:
         reports, old = said.reports if isinstance(said, HandedOver) else [], {}

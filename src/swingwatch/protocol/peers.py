@@ -67,6 +67,11 @@ class Peers:
             self.leader_waits_for_ledger = message.waits_for_ledger
             self.progress_at_s = now_s if message.awaits_reports else self.progress_at_s
 
+    def gist(self) -> object:
+        """What a beat can change that brings a decision forward."""
+        reaches = [reach for reach, _ in self._reach_by_peer.values()]
+        return self.epoch, self.last_window_end, self.leader_waits_for_ledger, reaches
+
     def link_down(self, peer: str, now_s: float) -> None:
         self._reach_by_peer.pop(peer, None)
         if peer == self.leader:

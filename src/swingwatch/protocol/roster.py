@@ -9,6 +9,7 @@ from statistics import median_low
 from swingwatch.arrays import DEADLINE_S, STEP_S, WINDOW_S
 from swingwatch.estimator.certify.sources import Lines
 from swingwatch.halves import area_of, name_of
+from swingwatch.protocol import timing
 from swingwatch.protocol.clock import MAX_LINK_DELAY_S, AreaClocks, Ratchet
 from swingwatch.protocol.heard import Heard
 from swingwatch.protocol.messages import ClusterTime, Duty, Health, Receipt, WindowClosed
@@ -40,6 +41,7 @@ class LinkedArea:
     has_data: bool = False  # and reports it in time, so that asking it again is worth while
     newest_sample_s: float = inf  # if it has not said
     behind_at_s: float = -inf
+    lag_s: float = 0.0  # how long after a window's end its reports have lately come, at most
     is_out_of_step: bool = False  # the last window that it closed was not the current one
     has_stalled: bool = False  # its streams are further behind than at its last report
     starting_windows: int = STARTING_WINDOWS  # left, or 0 once it has reported
@@ -97,6 +99,9 @@ class Roster:
         self._windows: dict[int, Reports] = {}
         self._heard_at_s: OrderedDict[int, float] = OrderedDict()  # the oldest first
         self._linked_untimed: set[int] = set()
+        self.sizes: dict[int, int] = {}  # sensors, where the description gives them
+        self._extras_s: dict[int, float] = {}
+        self._lag_s = 0.0  # that more than f areas have
         self._clocks_end = 0
         self.have_samples_jumped = False  # in some area, since `clocks` was called
         self._recorded_end = 0
@@ -144,7 +149,7 @@ class Roster:
         end = latest_end(now_s + EARLY_S)
         if not self._pairs or end == self._called_end:
             return self._review_at_s
-        latest_s = end + min(self._pace.patience_s, BEHIND_S)
+        latest_s = end + min(max(self._pace.patience_s, self._lag_s), BEHIND_S)
         return min(self.reports_of(end, now_s).quorum.closes_at_s, latest_s)
 
     def take_duties(self, now_s: float | None) -> list[tuple[int, Duty]]:
@@ -205,6 +210,7 @@ class Roster:
         if end not in self._windows:
             self._forget(now_s)
             self._windows[end] = self.gather(self._pace, now_s)
+            self._windows[end].quorum.allow_for(self._extras_s, end + self._lag_s)
         return self._windows[end]
 
     def closed(self, half: int, said: WindowClosed, steady_s: float, now_s: float | None) -> bool:
@@ -238,6 +244,8 @@ class Roster:
             self.heard.add(area, said.end, True, said.report, now_s)
             return False
         self._hear(area, now_s)
+        if not said.is_resting:
+            presence.lag_s = max(now_s - said.end, timing.LAG_KEPT * presence.lag_s)
         if pair:
             return self._review(area, said.end, now_s) or bool(self._duties)
         return self._count(half, said, now_s)
@@ -270,6 +278,31 @@ class Roster:
         if (lead_s := presence.steady.offset_s) is not None:
             told.most_offset_s, presence.is_told_the_most = now_s - steady_s - lead_s, True
         return half, told
+
+    def set_waits(self) -> None:
+        """By the areas' sizes and lags. Liars alone can add at most MOST_EXTRA_S, and only beside
+        areas that are truly large."""
+        claims = {area: presence.health.sensors for area, presence in self.linked.items()}
+        credible = timing.LARGEST_OVER_BACKED * self._backed(claims.values())
+        large = (area for area, claim in claims.items() if claim > timing.SMALL_AREA_SENSORS)
+        sizes = {area: min(claims[area], self.sizes.get(area) or credible) for area in large}
+        self._extras_s = {
+            area: min(size * timing.EXTRA_S_A_SENSOR, timing.MOST_EXTRA_S)
+            for area, size in sizes.items()
+            if size > timing.SMALL_AREA_SENSORS
+        }
+        self._lag_s = self._backed([p.lag_s for p in self.linked.values()]) + timing.LAG_MARGIN_S
+
+    def samples_late_s(self, offset_s: float) -> float | None:
+        """By how much the streams of more than f areas are late, if no area can wait so long."""
+        offsets_s = (presence.sample_offset_s for presence in self.linked.values())
+        late_s = self._backed(offset_s - each for each in offsets_s if each is not None)
+        return round(late_s, 1) if late_s > BEHIND_S else None
+
+    def _backed(self, figures: Iterable[float]) -> float:
+        """The most that an honest area is sure to reach."""
+        ranked = sorted(figures, reverse=True)
+        return ranked[self.hostile_budget] if len(ranked) > self.hostile_budget else 0.0
 
     def is_time_for_clocks(self, now_s: float) -> bool:
         """True once a window, between solves: that is how often the areas say their time."""

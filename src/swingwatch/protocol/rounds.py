@@ -12,9 +12,11 @@ from swingwatch.protocol.quorum import Quorum
 from swingwatch.protocol.roster import Reports, Roster
 from swingwatch.protocol.timing import Pace
 
-MOST_IN_FIRST_ROUND = 1000  # more areas take turns, and the others join in the second
+MOST_IN_FIRST_ROUND = 250  # more areas take turns, and the others join in the second
 REPEAT_S = 0.5  # a link that broke and came back has lost its target
 FIRST_REPEAT_S = 0.1  # a relay may have failed
+# Longer, while most have not replied: their machines are more likely busy than dead.
+BUSY_S_AN_AREA, MOST_BUSY_S = 2e-4, 0.12
 LULL_S = 0.05  # while replies keep coming, the rest are only queued behind them
 
 
@@ -45,7 +47,9 @@ class Rounds:
 
     @property
     def _repeat_at_s(self) -> float:
-        return max(self._repeat_after_s, self._replied_at_s + LULL_S)
+        is_busy = self._quorum is not None and self._quorum.closes_at_s == inf
+        busy_s = min(BUSY_S_AN_AREA * len(self._roster.ids), MOST_BUSY_S) * is_busy
+        return max(self._repeat_after_s + busy_s, self._replied_at_s + LULL_S)
 
     def replied(self, replies: Iterable[tuple[int, Reply]], now_s: float) -> bool:
         """True if the wait has changed."""

@@ -17,6 +17,10 @@ READ_EVERY_S = 10  # how often a read of windows to revise may do so all the sam
 LAST_REPORTS_S = 0.08  # how much longer a solve with no rounds waits for every live area
 # How long a solve waits for the areas' standbys that it has called: for up to f, and for more.
 STANDBY_WAIT_S = (0.1, 0.6)
+# A large area takes longer to report, and is waited for by its size.
+SMALL_AREA_SENSORS, EXTRA_S_A_SENSOR, MOST_EXTRA_S = 200, 5e-4, 0.3
+LARGEST_OVER_BACKED = 4  # the size that an area may claim, over one that more than f areas claim
+LAG_KEPT, LAG_MARGIN_S = 0.9, 0.1  # of how late a report came, from each window to the next
 # Measured from a window's end.
 EARLY_S = 0.1  # its last frame is stamped before the end, so reports may be too
 BACKGROUND_UNTIL_S = 1.2  # later solves would have areas busy as the next window closes

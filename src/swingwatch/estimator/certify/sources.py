@@ -81,6 +81,11 @@ class _Balance:
         return {far: min(flow, self.far_end.get(far, flow)) for far, flow in own.items()}
 
 
+def driven_swings(modes: list[Mode], notices: list[Notice]) -> list[Mode | Notice]:
+    forced = (mode for mode in modes if mode.kind == "forced" or mode.damping_pct < 0)
+    return [*forced, *(notice for notice in notices if notice.kind in ("growing", "sustained"))]
+
+
 def name_sources(
     modes: list[Mode],
     withheld: list[Withheld],
@@ -94,9 +99,7 @@ def name_sources(
 
     `sizes_at` gives the size of a swing in each area.
     """
-    driven: list[Mode | Notice] = [m for m in modes if m.kind == "forced" or m.damping_pct < 0]
-    driven += [notice for notice in notices if notice.kind in ("growing", "sustained")]
-    if not driven:
+    if not (driven := driven_swings(modes, notices)):
         return
     swings = {area: decode_flows(content)[:MAX_SWINGS] for area, content in reported.items()}
     found: dict[float, Source | None] = {}

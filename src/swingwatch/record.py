@@ -174,6 +174,7 @@ class Record(Struct, kw_only=True):
     version: int = 1
     status: Literal["estimate", "no_trustworthy_estimate"]
     reason: str | None = None
+    samples_late_s: float | None = None  # in a refusal: the lag of more than f areas' streams
     hostile_budget: int
     modes: list[Mode] = []
     withheld: list[Withheld] = []

@@ -157,12 +157,12 @@ def shortened(report: bytes) -> bytes:
 
 def _current(report: bytes) -> bytes:
     """One from release 0.6.0 gets the fields that it lacks. One that is too short is blank."""
+    if len(report) > _ADDED_AT and report[_OLD_SIZE] == report[_ADDED_AT] == _MARK:
+        return report.ljust(REPORT.itemsize, _UNKNOWN)
     if len(report) < _OLD_SIZE:
         return bytes(REPORT.itemsize)
     if len(report) < _ADDED_AT or report[_OLD_SIZE] != _MARK:
         report = report[:_OLD_SIZE] + bytes([_MARK, 0, 0]) + report[_OLD_SIZE:]
-    elif len(report) > _ADDED_AT and report[_ADDED_AT] == _MARK:
-        return report.ljust(REPORT.itemsize, _UNKNOWN)
     return report[:_ADDED_AT].ljust(REPORT.itemsize, _UNKNOWN) + report[_ADDED_AT:]
 
 

@@ -248,7 +248,9 @@ class AreaSamples:
         return self._late.take_reports()
 
     def _fit_ambient(self, end: int) -> Fitted | None:
-        if not is_measuring(self._buffer.samples, end):
+        looked_end, look = self._newest_look
+        has_measured = looked_end == end and look and look.state in ("quiet", "ringdown")
+        if not (has_measured or is_measuring(self._buffer.samples, end)):
             return None
         if self._windows_on_duty <= 2:  # it has made no fit while it rested
             self.ambient.tend(self._now_s(), may_fit=False)

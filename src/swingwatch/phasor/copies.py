@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Hashable, Iterable, Sequence
+from functools import lru_cache
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -24,6 +25,7 @@ class Rows(NamedTuple):
     values: NDArray[Any]  # [quantity, row, instant]. The first quantity is NaN where it is unusable
 
 
+@lru_cache(maxsize=1 << 14)
 def pmu_of(key: SensorKey) -> Hashable:
     """The same whether or not a CFG-2 frame has cut its name short."""
     (idcode, name, nominal_hz, rate), repeat = key
@@ -78,11 +80,11 @@ class Copies:
         copied = in_several((stream, map(pmu_of, track.keys)) for stream, track in tracks)
         if not (copied or any(remapped.values())):
             return tracks
-        found = []
+        found, span = [], (start_s, end_s)
         for rate in sorted({track.rate for _, track in tracks}):
             alike = [(stream, track) for stream, track in tracks if track.rate == rate]
-            pmus = [Rows(s, [*map(pmu_of, t.keys)], t.values(start_s, end_s)) for s, t in alike]
-            lines = [Rows(s, _lines_of(t), t.power(start_s, end_s)) for s, t in alike]
+            pmus = [Rows(s, [*map(pmu_of, t.keys)], t.values(*span).copy()) for s, t in alike]
+            lines = [Rows(s, _lines_of(t), t.power(*span).copy()) for s, t in alike]
             for n, (_, track) in enumerate(alike):  # the step to a new map would pass for a swing
                 pmus[n].values[KV, remapped[track]] = np.nan
                 lines[n].values[:, np.isin(track.layout.terminal_stations, remapped[track])] = (
@@ -136,8 +138,8 @@ class _Rest(Stations):
         self.terminal_keys = [of.terminal_keys[line] for line in lines]
         self._values, self._power = values.take(rows, axis=1), power.take(lines, axis=1)
 
-    def values(self, start_s: float, end_s: float, quantities: int = 3) -> NDArray[Any]:
-        return self._values[:quantities].copy()
+    def values(self, start_s: float, end_s: float) -> NDArray[Any]:
+        return self._values
 
     def power(self, start_s: float, end_s: float) -> NDArray[Any]:
-        return self._power.copy()
+        return self._power

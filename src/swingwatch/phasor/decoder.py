@@ -2,7 +2,7 @@
 
 import secrets
 from collections.abc import Callable
-from itertools import count, groupby, zip_longest
+from itertools import accumulate, count, groupby, islice, pairwise, zip_longest
 
 from msgspec.structs import replace
 
@@ -20,6 +20,7 @@ from swingwatch.phasor.codec.framing import (
     fragment_index,
     head_of,
     kind_of,
+    second_field,
     second_of,
 )
 from swingwatch.phasor.doubts import label_in
@@ -133,19 +134,29 @@ class StreamDecoder:
         turns, rate = dict[int, bytes](), layout.configuration.rate if layout else 30
         if layout and self._heeds_change_bit:
             turns = edges(layout, b"".join(frames), self._bits)
-        placed = [self._place(frame, turns.get(at), rate) for at, frame in enumerate(frames)]
-        for (number, is_held, doubts), own in groupby(enumerate(frames), lambda f: placed[f[0]]):
-            alike = [frame for _, frame in own]
+        placed: list[tuple[int, bool, bytes]] = []
+        seconds = (len(list(own)) for _, own in groupby(frames, second_field))
+        for at, end in pairwise(sorted({*accumulate(seconds, initial=0), *turns})):
+            # Only the first frames of a second, or after an edge, can tell anything new.
+            for first, last in pairwise([*range(at, min(at + 3, end)), end]):
+                placed += (last - first) * [self._place(frames[first:last], turns.get(first), rate)]
+        left = iter(frames)
+        for (number, is_held, doubts), own in groupby(placed):
+            alike = list(islice(left, len(list(own))))
             run = new_run(self._stream, mapped, alike)
             stations = len(layout.configuration.stations) if layout else 1
             run.stretch, run.doubts = number, bytes([UNREADABLE]) * stations if is_held else doubts
             self._runs.append(run)
 
-    def _place(self, frame: bytes, bits: bytes | None, rate: int) -> tuple[int, bool, bytes]:
-        """Its stretch's number, whether that is held, and its doubts if it is not."""
+    def _place(self, frames: list[bytes], bits: bytes | None, rate: int) -> tuple[int, bool, bytes]:
+        """Their stretch's number, whether that is held, and their doubts if it is not."""
         # An edge right after a new configuration may be that of the change that it told.
-        second, before = second_of(frame), b"" if self._change and bits else self._bits
-        step = self._stamps.follow(second, rate, self._holds_for_gap) if self._heeds_gaps else ""
+        second, before = second_of(frame := frames[0]), b"" if self._change and bits else self._bits
+        step = (
+            self._stamps.follow(second, rate, self._holds_for_gap, len(frames))
+            if self._heeds_gaps
+            else ""
+        )
         sign = "edge" if bits and self._bits else ""
         if self._frame_bytes not in (0, len(frame)):
             sign, self._bits = "size", b""
@@ -159,26 +170,31 @@ class StreamDecoder:
             self.wants_configuration = True
         elif step == "return" and self._holds_for_gap:
             self._take_gap_back()
-        self.frames_seen += 1
+        self.frames_seen += len(frames)
         if not self.wants_configuration and 1 not in self._bits:
             return 0, False, b""
-        own = self._stretch_of(frame, "gap" if step == "gap" else sign, before)
+        own = self._stretch_of(frames, "gap" if step == "gap" else sign, before)
         return own.number, own.is_held, own.unconfirmed
 
-    def _stretch_of(self, frame: bytes, follows: str, bits_before: bytes) -> Stretch:
-        own, second, is_held = self._open, second_of(frame), self.wants_configuration
+    def _stretch_of(self, frames: list[bytes], follows: str, bits_before: bytes) -> Stretch:
+        own, second, is_held = self._open, second_of(frames[0]), self.wants_configuration
         is_unfit = self._heeds_change_bit and not self._bits
         seconds = (min(own.seconds[0], second), max(own.seconds[1], second)) if own else (0, 0)
         is_long = seconds[1] - seconds[0] >= (1 if is_unfit else STRETCH_S)
         if own and not follows and own.is_held == is_held and not is_long:
             own.seconds = seconds
         else:
-            known = next(self._numbers), self.frames_seen - 1, (second, second), len(frame)
+            known = (
+                next(self._numbers),
+                self.frames_seen - len(frames),
+                (second, second),
+                len(frames[0]),
+            )
             own = self._open = Stretch(*known, self._bits, bits_before, follows, is_held)
             self._stretches.append(own)
         if is_unfit:
-            own.frames.append(frame)
-            self._unfit_bytes += len(frame)
+            own.frames += frames
+            self._unfit_bytes += sum(map(len, frames))
         while len(self._stretches) > MAX_STRETCHES or (
             self._unfit_bytes > MAX_UNFIT_BYTES and len(self._stretches) > 1
         ):

@@ -30,10 +30,12 @@ class Stamps:
         self._front: int | None = None
         self._near_front_at_s = 0.0  # by the count of frames
 
-    def follow(self, second: int, rate: int, after_gap: bool) -> Literal["gap", "return", ""]:
-        """Takes the next frame's stamp, and says what kind of step it makes."""
+    def follow(
+        self, second: int, rate: int, after_gap: bool, frames: int = 1
+    ) -> Literal["gap", "return", ""]:
+        """Takes the next frames' stamp, and says what kind of step it makes."""
         before, self.second = second if self.second is None else self.second, second
-        self._counted_s += 1 / max(rate, 1)
+        self._counted_s += frames / max(rate, 1)
         self._highest = max(self._highest, before) if after_gap else before
         is_short = abs(second - before) <= GAP_S
         if self._is_at_front(second, after_gap) and (after_gap or not is_short):

@@ -41,8 +41,11 @@ class Stations(ABC):
     terminal_keys: list[tuple[str, int]]
 
     @abstractmethod
-    def values(self, start_s: float, end_s: float, quantities: int = 3) -> NDArray[Any]:
-        """[Hz or rad or kV, station, sample], over the whole seconds that cover the span."""
+    def values(self, start_s: float, end_s: float) -> NDArray[Any]:
+        """[Hz or rad or kV, station, sample], over the whole seconds that cover the span.
+
+        It may be shared, and so may the next. Neither must be written to.
+        """
 
     @abstractmethod
     def power(self, start_s: float, end_s: float) -> NDArray[Any]:
@@ -50,7 +53,7 @@ class Stations(ABC):
 
     def deviations(self, start_s: float, end_s: float) -> Floats:
         """[station, sample] at the stream's rate, over the whole seconds that cover the span."""
-        deviation_hz, angle_rad = self.values(start_s, end_s, 2)
+        deviation_hz, angle_rad, _ = self.values(start_s, end_s)
         return believable(deviation_hz, angle_rad, self.rate, self.nominal_hz)
 
     def samples(self, start_s: float, end_s: float) -> Floats:
@@ -92,7 +95,7 @@ class Track(Stations):
         self._clashed = array("B", [False]) * self._slots  # different frames claim this time
         self._leap_flag = array("B", [False]) * self._slots
         self._undecoded: dict[int, bytes] = {}  # by slot
-        self._last_read: tuple[tuple[float, float], Flags] | None = None  # and what was usable
+        self._last_read: tuple[tuple[float, float], dict[str, NDArray[Any]]] | None = None
         self._modified = np.zeros((len(self.keys), self._slots), np.bool_)
         self._values = np.zeros((3, len(self.keys), self._slots), np.float32)  # Hz, rad and kV
         self._power = np.zeros((4, len(layout.power_stations), self._slots), np.float32)
@@ -111,6 +114,7 @@ class Track(Stations):
     def forget(self, times_s: list[float], power: Flags, frequency: Flags) -> None:
         """Drops those stations' values of the frames with these stamps."""
         self._decode()
+        self._last_read = None
         indexes = np.rint(np.array(times_s) * self.rate).astype(np.int64)
         slots = indexes % self._slots
         slots = slots[np.frombuffer(self._index, np.int64)[slots] == indexes]
@@ -134,32 +138,37 @@ class Track(Stations):
 
     def sent_hz(self, start_s: float, end_s: float) -> Floats:
         """As `deviations`, with what is frozen or implausible left in."""
-        return self._held(self._values[0], start_s, end_s).astype(np.float64)
+        return np.asarray(self.values(start_s, end_s)[0], np.float64)
 
-    def values(self, start_s: float, end_s: float, quantities: int = 3) -> NDArray[Any]:
-        return self._held(self._values[:quantities], start_s, end_s)
+    def values(self, start_s: float, end_s: float) -> NDArray[Any]:
+        if "values" not in (read := self._read(start_s, end_s)):
+            read["values"] = self._held(self._values, start_s, end_s, EVERY_STATION)
+        return read["values"]
 
     def power(self, start_s: float, end_s: float) -> NDArray[Any]:
-        power = self._held(self._power, start_s, end_s, self.layout.power_stations)
-        return with_spares(power, self.layout.spared)
+        if "power" not in (read := self._read(start_s, end_s)):
+            power = self._held(self._power, start_s, end_s, self.layout.power_stations)
+            read["power"] = with_spares(power, self.layout.spared)
+        return read["power"]
 
     def unread_since(self, time_s: float) -> Flags:
         """The terminals whose current has come without a voltage to read it with."""
         return self._unread_at_s > time_s
 
+    def _read(self, start_s: float, end_s: float) -> dict[str, NDArray[Any]]:
+        """What has been cut out of that span since the last frames came."""
+        if self._last_read is None or self._last_read[0] != (start_s, end_s):
+            self._decode()
+            usable = self._usable(self._span(start_s, end_s), start_s, end_s)
+            self._last_read = (start_s, end_s), {"usable": usable}
+        return self._last_read[1]
+
     def _held(
-        self,
-        ring: NDArray[np.float32],
-        start_s: float,
-        end_s: float,
-        stations: Ints | slice = EVERY_STATION,
+        self, ring: NDArray[np.float32], start_s: float, end_s: float, stations: Ints | slice
     ) -> NDArray[np.float32]:
         """The whole seconds that cover the span, NaN outside it and where no frame can be used."""
-        self._decode()
         span = self._span(start_s, end_s)
-        if self._last_read is None or self._last_read[0] != (start_s, end_s):
-            self._last_read = (start_s, end_s), self._usable(span, start_s, end_s)
-        usable, values = self._last_read[1], _along(ring, span)
+        usable, values = self._read(start_s, end_s)["usable"], _along(ring, span)
         if np.count_nonzero(usable) < len(span):
             values[..., ~usable] = np.nan
         if self._modified_at_s >= start_s:
@@ -175,9 +184,20 @@ class Track(Stations):
         usable: Flags = indexes == np.arange(span.start, span.stop)
         usable[: max(first_index(start_s, self.rate) - span.start, 0)] = False
         usable[first_index(end_s, self.rate) - span.start :] = False
-        clashed = usable & _along(np.frombuffer(self._clashed, np.bool_), span)
-        usable ^= clashed
-        usable[: self._continuous_from(span, usable, clashed)] = False
+        # Samples on the two sides of a clock's step back, or of a leap second, do not fit together.
+        first = 0
+        if self.clash_at_s > -math.inf:
+            clashed = usable & _along(np.frombuffer(self._clashed, np.bool_), span)
+            at, many = np.flatnonzero(clashed), math.ceil(self.rate / 2)
+            lasts = at[many - 1 :]
+            usable ^= clashed
+            first = lasts[lasts - at[: len(lasts)] < STEP_BACK_S * self.rate].max(initial=0)
+        midnight_s = (span[-1] // self.rate + LEAP_MARGIN_S) // DAY_S * DAY_S
+        after_leap = (midnight_s + LEAP_MARGIN_S) * self.rate - span.start
+        if after_leap > 0 and time.gmtime(midnight_s).tm_mday == 1:
+            flagged = _along(np.frombuffer(self._leap_flag, np.uint8), span)[usable]
+            first = max(first, after_leap) if flagged.any() else first
+        usable[:first] = False
         return usable
 
     def _claim(self, frame: bytes, time_s: float) -> None:
@@ -200,13 +220,14 @@ class Track(Stations):
         measured = layout.decode(frames)
         deviation_hz = measured.frequency_hz - layout.nominal_hz[:, None]
         angle_rad, kv = measured.angle_rad, measured.magnitude_v / 1000
-        slots = np.array([*self._undecoded])
+        slots = _as_index([*self._undecoded])
         self._unread_at_s[layout.unread(measured)] = self.newest_s
         if np.count_nonzero(found := faults(measured, layout.time_quality(frames))):
             deviation_hz[found != 0] = kv[found != 0] = np.nan
             measured.terminal_v[found[layout.power_stations] > SampleFault.NO_VOLTAGE] = np.nan
         angle_rad[np.isinf(angle_rad)] = np.nan
-        self._values[:, :, slots] = deviation_hz, angle_rad, kv
+        for ring, own in zip(self._values, (deviation_hz, angle_rad, kv), strict=True):
+            ring[:, slots] = own
         if np.count_nonzero(modified := measured.status & STAT_MODIFIED):
             self._modified_at_s = self.newest_s
         if self._modified_at_s > -math.inf:
@@ -217,18 +238,11 @@ class Track(Stations):
             )
         self._undecoded.clear()
 
-    def _continuous_from(self, span: range, usable: Flags, clashed: Flags) -> int:
-        """Samples on the two sides of a leap second or a clock's step back do not fit together."""
-        at, many = np.flatnonzero(clashed), math.ceil(self.rate / 2)
-        lasts = at[many - 1 :]
-        steps = lasts[lasts - at[: len(lasts)] < STEP_BACK_S * self.rate]
-        place = int(steps[-1]) if len(steps) else 0
-        midnight_s = (span[-1] // self.rate + LEAP_MARGIN_S) // DAY_S * DAY_S
-        after_leap = (midnight_s + LEAP_MARGIN_S) * self.rate - span.start
-        if after_leap > 0 and time.gmtime(midnight_s).tm_mday == 1:
-            flagged = _along(np.frombuffer(self._leap_flag, np.uint8), span)[usable]
-            place = max(place, after_leap) if flagged.any() else place
-        return place
+
+def _as_index(slots: list[int]) -> slice | list[int]:
+    """A slice is several times as fast."""
+    first, end = slots[0], slots[0] + len(slots)
+    return slice(first, end) if slots == [*range(first, end)] else slots
 
 
 def _along(ring: NDArray[Any], span: range) -> NDArray[Any]:

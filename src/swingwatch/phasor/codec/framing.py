@@ -44,6 +44,7 @@ _SECOND_BYTES = frozenset(kind << 4 | version for kind in Kind for version in (1
 
 HEAD_BYTES = 6  # a frame's kind, size and idcode, which are the same in all of a stream's data
 head_of = itemgetter(slice(HEAD_BYTES))
+second_field = itemgetter(slice(6, 10))
 
 
 def kind_of(frame: bytes) -> int:
@@ -55,7 +56,7 @@ def idcode_of(frame: bytes) -> int:
 
 
 def second_of(frame: bytes) -> int:
-    return int.from_bytes(frame[6:10])
+    return int.from_bytes(second_field(frame))
 
 
 def body_of(frame: bytes) -> bytes:

@@ -3,6 +3,8 @@
 import asyncio
 import os
 import shutil
+import subprocess
+import sys
 import time
 from collections import defaultdict
 from pathlib import Path
@@ -14,6 +16,7 @@ from msgspec.structs import replace
 from bench.archive.codecs import RATE, noisy_runs
 from bench.archive.load import cpu_s, drop_cached_pages
 from bench.archive.traffic import Traffic
+from swingwatch.archive import export
 from swingwatch.archive.batch import Batch
 from swingwatch.archive.client import Archive
 from swingwatch.archive.links import StoreLinks
@@ -143,6 +146,20 @@ class Refill:
         self._begin()
         await asyncio.gather(*(take_turns() for _ in range(4)))
         self._report("replay of ten minutes of all areas")
+        if not hasattr(export, "area_files"):  # 0.6.0
+            return
+        from_s, everyone = self._end_s - HISTORY_S, range(len(self._homes))
+        drop_cached_pages(self._root)
+        self._begin()
+        chunks = export.zipped(export.area_files(archive, everyone, from_s, self._end_s))
+        size_bytes = sum([len(chunk) async for chunk in chunks])
+        self._report(f"the same as the API's zip file, of {size_bytes / 1e9:.1f} GB")
+        given = {"dir": self._root, "from": from_s, "to": self._end_s, "out": self._root / "a.c37"}
+        words = ["replay", "--area=all", *(f"--{key}={value}" for key, value in given.items())]
+        drop_cached_pages(self._root)
+        self._begin()
+        subprocess.run([sys.executable, "-m", "swingwatch", *words], check=True)
+        self._report("the same by the command")
 
     def _cpu_s(self) -> list[float]:
         pids = [process_of(self._context(node.name), node) for node in self._stores]

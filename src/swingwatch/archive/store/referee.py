@@ -31,11 +31,12 @@ class Referee:
         return sorted(area for area, at_s in self._differed_at_s.items() if at_s > since_s)
 
     def look_at(self, batch: Batch) -> None:
-        name, started_s = batch.name, time.thread_time()
+        name = batch.name
         span = name.start_ms, name.end_ms
         may_differ = is_standby(name.half) or clipped(self._unechoed.get(name.area, ()), span)
         allowances = self._time[name.half], self._all_time
         if may_differ and all(each.spend(0) for each in allowances):
+            started_s = time.thread_time()
             with suppress(DamagedBatch, OSError):
                 self._compare(batch, span, started_s + FOR_A_HALF_S[1])
             for each in allowances:

@@ -8,6 +8,7 @@ import asyncio
 import os
 import tempfile
 import time
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -25,7 +26,7 @@ from swingwatch.events import Event
 from swingwatch.gateway.aside import stream_aside
 from swingwatch.gateway.follow import Published, follow, open_session
 from swingwatch.gateway.report.material import AFTER_S, BEFORE_S
-from swingwatch.gateway.report.package import Manifest, Order, PackedArea
+from swingwatch.gateway.report.package import Manifest, PackedArea, pack
 
 SPAN_S = BEFORE_S + 120 + AFTER_S
 
@@ -103,7 +104,7 @@ def _run_stored(root: Path, options: argparse.Namespace) -> None:
         )
         for _ in range(options.repeats):
             began_s, cpu_s = time.monotonic(), _children_cpu_s()
-            order = Order(NodeContext(root, config, "gateway-0"), manifest, {})
+            order = partial(pack, NodeContext(root, config, "gateway-0"), manifest, {})
             size = sum([len(chunk) async for chunk in stream_aside(order)])
             took_s, cpu_s = time.monotonic() - began_s, _children_cpu_s() - cpu_s
             print(f"{size / 1e6:,.0f} MB in {took_s:.1f} s, and {cpu_s:.1f} s of CPU", flush=True)

@@ -34,7 +34,7 @@ def test_a_paths_flow_is_the_sum_of_its_terminals_and_never_of_some(cluster, mod
         lines = get(cluster, f"areas/{end.area}/waveforms?from={to_s - 600}&to={to_s}")["lines"]
         (line,) = (line for line in lines if line["name"] == end.terminal)
         total_mw += end.sign * np.array(line["mw"], float)
-    assert np.nanmin(total_mw) <= modes[0]["series"]["window"]["mw"][0] <= np.nanmax(total_mw)
+    assert np.nanmin(total_mw) <= modes[0]["series"]["window"][0][1] <= np.nanmax(total_mw)
     assert get(cluster, "flows?path=Misspelt") == {"modes": [], "unread": "X in area 1"}
 
 
@@ -54,7 +54,16 @@ def test_the_daily_report_has_the_modes_events_alarms_and_pmus(cluster, modes, t
     wait_until(lambda: get(cluster, "alarms/log")["events"], 120)
     hours = 12 - datetime.now(UTC).hour  # so that the day does not end during the test
     day, zone, out = f"{datetime.now(UTC):%F}", f"UTC{hours:+03}:00", tmp_path / "day.html"
-    dispatch(["report", day, f"--timezone={zone}", f"--url={cluster.urls[1]}", f"--out={out}"])
+    dispatch(
+        [
+            "download",
+            "report",
+            day,
+            f"--timezone={zone}",
+            f"--url={cluster.urls[1]}",
+            f"--out={out}",
+        ]
+    )
     page = out.read_text()
     for words in ("&lt;i&gt;Any", "Ringdown at", "<td>raised", "<td>SIM 0.0</td><td>100.0%"):
         assert words in page

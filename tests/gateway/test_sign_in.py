@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import shutil
 import socket
 import time
 from types import SimpleNamespace
@@ -11,6 +12,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 from joserfc import jwt
 from joserfc.jwk import ECKey, OctKey
+from playwright.async_api import async_playwright
 from support.gateway import gateway_rig, mode, until
 from yarl import URL
 
@@ -18,6 +20,7 @@ from swingwatch.cli.main import dispatch
 from swingwatch.cluster.changes import note_settings
 from swingwatch.config import load_config, save_config
 from swingwatch.control_room import OpenId
+from swingwatch.files import write_durably
 from swingwatch.gateway import security_log
 from swingwatch.gateway.api import sign_in
 from swingwatch.gateway.tokens import add_token, start_session
@@ -170,3 +173,33 @@ async def test_entries_wait_for_syslog_and_a_flood_of_refusals_is_counted(rig, m
         rig.config.gateway.syslog, rig.gateways[0].security._minute = None, -1
     await until(lambda: sum(entry.get("left_out", 1) for entry in logged(rig, "refusal")) == 9)
     assert len(logged(rig, "refusal")) < 9
+
+
+@pytest.mark.slow
+@pytest.mark.skipif(not shutil.which("chromium"), reason="needs chromium on PATH")
+@pytest.mark.parametrize("is_dead", [True, False])
+async def test_a_wall_whose_session_expires_asks_only_if_the_provider_is_up(rig, is_dead):
+    await rig.stop(0)
+    settings = rig.config.gateway
+    settings.tls_certificate = "certificates/cluster/gateway-0.pem"
+    settings.tls_key = "certificates/cluster/gateway-0.key"
+    await rig.start(0)
+    folder = rig.gateways[0].context.data_dir
+    token = start_session(folder, "wall", "viewer", 9_999_999_999)
+    async with async_playwright() as playwright:
+        browser = await playwright.chromium.launch(executable_path=shutil.which("chromium"))
+        page = await browser.new_page(ignore_https_errors=True)
+        await page.add_init_script(f"sessionStorage.token = '{token}'")
+        await page.goto(rig.urls[0].replace("http", "https"))
+        await page.get_by_text("Sign out").wait_for()
+        if is_dead:
+            await rig.provider.server.close()
+            await until(lambda: "Nobody can sign in" in str(rig.gateways[0].problems()))
+        sessions = folder / "tokens.json"
+        write_durably(sessions, sessions.read_bytes().replace(b"9999999999", b"1"))
+        if not is_dead:
+            await page.locator("#provider button").wait_for()
+        for _ in range(4 * is_dead):
+            async with page.expect_response("**/v1/overview") as polled:
+                pass
+            assert (await polled.value).ok and await page.locator("#token-dialog").is_hidden()

@@ -59,10 +59,10 @@ async def surveyed(rig, monkeypatch):
 
 async def test_a_flow_needs_all_its_terminals_and_is_kept_for_years(surveyed):
     old = np.array([(start := NOON - 1000 * DAY_S, 0, 0.25, 4, 1)], READING)
-    row = start, old.tobytes(), msgspec.msgpack.encode({"Tie": 900.0})
+    row = start, 1, old.tobytes(), msgspec.msgpack.encode({"Tie": 900.0})
     await surveyed.gateways[0].database.run(insert, "flows", [row])
     found = (await surveyed.get("/v1/flows?path=Tie&days=3653")).json
-    cloud = {"starts": [start, NOON], "mw": [900, -600], "damping_pct": [4, 7]}
+    cloud = [[start, 900, 4], [NOON, -600, 7]]
     assert [mode["series"] for mode in found["modes"]] == [{"window": cloud}]
     assert found["unread"] == "pmu 0/i1 in area 1"
     assert (await surveyed.get("/v1/flows?path=Other")).status == 404
@@ -89,6 +89,13 @@ def test_of_years_of_readings_the_least_damped_are_all_plotted():
     readings["damping_pct"] = np.random.default_rng(0).normal(8, 1, len(readings))
     flows_mw = dict.fromkeys(readings["start"].tolist(), 1.0)
     (found,) = against_flow(readings, flows_mw, [NamedMode(name="N", from_hz=0.2, to_hz=0.4)])
-    plotted = sorted(found.series["window"].damping_pct)
+    plotted = sorted(pct for *_, pct in found.series["window"])
     assert len(plotted) < 2200
     assert plotted[:100] == pytest.approx(np.sort(readings["damping_pct"])[:100], abs=1e-3)
+
+
+async def test_a_pmu_that_fell_silent_before_the_day_is_still_listed(surveyed):
+    await (gateway := surveyed.gateways[0]).survey.catch_up()
+    folder = gateway.context.data_dir / looks.FOLDER
+    sums, counts = looks.availability(folder, NOON + PERIOD_S, NOON + DAY_S)
+    assert (sums[1]["PMU 0"], counts[1], counts[2]) == (0, 1, 0)

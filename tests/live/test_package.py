@@ -22,7 +22,7 @@ def event(cluster, published):
 
 
 def pack(cluster, event_id, out, *more):
-    dispatch(["package", event_id, f"--url={cluster.urls[0]}", f"--out={out}", *more])
+    dispatch(["download", "package", event_id, f"--url={cluster.urls[0]}", f"--out={out}", *more])
 
 
 @pytest.mark.slow

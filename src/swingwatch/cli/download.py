@@ -1,30 +1,57 @@
-"""What the commands that fetch a file from a gateway have in common."""
+"""Fetches an event's package or a day's report from a gateway."""
 
 import argparse
 import asyncio
 import os
 import tempfile
+from functools import partial
 from pathlib import Path
+from urllib.parse import quote
 
 import aiohttp
 from tqdm import tqdm
 
+from swingwatch.cli.arguments import instant
 from swingwatch.cli.watch import TOKEN_VARIABLE, gateway_url
 from swingwatch.errors import UserError
 from swingwatch.gateway.follow import open_session
+from swingwatch.offline.package import Package
 from swingwatch.phasor.names import printable
 
 PATIENCE = aiohttp.ClientTimeout(connect=10, sock_read=900)
 
 
-def add_download_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.epilog = f"A gateway's token, if it needs one, is read from {TOKEN_VARIABLE}."
-    parser.add_argument("--url", required=True, type=gateway_url, help="a gateway")
-    parser.add_argument("--ca", type=Path, metavar="PEM", help="the authority to trust for https")
-    parser.add_argument("--out", type=Path, required=True, metavar="FILE")
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    shared = argparse.ArgumentParser(add_help=False)
+    add = shared.add_argument
+    add("--url", required=True, type=gateway_url, help=f"a gateway; {TOKEN_VARIABLE} has any token")
+    add("--ca", type=Path, metavar="PEM", help="the authority to trust for https")
+    add("--out", type=Path, required=True, metavar="FILE")
+    kind = partial(parser.add_subparsers(dest="kind", required=True).add_parser, parents=[shared])
+    add = kind("package", help="an event's samples, records and report").add_argument
+    add("event", help="its id, from the console or /v1/events")
+    add("--areas", metavar="AREA,...", help="default: all")
+    add("--from", dest="from_s", type=instant, metavar="T", help="default: 50 s before its start")
+    add("--to", dest="to_s", type=instant, metavar="T", help="default: 20 s after its end")
+    add = kind("report", help="a day's modes, events, alarms and PMUs").add_argument
+    add("day", nargs="?", metavar="YYYY-MM-DD", help="default: yesterday")
+    add("--timezone", metavar="ZONE", help="of that day, such as Europe/Oslo")
 
 
-def download(options: argparse.Namespace, path: str, query: dict[str, str | int | None]) -> None:
+def run(options: argparse.Namespace) -> None:
+    if options.kind == "report":
+        _download(options, "/v1/report", {"day": options.day, "timezone": options.timezone})
+        return
+    from_s, to_s = (None if each is None else int(each) for each in (options.from_s, options.to_s))
+    query = {"areas": options.areas, "from": from_s, "to": to_s}
+    _download(options, f"/v1/events/{quote(options.event, '')}/package", query)
+    areas = Package(options.out).contents.areas
+    print(f"{options.out} has samples of {sum(a.has_samples for a in areas)} of {len(areas)} areas")
+    if short := [area for area in areas if area.lacks]:
+        raise UserError(f"{len(short)} areas are not whole. The first: {printable(short[0].lacks)}")
+
+
+def _download(options: argparse.Namespace, path: str, query: dict[str, str | int | None]) -> None:
     """Replaces --out only once the whole answer has come."""
     if not options.out.parent.is_dir():
         raise UserError(f"there is no folder {options.out.parent}")

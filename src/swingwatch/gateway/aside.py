@@ -13,7 +13,6 @@ from contextlib import aclosing, suppress
 from typing import BinaryIO
 
 from swingwatch.archive.errors import ArchiveUnavailable
-from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 
 READ_BYTES = 1 << 20
@@ -24,11 +23,6 @@ Work = Callable[[BinaryIO], object]  # it is pickled, and writes its result to t
 
 class Busy(Exception):
     pass
-
-
-def detached(context: NodeContext) -> NodeContext:
-    """A copy that can be pickled, with which the work can read the stores as this gateway."""
-    return NodeContext(context.root, context.config, context.name, context.bundle)
 
 
 async def stream_aside(work: Work) -> AsyncGenerator[bytes]:

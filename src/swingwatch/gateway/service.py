@@ -61,7 +61,7 @@ class Gateway:
         self.waveforms = WaveformReader(archive)
         self.reporter = Reporter(context, self.feed, self.waveforms)
         self.security = SecurityLog(context)
-        self._alarm_copy = AlarmCopy(self.database)
+        self.alarm_copy = AlarmCopy(self.database)
         self._failures: dict[str, str] = {}
         self.is_hidden = False  # it has TLS for the network, but listens only on loopback
         context.follow(self._take_settings)
@@ -153,17 +153,13 @@ class Gateway:
 
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.events.run())
-            tasks.create_task(self._alarm_copy.keep_copying(lambda: self.alarms.log))
+            tasks.create_task(self.alarm_copy.keep_copying(lambda: self.alarms.log))
             tasks.create_task(self.context.rerun(retain, lambda: self.settings))
 
     async def alarms_of(self, event: Event) -> list[AlarmEvent]:
         if not self.knows_alarms():
             await self.alarms.log.refresh()
-        return await self._alarm_copy.of(event, self.alarms.log, self.clock.now_s())
-
-    async def alarms_between(self, from_s: int, to_s: int) -> list[AlarmEvent]:
-        await self.alarms.log.refresh()
-        return await self._alarm_copy.up_between(from_s, to_s, self.alarms.log, self.clock.now_s())
+        return await self.alarm_copy.of(event, self.alarms.log, self.clock.now_s())
 
     @property
     def recent(self) -> Recent:

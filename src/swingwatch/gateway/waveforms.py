@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Hashable, Iterable, Sequence
+from collections.abc import AsyncIterator, Hashable, Iterable, Sequence
 from contextlib import aclosing
 from dataclasses import dataclass, field
 from itertools import islice
@@ -103,30 +103,16 @@ class WaveformReader:
             for start_s in range(from_s, to_s, PIECE_S):
                 end_s = min(to_s, start_s + PIECE_S)
                 async with self._turns:
-                    runs = await self._runs(read, start_s - EDGE_S, end_s + EDGE_S)
+                    runs, padded = [], (start_s - EDGE_S, end_s + EDGE_S)
+                    try:
+                        async for run in bounded_runs(self._archive, area, *padded, rate):
+                            runs.append(run)
+                    except MissingSpans:
+                        read.is_whole = False
                     await asyncio.to_thread(_decode_into, read, runs, start_s, end_s)
         except FrameError as error:
             raise UserError(f"area {area}'s frames cannot be read: {error}") from None
         return read
-
-    async def _runs(self, read: Waveforms, from_s: int, to_s: int) -> list[RawRun]:
-        """An area may lie, so what it would take to decode them is bounded as they come."""
-        runs, size_bytes, streams = [], 0, set()
-        try:
-            async with aclosing(self._archive.replay(read.area, from_s, to_s)) as replay:
-                async for run in replay:
-                    if run.is_unreadable:
-                        continue
-                    runs.append(run)
-                    size_bytes += len(run.frames)
-                    if (stream := (run.stream, run.configuration)) not in streams:
-                        streams.add(stream)  # it gets room for the whole span, however few it sent
-                        size_bytes += _bytes_a_second(run, read.rate) * (to_s - from_s)
-                    if size_bytes > MOST_BYTES:
-                        raise UserError(f"area {read.area} sends too much to draw")
-        except MissingSpans:
-            read.is_whole = False
-        return runs
 
     async def read_all(
         self, areas: Iterable[int], from_s: int, to_s: int, rate: int = RATE_HZ
@@ -150,6 +136,24 @@ class WaveformReader:
             for each in await self.read_all(areas, end - WINDOW_S, end, rate)
             if has_samples(each.frequency_hz)
         }
+
+
+async def bounded_runs(
+    archive: Archive, area: int, from_s: int, to_s: int, rate: int = RATE_HZ
+) -> AsyncIterator[RawRun]:
+    """An area may lie, so what it would take to decode them is bounded as they come."""
+    size_bytes, streams = 0, set()
+    async with aclosing(archive.replay(area, from_s, to_s)) as replay:
+        async for run in replay:
+            if run.is_unreadable:
+                continue
+            size_bytes += len(run.frames)
+            if (stream := (run.stream, run.configuration)) not in streams:
+                streams.add(stream)  # it gets room for the whole span, however few it sent
+                size_bytes += _bytes_a_second(run, rate) * (to_s - from_s)
+            if size_bytes > MOST_BYTES:
+                raise UserError(f"area {area} sends too much to draw")
+            yield run
 
 
 def rate_for(hz: float) -> int:

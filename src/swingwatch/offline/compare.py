@@ -50,7 +50,7 @@ class Comparison:
                 return " " * len(heading)
             return f"{mode.frequency_hz:7.3f}  {damping_words(mode):13} {mode.amplitude:7.2f}"
 
-        heading = f"     Hz  damping, %    {self.measured.unit.words:>7}"
+        heading = f"     Hz  damping, %    {self.measured.unit:>7}"
         lines = [f"Measured: {self.measured.headline()}", f"Model: {self.model.headline()}", ""]
         lines += f"  {'MEASURED':{len(heading)}}MODEL", f"{heading}{heading}  shapes"
         for pair in self.pairs():

@@ -41,8 +41,10 @@ class Contents(msgspec.Struct):
 
 
 class Package:
-    def __init__(self, path: Path, root: Path | zipfile.Path) -> None:
-        self._path, self._root = path, root
+    """From its zip file, or from the folder that it was unzipped into."""
+
+    def __init__(self, path: Path) -> None:
+        self._path, self._root = path, (root := _root_of(path))
         with reading(path), read_as("an event's package"), (root / MANIFEST).open("rb") as file:
             self.contents = msgspec.json.decode(file.read(MOST_MANIFEST_BYTES), type=Contents)
         if self.contents.format > PACKAGE_FORMAT:
@@ -90,8 +92,10 @@ class Package:
             return sources_of(name, arrivals, scratch, hints.signal_map, heeds_change_bit=False)
 
 
-def package_at(path: Path) -> Package | None:
-    """From its zip file, or from the folder that it was unzipped into."""
+def is_package(path: Path) -> bool:
+    return (_root_of(path) / MANIFEST).exists()
+
+
+def _root_of(path: Path) -> Path | zipfile.Path:
     with reading(path):
-        root = zipfile.Path(path) if path.is_file() and zipfile.is_zipfile(path) else path
-        return Package(path, root) if (root / MANIFEST).exists() else None
+        return zipfile.Path(path) if path.is_file() and zipfile.is_zipfile(path) else path

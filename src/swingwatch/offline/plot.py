@@ -16,6 +16,7 @@ from swingwatch.config import GatewaySettings
 from swingwatch.estimator.model import poles_of
 from swingwatch.estimator.pooled import fit_shapes
 from swingwatch.events import charts
+from swingwatch.offline.compare import Comparison
 from swingwatch.offline.pooled import Pooled, PooledMode
 from swingwatch.offline.trend import Trend
 from swingwatch.phasor.names import folded
@@ -61,8 +62,11 @@ def draw(
 
 
 @charts.styled(FONT_PT)
-def draw_pooled(pooled: Pooled, path: Path) -> None:
-    record, fit, unit = pooled.record, pooled.fit, pooled.unit.words
+def draw_pooled(pooled: Pooled | Comparison, path: Path) -> None:
+    if isinstance(pooled, Comparison):
+        _draw_comparison(pooled.measured, pooled.model, path)
+        return
+    record, fit, unit = pooled.record, pooled.fit, pooled.unit
     times_s, swings = np.arange(fit.trend.shape[1]) / RATE_HZ, pooled.signals - fit.trend
     strongest = sorted(record.by_frequency(), key=lambda mode: -mode.energy_share)[:SHAPES_DRAWN]
     figure = Figure((12, 9 if strongest else 6))
@@ -82,8 +86,7 @@ def draw_pooled(pooled: Pooled, path: Path) -> None:
     figure.savefig(path, dpi=DOTS_AN_INCH)
 
 
-@charts.styled(FONT_PT)
-def draw_comparison(measured: Pooled, model: Pooled, path: Path) -> None:
+def _draw_comparison(measured: Pooled, model: Pooled, path: Path) -> None:
     """A signal that the model lacks is drawn beside the model's largest."""
     ours, theirs = (each.signals - each.fit.trend for each in (measured, model))
     places = {folded(name): at for at, name in enumerate(model.stations)}
@@ -97,7 +100,7 @@ def draw_comparison(measured: Pooled, model: Pooled, path: Path) -> None:
             (theirs[other], f"model: {model.stations[other][:24]}"),
         ):
             axes.plot(np.arange(len(swing)) / RATE_HZ, swing, label=label)
-        axes.set_ylabel(f"{measured.unit.words}, about the trend")
+        axes.set_ylabel(f"{measured.unit}, about the trend")
         axes.legend(**LEGEND)
     axes.set_xlabel("seconds from the start of each fit")
     figure.savefig(path, dpi=DOTS_AN_INCH)

@@ -17,7 +17,7 @@ from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats, bridged
 from swingwatch.errors import UserError
 from swingwatch.estimator.model import hz_and_pct
 from swingwatch.estimator.pooled import LONGEST_S, SHORTEST_S, PooledFit, fit_pooled
-from swingwatch.offline.signals import UNITS, Signals, Unit
+from swingwatch.offline.signals import UNITS, Signals
 from swingwatch.phasor.power import mend_spikes
 from swingwatch.phasor.readers.timeline import moment
 
@@ -81,12 +81,13 @@ class Pooled:
     record: PooledRecord
     stations: list[str]
     signals: Floats
-    unit: Unit
+    suffix: str  # this and the unit are as in UNITS
+    unit: str
     fit: PooledFit
 
     def as_json(self, content: object = None) -> bytes:
         """Of its record, or of anything that holds it. Each size's key gets the unit."""
-        keyed = rb'\1_%b":' % self.unit.suffix.encode()
+        keyed = rb'\1_%b":' % self.suffix.encode()
         return re.sub(
             rb'([,{]"(?:amplitude|residual))":', keyed, msgspec.json.encode(content or self.record)
         )
@@ -100,7 +101,7 @@ class Pooled:
         return f"Pooled fit of {count} sensors, {span}. UNCERTIFIED: it trusts every sensor."
 
     def lines(self) -> list[str]:
-        record, unit, lines = self.record, self.unit.words, [self.headline()]
+        record, unit, lines = self.record, self.unit, [self.headline()]
         if not (modes := record.by_frequency()):
             return [*lines, "No mode stands out. Choose the span of a swing with --from and --to."]
         lines += ["", f"     Hz  damping, %    {unit:>7}  energy  shape", *map(_line, modes), ""]
@@ -185,7 +186,9 @@ def _fit_span(chosen: Signals, start_s: float, end_s: float) -> Pooled:
         contributing=sorted(used),
         silent=sorted(chosen.names.keys() - used),
     )
-    return Pooled(record, [station for _, station in sensors], signals, UNITS[chosen.quantity], fit)
+    return Pooled(
+        record, [station for _, station in sensors], signals, *UNITS[chosen.quantity], fit
+    )
 
 
 def _bridged(samples: Floats) -> Floats | None:

@@ -6,7 +6,6 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from fnmatch import fnmatchcase
 from functools import cached_property
-from typing import NamedTuple
 
 import numpy as np
 
@@ -16,17 +15,13 @@ from swingwatch.phasor.names import folded, shown
 from swingwatch.phasor.recording import Recording
 from swingwatch.phasor.resample import first_index
 
-
-class Unit(NamedTuple):
-    suffix: str  # of the JSON keys for a size
-    words: str
-
-
+# The end of a size's key in JSON, and its unit in words. Voltages are relative, so that a model's
+# per-unit values compare with kV.
 UNITS = {
-    "frequency": Unit("mhz", "mHz"),
-    "mw": Unit("mw", "MW"),
-    "mvar": Unit("mvar", "Mvar"),
-    "kv": Unit("voltage_pct", "% of kV"),  # so that a model's per-unit values compare with kV
+    "frequency": ("mhz", "mHz"),
+    "mw": ("mw", "MW"),
+    "mvar": ("mvar", "Mvar"),
+    "kv": ("voltage_pct", "% of kV"),
 }
 
 
@@ -35,7 +30,7 @@ class Signals:
     recording: Recording
     roster: Sequence[int]
     quantity: str = "frequency"
-    patterns: Sequence[str] = ("*",)  # of stations' or terminals' names
+    patterns: Sequence[str] = ()  # of stations' or terminals' names. Default: all
 
     @cached_property
     def names(self) -> dict[int, dict[int, str]]:
@@ -44,7 +39,7 @@ class Signals:
         names_in = recording.terminal_names if is_power else recording.sensor_names
         every = [(a, at, name) for a in self.roster for at, name in enumerate(names_in(a))]
         chosen: dict[int, dict[int, str]] = {}
-        for pattern in self.patterns:
+        for pattern in [*filter(None, self.patterns)] or ["*"]:
             plain = folded(pattern).replace("[", "[[]")
             if not (found := [each for each in every if fnmatchcase(folded(each[2]), plain)]):
                 kind = "terminal with power" if is_power else "station"

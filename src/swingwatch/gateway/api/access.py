@@ -12,7 +12,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from swingwatch.config import NodeContext
-from swingwatch.gateway.api.routes import Problem
+from swingwatch.gateway.api.routes import GATEWAY, Problem
 from swingwatch.gateway.tokens import Holder, holder_of, load_holders
 from swingwatch.net.addresses import is_loopback
 from swingwatch.net.tls import api_tls_context
@@ -23,7 +23,7 @@ SIGN_IN = "/v1/sign-in"
 OPEN_PATHS = ("/", "/healthz", "/openapi.json", SIGN_IN, f"{SIGN_IN}/finish")
 CONSOLE_PREFIX = "/console/"
 RECHECK_S = 1.0
-MOST_USES = 100_000
+MOST_USES = 10_000
 
 
 class Access:
@@ -34,7 +34,7 @@ class Access:
         context.follow(lambda: self._present(api_tls_context(settings, context.bundle)))
         self.host = context.node.host
         self._root, self._sessions = context.root, context.data_dir
-        self._uses: set[tuple[str, str | None, int]] = set()
+        self._uses: set[tuple[str, str | None, float]] = set()
         self._running: dict[int, web.Request] = {}
         if not is_loopback(self.host) and not (
             self.tls and (settings.oidc or load_holders(context.root))
@@ -59,6 +59,7 @@ class Access:
     def admitted(self, request: web.Request) -> Iterator[None]:
         """Raises Problem, or lets the request run for as long as its token is valid."""
         self._check_read(request)
+        self._note_first_use(request)
         self._running[id(request)] = request
         try:
             yield
@@ -80,9 +81,10 @@ class Access:
         return self.tls is not None and not is_open
 
     def operator(self, request: web.Request) -> str:
-        """Returns the operator's name."""
+        """Returns the operator's name. It is logged first, as the client may not stay to hear."""
         if (holder := self._holder(request)).role != "operator":
             raise Problem(403, "this needs an operator's token")
+        note(request, request.rel_url.name)
         return holder.name
 
     def signed_in(self, request: web.Request) -> Holder | None:
@@ -92,20 +94,12 @@ class Access:
         holder = holder_of(self._sessions, token)
         return replace(holder, role="viewer") if holder and holder.has_expired() else holder
 
-    def is_new(self, request: web.Request, holder: Holder) -> bool:
-        """A token signs in by its first use of the day from an address. So does a session."""
-        use = holder.sha256, request.remote, int(time.time() // 86400)
-        if len(self._uses) > MOST_USES:
-            self._uses.clear()
-        is_new = use not in self._uses
-        self._uses.add(use)
-        return is_new
-
-    def person(self, request: web.Request) -> str | None:
-        """For the security log, which also names the holder of an expired token."""
-        token = _token_in(request)
-        holder = holder_of(self._root, token) or holder_of(self._sessions, token)
-        return holder.name if holder else None
+    def _note_first_use(self, request: web.Request) -> None:
+        """A token signs in by its first use of the day from an address."""
+        use = _token_in(request), request.remote, time.time() // 86400
+        if use not in self._uses and self.signed_in(request):
+            self._uses = {use, *self._uses} if len(self._uses) < MOST_USES else {use}
+            note(request, "first use")
 
     def _holder(self, request: web.Request) -> Holder:
         holder = self.signed_in(request)
@@ -115,6 +109,14 @@ class Access:
 
 
 ACCESS = web.AppKey("access", Access)
+
+
+def note(request: web.Request, action: str, person: str | None = None, **details: object) -> None:
+    """In the security log, which also names the holder of an expired token."""
+    context, token = (gateway := request.app[GATEWAY]).context, _token_in(request)
+    if holder := holder_of(context.root, token) or holder_of(context.data_dir, token):
+        person = person or holder.name
+    gateway.security.note(action, person, address=request.remote, path=request.path_qs, **details)
 
 
 def _token_in(request: web.Request) -> str:

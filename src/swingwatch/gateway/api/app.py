@@ -24,7 +24,7 @@ from swingwatch.gateway.api import (
     stream,
     windows,
 )
-from swingwatch.gateway.api.access import ACCESS, CONSOLE_PREFIX, Access
+from swingwatch.gateway.api.access import ACCESS, CONSOLE_PREFIX, Access, note
 from swingwatch.gateway.api.connections import CONNECTIONS, Connections
 from swingwatch.gateway.api.downloads import DOWNLOADS, Downloads
 from swingwatch.gateway.api.openapi import describe
@@ -50,13 +50,12 @@ HEADERS = {
 }
 MODULES = stream, windows, areas, roster, overview, alarms, events, baselines, spreadsheets, metrics
 ROUTES = [route for module in (*MODULES, daily, sign_in) for route in module.routes]
-CHANGES = "acknowledge", "shelve"
 IDLE_S = 75.0
 SHUTDOWN_S = 0.2
 
 
 def make_app(gateway: Gateway, access: Access) -> web.Application:
-    app = web.Application(middlewares=[_guard, _note_changes, _explain], client_max_size=4096)
+    app = web.Application(middlewares=[_guard, _explain], client_max_size=4096)
     app[GATEWAY], app[ACCESS], app[DOWNLOADS] = gateway, access, Downloads()
     app[CONNECTIONS], app[events.PACKING] = Connections(), asyncio.Lock()
     for route in ROUTES:
@@ -117,35 +116,17 @@ async def _add_headers(request: web.Request, response: web.StreamResponse) -> No
     if request.app[GATEWAY].settings.oidc:
         response.headers["Swingwatch-Sign-In"] = "oidc"  # so that the console offers it
     if "Content-Disposition" in response.headers:
-        _note(request, "download")
+        note(request, "download")
     if response.status == 401:
         response.headers["WWW-Authenticate"] = "Bearer"
     elif response.status == 503:
         response.headers["Retry-After"] = "1"
 
 
-def _note(request: web.Request, action: str, person: str | None = None, **details: object) -> None:
-    person, note = person or request.app[ACCESS].person(request), request.app[GATEWAY].security.note
-    note(action, person, address=request.remote, request=request.path_qs, **details)
-
-
 def _refusal(request: web.Request, problem: Problem) -> web.Response:
     if problem.status in (401, 403):
-        _note(request, "refusal", problem.person, why=str(problem))
+        note(request, "refusal", problem.person, why=str(problem))
     return answer({"error": str(problem)}, problem.status)
-
-
-@web.middleware
-async def _note_changes(request: web.Request, handler: Handler) -> web.StreamResponse:
-    """Acknowledging and shelving. With no status the client left, and it may have been done."""
-    status = None
-    try:
-        status = (response := await handler(request)).status
-        return response
-    finally:
-        is_change = request.method == "POST" and request.rel_url.name in CHANGES
-        if is_change and status not in (401, 403):
-            _note(request, request.rel_url.name, status=status)
 
 
 @web.middleware
@@ -154,9 +135,7 @@ async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
     access, connections = request.app[ACCESS], request.app[CONNECTIONS]
     try:
         with access.admitted(request):
-            if (holder := access.signed_in(request)) and access.is_new(request, holder):
-                _note(request, "first use", role=holder.role)
-            if is_known := access.tls is None or holder is not None:
+            if is_known := access.tls is None or access.signed_in(request) is not None:
                 connections.trust(request)
             response = await handler(request)
             if not is_known:

@@ -14,6 +14,7 @@ from swingwatch.gateway.service import Gateway
 
 routes = Routes()
 
+FRESHEN_S = 5.0  # that a request for flows waits for the newest. They are worked out all the same
 PARTS = ("", "least_", "most_", "usual_low_", "usual_high_")
 COLUMNS = (
     *("start_utc", "start", "step_s", "mode_name", "mode_hz", "series"),
@@ -49,7 +50,7 @@ async def flows(gateway: Gateway, path: str, days: Whole = 30) -> object:
     word, and are not certified. `unread` names a terminal that has no power just now."""
     if path not in (own.name for own in gateway.settings.paths):
         raise Problem(404, "there is no such path")
-    await gateway.survey.catch_up()
+    await asyncio.wait([asyncio.create_task(gateway.survey.catch_up())], timeout=FRESHEN_S)
     found = await gateway.survey.flows(path, int(gateway.clock.now_s()) - days * DAY_S)
     modes = await asyncio.to_thread(against_flow, *found, gateway.settings.modes)
     return {"modes": modes, "unread": gateway.survey.unread.get(path)}

@@ -31,10 +31,8 @@ async def report(gateway: Gateway, day: date | None = None, timezone: str = "UTC
     day = day or today - timedelta(1)
     if not today - timedelta(seconds=KEPT_S) < day <= today:
         raise Problem(400, "day must be one of the last 30")
-    from_s, to_s = (
-        int(datetime.combine(day + timedelta(n), time(), zone).timestamp()) for n in (0, 1)
-    )
-    to_s = min(to_s, now_s)
+    midnight = datetime.combine(day, time(), zone)
+    from_s, to_s = int(midnight.timestamp()), min(int((midnight + timedelta(1)).timestamp()), now_s)
     await gateway.survey.catch_up()
     # Asked for apart, so that routine events and liars' cannot push the dangerous ones out.
     every = Query(from_s, to_s, MOST_EVENTS, get_args(Kind))
@@ -49,20 +47,10 @@ async def report(gateway: Gateway, day: date | None = None, timezone: str = "UTC
     ]
     if len(events) >= MOST_EVENTS:
         notes.append(("Cut short", "Not all events fit. Confirmed and dangerous ones came first."))
+    await gateway.alarms.log.refresh()
+    alarms = await gateway.alarm_copy.up_between(from_s, to_s, gateway.alarms.log, now_s)
     readings = await gateway.digest.readings()
-    pmus, shares = await gateway.survey.availability(to_s)
-    material = Day(
-        title=f"Oscillations on {day} ({timezone})",
-        from_s=from_s,
-        to_s=to_s,
-        notes=notes,
-        readings=readings[readings["start"] < to_s],
-        events=sorted(events.values(), key=lambda event: event.start),
-        alarms=await gateway.alarms_between(from_s, to_s),
-        pmus=pmus,
-        shares=shares,
-        names=gateway.names,
-        settings=gateway.settings,
-        gateway=gateway.context.name,
-    )
+    readings, title = readings[readings["start"] < to_s], f"Oscillations on {day} ({timezone})"
+    listed = sorted(events.values(), key=lambda event: event.start)
+    material = Day(title, from_s, to_s, notes, readings, listed, alarms, gateway.context)
     return page_response(await drawn(material), f"day-{day}.html")

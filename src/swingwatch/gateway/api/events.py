@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
+from functools import partial
 from typing import Annotated, Literal, get_args
 
 import msgspec
@@ -25,10 +26,10 @@ from swingwatch.gateway.api.routes import (
     known_areas,
     parsed,
 )
-from swingwatch.gateway.aside import Busy, detached, stream_aside
+from swingwatch.gateway.aside import Busy, stream_aside
 from swingwatch.gateway.history.event_index import Query
 from swingwatch.gateway.report.material import AFTER_S, BEFORE_S, STORED_WITHIN_S
-from swingwatch.gateway.report.package import Manifest, Order, PackedArea
+from swingwatch.gateway.report.package import Manifest, PackedArea, pack
 from swingwatch.gateway.service import Gateway
 from swingwatch.record import Series
 
@@ -72,7 +73,7 @@ async def event(gateway: Gateway, id: EventId) -> object:
     return {"event": found, "alarms": await gateway.alarms_of(found)}
 
 
-@routes.add("/v1/events/{id}/report", "text/html")
+@routes.add("/v1/events/{id}/report", "text/html", at_once=2)
 async def report(gateway: Gateway, id: EventId) -> object:
     """An event's report, as one page to print or mail."""
     found = await _event_of(gateway, id)
@@ -110,31 +111,24 @@ async def package(
         if request.app[PACKING].locked():
             raise Busy("this gateway is packing another event")
         async with request.app[PACKING]:
-            order = await _order(gateway, found, chosen, from_s, to_s)
+            alarms, context = await gateway.alarms_of(found), gateway.context
+            budget = context.config.hostile_budget * len(chosen) // len(gateway.areas)
+            listed = [PackedArea(n, gateway.names[n], gateway.areas[n].lines) for n in chosen]
+            files = {
+                "report.html": await gateway.reporter.report(found, alarms),
+                "records.jsonl": b"",
+            }
+            for series in get_args(Series):
+                async for page in gateway.feed.standing(series, from_s, to_s):
+                    files["records.jsonl"] += msgspec.json.Encoder().encode_lines(page)
+            order = partial(
+                pack, context, Manifest(found, from_s, to_s, budget, alarms, listed), files
+            )
             async with aclosing(stream_aside(order)) as packed:
                 async for chunk in packed:
                     yield chunk
 
     return await download(request, f"event-{found.id}.zip", "application/zip", chunks())
-
-
-async def _order(gateway: Gateway, event: Event, areas: list[int], from_s: int, to_s: int) -> Order:
-    context, alarms, records = gateway.context, await gateway.alarms_of(event), bytearray()
-    manifest = Manifest(
-        event=event,
-        from_s=from_s,
-        to_s=to_s,
-        hostile_budget=context.config.hostile_budget * len(areas) // len(gateway.areas),
-        alarms=alarms,
-        areas=[PackedArea(area, gateway.names[area], gateway.areas[area].lines) for area in areas],
-    )
-    for series in get_args(Series):
-        async for page in gateway.feed.standing(series, from_s, to_s):
-            records += msgspec.json.Encoder().encode_lines(page)
-    report = await gateway.reporter.report(event, alarms)
-    return Order(
-        detached(context), manifest, {"report.html": report, "records.jsonl": bytes(records)}
-    )
 
 
 async def _event_of(gateway: Gateway, event_id: str) -> Event:

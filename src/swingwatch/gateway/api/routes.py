@@ -89,7 +89,9 @@ class Turns:
 
 async def handle(route: Route, turns: Turns | None, request: web.Request) -> web.StreamResponse:
     gateway = request.app[GATEWAY]
-    given = asdict(parsed({**request.query, **request.match_info}, route.parameters))
+    given = asdict(
+        parsed({**request.query, **await request.post(), **request.match_info}, route.parameters)
+    )
     if "area" in given:
         known_areas(gateway, [given["area"]])
     if "request" in route.handler.__annotations__:

@@ -1,75 +1,75 @@
-"""Signing in through an OpenID provider. A session is a token that only this gateway knows."""
+"""Signing in by OpenID Connect's code flow, with PKCE. joserfc checks the provider's tokens."""
 
 import asyncio
+import base64
+import hashlib
 import secrets
+import ssl
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
-from typing import TYPE_CHECKING
+from typing import Any
 
+import aiohttp
+import msgspec
 from aiohttp import web
-from msgspec import Struct
+from yarl import URL
 
-from swingwatch.control_room import import_extra
+from swingwatch.control_room import OpenId, import_extra, is_safe_url
 from swingwatch.errors import UserError
 from swingwatch.gateway.api.access import ACCESS, SIGN_IN
-from swingwatch.gateway.api.routes import Problem, Routes, parsed
+from swingwatch.gateway.api.routes import Problem, Routes
 from swingwatch.gateway.service import Gateway
 from swingwatch.gateway.tokens import Holder, TokenRole, end_sessions, start_session
 from swingwatch.phasor.names import printable
-
-if TYPE_CHECKING:
-    from swingwatch.gateway.oidc import Provider
 
 routes = Routes()
 
 ASK_EVERY_S = 20.0
 LONGEST_NAME = 100
+ALGORITHMS = [family + bits for family in ("RS", "PS", "ES") for bits in ("256", "384", "512")]
+ANSWER_S, CLOCK_SLACK_S = 3.0, 60
+MOST_BYTES = 1 << 20
 
 
-class _Return(Struct):
-    code: str
-    verifier: str
-    redirect_uri: str
-
-
-@contextmanager
-def _provider(gateway: Gateway) -> Iterator["Provider"]:
-    if not gateway.settings.oidc:
-        raise Problem(404, "this gateway has no OpenID provider")
-    module = import_extra("swingwatch.gateway.oidc", "oidc")
-    try:
-        yield module.Provider(gateway.settings.oidc, gateway.context.bundle)
-    except OSError as error:
-        raise Problem(503, f"the OpenID provider cannot be used: {error}") from None
-    except UserError as error:
-        raise Problem(401, str(error)) from None
+class Endpoints(msgspec.Struct):
+    issuer: str
+    authorization_endpoint: str
+    token_endpoint: str
+    jwks_uri: str
 
 
 @routes.add(SIGN_IN, {"url": str, "state": str, "verifier": str})
 async def begin(gateway: Gateway, redirect_uri: str) -> object:
-    """Where the console sends a person to sign in, and what it must keep meanwhile."""
-    with _provider(gateway) as provider:
-        return await provider.begin(secrets.token_urlsafe(48), redirect_uri)
+    """Where to send a person to sign in. The browser keeps the rest, and the gateway nothing."""
+    (settings, endpoints), verifier = await _provider(gateway), secrets.token_urlsafe(48)
+    query = {
+        "response_type": "code",
+        "client_id": settings.client_id,
+        "redirect_uri": redirect_uri,
+        "scope": settings.scope,
+        "state": _hashed(f"state {verifier}"),
+        "nonce": _hashed(f"nonce {verifier}"),
+        "code_challenge": _hashed(verifier),
+        "code_challenge_method": "S256",
+    }
+    url = URL(endpoints.authorization_endpoint).update_query(query)
+    return {"url": str(url), "state": query["state"], "verifier": verifier}
 
 
 @routes.add(f"{SIGN_IN}/finish", {"token": str}, "POST")
-async def finish(gateway: Gateway, request: web.Request) -> object:
-    """Gives a session's token for a form with the `code`, `verifier` and `redirect_uri`."""
-    given = parsed(dict(await request.post()), _Return)
-    with _provider(gateway) as provider:
-        claims = await provider.claims(given.code, given.verifier, given.redirect_uri)
-    settings, subject = provider.settings, str(claims["sub"])
-    name = printable(str(claims.get(settings.name_claim) or subject))[:LONGEST_NAME]
+async def finish(
+    gateway: Gateway, request: web.Request, code: str, verifier: str, redirect_uri: str
+) -> object:
+    """Gives a session's token. Send the parameters as a form, so that no log has them."""
+    claims, settings = await _claims(gateway, code, verifier, redirect_uri), _settings(gateway)
+    name = printable(str(claims.get(settings.name_claim) or claims["sub"]))[:LONGEST_NAME]
     groups = own if isinstance(own := claims.get(settings.groups_claim), list) else [own]
-    if not any(group in groups for group in settings.viewers + settings.operators):
+    is_operator = any(group in groups for group in settings.operators)
+    if not (is_operator or any(group in groups for group in settings.viewers)):
         raise Problem(403, f"{name} is in none of the groups that may use swingwatch", name)
-    role: TokenRole = (
-        "operator" if any(group in groups for group in settings.operators) else "viewer"
-    )
+    role: TokenRole = "operator" if is_operator else "viewer"
     expires_at = int(time.time() + 3600 * settings.session_hours)
     token = await asyncio.to_thread(start_session, gateway.context.data_dir, name, role, expires_at)
-    gateway.security.note("sign-in", name, address=request.remote, role=role, subject=subject)
+    gateway.security.note("sign-in", name, address=request.remote, role=role, subject=claims["sub"])
     return {"token": token}
 
 
@@ -89,11 +89,76 @@ async def keep_ending_expired(gateway: Gateway) -> None:
     while True:
         try:
             if gateway.settings.oidc:
-                with _provider(gateway) as provider:
-                    await provider.endpoints()
+                await _provider(gateway)
             await asyncio.to_thread(end_sessions, gateway.context.data_dir, Holder.has_expired)
             gateway.security.problems["sign-in"] = ""
         except (Problem, UserError, OSError) as error:
             gateway.security.problems["sign-in"] = f"Nobody can sign in, as {error}."
         gateway.security.count_the_rest()
         await asyncio.sleep(ASK_EVERY_S)
+
+
+def _settings(gateway: Gateway) -> OpenId:
+    if not gateway.settings.oidc:
+        raise Problem(404, "this gateway has no OpenID provider")
+    import_extra("joserfc", "oidc")
+    return gateway.settings.oidc
+
+
+async def _provider(gateway: Gateway) -> tuple[OpenId, Endpoints]:
+    issuer = (settings := _settings(gateway)).issuer
+    found = await _ask(gateway, f"{issuer.rstrip('/')}/.well-known/openid-configuration", Endpoints)
+    if found.issuer != issuer or not all(map(is_safe_url, msgspec.structs.astuple(found))):
+        raise Problem(503, f"the provider must be {issuer} and use https, but it has {found}")
+    return settings, found
+
+
+async def _claims(gateway: Gateway, code: str, verifier: str, redirect_uri: str) -> dict[str, Any]:
+    """What the provider says of the person who was given that code."""
+    from joserfc import errors, jwk, jwt  # an optional extra
+
+    settings, endpoints = await _provider(gateway)
+    form = {"grant_type": "authorization_code", "code": code, "code_verifier": verifier}
+    form |= {"redirect_uri": redirect_uri, "client_id": settings.client_id}
+    if secret := settings.client_secret_file:
+        form["client_secret"] = (gateway.context.bundle / secret).read_text().strip()
+    given = await _ask(gateway, endpoints.token_endpoint, dict, form)
+    if not isinstance(token := given.get("id_token"), str):
+        raise Problem(401, f"the provider refused the sign-in: {given.get('error')}")
+    keys = await _ask(gateway, endpoints.jwks_uri, dict)
+    required = jwt.JWTClaimsRegistry(
+        leeway=CLOCK_SLACK_S,
+        iss={"essential": True, "value": settings.issuer},
+        aud={"essential": True, "value": settings.client_id},
+        azp={"value": settings.client_id},
+        nonce={"essential": True, "value": _hashed(f"nonce {verifier}")},
+        exp={"essential": True},
+        sub={"essential": True},
+    )
+    try:
+        claims = jwt.decode(token, jwk.KeySet.import_key_set(keys), ALGORITHMS).claims
+        required.validate(claims)
+    except (errors.JoseError, ValueError, KeyError) as error:
+        raise Problem(401, f"the provider's token is not valid: {error}") from None
+    return claims
+
+
+async def _ask(gateway: Gateway, url: str, shape: Any, form: dict[str, str] | None = None) -> Any:
+    authority, body = _settings(gateway).authority_file, b""
+    try:
+        trust = authority and ssl.create_default_context(cafile=gateway.context.bundle / authority)
+        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(ANSWER_S)) as session:
+            ask = session.post if form else session.get
+            async with ask(url, data=form, ssl=trust or True, allow_redirects=False) as response:
+                if not (form and response.status < 500):  # that is a refusal, and says why
+                    response.raise_for_status()
+                while len(body) < MOST_BYTES and (more := await response.content.readany()):
+                    body += more
+        return msgspec.json.decode(body, type=shape)
+    except (aiohttp.ClientError, ValueError, msgspec.DecodeError, OSError) as error:
+        why = str(error) or "it did not answer in time"
+        raise Problem(503, f"the OpenID provider cannot be used: {why}") from None
+
+
+def _hashed(text: str) -> str:
+    return base64.urlsafe_b64encode(hashlib.sha256(text.encode()).digest()).decode().rstrip("=")

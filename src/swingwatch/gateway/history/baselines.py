@@ -71,18 +71,10 @@ class Baselines(Struct):
     lacking: list[tuple[int, int]]  # spans of the month that this gateway has yet to read
 
 
-class Cloud(Struct):
-    """Each list has a value for each period."""
-
-    starts: list[int]
-    mw: list[float]
-    damping_pct: list[float]
-
-
 class AgainstFlow(Struct):
     name: str | None
     frequency_hz: float
-    series: dict[Series, Cloud]
+    series: dict[Series, list[tuple[int, float, float]]]  # each period's start, MW and damping
 
 
 async def read_baselines(
@@ -107,11 +99,11 @@ def against_flow(
 ) -> list[AgainstFlow]:
     """Of many periods, the least damped are all given, and an even choice of the others."""
 
-    def cloud(own: Readings) -> Cloud:
+    def cloud(own: Readings) -> list[tuple[int, float, float]]:
         ranks = np.argsort(own["damping_pct"])
         own = own[np.union1d(ranks[:LEAST_DAMPED], ranks[:: len(ranks) // CLOUD_POINTS + 1])]
-        starts = own["start"].tolist()
-        return Cloud(starts, [flows_mw[start] for start in starts], _listed(own["damping_pct"]))
+        points = zip(own["start"].tolist(), _listed(own["damping_pct"]), strict=True)
+        return [(start, flows_mw[start], pct) for start, pct in points]
 
     found = [
         AgainstFlow(name, _listed(np.median(own["frequency_hz"], keepdims=True))[0], clouds)

@@ -52,14 +52,11 @@ CREATE TABLE IF NOT EXISTS exclusions (
     area INTEGER, reason TEXT, first INTEGER, last INTEGER, windows INTEGER);
 CREATE INDEX IF NOT EXISTS exclusions_by_area ON exclusions (area);
 CREATE INDEX IF NOT EXISTS exclusions_by_last ON exclusions (last);
-CREATE TABLE IF NOT EXISTS flows (start INTEGER PRIMARY KEY, readings BLOB, body BLOB);
-CREATE TABLE IF NOT EXISTS pmus (first INTEGER PRIMARY KEY, body BLOB);
-CREATE TABLE IF NOT EXISTS shares (start INTEGER PRIMARY KEY, settled INTEGER, body BLOB);
+CREATE TABLE IF NOT EXISTS flows (start INTEGER PRIMARY KEY, settled INTEGER, modes BLOB, mw BLOB);
 """
 TABLES = re.findall(r"CREATE TABLE IF NOT EXISTS (\w+)", SCHEMA)
-SURVEYED = "flows", "pmus", "shares"
 # The others are worked out again from the ledger.
-IRREPLACEABLE = ("earlier_events", "alarm_events", "node_changes", "late_arrivals", *SURVEYED)
+IRREPLACEABLE = ("earlier_events", "alarm_events", "node_changes", "late_arrivals", "flows")
 CHECK_EVERY_S = 3600.0
 CHECKED_AT_ONCE, CHECK_PAUSE_S = 500, 0.01  # rows, so that no request or record waits for long
 

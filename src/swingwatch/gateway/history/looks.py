@@ -1,42 +1,44 @@
-"""Brief looks at the stored samples, for the paths' flows and the PMUs' availability."""
+"""Brief looks at the stored samples, for the paths' flows and the PMUs' availability.
+
+All of this runs in a process beside the gateway.
+"""
 
 import asyncio
 import random
-from collections import defaultdict
-from contextlib import aclosing
-from dataclasses import dataclass
+from collections import Counter, defaultdict
+from contextlib import suppress
+from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
 import msgspec
 import numpy as np
+import zstandard
 
 from swingwatch.archive.client import Archive
-from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans
+from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.config import NodeContext
-from swingwatch.gateway.waveforms import MOST_BYTES
+from swingwatch.errors import UserError
+from swingwatch.files import write_durably
+from swingwatch.gateway.history.digest import KEPT_S, PERIOD_S
+from swingwatch.gateway.waveforms import bounded_runs
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.framing import FrameError
 from swingwatch.phasor.names import folded, numbered
 
 LOOK_S, LOOK_EVERY_S = 2, 60
 PMUS_EVERY = 5  # looks. The others read only the paths' areas
-MOST_PMUS, MOST_STREAMS = 4000, 1000  # of one area, which may lie
-# A PMU's share of usable samples in a period is a byte: its percentage, or one of these.
-ABSENT, UNKNOWN = 254, 255
+FOLDER = "availability"  # in a gateway's own, with a file for each period
+MOST_PMUS = 4000  # of one area, which may lie
+EARLIER_EVERY = 72  # periods. So many of the month's files say which PMUs there should be
 
-Pmu = tuple[int, str]  # its area and its name
-
-
-class Period(NamedTuple):
-    start: int
-    flows_mw: dict[str, float]  # by path
-    shares: bytes  # by PMU, in the order in which they were first seen
+Shares = dict[int, dict[str, float]]  # of usable samples, by area and PMU
 
 
-class Findings(NamedTuple):
-    periods: list[Period]
-    new_pmus: list[Pmu]
-    unread: dict[str, str]  # by path, a terminal that had no power in the last look
+class Flows(NamedTuple):
+    """Of one period, by path."""
+
+    mw: dict[str, float]
+    unread: dict[str, str]  # a terminal that had no power in the last look
 
 
 class _Look(NamedTuple):
@@ -44,87 +46,86 @@ class _Look(NamedTuple):
     mw: dict[str, float]  # by terminal
 
 
-def look_times(start: int, end: int) -> range:
+def look_times(start: int) -> range:
     """Each period has another second of the minute, so a fault that recurs cannot always hide."""
-    return range(start + random.Random(start).randrange(LOOK_EVERY_S - LOOK_S), end, LOOK_EVERY_S)
+    first_s = start + random.Random(start).randrange(LOOK_EVERY_S - LOOK_S)
+    return range(first_s, start + PERIOD_S, LOOK_EVERY_S)
 
 
-@dataclass
-class Looks:
-    """The work, for a process beside the gateway."""
+def look_at(context: NodeContext, times_s: dict[int, list[int]], output: BinaryIO) -> None:
+    """Saves each of those periods' shares, and writes out their flows."""
 
-    context: NodeContext
-    times_s: dict[int, list[int]]  # by each period's start
-    pmus: list[Pmu]
+    async def survey() -> None:
+        async with Archive(context) as archive:
+            for start, own_s in times_s.items():
+                shares, flows[start] = await _period(context, archive, own_s)
+                write_durably(folder / f"{start}.zst", compress(msgspec.json.encode(shares)))
 
-    def __call__(self, output: BinaryIO) -> None:
-        async def periods() -> list[Period]:
-            async with Archive(self.context) as archive:
-                return [await self._period(archive, start) for start in self.times_s]
+    flows, compress = dict[int, Flows](), zstandard.ZstdCompressor(write_checksum=True).compress
+    (folder := context.data_dir / FOLDER).mkdir(exist_ok=True)
+    for path in sorted(folder.glob("*.zst"))[: -KEPT_S // PERIOD_S]:
+        path.unlink()
+    asyncio.run(survey())
+    output.write(msgspec.msgpack.encode(flows))
 
-        known, self._unread = len(self.pmus), dict[str, str]()
-        self._places: dict[int, dict[str, int]] = defaultdict(dict)
-        for place, (area, name) in enumerate(self.pmus):
-            self._places[area][name] = place
-        found = Findings(asyncio.run(periods()), self.pmus[known:], self._unread)
-        output.write(msgspec.msgpack.encode(found))
 
-    async def _period(self, archive: Archive, start: int) -> Period:
-        times_s, paths = self.times_s[start], self.context.config.gateway.paths
-        metering, shares = {end.area for path in paths for end in path.terminals}, dict[int, int]()
-        powers: dict[int, list[dict[str, float]]] = defaultdict(lambda: [{}] * len(times_s))
-        for area in self.context.config.area_ids():
-            own_s = times_s if area in metering else times_s[::PMUS_EVERY]
-            looks = await asyncio.gather(*(_look(archive, area, at_s) for at_s in own_s))
-            powers[area] = [look.mw if look else {} for look in looks]
-            shares |= self._shares(area, [look.usable for look in looks if look])
-        flows_mw, self._unread = {}, {}
-        for path in paths:
-            total_mw = np.zeros(len(times_s))
-            for end in path.terminals:
-                mw = np.array([look.get(folded(end.terminal), np.nan) for look in powers[end.area]])
-                total_mw += end.sign * mw
-                if np.isnan(mw[-1]):
-                    self._unread[path.name] = f"{end.terminal} in area {end.area}"
-            if 2 * np.isfinite(total_mw).sum() >= len(times_s):
-                flows_mw[path.name] = round(float(np.nanmean(total_mw)), 1)
-        return Period(start, flows_mw, bytes(shares.get(n, UNKNOWN) for n in range(len(self.pmus))))
-
-    def _shares(self, area: int, looks: list[dict[str, float]]) -> dict[int, int]:
-        places, seen = self._places[area], {name: None for look in looks for name in look}
-        for name in seen:
-            if name not in places and len(places) < MOST_PMUS:
-                places[name] = len(self.pmus)
-                self.pmus.append((area, name))
-        return {
-            place: round(100 * sum(look.get(name, 0) for look in looks) / len(looks))
-            if name in seen
-            else ABSENT
-            for name, place in places.items()
-            if looks
-        }
+async def _period(
+    context: NodeContext, archive: Archive, times_s: list[int]
+) -> tuple[Shares, Flows]:
+    paths, shares, flows, powers = context.config.gateway.paths, Shares(), Flows({}, {}), {}
+    metering = {end.area for path in paths for end in path.terminals}
+    for area in metering.union(context.config.area_ids()):
+        own_s = times_s if area in metering else times_s[::PMUS_EVERY]
+        looks = [await _look(archive, area, at_s) for at_s in own_s]
+        powers[area], known = [look.mw if look else {} for look in looks], [*filter(None, looks)]
+        for look in known:
+            own = shares.setdefault(area, {})
+            own |= {
+                name: own.get(name, 0) + part / len(known) for name, part in look.usable.items()
+            }
+    for path in paths:
+        total_mw = np.zeros(len(times_s))
+        for end in path.terminals:
+            mw = np.array([look.get(folded(end.terminal), np.nan) for look in powers[end.area]])
+            total_mw += end.sign * mw
+            if np.isnan(mw[-1]):
+                flows.unread[path.name] = f"{end.terminal} in area {end.area}"
+        if 2 * np.isfinite(total_mw).sum() >= len(times_s):
+            flows.mw[path.name] = round(float(np.nanmean(total_mw)), 1)
+    return shares, flows
 
 
 async def _look(archive: Archive, area: int, at_s: int) -> _Look | None:
-    """None if that is not known. Raises ArchiveUnavailable, unless this area alone is at fault."""
-    buffer, span, size_bytes, streams = SampleBuffer(LOOK_S + 1), (at_s, at_s + LOOK_S), 0, set()
+    """None if that is not known. Raises ArchiveUnavailable."""
+    buffer, span = SampleBuffer(LOOK_S + 1), (at_s, at_s + LOOK_S)
     try:
-        async with aclosing(archive.replay(area, *span)) as runs:
-            async for run in runs:
-                size_bytes += len(run.frames)
-                streams.add((run.stream, run.configuration))
-                if size_bytes > MOST_BYTES or len(streams) > MOST_STREAMS:
-                    return None
-                buffer.add(run)
-    except (MissingSpans, FrameError) as error:
-        if isinstance(error, MissingSpans) and error.doubt.startswith("no answer"):
-            raise ArchiveUnavailable(str(error)) from None
+        async for run in bounded_runs(archive, area, *span):
+            buffer.add(run)
+    except ArchiveUnavailable:
+        raise
+    except (UserError, FrameError):
         return None
     keys, samples = buffer.keyed_samples(*span)
-    names = numbered([key[0][1] for _, key in keys])
-    look = _Look(dict(zip(names, np.isfinite(samples).mean(axis=1).tolist(), strict=True)), {})
+    names = numbered([key[0][1] for _, key in keys[:MOST_PMUS]])
+    look = _Look(dict(zip(names, np.isfinite(samples).mean(axis=1).tolist(), strict=False)), {})
     if terminals := buffer.terminals(*span):
         for name, mw in zip(map(folded, terminals.names), terminals.mw, strict=True):
             is_clear = name not in look.mw and np.isfinite(mw).any()  # two may have one name
             look.mw[name] = float(np.nanmean(mw)) if is_clear else np.nan
     return look
+
+
+def availability(folder: Path, from_s: int, to_s: int) -> tuple[Shares, Counter[int]]:
+    """The sums of the span's shares, and each area's count of periods. A PMU that was heard
+    earlier in the month, but not in the span, is there with 0."""
+    sums, counts = defaultdict[int, dict[str, float]](dict), Counter[int]()
+    starts = sorted(int(path.stem) for path in folder.glob("*.zst"))
+    earlier = [start for start in starts if start < from_s][::-EARLIER_EVERY]
+    for start in [start for start in starts if from_s <= start < to_s] + earlier:
+        with suppress(OSError, zstandard.ZstdError):  # the counts show that it is missing
+            content = zstandard.decompress((folder / f"{start}.zst").read_bytes())
+            for area, own in msgspec.json.decode(content, type=Shares).items():
+                counts[area] += (weight := start >= from_s)
+                for name in own if len(sums[area]) < MOST_PMUS else own.keys() & sums[area]:
+                    sums[area][name] = sums[area].get(name, 0) + weight * own[name]
+    return sums, counts

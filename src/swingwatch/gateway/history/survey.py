@@ -1,8 +1,8 @@
-"""Keeps what the looks find: flows for ever, beside the modes, and availability for a month."""
+"""Has each period looked at, and keeps its flows for ever, beside its modes."""
 
 import asyncio
 import logging
-import zlib
+from functools import partial
 from sqlite3 import Connection
 
 import msgspec
@@ -10,9 +10,9 @@ import numpy as np
 
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
-from swingwatch.gateway.aside import Busy, detached, done_aside
+from swingwatch.gateway.aside import Busy, done_aside
 from swingwatch.gateway.feed import Feed
-from swingwatch.gateway.history.database import Database, DiskTrouble
+from swingwatch.gateway.history.database import Database
 from swingwatch.gateway.history.digest import (
     KEPT_S,
     PERIOD_S,
@@ -22,7 +22,7 @@ from swingwatch.gateway.history.digest import (
     Readings,
     start_of,
 )
-from swingwatch.gateway.history.looks import LOOK_S, Findings, Looks, Pmu, look_times
+from swingwatch.gateway.history.looks import LOOK_S, Flows, look_at, look_times
 from swingwatch.gateway.history.rows import checked, insert
 
 log = logging.getLogger(__name__)
@@ -37,7 +37,7 @@ class Survey:
     ) -> None:
         self._context, self._feed, self._digest, self._database = context, feed, digest, database
         self._turn, self._drafts = asyncio.Lock(), dict[int, list[int]]()
-        self.unread: dict[str, str] = {}  # as in Findings
+        self.unread: dict[str, str] = {}  # as in Flows
 
     async def run(self) -> None:
         while True:
@@ -65,80 +65,41 @@ class Survey:
         (_, first), now_s = await anext(self._feed.records(0)), int(self._feed.clock.now_s())
         kept_s = min(self._context.config.archive.retention_s * 9 // 10, KEPT_S - 2 * PERIOD_S)
         from_s, to_s = max(first.window.end, now_s - kept_s), now_s - STORED_WITHIN_S - LOOK_S
-        done, lacking, due = await self._database.run(_settled), await self._digest.lacking(), {}
+        done = await self._database.run(_settled, from_s - PERIOD_S)
+        lacking, due = await self._digest.lacking(), {}
         for start in range(start_of(from_s), to_s, PERIOD_S):
-            times_s = [
-                at_s for at_s in look_times(start, start + PERIOD_S) if from_s <= at_s < to_s
-            ]
+            times_s = [at_s for at_s in look_times(start) if from_s <= at_s < to_s]
             is_done = start in done or (start >= settled_s and self._drafts.get(start) == times_s)
             if times_s and not is_done and not any(a <= start < b for a, b in lacking):
                 due[start] = times_s
         return due
 
     async def _survey(self, times_s: dict[int, list[int]], settled_s: int) -> None:
-        pmus = await self._database.run(_pmus)
-        answer = await done_aside(Looks(detached(self._context), times_s, [*pmus]), LONGEST_S)
-        found, readings = (
-            msgspec.msgpack.decode(answer, type=Findings),
-            await self._digest.readings(),
-        )
-        await self._database.run(_store, found, len(pmus), readings, settled_s)
+        answer = await done_aside(partial(look_at, self._context, times_s), LONGEST_S)
+        found, rows = msgspec.msgpack.decode(answer, type=dict[int, Flows]), []
+        readings = await self._digest.readings()
+        for start, flows in found.items():
+            modes = readings[readings["start"] == start].tobytes()
+            rows.append((start, int(start < settled_s), modes, msgspec.msgpack.encode(flows.mw)))
+        await self._database.run(insert, "flows", rows, "REPLACE")
         if max(times_s) >= max(self._drafts, default=0):
-            self._drafts, self.unread = times_s, found.unread
+            self._drafts, self.unread = times_s, flows.unread
 
     async def flows(self, path: str, from_s: int) -> tuple[Readings, dict[int, float]]:
         """The modes in the periods in which that path's flow is known, and those flows."""
         return await self._database.run(_flows, path, from_s)
 
-    async def availability(self, to_s: int) -> tuple[list[Pmu], dict[int, bytes]]:
-        """The PMUs, and their compressed shares in each period before that time."""
-        return await self._database.run(lambda own: (_pmus(own), _shares(own, to_s)))
 
-
-def _settled(connection: Connection) -> set[int]:
-    return {start for (start,) in connection.execute("SELECT start FROM shares WHERE settled")}
-
-
-def _pmus(connection: Connection) -> list[Pmu]:
-    """As far as none is lost, since a share is found by its PMU's place."""
-    pmus: list[Pmu] = []
-    for first, body in checked(connection.execute("SELECT * FROM pmus ORDER BY first")):
-        pmus += msgspec.msgpack.decode(body, type=list[Pmu]) if first == len(pmus) else []
-    return pmus
-
-
-def _shares(connection: Connection, to_s: int) -> dict[int, bytes]:
-    rows = checked(connection.execute("SELECT * FROM shares WHERE start < ?", (to_s,)))
-    return {start: body for start, _, body in rows}
+def _settled(connection: Connection, from_s: int) -> set[int]:
+    rows = connection.execute("SELECT start FROM flows WHERE start >= ? AND settled", (from_s,))
+    return {start for (start,) in rows}
 
 
 def _flows(connection: Connection, path: str, from_s: int) -> tuple[Readings, dict[int, float]]:
     readings, flows_mw = [], {}
-    for start, own, body in checked(
-        connection.execute("SELECT * FROM flows WHERE start >= ?", (from_s,))
-    ):
-        if (mw := msgspec.msgpack.decode(body).get(path)) is not None:
-            readings.append(own)
+    rows = connection.execute("SELECT * FROM flows WHERE start >= ?", (from_s,))
+    for start, _, modes, by_path in checked(rows):
+        if (mw := msgspec.msgpack.decode(by_path).get(path)) is not None:
+            readings.append(modes)
             flows_mw[start] = mw
     return np.frombuffer(b"".join(readings), READING), flows_mw
-
-
-def _store(
-    connection: Connection, found: Findings, known: int, modes: Readings, settled_s: int
-) -> None:
-    if len(_pmus(connection)) != known:
-        raise DiskTrouble("this gateway's list of PMUs has just been set aside")
-    if found.new_pmus:
-        connection.execute("DELETE FROM pmus WHERE first >= ?", (known,))
-        insert(connection, "pmus", [(known, msgspec.msgpack.encode(found.new_pmus))])
-    for start, flows_mw, shares in found.periods:
-        insert(
-            connection,
-            "shares",
-            [(start, int(start < settled_s), zlib.compress(shares))],
-            "REPLACE",
-        )
-        if flows_mw:
-            row = start, modes[modes["start"] == start].tobytes(), msgspec.msgpack.encode(flows_mw)
-            insert(connection, "flows", [row], "REPLACE")
-    connection.execute("DELETE FROM shares WHERE start < ?", (settled_s - KEPT_S,))

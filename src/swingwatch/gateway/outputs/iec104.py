@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from typing import Any
 
+from hat import aio
 from hat.drivers import iec104, net
 
 from swingwatch.gateway.delivery import UNDELIVERED_S
@@ -20,27 +21,23 @@ class _Master:
     def __init__(self, station: Outstation, connection: iec104.Connection) -> None:
         self._station, self._connection = station, connection
         self._told: dict[int, float | None] = {}
-        self._turn = asyncio.Lock()
         # What was sent just as it stopped the transfer is lost, so a start brings every point.
         connection.register_enabled_cb(lambda _: self._told.clear())
 
-    async def keep_telling(self) -> None:
+    async def converse(self) -> None:
+        """A master that holds up its values is dropped, so that none arrives old."""
         while True:
-            await asyncio.sleep(TICK_S)
+            requests, messages = [], list[iec104.Msg]()
+            with suppress(TimeoutError):
+                requests = await aio.wait_for(self._connection.receive(), TICK_S)
+            for request in requests:
+                messages += self._answers(request)
             if self._connection.is_enabled:
-                await self._send(self._values(iec104.DataResCause.SPONTANEOUS))
-
-    async def keep_answering(self) -> None:
-        while True:
-            for request in await self._connection.receive():
-                await self._send(self._answers(request))
-                await asyncio.sleep(REQUEST_PAUSE_S)
-
-    async def _send(self, messages: Iterator[iec104.Msg]) -> None:
-        """They are worked out only now. A master that holds them up is dropped."""
-        async with self._turn, asyncio.timeout(UNDELIVERED_S):
-            await self._connection.send(list(messages))
-            await self._connection.drain()
+                messages += self._values(iec104.DataResCause.SPONTANEOUS)
+            async with asyncio.timeout(UNDELIVERED_S):
+                await self._connection.send(messages)
+                await self._connection.drain()
+            await asyncio.sleep(REQUEST_PAUSE_S)
 
     def _answers(self, request: Any) -> Iterator[iec104.Msg]:
         cause, address = iec104.CommandResCause, self._station.settings.address
@@ -84,19 +81,9 @@ def _stamp(time_s: float) -> iec104.Time:
 
 async def serve(station: Outstation) -> None:
     async def converse(connection: iec104.Connection) -> None:
-        with (
-            suppress(OSError),
-            station.admitted(connection.info.remote_addr.host, connection.close),
-        ):
-            master = _Master(station, connection)
-            jobs = [
-                asyncio.create_task(job()) for job in (master.keep_telling, master.keep_answering)
-            ]
-            try:
-                await asyncio.gather(*jobs)
-            finally:
-                for job in jobs:
-                    job.cancel()
+        host = connection.info.remote_addr.host
+        with suppress(OSError), station.admitted(host, connection.close):
+            await _Master(station, connection).converse()
 
     server = await iec104.listen(converse, net.TcpAddress(None, None), sock=station.listener())
     try:

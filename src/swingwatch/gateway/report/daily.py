@@ -1,6 +1,5 @@
 """The daily report's HTML."""
 
-import zlib
 from collections.abc import Iterator
 from xml.etree.ElementTree import Element
 
@@ -8,20 +7,11 @@ import numpy as np
 from matplotlib.figure import Figure
 
 from swingwatch.alarms.rules import settings_at
-from swingwatch.events import Event, charts
+from swingwatch.events import Event, charts, words
 from swingwatch.events.size import Size
-from swingwatch.events.words import (
-    Names,
-    area_names,
-    damping_words,
-    moment,
-    size_words,
-    source_words,
-    title_of,
-)
 from swingwatch.gateway.history.baselines import Baseline, baselines
 from swingwatch.gateway.history.digest import PERIOD_S
-from swingwatch.gateway.history.looks import ABSENT, UNKNOWN
+from swingwatch.gateway.history.looks import FOLDER, availability
 from swingwatch.gateway.report.figures import WIDTH_IN, as_svg
 from swingwatch.gateway.report.html import document, fact_list, image, node, section, table
 from swingwatch.gateway.report.material import Day
@@ -29,29 +19,32 @@ from swingwatch.gateway.report.page import alarm_table
 
 SERIES = {"window": ("ringdowns", "C0"), "ambient": ("ambient", "0.2")}  # its name and colour
 MODE_HEADINGS = "Mode", "From", "Hz", "Damping, %", "Lowest", "Usually", "Below that in"
+PMU_HEADINGS = "Area", "PMU", "Available", "Periods looked at"
 EVENT_HEADINGS = "Start", "Lasted", "Event", "Peak", "Damping", "Source"
 
 
 def page_of(day: Day) -> bytes:
-    modes = baselines(day.readings, day.settings.modes, day.from_s, PERIOD_S)
+    names = {node.number: node.label for node in day.context.config.with_role("area")}
+    bands = day.context.config.gateway.modes
+    modes = baselines(day.readings, bands, day.from_s, PERIOD_S)
     with charts.styled(font_pt=8.5):
         drawn = [_chart(mode, day) for mode in modes if any(h.starts for h in mode.series.values())]
     rows = [row for mode in modes for row in _mode_rows(mode)]
     seen = {mode.name for mode in modes}
-    rows += [(band.name, "no reading") for band in day.settings.modes if band.name not in seen]
-    events = [_event_row(event, day.names) for event in day.events]
+    rows += [(band.name, "no reading") for band in bands if band.name not in seen]
+    events = [_event_row(event, names) for event in day.events]
     return document(
         day.title,
         node("h1", day.title),
-        fact_list([("From", moment(day.from_s)), ("To", moment(day.to_s)), *day.notes]),
+        fact_list([("From", words.moment(day.from_s)), ("To", words.moment(day.to_s)), *day.notes]),
         section("Modes", table(MODE_HEADINGS, rows, "No mode was certified."), *drawn),
         section("Events", table(EVENT_HEADINGS, events, "No event is on record.")),
         section("Alarms and acknowledgements", alarm_table(day.alarms, "this day")),
-        section("PMUs, the least available first", *_availability(day)),
+        section("PMUs, the least available first", *_availability(day, names)),
         node(
             "footer",
-            f"swingwatch, drawn by {day.gateway}. The usual band holds 8 in 10 of the month's"
-            " ten-minute readings. Availability rests on each area's own samples.",
+            f"swingwatch, drawn by {day.context.name}. The usual band holds 8 in 10 of the"
+            " month's ten-minute readings. Availability rests on each area's own samples.",
         ),
     )
 
@@ -68,10 +61,8 @@ def _mode_rows(mode: Baseline) -> Iterator[tuple[str, ...]]:
             figures = [f"{np.median(history.frequency_hz.median):.3f}"]
             figures += f"{np.median(pct):.1f}", f"{pct.min():.1f}"
         if history.starts and usual:
-            figures += (
-                f"{usual[0]:.1f} to {usual[1]:.1f}",
-                f"{sum(pct < usual[0])} of {len(pct)} readings",
-            )
+            figures.append(f"{usual[0]:.1f} to {usual[1]:.1f}")
+            figures.append(f"{sum(pct < usual[0])} of {len(pct)} readings")
         yield _name(mode), SERIES[series][0], *figures
 
 
@@ -83,7 +74,7 @@ def _chart(mode: Baseline, day: Day) -> Element:
         if usual := history.damping_pct.usual:
             axes.axhspan(*usual, color=colour, alpha=0.12, linewidth=0)
     axes.legend(loc="lower right", bbox_to_anchor=(1, 1), ncols=2, borderaxespad=0)
-    charts.draw_thresholds(axes, settings_at(mode.frequency_hz, day.settings))
+    charts.draw_thresholds(axes, settings_at(mode.frequency_hz, day.context.config.gateway))
     hours = max(24, (day.to_s - day.from_s) / 3600)
     axes.set(
         title=_name(mode), xlim=(0, hours), xticks=range(0, 25, 3), xlabel="Hours into the day"
@@ -91,45 +82,22 @@ def _chart(mode: Baseline, day: Day) -> Element:
     return image(f"Damping of {_name(mode)}", as_svg(figure))
 
 
-def _event_row(event: Event, names: Names) -> tuple[str, ...]:
+def _event_row(event: Event, names: words.Names) -> tuple[str, ...]:
     lasted = "still going" if event.end is None else f"{event.end - event.start} s"
-    figures = size_words(Size.of(event, "peak")), damping_words(event)
-    source = source_words(event.source_areas, event.source, names)
-    return (
-        moment(event.start),
-        "over " * event.cut_short + lasted,
-        title_of(event),
-        *figures,
-        source,
-    )
+    when = words.moment(event.start), "over " * event.cut_short + lasted
+    figures = words.size_words(Size.of(event, "peak")), words.damping_words(event)
+    source = words.source_words(event.source_areas, event.source, names)
+    return *when, words.title_of(event), *figures, source
 
 
-def _availability(day: Day) -> tuple[Element, Element]:
-    """A PMU counts from when it was first heard, until it has not been for a month."""
-    sums, counts, heard = np.zeros((3, len(day.pmus)))
-    for start, body in day.shares.items():
-        shares = np.frombuffer(zlib.decompress(body), np.uint8)[: len(day.pmus)]
-        heard[: len(shares)] += shares < ABSENT
-        if start >= day.from_s:
-            sums[: len(shares)] += shares * (shares < ABSENT)
-            counts[: len(shares)] += shares != UNKNOWN
-    listed = [
-        (total / count if count else -1, *pmu)
-        for pmu, total, count, is_heard in zip(day.pmus, sums, counts, heard, strict=True)
-        if is_heard
-    ]
-    unheard = day.names.keys() - {area for _, area, _ in listed}
-    rows = [
-        (
-            area_names([area], day.names),
-            name,
-            "not known" if pct < 0 else f"{int(10 * pct) / 10:.1f}%",
-        )
-        for pct, area, name in sorted(listed + [(-1, area, "(none heard)") for area in unheard])
-    ]
-    periods = sum(start >= day.from_s for start in day.shares)
-    basis = (
-        "The share of usable samples, in a look of 2 s every five minutes. The looks cover"
-        f" {periods} of the {len(range(day.from_s, day.to_s, PERIOD_S))} periods of ten minutes."
-    )
-    return node("p", basis), table(("Area", "PMU", "Available"), rows, "")
+def _availability(day: Day, names: words.Names) -> tuple[Element, Element]:
+    sums, counts = availability(day.context.data_dir / FOLDER, day.from_s, day.to_s)
+    periods, ranked = len(range(day.from_s, day.to_s, PERIOD_S)), []
+    for area in names:
+        for pmu, total in sums[area].items() or [("(none heard)", 0.0)]:
+            share = total / (counts[area] or 1)
+            figure = f"{share:.1%}" if counts[area] else "not known"
+            row = words.area_names([area], names), pmu, figure, f"{counts[area]} of {periods}"
+            ranked.append((share, area, row))
+    basis = node("p", "The share of usable samples, in two looks of 2 s in each ten-minute period.")
+    return basis, table(PMU_HEADINGS, [row for *_, row in sorted(ranked)], "")

@@ -7,10 +7,9 @@ import numpy as np
 
 from swingwatch.alarms.alarm import AlarmEvent
 from swingwatch.arrays import RATE_HZ
-from swingwatch.config import GatewaySettings
+from swingwatch.config import GatewaySettings, NodeContext
 from swingwatch.events import Event
 from swingwatch.gateway.history.digest import Readings
-from swingwatch.gateway.history.looks import Pmu
 from swingwatch.gateway.waveforms import LONGEST_SPAN_S, Waveforms, spread_over
 from swingwatch.record import Mode
 
@@ -46,11 +45,7 @@ class Day:
     readings: Readings  # of the month up to its end
     events: list[Event]
     alarms: list[AlarmEvent]
-    pmus: list[Pmu]
-    shares: dict[int, bytes]  # as `Survey.availability` gives them
-    names: dict[int, str]
-    settings: GatewaySettings
-    gateway: str
+    context: NodeContext
 
 
 def span_shown(event: Event, now_s: float, rate: int = RATE_HZ) -> tuple[int, int]:

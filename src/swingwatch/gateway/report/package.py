@@ -9,9 +9,9 @@ import os
 import shutil
 import tempfile
 from collections import deque
-from collections.abc import Generator, Iterable
+from collections.abc import Callable, Generator, Iterable
 from contextlib import aclosing, closing
-from dataclasses import dataclass
+from functools import partial
 from itertools import chain, groupby, islice
 from operator import itemgetter
 from pathlib import Path
@@ -70,69 +70,64 @@ class PackedArea(Struct):
         return f"area-{self.area}"
 
 
-class Manifest(Struct, kw_only=True):
-    format: int = PACKAGE_FORMAT
+class Manifest(Struct):
     event: Event
     from_s: int
     to_s: int
     hostile_budget: int  # these areas' share of the cluster's
     alarms: list[AlarmEvent]
     areas: list[PackedArea]
+    format: int = PACKAGE_FORMAT
 
 
-@dataclass
-class Order:
-    """What the gateway hands to the process that packs."""
-
-    context: NodeContext
-    manifest: Manifest
-    files: dict[str, bytes]
-
-    def __call__(self, output: BinaryIO) -> None:
-        self.manifest.areas, wanted, signals = [], self.manifest.areas, list[Signal]()
-        with (
-            tempfile.TemporaryDirectory(prefix="swingwatch-") as folder,
-            closing(self._packed(wanted, Path(folder))) as results,
-        ):
-            package = None  # nothing is written before the first samples, so a refusal can be told
-            for area, own in results:
-                self.manifest.areas.append(area)
-                signals += own
-                path = Path(folder, f"{area.stem}.zip")
-                if area.has_samples:
-                    package = package or ZipFile(output, "w")
-                    package.write(path, path.name)
-                path.unlink()
-        if package is None:
-            why = next(filter(None, (area.lacks for area in self.manifest.areas)), "")
-            raise UserError(why or "the stores have no samples of it: they may have expired")
-        manifest = msgspec.json.format(msgspec.json.encode(self.manifest))
-        texts = {"signal-map.csv": as_text(signals).encode("utf-8-sig"), MANIFEST: manifest}
-        with package:
-            for name, content in ({"README.txt": README.encode()} | self.files | texts).items():
-                package.writestr(name, content, ZIP_DEFLATED)
-
-    def _packed(
-        self, areas: list[PackedArea], folder: Path
-    ) -> Generator[tuple[PackedArea, list[Signal]]]:
-        """In order. The workers are only a few areas ahead, so a slow reader fills no disk."""
-        workers = min(MOST_WORKERS, len(os.sched_getaffinity(0)), len(areas))
-        span, pool = (self.manifest.from_s, self.manifest.to_s), worker_pool(workers)
-        due = (pool.submit(_pack, self.context, area, span, folder) for area in areas)
-        try:
-            running = deque(islice(due, 2 * workers))
-            while running:
-                yield running.popleft().result()
-                running += islice(due, 1)
-        finally:
-            for worker in multiprocessing.active_children():
-                worker.kill()
-            pool.shutdown()
+Packed = tuple[PackedArea, list[Signal]]
 
 
-def _pack(
-    context: NodeContext, area: PackedArea, span: tuple[int, int], folder: Path
-) -> tuple[PackedArea, list[Signal]]:
+def pack(
+    context: NodeContext, manifest: Manifest, files: dict[str, bytes], output: BinaryIO
+) -> None:
+    manifest.areas, wanted, signals = [], manifest.areas, list[Signal]()
+    span = manifest.from_s, manifest.to_s
+    with (
+        tempfile.TemporaryDirectory(prefix="swingwatch-") as folder,
+        closing(_packed(partial(_pack, context, span, Path(folder)), wanted)) as results,
+    ):
+        package = None  # nothing is written before the first samples, so a refusal can be told
+        for area, own in results:
+            manifest.areas.append(area)
+            signals += own
+            path = Path(folder, f"{area.stem}.zip")
+            if area.has_samples:
+                package = package or ZipFile(output, "w")
+                package.write(path, path.name)
+            path.unlink()
+    if package is None:
+        why = next(filter(None, (area.lacks for area in manifest.areas)), "")
+        raise UserError(why or "the stores have no samples of it: they may have expired")
+    files |= {"README.txt": README.encode(), "signal-map.csv": as_text(signals).encode("utf-8-sig")}
+    files[MANIFEST] = msgspec.json.format(msgspec.json.encode(manifest))
+    with package:
+        for name, content in files.items():
+            package.writestr(name, content, ZIP_DEFLATED)
+
+
+def _packed(work: Callable[[PackedArea], Packed], areas: list[PackedArea]) -> Generator[Packed]:
+    """In order. The workers are only a few areas ahead, so a slow reader fills no disk."""
+    workers = min(MOST_WORKERS, len(os.sched_getaffinity(0)), len(areas))
+    pool = worker_pool(workers)
+    due = (pool.submit(work, area) for area in areas)
+    try:
+        running = deque(islice(due, 2 * workers))
+        while running:
+            yield running.popleft().result()
+            running += islice(due, 1)
+    finally:
+        for worker in multiprocessing.active_children():
+            worker.kill()
+        pool.shutdown()
+
+
+def _pack(context: NodeContext, span: tuple[int, int], folder: Path, area: PackedArea) -> Packed:
     archive, store = Archive(context), FrameStore(Scratch())
     idcodes = archive.idcodes(area.area)
 

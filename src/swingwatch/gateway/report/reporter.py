@@ -1,6 +1,5 @@
 """Gathers what a report needs, and has another process draw it."""
 
-import asyncio
 from contextlib import suppress
 from functools import partial
 from typing import BinaryIO
@@ -10,7 +9,7 @@ from swingwatch.alarms.rules import settings_at
 from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.config import NodeContext
 from swingwatch.events import Event
-from swingwatch.gateway.aside import Busy, done_aside
+from swingwatch.gateway.aside import done_aside
 from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.report.material import (
     Day,
@@ -23,7 +22,6 @@ from swingwatch.gateway.waveforms import WaveformReader, rate_for
 from swingwatch.record import Mode
 from swingwatch.swing import same_swing
 
-MOST_WAITING = 4
 DRAW_S = 60.0
 AREAS_DRAWN = 3
 
@@ -31,20 +29,9 @@ AREAS_DRAWN = 3
 class Reporter:
     def __init__(self, context: NodeContext, feed: Feed, waveforms: WaveformReader) -> None:
         self._context, self._feed, self._waveforms = context, feed, waveforms
-        self._turn, self._waiting = asyncio.Lock(), 0
 
     async def report(self, event: Event, alarms: list[AlarmEvent]) -> bytes:
         """Returns its HTML, even without raw samples. Raises Busy or Unavailable."""
-        if self._waiting >= MOST_WAITING:
-            raise Busy("too many reports are being drawn")
-        self._waiting += 1
-        try:
-            async with self._turn:
-                return await drawn(await self._gather(event, alarms))
-        finally:
-            self._waiting -= 1
-
-    async def _gather(self, event: Event, alarms: list[AlarmEvent]) -> Material:
         config, now_s = self._context.config, self._feed.clock.now_s()
         from_s, to_s = span_shown(event, now_s, rate := rate_for(event.frequency_hz))
         hz, last = event.frequency_hz, min(to_s, event.end or to_s)
@@ -64,7 +51,7 @@ class Reporter:
         with suppress(ArchiveUnavailable):  # the page then says that it has no samples
             shape = fitted or await self._waveforms.shape(areas, hz, event.peak_at)
             waveforms = await self._waveforms.read_all(areas[:AREAS_DRAWN], from_s, to_s, rate)
-        return Material(
+        material = Material(
             event=event,
             from_s=from_s,
             to_s=to_s,
@@ -79,6 +66,7 @@ class Reporter:
             gateway=self._context.name,
             made_at=now_s,
         )
+        return await drawn(material)
 
 
 async def drawn(material: Material | Day) -> bytes:

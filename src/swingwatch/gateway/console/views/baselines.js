@@ -1,11 +1,11 @@
 // Each mode over a day, a week or 30 days, against its usual band.
 import { attempt, download, get } from "../api.js";
-import { byId, el, empty, hasChanged, patch, setText } from "../dom.js";
+import { byId, empty, hasChanged, patch, setText } from "../dom.js";
 import { paintLimits, showChart, themed } from "../panels/chart.js";
 import { Remote } from "../remote.js";
 import { chosenIn } from "../route.js";
-import { SERIES_NAMES, UNITS, age, bandAt, dateTime, fixed, hertz, modeName } from "../words.js";
-import { COLOURS, showFlows } from "./flows.js";
+import { UNITS, age, bandAt, dateTime, fixed, hertz } from "../words.js";
+import { COLOURS, modePanel, showFlows } from "./flows.js";
 
 const READ_EVERY_S = 10;
 const PERIOD_S = 600;
@@ -15,7 +15,7 @@ const baselines = new Remote(async (path) => {
   return { ...read, isPartial: read.lacking.length > 0 };
 });
 
-function summary([series, history], quantity, endS) {
+function summary(history, quantity, endS) {
   const { latest: value, usual } = history[quantity];
   const figure = (each) => fixed(each, DIGITS[quantity]);
   const unit = quantity === "damping_pct" ? "%" : ` ${UNITS[quantity]}`;
@@ -23,17 +23,7 @@ function summary([series, history], quantity, endS) {
   const band = usual ? `usually ${usual.map(figure).join(" to ")}${unit}` : "too few readings for a usual band";
   const ageS = endS - history.latest_start;
   const when = history.starts.length ? ` (latest: ${hertz(history.frequency_hz.latest, 2)}, ${ageS < 2 * PERIOD_S ? `in the last ${age(Math.max(ageS, PERIOD_S))}` : `over ${age(ageS - PERIOD_S)} ago`})` : "";
-  return el("span", { key: series }, el("i", { style: { background: themed(COLOURS[series]) } }), `${SERIES_NAMES[series]}: ${latest}, ${band}${when}`);
-}
-
-function modePanel(mode, quantity, endS) {
-  return el(
-    "section",
-    { key: mode.name ?? mode.frequency_hz.toFixed(2), class: "panel baseline" },
-    el("div", { class: "title" }, el("h3", {}, modeName(mode.name, mode.frequency_hz)), el("span", { class: "dim" }, mode.name && hertz(mode.frequency_hz, 2))),
-    el("p", { class: "legend" }, Object.entries(mode.series).map((each) => summary(each, quantity, endS))),
-    el("div", { class: "chart" }),
-  );
+  return `: ${latest}, ${band}${when}`;
 }
 
 function showCourses(host, mode, quantity, { start, end, step_s: stepS }, band) {
@@ -71,7 +61,7 @@ export function showBaselinesView({ overview, options }) {
   const { value, error } = baselines.at(`v1/baselines?days=${days}`, Math.floor(overview.time / READ_EVERY_S));
   if (!hasChanged(byId("baselines"), [value, error, quantity])) return;
   setText("baseline-lack", value ? lackOf(value) : "");
-  const panels = ({ modes, end }) => (modes.length ? modes.map((mode) => modePanel(mode, quantity, Math.min(end, overview.time))) : empty("No mode has been certified in the last 30 days."));
+  const panels = ({ modes, end }) => (modes.length ? modes.map((mode) => modePanel(mode, (series) => summary(mode.series[series], quantity, Math.min(end, overview.time)))) : empty("No mode has been certified in the last 30 days."));
   patch(byId("baselines"), baselines.shown(panels));
   byId("baselines").querySelectorAll(".chart").forEach((host, at) => showCourses(host, value.modes[at], quantity, value, bandAt(value.modes[at].frequency_hz, overview)));
 }

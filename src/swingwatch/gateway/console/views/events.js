@@ -45,7 +45,8 @@ function eventTable({ events, next_after: next }, { roster, subject }) {
 function actions(event) {
   const path = `v1/events/${event.id}/report`;
   const save = (click) => click.detail < 2 && attempt("make the report", () => download(path, `event-${event.id}.html`));
-  const pack = (click) => click.detail < 2 && attempt("make the package", () => download(`v1/events/${event.id}/package`, `event-${event.id}.zip`));
+  const chosen = () => byId("package-areas").value.match(/[^\s,]+/g)?.map(encodeURIComponent);
+  const pack = (click) => click.detail < 2 && attempt("make the package", () => download(`v1/events/${event.id}/package${chosen() ? `?areas=${chosen()}` : ""}`, `event-${event.id}.zip`));
   const [top, rate] = topAndRate(event.frequency_hz);
   const shown = { show: isInVoltage(event, "peak") ? "voltage" : null, ...(rate > RATE_HZ && { top, span: 4, until: event.peak_at }) };
   const span = SPANS_S.find((seconds) => seconds >= (event.end ?? Infinity) - event.start + 60) ?? SPANS_S.at(-1);
@@ -55,6 +56,7 @@ function actions(event) {
     { class: "actions" },
     el("button", { onclick: save }, "Download the report"),
     el("button", { onclick: pack }, "Download the package"),
+    el("input", { id: "package-areas", size: 16, placeholder: "All areas, or 0, 3", "aria-label": "Areas in the package" }),
     // A new tab cannot carry the token that TLS asks for.
     location.protocol === "http:" && el("a", { class: "button", href: path, target: "_blank" }, "Open the report"),
     el("a", { class: "button", href: href("waveforms", event.source_areas[0] ?? event.areas[0], { until, span, ...shown }) }, "Waveforms"),

@@ -326,6 +326,10 @@ class NodeContext:
         self.locker: Locker | None = None  # from its supervisor, if it reads streams
         self._followers: list[Callable[[], object]] = []
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """A copy for another process has no followers."""
+        return NodeContext, (self.root, self.config, self.name, self.bundle)
+
     def adopt(self, config: ClusterConfig) -> None:
         self.config = config
         vars(self).pop("node", None)

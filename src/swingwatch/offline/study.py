@@ -20,7 +20,7 @@ from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.offline import analysis
 from swingwatch.offline.compare import Comparison, model_fit
 from swingwatch.offline.lines import read_lines, recording_area
-from swingwatch.offline.package import Package, package_at
+from swingwatch.offline.package import Package, is_package
 from swingwatch.offline.pooled import Pooled, pool
 from swingwatch.offline.signals import UNITS, Signals
 from swingwatch.offline.story import Story
@@ -135,20 +135,12 @@ class Study:
     def pooled(self) -> Pooled | Comparison:
         options = self._options
         named = options.signals.split(",") if isinstance(options.signals, str) else options.signals
-        chosen = Signals(
-            self.recording, self.roster, options.quantity, [*filter(None, named)] or ["*"]
-        )
-        found = pool(chosen, self._from_s, self._to_s)
+        chosen = Signals(self.recording, self.roster, options.quantity, list(named))
+        found: Pooled | Comparison = (measured := pool(chosen, self._from_s, self._to_s))
         if options.compare:
-            model, _ = _read(
-                [options.compare], Options(map=options.model_map, nominal=options.nominal)
-            )
-            both = Comparison(found, model_fit(model, options.model_from, chosen, found))
-            if self._picture:
-                from swingwatch.offline.plot import draw_comparison
-
-                draw_comparison(found, both.model, self._picture)
-            return both
+            hints = Options(map=options.model_map, nominal=options.nominal)
+            model, _ = _read([options.compare], hints)
+            found = Comparison(measured, model_fit(model, options.model_from, chosen, measured))
         if self._picture:
             from swingwatch.offline.plot import draw_pooled
 
@@ -218,8 +210,8 @@ def _read(given: Iterable[Any], options: Options) -> tuple[Recording, Package | 
     paths = [Path(one) for one in each if isinstance(one, str | os.PathLike)]
     if paths and len(paths) < len(each):
         raise UserError("give either files or samples")
-    if len(paths) == 1 and (package := package_at(paths[0])):
-        return package.recording(options, area_map), package
+    if len(paths) == 1 and is_package(paths[0]):
+        return (package := Package(paths[0])).recording(options, area_map), package
     sources = (
         read_files(paths, options) if paths else (s for x in each for s in read_samples(x, options))
     )

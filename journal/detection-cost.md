@@ -60,6 +60,9 @@ The aims were 2.5 ms in a ringdown and 0.9 ms when quiet, and both are missed. T
 
 The second design's quiet runs met a calmer machine. Against their decoding, it gains about 0.25 ms.
 
+Fewer rules would save both time and lines, so seven were switched off, one at a time. Five then failed a test: the fine leads, the search apart, a neighbour's share, bursts and recent noise.
+The other two now have tests. Without holding back blends, 40 ringdowns had 34 swings away from any mode, for 1. Without leaps, a sensor in steps of 20 or 50 mHz gave 40 windows with a false swing, for 5.
+
 ## Wrong guesses
 
 - The first kernel for the bank read one row at a time, and was little faster than the matrix product that multiplied all the zeros.

@@ -325,3 +325,15 @@ def test_ad18_slow_wander_gives_no_warning(seed, seconds):
 def test_es36_a_calm_grid_in_two_decimals_has_no_swing():
     days = (ambient_mhz(200, np.random.default_rng(seed), 1, 0.5) for seed in range(20, 23))
     assert not any(len(fit.swings) for mhz in days for _, fit in watch(mhz.round(-1), Monitor()))
+
+
+def test_a_young_ringdown_is_seldom_named_between_its_modes():
+    rng, modes_hz, strays = np.random.default_rng(0), np.array([0.3, 0.5, 0.8]), 0
+    for _ in range(40):
+        mhz = ambient_mhz(44, rng)
+        time_s = (np.arange(mhz.shape[1]) / RATE_HZ - rng.uniform(30, 32)).clip(0)
+        waves = np.exp(2 * np.pi * np.outer(modes_hz, time_s) * (1j - 0.07)).imag
+        mhz += rng.uniform(-40, 40, 3) @ waves
+        for _, fit in watch(mhz, Monitor()):
+            strays += sum(abs(modes_hz - hz).min() > 0.05 for hz in fit.swings["hz"])
+    assert strays < 8

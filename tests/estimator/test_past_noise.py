@@ -79,3 +79,11 @@ def test_an_area_whose_first_samples_have_just_come_does_not_crash(count):
     hz[:, : hz.shape[1] - count] = np.nan
     assert monitor.observe(28, hz, None) is None
     assert monitor.detector.stored_levels()
+
+
+@pytest.mark.parametrize("seed", [0, 3])
+def test_the_leaps_of_a_very_coarse_sensor_are_no_swing(seed):
+    mhz, time_s, rng = area(3, 200, seed)
+    mhz += 20 * np.sin(2 * np.pi * time_s / 400)
+    mhz[0] = 50 * np.round(mhz[0] / 50 + rng.random())
+    assert not [end for end, fit in watch(mhz, Monitor()) if fit and len(fit.swings)]

@@ -46,7 +46,7 @@ Together, old and new side by side, with the rest of the area the same:
 
 Of 9,600 windows in six scenarios, none changed its state, its swings' number or kinds, or its modes. In one, a slow swing's size over ambient moved by 1%, and in seven a flow moved by over 0.1%.
 Nothing moved by 0.1% in 5,846 further windows, with real PMUs among them. `bench detection --seed 41000` (2 trials, 12 band trials, 4 hours, 100 mixes), `bench sampling`, `bench pace`
-and `bench mains` (22 hours) print the same tables before and after. The kernels' and detection's tests also pass under the address and undefined-behaviour sanitizers.
+and `bench mains` (22 hours) print the same tables before and after. `bench detection --seed 31000` still gives the manual's figures. The kernels' and detection's tests also pass under the address and undefined-behaviour sanitizers.
 
 ## What lost
 

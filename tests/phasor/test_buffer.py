@@ -337,16 +337,16 @@ def test_cl52_a_renamed_station_stays_one_sensor(before, after, whole, sensors):
 
 
 @pytest.mark.parametrize(
-    ("lates_s", "latency_s", "wait_s", "named"),
+    ("lates_s", "due_s", "wait_s", "named"),
     [
-        ([0.05, 0.3], 0.3, 0.5, 0),
-        ([0.05, 0.1, 1.2], 0.1, 0.5, 1),
-        ([0.05, 1.1, 1.2], 1.2, 1.3, 0),
+        ([0.05, 0.3], 0.3 - 1 / 30, 0.5, 0),
+        ([0.05, 0.1, 1.2], 0.1 - 1 / 30, 0.5, 1),
+        ([0.05, 1.1, 1.2], 1.2 - 1 / 30, 1.3, 0),
         ([3.0], 1.8, 1.8, 1),
         ([4.5], 0.5, 0.5, 1),
     ],
 )
-def test_sc4_windows_wait_as_long_as_most_sensors_need(lates_s, latency_s, wait_s, named):
+def test_sc4_windows_wait_as_long_as_most_sensors_need(lates_s, due_s, wait_s, named):
     buffer = SampleBuffer(60)
     for second in range(10):
         for stream, late_s in enumerate(lates_s):
@@ -354,6 +354,6 @@ def test_sc4_windows_wait_as_long_as_most_sensors_need(lates_s, latency_s, wait_
             run = run_of(config, frames(config, second, second + 1), str(stream))
             run.arrival_s += late_s + 0.7 * (second == 8)  # a stall is no latency
             buffer.add(run if second < 9 or late_s < wait_s else run.only([0]))
-    assert buffer.wait_s(0.5) == pytest.approx((latency_s, wait_s), abs=1e-5)
+    assert buffer.wait_s(0.5) == pytest.approx((due_s, wait_s), abs=1e-5)
     assert len(buffer.too_late(wait_s)) == named
     assert buffer.complete_until(ORIGIN_S + 10, wait_s) == (min(lates_s) < wait_s)

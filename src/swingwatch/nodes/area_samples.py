@@ -139,9 +139,10 @@ class AreaSamples:
             self.shipper.recover(taken.left)
         for run in taken.left:
             self._buffer.add(run)
+        waited_s = self.reader.waited_s() if taken.readable else {}
         for run in taken.readable:
             self._streams_clock.add(run)
-            self._buffer.add(run)
+            self._buffer.add(run, waited_s.get(run.stream, 0.0))
             if not run.quarantined and min(run.times_s) < self._fitted_until_s:
                 self._note_late([t for t in run.times_s if t < self._fitted_until_s])
         for run in taken.revised:
@@ -156,8 +157,8 @@ class AreaSamples:
 
     def wait_s(self) -> tuple[float, float]:
         """As `SampleBuffer.wait_s`."""
-        latency_s, self._wait_s = self._buffer.wait_s(self._least_wait_s)
-        return latency_s, self._wait_s
+        due_s, self._wait_s = self._buffer.wait_s(self._least_wait_s)
+        return due_s, self._wait_s
 
     def complete_until(self, end: int, now_s: float) -> bool:
         self._collect(now_s)

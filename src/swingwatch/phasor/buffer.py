@@ -82,7 +82,7 @@ class SampleBuffer:
         self._feeds = {name: own for name, own in feeds.items() if name in streams}
         self._former = {name: own for name, own in feeds.items() if name not in streams}
 
-    def add(self, run: RawRun) -> None:
+    def add(self, run: RawRun, waited_s: float = 0.0) -> None:
         """A frame that came well before its own stamp is left out. Whichever clock is wrong, it
         would be old by the time its window closed, and would pass for current."""
         if run.frames and max(run.times_s) > run.arrival_s + EARLY_S:
@@ -97,7 +97,7 @@ class SampleBuffer:
             feed = self._feeds[run.stream] = _Feed(layout)
         if newest_s > feed.newest_s:
             feed.layout, feed.newest_s, feed.arrival_s = layout, newest_s, run.arrival_s
-            feed.lags_s.append(run.arrival_s - newest_s)
+            feed.lags_s.append(run.arrival_s - waited_s - newest_s)
         if _has_usable_rate(layout):
             self._track(feed, layout).add(run.frames)
         self.forget_doubted(run)
@@ -170,16 +170,17 @@ class SampleBuffer:
         return [name for feed in self._feeds.values() for name in feed.layout.terminal_names]
 
     def wait_s(self, least_s: float) -> tuple[float, float]:
-        """After a window's end: the latency of the slowest stream that is worth waiting for, and
-        how long to wait. That is as long as most sensors need, so a few hold up no others."""
-        live = sorted((feed.latency_s, len(feed.layout.nominal_hz)) for feed in self._live())
-        counts = list(accumulate(count for _, count in live))
-        usual_s = live[bisect(counts, counts[-1] / 2)][0] if live else 0.0
+        """After a window's end: when the last frame is due that is worth waiting for, and how
+        long to wait. That is as long as most sensors need, so that a few hold up no others."""
+        live = sorted(self._live(), key=lambda feed: feed.latency_s)
+        counts = list(accumulate(len(feed.layout.nominal_hz) for feed in live))
+        usual_s = live[bisect(counts, counts[-1] / 2)].latency_s if live else 0.0
         needed_s = min(usual_s + WAIT_MARGIN_S, LONGEST_WAIT_S) if usual_s < HOPELESS_S else 0.0
         wait_s = max(least_s, needed_s)
-        return max(
-            (max(own, 0.0) for own, _ in live if own < wait_s), default=wait_s * bool(live)
-        ), wait_s
+        dues_s = (
+            f.latency_s - 1 / f.layout.configuration.rate for f in live if f.latency_s < wait_s
+        )
+        return max(dues_s, default=wait_s if live else -1 / RATE_HZ), wait_s
 
     def complete_until(self, end_s: float, wait_s: float = math.inf) -> bool:
         """Whether some stream is live and can come within that wait, and all such have sent their

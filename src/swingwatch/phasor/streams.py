@@ -8,7 +8,7 @@ from collections.abc import Callable, Collection, Iterable
 from contextlib import ExitStack, suppress
 from functools import partial
 from itertools import groupby
-from math import ceil
+from math import ceil, inf
 from operator import attrgetter
 from statistics import median
 from typing import NamedTuple, TypeVar
@@ -164,6 +164,10 @@ class StreamReader:
         shares = [link.drift.share(time.monotonic()) for link in self._links]
         return median([*shares, *self.shared_drifts.values()] or [0.0])
 
+    def waited_s(self) -> dict[str, float]:
+        """Since each stream's newest frame reached this machine, which is no part of a latency."""
+        return {link.name: max(time.monotonic() - link.came_at_s, 0.0) for link in self._links}
+
     def drain(self, now_s: float) -> list[RawRun]:
         """What has become readable since the last call. Never blocks."""
         self.read()
@@ -246,6 +250,7 @@ class Inbox:
         self.said: list[str] = []  # its problems, as told by whoever fills it
         self.troubles: dict[str, float] = {}  # and when each was last seen
         self.undrained_bytes = 0
+        self.came_at_s = inf  # when the kernel got its newest bytes, by the monotonic clock
         self._runs: list[RawRun] = []
         self.rulings: list[Ruling] = []
 
@@ -504,6 +509,7 @@ class StreamLink(Inbox):
         self.keep(runs, rulings)
         if runs and arrival_s and not runs[-1].is_unreadable:
             self.drift.add(runs[-1].times_s[-1], arrival_s)
+            self.came_at_s = arrival_s
         if rulings or not all(run.is_unreadable for run in runs):
             self._heard_at, self._outage, self._other_idcode = time.monotonic(), "", None
         if self._earlier and decoder.configuration:

@@ -81,7 +81,7 @@ class Area:
     ) -> None:
         self.clock = AreaClock()
         self._coordinators, self._sample_wait_s = coordinators, min(sample_wait_s, LONGEST_WAIT_S)
-        self._latency_s = 0.0
+        self._look_s = -FIRST_LOOK_S  # from a window's end
         self._samples, self._read_wall_s = samples, read_wall_s
         self._closed_end: int | None = None
         self._windows: dict[Subject, Respondent] = {}
@@ -108,10 +108,10 @@ class Area:
         """Unasked, as they do after a pause of the machine, which no clock shows. Poll next."""
         self._has_news = True
 
-    def expect_samples(self, latency_s: float, wait_s: float) -> None:
-        """It looks for them a little sooner than they came, or it would never see them hasten."""
+    def expect_samples(self, due_s: float, wait_s: float) -> None:
+        """From a window's end: when its last frame comes at best, and the wait for it."""
         self._sample_wait_s = min(wait_s, LONGEST_WAIT_S)
-        self._latency_s = min(max(latency_s - 1.25 * LOOK_AGAIN_S, 0.0), self._sample_wait_s)
+        self._look_s = min(max(due_s + LOOK_AGAIN_S / 2, -FIRST_LOOK_S), self._sample_wait_s)
 
     def poll(self, steady_s: float, wall_s: float) -> AreaReady:
         """Closes a window if one is due."""
@@ -132,11 +132,11 @@ class Area:
             left_s = end + self._sample_wait_s - now_s
             if not complete and left_s > 0:
                 self._awaited_samples_until_s = now_s
-                overdue_s = now_s - end - self._latency_s
-                wait_s = min(left_s, max(-overdue_s - FIRST_LOOK_S, LOOK_AGAIN_S, overdue_s / 4))
+                overdue_s = now_s - end - self._look_s
+                wait_s = min(left_s, max(-overdue_s, LOOK_AGAIN_S, (overdue_s - FIRST_LOOK_S) / 4))
                 return AreaReady(messages, steady_s + wait_s)
             messages += self._close(end, now_s, steady_s, wall_s)
-        due_s = end + STEP_S - FIRST_LOOK_S + self._latency_s
+        due_s = end + STEP_S + self._look_s
         return AreaReady(messages, steady_s + due_s - now_s)
 
     def _rest(self, now_s: float, steady_s: float, wall_s: float) -> AreaReady:
@@ -202,7 +202,7 @@ class Area:
         self._closed_end, subject, samples = end, Subject("window", end), self._samples
         if subject in self._windows:  # the clock stepped back, and a window has one report
             return []
-        awaited_s = max(self._awaited_samples_until_s, end + self._latency_s)
+        awaited_s = max(self._awaited_samples_until_s, end + self._look_s)
         late_s = self._stopwatch(now_s - max(end, min(awaited_s, now_s)))
         if fitted := samples.fit(subject, now_s, late_s):
             self._windows[subject] = fitted.respondent

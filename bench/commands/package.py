@@ -79,6 +79,7 @@ async def _run_live(url: str, repeats: int) -> None:
 
 def _run_stored(root: Path, options: argparse.Namespace) -> None:
     config, to_s = create_local(root, options.areas, 0), int(time.time())
+    NodeContext(root, config, "gateway-0").data_dir.mkdir(parents=True, exist_ok=True)
     traffic, from_s = Traffic(root, seed=0), to_s - SPAN_S
 
     async def fill(area: int, archive: Archive, turns: asyncio.Semaphore) -> None:

@@ -14,11 +14,7 @@ GatewayName = Annotated[str, Meta(pattern=r"^gateway-[0-9]+$")]
 Syslog = Annotated[str, Meta(pattern=r"^(/[^:]+|(udp|tcp)://[\w.:\[\]-]+:[1-9][0-9]{0,4})$")]
 
 
-class _Settings(Struct, kw_only=True, forbid_unknown_fields=True):
-    pass
-
-
-class EmsOutput(_Settings, kw_only=True):
+class EmsOutput(Struct, kw_only=True, forbid_unknown_fields=True):
     """DNP3 or IEC 60870-5-104. docs/outputs.md explains each."""
 
     listen: Annotated[dict[GatewayName, str], Meta(min_length=1)]  # each one's HOST:PORT
@@ -32,7 +28,7 @@ class EmsOutput(_Settings, kw_only=True):
             ipaddress.ip_network(network)  # its ValueError names the entry
 
 
-class OpenId(_Settings, kw_only=True):
+class OpenId(Struct, kw_only=True, forbid_unknown_fields=True):
     """docs/access.md explains each."""
 
     issuer: str
@@ -54,13 +50,13 @@ class OpenId(_Settings, kw_only=True):
             raise ValueError("name a group in viewers or in operators")
 
 
-class PathTerminal(_Settings, kw_only=True):
+class PathTerminal(Struct, kw_only=True, forbid_unknown_fields=True):
     area: int
     terminal: str
     sign: Literal[1, -1] = 1
 
 
-class FlowPath(_Settings, kw_only=True):
+class FlowPath(Struct, kw_only=True, forbid_unknown_fields=True):
     """A sum of terminals' MW, as they are metered."""
 
     name: str

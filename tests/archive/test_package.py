@@ -18,7 +18,8 @@ from swingwatch.phasor.codec.configuration import Configuration, Phasor, Station
 def packing(rig):
     areas = [PackedArea(area, "", []) for area in (0, 1)]
     manifest = Manifest(None, rig.origin_s, rig.origin_s + 3, 0, [], areas)
-    return partial(pack, rig.context("gateway-0"), manifest, {})
+    (context := rig.context("gateway-0")).data_dir.mkdir(parents=True, exist_ok=True)
+    return partial(pack, context, manifest, {})
 
 
 async def test_names_stay_text_and_a_loss_is_named(rig):
@@ -40,9 +41,9 @@ async def test_names_stay_text_and_a_loss_is_named(rig):
         assert not any(cell.startswith(("=", "+", "@")) for cell in cells)
 
 
-async def test_a_reader_that_leaves_leaves_no_file_behind(rig, tmp_path, monkeypatch):
-    (folder := tmp_path / "temporary").mkdir()
-    monkeypatch.setenv("TMPDIR", str(folder))
+async def test_a_reader_that_leaves_leaves_no_file_behind(rig):
+    folder = rig.context("gateway-0").data_dir
+    (folder / "packing-before-a-crash").mkdir(parents=True)
     rig.start()
     await rig.store(0, 3)
     async with aclosing(stream_aside(packing(rig))) as chunks:

@@ -136,3 +136,16 @@ def test_an_output_needs_its_addresses(wrong):
     assert msgspec.convert(right, EmsOutput)
     with pytest.raises(msgspec.ValidationError):
         msgspec.convert(right | wrong, EmsOutput)
+
+
+async def test_a_flood_of_iec104_test_frames_is_taken_in_small_turns(tmp_path):
+    """Counted by what it answers between two turns of the event loop, which also sends records."""
+    async with serving(tmp_path, "iec104") as (_, port):
+        with socket.create_connection(("127.0.0.1", port)) as master:
+            master.setblocking(False)
+            sent, answered = master.send(bytes.fromhex("680443000000") * 5000), []
+            while sum(answered) < sent - 6:
+                await asyncio.sleep(0)
+                with suppress(BlockingIOError):
+                    answered.append(len(master.recv(1 << 20)))
+    assert max(answered) < 5000 < sent

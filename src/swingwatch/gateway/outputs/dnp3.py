@@ -15,11 +15,11 @@ from py1815.objects import (
 )
 from py1815.session import ParameterError, Session, UnknownObject
 
-from swingwatch.gateway.outputs.ems import REQUEST_PAUSE_S, Outstation
+from swingwatch.gateway.outputs.ems import READ_BYTES, REQUEST_PAUSE_S, Outstation
 
 COUNTS_PER_UNIT = 1000  # whole numbers, as a master of subset level 2 reads no others
 INVALID = AnalogPoint(0, AnalogQuality.COMM_LOST)  # and not ONLINE
-BLOCK_POINTS, READ_BYTES = 200, 2048
+BLOCK_POINTS = 200
 CONFIRM_S = 1.0  # after this, the rest of a long answer is too old to send
 VARIATIONS = {  # a master that asks for values without their flags gets the flags all the same
     **dict.fromkeys([0, 1, 3], AnalogVariation.INT32_WITH_FLAG),

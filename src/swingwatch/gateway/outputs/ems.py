@@ -11,7 +11,10 @@ from swingwatch.errors import UserError
 from swingwatch.gateway.delivery import UNDELIVERED_S
 
 MOST_MASTERS = 8
-REQUEST_PAUSE_S = 0.02  # so that a master that floods us cannot hold up the records
+READ_BYTES, REQUEST_PAUSE_S = (
+    512,
+    0.02,
+)  # so that a master that floods us cannot hold up the records
 
 
 def is_among(address: str, networks: Iterable[str]) -> bool:
@@ -35,6 +38,7 @@ class Outstation:
             raise UserError(f"it cannot listen on {address}: {error.strerror}") from None
         # Connections inherit this, so old values are not delivered once a cut has healed.
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * UNDELIVERED_S))
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, READ_BYTES)
         return listener
 
     @contextmanager

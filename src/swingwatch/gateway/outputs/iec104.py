@@ -10,7 +10,7 @@ from hat import aio
 from hat.drivers import iec104, net
 
 from swingwatch.gateway.delivery import UNDELIVERED_S
-from swingwatch.gateway.outputs.ems import REQUEST_PAUSE_S, Outstation
+from swingwatch.gateway.outputs.ems import READ_BYTES, REQUEST_PAUSE_S, Outstation
 from swingwatch.gateway.overdue import TICK_S
 
 FIRST_ADDRESS = 1000  # of point 0
@@ -85,8 +85,6 @@ async def serve(station: Outstation) -> None:
         with suppress(OSError), station.admitted(host, connection.close):
             await _Master(station, connection).converse()
 
-    server = await iec104.listen(converse, net.TcpAddress(None, None), sock=station.listener())
-    try:
+    options = {"sock": station.listener(), "input_buffer_limit": READ_BYTES}
+    async with await iec104.listen(converse, net.TcpAddress(None, None), **options) as server:
         await server.wait_closed()
-    finally:
-        await server.async_close()

@@ -40,7 +40,6 @@ from swingwatch.phasor.signal_map import Signal, as_text
 MANIFEST, PACKAGE_FORMAT = "swingwatch-event.json", 1
 MOST_WORKERS = 16
 MOST_SIGNALS = 20_000  # of one area in the map. A thousand PMUs of 12 phasors have 14,000
-LEAST_FREE_BYTES = 1 << 30  # that packing leaves in the temporary folder
 README = """\
 An oscillation event, recorded by swingwatch. Times are in UTC, or in Unix seconds.
 
@@ -88,8 +87,10 @@ def pack(
 ) -> None:
     manifest.areas, wanted, signals = [], manifest.areas, list[Signal]()
     span = manifest.from_s, manifest.to_s
+    for left in context.data_dir.glob("packing-*"):  # by a gateway that was killed
+        shutil.rmtree(left)
     with (
-        tempfile.TemporaryDirectory(prefix="swingwatch-") as folder,
+        tempfile.TemporaryDirectory(prefix="packing-", dir=context.data_dir) as folder,
         closing(_packed(partial(_pack, context, span, Path(folder)), wanted)) as results,
     ):
         package = None  # nothing is written before the first samples, so a refusal can be told
@@ -133,8 +134,8 @@ def _pack(context: NodeContext, span: tuple[int, int], folder: Path, area: Packe
 
     def write(member: IO[bytes], contents: Iterable[bytes]) -> None:
         for content in contents:
-            if shutil.disk_usage(folder).free < LEAST_FREE_BYTES:
-                raise UserError("this gateway's temporary folder has too little room for a package")
+            if shutil.disk_usage(folder).free < context.config.archive.reserve_bytes:
+                raise UserError("this gateway's disk has too little room for a package")
             member.write(content)
 
     async def copy_frames(member: IO[bytes]) -> None:
@@ -157,8 +158,7 @@ def _pack(context: NodeContext, span: tuple[int, int], folder: Path, area: Packe
             own.compression = ZIP_STORED if suffix == ".dat" else ZIP_DEFLATED  # it barely shrinks
             with own.open(area.stem + suffix, "w", force_zip64=True) as member:
                 write(member, map(itemgetter(1), pieces))
-    drafts = (
-        stream_signals(p.layout, p.in_time_order(0, DRAFTED_FRAMES)) for p in store.parts.values()
-    )
+    firsts = ((part.layout, part.in_time_order(0, DRAFTED_FRAMES)) for part in store.parts.values())
+    drafts = (stream_signals(layout, frames) for layout, frames in firsts)
     rows = {row.channel: row for row in islice(chain.from_iterable(drafts), MOST_SIGNALS)}
     return area, [row._replace(area=str(area.area)) for row in rows.values()]

@@ -105,7 +105,7 @@ def _stored(context: NodeContext) -> int:
     stores = (
         NodeContext(context.root, context.config, n.name) for n in context.config.with_role("store")
     )
-    files = (path for store in stores for path in (store.data_dir / "samples").rglob("*"))
+    files = (path for store in stores for path in (store.data_dir / "samples").rglob("*.log"))
     return sum(path.stat().st_size for path in files if path.is_file())
 
 

@@ -7,6 +7,7 @@ import logging
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
 from itertools import compress
+from math import ceil
 from typing import Self
 
 import msgspec
@@ -54,6 +55,7 @@ LARGEST_REPLY = 1e6
 class Solve:
     constraints_type = Constraints
     consensus_type = Consensus
+    fewest_in_a_turn = 100
     _estimates: LocalEstimates
     _survey: Survey
     _splits: list[Notice]
@@ -81,6 +83,9 @@ class Solve:
         self._consensus = consensus = self.consensus_type(len(self._roster), self._constraints)
         self.plan = self._constraints.plan.encode()
         self._probes = encode_targets(consensus.probes, consensus.penalty) if self.plan else []
+        self._in_turn = self._choose_turn()
+        suspects = standing.suspicion_by_row(self._memory.suspicion, self._roster) > 0
+        self._asked = self._areas(self._in_turn | suspects)
         self._exchange = Exchange(self.plan, self._rows, self._reports)
         self._open_round()
 
@@ -121,7 +126,7 @@ class Solve:
         return b"".join(self._probes[: self.round + 1])
 
     def targets(self) -> dict[int, bytes]:
-        return {} if self.done else self._exchange.targets()
+        return {} if self.done else self._exchange.targets(self._asked)
 
     def admit(self, area: int, report: bytes) -> None:
         """Counts a late report. The plan stays, and so does an area's first report."""
@@ -160,7 +165,7 @@ class Solve:
             else:
                 self._consensus.take_probes(probe, rows[sound], vectors[sound])
         trust = standing.trust(self._suspicion) * (self._estimates.valid & ~self._garbled)
-        self._consensus.advance(trust)
+        self._consensus.advance(trust * self._in_turn)
         self._open_round()
 
     def checkpoint(self) -> bytes:
@@ -199,7 +204,8 @@ class Solve:
             silent = self._areas(~estimates.valid)
             _add_sources(modes, withheld, notices, valid, silent, lines or {})
         reasons = self._exclusions()
-        weights = self._consensus.weights if self.round else standing.trust(self._suspicion)
+        was_weighed = self._in_turn & bool(self.round)
+        weights = np.where(was_weighed, self._consensus.weights, standing.trust(self._suspicion))
         heard = estimates.valid | estimates.malformed
         return Verdict(
             series=self._series,
@@ -231,6 +237,18 @@ class Solve:
             rounds_sent=min(self.round, self._exchange.rounds_sent),
         )
 
+    def _choose_turn(self) -> Flags:
+        """Every area votes, but those of a large grid take turns in the rounds. A turn has over 3f,
+        so more than f honest ones are in time. Suspects are asked too, though only to test them."""
+        areas, wanted = len(self._roster), max(self.fewest_in_a_turn, 3 * self._hostile + 1)
+        if self._series == "ambient" or areas <= wanted:
+            return np.ones(areas, bool)
+        cycle, turn = divmod(self._memory.turn, ceil(areas / wanted))
+        order = np.roll(np.random.default_rng(cycle).permutation(areas), -turn * wanted)
+        in_turn = np.zeros(areas, bool)
+        in_turn[order] = self._estimates.valid[order].cumsum() <= wanted
+        return in_turn
+
     def _counts(self, area: int, report: bytes) -> bool:
         return area in self._rows and not is_foreign(report)
 
@@ -241,6 +259,7 @@ class Solve:
         return Memory(
             suspicion=standing.suspicion_by_area(suspicion, self._roster),
             history=self._survey.history,
+            turn=self._memory.turn + bool(self.round),
             strayed=count_strays(
                 self._estimates, self._roster, self._hostile, self._memory.strayed
             ),

@@ -6,7 +6,7 @@ import msgspec
 
 from swingwatch.record import Series
 
-CHECKPOINT_FORMAT = 4  # it changes with the rounds, since a replay must reach the same targets
+CHECKPOINT_FORMAT = 5  # it changes with the rounds, since a replay must reach the same targets
 
 
 class Started(msgspec.Struct, tag=0, array_like=True):

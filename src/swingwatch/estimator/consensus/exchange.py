@@ -1,6 +1,6 @@
 """The bytes of the rounds: each area's target, and the replies that answer them."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from zlib import crc32
 
 import numpy as np
@@ -30,9 +30,9 @@ class Exchange:
     def open_round(self, points: Floats, penalty: Floats) -> None:
         self._targets.append(encode_targets(points, penalty))
 
-    def targets(self) -> dict[int, bytes]:
+    def targets(self, asked: Iterable[int]) -> dict[int, bytes]:
         latest, rows = self._targets[-1], self._rows
-        return {area: latest[rows[area]] for area in self._reports}
+        return {area: latest[rows[area]] for area in asked if area in self._reports}
 
     def accept(self, area: int, round_: int, reply: bytes) -> None:
         if area in self._reports and 0 <= round_ < len(self._targets):

@@ -1,9 +1,9 @@
 """What one window's solve hands to the next. It can cost a mode or an area its place, no more."""
 
-from typing import Literal, NamedTuple
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
-from msgspec import Struct, field
+from msgspec import Meta, Struct, field
 
 from swingwatch.arrays import WINDOW_S
 
@@ -64,6 +64,7 @@ class Memory(Struct, array_like=True):
     suspicion: dict[int, int] = {}  # by area; absent means none
     history: SwingHistory = field(default_factory=SwingHistory)
     strayed: dict[int, int] = {}  # by area: the evidence that it is in an island
+    turn: Annotated[int, Meta(ge=0)] = 0  # the solves that have had rounds
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)

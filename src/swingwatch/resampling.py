@@ -56,7 +56,8 @@ def _taps(rate: int, to: int) -> Floats:
     slower, reach, shared = min(rate, to), _reach(rate, to), gcd(rate, to)
     inputs, outputs = np.arange(-reach, rate // shared + reach), np.arange(to // shared)[:, None]
     offsets = inputs - outputs * rate / to
-    return low_pass_taps(offsets, slower / rate / 2, ZERO_CROSSINGS * rate / slower, KAISER_BETA)
+    taps = low_pass_taps(offsets, slower / rate / 2, ZERO_CROSSINGS * rate / slower, KAISER_BETA)
+    return np.where(abs(taps) < 1e-15, 0, taps)  # the sinc's zeros, which the kernel skips
 
 
 def _spoiled(missing: Flags, rate: int, to: int, count: int) -> Flags:

@@ -188,6 +188,13 @@ def test_any_bytes_are_read_as_their_number_format_says(rng, form):
     assert_allclose(angles[0], angle - 0.1, 1e-14, 1e-14)
 
 
+def test_the_raised_bits_of_some_words_are_gathered(rng):
+    words, places = (1 << rng.integers(16, size=(3, 9))).astype(">u2"), np.array([0, 8])
+    assert frames.raised_bits(words.tobytes(), 18, places) == np.bitwise_or.reduce(
+        words[:, places], None
+    )
+
+
 def test_power_is_voltage_times_current(rng):
     volts, amperes = rng.choice([0, -1, 2e7, np.inf, 1e5, 2e5], (2, ROWS, 40))
     turned, lagged = 99 * signals(rng, 40), 99 * signals(rng, 40)

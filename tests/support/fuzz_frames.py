@@ -36,6 +36,7 @@ def calls(rng, frames, samples, checksum):
     return [
         (checksum, content),
         (frames.read_pairs, content, size, places, d(r, 2), d(r, n), d(r, n)),
+        (frames.raised_bits, content, size, rng.integers(-1, size // 2 + 2, r)),
         (frames.power, d(r, n), d(r, n), d(r, n), d(r, n), 1e6, 1e7, d(4, r, n)),
         (frames.still_phasors, f(4, r, n), 0.1, b(r, n - 1)),
         (frames.angle_slopes, d(r, n), 30.0, d(r, n)),

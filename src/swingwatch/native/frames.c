@@ -41,6 +41,15 @@ KERNEL(read_pairs, "bnidDD", Array frames; long size; Array places, scales, firs
     return 0;
 }
 
+KERNEL(raised_bits, "bni>n", Array frames; long size; Array words) {
+    NEED(a.size > 0 && a.frames.count % a.size == 0);
+    EACH(i, a.words.count) NEED(a.words.i[i] >= 0 && a.words.i[i] < a.size / 2);
+    long bits = 0;
+    for (const unsigned char *at = a.frames.b; at < a.frames.b + a.frames.count; at += a.size)
+        EACH(i, a.words.count) bits |= at[2 * a.words.i[i]] << 8 | at[2 * a.words.i[i] + 1];
+    return bits;
+}
+
 KERNEL(power, "ddddxxD", Array volts, voltage_rad, amperes, current_rad; double most_mw, most_v;
        Array out) {
     long count = a.volts.count;

@@ -13,6 +13,9 @@ def read_pairs(
     form. `scales` has its scale and its angle's offset, or its counts a hertz and its nominal one.
     """
 
+def raised_bits(frames: bytes, size: int, words: Ints, /) -> int:
+    """The bits that any of these 16-bit words has in any frame."""
+
 def power(
     volts: Floats,
     voltage_rad: Floats,

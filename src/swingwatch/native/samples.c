@@ -80,11 +80,12 @@ INLINE double resample(bool single, Array given, Array taps, long period, long f
         EACH(phase, taps.rows) {
             for (long k = 0; k < periods; k += 32) {
                 Lanes parts[8] = {0};
-                EACH(p, period)
-                    for (long tap = p, at = p * length + k; tap < taps.columns; tap += period, at++)
-                        EACH(i, 8)
-                            parts[i] +=
-                                taps.d[phase * taps.columns + tap] * ((Lanes *)(dealt + at))[i];
+                EACH(p, period) {
+                    const double *at = dealt + p * length + k, *own = taps.d + phase * taps.columns;
+                    for (long tap = p; tap < taps.columns; tap += period, at++)
+                        if (own[tap])
+                            EACH(i, 8) parts[i] += own[tap] * ((Lanes *)at)[i];
+                }
                 EACH(i, 8) ((Lanes *)(sums + k))[i] = parts[i];
             }
             if (r >= first_angle)

@@ -3,11 +3,11 @@
 import math
 from bisect import bisect
 from collections import deque
-from collections.abc import Container, Hashable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Hashable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import accumulate, groupby
 from statistics import median
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import numpy as np
 
@@ -18,6 +18,7 @@ from swingwatch.phasor.codec.data import Layout, layout_of
 from swingwatch.phasor.codec.excerpt import count_missing
 from swingwatch.phasor.copies import Copies, in_several, pmu_of
 from swingwatch.phasor.frequency import MAX_STREAM_RATE, MIN_RATE, SNAP_TOLERANCE
+from swingwatch.phasor.power import POWER, VOLTAGE
 from swingwatch.phasor.quality import (
     RECENT_S,
     STATE_WORDS,
@@ -63,6 +64,19 @@ class _Feed:
     def has_reached(self, end_s: float) -> bool:
         rate = self.layout.configuration.rate
         return self.newest_s * rate + SNAP_TOLERANCE >= first_index(end_s, rate) - 1
+
+
+class _Terminals(Terminals):
+    """Only a driven swing needs the voltages. They are cut out if they are asked for, which must be
+    before more frames are added."""
+
+    def __init__(self, names: tuple[str, ...], power: Floats, voltages: Callable[[], Floats]):
+        vars(self).update(names=names, mw=power[0], mvar=power[1], voltages=voltages)
+
+    def __getattr__(self, name: str) -> Any:
+        if name in (lacking := ("voltage_kv", "angle_rad")):
+            vars(self).update(zip(lacking, self.voltages(), strict=True))
+        return self.__getattribute__(name)
 
 
 class SampleBuffer:
@@ -139,15 +153,19 @@ class SampleBuffer:
         self, start_s: float, end_s: float
     ) -> tuple[list[tuple[str, tuple[str, int]]], Terminals] | None:
         """The same, with each row's stream and terminal."""
-        parts = [
-            (stream, track.terminal_keys, track.terminals(start_s, end_s))
-            for stream, track in self._stations_in(start_s, end_s)
-            if track.terminal_keys
-        ]
-        if not parts:
+        tracks = [each for each in self._stations_in(start_s, end_s) if each[1].terminal_keys]
+        if not tracks:
             return None
-        keys, readings = _merged(parts)
-        return keys, Terminals(tuple([name for _, (name, _) in keys]), *readings)
+
+        def read(wanted: slice) -> tuple[list[tuple[str, tuple[str, int]]], Floats]:
+            return _merged(
+                [(s, t.terminal_keys, t.terminals(start_s, end_s, wanted)) for s, t in tracks]
+            )
+
+        keys, power = read(POWER)
+        return keys, _Terminals(
+            tuple([name for _, (name, _) in keys]), power, lambda: read(VOLTAGE)[1]
+        )
 
     def readings(self, start_s: float, end_s: float) -> list[Readings]:
         """Of each stream and configuration that has a frame in the span."""

@@ -16,9 +16,9 @@ COUNTS = 1 << 16  # then a station's change count starts over
 def edges(layout: Layout, frames: bytes, before: bytes) -> dict[int, bytes]:
     """Each station's change bit, in every frame in which one turns. If the bits from `before` are
     not known, they are empty, and the first frame counts."""
-    status = layout.status(frames)
-    if before and 1 not in before and not np.count_nonzero(status):
+    if before and 1 not in before and not layout.raised_bits(frames) & STAT_CONFIGURATION_CHANGE:
         return {}
+    status = layout.status(frames)
     first = np.frombuffer(before or bytes(len(status)), bool)
     bits = np.c_[first, status & STAT_CONFIGURATION_CHANGE != 0]
     # An absent station keeps the bit that it had.

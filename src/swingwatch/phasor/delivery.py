@@ -5,10 +5,9 @@ from collections import defaultdict
 from statistics import median
 from typing import Annotated
 
-import numpy as np
 from msgspec import Meta, Struct
 
-from swingwatch.phasor.codec.data import CLOCK_CODE, layout_of
+from swingwatch.phasor.codec.data import CLOCK_CODE, TIME_QUALITY_AT, layout_of
 from swingwatch.phasor.frequency import SNAP_TOLERANCE
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.validity import WORST_USABLE_CLOCK_CODE, status_faults
@@ -49,10 +48,10 @@ class DeliveryMeter:
         layout = layout_of(run.configuration)
         if run.quarantined or (rate := layout.configuration.rate) < 1:
             return
-        status, clocks = layout.heeded_status(run.frames), layout.time_quality(run.frames).tolist()
+        clocks = run.frames[TIME_QUALITY_AT :: layout.frame_bytes]
         shares = [1.0] * len(clocks)
-        if np.count_nonzero(status):
-            shares = (status_faults(status) == 0).mean(0).tolist()
+        if layout.raised_bits(run.frames):
+            shares = (status_faults(layout.heeded_status(run.frames)) == 0).mean(0).tolist()
         for time_s, share, clock in zip(run.times_s, shares, clocks, strict=True):
             place = time_s * rate + 0.5
             second, instant = divmod(int(place), rate)

@@ -16,6 +16,7 @@ SPIKE_STEPS = 6  # in mean steps between samples. A sine's largest is 1.6, and n
 SPIKE_SAMPLES = 3  # which a median of seven removes. What lasts longer is the grid's doing
 COUNTED_STEPS = 3  # at most, as the steps into and out of spikes say little of the usual one
 MOST_MW, MOST_V = 1e6, 1e7
+EVERY_QUANTITY, POWER, VOLTAGE = slice(0, 4), slice(0, 2), slice(2, 4)
 
 
 def power_of(volts: Floats, voltage_rad: Floats, amperes: Floats, current_rad: Floats) -> Floats:
@@ -27,14 +28,19 @@ def power_of(volts: Floats, voltage_rad: Floats, amperes: Floats, current_rad: F
 
 
 def believable_terminals(
-    readings: NDArray[Any], rate: int, keeps_zeros: bool = False, metered: Flags | None = None
+    readings: NDArray[Any],
+    rate: int,
+    keeps_zeros: bool = False,
+    metered: Flags | None = None,
+    wanted: slice = EVERY_QUANTITY,
 ) -> Floats:
     """What `power_of` gave over whole seconds, at RATE_HZ: spikes mended, and NaN where held.
 
     The `metered` terminals give their power itself, which a held voltage does not spoil."""
-    if not readings.size:
-        return np.empty((4, readings.shape[1], readings.shape[2] * RATE_HZ // rate))
-    readings = readings.astype(np.float32, order="C")  # as frames hold them
+    readings = np.ascontiguousarray(readings, np.float32)  # as frames hold them
+    if not (own := readings[wanted].copy()).size:
+        return np.empty((*own.shape[:2], own.shape[2] * RATE_HZ // rate))
+    power, voltage = own[: 2 - wanted.start], own[2 - wanted.start :]
     # Where either phasor stays as it was, the other turns on, and power would seem to swing.
     repeats = np.empty((readings.shape[1], readings.shape[2] - 1), np.bool_)
     zeros = frames.still_phasors(readings, ROUNDING, repeats)
@@ -42,15 +48,15 @@ def believable_terminals(
         repeats &= readings[0, :, 1:] != 0
     if np.count_nonzero(stale := held(repeats, repeats, rate)):
         same_power = repeats & (readings[0, :, 1:] == readings[0, :, :-1])
-        readings[2:, :, 1:][:, stale] = np.nan
+        voltage[..., 1:][:, stale] = np.nan
         if metered is not None:
             stale[metered] &= held(same_power, same_power, rate)[metered]
-        readings[:2, :, 1:][:, stale] = np.nan
+        power[..., 1:][:, stale] = np.nan
     if zeros and not keeps_zeros:  # senders fill a lost current with zeros
-        readings[:, (readings[0] == 0) & (np.nan_to_num(readings[1]) == 0)] = np.nan
-    mend_spikes(readings[:3].reshape(-1, readings.shape[2]))
-    rows = resample(readings.reshape(-1, readings.shape[2]), rate, angles=readings.shape[1])
-    return rows.reshape(4, -1, rows.shape[1])
+        own[:, (readings[0] == 0) & (np.nan_to_num(readings[1]) == 0)] = np.nan
+    mend_spikes(own[: 3 - wanted.start])  # all but the angle
+    rows = resample(own.reshape(-1, own.shape[2]), rate, angles=own.shape[1] * bool(len(voltage)))
+    return rows.reshape(len(own), -1, rows.shape[1])
 
 
 def unwrapped(angle_rad: Floats) -> Floats:

@@ -15,7 +15,7 @@ from swingwatch.arrays import Flags, Floats, Ints, Readings
 from swingwatch.phasor.codec.data import LEAP_OCCURRED, LEAP_PENDING, TIME_QUALITY_AT, Layout
 from swingwatch.phasor.codec.voltages import with_spares
 from swingwatch.phasor.frequency import SNAP_TOLERANCE, believable, resampled_hz
-from swingwatch.phasor.power import believable_terminals, power_of
+from swingwatch.phasor.power import EVERY_QUANTITY, believable_terminals, power_of
 from swingwatch.phasor.resample import columns_of, first_index
 from swingwatch.phasor.validity import STAT_MODIFIED, SampleFault, faults, filled_in
 
@@ -61,9 +61,9 @@ class Stations(ABC):
         values = resampled_hz(self.deviations(start_s, end_s), self.rate, self.nominal_hz)
         return values[:, columns_of(start_s, end_s)]
 
-    def terminals(self, start_s: float, end_s: float) -> Floats:
-        """[4, terminal, sample] at RATE_HZ, as `power_of` orders them."""
-        readings = believable_terminals(self.power(start_s, end_s), self.rate)
+    def terminals(self, start_s: float, end_s: float, wanted: slice = EVERY_QUANTITY) -> Floats:
+        """[quantity, terminal, sample] at RATE_HZ, as `power_of` orders them."""
+        readings = believable_terminals(self.power(start_s, end_s), self.rate, wanted=wanted)
         return readings[..., columns_of(start_s, end_s)]
 
     def readings(self, start_s: float, end_s: float) -> Readings:

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from numpy.typing import ArrayLike, NDArray
 
 from swingwatch.arrays import Flags, Floats, Ints
+from swingwatch.native.frames import raised_bits
 from swingwatch.phasor.codec.channels import (
     WORD_BYTES,
     Channel,
@@ -137,6 +138,10 @@ class Layout:
         """[station, frame]: the STAT words."""
         words = np.frombuffer(frames, ">u2").reshape(-1, self.frame_bytes // WORD_BYTES)
         return np.asarray(words.take(self._status_words, axis=1).T, np.uint16)
+
+    def raised_bits(self, frames: bytes) -> int:
+        """Those of all the STAT words together, at a tenth of the cost."""
+        return raised_bits(frames, self.frame_bytes, self._status_words)
 
     def heeded_status(self, frames: bytes) -> NDArray[np.uint16]:
         """The same, without the bits that the map calls good."""

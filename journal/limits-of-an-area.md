@@ -60,6 +60,5 @@ With 40 areas flooding beside 20 honest ones on four cores, samples were acknowl
 
 - Catching up is bound by the count of batches, at about 50 a second, and not by the link. A store pays for each batch, so the cure is to repack a backlog into larger ones.
 - A large area without `pmus` gets 4 equal shares of the disk, which in a fleet of 40 is a tenth. `status` warns, but only the operator can mend it.
-- An area of 1,000 PMUs stores everything, but reports too late for most windows (SC3).
 - Datagrams that the kernel drops never reach the area. They show only in the stream's share of good frames.
 - The spool's names are in memory, about 600,000 for a day of 1,000 PMUs. That was not run.

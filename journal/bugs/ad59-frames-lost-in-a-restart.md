@@ -33,3 +33,5 @@ That was not tested, nor was a request for a configuration that the old process 
 **Cost.** A write of 40 kB took 0.26 ms of CPU time. An area makes one in each window that has rounds. That was not measured on a large cluster. One file, which release 0.5.0 ignores. After a start, up to 2 s of frames may be stored twice, and a replay gives them once.
 
 **Checked** by a model that did not write this. The argument holds for the loss of a machine. The trial of sockets that outlast the area came from that check.
+
+**Since then.** The glances are gone, and [a locker](../wakes.md) keeps the frames that wait in the sockets, and those that come until the restart. Their time is still not acknowledged.

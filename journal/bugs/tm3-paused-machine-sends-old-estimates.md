@@ -40,3 +40,5 @@ It offers `kvm-clock`, but only as a source for the kernel's own clocks, which t
 
 It cannot be the default for these reasons. An ordinary guest may have no such device, as that one shows. Where there is one, it adds only one more check before the write, so the argument above still holds. And it would be a further clock that can step:
 a host whose time is put right would look like a pause, and blind a monitor whose samples are timely. On a site that has the device, it could shorten the 0.5 s, but not end it.
+
+**Since then.** Only UDP streams are still glanced at. For the others, [the kernel or the splitter tells the area](../wakes.md).

@@ -115,6 +115,8 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [What an area and a store spend outside the fit](area-cpu.md)
 - [An area's memory: from 15 MiB to 12, against a target of 10](area-memory.md)
 - [Where native kernels pay, and where they do not](kernels.md)
+- [From frames to conditioned signals, by kernels](front-end.md)
+- [An area sleeps until its frames are due](wakes.md)
 - [The ringdown's fit at half the cost](cheaper-fit.md)
 - [A draft of the fit, confirmed at the close](drafts.md)
 - [Fitting before the window closes](early-fit.md)

@@ -30,14 +30,18 @@ class Publisher:
             replace(mode, frequency_hz=0.2 * (k + 1), damping_pct=9, damping_interval_pct=(8, 10))
             for k, mode in enumerate(made.modes)
         ]
-        return replace(made, window=Window(end - WINDOW_S, end), modes=modes)
+        # With no coordinator to hear, a gateway confirms its time by `decided_at`.
+        window = Window(end - WINDOW_S, end)
+        return replace(made, window=window, modes=modes, decided_at=end + APPEND_AFTER_S)
 
-    def _records_by(self, time_s: float) -> int:
-        return (latest_end(time_s) - self.first_end) // STEP_S + 1
+    def _records_by(self, time_s: float | None) -> int:
+        return 0 if time_s is None else (latest_end(time_s) - self.first_end) // STEP_S + 1
 
     async def catch_up(self, now_s: float | None = None) -> None:
-        while due := self._records_by(now_s or time.time()) - self._head.sequence:
-            records = [self._record(self._head.sequence + k) for k in range(min(due, BATCH))]
+        while due := range(
+            *map(self._records_by, (self._head.last_window_end, now_s or time.time()))
+        ):
+            records = [self._record(number) for number in due[:BATCH]]
             self.appended_s[self._head.sequence + len(records)] = time.time()
             self._head = await self._ledger.append(self._head, records, STATE, timeout_s=30)
 

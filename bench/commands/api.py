@@ -15,19 +15,24 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from bench.delay.audience import listening
 from bench.ledger_rig import open_ledger_rig, spread
+from bench.past import PATH, Past
 from bench.publisher import Publisher
 from swingwatch.arrays import STEP_S
 from swingwatch.config import save_config
+from swingwatch.control_room import FlowPath, PathTerminal
 from swingwatch.errors import UserError
-from swingwatch.gateway.follow import open_session, read_stream
+from swingwatch.gateway.follow import read_stream
 from swingwatch.ledger.client import Ledger
 from swingwatch.net.addresses import free_port
 
-ASKED = 200
+ASKED = 20
 SETTLE_S = 8
+READY_S = 600
 PLAIN_PATHS = (
-    *("/v1/overview", "/v1/swings", "/v1/modes", "/v1/areas", "/v1/areas/0/exclusions"),
-    *("/v1/events?order=newest&limit=50", "/v1/baselines?days=30", "/v1/baselines.csv?days=30"),
+    *("/v1/windows/latest", "/v1/overview", "/v1/swings", "/v1/modes", "/v1/trend?seconds=3600"),
+    *("/v1/areas", "/v1/areas/0/exclusions", "/v1/events", "/v1/events?order=newest&limit=50"),
+    *("/v1/events?only=confirmed&kinds=growing", "/v1/baselines?days=1", "/v1/baselines?days=30"),
+    *("/v1/baselines.csv?days=30", f"/v1/flows?path={PATH}", f"/v1/flows?path={PATH}&days=366"),
     *("/v1/alarms", "/v1/alarms/log", "/v1/alarms/log.csv", "/v1/cluster", "/v1/cluster/changes"),
     *("/metrics", "/healthz", "/openapi.json"),
 )
@@ -37,14 +42,15 @@ Queries = dict[str, tuple[int, Callable[[], str]]]  # by name: how often to ask,
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
-    add("--records", type=int, default=43_200, help="already in the ledger; default: a day's")
+    add("--days", type=int, default=365, help="of history, or 0 for the stream alone; default: 365")
     add("--areas", type=int, default=400, help="sets each record's size; default: 400")
     add("--clients", type=int, default=1000, help="on the one gateway; default: 1000")
     add("--windows", type=int, default=50, help="streamed to them; default: 50")
+    add("--brief", action="store_true", help="they ask for records without shapes and lists")
 
 
 def run(options: argparse.Namespace) -> None:
-    if min(options.records, options.areas, options.clients, options.windows) < 1:
+    if min(options.days + 1, options.areas, options.clients, options.windows) < 1:
         raise UserError("every count must be at least 1")
     asyncio.run(_measure(options))
 
@@ -53,22 +59,25 @@ async def _measure(options: argparse.Namespace) -> None:
     async with open_ledger_rig() as rig, Ledger(rig.context("coordinator-0")) as ledger:
         node = rig.config.named("gateway-0")
         node.port = free_port()
+        terminals = [PathTerminal(area=0, terminal="line")]
+        rig.config.gateway.paths = [FlowPath(name=PATH, terminals=terminals)]
         save_config(rig.root, rig.config)
-        head = await ledger.claim(await ledger.head())
-        publisher = Publisher(ledger, head, options.areas, options.records)
+        await ledger.claim(await ledger.head())
+        if past := options.days and Past(options.days, options.areas):
+            await past.install(rig, ledger)
+        publisher = Publisher(ledger, await ledger.head(), options.areas, 0)
         await publisher.catch_up()
         publishing = asyncio.create_task(publisher.keep_up())
         url = f"http://{node.host}:{node.port}"
-        async with open_session() as session:
+        async with aiohttp.ClientSession() as session:
             rig.start(node.name)
-            await _until_current(session, url)
-            await _until_events(session, url, options.records)
-            queries = _queries(publisher.first_end, options.records)
-            await _until_baselines(session, url, queries["any window"][1])
-            await _time_queries(session, url, queries)
-            await _time_resume(session, url, options.records)
-            await _time_stream(session, url, publisher, options)
-        memory = psutil.Process(rig.processes[node.name].pid).memory_info()
+            gateway = psutil.Process(rig.processes[node.name].pid)
+            await _time_start(session, url, gateway)
+            if past:
+                await _time_queries(session, url, _queries(past))
+                await _time_resume(session, url, past.whole[-1])
+            await _time_stream(session, url, publisher, gateway, options)
+        memory = gateway.memory_info()
         print(f"gateway's memory: {memory.rss >> 20} MiB")
         publishing.cancel()
 
@@ -78,58 +87,51 @@ async def _get(session: aiohttp.ClientSession, url: str) -> bytes:
         return await response.read()
 
 
-async def _until_current(session: aiohttp.ClientSession, url: str) -> None:
-    listening_s = None
-    async with asyncio.timeout(120):
+async def _time_start(session: aiohttp.ClientSession, url: str, gateway: psutil.Process) -> None:
+    stages: dict[str, tuple[str, Callable[[dict[str, object]], object]]] = {
+        "a current console": ("/v1/overview", lambda answer: answer["window"]),
+        "all events": ("/v1/events?limit=1", lambda answer: not answer["lacking"]),
+        "all baselines": ("/v1/baselines", lambda answer: not answer["lacking"]),
+    }
+    started_s = time.monotonic()
+    for stage, (path, is_ready) in stages.items():
         while True:
             with suppress(aiohttp.ClientError):
-                overview = await _get(session, f"{url}/v1/overview")
-                listening_s = listening_s or time.monotonic()
-                if b'"window":null' not in overview:
+                if is_ready(json.loads(await _get(session, url + path))):
                     break
-            await asyncio.sleep(0.05)
-    print(f"listening to a current console: {time.monotonic() - listening_s:.2f} s")
+            if time.monotonic() - started_s > READY_S:
+                raise UserError(f"the gateway did not have {stage} within {READY_S} s")
+            await asyncio.sleep(0.2)
+        took = f"{time.monotonic() - started_s:.1f} s, CPU {sum(gateway.cpu_times()[:2]):.1f} s"
+        print(f"from an empty disk to {stage}: {took}", flush=True)
 
 
-async def _until_events(session: aiohttp.ClientSession, url: str, records: int) -> None:
-    started_s = time.perf_counter()
-    async with asyncio.timeout(600):
-        while True:
-            with suppress(aiohttp.ClientResponseError):
-                await _get(session, f"{url}/v1/events?limit=1")
-                break
-    rate = records / (time.perf_counter() - started_s)
-    print(f"working out the events on an empty disk: {rate:.0f} records/s")
-
-
-async def _until_baselines(
-    session: aiohttp.ClientSession, url: str, path: Callable[[], str]
-) -> None:
-    """Reads old windows meanwhile, with a pause after each few, as an analyst would."""
-    started_s, took_s = time.perf_counter(), []
-    while json.loads(await _get(session, f"{url}/v1/areas/0/exclusions"))["lacking"]:
-        took_s += [await _timed(session, url + path()) for _ in range(ASKED // 20)]
-        await asyncio.sleep(1)
-    print(f"the baselines were complete {time.perf_counter() - started_s:.0f} s after the events")
-    if took_s:
-        print(f"any window meanwhile: {spread(took_s)}", flush=True)
-
-
-def _queries(first: int, records: int) -> Queries:
+def _queries(past: Past) -> Queries:
     chance = random.Random(0)
 
+    def end() -> int:
+        return past.end_of(chance.choice(chance.choice(past.whole)[2000:-4000]))
+
     def span(windows: int) -> str:
-        start = first + STEP_S * chance.randrange(max(1, records - windows))
-        return f"from={start}&to={start + STEP_S * (windows - 1)}"
+        return f"from={(start := end())}&to={start + STEP_S * (windows - 1)}"
+
+    def event() -> str:
+        at = end()
+        return next(e.id for e in past.events_between(at, at + 3600) if e.confirmed)
 
     return {
-        "latest": (ASKED, lambda: "/v1/windows/latest"),
-        "any window": (ASKED, lambda: f"/v1/windows/{first + STEP_S * chance.randrange(records)}"),
-        "100 windows": (ASKED // 4, lambda: f"/v1/windows?{span(100)}"),
-        "an hour as CSV": (5, lambda: f"/v1/export.csv?{span(1800)}"),
-        "an hour's trend": (ASKED // 4, lambda: "/v1/trend?seconds=3600"),
-        "an hour's events": (ASKED // 4, lambda: f"/v1/events?{span(1800)}"),
-    } | {path: (ASKED // 4, partial(str, path)) for path in PLAIN_PATHS}
+        "any window": (ASKED, lambda: f"/v1/windows/{end()}"),
+        "500 windows": (ASKED, lambda: f"/v1/windows?{span(500)}&limit=500"),
+        "500 ambient records": (
+            ASKED,
+            lambda: f"/v1/windows?{span(2000)}&limit=500&series=ambient",
+        ),
+        "an hour as CSV": (ASKED, lambda: f"/v1/export.csv?{span(1800)}"),
+        "a day's events": (ASKED, lambda: f"/v1/events?{span(43_200)}"),
+        "an event and its alarms": (ASKED, lambda: f"/v1/events/{event()}"),
+        "an event's report": (3, lambda: f"/v1/events/{event()}/report"),
+        "a day's report": (3, lambda: "/v1/report"),
+    } | {path: (ASKED, partial(str, path)) for path in PLAIN_PATHS}
 
 
 async def _timed(session: aiohttp.ClientSession, url: str) -> float:
@@ -139,31 +141,47 @@ async def _timed(session: aiohttp.ClientSession, url: str) -> float:
 
 
 async def _time_queries(session: aiohttp.ClientSession, url: str, queries: Queries) -> None:
+    """Meanwhile a probe finds the longest that the gateway would have kept a record waiting."""
+
+    async def probe() -> None:
+        while True:
+            waits_s.append(await _timed(session, f"{url}/openapi.json"))
+            await asyncio.sleep(0.005)
+
+    probing, waits_s = asyncio.create_task(probe()), list[float]()
     for name, (count, path) in queries.items():
+        waits_s.clear()
         took_s = [await _timed(session, url + path()) for _ in range(count)]
-        print(f"{name}: {spread(took_s)}", flush=True)
+        await asyncio.sleep(0.05)
+        print(f"{name}: {spread(took_s)}; others waited {1000 * max(waits_s):.0f} ms", flush=True)
+    probing.cancel()
 
 
-async def _time_resume(session: aiohttp.ClientSession, url: str, records: int) -> None:
-    started_s, expected = time.perf_counter(), 1
-    async with aclosing(read_stream(session, url, 0)) as events:
+async def _time_resume(session: aiohttp.ClientSession, url: str, records: range) -> None:
+    started_s, expected = time.perf_counter(), records[0]
+    async with aclosing(read_stream(session, url, expected - 1)) as events:
         async for event in events:
             if event.id is not None:
                 if event.id != expected:
                     raise UserError(f"the stream gave record {event.id} for {expected}")
-                if (expected := expected + 1) > records:
+                if (expected := expected + 1) > records[-1]:
                     break
-    print(f"resuming from the first: {records / (time.perf_counter() - started_s):.0f} records/s")
+    print(f"resuming a stream: {len(records) / (time.perf_counter() - started_s):.0f} records/s")
 
 
 async def _time_stream(
-    session: aiohttp.ClientSession, url: str, publisher: Publisher, options: argparse.Namespace
+    session: aiohttp.ClientSession,
+    url: str,
+    publisher: Publisher,
+    gateway: psutil.Process,
+    options: argparse.Namespace,
 ) -> None:
     from_s = time.time() + SETTLE_S
     until_s = from_s + STEP_S * options.windows
     writing_s = []
-    with listening([[url]] * options.clients, until_s + STEP_S) as deliveries:
+    with listening([[url]] * options.clients, until_s + STEP_S, options.brief) as deliveries:
         await asyncio.sleep(SETTLE_S)
+        gateway.cpu_percent()
         while time.time() < until_s:
             await asyncio.sleep(STEP_S - (time.time() - 1.5) % STEP_S)
             families = text_string_to_metric_families(
@@ -172,10 +190,15 @@ async def _time_stream(
             writing_s += [
                 f.samples[0].value for f in families if f.name.endswith("fan_out_seconds")
             ]
+        cores = gateway.cpu_percent() / 100
     timed = {at: at_s for at, at_s in publisher.appended_s.items() if from_s < at_s < until_s}
     for sequence in timed:
         if deliveries[sequence].clients != options.clients or len(deliveries[sequence].bodies) != 1:
             raise UserError(f"record {sequence} did not reach every client alike")
-    delays_s = [deliveries[sequence].last_at_s - at_s for sequence, at_s in timed.items()]
-    print(f"writing a record to {options.clients} clients: {spread(writing_s)}")
-    print(f"from the append's start to the last client: {spread(delays_s)}")
+    firsts_s = [deliveries[sequence].first_at_s - at_s for sequence, at_s in timed.items()]
+    lasts_s = [deliveries[sequence].last_at_s - at_s for sequence, at_s in timed.items()]
+    (body,) = deliveries[min(timed)].bodies
+    print(f"writing {len(body)} bytes to {options.clients} clients: {spread(writing_s)}")
+    print(f"from the append's start to the first client: {spread(firsts_s)}")
+    print(f"from the append's start to the last client: {spread(lasts_s)}")
+    print(f"the gateway meanwhile: {cores:.3f} cores")

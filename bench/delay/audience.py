@@ -35,33 +35,37 @@ class Delivery:
 
 
 @contextmanager
-def listening(clients: Sequence[Sequence[str]], until_s: float) -> Iterator[dict[int, Delivery]]:
+def listening(
+    clients: Sequence[Sequence[str]], until_s: float, brief: bool = False
+) -> Iterator[dict[int, Delivery]]:
     """Each client is its gateways' addresses. Deliveries, by sequence, are filled in at the end."""
     groups = [
         clients[at : at + CLIENTS_A_PROCESS] for at in range(0, len(clients), CLIENTS_A_PROCESS)
     ]
     merged: dict[int, Delivery] = defaultdict(Delivery)
     with ProcessPoolExecutor(len(groups)) as pool:
-        parts = [pool.submit(_listen_as, group, until_s) for group in groups]
+        parts = [pool.submit(_listen_as, group, until_s, brief) for group in groups]
         yield merged
         for part in parts:
             for sequence, got in part.result().items():
                 merged[sequence].add(got)
 
 
-def _listen_as(clients: Sequence[Sequence[str]], until_s: float) -> dict[int, Delivery]:
+def _listen_as(
+    clients: Sequence[Sequence[str]], until_s: float, brief: bool
+) -> dict[int, Delivery]:
     deliveries: dict[int, Delivery] = defaultdict(Delivery)
 
     async def listen_all() -> None:
         with suppress(TimeoutError):
             async with asyncio.timeout(until_s - time.time()):
-                await asyncio.gather(*(_client(urls, deliveries) for urls in clients))
+                await asyncio.gather(*(_client(urls, deliveries, brief) for urls in clients))
 
     uvloop.run(listen_all())
     return deliveries
 
 
-async def _client(urls: Sequence[str], deliveries: dict[int, Delivery]) -> None:
+async def _client(urls: Sequence[str], deliveries: dict[int, Delivery], brief: bool) -> None:
     """A record counts when the first of these gateways delivers it."""
     newest: int | None = None
 
@@ -69,7 +73,7 @@ async def _client(urls: Sequence[str], deliveries: dict[int, Delivery]) -> None:
         nonlocal newest
         while True:
             with suppress(aiohttp.ClientError, OSError):
-                async with aclosing(read_stream(session, url, newest)) as events:
+                async with aclosing(read_stream(session, url, newest, brief=brief)) as events:
                     async for event in events:
                         if event.id is not None and event.id > (newest or 0):
                             newest, now_s = event.id, time.time()

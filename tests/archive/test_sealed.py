@@ -3,6 +3,7 @@ import os
 import pytest
 from support.archive import eventually
 
+from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.errors import UserError
 
@@ -38,3 +39,12 @@ async def test_a_flipped_bit_in_a_sealed_file_is_mended(rig):
     assert await rig.archive.get_sealed("records-1") == b"content"
     await rig.stores["store-2"].scrubber.scrub(paced=False)
     await eventually(lambda: path.exists() and path.read_bytes() == good)
+
+
+async def test_a_gateway_may_seal_its_checkpoints_but_no_records(rig):
+    rig.start()
+    async with Archive(rig.context("gateway-0")) as archive:
+        await archive.put_sealed("history-1", b"content")
+        with pytest.raises(UserError):
+            await archive.put_sealed("ledger-1", b"forged")
+        assert await archive.sealed_names() == {"history-1"}

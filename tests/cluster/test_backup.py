@@ -51,6 +51,7 @@ async def test_a_lost_cluster_comes_back_with_the_same_bytes_and_goes_on(rig, mo
             await ledger.events.add(f"alarm-{turn}", b"raised")
             await rig.store(3 * turn, 3 * turn + 3)
             await rig.archive.retain("event", rig.origin_s, rig.origin_s + 1)
+            await rig.archive.put_sealed(f"history-{turn}", b"a checkpoint")
             assert await back_up_all(rig) == head
         records = await ledger.between("window", FIRST_END, FIRST_END + 2000, 1000)
     await lose_everything(rig)
@@ -70,6 +71,7 @@ async def test_a_lost_cluster_comes_back_with_the_same_bytes_and_goes_on(rig, mo
     assert await rig.ranges() == [(0, 6)]
     assert await rig.replayed(0, 6) == rig.frames(0, 6)
     assert await rig.retained() == {"event"}
+    assert await rig.archive.sealed_names() > {"history-0", "history-1"}
 
 
 async def test_a_restored_machine_neither_votes_nor_vouches_from_its_old_data(rig):

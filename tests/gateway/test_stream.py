@@ -116,7 +116,7 @@ async def test_stalled_readers_share_one_bound(monkeypatch):
         for size in (0, 60_000, 10_000, 70_000, 20_000)
     ]
     clients.all = {subscribers.Subscriber(each, False, None): None for each in transports}
-    clients.publish(1, lambda: b"event")
+    clients.publish(1, lambda _: b"event")
     assert [each.abort.called for each in transports] == [False, False, False, True, False]
     assert [each.write.called for each in transports] == [True, True, True, False, True]
 

@@ -11,8 +11,9 @@ from swingwatch.cli.status import _health
 from swingwatch.cluster.backup import back_up, restore
 from swingwatch.config import save_config
 from swingwatch.errors import UserError
+from swingwatch.gateway.history import checkpoints
 from swingwatch.ledger import upkeep
-from swingwatch.ledger.chain import RecordsLost, Unavailable
+from swingwatch.ledger.chain import Mark, RecordsLost, Unavailable
 
 pytestmark = pytest.mark.slow
 
@@ -94,6 +95,26 @@ async def test_the_rest_is_read_and_checked_and_the_loss_is_named(stores, cluste
     with pytest.raises(Unavailable) as failure:
         await ledger.verify_chain([])
     assert not isinstance(failure.value, RecordsLost)
+
+
+async def test_an_audit_from_a_checkpoint_says_what_it_did_not_verify(stores, ledger, keeper):
+    earlier = await append_refusals(ledger, 60)
+    await append_refusals(ledger, 140)
+    await seal(keeper, 5)
+    status, said = await audit(stores.root, "--from-checkpoint")
+    assert status == 0 and "chain intact: 200" in said and "not verified" not in said
+    for mark in (earlier.newest, Mark(120, "f" * 64), Mark(999, "f" * 64)):  # two are foreign
+        await stores.archive.put_sealed(checkpoints.name_of(mark), b"")
+    await lose(stores, 40)
+    for given in ([], [f"60:{earlier.hash}"]):
+        status, said = await audit(stores.root, "--from-checkpoint", *given)
+        assert status == 0 and "not verified: records 1 to 60" in said
+    assert '"not_verified":[1,60]' in (await audit(stores.root, "--json", "--from-checkpoint"))[1]
+    status, said = await audit(stores.root, "--from-checkpoint", f"61:{earlier.hash}")
+    assert status == 1 and "no record 61 with the hash" in said
+    await lose(stores, 100)
+    status, said = await audit(stores.root, "--from-checkpoint")
+    assert status == 1 and "records 81 to 100 are lost" in said
 
 
 async def test_status_names_lost_records_until_they_are_back(

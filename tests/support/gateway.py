@@ -13,8 +13,10 @@ from support import pmu
 from support.records import AREAS, mode, record
 
 from swingwatch.archive.client import ArchiveHealth
+from swingwatch.archive.errors import SealedGone
 from swingwatch.cluster.local import certify_all, lay_out
 from swingwatch.config import NodeContext
+from swingwatch.errors import UserError
 from swingwatch.gateway.api.app import serve
 from swingwatch.gateway.follow import open_session
 from swingwatch.gateway.report.reporter import DRAW_S
@@ -142,11 +144,20 @@ class Stores:
 
     def __init__(self):
         self.state = ArchiveHealth([], [], True, [])
-        self.holds = {}
+        self.holds, self.sealed = {}, {}
         self.runs_of = lambda area, from_s, to_s: []
 
     async def health(self):
         return self.state
+
+    async def put_sealed(self, name, content, is_urgent):
+        if self.sealed.setdefault(name, content) != content:
+            raise UserError(f"{name} is already sealed, with other content")
+
+    async def get_sealed(self, name):
+        if name not in self.sealed:
+            raise SealedGone(name)
+        return self.sealed[name]
 
     def idcodes(self, area):
         return []

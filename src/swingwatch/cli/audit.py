@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import re
 import time
 from pathlib import Path
 from typing import get_args
@@ -15,7 +16,8 @@ from swingwatch.cli.arguments import instant
 from swingwatch.cluster.preflight import operator_of
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
-from swingwatch.ledger.chain import BrokenChain, RecordsLost, Unavailable
+from swingwatch.gateway.history import checkpoints
+from swingwatch.ledger.chain import BrokenChain, Mark, RecordsLost, Unavailable
 from swingwatch.ledger.client import Ledger
 from swingwatch.offline.audit import Audit, Estimate, areas_replayed, areas_used, audit_record
 from swingwatch.phasor.readers.timeline import moment
@@ -36,6 +38,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--version", type=int, help="of the window; by default the highest")
     parser.add_argument(
         "--without", type=_areas, default=[], metavar="AREA,...", help="treat these as absent"
+    )
+    parser.add_argument(
+        "--from-checkpoint",
+        nargs="?",
+        const=True,
+        type=_mark,
+        metavar="RECORDS:HASH",
+        help="verify only the records after an earlier audit's, or after the newest checkpoint",
     )
     parser.add_argument("--json", action="store_true")
 
@@ -62,10 +72,14 @@ async def _audit(context: NodeContext, options: argparse.Namespace) -> None:
     audit = None
     lost: list[RecordsLost] = []
     async with Ledger(context) as ledger:
-        head = await ledger.verify_chain(lost)
+        trusted = await _trusted(ledger, options.from_checkpoint)
+        head = await ledger.verify_chain(lost, trusted)
         if not options.json:
             state = f"chain has gaps ({'; '.join(map(str, lost))})" if lost else "chain intact"
+            state += f" after record {trusted.sequence}" if trusted else ""
             print(f"{state}: {head.sequence} records, the last with hash {head.hash}")
+            if trusted:
+                print(f"not verified: records 1 to {trusted.sequence}, which were not read")
         if options.window is not None:
             record = await _find(ledger, options.series, int(options.window), options.version)
             known = context.config.area_ids()
@@ -81,6 +95,7 @@ async def _audit(context: NodeContext, options: argparse.Namespace) -> None:
     if options.json:
         chain = {"records": head.sequence, "hash": head.hash}
         chain |= {"lost": [(each.first, each.last) for each in lost]} if lost else {}
+        chain |= {"not_verified": (1, trusted.sequence)} if trusted else {}
         print(msgspec.json.encode({"chain": chain, "window": audit}).decode())
     elif audit:
         print("\n".join(_lines(audit)))
@@ -100,6 +115,15 @@ async def _audit(context: NodeContext, options: argparse.Namespace) -> None:
         raise UserError("too many areas are left out for the comparison to prove anything")
     if audit and not audit.agrees:
         raise UserError("the published record does not match its samples")
+
+
+async def _trusted(ledger: Ledger, given: Mark | bool | None) -> Mark | None:
+    """The last record that need not be verified, if there is one."""
+    if not isinstance(given, Mark):
+        return await checkpoints.newest(ledger) if given else None
+    if not await ledger.holds(given):
+        raise BrokenChain(f"it has no record {given.sequence} with the hash {given.hash}")
+    return given
 
 
 async def _find(ledger: Ledger, series: Series, end: int, version: int | None) -> Record | None:
@@ -140,6 +164,12 @@ def _lines(audit: Audit) -> list[str]:
 
 def _show(mode: Estimate) -> str:
     return f"{mode.frequency_hz:.4f} Hz {mode.damping_pct:.2f}%"
+
+
+def _mark(text: str) -> Mark:
+    if not (found := re.fullmatch(r"([1-9][0-9]{0,11}):([0-9a-f]{64})", text)):
+        raise argparse.ArgumentTypeError(f"{text!r} is not a count of records, a colon and a hash")
+    return Mark(int(found[1]), found[2])
 
 
 def _areas(text: str) -> list[int]:

@@ -1,6 +1,8 @@
 """The event stream's wire format (server-sent events), in both directions."""
 
+import hashlib
 from collections.abc import AsyncIterable, AsyncIterator
+from functools import lru_cache
 from typing import NamedTuple
 
 import msgspec
@@ -8,16 +10,34 @@ import msgspec
 from swingwatch.gateway.overdue import Overdue
 
 _TIME_COMMENT = b": time "
+COUNTED_LISTS = ("contributing", "excluded", "silent", "unwatched_areas", "unfitted_areas")
 
 
 class StreamEvent(NamedTuple):
-    name: str  # record, late, overdue, or time for the heartbeat comment
+    name: str  # record, late, their brief forms, overdue, or time for the heartbeat comment
     data: bytes
     id: int | None = None
 
 
-def record_event(sequence: int, body: bytes, *, is_late: bool = False) -> bytes:
-    return b"event: %b\nid: %d\ndata: %b\n\n" % (b"late" if is_late else b"record", sequence, body)
+def record_event(
+    sequence: int, body: bytes, *, is_late: bool = False, is_brief: bool = False
+) -> bytes:
+    name = b"late" if is_late else b"record"
+    if is_brief:
+        name, body = b"brief-" + name, _brief(body)
+    return b"event: %b\nid: %d\ndata: %b\n\n" % (name, sequence, body)
+
+
+@lru_cache(maxsize=64)
+def _brief(body: bytes) -> bytes:
+    """Names what it leaves out, so that the notices and any field of a later release stay."""
+    record = msgspec.json.decode(body)
+    for mode in (*record.get("modes", ()), *record.get("withheld", ())):
+        mode.pop("shape", None)
+        mode.pop("side_confidence", None)
+    record["counts"] = {name: len(record.pop(name, ())) for name in COUNTED_LISTS}
+    record["brief_of"] = hashlib.sha256(body).hexdigest()
+    return msgspec.json.encode(record)
 
 
 def overdue_event(notice: Overdue) -> bytes:

@@ -323,8 +323,13 @@ class Feed:
             self.overdue()  # after a pause, its record may be read before the timer runs
         if self.is_late(record):
             self.late_arrivals.add(slot.end)
-        events = [record_event(entry.sequence, entry.body, is_late=late) for late in (False, True)]
-        self.subscribers.publish(entry.sequence, lambda: events[self.is_late(record)])
+
+        def event(is_brief: bool) -> bytes:
+            labelled = partial(record_event, entry.sequence, entry.body, is_brief=is_brief)
+            either = labelled(is_late=False), labelled(is_late=True)
+            return either[self.is_late(record)] + heartbeat(self.clock.now_s())
+
+        self.subscribers.publish(entry.sequence, event)
         self._deadlines.see(record)
         self.sequence = entry.sequence
         self._recent.append((slot, entry))
@@ -345,7 +350,7 @@ class Feed:
             now_s = self.clock.now_s()
             if beaten_end != (end := latest_end(now_s - HEARTBEAT_PHASE_S)):
                 beaten_end = end
-                self.subscribers.announce(heartbeat(now_s))
+                self.subscribers.beat(heartbeat(now_s))
                 if not self._older_is_in_use:
                     self._older.clear()
                 self._older_is_in_use = False

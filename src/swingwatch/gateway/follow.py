@@ -87,11 +87,15 @@ async def read_stream(
     url: str,
     after_sequence: int | None = None,
     first_end: int | None = None,
+    *,
+    brief: bool = False,
 ) -> AsyncGenerator[StreamEvent, None]:
     """One connection's events, unfiltered. Raises UserError where trying again cannot help."""
     headers = {} if after_sequence is None else {"Last-Event-ID": str(after_sequence)}
-    query = f"?first_end={first_end}" if first_end and after_sequence is None else ""
-    async with session.get(f"{url.rstrip('/')}/v1/stream{query}", headers=headers) as response:
+    query = {"first_end": first_end} if first_end and after_sequence is None else {}
+    query |= {"brief": 1} if brief else {}
+    address = f"{url.rstrip('/')}/v1/stream"
+    async with session.get(address, params=query, headers=headers) as response:
         if response.status in (401, 403):
             raise UserError(f"{url} needs a valid token")
         if response.status == 409:

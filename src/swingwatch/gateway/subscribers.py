@@ -11,6 +11,7 @@ MOST_SUBSCRIBERS = 4096
 MOST_UNSENT_BYTES = 256 << 10  # for one client
 MOST_UNSENT_BYTES_IN_ALL = 16 << 20
 NOT_PLACED = -1  # in place of a sequence, until the gateway knows where a new client begins
+LABEL_LASTS_S = 0.001  # an estimate turns late if the gateway is paused while it writes
 
 
 @dataclass(eq=False, slots=True)
@@ -18,6 +19,8 @@ class Subscriber:
     transport: asyncio.Transport
     chunked: bool  # HTTP/1.0 has no chunks
     sequence: int | None  # the last record that it has. None: it wants whatever comes next
+    is_brief: bool = False
+    has_time: bool = False  # a record has brought the time since the last heartbeat was due
 
     def write(self, event: bytes) -> None:
         self.transport.write(_chunk(event) if self.chunked else event)
@@ -29,18 +32,25 @@ class Subscribers:
         self.dropped = 0
         self.last_fan_out_s = 0.0
 
-    def publish(self, sequence: int, event: Callable[[], bytes]) -> None:
-        """Skips those that are still catching up, or that another gateway took further. `event` is
-        asked before each write, as an estimate turns late if the gateway is paused meanwhile."""
+    def publish(self, sequence: int, event: Callable[[bool], bytes]) -> None:
+        """Skips those that are still catching up, or that another gateway took further. `event`
+        gives the whole or the brief form, with a heartbeat."""
         started_s = time.perf_counter()
-        ready = [each for each in self._keeping_up() if each.sequence in (None, sequence - 1)]
-        for subscriber in ready:
-            subscriber.sequence = sequence
+        places = None, sequence - 1
+        ready = [each for each in self._keeping_up() if each.sequence in places]
         _write(ready, event)
+        for subscriber in ready:
+            subscriber.sequence, subscriber.has_time = sequence, True
         self.last_fan_out_s = time.perf_counter() - started_s
 
     def announce(self, event: bytes) -> None:
-        _write(self._keeping_up(), lambda: event)
+        _write(self._keeping_up(), lambda _: event)
+
+    def beat(self, heartbeat: bytes) -> None:
+        """Only for those that got none with a record, as even a small write is costly."""
+        _write([each for each in self._keeping_up() if not each.has_time], lambda _: heartbeat)
+        for subscriber in self.all:
+            subscriber.has_time = False
 
     def disconnect_all(self) -> None:
         for subscriber in self.all:
@@ -48,25 +58,31 @@ class Subscribers:
 
     def _keeping_up(self) -> list[Subscriber]:
         """Drops those furthest behind. They resume by Last-Event-ID, and lose nothing."""
-        unsent = {
-            each: each.transport.get_write_buffer_size()
-            for each in self.all
-            if not each.transport.is_closing()
-        }
+        connected = [each for each in self.all if not each.transport.is_closing()]
+        unsent = {s: size for s in connected if (size := s.transport.get_write_buffer_size())}
         total = sum(unsent.values())
-        for subscriber in sorted(filter(unsent.get, unsent), key=unsent.__getitem__, reverse=True):
+        for subscriber in sorted(unsent, key=unsent.__getitem__, reverse=True):
             if total <= MOST_UNSENT_BYTES_IN_ALL and unsent[subscriber] <= MOST_UNSENT_BYTES:
                 break
-            total -= unsent.pop(subscriber)
+            total -= unsent[subscriber]
             self.dropped += 1
+            connected.remove(subscriber)
             subscriber.transport.abort()
-        return list(unsent)
+        return connected
 
 
-def _write(subscribers: list[Subscriber], event: Callable[[], bytes]) -> None:
-    chunk = cache(_chunk)
+def _write(subscribers: list[Subscriber], event: Callable[[bool], bytes]) -> None:
+    @cache
+    def framed(is_brief: bool, chunked: bool) -> bytes:
+        return _chunk(event(is_brief)) if chunked else event(is_brief)
+
+    asked_s = 0.0
     for subscriber in subscribers:
-        subscriber.transport.write(chunk(event()) if subscriber.chunked else event())
+        # The wall's clock is used, as the monotonic one does not show a suspend.
+        if abs((now_s := time.time()) - asked_s) > LABEL_LASTS_S:
+            asked_s = now_s
+            framed.cache_clear()
+        subscriber.transport.write(framed(subscriber.is_brief, subscriber.chunked))
 
 
 def _chunk(event: bytes) -> bytes:

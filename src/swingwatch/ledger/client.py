@@ -240,12 +240,17 @@ class Ledger:
         later = await self._look_up(series, end + 1, keys.LAST_END, 1, lambda i: i[:1], timeout_s)
         return next((entry for entry in later if any(entry.for_each_window(0, end))), None)
 
-    async def verify_chain(self, lost: list[RecordsLost] | None = None) -> Head:
+    async def verify_chain(
+        self, lost: list[RecordsLost] | None = None, after: Mark | None = None
+    ) -> Head:
         """Checks every record, sealed or not, up to the head it returns. Raises BrokenChain.
 
-        Given a list, it adds the records that are lost to that, and checks the others.
+        Given a list, it adds the records that are lost to that, and checks the others. Given a
+        mark, it checks only the records after that.
         """
         head, checked = await self.head(), Head()
+        if after:
+            checked = Head(sequence=after.sequence, hash=after.hash)
         while True:
             try:
                 if lost and checked.sequence < (last := lost[-1].last):

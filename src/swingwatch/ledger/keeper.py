@@ -235,7 +235,7 @@ class Keeper:
             is_failing=is_failing,
             has_history=has_history
             or self.disk.founded.exists()
-            or await self._archive.has_sealed(STORES_S),
+            or bool(await self._archive.sealed_names(STORES_S)),
             is_empty=not has_history,
             is_restored=self.disk.restored.exists(),
             is_recovering=self.disk.recovering.exists(),

@@ -29,12 +29,17 @@ CHECK_POSITION_S = 0.25
 
 @routes.add("/v1/stream", "text/event-stream", at_once=None)
 async def stream(
-    gateway: Gateway, request: web.Request, after: str = "", first_end: Second = 0
+    gateway: Gateway,
+    request: web.Request,
+    after: str = "",
+    first_end: Second = 0,
+    brief: bool = False,
 ) -> object:
     """Server-sent events: `record` (a Record, with its sequence as id), `late` (the same, for an
     estimate that is not current) and `overdue` (an Overdue). To resume after a record, give its id
     as the header Last-Event-ID or as `after`. A client that has no id yet may name the window to
-    begin with in `first_end`."""
+    begin with in `first_end`. With `brief`, the first two are `brief-record` and `brief-late`,
+    which have no shapes, and counts in place of the lists of areas."""
     feed, transport = gateway.feed, request.transport
     if transport is None or transport.is_closing():
         raise ConnectionResetError
@@ -51,7 +56,7 @@ async def stream(
     headers = {"Content-Type": "text/event-stream", "X-Accel-Buffering": "no"}
     response = web.StreamResponse(headers=headers)
     await response.prepare(request)
-    subscriber = Subscriber(transport, request.version >= HttpVersion11, position)
+    subscriber = Subscriber(transport, request.version >= HttpVersion11, position, brief)
     try:
         transport.set_write_buffer_limits(QUEUED_BYTES)
         owed_end = first_end or latest_end(feed.clock.now_s() - OVERDUE_AFTER_S)
@@ -68,6 +73,7 @@ async def stream(
                 await request.writer.drain()
             await asyncio.sleep(0)
         drop_if_undelivered(transport, UNDELIVERED_S)
+        transport.set_write_buffer_limits(0)  # or uvloop holds each write until the last is made
         await insist(lambda: _check_position(feed, position))
         await asyncio.Future()  # from here on the feed writes to it
     except (OSError, Problem, BrokenChain, RecordsLost):
@@ -89,7 +95,7 @@ async def _check_position(feed: Feed, after: int | None) -> None:
 
 async def _catch_up(feed: Feed, subscriber: Subscriber, after: int) -> None:
     """Writes what fits, and lets go of the rest, so that a stalled reader holds no page."""
-    transport = subscriber.transport
+    transport, brief = subscriber.transport, subscriber.is_brief
     entries = await feed.page(after)
     await feed.wait_for_the_clock(entries)
     await past_a_near_deadline(feed.clock)
@@ -100,6 +106,6 @@ async def _catch_up(feed: Feed, subscriber: Subscriber, after: int) -> None:
         if can_be_late(record) and not is_late:
             drop_if_undelivered(transport, UNDELIVERED_S)
         subscriber.sequence = entry.sequence
-        subscriber.write(record_event(entry.sequence, entry.body, is_late=is_late))
+        subscriber.write(record_event(entry.sequence, entry.body, is_late=is_late, is_brief=brief))
         if transport.get_write_buffer_size() > QUEUED_BYTES:
             return

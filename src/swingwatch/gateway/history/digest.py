@@ -1,7 +1,7 @@
 """A month of the ledger in brief: the modes and exclusions of each ten minutes.
 
 A period's digest depends on its own records alone. So every gateway has the same ones, and one that
-has lost its disk works them out again, the newest first.
+has lost its disk works out those that no checkpoint has, the newest first.
 """
 
 import asyncio
@@ -20,7 +20,7 @@ from numpy.typing import NDArray
 from swingwatch.arrays import STEP_S, Floats
 from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.history.database import Database
-from swingwatch.gateway.history.rows import checked, insert
+from swingwatch.gateway.history.rows import Row, checked, insert
 from swingwatch.ledger.chain import RecordsLost
 from swingwatch.ledger.client import Unavailable
 from swingwatch.record import Exclusion, Record, Series
@@ -131,6 +131,8 @@ class Digest:
         while True:
             try:
                 for start in reversed(await self._due()):
+                    if await self._database.run(_is_stored, start):  # by a checkpoint, meanwhile
+                        continue
                     with suppress(RecordsLost):  # `lacking` goes on naming that period
                         await self._database.run(_store, start, await self._read(start))
             except Unavailable as error:
@@ -202,13 +204,24 @@ def _joined(spells: list[Spell]) -> list[Spell]:
 
 
 def _store(connection: Connection, start: int, briefs: list[_Brief]) -> None:
-    readings = _readings_of(start, briefs).tobytes()
-    insert(connection, "periods", [(start, readings)])
-    rows = [(area, *astuple(spell)) for (area, _), spell in _spells_of(briefs).items()]
-    insert(connection, "exclusions", rows)
-    expired = (start_of(start - KEPT_S),)
-    connection.execute("DELETE FROM periods WHERE start < ?", expired)
-    connection.execute("DELETE FROM exclusions WHERE last < ?", expired)
+    spells = [(area, *astuple(spell)) for (area, _), spell in _spells_of(briefs).items()]
+    add_periods(connection, [(start, _readings_of(start, briefs).tobytes())], spells, start)
+
+
+def add_periods(
+    connection: Connection, periods: Iterable[Row], exclusions: Iterable[Row], newest_end: int
+) -> None:
+    """Stores those of the month that are new, each with its exclusions."""
+    expired = start_of(newest_end - KEPT_S)
+    new = {p[0]: p for p in periods if p[0] >= expired and not _is_stored(connection, p[0])}
+    insert(connection, "periods", new.values())
+    insert(connection, "exclusions", (row for row in exclusions if start_of(row[2]) in new))
+    connection.execute("DELETE FROM periods WHERE start < ?", (expired,))
+    connection.execute("DELETE FROM exclusions WHERE last < ?", (expired,))
+
+
+def _is_stored(connection: Connection, start: int) -> bool:
+    return bool(connection.execute("SELECT 1 FROM periods WHERE start = ?", (start,)).fetchall())
 
 
 def _stored_starts(connection: Connection) -> set[int]:

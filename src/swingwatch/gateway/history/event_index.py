@@ -1,5 +1,6 @@
 """Every event of the ledger's life. The index is only the tracker's saved result, so each gateway
-has the same one, and one that loses its disk works it out again."""
+has the same one. One that loses its disk gets it back from the checkpoints and the newest records.
+"""
 
 import asyncio
 import time
@@ -10,20 +11,25 @@ from typing import NamedTuple, get_args
 import msgspec
 from msgspec import Struct
 
+from swingwatch.archive.client import Archive
 from swingwatch.arrays import WINDOW_S
 from swingwatch.events import Event, Tracker
 from swingwatch.events.sightings import Kind
 from swingwatch.events.tracker import EARLY_WORD_S, TRACKER_VERSION, in_order
 from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.feed import Feed
+from swingwatch.gateway.history import checkpoints
+from swingwatch.gateway.history.checkpoints import Checkpoint, stretch_end
 from swingwatch.gateway.history.database import Database, DiskTrouble
+from swingwatch.gateway.history.digest import add_periods
 from swingwatch.gateway.history.rows import bodies, checked, insert
-from swingwatch.ledger.chain import FIRST_HASH, Entry
+from swingwatch.ledger.chain import FIRST_HASH, Entry, RecordsLost
 
-CHECKPOINT_EVERY = 64  # records
+SAVE_EVERY = 64  # records
 CATCH_UP_S, LOOK_EVERY_S = 2.0, 0.01
 MOST_AT_ONCE = 2000  # events that overlap in time, liars' included
 UNCONFIRMED_KEPT_S = 30 * 24 * 3600  # liars can make these without end
+OWN_TABLES = ("events", "former_ids")
 
 _decode_event = msgspec.json.Decoder(Event).decode
 
@@ -52,19 +58,24 @@ class Query(NamedTuple):
         return (first, min(last, after)) if self.newest_first else (after, last)
 
 
-class IndexCheckpoint(Struct):
+class Progress(Struct):
     sequence: int = 0
     hash: str = FIRST_HASH
     tracker: Tracker = msgspec.field(default_factory=Tracker)
     lacking: list[tuple[int, int]] = []  # the spans of records that were lost before it read them
+    stretch_from_s: int | None = None  # None unless it has read all of this stretch so far
+
+    @property
+    def newest_end(self) -> int:
+        return self.tracker.newest_end.get("window", 0)
 
 
 class EventIndex:
     """Methods that take a connection run in the database's thread, which alone has the tracker."""
 
-    def __init__(self, feed: Feed, database: Database) -> None:
-        self._feed, self._database = feed, database
-        self._state = IndexCheckpoint()
+    def __init__(self, feed: Feed, database: Database, archive: Archive) -> None:
+        self._feed, self._database, self._archive = feed, database, archive
+        self._state = Progress()
         self._unsettled: list[Event] | None = None
         self._loaded_from: Connection | None = None  # a damaged file gets a new connection
 
@@ -72,15 +83,37 @@ class EventIndex:
         await self._feed.started.wait()
         try:
             await self._database.run(self._load, self._feed.sequence)
-            while True:
-                async for page in self._feed.pages(self._state.sequence):
-                    await self._database.run(self._add, page)
-                    if self._state.sequence != page[-1].sequence:
-                        break  # the index has been emptied, and must begin again
-                    if self._state.sequence < self._feed.sequence:
-                        await self._feed.give_way()
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._follow())
+                tasks.create_task(checkpoints.keep_sharing(self._database, self._archive))
         finally:
             self._loaded_from = None
+
+    async def _follow(self) -> None:
+        needed = 0  # no checkpoint can save the reading of records up to here
+        while True:
+            # A page comes before any checkpoint, since it shows whether the file is this ledger's.
+            page = await anext(self._feed.pages(self._state.sequence))
+            last = stretch_end(page[0].sequence)
+            await self._database.run(self._add, [each for each in page if each.sequence <= last])
+            while self._state.sequence > needed:
+                due = stretch_end(self._state.sequence + 1)
+                if checkpoint := await self._checkpoint_at(due):
+                    await self._database.run(self._take, checkpoint)
+                else:
+                    needed = due - 1
+            if self._state.sequence < self._feed.sequence:
+                await self._feed.give_way()
+
+    async def _checkpoint_at(self, sequence: int) -> Checkpoint | None:
+        if sequence > self._feed.sequence:
+            return None
+        await self._feed.give_way()
+        try:
+            last = (await self._feed.page(sequence - 1))[0]
+        except RecordsLost:
+            return None
+        return await checkpoints.fetch(self._archive, last.mark)
 
     async def find(self, query: Query) -> list[Event]:
         """Raises Behind, DiskTrouble or Unavailable."""
@@ -119,18 +152,18 @@ class EventIndex:
             rows = checked(connection.execute("SELECT * FROM events"))
             insert(connection, "earlier_events", ((row[0], row[-1]) for row in rows), "IGNORE")
         try:
-            self._state = msgspec.msgpack.decode(saved[TRACKER_VERSION], type=IndexCheckpoint)
+            self._state = msgspec.msgpack.decode(saved[TRACKER_VERSION], type=Progress)
         except (KeyError, msgspec.DecodeError):
             self._clear(connection)
         if self._state.sequence > newest_sequence:
             self._clear(connection)
+        connection.execute("DELETE FROM stretch_rows WHERE sequence > ?", (self._state.sequence,))
         self._loaded_from, self._unsettled = connection, None
 
     def _clear(self, connection: Connection) -> None:
-        self._state = IndexCheckpoint()
-        connection.execute("DELETE FROM checkpoint")
-        connection.execute("DELETE FROM events")
-        connection.execute("DELETE FROM former_ids")
+        self._state = Progress(stretch_from_s=0)
+        for table in (*OWN_TABLES, "checkpoint", "unshared", "stretch_rows"):
+            connection.execute(f"DELETE FROM {table}")
 
     def _add(self, connection: Connection, entries: list[Entry]) -> None:
         state, self._unsettled = self._loaded(connection), None
@@ -139,26 +172,57 @@ class EventIndex:
             self._clear(connection)
             return
         if not is_next:
-            state.lacking.append((state.tracker.newest_end.get("window", 0), entries[0].slot.end))
+            state.lacking.append((state.newest_end, entries[0].slot.end))
+            state.stretch_from_s = None
         final, renamed = [], []
         for entry in entries:
             final += state.tracker.add(decode_record(entry.body))
             renamed += [(*each, entry.slot.end) for each in state.tracker.renamed]
-        if renamed:
-            insert(connection, "former_ids", renamed, "REPLACE")
         rows = [(e.id, e.start, e.end, e.kind, e.confirmed, msgspec.json.encode(e)) for e in final]
-        insert(connection, "events", rows, "REPLACE")
-        is_due = entries[-1].sequence // CHECKPOINT_EVERY > state.sequence // CHECKPOINT_EVERY
+        is_due = entries[-1].sequence // SAVE_EVERY > state.sequence // SAVE_EVERY
         state.sequence, state.hash = entries[-1].sequence, entries[-1].hash
-        if is_due:
-            saved = TRACKER_VERSION, msgspec.msgpack.encode(state)
-            insert(connection, "checkpoint", [saved], "REPLACE")
-            expired = state.tracker.newest_end.get("window", 0) - UNCONFIRMED_KEPT_S
-            for table in ("events", "former_ids"):
-                delete = f"DELETE FROM {table} WHERE NOT confirmed AND end < ?"
-                connection.execute(delete, (expired,))
+        if rows or renamed:
+            insert(connection, "events", rows, "REPLACE")
+            insert(connection, "former_ids", renamed, "REPLACE")
+            added = msgspec.msgpack.encode({"events": rows, "former_ids": renamed})
+            insert(connection, "stretch_rows", [(state.sequence, added)])
+        if state.sequence == stretch_end(state.sequence):
+            self._end_stretch(connection, entries[-1])
+        elif is_due:
+            self._save(connection)
 
-    def _loaded(self, connection: Connection) -> IndexCheckpoint:
+    def _end_stretch(self, connection: Connection, last: Entry) -> None:
+        state = self._state
+        if state.stretch_from_s is not None:
+            stored = connection.execute("SELECT * FROM stretch_rows ORDER BY sequence")
+            added = list(bodies(stored, msgspec.msgpack.decode))
+            rows = {table: [row for each in added for row in each[table]] for table in OWN_TABLES}
+            span = state.stretch_from_s, state.newest_end
+            made = msgspec.msgpack.encode(Checkpoint(last.mark, state.tracker, span, rows))
+            insert(connection, "unshared", [(last.sequence, made)])
+        connection.execute("DELETE FROM stretch_rows")
+        state.stretch_from_s = state.newest_end
+        self._save(connection)
+
+    def _take(self, connection: Connection, checkpoint: Checkpoint) -> None:
+        lacking, rows, self._unsettled = self._loaded(connection).lacking, checkpoint.rows, None
+        for table in OWN_TABLES:
+            insert(connection, table, rows[table], "REPLACE")
+        insert(connection, "flows", rows["flows"], "IGNORE")
+        newest_end = self._feed.last_window_end or 0
+        add_periods(connection, rows["periods"], rows["exclusions"], newest_end)
+        connection.execute("DELETE FROM stretch_rows")
+        self._state = Progress(*checkpoint.mark, checkpoint.tracker, lacking, checkpoint.span[1])
+        self._save(connection)
+
+    def _save(self, connection: Connection) -> None:
+        saved = TRACKER_VERSION, msgspec.msgpack.encode(self._state)
+        insert(connection, "checkpoint", [saved], "REPLACE")
+        expired = self._state.newest_end - UNCONFIRMED_KEPT_S
+        for table in ("events", "former_ids"):
+            connection.execute(f"DELETE FROM {table} WHERE NOT confirmed AND end < ?", (expired,))
+
+    def _loaded(self, connection: Connection) -> Progress:
         if connection is not self._loaded_from:
             raise DiskTrouble("this gateway's index of events is not ready")
         return self._state

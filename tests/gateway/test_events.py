@@ -81,7 +81,7 @@ async def test_a_restart_carries_on_from_its_checkpoint(rig, monkeypatch):
     )
     await rig.start(0)
     assert await listed(rig) == folded(rig)
-    assert len(decoded) < event_index.CHECKPOINT_EVERY
+    assert len(decoded) < event_index.SAVE_EVERY
 
 
 @pytest.mark.parametrize("fault", ["damaged", "of another ledger"])

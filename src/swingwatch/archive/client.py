@@ -335,12 +335,12 @@ class Archive:
                 f"only {copies(replies)} of {needed} copies of {name} were made"
             )
 
-    async def has_sealed(self, timeout_s: float) -> bool:
-        """Whether any store that answers in that time holds sealed records."""
+    async def sealed_names(self, timeout_s: float | None = None) -> set[str]:
+        """Those of every store that answers in that time."""
         listings = await self._links.ask_all(
             messages.ListSealed(), messages.SealedNames, timeout_s=timeout_s
         )
-        return any(listing.names for listing in listings.values())
+        return {name for listing in listings.values() for name in listing.names}
 
     async def sealed_gone(self, names: Iterable[str]) -> set[str]:
         """Those that no store has. None is known to be gone unless every store answers."""

@@ -12,6 +12,7 @@ from swingwatch.archive.batch import BatchName, Claims, Millisecond
 from swingwatch.archive.spans import Claim, Span
 
 MAX_SEALED_BYTES: Final = 24 << 20
+CHECKPOINT_PREFIX: Final = "history-"  # of the only names that a gateway may seal
 MAX_MESSAGE_BYTES: Final = MAX_SEALED_BYTES + 4096
 MAX_NAMES: Final = 4096
 MAX_HOLDS: Final = 2000

@@ -55,7 +55,7 @@ class Gateway:
         self.feed = Feed(ledger, self.clock, self.database)
         self.health = ClusterHealth(context, self.feed, archive, self.coordinators)
         self.alarms = AlarmService(context, self.feed, self.coordinators)
-        self.events = EventIndex(self.feed, self.database)
+        self.events = EventIndex(self.feed, self.database, archive)
         self.digest = Digest(self.feed, self.database)
         self.survey = Survey(context, self.feed, self.digest, self.database)
         self.waveforms = WaveformReader(archive)

@@ -48,7 +48,7 @@ REQUESTS_BY_ROLE: dict[str, tuple[type, ...]] = {
         messages.ListHolds,
         *SEALED_READERS,
     ),
-    "gateway": (*READERS, *SEALED_READERS, *HOLDERS),
+    "gateway": (*READERS, *SEALED_READERS, *HOLDERS, messages.PutSealed),
     "coordinator": (*READERS, *SEALED_READERS),
     "ledger": (*READERS, *SEALED_READERS, messages.PutSealed),
     "operator": (*READERS, *SEALED_READERS, *HOLDERS, messages.PutSealed),
@@ -177,6 +177,8 @@ class Store:
             case messages.Tail():
                 return self._tail(request)
             case messages.PutSealed(name=name, content=content):
+                if link.role == "gateway" and not name.startswith(messages.CHECKPOINT_PREFIX):
+                    return Refused("conflict")
                 stored = disk.sealed.put(name, content)
                 return Done() if stored else Refused("conflict")
             case messages.GetSealed(name=name):

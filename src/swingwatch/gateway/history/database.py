@@ -53,6 +53,8 @@ CREATE TABLE IF NOT EXISTS exclusions (
 CREATE INDEX IF NOT EXISTS exclusions_by_area ON exclusions (area);
 CREATE INDEX IF NOT EXISTS exclusions_by_last ON exclusions (last);
 CREATE TABLE IF NOT EXISTS flows (start INTEGER PRIMARY KEY, settled INTEGER, modes BLOB, mw BLOB);
+CREATE TABLE IF NOT EXISTS unshared (sequence INTEGER PRIMARY KEY, checkpoint BLOB);
+CREATE TABLE IF NOT EXISTS stretch_rows (sequence INTEGER PRIMARY KEY, by_table BLOB);
 """
 TABLES = re.findall(r"CREATE TABLE IF NOT EXISTS (\w+)", SCHEMA)
 # The others are worked out again from the ledger.

@@ -62,7 +62,8 @@ class _Share:
             self._open = {area: own for area, own in observed if own}
             return {area: own.report for area, own in self._open.items()}
         plan, targets, probe = round_
-        replies = ((a, answer(own, plan, targets[a], probe)) for a, own in self._open.items())
+        asked = sorted(targets.keys() & self._open.keys())
+        replies = ((a, answer(self._open[a], plan, targets[a], probe)) for a in asked)
         return {area: reply for area, reply in replies if reply is not None}
 
     def serve(self, pipe: Connection) -> None:

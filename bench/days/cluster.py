@@ -23,14 +23,14 @@ def fits(day: Day, span_s: int, every_s: int = AMBIENT_EVERY_S) -> Iterator[tupl
     pairs = partners(range(len(day.traces)))
     histories = [History(span_s) for _ in pairs]
     areas = [Follower(a, span_s, histories[a], histories[giver]) for a, giver in pairs.items()]
-    made = 0
+    made, part = 0, newest_part(WATCHED_S[day.kind][0] - 2 * WAIT_S - 1) - 1
     for end in range(*WATCHED_S[day.kind], every_s):
-        part = newest_part(end - 2 * WAIT_S - 1)
-        for made in range(made, part // PARTS + 1):  # noqa: B020
-            for history, trace in zip(histories, day.traces, strict=True):
-                history.add(made, trace[made * PIECE_TICKS : (made + 1) * PIECE_TICKS])
-        for area in areas:
-            area.refit(part)
+        for part in range(part + 1, newest_part(end - 2 * WAIT_S - 1) + 1):  # noqa: B020
+            for made in range(made, part // PARTS + 1):  # noqa: B020
+                for history, trace in zip(histories, day.traces, strict=True):
+                    history.add(made, trace[made * PIECE_TICKS : (made + 1) * PIECE_TICKS])
+            for area in areas:
+                area.refit(part)
         yield (
             end,
             {

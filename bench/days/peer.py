@@ -22,12 +22,16 @@ ERROR_OVER_BOUND, EVERY_S = 1.5, 24
 
 def records(day: Day, span_s: int) -> Iterator[Record]:
     for end in range(*WATCHED_S[day.kind], EVERY_S):
-        traces = np.nan_to_num(day.traces[:, ticks(max(end - span_s, 0)) : ticks(end - 3)])
-        modes = [_mode(pole, span_s) for pole in _recurring(_diagram(traces))]
+        modes = [_mode(pole, span_s) for pole in poles_at(day, end, span_s)]
         window = Window(end - span_s, end)
         yield Record(
             series="ambient", window=window, status="estimate", hostile_budget=0, modes=modes
         )
+
+
+def poles_at(day: Day, end: int, span_s: int) -> list[complex]:
+    traces = np.nan_to_num(day.traces[:, ticks(max(end - span_s, 0)) : ticks(end - 3)])
+    return list(_recurring(_diagram(traces)))
 
 
 def _mode(pole: complex, span_s: int) -> Mode:

@@ -35,6 +35,7 @@ class Plant:
     load_density: float
     places: Floats  # [area, load]: a force in that area
     direct: Floats | None = None  # of an outside grid, whose outputs are angles
+    contrasts: Complexes | None = None  # like `outputs`: half of an area's sensors less the rest
 
     @property
     def widest(self) -> int:
@@ -88,10 +89,14 @@ class Plant:
 
 def own_plant(settings: dict[str, Any], areas: int, seed: int) -> Plant:
     world = World(msgspec.convert({"grid": settings}, Scenario), areas, seed)
-    grid, blend = world.grid, np.zeros((areas, areas))
+    grid, (blend, contrast) = world.grid, np.zeros((2, areas, areas))
     for area in range(areas):
         sensors = world._sensors(area)
         blend[area, sensors.machines] = sensors.blend.mean(0)
+        apart = sensors.blend - sensors.blend.mean(0)
+        contrast[area, sensors.machines] = (
+            np.sign(np.linalg.svd(apart)[0][:, 0]) @ apart / len(apart)
+        )
     local = np.flatnonzero(frequency_hz(grid.local_poles) < 3)
     coupled, forces = len(grid.poles), np.r_[: grid.coupled, grid.coupled + local]
     inputs = np.zeros((coupled + len(local), len(forces)), complex)
@@ -106,6 +111,7 @@ def own_plant(settings: dict[str, Any], areas: int, seed: int) -> Plant:
         noise_hz=1.09e-3 * world.scenario.grid.noise_mhz / np.sqrt(3 * world.sensor_counts),
         load_density=world.dynamics.noise_density,
         places=grid.undamped[:, forces],
+        contrasts=contrast @ np.c_[grid.shapes, local_shapes],
     )
 
 

@@ -1,6 +1,6 @@
 """What happens in each kind of day, and what its liars show."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
@@ -29,6 +29,8 @@ WATCHED_S = {
     "restless": (CHANGE_AT_S - 40, CHANGE_AT_S + 1200),
     # A tone as large as the ambient swings starts within 0.025 Hz of a mode. Half of them wander.
     "tone": (CHANGE_AT_S - 40, CHANGE_AT_S + 400),
+    # A mode that was at 15% or more steps to 6%, which is still healthy.
+    "drop": (CHANGE_AT_S - 40, CHANGE_AT_S + 900),
     "slide": (CHANGE_AT_S - 40, CHANGE_AT_S + SLIDE_S + 60),
 }
 
@@ -51,7 +53,10 @@ class Day:
         return np.asarray(self.courses[:, last + 1 - over_s // HELD_S : last + 1].mean(1))
 
 
-def make_day(kind: str, seed: int, areas: int, outside: Path | None = None) -> Day:
+def make_day(
+    kind: str, seed: int, areas: int, outside: Path | None = None, contrasts: bool = False
+) -> Day:
+    """With `contrasts`, each area gives a second channel of the same day."""
     rng, end_s = np.random.default_rng([seed, 52]), WATCHED_S[kind][1]
     plant = _plant(kind, seed, areas, outside)
     held_s = np.arange(-WARM_S, end_s + 2 * HELD_S, HELD_S, dtype=np.float64) - FILTER_S
@@ -61,6 +66,9 @@ def make_day(kind: str, seed: int, areas: int, outside: Path | None = None) -> D
     if kind == "slide":
         healthy_pct[mode] = 8
         pct[mode] = np.interp(held_s, [CHANGE_AT_S, CHANGE_AT_S + SLIDE_S], [8, 0.5])
+    if kind == "drop":
+        is_before = held_s < CHANGE_AT_S - HELD_S / 2
+        healthy_pct[mode] = pct[mode] = np.where(is_before, pct[mode].clip(15), HEALTHY_PCT[0])
     if kind.startswith("switching"):
         hz[:, held_s >= CHANGE_AT_S - HELD_S / 2] *= rng.uniform(0.85, 0.97, (len(hz), 1))
     if kind.endswith("fall"):
@@ -90,8 +98,10 @@ def make_day(kind: str, seed: int, areas: int, outside: Path | None = None) -> D
         paced_s = times_s + strays_hz.cumsum() / STEP_HZ / tone_hz
         impulses[:, on] += _tone(plant, force, 2 * np.pi * tone_hz, size_mhz, paced_s[on])
     noise = rng.standard_normal((len(plant.outputs), len(times_s)))
+    hostile = np.argsort(-abs(plant.outputs[:, mode]))[: len(noise) // 10]
+    if contrasts and plant.contrasts is not None:
+        plant, noise = replace(plant, outputs=plant.contrasts), noise[:, ::-1]
     traces = plant.traces(impulses, poles_of(hz, pct), noise)
-    hostile = np.argsort(-abs(plant.outputs[:, mode]))[: len(traces) // 10]
     if (pct != healthy_pct).any():
         traces[hostile] = plant.traces(impulses, poles_of(hz, healthy_pct), noise)[hostile]
     for trace in traces:

@@ -90,6 +90,10 @@ def test_a_few_rough_votes_list_a_mode_only_if_it_reads_low(pct, error_pct, list
     assert frequencies(solved([area((0.11, pct, error_pct))] * 14).withheld) == listed
 
 
+def test_a_few_rough_votes_list_a_mode_that_is_too_fast_to_be_the_grids_common_motion():
+    assert frequencies(solved([area((0.6, 20, 9))] * 14).withheld) == [0.6]
+
+
 def chain_of_machines(rng, ticks=2000):
     """Ten governed machines under slow load noise. The slowest modes are at 0.42 and 0.82 Hz."""
     s = 2j * np.pi * np.fft.rfftfreq(ticks, 1 / TICK_HZ)[1:, None, None]

@@ -5,6 +5,7 @@ import pytest
 from support.days import day_warns
 from support.traces import TIMES_S, changing_swing, fit_trace, pair_with, vote_near
 
+from bench.days.script import WATCHED_S
 from swingwatch.estimator.model import DAMPING_PCT, HZ, SUSTAINED
 
 
@@ -34,3 +35,21 @@ def test_dy5_a_faint_tone_beside_a_mode_is_a_tone_and_no_fall():
         assert (vote := vote_near(fit, 0.55)) is None or vote[DAMPING_PCT] > 5
         told += any(abs(fit.swings["hz"][fit.swings["kind"] == SUSTAINED] - 0.56) < 0.003)
     assert told >= 6
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("kind", "seed", "from_s"), [("ordinary", 5023, 3952), ("drop", 13, 2960)])
+def test_dy6_a_mode_that_stays_healthy_does_not_warn(monkeypatch, kind, seed, from_s):
+    monkeypatch.setitem(WATCHED_S, kind, (from_s, WATCHED_S[kind][1]))
+    assert not day_warns(kind, seed)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", [7, 30])
+def test_dy5_a_wandering_tone_is_no_fall(seed):
+    assert not day_warns("tone", seed)
+
+
+@pytest.mark.slow
+def test_dy4_a_healthy_mode_does_not_warn_after_switching():
+    assert not day_warns("switching", 3007)

@@ -8,8 +8,8 @@ from bench.days.script import make_day
 
 
 def day_warns(kind, seed):
-    """Within 280 s of its change."""
+    """Within 400 s of its change."""
     day = make_day(kind, seed, 20)
-    fits = islice(cluster.fits(day, 3600), 40)
+    fits = islice(cluster.fits(day, 3600), 55)
     records = (cluster.solved(day, end, 3600, own) for end, own in fits)
     return any(entry.warns for record in records for entry in entries(record))

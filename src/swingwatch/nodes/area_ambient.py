@@ -9,7 +9,7 @@ from pathlib import Path
 from swingwatch.archive.batch import Traces
 from swingwatch.arrays import STEP_S
 from swingwatch.estimator.area.ambient.follower import WAIT_S, Follower
-from swingwatch.estimator.area.ambient.history import History, trace_sums
+from swingwatch.estimator.area.ambient.history import History
 from swingwatch.estimator.area.ambient.trace import (
     PARTS,
     Samples,
@@ -56,17 +56,18 @@ class AreaAmbient:
             number, parts = piece_of(self._part)
             offset, slot = self.own.add(number, make_piece(self._samples, number, parts))
             self.share(slot)
-            self._save(offset, slot)
+            if parts == PARTS:
+                self._save(offset, slot)
         elif (due := newest_part(now_s - 2 * WAIT_S)) != self._follower.part and is_early:
             try:
                 is_reused = self._follower.refit(due)
             except Exception:  # whatever a partner sends, it must not cost the area its windows
                 log.exception("the ambient fit failed, so this area casts no vote for now")
                 return
-            number, parts = piece_of(self._follower.part)
-            sums = trace_sums(*self._follower.traces())
-            traces = Traces(number, len(self.own.numbers(number)), sums, parts)
-            self.traces = (self.traces[0], traces) if is_reused else (traces,)
+            if is_reused is not None:
+                number, parts = piece_of(due)
+                traces = Traces(number, len(self.own.numbers(number)), self._follower.sums, parts)
+                self.traces = (self.traces[0], traces) if is_reused else (traces,)
 
     def fit(self, end: int) -> tuple[LocalFit, int] | None:
         return self._follower.votes(end)

@@ -3,6 +3,7 @@
 Each vote comes from two areas' traces, so a liar spoils two. docs/ambient.md has the proof.
 """
 
+import math
 from dataclasses import replace
 from typing import Any
 
@@ -13,7 +14,6 @@ from swingwatch.estimator.area.ambient.trace import PART_S
 from swingwatch.estimator.certify.backing import backed, backed_median
 from swingwatch.estimator.certify.candidate import (
     ERRORS_IN_95,
-    ERRORS_IN_QUARTILES,
     Candidate,
     Survey,
     apply_witness_rule,
@@ -49,19 +49,23 @@ def survey_ambient(estimates: LocalEstimates, hostile_areas: int, tails: list[by
     slots = np.broadcast_to(np.arange(MAX_LOCAL_MODES), estimates.modes.shape[:2])
     hostile, poll = VOTES_A_LIAR * hostile_areas, Poll(np.dstack([estimates.modes, slots]))
     outlooks = decode_outlooks(tails, MAX_LOCAL_MODES)
+
+    def outlooks_of(peak: Peak) -> Outlooks:
+        return np.asarray(outlooks[peak.areas, peak.votes[:, SLOT].astype(int)])
+
     candidates = [
-        _examine(
-            poll, peak, outlooks[peak.areas, peak.votes[:, SLOT].astype(int)], estimates, hostile
-        )
-        for peak in poll.peaks(hostile)
+        _examine(poll, peak, outlooks_of(peak), estimates, hostile) for peak in poll.peaks(hostile)
     ]
     # Honest votes on a changing mode fall into two groups: those who have noticed, and the rest.
     steady = [c for c in candidates if c.objection != "changing"]
     judged = {c.peak.tick: c for c in with_dissent(steady, len(estimates.valid), hostile)}
     candidates = without_rivals([judged.get(c.peak.tick, c) for c in candidates])
+    candidates = _with_listing(candidates, _enough(estimates, hostile))
+    for peak, fields in ((c.peak, c.ambient_fields) for c in candidates if c.is_listed):
+        fields |= ambient_shape(peak, outlooks_of(peak), len(estimates.valid), hostile)
     return Survey(
         poll=poll,
-        candidates=_with_listing(candidates, _enough(estimates, hostile)),
+        candidates=candidates,
         hostile=hostile,
         silent=estimates.unknown(hostile),
         judges_areas=False,
@@ -92,10 +96,9 @@ def _with_listing(candidates: list[Candidate], enough: int) -> list[Candidate]:
     for candidate in candidates:
         peak = candidate.peak
         votes = set(zip(peak.areas.tolist(), peak.votes[:, HZ].tolist(), strict=True))
-        # What a few pairs read roughly, and as no danger, is a hump that their floor did not fit.
-        is_hump = candidate.objection == "too_few_witnesses" and (
-            candidate.error_pct / tuning.MAX_ERROR_SHARE > peak.median_pct > WELL_DAMPED_PCT
-        )
+        # A slow peak that a few pairs read roughly, and as no danger, is the grid's common motion.
+        is_hump = candidate.objection == "too_few_witnesses" and peak.hz < tuning.HUMP_HZ
+        is_hump &= candidate.error_pct / tuning.MAX_ERROR_SHARE > peak.median_pct > WELL_DAMPED_PCT
         is_owed = candidate.certificate is not None or candidate.may_be_poorly_damped
         if is_listed := is_owed or (len(votes - counted) > enough and not is_hump):
             counted |= votes
@@ -133,7 +136,7 @@ def _examine(
     if not has_fallen and backed(was_pct, hostile) > 0:
         high = max(high, WELL_DAMPED_PCT)  # one threshold says when a fall is sure
     is_poor = high < WELL_DAMPED_PCT and np.sum(highs < WELL_DAMPED_PCT) > enough
-    fields: dict[str, Any] = ambient_shape(peak, outlooks, len(estimates.valid), hostile)
+    fields: dict[str, Any] = {}
     if has_fallen:
         fields["fell_from_pct"] = round(float(np.median(was_pct[was_pct > 0])), 1)
     if part := -backed_median(-outlooks["part"].astype(float), hostile):
@@ -152,7 +155,7 @@ def _examine(
 
 def _sound(values: np.ndarray, most: float) -> Floats:
     with np.errstate(invalid="ignore"):  # a signalling NaN warns
-        return np.asarray(np.nan_to_num(values.astype(float)).clip(-most, most))
+        return np.where(np.isnan(values), 0, values.astype(float).clip(-most, most))
 
 
 def _own_intervals_pct(peak: Peak, outlooks: Outlooks) -> tuple[Floats, Floats]:
@@ -175,20 +178,32 @@ def _interval_pct(peak: Peak, lows: Floats, highs: Floats, hostile: int) -> tupl
     margins = np.log([pcts / lows, highs / pcts])
     best = np.nan_to_num(-backed(-margins.T, hostile, tuning.RANK_SHARE), nan=1)
     weights = np.maximum(margins.sum(0), best.sum() + 1e-3) ** -4
+    middle, scatter = _middle(np.log(pcts), weights, best.sum() + 1e-3)
     ranked, rank = np.sort(pcts), min((len(pcts) + hostile) // 2, len(pcts) - 1)
-    middle = np.quantile(pcts, 0.5, weights=weights, method="inverted_cdf")
-    middle = middle.clip(ranked[-1 - rank], ranked[rank])
-    scatter = 2 * np.median(abs(np.log(pcts / np.median(pcts)))) / ERRORS_IN_QUARTILES
+    middle = min(max(math.exp(middle), ranked[-1 - rank]), ranked[rank])
+    middle *= np.interp(best.sum(), *tuning.ROUGH_FACTORS)
     # Even without noise, a mode's damping is known only by so many of its times of decay.
     decays = 2 * np.pi * peak.hz * middle / 100 * max(_span_s(peak), PART_S)
-    common = tuning.LEAST_MARGIN**2 + ERRORS_IN_95**2 / max(decays, 4)
-    own = best**2 * np.maximum(np.square(tuning.MARGIN_SHARES), 1 / len(pcts))
+    common = tuning.LEAST_MARGIN**2 + tuning.DECAY_MARGIN**2 / max(decays, 8)
+    own = best**2 * max(tuning.MARGIN_SHARE**2, 1 / len(pcts))
     below, above = np.sqrt(common + own + (tuning.SCATTER_SHARE * scatter) ** 2)
     low = min(float(middle * np.exp(-below)), pct - LEAST_PCT)
     high = max(float(middle * np.exp(above)), pct + LEAST_PCT)
     # The figure is the plain median, which errs more than that middle where the pairs are unsure.
     unsure = tuning.FIGURE_SHARE * pct * float(np.exp(best[1]) - np.exp(-best[0]))
-    return low, high, max(high - low, unsure) / (2 * ERRORS_IN_95)
+    return low, high, math.hypot(max(high - low, unsure) / (2 * ERRORS_IN_95), pct - middle)
+
+
+def _middle(values: Floats, weights: Floats, width: float) -> tuple[float, float]:
+    """Tukey's biweight about the weighted median, and the weighted median distance from that."""
+
+    def median(own: Floats) -> float:
+        sums = weights[order := own.argsort()].cumsum()
+        return float(own[order[sums.searchsorted(sums[-1] / 2)]])
+
+    apart = abs(values - median(values))
+    near = weights * np.maximum(1 - (apart / (0.75 * width)) ** 2, 0) ** 2
+    return float(near @ values / near.sum()), median(apart)
 
 
 def _span_s(peak: Peak) -> float:

@@ -41,7 +41,7 @@ def ambient_shape(
     is_shared = np.count_nonzero(codes, axis=0) > min(hostile, len(codes) // 2)
     codes = codes[:, is_shared] if is_shared.any() else 0 * codes[:, :1]
     swings, counts = _PHASORS[codes], np.count_nonzero(codes, axis=1).clip(1)
-    reference = np.linalg.eigh(swings.T @ swings.conj())[1][:, -1]
+    reference = _principal(swings.T @ swings.conj())
     turned = swings * np.exp(-1j * np.angle(swings @ reference.conj()))[:, None]
     others = turned.sum(0) - turned if len(codes) > 1 else turned  # no area is its own witness
     others *= 1 / np.maximum(abs(others), 1e-3)
@@ -54,6 +54,14 @@ def ambient_shape(
     confidence[peak.areas] = (100 * chances).clip(50, 99)
     shape = _encoded(phasors, peak, roster_size, hostile)
     return {"shape": shape, "side_confidence": confidence.tobytes()}
+
+
+def _principal(gram: Complexes) -> Complexes:
+    """Near enough its first eigenvector: the largest column of its 32nd power."""
+    for _ in range(5):
+        gram = gram / max(gram.trace().real, 1e-9)
+        gram = gram @ gram
+    return np.asarray(gram[:, gram.diagonal().real.argmax()])
 
 
 def _aligned(phasors: Complexes, peak: Peak, hostile: int) -> Complexes:

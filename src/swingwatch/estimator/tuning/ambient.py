@@ -23,6 +23,8 @@ SUDDEN_S, SUDDEN, DROWNED = 9.0, 6.0, 40.0
 SHORTEST_RUN_S, LEAST_CALM_S = 30.0, 100.0
 LINE_OVER_RING = 32.0  # at 22 a natural 1% mode passed for a tone, and at 45 a faint tone got by
 TONE_REACH_HZ = 0.025
+# Load noise is made even over this window, unless its logarithm varies only by chance.
+LEVELLED_S, EVEN_SPREAD = 120, 0.1
 MOST_SHARE = 0.75  # of a span: with less of it, a fit is another fit
 
 # The checks. Each limit lies between what healthy grids and the traps gave.
@@ -30,7 +32,8 @@ MOST_SHARE = 0.75  # of a span: with less of it, a fit is another fit
 STEADY_DEVIATIONS = (2.5, 3.3, 5.3)
 DRIFT_S, DRIFT_REACH_HZ = 60.0, 0.08  # how fast and how far a frequency is followed
 NEAR_REACH_HZ = 0.06  # and how far once it has been followed roughly
-DRIFT_DEVIATIONS = 1.5  # only saves work: under one healthy peak in ten is tried
+# These only save work. Over a longer span, every healthy peak would show its slight drift.
+DRIFT_DEVIATIONS, DRIFT_SPAN_S = 1.5, 600
 DRIFT_GAIN = 1.5  # a degree of freedom. Healthy: up to 1. Drifting: 1.6 to 6
 BURST_TRIED = 1.12  # times the highest that noise would reach in a spectrogram
 # A burst's log likelihood to be suspected and to be believed, and over that of a swelling peak.
@@ -57,14 +60,25 @@ FALLS_PCT, HEALTHY_PCT = (1.0, 2.0, 3.5), 6.0  # what a mode may have fallen to,
 TONE_POWERS = ((0.03, 0.006), (0.3, 0.06))  # over the noise: in the mode's shape, and across it
 # Of harder drives and moved frequencies: the width over the mode's, the height, the offset in %.
 WIDE_PEAKS = ((1.2, 1, 0), (1.2, 3, 0), (1.2, 8, 0), (3, 1.5, 0), (1, 2, -10), (1, 2, 10))
-# The log likelihood that any change must gain, that a warning needs, and over each rival.
-CHANGE_GAIN, FALL_GAIN, FALL_OVER_TONE, FALL_OVER_HEALTHY = 9.0, 14.0, 2.0, 1.3
+CHANGE_GAIN = 9.0  # the log likelihood that any change must gain
+# What a fall must gain over no change, a tone, and a drop that stays healthy. A rival that comes n
+# times a week passes a margin m about n exp(-m) times. With five modes, n is 2 million steps, 50
+# loud tones beside a mode, and 20 large drops. For a new drive, UNREST_ODDS adds to the margin.
+FALL_GAIN, FALL_OVER_TONE, FALL_OVER_LESS, FALL_OVER_DRIVE = 14.0, 4.0, 3.0, 1.0
+# A wandering tone's half-width in Hz and height. A slow mode that has fallen is just as narrow, so
+# this rival counts only when it fits better by WANDER_ODDS.
+WANDERING_PEAKS, WANDER_ODDS = ((0.004, 20), (0.004, 100)), 5.0
+SUDDEN_FOR_S = 250  # FRESH_S, and half of a model's shortest life
 DRIVE_ODDS, SURE_TONE_ODDS = 2.0, 6.0  # against a change of drive, and to give notice of a tone
-UNREST_ODDS = ((-1, 8), (-1.5, 4))  # a misfit of the other frequencies, and what it adds to a drive
+OLD_DRIVE_ODDS = 8.0  # against one that should have begun a new model by now
+UNREST_ODDS = ((-1, 8, 25), (-1.5, 4, 9))  # other frequencies' misfit, and what it adds to a drive
 LESS_ODDS = 1.0  # against a drop that ends just at HEALTHY_PCT
 WEIGHED_CHANCE = 0.2  # of a drop to DOUBT_SHARE, under which the rivals are not worth the work
+WATCHED_GAIN = 6.0  # of a fall, from which every part is tracked, and not only every piece
 RIVAL_SPREAD = 0.3  # of a damping's logarithm, while a rival explains what the tracker sees
 
+# A model is fitted again early, from this age on, if a band of its errors would gain so much.
+NEWS_AFTER_S, NEWS_GAIN = 216, 11.0
 # A break: the log likelihood that it must gain, and what drift alone gains each second.
 BREAK_GAIN, BREAK_GAIN_S = 28.0, 0.03
 # A jump of the frequencies: what it must gain to be followed, and to start the model again.
@@ -74,17 +88,23 @@ COMMON_SHIFT_GAIN = 2.0  # from the other modes, to take it that all have moved
 SWITCHED_SHIFT, SWITCHED_CHANCE = 0.3, 0.2  # its size in rad/s; that a damping jumps with it
 WAS_SHARE = 0.2  # by which a frequency may move at a break, and be the same mode
 
-# A pair calls for a warning at these log odds of a poor damping, or at so much less after a sudden
-# fall. Within the margin, no figure is published.
-POOR_ODDS, SUDDEN_ODDS, DOUBT_MARGIN = 3.0, 4.5, -4.5
+# A pair calls for a warning at these log odds of a poor damping, by the length of its span. A short
+# one needs more, since the tracker starts by taking every damping as equally likely.
+POOR_ODDS = ((150, 600), (5.0, 2.0))
+# So much less is enough after a sudden fall. Within the margin, no figure is published.
+SUDDEN_ODDS, DOUBT_MARGIN = 3.5, -5.5
+SHOWN_ODDS = 1.3  # the least log odds of a poor damping, in a vote that calls for a warning
 DOUBT_SHARE = 0.65  # of its earlier damping, which its interval must reach for that
 
 # Publishing. The checks need LEAST_SPAN_S to see a drift or a tone.
 BLUNTEST_PCT, MAX_ERROR_SHARE, LEAST_SPAN_S = 40.0, 0.35, 280.0
-# So that 95% of the intervals hold: the margin for drift, of a damping's logarithm; the rank of the
-# pair whose margins count, and their shares below and above; the share of the votes' scatter.
-LEAST_MARGIN, RANK_SHARE, MARGIN_SHARES, SCATTER_SHARE = 0.17, 0.1, (0.42, 0.52), 0.7
-RANGE_FACTOR = 1.08  # on the margins of a mode with no certificate, which may be a blend of two
+# An interval's margins, of a damping's logarithm. They add as squares, and were fitted to 128 days
+# in journal/ambient-groups.md: for drift; for one time of decay; the share of a good pair's own
+# margins, and that pair's rank; and the share of the votes' scatter.
+LEAST_MARGIN, DECAY_MARGIN, MARGIN_SHARE, RANK_SHARE, SCATTER_SHARE = 0.17, 2.85, 0.29, 0.1, 1.27
+ROUGH_FACTORS = ((0.4, 1.6), (0.987, 1.07))  # rough votes read low: that pair's width, and a factor
+RANGE_FACTOR = 1.13  # on the margins of a mode with no certificate, which may be a blend of two
 FIGURE_SHARE = 0.8  # of that pair's error, which is the least that a figure claims
+HUMP_HZ = 0.3  # the motion that all areas share reaches this far
 SIDE_FACTOR = 1.4  # on the error of an area's share in a mode
 STRAY_SHARE = 1 / 16  # of the areas: honest votes that may err together with the liars

@@ -66,7 +66,8 @@ def make_baseline(
         over += tone * is_over
         if is_over and burst.margin < 2 * tuning.BURST_MARGIN:
             unsure.append(Tone(burst.hz, np.sqrt(2 * np.mean(tone[0] ** 2))))
-    cleaned = replace(stretch, signals=stretch.signals - bursts)
+    levelling = stretch.levelling(weights)
+    cleaned = replace(stretch, signals=(stretch.signals - bursts) * levelling)
     rest = cleaned.settled()
     model = find_resonances(rest.spectrum(), rest.blur_per_s)
     readings, steady = check_span(rest, model, stretch)
@@ -74,7 +75,7 @@ def make_baseline(
     tones += _doubt_bursts(readings, unsure)
     if not (rows := list(readings)):
         return None, tones
-    predictor = Predictor.of(traces - bursts, rest.weights > 0, model, rows)
+    predictor = Predictor.of((traces - bursts) * levelling, rest.weights > 0, model, rows)
     pieces = predictor.evidence(traces - over, weights)[:-1]
     first, gain, _ = find_shift(turns := turns_of(pieces))
     if not before and gain > tuning.SHIFT_GAINS[1] and stretch.can_split(first * PIECE_TICKS):
@@ -118,7 +119,8 @@ def _doubt_bursts(readings: dict[int, Reading], unsure: list[Tone]) -> list[Tone
         power = sum(each.amplitude_mhz**2 for each in near)
         louder = 1 + own.own_share * power / (own.amplitude_mhz**2 + 1e-12)
         if own.pct + 2 * own.error_pct < WELL_DAMPED_PCT:
-            readings[row] = replace(own, pct=own.pct / louder, error_pct=own.error_pct / louder)
+            error_pct = np.hypot(own.error_pct / louder, (own.pct - own.pct / louder) / 2)
+            readings[row] = replace(own, pct=own.pct / louder, error_pct=error_pct)
         elif own.pct / louder < WELL_DAMPED_PCT <= own.pct:
             cleared.append(Tone(own.hz, own.amplitude_mhz, 0, own.pct / louder))
     return cleared

@@ -13,6 +13,8 @@ from swingwatch.estimator.tuning import ambient as tuning
 _HZ = np.arange(PIECE_TICKS // 2 + 1) / PIECE_S
 _BAND = (tuning.BAND_HZ[0] < _HZ) & (tuning.BAND_HZ[1] > _HZ)
 LEAST_PIECES = 8  # on each side
+_WHITE_TICKS = 800
+_BLENDS = np.array([(1, 0), (0, 1), (0.5**0.5, 0.5**0.5), (0.5**0.5, -(0.5**0.5))])
 
 
 def find_break(errors: Floats, calm: Flags) -> int:
@@ -27,13 +29,22 @@ def find_break(errors: Floats, calm: Flags) -> int:
     return int(pieces[split]) * PIECE_TICKS if split else 0
 
 
+def is_white(errors: Floats, weights: Floats) -> bool:
+    """Whether a predictor's latest errors show nothing new, in any narrow or wide band."""
+    swings = np.fft.rfft((errors * np.sqrt(weights))[:, -_WHITE_TICKS:], _WHITE_TICKS)[:, 20:276]
+    powers = abs(_BLENDS @ swings if len(swings) == 2 else swings) ** 2
+    levels = [powers.reshape(-1, bins).mean(1) / powers.mean() for bins in (1, 8, 32)]
+    gains = [powers.size / len(own) * (own - 1 - np.log(own))[own.argmax()] for own in levels]
+    return bool(max(gains) < tuning.NEWS_GAIN)
+
+
 def find_shift(turns: Floats) -> tuple[int, float, Flags]:
     """The first piece after the likeliest jump of frequencies, its log likelihood, and its modes.
 
     `turns` are those of `turns_of`, which show it far sooner than a spectrum does.
     """
     # A loud tone swamps every mode's regression, so no piece counts for much more than usual.
-    usual = 3 * np.quantile(turns[:, 1:], 0.6, axis=0, method="lower") + 1e-9
+    usual = 3 * np.sort(turns[:, 1:], axis=0)[(len(turns) - 1) * 3 // 5] + 1e-9
     turns = turns / (turns[:, 1:] / usual).max(2, keepdims=True, initial=1) ** 2
     (pulls, owns), known = turns.cumsum(0).swapaxes(0, 1), turns[:, 1].any(1).cumsum()
     before, after = owns + 1, owns[-1] - owns + 1

@@ -77,7 +77,8 @@ def _may_drift(envelope: Envelope) -> bool:
     kept = SMOOTHING @ SMOOTHING
     expected = np.mean((kept_band * envelope.offsets_hz) ** 2) / kept_band.mean() ** 2 * kept
     ratio = np.mean(sway**2) / np.mean(abs(swing[known]) ** 2) ** 2 / expected
-    return bool(np.log(ratio) * np.sqrt(len(sway) * kept / 2) > tuning.DRIFT_DEVIATIONS)
+    looks = kept * min(len(sway), tuning.DRIFT_SPAN_S / STEP_S)
+    return bool(np.log(ratio) * np.sqrt(looks / 2) > tuning.DRIFT_DEVIATIONS)
 
 
 def _held_still(envelope: Envelope, transforms: Complexes) -> tuple[Complexes, float, float]:

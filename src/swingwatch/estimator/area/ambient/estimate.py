@@ -3,16 +3,16 @@
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, replace
-from functools import partial
+from functools import cache
 from itertools import compress
 
 import numpy as np
 
 from swingwatch.arrays import Floats
 from swingwatch.estimator.area.ambient.baseline import Baseline, make_baseline
-from swingwatch.estimator.area.ambient.breaks import find_shift, turns_of
+from swingwatch.estimator.area.ambient.breaks import find_shift, is_white, turns_of
 from swingwatch.estimator.area.ambient.calm import Calm, Tone, find_calm
-from swingwatch.estimator.area.ambient.evidence import whitened
+from swingwatch.estimator.area.ambient.evidence import PCTS, whitened
 from swingwatch.estimator.area.ambient.readings import Reading
 from swingwatch.estimator.area.ambient.rivals import RECENT_TICKS, Gains, weigh
 from swingwatch.estimator.area.ambient.stretch import Stretch
@@ -32,6 +32,7 @@ from swingwatch.estimator.tuning import ambient as tuning
 from swingwatch.swing import WELL_DAMPED_PCT
 
 SHARES = (0.025, 0.25, 0.5, 0.75, 0.975)
+LEAD_TICKS = 4 * PIECE_TICKS  # over which the level of the load noise is found
 QUARTILES_APART = 1.35  # in standard errors
 
 
@@ -41,6 +42,7 @@ class AmbientFit:
     span_s: float = 0.0  # from the first known sample to the traces' end
     baseline: Baseline | None = None
     is_stale: bool = True  # the model should be fitted again soon
+    may_fall: bool = False  # a warning may be near, so each part is worth tracking
 
 
 def fit_traces(
@@ -50,9 +52,9 @@ def fit_traces(
 
     The traces end with the piece that holds that part.
     """
-    if not len(known := np.flatnonzero(np.isfinite(own))):
+    if not (known := np.isfinite(own)).any():
         return None
-    pieces = min(len(own) // PIECE_TICKS, -((known[0] - len(own)) // PIECE_TICKS))
+    pieces = min(len(own) // PIECE_TICKS, -((int(known.argmax()) - len(own)) // PIECE_TICKS))
     traces = np.array([own] if partner is None else [own, partner])[:, -pieces * PIECE_TICKS :]
     with np.errstate(all="ignore"):  # a step that overflows is not taken
         try:
@@ -92,7 +94,7 @@ def _tracked(baseline: Baseline, traces: Floats, part: int) -> AmbientFit | None
     count = (part // PARTS + 1 - baseline.first_open) * PIECE_TICKS
     if age_s < 0 or count > traces.shape[1] or len(traces) < predictor.areas:
         return None
-    recent = traces[: predictor.areas, -max(count + PIECE_TICKS, RECENT_TICKS) :]
+    recent = traces[: predictor.areas, -count - LEAD_TICKS :]
     errors, weights = whitened(recent, predictor.whitening)
     if 3 * np.mean((latest := weights[-ticks(tuning.CURRENT_S) :]) > 0) < 1:
         return None
@@ -107,34 +109,48 @@ def _tracked(baseline: Baseline, traces: Floats, part: int) -> AmbientFit | None
     is_stale |= (
         belief.has_switched and min(age_s, PIECE_S * len(pieces)) > tuning.LEAST_CALM_S + PIECE_S
     )
-    local = _votes(baseline, belief, partial(weigh, recent[0], errors, weights), part)
-    return AmbientFit(local, traces.shape[1] / TICK_HZ, baseline, bool(is_stale))
+    longer = traces[: predictor.areas, -RECENT_TICKS:]
+    longer_errors = cache(lambda: whitened(longer, predictor.whitening))
+    local, may_fall = _votes(
+        baseline, belief, lambda *mode: weigh(longer[0], *longer_errors(), *mode), part
+    )
+    if age_s >= tuning.NEWS_AFTER_S:
+        is_stale |= may_fall or bool(baseline.tones) or not is_white(errors, weights)
+    return AmbientFit(local, traces.shape[1] / TICK_HZ, baseline, bool(is_stale), may_fall)
 
 
 def _votes(
     baseline: Baseline, belief: Belief, weighed: Callable[..., Gains], part: int
-) -> LocalFit:
+) -> tuple[LocalFit, bool]:
+    """And whether a mode may be falling."""
+    may_fall = False
     outlooks, tones, readings = baseline.outlooks.copy(), list(baseline.tones), {}
     outlooks["part"], ages_s, shifts_hz = part % (1 << 32), belief.ages_s, belief.shifts_hz
     for mode, chances in enumerate(belief.blurred(baseline.spreads, baseline.offsets)):
         whole, outlook = baseline.readings[mode], outlooks[mode]
-        hz, margin = whole.hz + shifts_hz[mode], poor_odds(chances) - tuning.POOR_ODDS
+        needed = np.interp(baseline.known_s, *tuning.POOR_ODDS)
+        hz, margin = whole.hz + shifts_hz[mode], poor_odds(chances) - needed
         dropped_pct = tuning.DOUBT_SHARE * whole.pct / (1 + 2 * baseline.spreads[mode] ** 2)
         if whole.is_mended and (whole.pct < WELL_DAMPED_PCT or not belief.has_dropped[mode]):
             chances, ages_s[mode] = _bell(whole, 0), np.inf  # it wanders too far to track
-            hz, margin = whole.hz, poor_odds(chances) - tuning.POOR_ODDS
-        elif quantiles_pct(chances, (tuning.WEIGHED_CHANCE,)) < dropped_pct:
+            hz, margin = whole.hz, poor_odds(chances) - needed
+        elif chances[: PCTS.searchsorted(dropped_pct)].sum() > tuning.WEIGHED_CHANCE:
             usual = replace(whole, hz=hz) if belief.has_switched else whole
             gains = weighed(usual, baseline.predictor.shapes[mode])
-            if whole.pct < WELL_DAMPED_PCT or (margin > -1 and ages_s[mode] > tuning.LEAST_SPAN_S):
-                gains = gains._replace(healthy=0)  # by now, a new drive has its own model
+            may_fall |= gains.fall > tuning.WATCHED_GAIN
+            if belief.has_switched:  # under the old grid's model, the move itself adds a peak
+                gains = gains._replace(fallen_s=np.inf)
+            if whole.pct < WELL_DAMPED_PCT:
+                gains = gains._replace(drive=0)
+            elif margin > 0 and min(ages_s[mode], gains.fallen_s) > tuning.LEAST_SPAN_S:
+                gains = gains._replace(drive=gains.drive - tuning.OLD_DRIVE_ODDS)
             if gains.is_tone and belief.is_poor[mode]:
                 tones.append(Tone(gains.tone_hz, gains.tone_mhz))
                 if abs(gains.tone_hz - whole.hz) < tuning.TONE_REACH_HZ:
                     continue
             margin, doubt = gains.fall_margin(margin), gains.doubt
             chances += doubt * (_bell(whole, tuning.RIVAL_SPREAD) - chances)
-            chances = poorer(chances, margin + tuning.FALL_OVER_HEALTHY)
+            chances = poorer(chances, margin + tuning.SHOWN_ODDS)
             hz += doubt * (gains.tone > gains.healthy) * (whole.hz - hz)
         low, under, pct, over, high = quantiles_pct(chances, SHARES).tolist()
         outlook["low_pct"], outlook["high_pct"], outlook["fall_margin"] = low, high, margin
@@ -148,13 +164,14 @@ def _votes(
             span_s=ages_s[mode] if is_changed else whole.span_s,
         )
     is_kept = in_range(votes := as_votes(list(readings.values())))
-    return LocalFit(
+    local = LocalFit(
         "too_uncertain",
         modes=votes[is_kept],
         swings=as_swings(list(compress(readings.values(), is_kept)), tones),
         problem=MeasuredPoles(votes[is_kept]) if is_kept.any() else None,
         outlooks=encode_outlooks(outlooks[list(readings)][is_kept]),
     )
+    return local, may_fall
 
 
 def _bell(reading: Reading, spread: float) -> Floats:

@@ -6,15 +6,17 @@ unknowns a mode: the changes of its decay and of its frequency.
 """
 
 from dataclasses import dataclass
+from statistics import median
 
 import numpy as np
-from numpy.lib.stride_tricks import sliding_window_view
 
 from swingwatch.arrays import Complexes, Flags, Floats
+from swingwatch.estimator.area.ambient.calm import runs
 from swingwatch.estimator.area.ambient.spectrum import BINS_HZ
 from swingwatch.estimator.area.ambient.trace import PART_TICKS, PIECE_TICKS, TICK_HZ, gain
 from swingwatch.estimator.area.ambient.whittle import DELAY, LOG_DRIVE, Model, detuning
 from swingwatch.estimator.tuning import ambient as tuning
+from swingwatch.native import ambient as native
 
 LAGS = 30  # ticks that the predictor looks back
 PCTS = np.geomspace(0.3, 45, 78)  # the dampings that are told apart
@@ -22,7 +24,6 @@ LOGS = np.log(PCTS)
 _EDGES_HZ = np.linspace(tuning.LOWEST_HZ / 2, tuning.HIGHEST_HZ + 0.1, 137)
 _HZ = (_EDGES_HZ[1:] + _EDGES_HZ[:-1]) / 2
 _TURNS = np.exp(2j * np.pi * np.outer(_HZ, np.arange(LAGS + 1)) / TICK_HZ)
-CHUNK = 1024  # ticks at once, as the lags of a whole span would take 6 MB
 _NUDGE, _RIDGE = 1e-4, 1e-5
 
 
@@ -50,7 +51,7 @@ class Predictor:
         usual = np.vecdot(by_decay, covariance @ by_decay).sum(1, keepdims=True)
         information = usual + np.matvec(added, np.vecdot(felt, felt).real)
         decays = np.matvec(added, np.vecdot(felt, heard).real) / np.maximum(information, usual / 4)
-        filters = np.concatenate([errors[None], *regressors]).swapaxes(0, 1)
+        filters = np.concatenate([errors[None], *regressors]).swapaxes(0, 1).copy()
         shapes = heard[range(len(rows)), _EDGES_HZ.searchsorted(np.exp(model.rows[rows, 0])) - 1]
         shapes = shapes.conj() / np.linalg.norm(shapes, axis=1, keepdims=True)
         return cls(filters, np.maximum.accumulate(decays, axis=1), shapes)
@@ -66,11 +67,10 @@ class Predictor:
     def evidence(self, traces: Floats, weights: Floats) -> Floats:
         """The outputs' products, [piece, output, output], as far back as `weights` reach."""
         size, outputs, areas = self.filters.shape
-        filters, count = self.filters.swapaxes(1, 2).reshape(size, -1), len(weights)
-        filtered = _filtered(traces[:, -count - LAGS :], filters)[-count:]
-        filtered[weights == 0] = 0
-        pieces = (filtered * np.sqrt(weights)[:, None]).reshape(-1, PIECE_TICKS * areas, outputs)
-        return np.asarray(pieces.swapaxes(1, 2) @ pieces)
+        filtered = _filtered(traces, self.filters.reshape(size, -1), len(weights))
+        filtered *= np.sqrt(weights)
+        pieces = filtered.reshape(outputs, areas, -1, PIECE_TICKS).transpose(1, 2, 0, 3)
+        return np.asarray((pieces @ pieces.mT).sum(0))
 
 
 def whitened(traces: Floats, whitening: Floats) -> tuple[Floats, Floats]:
@@ -78,44 +78,55 @@ def whitened(traces: Floats, whitening: Floats) -> tuple[Floats, Floats]:
 
     A part that is far louder than those before it was struck, and counts for next to nothing.
     """
-    is_measured = (np.isfinite(traces) & (np.diff(traces, prepend=np.inf) != 0)).all(0)
-    usable, errors = _throughout(is_measured), _filtered(traces, whitening)
-    errors[~usable] = 0
+    is_measured = np.asarray(np.isfinite(traces).all(0))
+    is_measured[1:] &= (traces[:, 1:] != traces[:, :-1]).all(0)
+    usable = _throughout(is_measured)
+    errors = _filtered(traces, whitening, len(usable)) * usable
     counts = usable.reshape(-1, PART_TICKS).sum(1)
-    powers = (errors * errors).reshape(len(counts), -1).sum(1) / (len(traces) * counts)
-    weights, parts = np.zeros(len(counts)), np.flatnonzero(counts)
-    level = float(np.median(np.append(powers[parts[:8]], 1)))
-    for part, power in zip(parts.tolist(), powers[parts].tolist(), strict=True):
+    weights, (parts,) = np.zeros(len(counts)), counts.nonzero()
+    by_part = errors.reshape(len(traces), -1, PART_TICKS)
+    powers = (np.vecdot(by_part, by_part).sum(0) / (len(traces) * counts))[parts].tolist()
+    level = median([*powers[:8], 1])
+    for part, power in zip(parts.tolist(), powers, strict=True):
         level += tuning.LEVEL_PACE * (min(max(power, level / 3), 3 * level) - level)
         weights[part] = (level / max(power / tuning.STRUCK, level)) ** 3 / level
-    return errors.T, np.repeat(weights, PART_TICKS) * usable
+    return errors, weights.repeat(PART_TICKS) * usable
 
 
 def fit_whitening(traces: Floats, calm: Flags) -> tuple[Floats, Floats]:
     """The covariance of the lagged traces, and the filter that gives the errors of prediction."""
-    lagged, usable = _lagged(traces), np.flatnonzero(_throughout(calm))
-    chunks = (lagged[usable[at : at + CHUNK]] for at in range(0, len(usable), CHUNK))
-    covariance = np.sum([chunk.T @ chunk for chunk in chunks], axis=0) / len(usable)
-    covariance += _RIDGE * np.diag(np.diag(covariance))
-    return covariance, np.linalg.inv(np.linalg.cholesky(covariance))[-len(traces) :].T
+    areas, usable = len(traces), _throughout(calm)
+    padded = _padded(traces * calm, len(calm) + 1)
+    # A lag later, each sum has only gained the end of each run, and lost its start.
+    edges = padded.T[runs(usable).T[..., None] + np.arange(LAGS + 1)]
+    starts, ends = edges.reshape(2, -1, areas * (LAGS + 1))
+    covariance = ends.T @ ends - starts.T @ starts
+    for area, oldest in enumerate(padded[:, 1:-LAGS] * usable):
+        sums = np.array([np.correlate(trace[1:], oldest) for trace in padded])
+        covariance[area] = covariance[:, area] = sums.T.ravel()
+    for row in range(areas, len(covariance)):
+        covariance[row, areas:] += covariance[row - areas, :-areas]
+    covariance = (covariance + _RIDGE * np.diag(np.diag(covariance))) / usable.sum()
+    return covariance, np.linalg.inv(np.linalg.cholesky(covariance))[-areas:].T
 
 
-def _filtered(traces: Floats, filters: Floats) -> Floats:
-    lagged = _lagged(traces)
-    starts = range(0, len(lagged), CHUNK)
-    return np.concatenate([lagged[at : at + CHUNK].copy() @ filters for at in starts])
+def _filtered(traces: Floats, filters: Floats, count: int) -> Floats:
+    """[output, tick], for the last so many. `filters` is [lag and area, output], oldest first."""
+    outputs = np.empty((filters.shape[1], count))
+    native.filtered(_padded(traces, count), np.ascontiguousarray(filters), outputs)
+    return outputs
 
 
-def _lagged(signals: Floats) -> Floats:
-    """[tick, lag and area], the oldest first."""
-    areas = len(signals)
-    flat = np.append(np.zeros(areas * LAGS), signals.T)
-    return sliding_window_view(flat, areas * (LAGS + 1))[::areas]
+def _padded(traces: Floats, count: int) -> Floats:
+    """The last so many ticks and the LAGS before them, with 0 for what is unknown."""
+    padded, kept = np.zeros((len(traces), count + LAGS)), traces[:, -count - LAGS :]
+    np.copyto(padded[:, -kept.shape[1] :], kept, where=np.isfinite(kept))
+    return padded
 
 
 def _throughout(flags: Flags) -> Flags:
     """[tick]: whether they hold for all that the predictor sees."""
-    lacking = np.append(np.ones(LAGS + 1, bool), ~flags).cumsum()
+    lacking = np.concatenate([np.ones(LAGS + 1, bool), ~flags]).cumsum()
     return np.asarray(lacking[LAGS + 1 :] == lacking[: -LAGS - 1])
 
 

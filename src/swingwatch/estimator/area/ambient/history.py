@@ -1,6 +1,5 @@
 """The latest minutes of an area's trace."""
 
-from collections.abc import Iterable
 from zlib import crc32
 
 import numpy as np
@@ -51,16 +50,13 @@ class History:
 
     def trace(self, newest: int, parts: int = PARTS) -> Floats:
         """A whole span, up to so many parts of that piece. NaN where it is unknown."""
-        pieces = self.pieces(self.numbers(newest))
+        wanted = np.arange(newest + 1 - len(self._slots), newest + 1)
+        slots = self._slots.take(wanted % len(self._slots))
+        with np.errstate(invalid="ignore"):  # widening a signalling NaN warns
+            pieces: Floats = slots["piece"].astype(np.float64)
+        pieces[(slots["number"] != wanted) | (slots["format"] == 0)] = np.nan
         pieces[-1, parts * PART_TICKS :] = np.nan
         return pieces.ravel()
-
-    def pieces(self, numbers: Iterable[int]) -> Floats:
-        wanted = np.array(numbers)
-        slots = self._slots[wanted % len(self._slots)]
-        held = (slots["number"] == wanted) & (slots["format"] != 0)
-        with np.errstate(invalid="ignore"):  # widening a signalling NaN warns
-            return np.where(held[:, None], slots["piece"].astype(np.float64), np.nan)
 
 
 def trace_sums(*traces: Floats) -> tuple[float, ...]:

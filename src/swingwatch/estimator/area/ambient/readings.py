@@ -41,7 +41,7 @@ def read(model: Model, row: int, stretch: Stretch) -> Reading:
     return Reading(
         hz=hz * (1 - ratio**2) ** 0.5,
         pct=100 * ratio,
-        error_pct=100 * blurred * error_share * stretch.unevenness,
+        error_pct=100 * blurred * error_share,
         amplitude_mhz=float(np.sqrt(2 * np.pi * density * hz / blurred)),
         own_share=float(np.interp(hz, BINS_HZ, model.peaks[row - 1] / model.powers[0])) * own,
         share=float(share),

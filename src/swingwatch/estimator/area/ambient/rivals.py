@@ -2,8 +2,8 @@
 
 Once the traces are whitened by their own past, each explanation adds a peak of its own kind. A
 fall's is narrow, has the mode's frequency and shape, and is as large as the mode's drive allows.
-A tone's is a line, of any frequency, shape and size. A harder drive's is as wide as a healthy
-mode, and so is that of a frequency that has moved.
+A tone's is a line or nearly one, of any frequency, shape and size. A harder drive's is as wide
+as a healthy mode, and so is that of a frequency that has moved.
 """
 
 from typing import NamedTuple
@@ -24,9 +24,11 @@ RECENT_TICKS = STEPS * STEP_TICKS
 OFFSETS_HZ = np.linspace(-0.05, 0.05, 101)
 WAVES = np.exp(-2j * np.pi * STEP_S * np.outer(OFFSETS_HZ, np.arange(STEPS)))
 _DELAYS = np.exp(-2j * np.pi * np.fft.fftfreq(STEPS + 64))
-_STOPS = (-16, -36, -60)  # and its end at so many steps ago
 _UNREST_TICKS, _BANDS = 320, np.arange(10, 130).reshape(6, -1)  # and its bins, by band
 _BLOCK_STEPS = 4  # a tone's start is tried at each of these
+_STOPS = (-16, -36, -60)  # and its end at so many steps ago
+_WANDERING = np.array([(*peak, hz) for peak in tuning.WANDERING_PEAKS for hz in OFFSETS_HZ[2::6]])
+_MOVES = (0, -2, 2)  # of a frequency whose damping has dropped, in percent
 
 
 class Gains(NamedTuple):
@@ -34,9 +36,16 @@ class Gains(NamedTuple):
 
     fall: float
     tone: float
-    healthy: float  # a harder drive, a moved frequency, or less damping that is still enough
+    wandering: float  # a tone whose frequency strays
+    drive: float  # a harder one, or a moved frequency
+    less: float  # less damping, that is still enough
+    fallen_s: float  # since the fall's likeliest start
     tone_hz: float
     tone_mhz: float  # in the area itself, over the last minute
+
+    @property
+    def healthy(self) -> float:
+        return max(self.drive, self.less - tuning.LESS_ODDS)
 
     @property
     def is_tone(self) -> bool:
@@ -49,38 +58,45 @@ class Gains(NamedTuple):
         return float(expit(max(self.tone, self.healthy - tuning.DRIVE_ODDS) - others))
 
     def fall_margin(self, tracked: float) -> float:
-        """Over 0 if a warning is called for. `tracked` is the same, by the tracker alone."""
-        sudden = min(self.fall - tuning.FALL_GAIN, tracked + tuning.SUDDEN_ODDS)
-        rival = max(self.tone + tuning.FALL_OVER_TONE, self.healthy + tuning.FALL_OVER_HEALTHY)
-        return min(max(tracked, sudden), max(self.fall, tuning.FALL_GAIN) - rival)
+        """Over 0 if a warning is called for. `tracked` is the same, by the tracker alone.
+
+        A sudden fall's own likelihood tells sooner, but only until the model has bent to it.
+        """
+        healthy = max(tuning.FALL_GAIN, self.less + tuning.FALL_OVER_LESS)
+        sudden = self.fall - healthy if self.fallen_s < tuning.SUDDEN_FOR_S else -np.inf
+        rival = max(self.tone + tuning.FALL_OVER_TONE, self.drive + tuning.FALL_OVER_DRIVE)
+        rival = max(rival, self.wandering)
+        surest = min(tracked + tuning.SUDDEN_ODDS, max(self.fall, tuning.FALL_GAIN) - rival)
+        return min(max(tracked, sudden), surest)
 
 
 def weigh(trace: Floats, errors: Floats, weights: Floats, mode: Reading, shape: Complexes) -> Gains:
     """`errors` are a predictor's, [area, tick], in which the mode has that shape, of unit size."""
     swings, known = baseband(errors[:, -RECENT_TICKS:], weights[-RECENT_TICKS:], mode.hz)
     swings = np.array([shape.conj() @ swings, shape[0] * swings[-1] - shape[-1] * swings[0]])
-    pcts = np.array(tuning.FALLS_PCT) * min(mode.pct / WELL_DAMPED_PCT, 1)
-    falls = [(pct, (mode.pct / pct) ** 2 - 1, moved) for pct in pcts for moved in (0, -2, 2)]
-    healthy = [(width * mode.pct, *rest) for width, *rest in tuning.WIDE_PEAKS]
-    healthy += [(tuning.HEALTHY_PCT, max(mode.pct / tuning.HEALTHY_PCT, 1) ** 2 - 1, 0)]
-    peaks, swing = np.array(falls + healthy) * (1, mode.share, 1), swings[0] / np.sqrt(known + 1e-9)
+    pcts = [*np.array(tuning.FALLS_PCT) * min(mode.pct / WELL_DAMPED_PCT, 1), tuning.HEALTHY_PCT]
+    drops = [(pct, max(mode.pct / pct, 1) ** 2 - 1, moved) for pct in pcts for moved in _MOVES]
+    drives = [(width * mode.pct, *rest) for width, *rest in tuning.WIDE_PEAKS]
+    peaks, swing = np.array(drives + drops) * (1, mode.share, 1), swings[0] / np.sqrt(known + 1e-9)
     sums = peak_gains(swing, mode.hz, peaks)
-    fall, wide, less = map(_mean_gain, np.split(sums[:, -1:] - sums, [len(falls), -1]))
+    by_start = np.split(sums[:, -1:] - sums, [len(drives), -len(_MOVES)])
+    wide, fall, less = map(_mean_gain, by_start)
+    fallen_s = STEP_S * (len(swing) - int(by_start[1].max(0).argmax()))
     wide += np.interp(_misfit_elsewhere(errors, weights, mode), *tuning.UNREST_ODDS)
     lines = _line_gains(swings, known)
     tone_hz = mode.hz + OFFSETS_HZ[lines.max(1).argmax() % len(OFFSETS_HZ)]
     latest = slice(-ticks(tuning.CURRENT_S), None)
     steps, counts = baseband(np.nan_to_num(trace[None, latest]), weights[latest], tone_hz)
     tone_mhz = 2 * abs(steps.sum()) / counts.sum() / gain(tone_hz)
+    wandering = 0.0
+    if fall > tuning.CHANGE_GAIN:
+        sums = peak_gains(swing, mode.hz, _WANDERING * (100 / mode.hz, 1, 100 / mode.hz))
+        wandering = _mean_gain(sums[:, -1:] - sums) - tuning.WANDER_ODDS
     # A tone that has just stopped still explains what came before.
     ends = [end for end in _STOPS if fall > tuning.CHANGE_GAIN and len(known) + end > 0]
     stopped = [_mean_gain(_line_gains(swings[:, :end], known[:end])) - 5 for end in ends]
     return Gains(
-        fall,
-        max([_mean_gain(lines), *stopped]),
-        max(wide, less - tuning.LESS_ODDS),
-        tone_hz,
-        tone_mhz,
+        fall, max([_mean_gain(lines), *stopped]), wandering, wide, less, fallen_s, tone_hz, tone_mhz
     )
 
 

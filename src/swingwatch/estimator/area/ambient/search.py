@@ -16,7 +16,6 @@ from swingwatch.estimator.area.ambient.whittle import (
     Model,
     Unknowns,
     detuning,
-    symmetrised,
 )
 from swingwatch.estimator.model import MAX_LOCAL_MODES
 from swingwatch.estimator.tuning import ambient as tuning
@@ -49,6 +48,8 @@ TRIALS = np.array(
 TRIAL_BINS = BINS_HZ.searchsorted(TRIALS[:, 0]).clip(max=len(BINS_HZ) - 1)
 TRIAL_PEAKS = 1 / (1 + detuning(TRIALS[:, :1], TRIALS[:, 1:], BINS_HZ) ** 2)
 TRIAL_SQUARES = TRIAL_PEAKS**2
+AXES, FLAT = np.eye(2, dtype=np.complex128), np.ones(len(BINS_HZ), np.complex128)
+BASIS_PICKS = np.array([(0, 0, 0), (1, 0, 1), (0, 0, 1)])
 
 
 def find_resonances(spectrum: Spectrum, blur_per_s: float) -> Model:
@@ -134,14 +135,7 @@ def _likeliest(model: Model) -> Floats:
     second = model.follows.real[TRIAL_BINS] * first
     second += np.sqrt(abs(model.rest[TRIAL_BINS])) * np.sin(angle)
     # A real shape's density is a blend of three, which are whitened once for all trials.
-    basis = np.empty((3, 4, len(BINS_HZ)))
-    symmetrised(
-        basis,
-        *(
-            model.whitened(np.eye(2, dtype=complex)[ends, :, None])
-            for ends in ([0, 1, 0], [0, 1, 1])
-        ),
-    )
+    basis = model.symmetrised(AXES, FLAT, AXES[..., None] * FLAT, BASIS_PICKS)
     blends = np.array([first * first / 2, second * second / 2, first * second]).T
     trials = (blends @ basis.reshape(3, -1)).reshape(len(TRIALS), 4, -1) * TRIAL_PEAKS[:, None]
     trials = trials.reshape(len(TRIALS), -1)

@@ -4,11 +4,12 @@ from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
+from scipy.ndimage import convolve1d
 
 from swingwatch.arrays import Complexes, Flags, Floats
 from swingwatch.estimator.area.ambient.calm import Calm, Tone, runs, tapered
 from swingwatch.estimator.area.ambient.spectrum import BINS_HZ, Spectrum, binned, transform
-from swingwatch.estimator.area.ambient.trace import TICK_HZ, ticks
+from swingwatch.estimator.area.ambient.trace import PART_S, PART_TICKS, TICK_HZ, ticks
 from swingwatch.estimator.tuning import ambient as tuning
 
 
@@ -36,6 +37,19 @@ class Stretch:
         calm[len(calm) - ticks(fresh_s) :] = False
         return replace(self, weights=tapered(calm))
 
+    def levelling(self, weights: Floats) -> Floats:
+        """[tick]: factors that make the load noise even, from the weights of its prediction errors.
+
+        Without them, a spectrum would rest mostly on its loudest minutes.
+        """
+        known = ((self.weights == 1) & (weights > 0))[::PART_TICKS]
+        smoothing = np.hanning(tuning.LEVELLED_S // PART_S | 1)
+        logs = np.log(np.where(known, weights[::PART_TICKS], 1))
+        logs = convolve1d(logs, smoothing) / convolve1d(known + 1e-6, smoothing)
+        logs *= max(1 - tuning.EVEN_SPREAD**2 / (logs.var() + 1e-9), 0)
+        logs += np.log(np.average(np.exp(-logs), weights=known + 1e-6))
+        return np.asarray(np.exp(logs / 2).repeat(PART_TICKS))
+
     def can_split(self, tick: int) -> bool:
         """Whether there is enough calm on each side for a fit."""
         sides = (slice(tick), slice(tick, None))
@@ -60,14 +74,6 @@ class Stretch:
     @cached_property
     def known_s(self) -> float:
         return float(self.weights @ self.weights) / TICK_HZ
-
-    @cached_property
-    def unevenness(self) -> float:
-        """The factor on every error, as a spectrum rests mostly on its loudest minutes."""
-        drive = self.drive[self.weights == 1]
-        count = max(len(drive) // ticks(tuning.SHORTEST_RUN_S), 1)
-        powers = np.array([part.mean() for part in np.array_split(drive, count)])
-        return float(np.sqrt(np.mean(powers**2)) / powers.mean())
 
     @property
     def blur_per_s(self) -> float:

@@ -8,10 +8,11 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from swingwatch.arrays import Flags, Floats
+from swingwatch.arrays import Flags, Floats, Ints
 from swingwatch.estimator.area.ambient.evidence import LOGS, PCTS
 from swingwatch.estimator.area.ambient.trace import PIECE_S
 from swingwatch.estimator.tuning import ambient as tuning
+from swingwatch.native import ambient as native
 from swingwatch.swing import WELL_DAMPED_PCT
 
 LOG_STEP = LOGS[1] - LOGS[0]
@@ -29,8 +30,8 @@ def bells(means: Floats, spreads: Floats | float) -> Floats:
     return _normalised(np.exp(-0.5 * ((LOGS - means[:, None]) / spreads) ** 2) + 1e-30)
 
 
-def _chain() -> tuple[Floats, Floats]:
-    """From one piece's state to the next's, in any way and without a change.
+def _chain() -> tuple[Ints, Floats]:
+    """The links from one piece's state to the next's. Their chances, and those without a change.
 
     The states are each damping while it only drifts, and then each while it slides.
     """
@@ -42,13 +43,13 @@ def _chain() -> tuple[Floats, Floats]:
     slide = bells(slid, np.hypot(LOG_STEP, LOGS - slid)[:, None])
     jumps = PIECE_S / tuning.JUMP_EVERY_S
     begins, ends = PIECE_S / tuning.SLIDE_EVERY_S, PIECE_S / tuning.SLIDE_LASTS_S
-    none, after_jump = np.zeros((count, count)), np.tile(jumps * _prior()[:count], (count, 1))
+    none = np.zeros((count, count))
     slides = (1 - jumps - ends) * slide
     stays = np.block(
         [[(1 - jumps - begins) * drift, none], [ends * drift, slides * KEPT_IN_A_SLIDE]]
     )
-    changes = [[after_jump, begins * slide], [after_jump, slides * (1 - KEPT_IN_A_SLIDE)]]
-    return stays + np.block(changes), stays
+    chain = stays + np.block([[none, begins * slide], [none, slides * (1 - KEPT_IN_A_SLIDE)]])
+    return np.argwhere(linked := chain > 1e-6).copy(), np.c_[chain[linked], stays[linked]]
 
 
 def _prior() -> Floats:
@@ -57,8 +58,10 @@ def _prior() -> Floats:
 
 
 # Made once, so that forked areas share them.
-PRIOR, (CHAIN, STAYS) = _prior(), _chain()
-RECOVERS = np.tile(IS_POOR, 2) * PIECE_S / tuning.RECOVERY_EVERY_S
+PRIOR, (LINKS, SHARES) = _prior(), _chain()
+# A mode that has lost its damping is likelier to regain it than one that never had it.
+JUMPS = np.full(len(PRIOR), PIECE_S / tuning.JUMP_EVERY_S)
+LEAPS = np.array([PRIOR, JUMPS, JUMPS + np.tile(IS_POOR, 2) * PIECE_S / tuning.RECOVERY_EVERY_S])
 
 
 @dataclass(frozen=True)
@@ -88,28 +91,18 @@ class Belief:
         )
 
     def after(self, pieces: Floats, decays: Floats) -> "Belief":
-        """`pieces` are the products of `Predictor.evidence`, and `decays` are its own too."""
-        decays = np.tile(decays, 2)
-        halves = decays * decays / 2
-        chances, ages, span_s = self.chances, self.ages, self.span_s
-        shifts, variances = self.shifts, self.shift_variances
-        owns = np.diagonal(pieces, 0, 1, 2)[:, 1:].reshape(-1, *shifts.shape)
-        for piece, own in zip(pieces, owns, strict=True):
-            # What the other unknowns explain is taken out, so a fall does not show in a neighbour.
-            pulls = (piece[0, 1:] - piece[1:, 1:] @ shifts.ravel()).reshape(-1, 2) + own * shifts
-            gains = pulls[:, :1] * decays - own[:, :1] * halves
-            gains = np.exp(gains - gains.max(1, keepdims=True)) + tuning.FLUKE
-            # A mode that has lost its damping is likelier to regain it than one that never had it.
-            is_fresh = ages.sum(1) < tuning.MOST_SHARE * span_s
-            chances = chances + np.outer(is_fresh * (chances @ RECOVERS), PRIOR)
-            chances, ages = chances @ CHAIN * gains, (ages @ STAYS) * gains
-            total = chances.sum(1, keepdims=True)
-            chances = chances / total
-            ages, span_s = ages / total + PIECE_S * chances, span_s + PIECE_S
-            variances = 1 / (1 / (variances + tuning.SHIFT_A_PIECE**2) + own[:, 1])
-            turns = shifts[:, 1] + variances * (pulls[:, 1] - own[:, 1] * shifts[:, 1])
-            shifts = np.array([np.vecdot(chances, decays), turns]).T
-        return Belief(chances, ages, shifts, variances, span_s, self.has_switched)
+        """`pieces` are the products of `Predictor.evidence`, and `decays` are its own too.
+
+        What the other unknowns explain is taken out, so a fall does not show in a neighbour.
+        """
+        masses = np.array([self.chances, self.ages])
+        shifts = np.concatenate([self.shifts.ravel(), self.shift_variances])
+        span_s, modes = self.span_s + PIECE_S * len(pieces), len(decays)
+        fresh_s = tuning.MOST_SHARE * np.arange(self.span_s, span_s, PIECE_S, np.float64)
+        steps = PIECE_S, tuning.FLUKE, tuning.SHIFT_A_PIECE**2
+        native.forward(pieces, decays, LINKS, SHARES, LEAPS, fresh_s, *steps, masses, shifts)
+        moves, variances = shifts[:-modes].reshape(-1, 2), shifts[-modes:]
+        return Belief(masses[0], masses[1], moves, variances, span_s, self.has_switched)
 
     @property
     def ages_s(self) -> Floats:

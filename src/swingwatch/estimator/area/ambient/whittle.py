@@ -16,6 +16,7 @@ import numpy as np
 from swingwatch.arrays import Complexes, Floats, Ints
 from swingwatch.estimator.area.ambient.spectrum import BINS_HZ, EDGES_HZ, Spectrum
 from swingwatch.estimator.area.kernels import inverse_root
+from swingwatch.native import ambient as native
 
 # Unknowns come in rows of five. The first row is the colour's three terms and the partner's delay.
 # In the others, v is (cos, sin) of half of TILT, and TWIST makes it complex.
@@ -79,7 +80,7 @@ class Model:
         self._by_twist = (round_cos * across - round_sin * along).T / 2
         mixing, (later, earlier) = np.eye(len(x)), couples(len(x))
         mixing[later, earlier] = mixing[earlier, later] = values.correlations
-        swings = self.shapes[:, :, None] * self._responses[:, None]
+        self._swings = swings = self.shapes.copy()[:, :, None] * self._responses[:, None]
         self._mixed = (
             (mixing @ swings.reshape(len(x), -1).view(np.float64))
             .view(np.complex128)
@@ -119,11 +120,16 @@ class Model:
             )
         return model
 
-    def whitened(self, swings: Complexes) -> tuple[Complexes, Complexes]:
-        """From [..., area, bin] to what is independent and of unit size under the model."""
-        own = swings[..., 0, :]
-        partner = (swings[..., 1, :] - self.follows * own) * self._scales[1]
-        return own * self._scales[0], partner
+    def symmetrised(
+        self, shapes: Complexes, responses: Complexes, others: Complexes, picks: Ints
+    ) -> Floats:
+        """[pick, 4, bin]: the density a b* + b a*, as the residuals are measured.
+
+        Each pick names the shape and the response whose product is a, and b among `others`.
+        """
+        out = np.empty((len(picks), 4, len(BINS_HZ)))
+        native.symmetrised(shapes, responses, others, self.follows, self._scales, picks, out)
+        return out
 
     def precision(self, row: int) -> Floats:
         """[bin]: one over the least power of a blend that holds this resonance at unit size."""
@@ -153,32 +159,24 @@ class Model:
 
         They take a third of a megabyte, so they are not kept.
         """
-        x, count, (later, earlier) = self._x, len(self._x), couples(len(self._x))
+        x, responses = self._x, self._responses
         bell, y = 1 / (1 + x * x), x + self._hz / (self._ratio * EDGES_HZ)
         by_x = 1j / (1 + self._middle**2)
         by_hz = (_differences(y) / _differences(x) - _differences(y * bell) / self._turned) / 2
         by_hz = by_hz + by_x * (y[:, 1:] + y[:, :-1]) / 2
         by_ratio = by_x * self._middle - (1 + _differences(x * bell) / self._turned) / 2
         by_tilt = self.shapes[:, ::-1] * (-0.5, 0.5)
-        turned = np.array([self.shapes / 2, by_tilt, self._by_twist])[..., None]
-        own, partner = (part * self._responses for part in self.whitened(turned))
-        own, partner = (
-            np.concatenate([2 * part[:1] * (by_hz, by_ratio), part]).swapaxes(0, 1)
-            for part in (own, partner)
-        )
-        slopes = np.zeros((5 * (count + 1) + len(later), 4, len(BINS_HZ)))
-        rows = slopes[: 5 * (count + 1)].reshape(count + 1, 5, 4, -1)
-        symmetrised(rows[1:], (own, partner), self.whitened(self._mixed[:, None]))
-        own, partner = 2 * own[:, LOG_DRIVE], 2 * partner[:, LOG_DRIVE]
-        symmetrised(
-            slopes[5 * (count + 1) :],
-            (own[later], partner[later]),
-            (own[earlier], partner[earlier]),
+        slopes = self.symmetrised(
+            np.array([self.shapes / 2, self.shapes, by_tilt, self._by_twist]),
+            np.array([responses, responses * by_hz, responses * by_ratio]),
+            np.array([self._mixed, self._swings]),
+            _picks(len(x)),
         )
         areas, weights = self.spectrum.areas, np.sqrt(self.spectrum.counts)
-        rows[0, COLOUR, :areas] = (LOG_COLOURS * weights)[:, None]
+        slopes[:5] = 0
+        slopes[COLOUR, :areas] = (LOG_COLOURS * weights)[:, None]
         by_delay = 2j * np.pi * BINS_HZ * self.follows * self.powers[0] * self._scales.prod(0)
-        rows[0, DELAY, 2:] = np.sqrt(2) * by_delay.real, np.sqrt(2) * by_delay.imag
+        slopes[DELAY, 2:] = np.sqrt(2) * by_delay.real, np.sqrt(2) * by_delay.imag
         return slopes.reshape(len(slopes), -1)
 
     @property
@@ -206,16 +204,12 @@ class Model:
         return np.asarray(np.sqrt(np.sqrt(self.spectrum.counts) / variances))
 
 
-def symmetrised(
-    out: Floats, one: tuple[Complexes, Complexes], other: tuple[Complexes, Complexes]
-) -> None:
-    """Writes a b* + b a* as [..., 4, bin], scaled so that its norm is Frobenius's."""
-    first, second = 2 * other[0].conj(), 2 * other[1].conj()
-    out[..., 0, :], out[..., 1, :] = (one[0] * first).real, (one[1] * second).real
-    cross = one[1] * (first / np.sqrt(2))
-    back = one[0] * (second / np.sqrt(2))
-    np.add(cross.real, back.real, out=out[..., 2, :])
-    np.subtract(cross.imag, back.imag, out=out[..., 3, :])
+@cache
+def _picks(count: int) -> Ints:
+    """[unknown, 3]: which of the arrays in `Model.slopes` make its slope."""
+    own = np.array([(1, 1, 0), (1, 2, 0), (0, 0, 0), (2, 0, 0), (3, 0, 0)]) * count
+    rows, (later, earlier) = own + np.r_[0, :count][:, None, None], couples(count)
+    return np.vstack([*rows, np.c_[count + later, later, count + earlier]])
 
 
 def _differences(at_edges: Floats) -> Floats:

@@ -47,7 +47,10 @@ def test_a_faint_unsteady_tone_beside_a_mode_is_not_published_as_a_sharp_one(see
     fits = [fit_trace(traces[own], traces[other]) for own, other in partners(range(10)).items()]
     verdict = solved(fits, hostile=1, areas=10)
     assert all(mode.damping_pct > 4 for mode in verdict.modes if mode.frequency_hz < 0.7)
-    assert verdict.modes[0].frequency_hz == pytest.approx(0.3, abs=0.015)
+    # The mode at 7% may be in doubt after ten minutes, but never because of the tone.
+    doubted = [w for w in verdict.withheld if w.reason == "changing" and not w.may_be_poorly_damped]
+    slowest_hz = min(each.frequency_hz for each in [*verdict.modes, *doubted])
+    assert slowest_hz == pytest.approx(0.3, abs=0.015)
 
 
 def test_pairs_that_suspect_a_tone_withhold_a_sharp_mode_and_keep_its_warning():

@@ -80,6 +80,7 @@ def test_a_slow_source_whose_values_are_repeated_gets_no_vote(rows):
 def test_a_live_area_casts_no_ambient_vote_once_its_samples_have_ended(end, from_s, votes):
     area, samples = AreaSamples.__new__(AreaSamples), end(swings({}), from_s)
     area._buffer, area._respondent = SimpleNamespace(samples=lambda *_: samples), lambda fit: fit
+    area._newest_look = 0, None
     area.ambient = SimpleNamespace(fit=lambda _: (LocalFit("too_uncertain"), 600), traces=())
     area.shipper, area._collected_at_s = SimpleNamespace(mark_ambient=lambda *_: None), 28
     area._windows_on_duty = np.inf

@@ -128,7 +128,7 @@ def _votes(
     outlooks["part"], ages_s, shifts_hz = part % (1 << 32), belief.ages_s, belief.shifts_hz
     for mode, chances in enumerate(belief.blurred(baseline.spreads, baseline.offsets)):
         whole, outlook = baseline.readings[mode], outlooks[mode]
-        needed = np.interp(baseline.known_s, *tuning.POOR_ODDS)
+        needed = float(np.interp(baseline.known_s, *tuning.POOR_ODDS))
         hz, margin = whole.hz + shifts_hz[mode], poor_odds(chances) - needed
         dropped_pct = tuning.DOUBT_SHARE * whole.pct / (1 + 2 * baseline.spreads[mode] ** 2)
         if whole.is_mended and (whole.pct < WELL_DAMPED_PCT or not belief.has_dropped[mode]):

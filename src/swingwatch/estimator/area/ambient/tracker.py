@@ -98,7 +98,7 @@ class Belief:
         masses = np.array([self.chances, self.ages])
         shifts = np.concatenate([self.shifts.ravel(), self.shift_variances])
         span_s, modes = self.span_s + PIECE_S * len(pieces), len(decays)
-        fresh_s = tuning.MOST_SHARE * np.arange(self.span_s, span_s, PIECE_S, np.float64)
+        fresh_s = tuning.MOST_SHARE * np.arange(self.span_s, span_s, PIECE_S, dtype=float)
         steps = PIECE_S, tuning.FLUKE, tuning.SHIFT_A_PIECE**2
         native.forward(pieces, decays, LINKS, SHARES, LEAPS, fresh_s, *steps, masses, shifts)
         moves, variances = shifts[:-modes].reshape(-1, 2), shifts[-modes:]

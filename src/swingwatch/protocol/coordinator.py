@@ -80,6 +80,7 @@ from swingwatch.protocol.timing import (
     READ_EVERY_S,
     READS_AN_APPEND,
     ROUND_PACE,
+    ROUTINE_RECEIPTS_AT_S,
     SLOW_LEDGER_S,
     WHOLE_SOLVE_S,
     Pace,
@@ -159,6 +160,7 @@ class Coordinator:
         self._passing_on: dict[int, str] = {}  # the leader, for each area that it does not hear
         self._ready = Ready()
         self._tables = Tables({half_of(n): n.machine for n in config.with_role("area", "standby")})
+        self._routine: dict[int, Receipt] = {}  # by half, and not sent yet
         self._beat_at_s = -inf
         self._ready_since_s = inf
         self._area_clocks = AreaClocks()
@@ -440,11 +442,14 @@ class Coordinator:
 
     def _send_receipts(self, receipts: list[tuple[int, Receipt]], now_s: float) -> None:
         """Only those that are not due yet go by a relay. If it drops one, the area asks again."""
-        routine: list[tuple[int, Receipt]] = []
         for half, said in receipts:
-            is_due = said.old_swing or said.turned_away or min(said.reports)[0] < now_s - STEP_S
-            (self._ready.to_areas if is_due else routine).append((half, said))
-        self._ready.to_areas += self._tables.pack(routine, now_s)
+            if said.old_swing or said.turned_away or min(said.reports)[0] < now_s - STEP_S:
+                self._ready.to_areas.append((half, said))
+            else:
+                self._routine.setdefault(half, Receipt([], None)).reports += said.reports
+        if now_s % DEADLINE_S > ROUTINE_RECEIPTS_AT_S:
+            self._ready.to_areas += self._tables.pack(self._routine.items(), now_s)
+            self._routine = {}
 
     def _awaits_reports(self, term: Term, now_s: float) -> bool:
         """Liars may keep the leader alone waiting, beside f areas that are slow for everyone."""

@@ -27,6 +27,7 @@ BACKGROUND_UNTIL_S = 1.2  # later solves would have areas busy as the next windo
 LAST_RESORT_S = 2.0  # stop hoping for more areas or a better placed coordinator
 LAST_CALL_S = 2.7  # stop waiting for votes and replies, and publish what the votes certify
 LAST_APPEND_S = 3.0  # leaves a second of the deadline for a ledger election
+ROUTINE_RECEIPTS_AT_S = 3.2  # of every second window, so that one message serves two
 REVISABLE_S = 60
 BEHIND_S = 1.5  # an area that takes longer than this to report is short of processor time
 

@@ -39,7 +39,7 @@ LEVEL, RISING, FALLING, STRAIGHT = range(4)
 class Runs(NamedTuple):
     steps: Floats  # [signal]: the step to which it is rounded, or less. 0 if it never moves by one
     longest: Floats  # [one of those four kinds, signal]: the most such rows in a row
-    counts: Floats  # and all such rows. One in a gap counts as level
+    counts: Floats  # and all such rows. Level ones may have a gap between them
 
 
 def runs_of(values: Floats) -> Runs:

@@ -1,20 +1,22 @@
 """Chooses the sensors that a fit can use, and weights each by its noise."""
 
 from dataclasses import dataclass
+from statistics import median
 
 import numpy as np
 
 from swingwatch.arrays import GOLDEN_RATIO, RATE_HZ, WINDOW_S, Flags, Floats, Ints, bridged
 from swingwatch.estimator.area.algebra import lower_median
 from swingwatch.estimator.area.kernels import Bends, bends
-from swingwatch.estimator.area.mending import Mended, mend
+from swingwatch.estimator.area.mending import Mended, long_gaps, mend
 from swingwatch.estimator.model import AMPLITUDE_MHZ
 from swingwatch.estimator.tuning import fit as tuning
+from swingwatch.pace import LEAST_RATE
 
 WINDOW = WINDOW_S * RATE_HZ
 MAX_SENSORS = 64  # more add cost, and nothing to a few channels
 MAX_GAP_PATTERNS = 12  # each costs a linear solve
-MAX_BRIDGED = 15  # samples; a longer gap is a hole
+MAX_BRIDGED, MAX_BRIDGED_AT_AN_END = 15, 2  # samples; a longer gap is a hole
 MIN_KNOWN = 10 * RATE_HZ
 NEWEST_S = 4  # a sensor speaks for the present if it has measured half of the last so many seconds
 FROZEN = 30  # more samples without a bend than the liveliest sensor has
@@ -43,7 +45,7 @@ def condition(samples: Floats) -> Conditioned | None:
 def is_current(mended: Mended) -> Flags:
     """[sensor]: whether it measures often enough for the band, and up to the window's end."""
     newest = mended.measured[:, -NEWEST_S * RATE_HZ :].sum(1)
-    return np.asarray((2 * newest >= NEWEST_S * RATE_HZ) & np.isinf(mended.slow_rates_hz))
+    return np.asarray((newest >= NEWEST_S * RATE_HZ // 2) & (mended.rates_hz >= LEAST_RATE))
 
 
 def choose_current(mended: Mended) -> Conditioned | None:
@@ -62,7 +64,7 @@ def choose(mended: Mended) -> Conditioned | None:
         if (~holes[-WINDOW:]).sum() < MIN_KNOWN:
             return None
         rows, deviations = _bridged(deviations, known, rows[usable], holes)
-        bridged_share = float((~(known[rows] | holes)).mean())
+        bridged_share = np.count_nonzero(~(known[rows] | holes)) / deviations.size
     elif len(known) > MAX_SENSORS:
         deviations = deviations[_best_covered(known)]
     own = bends(deviations)
@@ -75,20 +77,15 @@ def choose(mended: Mended) -> Conditioned | None:
 
 def _best_covered(known: Flags) -> Ints:
     """MAX_SENSORS of them. Ties are spread over the list, as neighbours in it see much the same."""
+    if len(known) <= MAX_SENSORS:
+        return np.arange(len(known))
     scattered = np.arange(len(known)) * GOLDEN_RATIO % 1
     return np.sort((scattered - np.count_nonzero(known, axis=1)).argsort()[:MAX_SENSORS])
 
 
 def _coverage(known: Flags) -> tuple[Flags, Flags]:
     """The sensors that know about as much as the best one, and where any of them has a hole."""
-    holes = np.zeros_like(known)
-    padded = np.pad(known, ((0, 0), (1, 1)), constant_values=True)
-    rows, edges = np.nonzero(padded[:, 1:] != padded[:, :-1])
-    starts, ends = edges[::2], edges[1::2]
-    at_edge = (starts == 0) | (ends == known.shape[1])
-    long = (ends - starts > MAX_BRIDGED) | (at_edge & (ends - starts > 2))
-    for row, start, end in zip(rows[::2][long], starts[long], ends[long], strict=True):
-        holes[row, start:end] = True
+    holes = long_gaps(known, MAX_BRIDGED + 1, MAX_BRIDGED_AT_AN_END + 1)
     best = holes[holes[:, -WINDOW:].sum(1).argmin()]
     usable = ~(holes & ~best)[:, -WINDOW:].any(1)
     if usable.sum() > 2 * (whole := usable & ~(holes & ~best).any(1)).sum():
@@ -119,7 +116,7 @@ def _bridged(deviations: Floats, known: Flags, rows: Ints, holes: Flags) -> tupl
     for own in fullest[:MAX_GAP_PATTERNS]:
         lines, given = deviations[own], known[own[0]] & ~holes
         if holes.any():
-            lines = bridged(lines, np.broadcast_to(given, lines.shape))
+            lines = bridged(lines, given)
         if len(gaps := np.flatnonzero(~(given | holes))):
             lines[:, gaps] -= _curve(lines, gaps)
         parts.append(lines)
@@ -142,14 +139,15 @@ def _sound(own: Bends) -> Flags:
         return sound
     rows, at = np.divmod((sizes > tuning.SPIKE * means[:, None]).ravel().nonzero()[0], last + 1)
     moments = np.bincount(at).nonzero()[0]
-    around = sizes[:, (moments[:, None] + np.arange(-3, 4)).clip(0, last)][sound]
+    around = sizes.take(moments[:, None] + np.arange(-3, 4), 1, mode="clip")[sound]
     others = np.sort(around.max(2), axis=0)[(len(around) - 1) // 2]
     leaps = sizes[rows, at] > tuning.LEAP * others[moments.searchsorted(at)]
     if not leaps.any():
         return sound
     # A leap is over at once. A swing that starts sharply at one plant goes on bending.
-    rows, after = rows[leaps], (at[leaps, None] + np.arange(3, RATE_HZ)).clip(0, last)
-    is_over = np.median(sizes[rows[:, None], after], axis=1) < tuning.LEAP * np.median(means[sound])
+    rows, after = rows[leaps], np.minimum(at[leaps, None] + np.arange(3, RATE_HZ), last)
+    is_calm = sizes[rows[:, None], after] < tuning.LEAP * median(means[sound].tolist())
+    is_over = 2 * is_calm.sum(1) > after.shape[1]
     steady = sound.copy()
     steady[rows[is_over]] = False
     return steady if steady.any() else sound

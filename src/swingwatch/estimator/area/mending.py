@@ -3,12 +3,11 @@
 from dataclasses import dataclass
 
 import numpy as np
-from scipy.ndimage import maximum_filter1d, minimum_filter1d
 
 from swingwatch.arrays import RATE_HZ, Flags, Floats, bridged
 from swingwatch.estimator.area import kernels
 from swingwatch.estimator.tuning import fit as tuning
-from swingwatch.native.samples import level_frequency_spikes
+from swingwatch.native.samples import level_frequency_spikes, mark_runs
 from swingwatch.pace import (
     LEAST_RATE,
     LEVEL,
@@ -61,15 +60,17 @@ def mend(samples: Floats) -> Mended:
     is_whole = np.count_nonzero(known) == known.size
     given = samples if is_whole else np.where(known, samples, np.nan)
     filled = made_up(given, RATE_HZ, runs := runs_of(given))
+    first = 0  # the level line before a stream began is no slow source
     if not is_whole:
-        samples = bridged(samples, known)
-    rates_hz = value_rates(samples, RATE_HZ)
+        samples, first = bridged(samples, known), int(known.any(0).argmax())
+    rates_hz = value_rates(samples[:, first:], RATE_HZ)
     if np.count_nonzero(filled):
         known &= ~filled
         samples = bridged(samples, known)
     deviations = samples - samples[:, -1:]
     steps_hz = np.zeros(len(samples))  # before the spikes go, as a flicker may pass for one
-    if len(rows := (runs.counts[LEVEL] > (1 - MOST_MOVES) / 2 * known.shape[1]).nonzero()[0]):
+    counts = known.shape[1] if is_whole else known.sum(1)
+    if len(rows := (runs.counts[LEVEL] > (1 - MOST_MOVES) / 2 * counts).nonzero()[0]):
         steps_hz[rows] = coarse_steps(np.diff(samples[rows]), known[rows, 1:])
     bends, sums, largest, _ = kernels.bends(deviations)
     rough = largest > tuning.SPIKE / bends.shape[1] * sums
@@ -81,8 +82,13 @@ def mend(samples: Floats) -> Mended:
 
 def _covered(known: Flags) -> Flags:
     """The known samples, and the rows between two that are close enough together."""
-    if known.all():
-        return known
-    padded = np.pad(known, ((0, 0), (LONGEST_STEP, LONGEST_STEP)))
-    closed = minimum_filter1d(maximum_filter1d(padded, LONGEST_STEP), LONGEST_STEP, origin=-1)
-    return np.asarray(closed[:, LONGEST_STEP:-LONGEST_STEP])
+    return known if np.count_nonzero(known) == known.size else ~long_gaps(known, LONGEST_STEP, 1)
+
+
+def long_gaps(known: Flags, shortest: int, at_an_end: int) -> Flags:
+    """The samples in gaps of at least so many. One at either end needs only `at_an_end`."""
+    beyond = shortest - at_an_end
+    missing = np.ones((len(known), known.shape[1] + 2 * beyond), np.bool_)
+    missing[:, beyond:-beyond] = ~known
+    mark_runs(missing, shortest, 0, marked := np.zeros(missing.shape, np.bool_))
+    return marked[:, beyond:-beyond]

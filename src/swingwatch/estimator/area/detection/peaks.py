@@ -3,7 +3,6 @@
 A long span places an old swing finely, and only a short one sees a new swing.
 """
 
-from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -36,14 +35,23 @@ class SpectralPeak(NamedTuple):
     is_old: bool  # its span is longer than the last few cycles
 
 
-@lru_cache(maxsize=3)
+def _taper(span: int) -> Singles:
+    """[1, sample], over the last so many."""
+    taper = np.zeros((1, SAMPLES), np.float32)
+    taper[0, -span:] = hann(span) * (2 / (span + 1))
+    return taper
+
+
+_TAPERS = np.concatenate(list(map(_taper, SPANS)))
+_LOBES = np.outer(PADDED / np.arange(SAMPLES + 1).clip(1), [MAIN_LOBE, SIDE_LOBES])  # by span
+
+
 def _spans(reach: int) -> tuple[list[int], Singles, Floats]:
     """Those that so many samples allow, each with its taper and the bins of its lobes."""
-    spans = [reach, *(span for span in SPANS if span < 0.85 * reach)]
-    tapers = np.zeros((len(spans), SAMPLES), np.float32)
-    for taper, span in zip(tapers, spans, strict=True):
-        taper[-span:] = hann(span) * (2 / (span + 1))
-    return spans, tapers, np.outer(PADDED / np.array(spans), [MAIN_LOBE, SIDE_LOBES])
+    spans, tapers = [reach, *[span for span in SPANS if span < 0.85 * reach]], _TAPERS
+    if reach < SAMPLES:
+        tapers = np.concatenate([_taper(reach), tapers[len(SPANS) + 1 - len(spans) :]])
+    return spans, tapers, _LOBES.take(spans, 0)
 
 
 def find_peaks(

@@ -68,6 +68,8 @@ def made_up(values: Floats, rate: int, runs: Runs | None = None) -> Flags:
     # A signal is worth a closer look if a run is longer than its share of such rows makes likely.
     is_rare = (runs.counts / values.shape[1]) ** runs.longest < RARE
     is_rare |= runs.longest >= LINE_S * rate - 2
+    if not np.count_nonzero(is_rare):
+        return found
     is_rare &= runs.longest >= [[LEAST_ROWS], *[[rate // 2]] * 3]
     for row in is_rare[LEVEL].nonzero()[0]:
         given = np.flatnonzero(np.isfinite(values[row]))  # so that a gap ends no run
@@ -100,9 +102,11 @@ def proven_rates(values: Floats, rate: int) -> Floats:
     Rounding can hide a slow source's beat. But filled rows turn back only at a true value, so its
     values are no further apart than its shortest rise or fall lasts, with the rests at both ends.
     """
-    changes, rates = np.diff(values[:, -rate - 3 :]), np.full(len(values), float(rate))
+    newest, rates = values[:, -rate - 3 :], np.full(len(values), float(rate))
+    changes = newest[:, 1:] - newest[:, :-1]
     turns = changes[:, 1:] * changes[:, :-1] < 0
-    rows = np.flatnonzero((turns[:, 1:] & turns[:, :-1]).sum(1) <= SPIKES)
+    if not len(rows := ((turns[:, 1:] & turns[:, :-1]).sum(1) <= SPIKES).nonzero()[0]):
+        return rates
     for row, step in zip(rows.tolist(), steps_of(values[rows]).tolist(), strict=True):
         if not 0 < step < UNROUNDED:
             given = np.flatnonzero(np.isfinite(values[row]))

@@ -65,12 +65,14 @@ class AreaNode:
             with suppress(TimeoutError):  # this machine's clock may be wrong
                 async with asyncio.timeout(TIME_WAIT_S):
                     await self._told_time.wait()
-            tasks.create_task(
-                self._samples.shipper.run(lambda: self._samples.between_windows(self.now_s()))
-            )
+            tasks.create_task(self._samples.shipper.run(self._before_shipping))
             tasks.create_task(self._poller.run())
             tasks.create_task(exchange_traces(self.context, self._samples.ambient))
             tasks.create_task(self._samples.reload(self.now_s()))
+
+    def _before_shipping(self) -> None:
+        task = asyncio.current_task()
+        self._samples.between_windows(self.now_s(), is_stopping=bool(task and task.cancelling()))
 
     def now_s(self) -> float:
         return self._area.clock.now(time.monotonic(), time.time())

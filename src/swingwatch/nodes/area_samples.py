@@ -3,7 +3,6 @@
 import math
 from collections import deque
 from collections.abc import Callable
-from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -95,7 +94,7 @@ class AreaSamples:
         self._draft_delay_s = self._number * GOLDEN_RATIO * TURNS % 1 * DRAFTS_SPREAD_S
         self._health = Health()
         self._all_decoded = False  # true just after a fit, when assessing the sensors costs least
-        self._ships_at_close = False
+        self._has_window = False  # all of the last one's frames, which are yet to be shipped
         self._late_span_s: tuple[float, float] | None = None
         context.follow(partial(self._take_settings, context, levels))
 
@@ -107,13 +106,13 @@ class AreaSamples:
         if forget_other_map(context, levels):
             self._monitor = Monitor(areas=len(context.config.area_ids()))
 
-    def between_windows(self, now_s: float) -> None:
+    def between_windows(self, now_s: float, is_stopping: bool = False) -> None:
         """Work that must not add to a window's delay."""
         if self._all_decoded and not 0 <= now_s - self._assessed_at_s < ASSESS_EVERY_S:
             self._health, self._assessed_at_s = self._assess(), now_s
-        if not self._ships_at_close:  # or it has just been done
+        if is_stopping or not self._has_window:  # a read costs more than its frames do
             self._collect(now_s)
-        self._all_decoded = self._ships_at_close = False
+        self._all_decoded = self._has_window = False
         self._late.tend(now_s)
         self.ambient.tend(now_s, may_fit=self._windows_on_duty > 1)
         self._monitor.detector.learn()
@@ -184,18 +183,19 @@ class AreaSamples:
             self._late.closed(subject.end, fit)
             self._newest_look = subject.end, fit
             self._windows_on_duty += 1
+            self._has_window = self._buffer.is_whole_until(subject.end)
             next_end = subject.end + STEP_S
             # Where cores are short, a draft would hold up the next window's detection.
             may_draft = self._turns.wants_draft(next_end) and late_s() < PROMPT_S
             self._draft_end = next_end if may_draft else None
         span = subject.end - FIT_SPAN_S, subject.end
         if fit and (absent := self._buffer.absent_sensors(self.reader.stations, *span)):
-            fit = replace(fit, unwatched=fit.unwatched + absent)
+            fit = fit.but(unwatched=fit.unwatched + absent)
         if fit and is_first:
-            fit = replace(fit, clock_hz=fit.means_hz[1] * self.reader.drift())
+            fit = fit.but(clock_hz=fit.means_hz[1] * self.reader.drift())
         # No rounds will wait for it. After a late close, there would be no time for an ambient fit.
         if fit and not len(fit.modes) and is_first and now_s < subject.end + PROMPT_S:
-            self._ships_at_close = True
+            self._has_window = True
             self.shipper.ship_early()
         return None if fit is None else Fitted(self._respondent(fit), WINDOW_S, age_s is None)
 

@@ -122,10 +122,12 @@ class Monitor:
         )
         known = block_sums(mended.known.astype(np.float64), RATE_HZ, 1 / RATE_HZ)
         has_frequency = not readings or any(own.hz is not None for own in readings)
-        can_tell_quiet = (
-            _can_tell_quiet(samples, mended) if has_frequency else _has_new_values(readings)
-        )
-        if not seen_swings and (is_unsure or not can_tell_quiet):
+        if not seen_swings and (
+            is_unsure
+            or not (
+                _can_tell_quiet(samples, mended) if has_frequency else _has_new_values(readings)
+            )
+        ):
             return None
         found = LocalFit("quiet")
         moves = stirred or slow_swings or _has_moved(seconds_hz, known)
@@ -136,8 +138,7 @@ class Monitor:
         swings = self._classifier.swings(end, seen_swings, found)
         flows = energy_flows(terminals, _driven_hz(swings, found)) if len(swings) else []
         earlier_hz, later_hz, newest_hz = _means_hz(seconds_hz, known)
-        return replace(
-            found,
+        return found.but(
             swings=swings,
             stirred=stirred,
             means_hz=(earlier_hz, later_hz),
@@ -175,9 +176,8 @@ def _proven_rate(samples: Floats, readings: Sequence[Readings]) -> float:
             own.mvar,
         ]
         rates.append(proven_rates(given[0], own.rate))
-        if len(given) > 1 and (is_low := rates[-1] < own.rate).any():
-            others = proven_rates(given[1][is_low], own.rate)
-            rates[-1][is_low] = np.maximum(rates[-1][is_low], others)
+        if len(given) > 1 and len(low := (rates[-1] < own.rate).nonzero()[0]):
+            rates[-1][low] = np.maximum(rates[-1][low], proven_rates(given[1][low], own.rate))
     live = [rate for own in rates for rate in own.tolist() if rate > 1 / WINDOW_S]
     return float(median_low(live or [0]))
 

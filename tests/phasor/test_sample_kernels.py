@@ -100,12 +100,10 @@ def test_runs_are_counted(rng):
     sizes = np.hstack([abs(changes), bends])
     steps = np.nan_to_num(np.where(sizes > FINEST, sizes, np.inf).min(1), posinf=0)
     straight = bends <= np.maximum(1.5 * steps, FINEST)[:, None]
-    kinds, found = (
-        [~(abs(changes) >= SAME), changes > -SAME, changes < SAME, straight],
-        runs_of(values),
-    )
+    level = [abs(np.diff(row[~np.isnan(row)])) < SAME for row in values]
+    kinds, found = [level, changes > -SAME, changes < SAME, straight], runs_of(values)
     assert_array_equal(found.steps, steps)
-    assert_array_equal(found.counts, [kind.sum(1) for kind in kinds])
+    assert_array_equal(found.counts, [[row.sum() for row in kind] for kind in kinds])
     assert_array_equal(
         found.longest, [[np.diff(runs_in(r)).max(initial=0) for r in k] for k in kinds]
     )

@@ -91,6 +91,12 @@ class LocalFit:
     clock_hz: float = np.nan  # the most that its sensors' clocks add to `means_hz`: phasor/drift.py
     newest_hz: float = np.nan  # its frequency in the last few seconds
 
+    def but(self, **changes: object) -> "LocalFit":
+        """As `dataclasses.replace`, at a tenth of its cost. A window needs several."""
+        changed = object.__new__(LocalFit)
+        vars(changed).update(vars(self), **changes)
+        return changed
+
     @property
     def repeated(self) -> bool:
         """Whether an earlier window had these votes already."""

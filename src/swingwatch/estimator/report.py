@@ -4,6 +4,7 @@ import math
 import struct
 from collections.abc import Mapping
 from dataclasses import dataclass
+from itertools import compress
 from typing import Self
 
 import numpy as np
@@ -60,7 +61,8 @@ OPTIONAL_SWING_LIMITS = {
     "voltage_pct": (0, 100),
     "image_hz": (0, 2 * FASTEST_SWING_HZ),
 }
-_ALL_SWING_LIMITS = SWING_LIMITS | OPTIONAL_SWING_LIMITS
+_FIELD_LIMITS = [(SWING_LIMITS | OPTIONAL_SWING_LIMITS)[name] for name in SWING.names or ()]
+_IS_NEEDED = [name in SWING_LIMITS for name in SWING.names or ()]
 MAX_MEAN_HZ = 100
 
 # Every report starts with this, so that a thousand are read as one array. Unused rows are zero.
@@ -111,27 +113,26 @@ def _swings_in_range(swings: Swings) -> Flags:
 
 def _clipped(swing: tuple[float, ...]) -> tuple[float, ...] | None:
     """None if it lacks a figure that every swing must have."""
-    fields, limits = dict(zip(SWING.names or (), swing, strict=True)), _ALL_SWING_LIMITS
-    if any(math.isnan(fields[name]) for name in SWING_LIMITS):
+    if any(map(math.isnan, compress(swing, _IS_NEEDED))):
         return None
-    return tuple(min(max(own, limits[name][0]), limits[name][1]) for name, own in fields.items())
+    fields = zip(swing, _FIELD_LIMITS, strict=True)
+    return tuple([low if own < low else high if own > high else own for own, (low, high) in fields])
 
 
 def encode_report(fit: LocalFit) -> bytes:
     """An honest report is always valid."""
     flags = STIRRED * fit.stirred | AFTER_ONSET * fit.after_onset
-    modes, swings = np.zeros((MAX_LOCAL_MODES, COLUMNS)), np.zeros(MAX_SWINGS, SWING)
+    modes = np.zeros((MAX_LOCAL_MODES, COLUMNS), np.float32)
     if len(fit.modes):
         rounded = fit.modes.astype(np.float32).astype(np.float64)
         kept = rounded[in_range(rounded)][:MAX_LOCAL_MODES]
         modes[: len(kept)] = kept
     clipped = filter(None, map(_clipped, fit.swings[:MAX_SWINGS].tolist()))
-    for slot, swing in enumerate(clipped):
-        swings[slot] = swing
-    old = swings[list(_OLD_SWING.names or ())].astype(_OLD_SWING)
-    old["hz"] = old["hz"].clip(max=_OLD_TOP_HZ)
+    swings = [*clipped, *[(0,) * len(_FIELD_LIMITS)] * MAX_SWINGS][:MAX_SWINGS]
+    old = [(min(own[0], _OLD_TOP_HZ), *own[1:-2]) for own in swings]
     fixed = REPORT_FORMAT, STATES.index(fit.state), flags, fit.means_hz, modes, old
-    added = swings[_ADDED].tolist(), np.minimum(fit.watch, MAX_WATCHED), fit.clock_hz, fit.newest_hz
+    watch = [min(own, MAX_WATCHED) for own in fit.watch]
+    added = [(own[0], *own[-2:]) for own in swings], watch, fit.clock_hz, fit.newest_hz
     tones_hz = (*fit.tones_hz, *[np.nan] * MAX_SWINGS)[:MAX_SWINGS]
     unwatched = min(fit.unwatched, MAX_UNWATCHED)
     report = np.array((*fixed, _MARK, unwatched, _MARK, *added, tones_hz), REPORT)

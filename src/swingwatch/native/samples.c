@@ -126,13 +126,22 @@ KERNEL(runs, "dxxxDDD", Array values; double same, finest, slack; Array steps, l
         double straight = larger(a.slack * (a.steps.d[r] = isinf(step) ? 0 : step), a.finest);
         EACH(k, changes) {
             double change = row[k + 1] - row[k];
-            flags[k] = !(fabs(change) >= a.same) + 2 * (change > -a.same) + 4 * (change < a.same);
+            flags[k] = (fabs(change) < a.same) + 2 * (change > -a.same) + 4 * (change < a.same);
         }
         EACH(k, changes - 1) flags[k] += 8 * (bend(row + k) <= straight);
         Four run = {0}, longest = {0}, counts = {0};
         EACH(k, changes) {
             Four raised = (flags[k] & (Four){1, 2, 4, 8}) > 0;  // -1 where it is
             run = (run + 1) & raised, counts -= raised, longest -= run > longest;
+        }
+        if (missing(changes + 1, row)) {  // a gap ends no level run, and adds nothing to one
+            double last = NAN;
+            int length = counts[0] = 0;
+            EACH(k, changes + 1)
+                if (!isnan(row[k])) {
+                    length = fabs(row[k] - last) < a.same ? length + 1 : 0, last = row[k];
+                    counts[0] += length > 0, longest[0] += length > longest[0];
+                }
         }
         EACH(i, 4) a.longest.d[i * rows + r] = longest[i], a.counts.d[i * rows + r] = counts[i];
     }

@@ -32,8 +32,8 @@ def runs(
     /,
 ) -> None:
     """A row's step is its least change or bend over `finest`, or 0. The other two are [4, row],
-    for the samples that repeat or are NaN, do not fall, do not rise (all to within `same`), and
-    bend by no more than `slack` steps or `finest`."""
+    for the samples that repeat the last number, do not fall, do not rise (all to within `same`),
+    and bend by no more than `slack` steps or `finest`."""
 
 def rests(
     values: Floats,

@@ -90,7 +90,8 @@ def resampled_hz(deviation_hz: Floats, rate: int, nominal_hz: Floats) -> Floats:
     whole = deviation_hz if known.all() else bridged(deviation_hz, known)
     if np.count_nonzero(filled := made_up(deviation_hz, rate, runs)):
         deviation_hz = np.where(filled, np.nan, deviation_hz)
-    resampled, changes = resample(deviation_hz, rate), whole.shape[1] - 1
+    resampled = resample(deviation_hz, rate)
+    changes = (known.shape[1] if whole is deviation_hz else known.sum(1)) - 1
     if len(rows := (runs.counts[LEVEL] > (1 - MOST_MOVES) * changes).nonzero()[0]):
         rows = rows[((np.diff(whole[rows]) != 0).mean(1) < MOST_MOVES) & (runs.steps[rows] > 0)]
         level_hz, step_hz = whole[rows, -1:], runs.steps[rows, None]  # a coarse one stays coarse

@@ -3,8 +3,6 @@
 docs/local-fit.md gives the method.
 """
 
-from dataclasses import replace
-
 import numpy as np
 
 from swingwatch.arrays import Floats
@@ -43,7 +41,7 @@ def fit_conditioned(conditioned: Conditioned, *, has_time: bool = True) -> Local
         # Where a fit runs away its figures overflow, and no such estimate is worth a vote.
         with np.errstate(all="ignore"):
             found = _fit(Signals(conditioned), has_time)
-            return replace(found, modes=conditioned.clear_of_bridges(found.modes))
+            return found.but(modes=conditioned.clear_of_bridges(found.modes))
     except (np.linalg.LinAlgError, ArithmeticError):
         return LocalFit("too_uncertain")
 
@@ -59,7 +57,7 @@ def _fit(signals: Signals, has_time: bool) -> LocalFit:
         return LocalFit("disturbance_in_progress", free_s=free / STEP_HZ)
     found = _fit_span(signals, span, first_onset) if has_time else LocalFit("overloaded")
     is_early = has_time and not _span_after(signals, first_onset, SETTLED)
-    return replace(found, state="disturbance_in_progress") if is_early else found
+    return found.but(state="disturbance_in_progress") if is_early else found
 
 
 def _fit_span(signals: Signals, span: slice, onset: int | None) -> LocalFit:

@@ -48,28 +48,37 @@ class Copies:
     def merge(self, parts: Sequence[Rows], slack: Sequence[float]) -> list[list[int]]:
         """Fills each first copy with the first usable values of each instant, and returns the rows
         that remain of each part. `slack` is for the first quantities, which are compared."""
-        shared = {key: at for at, key in enumerate(in_several(part[:2] for part in parts))}
-        quantities, _, instants = parts[0].values.shape
-        best = np.full((quantities, len(shared), instants), np.nan, parts[0].values.dtype)
-        compared, apart = np.zeros((2, len(shared)), np.bool_)
+        copies: dict[Hashable, list[NDArray[Any]]] = {
+            k: [] for k in in_several(p[:2] for p in parts)
+        }
         for _, keys, values in parts:
-            rows = [row for row, key in enumerate(keys) if key in shared]
-            places = [shared[keys[row]] for row in rows]
-            old, new = best[:, places], values[:, rows]
-            if (both := np.isfinite(old[0]) & np.isfinite(new[0])).any():
-                compared[places] |= both.any(1)
-                apart[places] |= (both & _differ(old, new, slack)).sum(1) > MOST_APART * both.sum(1)
-            is_better = np.isnan(old[0]) & (np.isfinite(new[0]) | np.isnan(old).all(0))
-            best[:, places] = np.where(is_better, new, old)
-        self.distinct -= {key for key, at in shared.items() if compared[at]}
-        self.distinct |= {key for key, at in shared.items() if apart[at]}
+            for row, key in enumerate(keys):
+                copies.get(key, []).append(values[:, row])
+        for key, own in copies.items():
+            self._fill(key, own[0], own[1:], slack)
         kept, filled = [], set[Hashable]()
-        for _, keys, values in parts:
+        for _, keys, _ in parts:
             kept.append([row for row, key in enumerate(keys) if key not in filled])
-            firsts = [n for n in kept[-1] if keys[n] in shared and keys[n] not in self.distinct]
-            values[:, firsts] = best[:, [shared[keys[row]] for row in firsts]]
-            filled.update(keys[row] for row in firsts)
+            filled.update(key for key in keys if key in copies and key not in self.distinct)
         return kept
+
+    def _fill(
+        self, key: Hashable, first: NDArray[Any], others: list[NDArray[Any]], slack: Sequence[float]
+    ) -> None:
+        best, verdicts = first, []
+        for new in others:
+            both = np.isfinite(best[0]) & np.isfinite(new[0])
+            is_same = new.tobytes() == best.tobytes()  # as most are, which spares the rest
+            if count := np.count_nonzero(both):
+                apart = 0 if is_same else np.count_nonzero(both & _differ(best, new, slack))
+                verdicts.append(apart > MOST_APART * count)
+            if not is_same:
+                is_better = np.isnan(best[0]) & (np.isfinite(new[0]) | np.isnan(best).all(0))
+                best = np.where(is_better, new, best)
+        if verdicts:
+            (self.distinct.add if any(verdicts) else self.distinct.discard)(key)
+        if key not in self.distinct:
+            first[:] = best
 
     def once_each(
         self, tracks: Sequence[tuple[str, Track]], start_s: float, end_s: float

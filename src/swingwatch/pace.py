@@ -58,7 +58,7 @@ def coarse_steps(changes: NDArray[Any], known: Flags) -> Floats:
     moves, steps = (abs(changes) > SAME) & known, np.zeros(len(changes))
     counts = np.count_nonzero(moves, axis=1)
     for row in np.flatnonzero((counts > 0) & (counts < MOST_MOVES * known.sum(-1))):
-        steps[row] = np.quantile(abs(changes[row, moves[row]]), 0.5, method="lower")
+        steps[row] = np.sort(abs(changes[row, moves[row]]))[(counts[row] - 1) // 2]
     return steps
 
 
@@ -196,12 +196,19 @@ def _beats(
             shares = np.add.reduceat(even[row], edges)[:-1]
             peaks = np.maximum.reduceat(sizes[row], edges)[:-1]
             evidence = _evidence(own[at]) * shares.sum() ** 2 / (shares @ shares + SAME)
-            noise = 10 * np.quantile(sizes[row], 0.7) + 2 * steps[row, 0]
-            is_pulsed = np.median(abs(np.diff(peaks))) < min(UNLIKE * np.median(peaks), noise)
-            if is_pulsed or evidence * (np.median(peaks) > FINEST) > BEAT_EVIDENCE:
+            peak, change = _median(peaks), _median(abs(peaks[1:] - peaks[:-1]))
+            is_pulsed = change < UNLIKE * peak
+            is_pulsed = is_pulsed and change < 10 * np.quantile(sizes[row], 0.7) + 2 * steps[row, 0]
+            if is_pulsed or evidence * (peak > FINEST) > BEAT_EVIDENCE:
                 found.append((row, 0 if is_pulsed else turns * rate, corner / rate))
                 break
     return found
+
+
+def _median(values: Floats) -> float:
+    """numpy's own takes several times as long."""
+    ordered = np.sort(values)
+    return float(ordered[(len(values) - 1) // 2] + ordered[len(values) // 2]) / 2
 
 
 def _evidence(depths: Floats) -> Floats:

@@ -23,6 +23,7 @@ from swingwatch.estimator.tuning.sources import JUMP, RECENT_CYCLES, RECENT_SHAR
 # Where a swing's noise is read, in cycles a span above it. Below it lies the common fall.
 NOISE_BINS = 3, 5, 7, 9, 11
 FASTEST_RAD = 1.05  # a sample, or 5 Hz off nominal. An angle that turns faster is no measurement
+AT_ONCE = 32  # terminals, whose steps then stay in the processor's cache
 # A swing's waves: a level and the swing over the whole span, then the same and the noise lately.
 _BINS = np.array([0, 0, 0, 0, *NOISE_BINS])
 _IS_RECENT, _IS_LEVEL = np.arange(len(_BINS)) >= 2, np.isin(range(len(_BINS)), [0, 2])
@@ -56,7 +57,8 @@ def energy_flows(terminals: Terminals | None, swings_hz: Sequence[float]) -> lis
 
 def _flows_and_errors(terminals: Terminals, hz: Floats) -> tuple[Floats, Floats, Floats]:
     """Lately, its error, and over the whole span. Each is [swing, terminal], in MW rad/s."""
-    amplitudes = _amplitudes(_steps(terminals), hz)
+    parts = (slice(at, at + AT_ONCE) for at in range(0, len(terminals.mw) or 1, AT_ONCE))
+    amplitudes = np.hstack([_amplitudes(_steps(terminals, rows), hz) for rows in parts])
     whole, lately = _flow(amplitudes[..., :2]).transpose(2, 0, 1)
     powers = squared(amplitudes[..., 1:])
     p2, q2, angle2, log_v2 = powers[..., 0]
@@ -71,13 +73,14 @@ def _flow(amplitudes: Complexes) -> Floats:
     return np.asarray((p * (1j * angle).conj() + q * ((1 + 1j) * log_v).conj()).real)
 
 
-def _steps(terminals: Terminals) -> Floats:
+def _steps(terminals: Terminals, rows: slice) -> Floats:
     """[MW, Mvar, angle, log of voltage, or 1; terminal; sample]: each one's change to the next.
 
     Steps do not wander as the values do. All five are 0 in a gap, or at a jump of the angle.
     """
-    values = terminals.mw, terminals.mvar, terminals.angle_rad, np.log(terminals.voltage_kv)
-    steps = np.empty((len(values) + 1, len(terminals.mw), terminals.mw.shape[1] - 1))
+    mw, log_v = terminals.mw[rows], np.log(terminals.voltage_kv[rows], dtype=np.float64)
+    values = mw, terminals.mvar[rows], terminals.angle_rad[rows], log_v
+    steps = np.empty((len(values) + 1, len(mw), mw.shape[1] - 1))
     for own, into in zip(values, steps, strict=False):
         np.subtract(own[:, 1:], own[:, :-1], out=into)
     known = np.isfinite(steps[:-1].sum(0))

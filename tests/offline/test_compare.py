@@ -75,3 +75,13 @@ def test_close_modes_are_paired_by_their_shapes_and_drawn(tmp_path, capfd):
 def test_a_choice_that_cannot_be_met_is_named(tmp_path, options, message):
     with pytest.raises(swingwatch.UserError, match=message):
         swingwatch.analyze(table(tmp_path / "a.csv", [(0.4, 6, ACROSS)]), **options)
+
+
+def test_a_mode_of_another_shape_is_not_judged_as_the_same(tmp_path):
+    measured = table(tmp_path / "a.csv", [(0.6, 3, ACROSS)])
+    model = table(tmp_path / "b.csv", [(0.6, 8, BETWEEN)])
+    (found,) = swingwatch.analyze(measured, compare=model, quantity="mw").records
+    assert [pair.finding for pair in found.pairs] == [
+        "not found in the model",
+        "found only in the model",
+    ]

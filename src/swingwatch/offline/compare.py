@@ -14,7 +14,7 @@ from swingwatch.offline.signals import Signals
 from swingwatch.phasor.names import folded
 from swingwatch.phasor.recording import Recording
 
-NEAR_SHARE = 0.2  # of a mode's frequency. A model's that is further off is another mode
+NEAR_SHARE, LEAST_LIKENESS = 0.2, 0.5  # of frequency, and of shape. Beyond them it is another mode
 DISTURBED_WITHIN_S = 15  # of the measured span's start
 LEAST_SHAPED = 3  # signals with the same name in both
 
@@ -77,7 +77,8 @@ def model_fit(model: Recording, start_s: float | None, chosen: Signals, measured
 def _cost(measured: PooledMode, model: PooledMode) -> float:
     """Below zero if they may be one mode. Close modes are told apart by their shapes."""
     apart = abs(model.frequency_hz / measured.frequency_hz - 1) / NEAR_SHARE
-    return 0 if apart >= 1 else apart - 1 - 2 * (_likeness(measured, model) or 0)
+    likeness = LEAST_LIKENESS if (own := _likeness(measured, model)) is None else own
+    return 0 if apart >= 1 or likeness < LEAST_LIKENESS else apart - 1 - 2 * likeness
 
 
 def _likeness(*modes: PooledMode) -> float | None:

@@ -18,6 +18,7 @@ A two-minute event, with its margins, is 190 s. At 400 areas that is 300 million
 
 Even so, 40 areas take 13 s of processor time, so one process cannot do 400 in 30 s, and the gateway's own must not try. Up to 16 processes
 with a low priority read the stores themselves. Python's `zipfile` cannot take a member that another process has compressed, so each area is a zip file inside the package.
+When a reader left, the packer was first asked to end and tidy up. A test caught it hanging, with one of its workers still alive. It is now killed, and the gateway tidies up.
 
 `analyze` reads the frames, and not the tables. They carry their signal map, their doubts and each stream's own rate. On a forced swing in 12 live areas,
 it gave the same id, kind and source, and a peak of 63.47 mHz against 63.49.

@@ -8,7 +8,6 @@ import asyncio
 import os
 import tempfile
 import time
-from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -23,7 +22,6 @@ from swingwatch.cluster.local import create_local
 from swingwatch.cluster.supervisor import Supervisor
 from swingwatch.config import NodeContext
 from swingwatch.events import Event
-from swingwatch.gateway.aside import stream_aside
 from swingwatch.gateway.follow import Published, follow, open_session
 from swingwatch.gateway.report.material import AFTER_S, BEFORE_S
 from swingwatch.gateway.report.package import Manifest, PackedArea, pack
@@ -105,8 +103,8 @@ def _run_stored(root: Path, options: argparse.Namespace) -> None:
         )
         for _ in range(options.repeats):
             began_s, cpu_s = time.monotonic(), _children_cpu_s()
-            order = partial(pack, NodeContext(root, config, "gateway-0"), manifest, {})
-            size = sum([len(chunk) async for chunk in stream_aside(order)])
+            chunks = pack(NodeContext(root, config, "gateway-0"), manifest, {})
+            size = sum([len(chunk) async for chunk in chunks])
             took_s, cpu_s = time.monotonic() - began_s, _children_cpu_s() - cpu_s
             print(f"{size / 1e6:,.0f} MB in {took_s:.1f} s, and {cpu_s:.1f} s of CPU", flush=True)
 

@@ -5,12 +5,10 @@ import io
 import json
 import zipfile
 from contextlib import aclosing
-from functools import partial
 
 from support import pmu
 from support.archive import eventually
 
-from swingwatch.gateway.aside import done_aside, stream_aside
 from swingwatch.gateway.report.package import MANIFEST, Manifest, PackedArea, pack
 from swingwatch.phasor.codec.configuration import Configuration, Phasor, Station
 
@@ -19,7 +17,7 @@ def packing(rig):
     areas = [PackedArea(area, "", []) for area in (0, 1)]
     manifest = Manifest(None, rig.origin_s, rig.origin_s + 3, 0, [], areas)
     (context := rig.context("gateway-0")).data_dir.mkdir(parents=True, exist_ok=True)
-    return partial(pack, context, manifest, {})
+    return pack(context, manifest, {})
 
 
 async def test_names_stay_text_and_a_loss_is_named(rig):
@@ -31,7 +29,7 @@ async def test_names_stay_text_and_a_loss_is_named(rig):
     rig.shipper(1).add(pmu.run_of(config, pmu.frames(config, 0, 3, rig.origin_s)))
     await rig.deliver(1)
     await eventually(lambda: rig.ranges(1))
-    package = zipfile.ZipFile(io.BytesIO(await done_aside(packing(rig), 120)))
+    package = zipfile.ZipFile(io.BytesIO(b"".join([chunk async for chunk in packing(rig)])))
     lacks = [area["lacks"] for area in json.loads(package.read(MANIFEST))["areas"]]
     assert "acknowledged samples are missing" in lacks[0] and not lacks[1]
     table = zipfile.ZipFile(package.open("area-1.zip")).read("area-1.csv").splitlines()[0]
@@ -43,9 +41,9 @@ async def test_names_stay_text_and_a_loss_is_named(rig):
 
 async def test_a_reader_that_leaves_leaves_no_file_behind(rig):
     folder = rig.context("gateway-0").data_dir
-    (folder / "packing-before-a-crash").mkdir(parents=True)
+    (folder / "packing" / "from before a crash").mkdir(parents=True)
     rig.start()
     await rig.store(0, 3)
-    async with aclosing(stream_aside(packing(rig))) as chunks:
+    async with aclosing(packing(rig)) as chunks:
         assert await anext(chunks)
     assert not list(folder.iterdir())

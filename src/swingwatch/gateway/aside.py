@@ -6,7 +6,6 @@ In the gateway, matplotlib would cost 60 MiB, and a drawing would hold up the re
 import asyncio
 import os
 import pickle
-import signal
 import sys
 from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing, suppress
@@ -41,8 +40,8 @@ async def stream_aside(work: Work) -> AsyncGenerator[bytes]:
         status, said = await process.wait(), (await complaints).decode(errors="replace").strip()
     finally:
         with suppress(ProcessLookupError):
-            process.terminate()
-        while await process.stdout.read(READ_BYTES):  # or it could wait for ever to write
+            process.kill()  # a pool of workers that is interrupted may never end
+        while await process.stdout.read(READ_BYTES):  # it counts as ended only once this is read
             pass
         await asyncio.gather(process.wait(), complaints)
     if status in (REFUSED, UNAVAILABLE):
@@ -62,7 +61,6 @@ async def done_aside(work: Work, within_s: float) -> bytes:
 
 if __name__ == "__main__":
     os.nice(10)
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # so that temporary files are removed
     try:
         pickle.load(sys.stdin.buffer)(sys.stdout.buffer)
     except UserError as error:

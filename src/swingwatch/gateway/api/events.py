@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
-from functools import partial
 from typing import Annotated, Literal, get_args
 
 import msgspec
@@ -26,7 +25,7 @@ from swingwatch.gateway.api.routes import (
     known_areas,
     parsed,
 )
-from swingwatch.gateway.aside import Busy, stream_aside
+from swingwatch.gateway.aside import Busy
 from swingwatch.gateway.history.event_index import Query
 from swingwatch.gateway.report.material import AFTER_S, BEFORE_S, STORED_WITHIN_S
 from swingwatch.gateway.report.package import Manifest, PackedArea, pack
@@ -121,10 +120,8 @@ async def package(
             for series in get_args(Series):
                 async for page in gateway.feed.standing(series, from_s, to_s):
                     files["records.jsonl"] += msgspec.json.Encoder().encode_lines(page)
-            order = partial(
-                pack, context, Manifest(found, from_s, to_s, budget, alarms, listed), files
-            )
-            async with aclosing(stream_aside(order)) as packed:
+            manifest = Manifest(found, from_s, to_s, budget, alarms, listed)
+            async with aclosing(pack(context, manifest, files)) as packed:
                 async for chunk in packed:
                     yield chunk
 

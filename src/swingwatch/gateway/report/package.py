@@ -4,13 +4,11 @@ Each area's files are in a zip file of their own inside it, so that many process
 """
 
 import asyncio
-import multiprocessing
 import os
 import shutil
-import tempfile
 from collections import deque
-from collections.abc import Callable, Generator, Iterable
-from contextlib import aclosing, closing
+from collections.abc import AsyncGenerator, Callable, Generator, Iterable
+from contextlib import aclosing
 from functools import partial
 from itertools import chain, groupby, islice
 from operator import itemgetter
@@ -27,6 +25,7 @@ from swingwatch.archive.errors import MissingSpans
 from swingwatch.config import Line, NodeContext
 from swingwatch.errors import UserError
 from swingwatch.events import Event
+from swingwatch.gateway.aside import stream_aside
 from swingwatch.linux import worker_pool
 from swingwatch.phasor.codec.framing import FrameError
 from swingwatch.phasor.codec.proposal import DRAFTED_FRAMES, stream_signals
@@ -39,6 +38,7 @@ from swingwatch.phasor.signal_map import Signal, as_text
 
 MANIFEST, PACKAGE_FORMAT = "swingwatch-event.json", 1
 MOST_WORKERS = 16
+FOLDER = "packing"  # in a gateway's own
 MOST_SIGNALS = 20_000  # of one area in the map. A thousand PMUs of 12 phasors have 14,000
 README = """\
 An oscillation event, recorded by swingwatch. Times are in UTC, or in Unix seconds.
@@ -82,26 +82,31 @@ class Manifest(Struct):
 Packed = tuple[PackedArea, list[Signal]]
 
 
-def pack(
-    context: NodeContext, manifest: Manifest, files: dict[str, bytes], output: BinaryIO
-) -> None:
+async def pack(
+    context: NodeContext, manifest: Manifest, files: dict[str, bytes]
+) -> AsyncGenerator[bytes]:
+    """One at a time. It also clears away what a gateway that was killed has left."""
+    try:
+        async with aclosing(stream_aside(partial(_write, context, manifest, files))) as chunks:
+            async for chunk in chunks:
+                yield chunk
+    finally:
+        await asyncio.to_thread(shutil.rmtree, context.data_dir / FOLDER, ignore_errors=True)
+
+
+def _write(context: NodeContext, manifest: Manifest, files: dict[str, bytes], to: BinaryIO) -> None:
     manifest.areas, wanted, signals = [], manifest.areas, list[Signal]()
-    span = manifest.from_s, manifest.to_s
-    for left in context.data_dir.glob("packing-*"):  # by a gateway that was killed
-        shutil.rmtree(left)
-    with (
-        tempfile.TemporaryDirectory(prefix="packing-", dir=context.data_dir) as folder,
-        closing(_packed(partial(_pack, context, span, Path(folder)), wanted)) as results,
-    ):
-        package = None  # nothing is written before the first samples, so a refusal can be told
-        for area, own in results:
-            manifest.areas.append(area)
-            signals += own
-            path = Path(folder, f"{area.stem}.zip")
-            if area.has_samples:
-                package = package or ZipFile(output, "w")
-                package.write(path, path.name)
-            path.unlink()
+    (folder := context.data_dir / FOLDER).mkdir(exist_ok=True)
+    work = partial(_pack, context, (manifest.from_s, manifest.to_s), folder)
+    package = None  # nothing is written before the first samples, so a refusal can be told
+    for area, own in _packed(work, wanted):
+        manifest.areas.append(area)
+        signals += own
+        path = folder / f"{area.stem}.zip"
+        if area.has_samples:
+            package = package or ZipFile(to, "w")
+            package.write(path, path.name)
+        path.unlink()
     if package is None:
         why = next(filter(None, (area.lacks for area in manifest.areas)), "")
         raise UserError(why or "the stores have no samples of it: they may have expired")
@@ -115,17 +120,12 @@ def pack(
 def _packed(work: Callable[[PackedArea], Packed], areas: list[PackedArea]) -> Generator[Packed]:
     """In order. The workers are only a few areas ahead, so a slow reader fills no disk."""
     workers = min(MOST_WORKERS, len(os.sched_getaffinity(0)), len(areas))
-    pool = worker_pool(workers)
-    due = (pool.submit(work, area) for area in areas)
-    try:
+    with worker_pool(workers) as pool:
+        due = (pool.submit(work, area) for area in areas)
         running = deque(islice(due, 2 * workers))
         while running:
             yield running.popleft().result()
             running += islice(due, 1)
-    finally:
-        for worker in multiprocessing.active_children():
-            worker.kill()
-        pool.shutdown()
 
 
 def _pack(context: NodeContext, span: tuple[int, int], folder: Path, area: PackedArea) -> Packed:

@@ -53,6 +53,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 
 ## Events, alarms and the gateway
 
+- [Reaching the control room's other systems](control-room.md)
 - [One account of each swing](one-account.md)
 - [The judge as a pure function](pure-judge.md)
 - [From a decision to the screens, the log and the webhook](alarm-delivery.md)

@@ -3,6 +3,7 @@
 import asyncio
 import random
 import shutil
+from functools import partial
 from types import SimpleNamespace
 
 import msgspec
@@ -13,9 +14,10 @@ from support.records import mode, notice, record
 from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.events import find_events
 from swingwatch.gateway.decoding import decode_record
-from swingwatch.gateway.history import checkpoints, digest, event_index
+from swingwatch.gateway.history import checkpoints, digest
 from swingwatch.gateway.history.rows import insert
 from swingwatch.ledger.chain import RecordsLost
+from swingwatch.ledger.client import Ledger
 from swingwatch.record import Exclusion
 
 STRETCH, PAGE = 500, 64
@@ -28,7 +30,7 @@ def read(monkeypatch):
     monkeypatch.setattr(checkpoints, "SHARE_EVERY_S", 0.01)
     monkeypatch.setattr(digest, "LOOK_EVERY_S", 0.01)
     read = []
-    monkeypatch.setattr(event_index, "decode_record", lambda b: read.append(b) or decode_record(b))
+    monkeypatch.setattr(checkpoints, "decode_record", lambda b: read.append(b) or decode_record(b))
     return read
 
 
@@ -112,6 +114,18 @@ async def test_checkpoints_of_another_ledger_or_release_are_not_used(rig, read, 
     await assert_right_events(rig)
     assert len(read) == rig.shared.head.sequence
     await until(lambda: len(rig.stores.sealed) == 6)
+
+
+async def test_checkpoints_that_an_operator_wrote_serve_the_first_gateway(rig, read):
+    ledger = SimpleNamespace(page=rig.links[0].page, archive=rig.stores)
+    ledger.verified = partial(Ledger.verified, ledger)
+    for records in (STRETCH + 10, 3 * STRETCH + 100):  # the second run goes on from the first
+        fill(rig, records)
+        await checkpoints.write_missing(ledger, rig.shared.head)
+    assert len(read) == 3 * STRETCH
+    await rig.start(0)
+    await assert_right_events(rig)
+    assert len(read) == 3 * STRETCH + PAGE + 100
 
 
 async def test_checkpoints_are_not_added_to_the_index_of_another_ledger(rig):

@@ -47,6 +47,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="RECORDS:HASH",
         help="verify only the records after an earlier audit's, or after the newest checkpoint",
     )
+    parser.add_argument(
+        "--write-checkpoints", action="store_true", help="those that this release's gateways lack"
+    )
     parser.add_argument("--json", action="store_true")
 
 
@@ -72,6 +75,8 @@ async def _audit(context: NodeContext, options: argparse.Namespace) -> None:
     audit = None
     lost: list[RecordsLost] = []
     async with Ledger(context) as ledger:
+        if options.write_checkpoints:
+            await checkpoints.write_missing(ledger, await ledger.head())
         trusted = await _trusted(ledger, options.from_checkpoint)
         head = await ledger.verify_chain(lost, trusted)
         if not options.json:

@@ -156,9 +156,10 @@ class Ledger:
     async def page(self, after_sequence: int, *, timeout_s: float = TIMEOUT_S) -> list[Entry]:
         """The next few records, without gaps. Empty only if there are none."""
         wanted = after_sequence + 1
-        entries = await self.unsealed(wanted, PAGE_RECORDS, timeout_s)
-        if not entries or entries[0].sequence == wanted:  # the newest records are never sealed
-            return entries
+        if wanted > self.sealed.sealed_until():
+            entries = await self.unsealed(wanted, PAGE_RECORDS, timeout_s)
+            if not entries or entries[0].sequence == wanted:  # the newest records are never sealed
+                return entries
         return await self.sealed.block_from(wanted)
 
     async def holds(self, mark: Mark, *, timeout_s: float = TIMEOUT_S) -> bool:
@@ -329,13 +330,13 @@ class Ledger:
     async def _fetch(self, sequences: list[int], timeout_s: float) -> list[Entry]:
         found: dict[int, Entry] = {}
         for sequence in sorted(sequences):
-            if sequence not in found:
+            if sequence not in found and not 1 <= sequence <= self.sealed.sealed_until():
                 count = min(PAGE_RECORDS, max(sequences) + 1 - sequence)
                 page = await self.unsealed(sequence, count, timeout_s)
-                found |= {each.sequence: each for each in page}
-            if sequence not in found:
                 if not page or sequence < 1:
                     raise BrokenChain(f"the index leads to record {sequence}, which does not exist")
+                found |= {each.sequence: each for each in page}
+            if sequence not in found:
                 found |= {each.sequence: each for each in await self.sealed.block_from(sequence)}
         return [found[sequence] for sequence in sequences]
 

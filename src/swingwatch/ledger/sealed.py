@@ -5,6 +5,7 @@ import bisect
 from collections.abc import AsyncIterator, Sequence
 
 import msgspec
+import numpy as np
 import zstandard
 from msgspec import Struct
 
@@ -19,7 +20,7 @@ from swingwatch.record import Series
 
 SEGMENT_FORMAT = 1
 BLOCK_RECORDS = 64  # compressed together; a lookup unpacks one block
-CACHED_SEGMENTS = 4
+CACHED_SEGMENTS = 8  # the largest page of ambient records spans six
 CATALOGUE_PAGE = 4096
 
 
@@ -126,15 +127,16 @@ class SealedRecords:
     def __init__(self, etcd: Etcd, store: Archive) -> None:
         self._etcd, self._store = etcd, store
         self._catalogue: list[Summary] = []
+        self._ends: dict[Series, np.ndarray] = {}  # of each line, as a year has 40,000
         self._segments: dict[str, Segment] = {}
         self._refreshing = asyncio.Lock()
 
     async def block_from(self, sequence: int) -> list[Entry]:
-        if sequence > self._sealed_until():
+        if sequence > self.sealed_until():
             await self._refresh()
-        if sequence > self._sealed_until():
+        if sequence > self.sealed_until():
             await self._add_unlisted()
-        if sequence > self._sealed_until():
+        if sequence > self.sealed_until():
             raise Unavailable(f"record {sequence} is neither in etcd nor sealed")
         at = bisect.bisect_left(self._catalogue, sequence, key=lambda line: line.last_sequence)
         return (await self.segment_with(sequence, self._catalogue[at])).block_from(sequence)
@@ -170,10 +172,12 @@ class SealedRecords:
         """The sequence of every sealed version of at least the first `limit` windows."""
         await self._refresh()
         found: dict[Slot, int] = {}
-        for line in self._catalogue:
-            span = line.ends.get(series)
-            if span is None or span[1] < from_end or span[0] > to_end:
-                continue
+        spans = self._ends.get(series, np.empty((0, 2), int))
+        if added := [line.ends.get(series, (0, -1)) for line in self._catalogue[len(spans) :]]:
+            spans = self._ends[series] = np.concatenate([spans, added])
+        at = -1
+        while (later := (spans[at + 1 :, 0] <= to_end) & (spans[at + 1 :, 1] >= from_end)).any():
+            line = self._catalogue[at := at + 1 + int(later.argmax())]
             segment = await self.segment_with(line.last_sequence, line)
             for sequence, slot in enumerate(segment.slots, segment.first_sequence):
                 if slot.series == series and from_end <= slot.end <= to_end:
@@ -183,13 +187,13 @@ class SealedRecords:
                 to_end = ends[limit - 1]
         return found
 
-    def _sealed_until(self) -> int:
+    def sealed_until(self) -> int:
         return self._catalogue[-1].last_sequence if self._catalogue else 0
 
     async def _refresh(self) -> None:
         async with self._refreshing:
             while True:
-                start = keys.segment(self._sealed_until() + 1)
+                start = keys.segment(self.sealed_until() + 1)
                 stop = past(keys.SEGMENTS)
                 page = await read_summed(self._etcd, start, stop, limit=CATALOGUE_PAGE)
                 self._catalogue += [msgspec.msgpack.decode(p.value, type=Summary) for p in page]
@@ -198,10 +202,10 @@ class SealedRecords:
 
     async def _add_unlisted(self) -> None:
         """Bodies leave etcd before their segment is listed: long before, if its quota is full."""
-        segments = segments_after(self._sealed_until(), self._etcd, self._store)
+        segments = segments_after(self.sealed_until(), self._etcd, self._store)
         unlisted = [line async for line, _ in segments]
         async with self._refreshing:
-            until = self._sealed_until()
+            until = self.sealed_until()
             self._catalogue += [line for line in reversed(unlisted) if line.last_sequence > until]
 
     async def _segment(self, name: str) -> Segment | None:

@@ -1,12 +1,34 @@
 """A gateway: the HTTP API, the alarms and the console."""
 
+import asyncio
+import gc
+
 from swingwatch.archive.client import Archive
+from swingwatch.arrays import STEP_S
 from swingwatch.config import NodeContext
 from swingwatch.gateway.api.app import serve
+from swingwatch.gateway.clock import ClusterClock
+from swingwatch.gateway.feed import HEARTBEAT_PHASE_S
 from swingwatch.gateway.service import Gateway
 from swingwatch.ledger.client import Ledger
 
 
 async def run(context: NodeContext) -> None:
     async with Ledger(context) as ledger, Archive(context) as archive:
-        await serve(Gateway(context, ledger, archive))
+        gateway = Gateway(context, ledger, archive)
+        collecting = asyncio.create_task(_collect_between_records(gateway.clock))
+        try:
+            await serve(gateway)
+        finally:
+            collecting.cancel()
+
+
+async def _collect_between_records(clock: ClusterClock) -> None:
+    """A full pass of the garbage collector takes 0.1 s, which no record should wait for."""
+    gc.freeze()  # the modules need no pass
+    young, middle, old = gc.get_threshold()
+    gc.set_threshold(young, middle, 1 << 30)
+    while True:
+        await asyncio.sleep(STEP_S + (HEARTBEAT_PHASE_S - clock.now_s()) % STEP_S)
+        if gc.get_count()[2] > old:
+            gc.collect()

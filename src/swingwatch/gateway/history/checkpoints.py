@@ -7,8 +7,10 @@ release left is never found. If one is missing or damaged, only its own records 
 
 import asyncio
 import logging
+from collections.abc import Iterable
 from contextlib import suppress
 from sqlite3 import Connection
+from typing import Self
 
 import msgspec
 import zstandard
@@ -19,9 +21,10 @@ from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.archive.messages import CHECKPOINT_PREFIX
 from swingwatch.errors import UserError
 from swingwatch.events.tracker import TRACKER_VERSION, Tracker
+from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.history.database import Database
 from swingwatch.gateway.history.rows import Row, bodies, checked
-from swingwatch.ledger.chain import Mark, RecordsLost
+from swingwatch.ledger.chain import Entry, Head, Mark, RecordsLost
 from swingwatch.ledger.client import Ledger
 
 log = logging.getLogger(__name__)
@@ -29,16 +32,38 @@ log = logging.getLogger(__name__)
 CHECKPOINT_FORMAT = 1  # raise it when a shared table's columns or their meaning change
 STRETCH_RECORDS = 16_384  # about eight hours, and the most that an empty gateway must read
 SHARE_EVERY_S = 60.0
+TRACKED_TABLES = ("events", "former_ids")
 # These tables are filled apart from the events, so their rows are chosen by a column of time.
 TIMED_TABLES = {"periods": "start", "exclusions": "last", "flows": "start"}
 SETTLED_S = 3600  # their newer rows are left to the next checkpoint
+
+Tables = dict[str, list[Row]]
 
 
 class Checkpoint(Struct):
     mark: Mark
     tracker: Tracker
     span: tuple[int, int]  # the newest window's end before the stretch, and after it
-    rows: dict[str, list[Row]]  # by table
+    rows: Tables
+
+    @classmethod
+    def of(cls, mark: Mark, tracker: Tracker, from_s: int, added: Iterable[Tables]) -> Self:
+        rows: Tables = {table: [] for table in (*TRACKED_TABLES, *TIMED_TABLES)}
+        for each in added:
+            for table in TRACKED_TABLES:
+                rows[table] += each[table]
+        return cls(mark, tracker, (from_s, tracker.newest_end.get("window", 0)), rows)
+
+
+def track(tracker: Tracker, entries: Iterable[Entry]) -> Tables:
+    """Gives those records to the tracker, and returns the rows that they make final."""
+    rows: Tables = {table: [] for table in TRACKED_TABLES}
+    for entry in entries:
+        for e in tracker.add(decode_record(entry.body)):
+            body = msgspec.json.encode(e)
+            rows["events"].append((e.id, e.start, e.end, e.kind, e.confirmed, body))
+        rows["former_ids"] += [(*each, entry.slot.end) for each in tracker.renamed]
+    return rows
 
 
 def name_of(mark: Mark) -> str:
@@ -82,6 +107,19 @@ async def newest(ledger: Ledger) -> Mark | None:
             if page and page[0].hash.startswith(start_of_hash):
                 return page[0].mark
     return None
+
+
+async def write_missing(ledger: Ledger, head: Head) -> None:
+    """Run before an upgrade, this spares the new gateways the reading of every record."""
+    made = Checkpoint(Head().newest, Tracker(), (0, 0), {})
+    for sequence in range(STRETCH_RECORDS, head.sequence + 1, STRETCH_RECORDS):
+        mark = (await ledger.page(sequence - 1))[0].mark
+        if not (found := await fetch(ledger.archive, mark)):
+            ends = (Head(sequence=each.sequence, hash=each.hash) for each in (made.mark, mark))
+            added = [track(made.tracker, [entry]) async for entry in ledger.verified(*ends)]
+            found = Checkpoint.of(mark, made.tracker, made.span[1], added)
+            await ledger.archive.put_sealed(name_of(mark), packed(found), is_urgent=True)
+        made = found
 
 
 async def keep_sharing(database: Database, archive: Archive) -> None:

@@ -131,13 +131,17 @@ class Digest:
         while True:
             try:
                 for start in reversed(await self._due()):
-                    if await self._database.run(_is_stored, start):  # by a checkpoint, meanwhile
-                        continue
                     with suppress(RecordsLost):  # `lacking` goes on naming that period
-                        await self._database.run(_store, start, await self._read(start))
+                        await self._fill(start)
             except Unavailable as error:
                 log.info("the baselines are waiting for the ledger: %s", error)
             await asyncio.sleep(LOOK_EVERY_S)
+
+    async def _fill(self, start: int) -> None:
+        async with self._database.filling:
+            is_stored = await self._database.run(_is_stored, start)
+        if not is_stored:
+            await self._database.run(_store, start, await self._read(start))
 
     async def _read(self, start: int) -> list[_Brief]:
         """The standing version of each of the period's windows."""

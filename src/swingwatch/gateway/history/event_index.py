@@ -3,8 +3,10 @@ has the same one. One that loses its disk gets it back from the checkpoints and 
 """
 
 import asyncio
+import heapq
 import time
 from collections.abc import Sequence
+from itertools import islice
 from sqlite3 import Connection
 from typing import NamedTuple, get_args
 
@@ -16,10 +18,9 @@ from swingwatch.arrays import WINDOW_S
 from swingwatch.events import Event, Tracker
 from swingwatch.events.sightings import Kind
 from swingwatch.events.tracker import EARLY_WORD_S, TRACKER_VERSION, in_order
-from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.history import checkpoints
-from swingwatch.gateway.history.checkpoints import Checkpoint, stretch_end
+from swingwatch.gateway.history.checkpoints import TRACKED_TABLES, Checkpoint, stretch_end
 from swingwatch.gateway.history.database import Database, DiskTrouble
 from swingwatch.gateway.history.digest import add_periods
 from swingwatch.gateway.history.rows import bodies, checked, insert
@@ -29,7 +30,6 @@ SAVE_EVERY = 64  # records
 CATCH_UP_S, LOOK_EVERY_S = 2.0, 0.01
 MOST_AT_ONCE = 2000  # events that overlap in time, liars' included
 UNCONFIRMED_KEPT_S = 30 * 24 * 3600  # liars can make these without end
-OWN_TABLES = ("events", "former_ids")
 
 _decode_event = msgspec.json.Decoder(Event).decode
 
@@ -96,12 +96,13 @@ class EventIndex:
             page = await anext(self._feed.pages(self._state.sequence))
             last = stretch_end(page[0].sequence)
             await self._database.run(self._add, [each for each in page if each.sequence <= last])
-            while self._state.sequence > needed:
-                due = stretch_end(self._state.sequence + 1)
-                if checkpoint := await self._checkpoint_at(due):
-                    await self._database.run(self._take, checkpoint)
-                else:
-                    needed = due - 1
+            async with self._database.filling:
+                while self._state.sequence > needed:
+                    due = stretch_end(self._state.sequence + 1)
+                    if checkpoint := await self._checkpoint_at(due):
+                        await self._database.run(self._take, checkpoint)
+                    else:
+                        needed = due - 1
             if self._state.sequence < self._feed.sequence:
                 await self._feed.give_way()
 
@@ -162,7 +163,7 @@ class EventIndex:
 
     def _clear(self, connection: Connection) -> None:
         self._state = Progress(stretch_from_s=0)
-        for table in (*OWN_TABLES, "checkpoint", "unshared", "stretch_rows"):
+        for table in (*TRACKED_TABLES, "checkpoint", "unshared", "stretch_rows"):
             connection.execute(f"DELETE FROM {table}")
 
     def _add(self, connection: Connection, entries: list[Entry]) -> None:
@@ -174,18 +175,13 @@ class EventIndex:
         if not is_next:
             state.lacking.append((state.newest_end, entries[0].slot.end))
             state.stretch_from_s = None
-        final, renamed = [], []
-        for entry in entries:
-            final += state.tracker.add(decode_record(entry.body))
-            renamed += [(*each, entry.slot.end) for each in state.tracker.renamed]
-        rows = [(e.id, e.start, e.end, e.kind, e.confirmed, msgspec.json.encode(e)) for e in final]
+        rows = checkpoints.track(state.tracker, entries)
         is_due = entries[-1].sequence // SAVE_EVERY > state.sequence // SAVE_EVERY
         state.sequence, state.hash = entries[-1].sequence, entries[-1].hash
-        if rows or renamed:
-            insert(connection, "events", rows, "REPLACE")
-            insert(connection, "former_ids", renamed, "REPLACE")
-            added = msgspec.msgpack.encode({"events": rows, "former_ids": renamed})
-            insert(connection, "stretch_rows", [(state.sequence, added)])
+        if any(rows.values()):
+            for table in TRACKED_TABLES:
+                insert(connection, table, rows[table], "REPLACE")
+            insert(connection, "stretch_rows", [(state.sequence, msgspec.msgpack.encode(rows))])
         if state.sequence == stretch_end(state.sequence):
             self._end_stretch(connection, entries[-1])
         elif is_due:
@@ -195,18 +191,16 @@ class EventIndex:
         state = self._state
         if state.stretch_from_s is not None:
             stored = connection.execute("SELECT * FROM stretch_rows ORDER BY sequence")
-            added = list(bodies(stored, msgspec.msgpack.decode))
-            rows = {table: [row for each in added for row in each[table]] for table in OWN_TABLES}
-            span = state.stretch_from_s, state.newest_end
-            made = msgspec.msgpack.encode(Checkpoint(last.mark, state.tracker, span, rows))
-            insert(connection, "unshared", [(last.sequence, made)])
+            added = bodies(stored, msgspec.msgpack.decode)
+            made = Checkpoint.of(last.mark, state.tracker, state.stretch_from_s, added)
+            insert(connection, "unshared", [(last.sequence, msgspec.msgpack.encode(made))])
         connection.execute("DELETE FROM stretch_rows")
         state.stretch_from_s = state.newest_end
         self._save(connection)
 
     def _take(self, connection: Connection, checkpoint: Checkpoint) -> None:
         lacking, rows, self._unsettled = self._loaded(connection).lacking, checkpoint.rows, None
-        for table in OWN_TABLES:
+        for table in TRACKED_TABLES:
             insert(connection, table, rows[table], "REPLACE")
         insert(connection, "flows", rows["flows"], "IGNORE")
         newest_end = self._feed.last_window_end or 0
@@ -260,10 +254,11 @@ class EventIndex:
         select = f"""SELECT * FROM events INDEXED BY events_by_kind
             WHERE kind = ? AND (start, id) > (?, ?) AND (start, id) < (?, ?)
             AND end >= ? AND confirmed >= ? ORDER BY start {order}, id {order} LIMIT ?"""
-        for kind in set(query.kinds):
-            given = kind, *first, *last, query.from_s, query.only_confirmed, query.limit
-            stored = bodies(connection.execute(select, given), _decode_event)
-            events |= {each.id: each for each in stored}
+        given = *first, *last, query.from_s, query.only_confirmed, query.limit
+        by_kind = (connection.execute(select, (kind, *given)) for kind in set(query.kinds))
+        sources = [bodies(rows, _decode_event) for rows in by_kind]
+        stored = heapq.merge(*sources, key=in_order, reverse=query.newest_first)
+        events |= {each.id: each for each in islice(stored, query.limit)}
         return sorted(events.values(), key=in_order, reverse=query.newest_first)[: query.limit]
 
 

@@ -20,7 +20,7 @@ from swingwatch.config import NamedMode
 from swingwatch.events import find_events
 from swingwatch.gateway import health, signals
 from swingwatch.gateway.decoding import decode_record
-from swingwatch.gateway.history import event_index
+from swingwatch.gateway.history import checkpoints, event_index
 from swingwatch.gateway.history.node_changes import NodeState, NodeWatch
 from swingwatch.gateway.report import reporter
 from swingwatch.gateway.tokens import add_token
@@ -77,7 +77,7 @@ async def test_a_restart_carries_on_from_its_checkpoint(rig, monkeypatch):
     await rig.stop(0)
     decoded = []
     monkeypatch.setattr(
-        event_index, "decode_record", lambda b: decoded.append(b) or decode_record(b)
+        checkpoints, "decode_record", lambda b: decoded.append(b) or decode_record(b)
     )
     await rig.start(0)
     assert await listed(rig) == folded(rig)

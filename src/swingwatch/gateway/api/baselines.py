@@ -14,7 +14,7 @@ from swingwatch.gateway.service import Gateway
 
 routes = Routes()
 
-FRESHEN_S = 5.0  # that a request for flows waits for the newest. They are worked out all the same
+FRESHEN_S = 0.3  # that a request for flows waits for the newest. They are worked out all the same
 PARTS = ("", "least_", "most_", "usual_low_", "usual_high_")
 COLUMNS = (
     *("start_utc", "start", "step_s", "mode_name", "mode_hz", "series"),

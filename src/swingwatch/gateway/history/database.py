@@ -73,6 +73,7 @@ class Database:
         self._thread = ThreadPoolExecutor(1, "history")
         self._connection: sqlite3.Connection | None = None
         self.set_asides = 0
+        self.filling = asyncio.Lock()  # so that nothing is worked out while checkpoints bring it
 
     async def run(
         self,

@@ -50,3 +50,4 @@ class PlainMean(Consensus):
 class TextbookSolve(Solve):
     constraints_type = Unconstrained
     consensus_type = PlainMean
+    fewest_in_a_turn = 10**6

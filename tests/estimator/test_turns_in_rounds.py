@@ -2,11 +2,11 @@
 
 import pytest
 
-from swingwatch.drill.liars import make_liar
+from swingwatch.drill.liars import ATTACKS, make_liar
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.consensus.memory import Memory
 from swingwatch.estimator.consensus.participant import Participant
-from swingwatch.estimator.in_process import solve_in_process
+from swingwatch.estimator.in_process import play_round, solve_in_process
 from swingwatch.estimator.solve import Solve
 from swingwatch.simulator.scenario import Scenario, ShortCircuit
 from swingwatch.simulator.world import World
@@ -60,3 +60,29 @@ def test_poisoners_are_excluded_within_four_windows_and_stay_so(fits, attack):
         assert verdict.modes and (
             window < 3 or {each.area for each in verdict.excluded} >= {*liars}
         )
+
+
+def test_a_resumed_solve_has_the_same_turn(fits):
+    honest = dict(enumerate(map(Participant, fits)))
+    reports = {area: each.report for area, each in honest.items()}
+    late = reports.pop(7)
+    first = InTurns("window", range(AREAS), HOSTILE, reports, Memory(turn=9).encode())
+    first.admit(7, late)
+    play_round(first, honest)
+    second = InTurns.resume([first.checkpoint()])
+    assert second.targets() == first.targets()
+    for solve in first, second:
+        play_round(solve, honest)
+    assert second.conclude().modes == first.conclude().modes != []
+
+
+@pytest.mark.parametrize("attack", sorted(ATTACKS))
+def test_all_the_liars_in_one_turn_take_no_mode_away_and_move_none_far(fits, attack):
+    liars = sorted(asked(fits))[:HOSTILE]
+    verdicts = []
+    for solver in Solve, InTurns:
+        respondents = dict(enumerate(map(Participant, fits)))
+        respondents |= {a: make_liar(attack, None, a, liars, seed=0)(fits[a]) for a in liars}
+        verdicts.append(solve_in_process("window", range(AREAS), HOSTILE, respondents, b"", solver))
+    with_all, in_turns = ([mode.damping_pct for mode in each.modes] for each in verdicts)
+    assert with_all and in_turns == pytest.approx(with_all, abs=0.5)

@@ -583,7 +583,8 @@ class Coordinator:
     def status(self, steady_s: float) -> CoordinatorStatus | None:
         if (now_s := self._clock.now(steady_s)) is None:
             return None
-        leading, live = self._term is not None, len(self._roster.live(now_s))
+        leading = self._term is not None
+        live = len(self._roster.ids) - len(self._roster.unheard(now_s))
         status = CoordinatorStatus(self.name, leading, self._peers.epoch, now_s, live)
         status.is_time_confirmed = self._clock.is_confirmed
         status.samples_ahead_s = self._clock.samples_ahead_s

@@ -50,9 +50,11 @@ async def flows(gateway: Gateway, path: str, days: Whole = 30) -> object:
     word, and are not certified. `unread` names a terminal that has no power just now."""
     if path not in (own.name for own in gateway.settings.paths):
         raise Problem(404, "there is no such path")
-    await asyncio.wait([asyncio.create_task(gateway.survey.catch_up())], timeout=FRESHEN_S)
+    await asyncio.wait([fresh := asyncio.create_task(gateway.survey.catch_up())], timeout=FRESHEN_S)
     found = await gateway.survey.flows(path, int(gateway.clock.now_s()) - days * DAY_S)
     modes = await asyncio.to_thread(against_flow, *found, gateway.settings.modes)
+    if not modes and (await fresh or gateway.feed.doubt() or await gateway.digest.lacking()):
+        raise Problem(503, "this gateway has not read all the flows and modes yet")
     return {"modes": modes, "unread": gateway.survey.unread.get(path)}
 
 

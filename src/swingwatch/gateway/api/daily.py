@@ -1,12 +1,15 @@
 """The daily report."""
 
+from contextlib import suppress
 from datetime import date, datetime, time, timedelta
 from typing import get_args
 
+from swingwatch.errors import UserError
 from swingwatch.events.sightings import Kind
 from swingwatch.events.words import moment
 from swingwatch.gateway.api.events import page_response
 from swingwatch.gateway.api.routes import Problem, Routes
+from swingwatch.gateway.aside import Busy
 from swingwatch.gateway.history.digest import KEPT_S
 from swingwatch.gateway.history.event_index import Query
 from swingwatch.gateway.history.retention import DANGEROUS
@@ -33,7 +36,8 @@ async def report(gateway: Gateway, day: date | None = None, timezone: str = "UTC
         raise Problem(400, "day must be one of the last 30")
     midnight = datetime.combine(day, time(), zone)
     from_s, to_s = int(midnight.timestamp()), min(int((midnight + timedelta(1)).timestamp()), now_s)
-    await gateway.survey.catch_up()
+    with suppress(UserError, Busy):  # the page says how many periods were looked at
+        await gateway.survey.catch_up()
     # Asked for apart, so that routine events and liars' cannot push the dangerous ones out.
     every = Query(from_s, to_s, MOST_EVENTS, get_args(Kind))
     confirmed = every._replace(only_confirmed=True)

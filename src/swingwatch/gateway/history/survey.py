@@ -1,7 +1,6 @@
 """Has each period looked at, and keeps its flows for ever, beside its modes."""
 
 import asyncio
-import logging
 from functools import partial
 from sqlite3 import Connection
 
@@ -9,8 +8,7 @@ import msgspec
 import numpy as np
 
 from swingwatch.config import NodeContext
-from swingwatch.errors import UserError
-from swingwatch.gateway.aside import Busy, done_aside
+from swingwatch.gateway.aside import done_aside
 from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.history.database import Database
 from swingwatch.gateway.history.digest import (
@@ -24,8 +22,6 @@ from swingwatch.gateway.history.digest import (
 )
 from swingwatch.gateway.history.looks import LOOK_S, Flows, look_at, look_times
 from swingwatch.gateway.history.rows import checked, insert
-
-log = logging.getLogger(__name__)
 
 STORED_WITHIN_S = 10
 PERIODS_AT_ONCE, LONGEST_S = 6, 300.0
@@ -47,16 +43,12 @@ class Survey:
 
     async def catch_up(self) -> bool:
         """Surveys the newest few periods that are due, and returns whether there are more."""
-        try:
-            async with self._turn:
-                settled_s = start_of(int(self._feed.clock.now_s()) - REVISED_WITHIN_S)
-                due = list((await self._due(settled_s)).items())
-                if due:
-                    await self._survey(dict(due[-PERIODS_AT_ONCE:]), settled_s)
-                return len(due) > PERIODS_AT_ONCE
-        except (UserError, Busy) as error:
-            log.warning("the flows and the PMUs' availability must wait: %s", error)
-            return False
+        async with self._turn:
+            settled_s = start_of(int(self._feed.clock.now_s()) - REVISED_WITHIN_S)
+            due = list((await self._due(settled_s)).items())
+            if due:
+                await self._survey(dict(due[-PERIODS_AT_ONCE:]), settled_s)
+            return len(due) > PERIODS_AT_ONCE
 
     async def _due(self, settled_s: int) -> dict[int, list[int]]:
         """A period that has not settled is only a draft, and is done again when it has grown."""

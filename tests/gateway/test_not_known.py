@@ -1,16 +1,18 @@
 """What a gateway has not read, it does not know, and it never says that there is none."""
 
 import re
+from datetime import UTC, datetime
 
 import pytest
 from support.gateway import tone
 from support.records import mode
 
 from swingwatch.archive.errors import ArchiveUnavailable
+from swingwatch.control_room import FlowPath, PathTerminal
 from swingwatch.gateway.api.app import ROUTES
 from swingwatch.record import Exclusion
 
-VALUES = {"area": 2, "id": "1-1", "areas": 1, "millihertz": 250}
+VALUES = {"area": 2, "id": "1-1", "areas": 1, "millihertz": 250, "path": "Tie", "redirect_uri": "x"}
 SAYS_WHAT_IT_LACKS = {
     "/v1/areas": lambda said: {each["state"] for each in said["areas"]} == {"unknown"},
     "/v1/areas/{area}/exclusions": lambda said: said["lacking"],
@@ -20,7 +22,14 @@ SAYS_WHAT_IT_LACKS = {
     "/v1/swings": lambda said: said["state"] == "blind",
 }
 CSV_ROUTES = ("/v1/export.csv", "/v1/alarms/log.csv", "/v1/baselines.csv")
-OWN_KNOWLEDGE = ("/v1/stream", "/v1/cluster/changes", "/metrics")
+OWN_KNOWLEDGE = ("/v1/stream", "/v1/cluster/changes", "/metrics", "/v1/sign-in")
+
+
+@pytest.fixture(autouse=True)
+def path(rig):
+    rig.config.gateway.paths = [
+        FlowPath(name="Tie", terminals=[PathTerminal(area=2, terminal="I")])
+    ]
 
 
 @pytest.fixture
@@ -74,6 +83,8 @@ async def test_no_route_gives_a_stale_figure_or_a_false_none_after_a_loss(rig, l
 
     rig.stores.runs_of, rig.stores.check, rig.stores.acknowledged = runs_of, check, ranges
     excluded = {"contributing": [0, 1, 3], "excluded": [Exclusion(2, "outlying_pull")]}
+    rig.end -= 80
+    rig.publish(count=40)  # so that a look at the flows is due
     rig.publish(mode(damping=1.0), count=20, **excluded)
     await rig.start(0)
     await rig.settled()
@@ -110,6 +121,9 @@ async def test_no_route_gives_a_stale_figure_or_a_false_none_after_a_loss(rig, l
         "/v1/events/{id}": has("alarms"),
         "/v1/events/{id}/report": lambda page: b"emergency" in page.lower(),
         "/v1/baselines": lambda said: said["modes"] or said["lacking"],
+        "/v1/events/{id}/package": len,
+        "/v1/report": lambda page: b"<td>emergency" in page,
+        "/v1/flows": lambda said: said["modes"] or said["unread"],
         "/v1/shape": has("areas"),
         "/v1/areas/{area}/exclusions": lambda said: said["exclusions"] or said["lacking"],
         "/v1/areas/{area}/acknowledged": has("ranges"),
@@ -119,10 +133,11 @@ async def test_no_route_gives_a_stale_figure_or_a_false_none_after_a_loss(rig, l
         "/v1/samples": len,
     } | dict.fromkeys(CSV_ROUTES, lambda text: len(text.splitlines()) > 1)
     values = VALUES | {"id": event, "end": rig.end, "from": rig.end - 20, "to": rig.end}
+    values["day"] = datetime.fromtimestamp(rig.now_s, UTC).date()
     query = "&".join(f"{name}={value}" for name, value in values.items())
     untrue = []
     for path, methods in (await rig.get("/openapi.json")).json["paths"].items():
-        if "get" in methods and path != "/v1/stream":
+        if "get" in methods and path not in ("/v1/stream", "/v1/sign-in"):
             answer = await rig.get(f"{path.format(**values)}?{query}")
             said = answer.body if answer.json is None else answer.json
             if not (answer.status == 503 or (answer.status == 200 and is_true[path](said))):

@@ -225,7 +225,8 @@ class Rig:
                 await until(lambda: has_read(gateway))  # noqa: B023
 
     async def get(self, path, number=0, **options):
-        if path.endswith("/report"):  # it takes seconds to draw, and all else must be prompt
+        # These take seconds in another process, and all else must be prompt.
+        if path.partition("?")[0].endswith(("/report", "/package", "/flows")):
             options["timeout"] = aiohttp.ClientTimeout(total=DRAW_S + PATIENCE_S)
         async with self.session.get(self.urls[number] + path, **options) as response:
             is_json = response.content_type == "application/json"

@@ -18,8 +18,9 @@ from swingwatch.phasor.codec.configuration import (
     Station,
     encode_configuration,
 )
+from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import Kind, encode_frame
-from swingwatch.phasor.raw import RawRun, new_run
+from swingwatch.phasor.raw import RawRun
 
 RATE, SPAN_S, PHASORS, FIRST_S = 60, 36, 12, 1_800_000_000
 NOISE = 1e-4  # of a phasor's size, and in radians
@@ -68,8 +69,9 @@ def noisy_runs(form: int, pmus: int, seed: int) -> tuple[list[RawRun], float]:
         encode_frame(Kind.DATA, 1, row.tobytes(), FIRST_S + n // RATE, round(n % RATE * 1e6 / RATE))
         for n, row in enumerate(np.hstack(columns))
     ]
-    starts = range(0, len(t), 2 * RATE)
-    return [new_run("pmus", configuration, frames[at : at + 2 * RATE]) for at in starts], bits / 8
+    parts = (b"".join(frames[at : at + 2 * RATE]) for at in range(0, len(t), 2 * RATE))
+    stamps_s = layout_of(configuration).stamps_s
+    return [RawRun("pmus", configuration, 0, part, stamps_s(part)) for part in parts], bits / 8
 
 
 def _entropy_bits(clean: Floats, noise: Floats) -> float:

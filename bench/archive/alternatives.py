@@ -55,7 +55,7 @@ def compare_engines(folder: Path, traffic: Traffic) -> None:
 
 def _bare_log(path: Path) -> Writer:
     log = BatchLog(path)
-    return lambda batches: log.append([batch.blob for batch in batches])
+    return log.append
 
 
 def _all_in_sqlite(path: Path, page_bytes: int) -> Writer:

@@ -69,9 +69,9 @@ def noisy_runs(form: int, pmus: int, seed: int) -> tuple[list[RawRun], float]:
         encode_frame(Kind.DATA, 1, row.tobytes(), FIRST_S + n // RATE, round(n % RATE * 1e6 / RATE))
         for n, row in enumerate(np.hstack(columns))
     ]
-    parts = (b"".join(frames[at : at + 2 * RATE]) for at in range(0, len(t), 2 * RATE))
+    cuts = (b"".join(frames[at : at + 2 * RATE]) for at in range(0, len(t), 2 * RATE))
     stamps_s = layout_of(configuration).stamps_s
-    return [RawRun("pmus", configuration, 0, part, stamps_s(part)) for part in parts], bits / 8
+    return [RawRun("pmus", configuration, 0, part, stamps_s(part)) for part in cuts], bits / 8
 
 
 def _entropy_bits(clean: Floats, noise: Floats) -> float:

@@ -5,14 +5,17 @@ import os
 import random
 import shutil
 import threading
+from contextlib import closing, suppress
 
 import pytest
 from support.archive import eventually
 
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans, UncertainRanges
+from swingwatch.archive.packer import Packer
 from swingwatch.archive.store.disk import StoreDisk
-from swingwatch.archive.store.slot import append_to
+from swingwatch.archive.store.log import BatchLog
+from swingwatch.archive.store.slots import Slots
 from swingwatch.cluster.local import certify_all
 from swingwatch.config import Node
 from swingwatch.errors import UserError
@@ -328,15 +331,16 @@ async def test_a_disk_of_any_size_is_scrubbed_within_half_a_day(rig, monkeypatch
 async def test_new_samples_are_synced_while_a_repair_waits_for_the_disk(rig, monkeypatch):
     entered, may_go_on = threading.Event(), threading.Event()
 
-    def stalled(*arguments):
-        entered.set()
-        may_go_on.wait(30)
-        return append_to(*arguments)
+    def stalled(*arguments, append=BatchLog.append):
+        if threading.current_thread() is not threading.main_thread():
+            entered.set()
+            may_go_on.wait(30)
+        return append(*arguments)
 
     rig.start()
     await rig.store_three_copies(0, 20)
     monkeypatch.setattr("swingwatch.archive.store.server.FETCH_BYTES", 1)
-    monkeypatch.setattr("swingwatch.archive.store.slots.append_to", stalled)
+    monkeypatch.setattr(BatchLog, "append", stalled)
     await rig.wipe(name := rig.homes()[0])
     rig.start(name)
     try:
@@ -349,3 +353,18 @@ async def test_new_samples_are_synced_while_a_repair_waits_for_the_disk(rig, mon
         may_go_on.set()
     await eventually(lambda: len(rig.held(name)) == 25)
     assert all(map(rig.stores[name].disk.samples.get, rig.held(name)))
+
+
+async def test_a_repair_does_not_hide_that_a_log_has_been_deleted(rig, tmp_path):
+    first, second = (Packer(0).pack([rig.run_of(0, end_s)], [])[0] for end_s in (1, 2))
+
+    async def fetched():
+        yield [second]
+
+    with closing(Slots(tmp_path / "samples")) as samples:
+        samples.add(slot := first.name.slot, [first])
+        samples.path(slot).with_suffix(".log").unlink()
+        with suppress(OSError):
+            await samples.add_stream(slot, fetched())
+        samples.notice_removals()
+        assert samples.losses == 1

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from support.archive import eventually
 
-from swingwatch.archive.batch import Contents, make_batch
+from swingwatch.archive.batch import Batch, Contents, make_batch
 from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans
 from swingwatch.archive.store.log import BatchLog
 from swingwatch.archive.store.slots import Slots
@@ -67,7 +67,7 @@ async def test_what_lies_on_a_bad_sector_is_copied_again(rig, monkeypatch):
 
 def test_a_read_error_at_the_start_of_a_log_does_not_empty_it(tmp_path, monkeypatch):
     log = BatchLog(path := tmp_path / "1.log")
-    log.append([b"a batch"])
+    log.append([Batch(None, [], b"a batch")])
     log.close()
     monkeypatch.setattr(os, "pread", fail)
     BatchLog(path).close()
@@ -122,12 +122,12 @@ async def test_ranges_that_no_store_can_read_for_a_while_come_back(rig, impatien
 
 def test_a_log_takes_up_its_separator_again_once_it_can_be_read(tmp_path, monkeypatch):
     with closing(BatchLog(path := tmp_path / "1.log")) as log:
-        log.append([b"a batch"])
+        log.append([Batch(None, [], b"a batch")])
     with monkeypatch.context() as failing:
         failing.setattr(os, "pread", fail)
         log = BatchLog(path)
     with closing(log):
-        log.append([b"a batch"])
+        log.append([Batch(None, [], b"a batch")])
     assert path.read_bytes().count(path.read_bytes()[:8]) == 2
 
 

@@ -26,7 +26,9 @@ from swingwatch.archive.errors import (
 )
 from swingwatch.archive.export import NoSamples, export, partial_name
 from swingwatch.cli.arguments import instant
+from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.preflight import operator_of
+from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.halves import Side
 from swingwatch.linux import worker_pool
@@ -77,17 +79,19 @@ def run(options: argparse.Namespace) -> None:
         raise UserError("--to must be later than --from")
     if options.quarantined and options.out.suffix.lower() != ".c37":
         raise UserError("quarantined frames have no place in time, so --out must end in .c37")
+    context = operator_of(options.dir)  # only once, as its check of the ports fails side by side
+    options.config = context.config
     if len(options.area) == 1:
         frames, errors = _replay(options, options.area)
         for error in errors.values():
             raise error
         print(f"{frames.total()} frames written to {options.out}", file=sys.stderr)
     else:
-        _replay_many(options, options.area or asyncio.run(_all_areas(options.dir)))
+        _replay_many(options, options.area or asyncio.run(_all_areas(context)))
 
 
-async def _all_areas(folder: Path) -> list[int]:
-    async with Archive(operator_of(folder)) as archive:
+async def _all_areas(context: NodeContext) -> list[int]:
+    async with Archive(context) as archive:
         return await archive.areas()
 
 
@@ -126,7 +130,7 @@ def _replay(
                 errors[area] = UserError(str(error)) if isinstance(error, MissingSpans) else error
 
     async def replay_all() -> None:
-        async with Archive(operator_of(options.dir)) as archive:
+        async with Archive(NodeContext(options.dir, options.config, OPERATOR)) as archive:
             await asyncio.gather(*(take_turns(archive) for _ in range(AREAS_AT_ONCE)))
 
     uvloop.run(replay_all())

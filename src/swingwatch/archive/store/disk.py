@@ -157,7 +157,9 @@ class StoreDisk(StoreFolder):
         return set(map(area_of, self.samples.usage))
 
     def greedy_areas(self) -> list[int]:
-        return sorted(a for a in self.samples.usage if self.used_bytes(a) >= self.share_bytes(a))
+        least = min(self._shares.values(), default=math.inf)
+        large = (half for half, size_bytes in self.samples.usage.items() if size_bytes >= least)
+        return sorted(half for half in large if self.used_bytes(half) >= self.share_bytes(half))
 
     def keeps(self, slot: int) -> bool:
         first_slot = min([self.first_slot, *self.backlogs.first_slots.values()])

@@ -19,6 +19,7 @@ from swingwatch.net.links import Link
 log = logging.getLogger(__name__)
 
 GATHER_S = 0.06  # fewer syncs, on a disk that the ledger may share, for a little delay
+NAPS, READING_S = 3, 1.0  # it hears nothing during a nap, so it takes none so soon after a read
 RATE_MEMORY_S = 60.0
 GATHER_BYTES = 4 << 20
 SLOW_S = 1.0
@@ -31,7 +32,7 @@ Asker = tuple[Link, int]
 
 class Intake:
     def __init__(self, disk: StoreDisk) -> None:
-        self._disk = disk
+        self._disk, self.read_at_s = disk, -math.inf
         self._batches: defaultdict[int, list[tuple[Batch, Asker]]] = defaultdict(list)
         self._promises: list[tuple[list[Row], Asker]] = []
         self._waiting, self._gathered_bytes = asyncio.Event(), 0
@@ -77,7 +78,12 @@ class Intake:
         """Writes on the event loop: a store has nothing better to do while its disk is busy."""
         while True:
             await self._waiting.wait()
-            await asyncio.sleep(GATHER_S)
+            for _ in range(NAPS):
+                if time.monotonic() < self.read_at_s + READING_S:
+                    await asyncio.sleep(GATHER_S / NAPS)
+                else:  # one wake-up for many messages saves a fifth of a store's processor time
+                    time.sleep(GATHER_S / NAPS)
+                    await asyncio.sleep(0)
             self._waiting.clear()
             self._commit()
 

@@ -11,13 +11,14 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from swingwatch.archive.batch import MAX_BATCH_BYTES, Batch, DamagedBatch, verify
+from swingwatch.archive.batch import MAX_BATCH_BYTES, Batch, BatchName, DamagedBatch, verify
 from swingwatch.archive.spans import Span, merged
 from swingwatch.files import open_private
 
 SEPARATOR_BYTES, LENGTH_BYTES = 8, 4
 SCAN_BYTES = 1 << 20
 NEAR_BYTES = 1 << 16
+Places = dict[BatchName, tuple[int, int]]  # offsets and sizes
 
 
 class BatchLog:
@@ -38,28 +39,32 @@ class BatchLog:
     def size(self) -> int:
         return os.fstat(self._file.fileno()).st_size
 
+    def reopened(self) -> "BatchLog":
+        """This very file, even if it has been deleted."""
+        return BatchLog(Path(f"/proc/self/fd/{self._file.fileno()}"))
+
     def is_at(self, path: Path) -> bool:
         return os.path.samestat(os.fstat(self._file.fileno()), path.stat())
 
-    def append(self, blobs: Sequence[bytes]) -> list[int]:
-        """Synced when it returns. Gives the offset of each. It is one write, so several threads may
-        append at once, each with its own `BatchLog`, to a file that has its first batch."""
-        if not blobs:
-            return []
+    def append(self, batches: Sequence[Batch]) -> Places:
+        """Synced when it returns. It is one write, so once the file has its first batch, several
+        threads may append at once, each to its own `reopened` log."""
+        if not batches:
+            return {}
         if not self.size():
             self._separator = secrets.token_bytes(SEPARATOR_BYTES)
         if not (separator := self.find_separator()):
             raise OSError("the log's separator cannot be read, and no batch is found without it")
-        at, offsets, parts = 0, list[int](), list[bytes]()
-        for blob in blobs:
-            parts += [separator, len(blob).to_bytes(LENGTH_BYTES), blob]
-            offsets.append(at + SEPARATOR_BYTES + LENGTH_BYTES)
-            at = offsets[-1] + len(blob)
+        at, places, parts = 0, Places(), list[bytes]()
+        for batch in batches:
+            parts += [separator, (size := len(batch.blob)).to_bytes(LENGTH_BYTES), batch.blob]
+            at += SEPARATOR_BYTES + LENGTH_BYTES + size
+            places[batch.name] = at - size, size
         if self._file.write(b"".join(parts)) != at:
             raise OSError(errno.ENOSPC, "the disk took only a part")
         start = self._file.tell() - at
         os.fdatasync(self._file.fileno())
-        return [start + offset for offset in offsets]
+        return {name: (start + offset, size) for name, (offset, size) in places.items()}
 
     def read_soon(self, spans: Iterable[Span]) -> None:
         """The disk then works on many reads at once, and takes near ones as one."""

@@ -40,6 +40,7 @@ class Repairer:
         self._name, self._stores = context.name, context.config.with_role("store")
         self._disk, self._peers = disk, peers
         self._placed_by: object = None
+        self._known: object = None
         self._holds_from: set[str] = set()
         self._areas: set[int] = set()
         self._placement, self._losses = b"", 0
@@ -79,7 +80,10 @@ class Repairer:
     def _place(self) -> None:
         """An area that has left the cluster keeps its three copies."""
         absent, retiring = self._peers.absent(), self._peers.retiring()
-        areas = self._disk.areas | self._peers.sampled_areas()
+        told = [peer.latest and peer.latest.sampled_areas for peer in self._peers.all]
+        if (known := (told, self._disk.areas, set(self._disk.samples.usage))) != self._known:
+            self._known, self._all_areas = known, self._disk.areas | self._peers.sampled_areas()
+        areas = self._all_areas
         if (absent, retiring, areas) != self._placed_by:
             self._placed_by, self.retiring = (absent, retiring, areas), retiring
             staying = [node for node in self._stores if node.name not in retiring]

@@ -19,6 +19,7 @@ log = logging.getLogger(__name__)
 CYCLE_S = 6 * 3600  # the disk is reread this often, or sooner while it holds little
 SLOWEST_BYTES_PER_S = 500_000
 REST_S = 30.0
+STEP_BYTES = 1 << 20
 RETRY_S = (1.0, 600.0)  # the first and the longest wait to salvage a file again
 
 
@@ -94,8 +95,10 @@ class Scrubber:
         if slot in self._samples.slots and fault:
             self._samples.set_aside(slot, fault)
         for names in self._samples.walk(slot):
-            batches = filter(None, map(self._samples.get, names))
-            await self._pace(sum(len(batch.blob) for batch in batches), paced)
+            while names:
+                batches = self._samples.get_some(names, STEP_BYTES)
+                del names[: len(batches)]
+                await self._pace(sum(len(batch.blob) for batch in batches if batch), paced)
         if slot in self._samples.slots:
             self._samples.add(slot, [], {b"scrubbed": round(time.time())})
 

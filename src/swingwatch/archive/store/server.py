@@ -131,6 +131,8 @@ class Store:
                 return link.expel(f"it may not send {type(request).__name__}")
             if link.role == "area" and (offence := self._offence(link, request)):
                 return link.expel(offence)
+            if isinstance(request, messages.Describe | messages.Find | messages.Fetch):
+                self.intake.read_at_s = time.monotonic()
             reply = self._answer(link, request)
         except (msgspec.DecodeError, DamagedBatch) as error:
             return link.expel(f"it sent nonsense: {error}")

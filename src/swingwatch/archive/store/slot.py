@@ -9,10 +9,10 @@ from pathlib import Path
 
 import msgspec
 
-from swingwatch.archive.batch import MAX_EXTENT_MS, Batch, BatchName
+from swingwatch.archive.batch import MAX_EXTENT_MS, BatchName
 from swingwatch.archive.spans import Span
 from swingwatch.archive.store.database import connect
-from swingwatch.archive.store.log import BatchLog
+from swingwatch.archive.store.log import BatchLog, Places
 from swingwatch.files import sync_folder
 
 ROW_COST_BYTES = 128  # what a batch takes in the index
@@ -27,7 +27,6 @@ NAMED = "area = ? AND start_ms = ? AND end_ms = ? AND digest = ?"
 # How far the copying from each source has got. It is kept in the index that it describes, so a
 # slot that is lost or rolled back takes its cursors with it and is filled again.
 Cursors = dict[bytes, int]
-Places = dict[BatchName, tuple[int, int]]  # offsets in the log, and sizes
 Stored = tuple[int, bytes | None]  # a sequence number, and the bytes if the disk can read them
 
 
@@ -41,14 +40,14 @@ class SlotFile:
             raise ValueError("the log has lost its index")
         with ExitStack() as opened:
             self._db = opened.enter_context(closing(connect(path, SCHEMA)))
-            self._log = opened.enter_context(closing(BatchLog(log_path)))
+            self.log = opened.enter_context(closing(BatchLog(log_path)))
             query = "SELECT at + size, at FROM batches ORDER BY sequence DESC LIMIT 1"
             if (last := self._db.execute(query).fetchone()) is None:
                 sync_folder(path.parent)
-            elif last[0] > self._log.size():
+            elif last[0] > self.log.size():
                 raise ValueError("the log is shorter than its index")
             else:
-                self._log.known_offset = last[1]
+                self.log.known_offset = last[1]
             self.close = opened.pop_all().close
 
     def tip(self) -> int:
@@ -59,9 +58,6 @@ class SlotFile:
 
     def cursors(self) -> Cursors:
         return {source: int(at) for source, at in self._db.execute("SELECT * FROM cursors")}
-
-    def append(self, batches: Sequence[Batch]) -> Places:
-        return append_to(self._log, batches)
 
     def index(
         self, places: Places, cursors: Cursors, unreadable: Container[BatchName]
@@ -111,8 +107,8 @@ class SlotFile:
                 rows.append(row := self._db.execute(query, _key(name)).fetchone())
                 if row and (most_bytes := most_bytes - row[2]) <= 0:
                     break
-        self._log.read_soon((row[1], row[1] + row[2]) for row in rows if row)
-        return [row and (row[0], self._log.read(row[1], row[2])) for row in rows]
+        self.log.read_soon((row[1], row[1] + row[2]) for row in rows if row)
+        return [row and (row[0], self.log.read(row[1], row[2])) for row in rows]
 
     def find(
         self, area: int, span: Span, limit: int, after: BatchName | None
@@ -133,11 +129,6 @@ class SlotFile:
             (sequence, until, limit),
         )
         return _numbered(rows)
-
-
-def append_to(log: BatchLog, batches: Sequence[Batch]) -> Places:
-    offsets = log.append([batch.blob for batch in batches])
-    return {b.name: (at, len(b.blob)) for b, at in zip(batches, offsets, strict=True)}
 
 
 def _numbered(rows: sqlite3.Cursor) -> list[tuple[int, BatchName]]:

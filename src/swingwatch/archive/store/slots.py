@@ -16,8 +16,8 @@ from pathlib import Path
 from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS, Batch, BatchName, DamagedBatch, verify
 from swingwatch.archive.spans import Span
 from swingwatch.archive.store.database import is_damage, parts_of
-from swingwatch.archive.store.log import BatchLog
-from swingwatch.archive.store.slot import Cursors, Places, SlotFile, Stored, append_to
+from swingwatch.archive.store.log import Places
+from swingwatch.archive.store.slot import Cursors, SlotFile, Stored
 from swingwatch.files import make_private, sync_folder
 
 log = logging.getLogger(__name__)
@@ -108,18 +108,18 @@ class Slots:
         by_name = {batch.name: batch for batch in batches}
         new = [by_name[name] for name in self.missing(slot, list(by_name))]
         with self.using(slot) as file:
-            places = file.append(new)
+            places = file.log.append(new)
         return self._index(slot, places, cursors)
 
     async def add_stream(self, slot: int, groups: AsyncIterable[list[Batch]]) -> None:
         """As `add`, but a thread writes and syncs the log, and the index is seldom synced."""
         places: Places = {}
-        with self.using(slot):
-            own = BatchLog(path := self._files(slot)[0])
+        with self.using(slot) as file:
+            own = file.log.reopened()
 
         def is_in_use() -> bool:
             """Or it was trimmed, removed or set aside."""
-            return slot in self.slots and own.is_at(path)
+            return slot in self.slots and own.is_at(self._files(slot)[0])
 
         try:
             async for batches in groups:
@@ -129,7 +129,7 @@ class Slots:
                     self._index(slot, places, None)
                     places = {}
                 if self.state(slot).tip and own.find_separator():
-                    places |= await asyncio.to_thread(append_to, own, batches)
+                    places |= await asyncio.to_thread(own.append, batches)
                 else:
                     self.add(slot, batches)
         finally:

@@ -7,7 +7,7 @@ from support.tracks import FAULT, HOSTILE, HZ, QUIET, rung
 
 import swingwatch
 from bench.commands import falls
-from swingwatch.estimator.model import MODEL_HOLDS
+from swingwatch.estimator.model import MODEL_HOLDS, checked
 from swingwatch.simulator.scenario import DampingChange, GridSettings, ShortCircuit, load_scenario
 from swingwatch.simulator.world import World
 
@@ -84,6 +84,11 @@ def is_published(*windows):
 @pytest.mark.parametrize("mark", [FALLING, MAY_BE_FALLING])
 def test_signs_of_a_fall_withhold_a_mode_while_they_last_however_steady_it_has_read(mark):
     assert is_published(marked(rung(2.5), range(30), mark), rung(2.5)) == [False, True]
+
+
+@pytest.mark.parametrize(("doubt", "published"), [(8, True), (100, False)])
+def test_a_minority_withholds_a_mode_only_if_it_is_sure_of_the_fall(doubt, published):
+    assert is_published(marked(rung(2.5), range(20), checked(True, doubt))) == [published]
 
 
 def test_liars_can_neither_claim_a_fall_nor_hide_one():

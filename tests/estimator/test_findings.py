@@ -241,6 +241,12 @@ def test_a_rough_mode_is_withheld_if_most_areas_lack_it(vote, seen_by, published
     assert (len(verdict.modes), len(verdict.withheld)) == (1 + published, 1 - published)
 
 
+def test_but_the_same_share_of_a_large_roster_is_enough():
+    both, one = fit_of([(0.3, 9, 1.8), (0.7, 5, 0.2)]), fit_of([(0.7, 5, 0.2)])
+    fits = {area: both if area < 160 else one for area in range(400)}
+    assert len(verdict_of(swinging(fits), 40).modes) == 2
+
+
 def test_votes_that_scatter_in_frequency_widen_the_interval():
     fits = {area: fit_of([(0.49 + 0.02 * area / AREAS, 7, 0.2)]) for area in range(AREAS)}
     (mode,) = verdict_of(fits, HOSTILE).modes

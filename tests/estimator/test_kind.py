@@ -65,20 +65,6 @@ def test_a_tone_that_switches_on_and_rings_the_modes_is_told_by_its_phases():
     assert told(QUIET, *FAULT, *[rung(0.08, lag_rad=TRAVELLING)] * 3) == "forced"
 
 
-def test_or_by_its_harmonics():
-    square = swing(0.08, lag_rad=STANDING, beside=[OTHER_MODE, (HZ / 3, 0.0, 0.1, 30.0)])
-    assert told(QUIET, *FAULT, *[square] * 3) == "forced"
-
-
-@pytest.mark.parametrize(
-    ("pct", "other"),
-    [(0.5, (HZ / 3, 0, 0.1, 30)), (0.08, (0.22, 0, 0.1, 30)), (0.08, (HZ / 3, 2, 0.1, 30))],
-)
-def test_a_mode_that_decays_or_lies_at_no_multiple_of_a_tone_is_no_harmonic(pct, other):
-    window = swing(pct, lag_rad=STANDING, beside=[OTHER_MODE, other])
-    assert told(QUIET, *FAULT, *[window] * 3) == "natural"
-
-
 def test_or_by_never_dying_away():
     wobble = [rung(0.03), rung(-0.03)]
     assert told(QUIET, *FAULT, *wobble * 6, rung(0.08)) == "forced"
@@ -408,16 +394,8 @@ def test_a_rough_peak_that_most_areas_lack_may_be_a_sideband(seen_by, is_publish
     assert any(abs(mode.frequency_hz - HZ) < 0.02 for mode in verdict.modes) == is_published
 
 
-HALF = (HZ / 2, 0.0, 0.1, 30.0)
-
-
-def test_a_mode_at_a_multiple_of_a_tone_stays_natural_after_a_level_reading():
-    windows = [swing(pct, 10, 0.2, STANDING, [OTHER_MODE, HALF]) for pct in (0.4, 0.4, 0.15, 0.4)]
-    assert kinds_after([QUIET, *FAULT], windows) == ["natural"] * 4
-
-
-def test_so_does_an_unstable_one_that_levels_off_and_grows_again():
-    windows = [swing(pct, beside=[HALF]) for pct in (0, 0, -0.8, -0.8)]
+def test_an_unstable_mode_that_levels_off_and_grows_again_stays_natural():
+    windows = [swing(pct) for pct in (0, 0, -0.8, -0.8)]
     assert kinds_after([QUIET, *[swing(-1.7)] * 12], windows) == ["natural"] * 4
 
 

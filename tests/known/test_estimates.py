@@ -8,6 +8,9 @@ from support.stories import (
     forcing_that_stops,
     near,
     played,
+    readings,
+    recorded,
+    ringing,
     tone_passes_after_fault,
 )
 
@@ -20,6 +23,14 @@ def test_es3_a_fading_tone_between_two_modes_is_no_natural_mode(tmp_path, seed, 
     world, _, records = played(tmp_path, tone_passes_after_fault, seed, take, 30)
     modes = [mode for record in records for mode in near(record.modes, world.tones[0].hz)]
     assert not [mode.damping_pct for mode in modes if mode.kind == "natural"]
+
+
+@xfail_mostly(reason="ES3: a tone that starts with a fault blends with the mode that it lies on")
+def test_es3_a_tone_that_starts_on_a_mode_with_a_fault_does_not_bend_its_damping(tmp_path):
+    world = ringing(31, 6.0)
+    world.force(world.main.mean_hz, 6, world.ramp(0, 1, 31))
+    modes = [m for m in readings(recorded(tmp_path, world), world) if m.kind == "natural"]
+    assert all(abs(m.damping_pct - 6) <= max(1, 3 * m.standard_error_pct) for m in modes)
 
 
 @xfail_mostly(reason="CO14: a second disturbance gives wrong modes")

@@ -14,7 +14,6 @@ import numpy as np
 from scipy.special import fdtrc
 
 from swingwatch.arrays import Complexes, Floats
-from swingwatch.estimator.area import priors
 from swingwatch.estimator.area.algebra import squared
 from swingwatch.estimator.area.estimates import MAX_DAMPING_PCT
 from swingwatch.estimator.area.modes import MOMENTS
@@ -52,7 +51,7 @@ def same_disturbance(ringdown: Ringdown) -> Suspect:
     modes, line = ringdown.modes, ringdown.line
     if line is None:
         return NO_SUSPECT
-    back = np.exp(-modes.poles * line.ago_s) * priors.struck(modes.poles)
+    back = np.exp(-modes.poles * line.ago_s) * (modes.poles.real < -tuning.LEAST_DECAY_PER_S)
     back[0] = 1
     rows = ringdown.rows(_endless(ringdown, modes.starts * back[:, None])[:, None] * QUADRATURE)
     return _likeliest_moment(ringdown, np.concatenate([rows[1:].sum(0), rows[0]]))

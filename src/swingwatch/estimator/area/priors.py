@@ -34,8 +34,11 @@ def swings(pole: complex) -> bool:
 
 
 def struck(poles: Complexes) -> Flags:
-    """A tone or a growing mode owes nothing to the disturbance."""
-    return (poles.imag > tuning.SWING_RAD_S[0]) & (poles.real < -tuning.LEAST_DECAY_PER_S)
+    """Which modes start in line. A tone or a growing mode owes nothing to the disturbance, and a
+    fast pole is mostly a blend of local modes, whose phase would tilt the line."""
+    slowest, fastest = tuning.SWING_RAD_S
+    is_swing = (poles.imag > slowest) & (poles.imag < fastest)
+    return is_swing & (poles.real < -tuning.LEAST_DECAY_PER_S)
 
 
 class PhaseLine(NamedTuple):

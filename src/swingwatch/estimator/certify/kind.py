@@ -17,7 +17,6 @@ damping and its phases together rule out a tone. A swelling one may be a limit c
 is turned up slowly, so it is never given a kind.
 """
 
-from math import remainder
 from statistics import fmean, median
 from typing import Literal
 
@@ -41,15 +40,12 @@ from swingwatch.estimator.certify.witness import TOLERANCE_PCT
 from swingwatch.estimator.consensus.memory import Origin, Reading, SwingTrack
 from swingwatch.estimator.model import AMPLITUDE_MHZ
 from swingwatch.estimator.tuning.certify import (
-    BRIEF_PCT,
     CLEAN_ERRORS,
-    DWARFED,
     FAINT_MHZ,
     FAR_TRAVEL,
     HASTENED,
     HASTENED_ERRORS,
     LEAST_MARGIN,
-    OWN_HZ,
     RAMP_POWER,
     RISEN,
     SHARP_ERROR_PCT,
@@ -70,22 +66,13 @@ def classify(
     is_rung = _is_rung(track, others, struck) and not is_over_a_tone
     rang = track.rang and not _has_risen(track)
     track = structs.replace(track, origin=_origin(track, is_rung), rang=rang)
-    kind = "forced" if _is_a_harmonic(track, others) else _kind(track)
+    kind = _kind(track)
     if kind == "forced":
         track = structs.replace(track, origin="driven")
     # A ringdown that is withheld over a tone must not become the next disturbance's tone.
     if not is_over_a_tone:
         track = with_suspicion(track, struck, _another_rings(track, others))
     return kind, track
-
-
-def is_an_onset(candidate: Candidate, others: list[Candidate]) -> bool:
-    """A fit describes the rise of a swing that never decays by a heavily damped pole."""
-    return candidate.peak.median_pct >= BRIEF_PCT and any(
-        other.peak.median_pct < other.error_pct < SHARP_ERROR_PCT
-        and _size_mhz(candidate) < DWARFED * _size_mhz(other)
-        for other in others
-    )
 
 
 def _origin(track: SwingTrack, is_rung: bool) -> Origin:
@@ -116,16 +103,6 @@ def _kind(track: SwingTrack) -> Kind:
     if may_be_a_mode and _travel(best) < FAR_TRAVEL and steady_windows < STEADY_WINDOWS:
         return None
     return "forced" if is_level and not is_rough else None
-
-
-def _is_a_harmonic(track: SwingTrack, others: list[Candidate]) -> bool:
-    """It has only ever been level, at a multiple of a level swing's frequency."""
-    is_level = all(abs(each.damping_pct) < each.error_pct for each in track.readings)
-    is_sharp = track.readings[-1].error_pct <= SHARP_ERROR_PCT
-    level_hz = [c.peak.hz for c in others if abs(c.peak.median_pct) < c.error_pct < SHARP_ERROR_PCT]
-    hz = track.frequency_hz
-    is_multiple = any(hz > 1.5 * low and abs(remainder(hz, low)) < OWN_HZ for low in level_hz)
-    return is_level and is_sharp and is_multiple and track.origin != "unstable"
 
 
 def _steady_windows(track: SwingTrack) -> int:
@@ -211,7 +188,7 @@ def _is_rung(track: SwingTrack, others: list[Candidate], struck: bool) -> bool:
 def _another_rings(track: SwingTrack, others: list[Candidate]) -> bool:
     return any(
         abs(other.peak.hz - track.frequency_hz) > 1.5 * RESOLUTION_HZ
-        and BRIEF_PCT > other.peak.median_pct > ERRORS_IN_95 * other.error_pct
+        and other.peak.median_pct > ERRORS_IN_95 * other.error_pct
         and _size_mhz(other) > LEAST_SWING_MHZ
         for other in others
     )

@@ -29,7 +29,6 @@ class Evidence:
     track: SwingTrack  # with this window's reading
     kind: kind.Kind
     is_over_a_tone: bool
-    others: list[Candidate]
     history: SwingHistory
     areas: int
     hostile: int
@@ -49,11 +48,13 @@ def _roughness(it: Evidence) -> float:
     """Blends, sidebands and swells of load noise are never read well, and few areas read them.
 
     A narrow peak needs a smaller error, since a fit that lacks a mode reads too little damping.
+    A large roster's median is steady even where its votes scatter, so more witnesses always help.
     """
     peak, least_pct = it.candidate.peak, min(reading.error_pct for reading in it.track.readings)
     honest = len(peak.areas) - it.hostile
     share = honest / (it.areas - it.hostile)
-    support = min(honest / tuning.ENOUGH_WITNESSES, 1) * share * math.sqrt(share)
+    plenty = honest / tuning.ENOUGH_WITNESSES
+    support = min(plenty, math.sqrt(plenty)) * share * math.sqrt(share)
     return least_pct * math.sqrt(peak.hz / support / max(peak.median_pct, 1))
 
 
@@ -69,9 +70,13 @@ def _imprecision(it: Evidence) -> float:
 
 
 def _doubt(it: Evidence) -> float:
-    """The witnesses' median doubt of a fall, without the highest that liars could have given."""
+    """The witnesses' median doubt of a fall, without the highest that liars could have given.
+
+    Most areas can take a clear fall for two close modes, so a quarter that is sure counts too.
+    """
     doubts = fall_doubts(it.candidate.peak.votes)
-    return (it.kind != "forced") * float(backed(doubts, it.hostile, share=0.5))
+    usual, high = (float(backed(doubts, it.hostile, share)) for share in (1 / 2, 1 / 4))
+    return (it.kind != "forced") * max(usual, high / tuning.SURER)
 
 
 def _is_over_a_tone(it: Evidence) -> bool:
@@ -82,10 +87,6 @@ def _error_beside_a_tone(it: Evidence) -> float:
     """A tone that stops rings the modes beside it again, and no area sees that as a disturbance."""
     is_beside = it.kind != "forced" and tones.is_beside_a_tone(it.track, it.history)
     return is_beside * it.candidate.error_pct
-
-
-def _is_an_onset(it: Evidence) -> bool:
-    return kind.is_an_onset(it.candidate, it.others)
 
 
 def _may_be_a_fading_tone(it: Evidence) -> bool:
@@ -106,7 +107,6 @@ RULES = {
     "falling": Rule("model_fails", _doubt, 2 * tuning.MOST_DOUBT, "warned of"),
     "may be falling": Rule("too_uncertain", _doubt, tuning.MOST_DOUBT, "possible"),
     "beside a tone": Rule("near_forced_tone", _error_beside_a_tone, TOLERANCE_PCT),
-    "onset of a tone": Rule("near_forced_tone", _is_an_onset),
     "fading tone": Rule("forced_or_undamped", _may_be_a_fading_tone, no_damping="warned of"),
     "too rough for a kind": Rule("too_uncertain", _error_without_a_kind, tuning.SHARP_ERROR_PCT),
     "no kind": Rule("forced_or_undamped", lambda it: it.kind is None),

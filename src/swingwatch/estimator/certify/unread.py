@@ -14,7 +14,7 @@ from swingwatch.estimator.certify.witness import TOLERANCE_PCT
 from swingwatch.estimator.consensus.memory import SwingHistory, Tone
 from swingwatch.estimator.model import BAND_HZ
 from swingwatch.estimator.report import LocalEstimates
-from swingwatch.estimator.tuning.certify import FADED_SHARE, FAINT_MHZ, MOST_UNREAD_S, UNREAD_S
+from swingwatch.estimator.tuning.certify import FADED_SHARE, FAINT_MHZ, SUSPECT_S, UNREAD_S
 
 PLACES_HZ = np.arange(*BAND_HZ, RESOLUTION_HZ / 4)
 
@@ -58,7 +58,7 @@ def _heard(tone: Tone, mhz: float) -> Tone:
     if mhz <= FAINT_MHZ:
         wanders = tone.wanders or mhz < FADED_SHARE * tone.most_mhz
         return structs.replace(tone, wanders=wanders, unread_s=tone.unread_s - 1)
-    unread_s, most_mhz = min(tone.unread_s + STEP_S, MOST_UNREAD_S), max(tone.most_mhz, mhz)
+    unread_s, most_mhz = min(tone.unread_s + STEP_S, SUSPECT_S), max(tone.most_mhz, mhz)
     is_sure = tone.is_sure or (tone.wanders and unread_s >= UNREAD_S)
     wanders = tone.wanders or mhz < FADED_SHARE * most_mhz
     return Tone(tone.frequency_hz, most_mhz * is_sure, is_sure, 0, wanders, most_mhz, unread_s)

@@ -13,13 +13,14 @@ SHARED_SCATTER = 0.53  # the share of the votes' scatter that no number of areas
 UNSEEN_FACTOR = 0.8  # added to the error of a mode that hardly any area sees, as a share of it
 BROAD_ERROR_PCT = 0.2  # at a damping of 10%, and growing with its square
 INTERVAL_ERRORS = 1.4  # to each side of a sharp reading, for 95%: the errors allow for rare blends
-ROUGH_SHARE = 0.6  # of its interval: the range of a mode that is too rough to publish
+ROUGH_SHARE = 2 / 3  # of its interval: the range of a mode that is too rough to publish
 
 # The limits of the rules, and of listing. Set on `bench replay`: journal/withholding-rules.md.
 MAX_ERROR_PCT = 3.0
 ROUGHEST = 1.0  # the least error, in points, of a mode at 1 Hz and 1% that every area reads
 ENOUGH_WITNESSES = 10  # honest ones. Fewer often agree on a false peak by chance
 MOST_DOUBT = 3.5  # points: about even odds of a fall, for a mode of 7% whose pole moves by 2
+SURER = 10  # times that, from only a quarter of the witnesses
 VAGUEST_PCT = 5.0  # the least error of a lone peak at 1 Hz, with enough witnesses, that is listed
 
 # The rounds. Set on `bench solver`: journal/consensus-solver.md.
@@ -42,11 +43,10 @@ RAMP_POWER = 2.5  # no tone has been turned up as a higher power of time, once a
 SUSPECT_S = 60  # for which a swing that nothing rang may be a tone in its trough
 WANDER_PCT = 0.2  # a tone that reads further from zero is swelling or fading
 FADED_SHARE = 0.4  # of a tone's amplitude: a swing that surely ends below it has no tone beneath it
-DWARFED = 3.0  # times a tone's greatest size: a larger ringdown is neither that tone nor its onset
+DWARFED = 3.0  # times a tone's greatest size: a larger ringdown is not that tone
 HASTENED = 1.3  # times its first rate: a slow decay that has quickened so much may be a fading tone
 HASTENED_ERRORS = (1.5, 4.0)  # and by so many errors, if it travels and if it stands
-UNREAD_S, MOST_UNREAD_S = 12, 30  # of a swing that no fit reads: to be a tone, and the most counted
-BRIEF_PCT = 20.0  # a swing that is damped more is over in a cycle or two, as a tone's onset is
+UNREAD_S = 12  # for which a swing that no fit reads must be seen, to be a tone
 
 # Pulls, in points times a curvature from 0 to 1. Set on `bench attacks`: journal/reputation.md.
 FULL_SAY_PULL = 0.6  # an area has no say at twice this

@@ -130,7 +130,6 @@ def _follow(
         track=track,
         kind=kind,
         is_over_a_tone=is_over,
-        others=measured,
         history=history,
         areas=len(estimates.valid),
         hostile=hostile,

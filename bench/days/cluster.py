@@ -4,10 +4,11 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 from bench.days.script import WATCHED_S, Day
+from swingwatch.arrays import STEP_S
 from swingwatch.estimator.area.ambient.follower import WAIT_S, Follower
 from swingwatch.estimator.area.ambient.history import History
 from swingwatch.estimator.area.ambient.pairs import partners
-from swingwatch.estimator.area.ambient.trace import PARTS, PIECE_TICKS, newest_part
+from swingwatch.estimator.area.ambient.trace import PIECE_TICKS, newest_piece
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, SPAN_H, LocalFit
@@ -23,14 +24,17 @@ def fits(day: Day, span_s: int, every_s: int = AMBIENT_EVERY_S) -> Iterator[tupl
     pairs = partners(range(len(day.traces)))
     histories = [History(span_s) for _ in pairs]
     areas = [Follower(a, span_s, histories[a], histories[giver]) for a, giver in pairs.items()]
-    made, part = 0, newest_part(WATCHED_S[day.kind][0] - 2 * WAIT_S - 1) - 1
-    for end in range(*WATCHED_S[day.kind], every_s):
-        for part in range(part + 1, newest_part(end - 2 * WAIT_S - 1) + 1):  # noqa: B020
-            for made in range(made, part // PARTS + 1):  # noqa: B020
+    made, (start, stop) = 0, WATCHED_S[day.kind]
+    for end in range(start, stop, every_s):
+        # An area works after a window's records are out, so the next ones are the first to gain.
+        for now_s in range(max(end - every_s, start - STEP_S), end, STEP_S):
+            while made <= newest_piece(now_s - WAIT_S):
                 for history, trace in zip(histories, day.traces, strict=True):
                     history.add(made, trace[made * PIECE_TICKS : (made + 1) * PIECE_TICKS])
+                made += 1
             for area in areas:
-                area.refit(part)
+                if area.is_due(now_s):
+                    area.refit(now_s)
         yield (
             end,
             {

@@ -19,7 +19,7 @@ from bench.days.script import Day, make_day
 from swingwatch.arrays import Complexes, Floats
 from swingwatch.estimator.area.ambient.estimate import fit_traces
 from swingwatch.estimator.area.ambient.pairs import partners
-from swingwatch.estimator.area.ambient.trace import PART_S, ticks
+from swingwatch.estimator.area.ambient.trace import PIECE_S, ticks
 from swingwatch.estimator.area.ambient.votes import MeasuredPoles
 from swingwatch.estimator.certify import ambient
 from swingwatch.estimator.model import (
@@ -77,7 +77,9 @@ def with_pooled_figures(record: Record, poles: Complexes) -> Record:
 def records(day: Day, second: Day, end: int) -> dict[str, Record]:
     def fitted(own: Floats, other: Floats) -> cluster.Fits:
         span = slice(ticks(max(end - SPAN_S, 0)), ticks(end))
-        fits = {a: fit_traces(own[a, span], other[a, span], None, end // PART_S - 1) for a in PAIRS}
+        fits = {
+            a: fit_traces(own[a, span], other[a, span], None, end // PIECE_S - 1) for a in PAIRS
+        }
         return {area: fit.local for area, fit in fits.items() if fit}
 
     def solved(spoiled: int, *fits: cluster.Fits) -> Record:

@@ -74,7 +74,7 @@ def followed(traces, from_s):
     for piece in range(from_s // PIECE_S, len(traces[0]) // PIECE_TICKS):
         own, partner = (trace[: (piece + 1) * PIECE_TICKS] for trace in traces)
         is_kept = fit and not (fit.is_stale and piece % 2)
-        fit = fit_traces(own, partner, fit.baseline if is_kept else None, 3 * piece + 2)
+        fit = fit_traces(own, partner, fit.baseline if is_kept else None, piece)
         yield (piece + 1) * PIECE_S, fit
 
 

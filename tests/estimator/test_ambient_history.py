@@ -12,7 +12,7 @@ from support.traces import (
 )
 
 from swingwatch.estimator.area.ambient.history import SLOT, History
-from swingwatch.estimator.area.ambient.trace import PARTS, PIECE_S, PIECE_TICKS, gain, make_piece
+from swingwatch.estimator.area.ambient.trace import PIECE_S, PIECE_TICKS, gain, make_piece
 from swingwatch.nodes.area_ambient import AreaAmbient
 
 
@@ -105,7 +105,7 @@ def test_a_fit_that_fails_costs_only_its_vote(tmp_path, samples, monkeypatch, ca
         patch.setattr("swingwatch.estimator.area.ambient.follower.fit_traces", lambda *_: 1 / 0)
         for now_s in range(400, 418):
             area.tend(now_s)
-    assert (area.fit(418), len(caplog.records)) == (None, PARTS)
+    assert (area.fit(418), len(caplog.records)) == (None, 1)
     for now_s in range(418, 436):
         area.tend(now_s)
     assert len(area.fit(436)[0].modes) >= 3

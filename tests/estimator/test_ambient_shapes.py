@@ -55,7 +55,7 @@ def test_areas_that_fitted_their_models_at_different_times_give_one_shape():
     for own, other in PAIRS.items():
         pieces = 50 + own
         pair = (traces[area][: pieces * PIECE_TICKS] for area in (own, other))
-        fits.append(fit_traces(*pair, part=3 * (pieces + 1000) - 1).local)
+        fits.append(fit_traces(*pair, newest=pieces + 999).local)
     assert_true(solved(fits))
 
 

@@ -10,14 +10,7 @@ from swingwatch.archive.batch import Traces
 from swingwatch.arrays import STEP_S
 from swingwatch.estimator.area.ambient.follower import WAIT_S, Follower
 from swingwatch.estimator.area.ambient.history import History
-from swingwatch.estimator.area.ambient.trace import (
-    PARTS,
-    Samples,
-    make_piece,
-    newest_part,
-    newest_piece,
-    piece_of,
-)
+from swingwatch.estimator.area.ambient.trace import Samples, make_piece, newest_piece
 from swingwatch.estimator.model import LocalFit
 from swingwatch.files import read_at_most
 from swingwatch.nodes.side_writer import SideWriter
@@ -36,38 +29,32 @@ class AreaAmbient:
         self.own, self.partner = History(span_s, stored), History(span_s)
         self.share: Callable[[bytes], object] = len  # given each new slot of its own trace
         self._follower = Follower(area, span_s, self.own, self.partner)
-        self._part: int | None = None  # the number of the part that was due last
         self.writer = SideWriter("the ambient history")
         self._pieces_made = 0
         self._pieces_saved: int | None = None  # as of the last write that left the file whole
         self.traces: tuple[Traces, ...] = ()  # from which the newest fit was made, for an audit
 
+    def has_work(self, now_s: float) -> bool:
+        """If so, `tend` had better wait until the window's record is out."""
+        return newest_piece(now_s - WAIT_S) not in self.own or self._follower.is_due(now_s)
+
     def tend(self, now_s: float, may_fit: bool = True) -> None:
-        """Call once a window, or more often. A call makes one piece or one fit at most."""
+        """Call once a window, or more often. A call makes one piece and one fit at most."""
         # However long a partner's trace makes a fit, it is over before the next window closes.
         is_early = may_fit and (now_s + EARLY_S) % STEP_S < STEP_S / 2
-        part, whole = newest_part(now_s - WAIT_S), newest_piece(now_s - WAIT_S)
-        last = (whole + 1) * PARTS - 1
-        if self._part is None and whole in self.own:  # from before a restart
-            self._part = last
-        if part != self._part:
-            # A piece is finished before the next is begun.
-            self._part = part if self._part is not None and last <= self._part < part else last
-            number, parts = piece_of(self._part)
-            offset, slot = self.own.add(number, make_piece(self._samples, number, parts))
+        if (piece := newest_piece(now_s - WAIT_S)) not in self.own:
+            offset, slot = self.own.add(piece, make_piece(self._samples, piece))
             self.share(slot)
-            if parts == PARTS:
-                self._save(offset, slot)
-        elif (due := newest_part(now_s - 2 * WAIT_S)) != self._follower.part and is_early:
+            self._save(offset, slot)
+        follower = self._follower
+        if is_early and follower.is_due(now_s):
             try:
-                is_reused = self._follower.refit(due)
+                is_reused = follower.refit(now_s)
             except Exception:  # whatever a partner sends, it must not cost the area its windows
                 log.exception("the ambient fit failed, so this area casts no vote for now")
                 return
-            if is_reused is not None:
-                number, parts = piece_of(due)
-                traces = Traces(number, len(self.own.numbers(number)), self._follower.sums, parts)
-                self.traces = (self.traces[0], traces) if is_reused else (traces,)
+            traces = Traces(follower.piece, len(self.own.numbers(piece)), follower.sums)
+            self.traces = (self.traces[0], traces) if is_reused else (traces,)
 
     def fit(self, end: int) -> tuple[LocalFit, int] | None:
         return self._follower.votes(end)

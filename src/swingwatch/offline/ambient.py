@@ -5,21 +5,14 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
-from itertools import product
+from itertools import product, takewhile
 
+from swingwatch.arrays import STEP_S
 from swingwatch.config import EstimatorSettings
 from swingwatch.estimator.area.ambient.follower import WAIT_S, Follower
 from swingwatch.estimator.area.ambient.history import History
 from swingwatch.estimator.area.ambient.pairs import partners
-from swingwatch.estimator.area.ambient.trace import (
-    PART_S,
-    PARTS,
-    PIECE_S,
-    is_measuring,
-    make_piece,
-    newest_part,
-    piece_of,
-)
+from swingwatch.estimator.area.ambient.trace import PIECE_S, is_measuring, make_piece, newest_piece
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
@@ -47,27 +40,25 @@ def ambient_solver(
     pairs, present = partners(recording.area_ids if hostile_budget else roster), set(roster)
 
     followers: dict[int, Follower] = {}
-    made: dict[int, int] = {}  # each area's newest part
 
-    def extend(area: int, span: Window, part: int) -> None:
-        first = max(span.start // PIECE_S, (made.get(area, span.start // PART_S) + 1) // PARTS)
-        for number in range(first, part // PARTS + 1) if made.get(area) != part else ():
-            _, parts = piece_of(min(part, (number + 1) * PARTS - 1))
-            histories[area].add(number, make_piece(partial(recording.samples, area), number, parts))
-        made[area] = part
+    def extend(area: int, from_s: int, now_s: int) -> None:
+        history, numbers = histories[area], range(from_s // PIECE_S, newest_piece(now_s) + 1)
+        for number in sorted(takewhile(lambda number: number not in history, numbers[::-1])):
+            history.add(number, make_piece(partial(recording.samples, area), number))
 
     def fit_area(area: int, span: Window) -> LocalFit | None:
-        pair, part = {area, pairs.get(area, area)}, newest_part(span.end - 2 * WAIT_S)
+        pair, now_s = {area, pairs.get(area, area)}, span.end - STEP_S  # as in a live area
         if not present.issuperset(pair):
             return LocalFit("too_uncertain")
         if not is_measuring(partial(recording.samples, area), span.end):
             return None
         for each in pair:
-            extend(each, span, part)
+            extend(each, span.start, now_s - 2 * WAIT_S)
         if area not in followers:
             partner = histories[pairs[area]] if pairs else History(AMBIENT_SPAN_S)
             followers[area] = Follower(area, AMBIENT_SPAN_S, histories[area], partner)
-        followers[area].refit(part)
+        if followers[area].is_due(now_s):
+            followers[area].refit(now_s)
         votes = followers[area].votes(span.end)
         return votes[0] if votes else None
 

@@ -9,20 +9,17 @@ import numpy as np
 from swingwatch.archive.batch import AMBIENT, Mark, Traces
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import MissingSpans, UnknownArea
-from swingwatch.arrays import Floats
+from swingwatch.arrays import STEP_S, Floats
 from swingwatch.estimator.area.ambient.estimate import AmbientFit, fit_traces
 from swingwatch.estimator.area.ambient.follower import WAIT_S
 from swingwatch.estimator.area.ambient.history import trace_sums
 from swingwatch.estimator.area.ambient.pairs import partners
 from swingwatch.estimator.area.ambient.trace import (
     MARGIN_S,
-    PART_S,
-    PARTS,
     PIECE_S,
     PIECE_TICKS,
     make_piece,
-    newest_part,
-    piece_of,
+    newest_piece,
 )
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import LocalFit
@@ -34,7 +31,7 @@ from swingwatch.record import Record
 AREA_BYTES = 512 << 20  # of the frames that are read at once
 MARK_S = 0.002  # a mark is filed at the window's end, just outside the window
 PIECES_AT_ONCE = 4
-OLDEST_PIECE = 4000 // PIECE_S  # before the record's end: the longest span, and a baseline's age
+OLDEST_PIECE = 4200 // PIECE_S  # before the record's end: the longest span, and a baseline's age
 SAME_SUMS = 1e-5
 
 
@@ -55,10 +52,10 @@ class AmbientAudit:
         # Areas that are left out keep their places in the ring, and their readers cast no vote.
         excluded = (exclusion.area for exclusion in record.excluded)
         self._partners = partners([*record.contributing, *excluded, *record.silent])
-        self._newest = newest_part(record.window.end)
-        number, parts = piece_of(newest_part(record.window.end - 2 * WAIT_S))
-        self._usual = Traces(number, number + 1 - record.window.start // PIECE_S, (), parts)
-        self._pieces: dict[int, dict[int, Floats]] = {}  # by area, and by their newest parts
+        self._newest = newest_piece(record.window.end)
+        number = newest_piece(record.window.end - 2 * WAIT_S - STEP_S)
+        self._usual = Traces(number, number + 1 - record.window.start // PIECE_S, ())
+        self._pieces: dict[int, dict[int, Floats]] = {}  # by area and number
         self.marks: dict[int, Mark] = {}
 
     async def read_mark(self, area: int) -> None:
@@ -78,15 +75,14 @@ class AmbientAudit:
                 self.marks[area] = mark
 
     def _is_possible(self, traces: Traces) -> bool:
-        first, newest = traces.newest + 1 - traces.pieces, self._newest // PARTS
-        is_past = 0 < traces.parts <= PARTS and _part(traces) <= self._newest
-        return is_past and newest - OLDEST_PIECE <= first <= traces.newest
+        first = traces.newest + 1 - traces.pieces
+        return self._newest - OLDEST_PIECE <= first <= traces.newest <= self._newest
 
     async def read_history(self, area: int) -> None:
         users = [area, *(reader for reader, giver in self._partners.items() if giver == area)]
         marks = [self.marks[user] for user in users if user in self.marks]
         used = [self._usual, *(each for mark in marks for each in mark.traces)]
-        wanted = sorted({part for traces in used for part in _parts(traces)})
+        wanted = sorted({number for traces in used for number in _numbers(traces)})
         pieces: dict[int, Floats] = {}
         try:
             for at in range(0, len(wanted), PIECES_AT_ONCE):
@@ -99,9 +95,9 @@ class AmbientAudit:
             raise Unrepeatable(f"its frames cannot be decoded: {error}") from None
         self._pieces[area] = pieces
 
-    async def _read_pieces(self, area: int, parts: list[int]) -> dict[int, Floats]:
-        from_s = (parts[0] + 1) * PART_S - PIECE_S - MARGIN_S
-        to_s = (parts[-1] + 1) * PART_S + MARGIN_S
+    async def _read_pieces(self, area: int, numbers: list[int]) -> dict[int, Floats]:
+        from_s = numbers[0] * PIECE_S - MARGIN_S
+        to_s = (numbers[-1] + 1) * PIECE_S + MARGIN_S
         buffer, size_bytes = SampleBuffer(keep_s=2 * (to_s - from_s)), 0
         replay = self._archive.replay(area, from_s, to_s, side=self._side(area))
         try:
@@ -113,9 +109,7 @@ class AmbientAudit:
         except MissingSpans:
             await self._archive.require(area, from_s, to_s)
         # An area keeps its trace in 32 bits.
-        return {
-            p: make_piece(buffer.samples, *piece_of(p)).astype("f4").astype("f8") for p in parts
-        }
+        return {n: make_piece(buffer.samples, n).astype("f4").astype("f8") for n in numbers}
 
     def participants(self, voters: Iterable[int]) -> tuple[dict[int, Participant], set[int]]:
         """And those among them that may have had other traces than could be made again."""
@@ -134,7 +128,7 @@ class AmbientAudit:
     def _traces(self, area: int, traces: Traces) -> tuple[Floats, Floats]:
         unknown = np.full(PIECE_TICKS, np.nan)
         own, partner = (
-            np.ravel([self._pieces.get(each, {}).get(part, unknown) for part in _parts(traces)])
+            np.ravel([self._pieces.get(each, {}).get(n, unknown) for n in _numbers(traces)])
             for each in (area, self._partners.get(area, -1))
         )
         return own, partner
@@ -147,15 +141,9 @@ class AmbientAudit:
         fit: AmbientFit | None = None
         for traces in in_turn:
             baseline = fit.baseline if fit else None
-            fit = fit_traces(*self._traces(area, traces), baseline, _part(traces))
+            fit = fit_traces(*self._traces(area, traces), baseline, traces.newest)
         return fit
 
 
-def _part(traces: Traces) -> int:
-    return traces.newest * PARTS + traces.parts - 1
-
-
-def _parts(traces: Traces) -> list[int]:
-    """The newest of each piece."""
-    whole = range(traces.newest + 1 - traces.pieces, traces.newest)
-    return [*((number + 1) * PARTS - 1 for number in whole), _part(traces)]
+def _numbers(traces: Traces) -> range:
+    return range(traces.newest + 1 - traces.pieces, traces.newest + 1)

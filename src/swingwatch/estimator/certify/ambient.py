@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from swingwatch.arrays import Floats
-from swingwatch.estimator.area.ambient.trace import PART_S
+from swingwatch.estimator.area.ambient.trace import PIECE_S
 from swingwatch.estimator.certify.backing import backed, backed_median
 from swingwatch.estimator.certify.candidate import (
     ERRORS_IN_95,
@@ -139,8 +139,8 @@ def _examine(
     fields: dict[str, Any] = {}
     if has_fallen:
         fields["fell_from_pct"] = round(float(np.median(was_pct[was_pct > 0])), 1)
-    if part := -backed_median(-outlooks["part"].astype(float), hostile):
-        fields["describes_until"] = (part + 1) * PART_S
+    if piece := -backed_median(-outlooks["piece"].astype(float), hostile):
+        fields["describes_until"] = (piece + 1) * PIECE_S
     return Candidate(
         peak=peak,
         certificate=certificate,
@@ -183,7 +183,7 @@ def _interval_pct(peak: Peak, lows: Floats, highs: Floats, hostile: int) -> tupl
     middle = min(max(math.exp(middle), ranked[-1 - rank]), ranked[rank])
     middle *= np.interp(best.sum(), *tuning.ROUGH_FACTORS)
     # Even without noise, a mode's damping is known only by so many of its times of decay.
-    decays = 2 * np.pi * peak.hz * middle / 100 * max(_span_s(peak), PART_S)
+    decays = 2 * np.pi * peak.hz * middle / 100 * max(_span_s(peak), PIECE_S)
     common = tuning.LEAST_MARGIN**2 + tuning.DECAY_MARGIN**2 / max(decays, 8)
     own = best**2 * max(tuning.MARGIN_SHARE**2, 1 / len(pcts))
     below, above = np.sqrt(common + own + (tuning.SCATTER_SHARE * scatter) ** 2)

@@ -67,14 +67,14 @@ CHANGE_GAIN = 9.0  # the log likelihood that any change must gain
 FALL_GAIN, FALL_OVER_TONE, FALL_OVER_LESS, FALL_OVER_DRIVE = 14.0, 4.0, 3.0, 1.0
 # A wandering tone's half-width in Hz and height. A slow mode that has fallen is just as narrow, so
 # this rival counts only when it fits better by WANDER_ODDS.
-WANDERING_PEAKS, WANDER_ODDS = ((0.004, 20), (0.004, 100)), 5.0
+WANDERING_PEAKS, WANDER_ODDS = ((0.004, 20), (0.004, 100)), 8.0
 SUDDEN_FOR_S = 250  # FRESH_S, and half of a model's shortest life
 DRIVE_ODDS, SURE_TONE_ODDS = 2.0, 6.0  # against a change of drive, and to give notice of a tone
 OLD_DRIVE_ODDS = 8.0  # against one that should have begun a new model by now
-UNREST_ODDS = ((-1, 8, 25), (-1.5, 4, 9))  # other frequencies' misfit, and what it adds to a drive
+MOVED_ODDS = 4.0  # for a wide peak, just after all frequencies have jumped
+UNREST_ODDS = ((-1, 8), (-1.5, 4))  # other frequencies' misfit, and what it adds to a drive
 LESS_ODDS = 1.0  # against a drop that ends just at HEALTHY_PCT
 WEIGHED_CHANCE = 0.2  # of a drop to DOUBT_SHARE, under which the rivals are not worth the work
-WATCHED_GAIN = 6.0  # of a fall, from which every part is tracked, and not only every piece
 RIVAL_SPREAD = 0.3  # of a damping's logarithm, while a rival explains what the tracker sees
 
 # A model is fitted again early, from this age on, if a band of its errors would gain so much.

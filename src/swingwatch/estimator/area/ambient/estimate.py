@@ -16,7 +16,7 @@ from swingwatch.estimator.area.ambient.evidence import PCTS, whitened
 from swingwatch.estimator.area.ambient.readings import Reading
 from swingwatch.estimator.area.ambient.rivals import RECENT_TICKS, Gains, weigh
 from swingwatch.estimator.area.ambient.stretch import Stretch
-from swingwatch.estimator.area.ambient.trace import PARTS, PIECE_S, PIECE_TICKS, TICK_HZ, ticks
+from swingwatch.estimator.area.ambient.trace import PIECE_S, PIECE_TICKS, TICK_HZ, ticks
 from swingwatch.estimator.area.ambient.tracker import (
     Belief,
     bells,
@@ -33,6 +33,7 @@ from swingwatch.swing import WELL_DAMPED_PCT
 
 SHARES = (0.025, 0.25, 0.5, 0.75, 0.975)
 LEAD_TICKS = 4 * PIECE_TICKS  # over which the level of the load noise is found
+LATE_PIECES = 3  # a jump may begin so far before the pieces that are tracked again
 QUARTILES_APART = 1.35  # in standard errors
 
 
@@ -42,15 +43,14 @@ class AmbientFit:
     span_s: float = 0.0  # from the first known sample to the traces' end
     baseline: Baseline | None = None
     is_stale: bool = True  # the model should be fitted again soon
-    may_fall: bool = False  # a warning may be near, so each part is worth tracking
 
 
 def fit_traces(
-    own: Floats, partner: Floats | None = None, baseline: Baseline | None = None, part: int = -1
+    own: Floats, partner: Floats | None = None, baseline: Baseline | None = None, newest: int = -1
 ) -> AmbientFit | None:
     """None if the area knows nothing. With a baseline, it only tracks its modes if it can.
 
-    The traces end with the piece that holds that part.
+    The traces end with the piece `newest`.
     """
     if not (known := np.isfinite(own)).any():
         return None
@@ -58,21 +58,21 @@ def fit_traces(
     traces = np.array([own] if partner is None else [own, partner])[:, -pieces * PIECE_TICKS :]
     with np.errstate(all="ignore"):  # a step that overflows is not taken
         try:
-            tracked = baseline and _tracked(baseline, traces, part)
-            return tracked or _fit_afresh(traces, part)
+            tracked = baseline and _tracked(baseline, traces, newest)
+            return tracked or _fit_afresh(traces, newest)
         except np.linalg.LinAlgError:
             return AmbientFit(LocalFit("too_uncertain"), pieces * PIECE_S)
 
 
-def _fit_afresh(traces: Floats, part: int) -> AmbientFit:
+def _fit_afresh(traces: Floats, newest: int) -> AmbientFit:
     calms = [find_calm(trace) for trace in traces]
     stretch, tones = _chosen(*calms), calms[0].tones
     if stretch.known_s < tuning.LEAST_CALM_S or stretch.is_drowned:
         is_drowned = np.isfinite(traces[0]).sum() > 2 * tuning.LEAST_CALM_S * TICK_HZ
         state: State = "disturbance_in_progress" if is_drowned else "too_uncertain"
         return AmbientFit(LocalFit(state, swings=as_swings([], tones)), stretch.span_s)
-    baseline, tones = make_baseline(stretch, traces[: len(stretch.signals)], tones, part // PARTS)
-    tracked = baseline and _tracked(baseline, traces, part)
+    baseline, tones = make_baseline(stretch, traces[: len(stretch.signals)], tones, newest)
+    tracked = baseline and _tracked(baseline, traces, newest)
     return tracked or AmbientFit(
         LocalFit("too_uncertain", swings=as_swings([], tones)), stretch.span_s
     )
@@ -88,10 +88,10 @@ def _chosen(own: Calm, partner: Calm | None = None) -> Stretch:
     return pair if is_current and pair.known_s > tuning.MOST_SHARE * alone.known_s else alone
 
 
-def _tracked(baseline: Baseline, traces: Floats, part: int) -> AmbientFit | None:
+def _tracked(baseline: Baseline, traces: Floats, newest: int) -> AmbientFit | None:
     """None if the traces do not reach back to the baseline, or say too little of the present."""
-    age_s, predictor = (part // PARTS - baseline.newest) * PIECE_S, baseline.predictor
-    count = (part // PARTS + 1 - baseline.first_open) * PIECE_TICKS
+    age_s, predictor = (newest - baseline.newest) * PIECE_S, baseline.predictor
+    count = (newest + 1 - baseline.first_open) * PIECE_TICKS
     if age_s < 0 or count > traces.shape[1] or len(traces) < predictor.areas:
         return None
     recent = traces[: predictor.areas, -count - LEAD_TICKS :]
@@ -100,7 +100,7 @@ def _tracked(baseline: Baseline, traces: Floats, part: int) -> AmbientFit | None
         return None
     belief, pieces = baseline.belief, predictor.evidence(recent, weights[-count:])
     first, gain, moved = find_shift(np.concatenate([baseline.turns, turns_of(pieces)]))
-    if gain > tuning.SHIFT_GAINS[0] and first > len(baseline.turns) - PARTS:
+    if gain > tuning.SHIFT_GAINS[0] and first > len(baseline.turns) - LATE_PIECES:
         earlier, pieces = np.split(pieces, [max(first - len(baseline.turns), 0)])
         belief = belief.after(earlier, predictor.decays).switched(moved)
     belief = belief.after(pieces, predictor.decays)
@@ -111,21 +111,17 @@ def _tracked(baseline: Baseline, traces: Floats, part: int) -> AmbientFit | None
     )
     longer = traces[: predictor.areas, -RECENT_TICKS:]
     longer_errors = cache(lambda: whitened(longer, predictor.whitening))
-    local, may_fall = _votes(
-        baseline, belief, lambda *mode: weigh(longer[0], *longer_errors(), *mode), part
-    )
+    local = _votes(baseline, belief, lambda *of: weigh(longer[0], *longer_errors(), *of), newest)
     if age_s >= tuning.NEWS_AFTER_S:
-        is_stale |= may_fall or bool(baseline.tones) or not is_white(errors, weights)
-    return AmbientFit(local, traces.shape[1] / TICK_HZ, baseline, bool(is_stale), may_fall)
+        is_stale |= bool(baseline.tones) or not is_white(errors, weights)
+    return AmbientFit(local, traces.shape[1] / TICK_HZ, baseline, bool(is_stale))
 
 
 def _votes(
-    baseline: Baseline, belief: Belief, weighed: Callable[..., Gains], part: int
-) -> tuple[LocalFit, bool]:
-    """And whether a mode may be falling."""
-    may_fall = False
+    baseline: Baseline, belief: Belief, weighed: Callable[..., Gains], newest: int
+) -> LocalFit:
     outlooks, tones, readings = baseline.outlooks.copy(), list(baseline.tones), {}
-    outlooks["part"], ages_s, shifts_hz = part % (1 << 32), belief.ages_s, belief.shifts_hz
+    outlooks["piece"], ages_s, shifts_hz = newest % (1 << 32), belief.ages_s, belief.shifts_hz
     for mode, chances in enumerate(belief.blurred(baseline.spreads, baseline.offsets)):
         whole, outlook = baseline.readings[mode], outlooks[mode]
         needed = float(np.interp(baseline.known_s, *tuning.POOR_ODDS))
@@ -137,9 +133,8 @@ def _votes(
         elif chances[: PCTS.searchsorted(dropped_pct)].sum() > tuning.WEIGHED_CHANCE:
             usual = replace(whole, hz=hz) if belief.has_switched else whole
             gains = weighed(usual, baseline.predictor.shapes[mode])
-            may_fall |= gains.fall > tuning.WATCHED_GAIN
             if belief.has_switched:  # under the old grid's model, the move itself adds a peak
-                gains = gains._replace(fallen_s=np.inf)
+                gains = gains._replace(drive=gains.drive + tuning.MOVED_ODDS, wandering=0)
             if whole.pct < WELL_DAMPED_PCT:
                 gains = gains._replace(drive=0)
             elif margin > 0 and min(ages_s[mode], gains.fallen_s) > tuning.LEAST_SPAN_S:
@@ -164,14 +159,13 @@ def _votes(
             span_s=ages_s[mode] if is_changed else whole.span_s,
         )
     is_kept = in_range(votes := as_votes(list(readings.values())))
-    local = LocalFit(
+    return LocalFit(
         "too_uncertain",
         modes=votes[is_kept],
         swings=as_swings(list(compress(readings.values(), is_kept)), tones),
         problem=MeasuredPoles(votes[is_kept]) if is_kept.any() else None,
         outlooks=encode_outlooks(outlooks[list(readings)][is_kept]),
     )
-    return local, may_fall
 
 
 def _bell(reading: Reading, spread: float) -> Floats:

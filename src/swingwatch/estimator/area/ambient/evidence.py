@@ -13,12 +13,13 @@ import numpy as np
 from swingwatch.arrays import Complexes, Flags, Floats
 from swingwatch.estimator.area.ambient.calm import runs
 from swingwatch.estimator.area.ambient.spectrum import BINS_HZ
-from swingwatch.estimator.area.ambient.trace import PART_TICKS, PIECE_TICKS, TICK_HZ, gain
+from swingwatch.estimator.area.ambient.trace import PIECE_TICKS, TICK_HZ, gain
 from swingwatch.estimator.area.ambient.whittle import DELAY, LOG_DRIVE, Model, detuning
 from swingwatch.estimator.tuning import ambient as tuning
 from swingwatch.native import ambient as native
 
 LAGS = 30  # ticks that the predictor looks back
+PART_TICKS = 20  # over which the load noise is measured
 PCTS = np.geomspace(0.3, 45, 78)  # the dampings that are told apart
 LOGS = np.log(PCTS)
 _EDGES_HZ = np.linspace(tuning.LOWEST_HZ / 2, tuning.HIGHEST_HZ + 0.1, 137)

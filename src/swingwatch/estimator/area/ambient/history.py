@@ -5,7 +5,7 @@ from zlib import crc32
 import numpy as np
 
 from swingwatch.arrays import Floats
-from swingwatch.estimator.area.ambient.trace import PART_TICKS, PARTS, PIECE_S, PIECE_TICKS
+from swingwatch.estimator.area.ambient.trace import PIECE_S, PIECE_TICKS
 
 TRACE_FORMAT = 1
 SLOT = np.dtype(
@@ -48,14 +48,13 @@ class History:
     def to_bytes(self) -> bytes:
         return self._slots.tobytes()
 
-    def trace(self, newest: int, parts: int = PARTS) -> Floats:
-        """A whole span, up to so many parts of that piece. NaN where it is unknown."""
+    def trace(self, newest: int) -> Floats:
+        """A whole span, up to that piece. NaN where it is unknown."""
         wanted = np.arange(newest + 1 - len(self._slots), newest + 1)
         slots = self._slots.take(wanted % len(self._slots))
         with np.errstate(invalid="ignore"):  # widening a signalling NaN warns
             pieces: Floats = slots["piece"].astype(np.float64)
         pieces[(slots["number"] != wanted) | (slots["format"] == 0)] = np.nan
-        pieces[-1, parts * PART_TICKS :] = np.nan
         return pieces.ravel()
 
 

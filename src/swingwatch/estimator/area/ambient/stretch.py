@@ -8,8 +8,9 @@ from scipy.ndimage import convolve1d
 
 from swingwatch.arrays import Complexes, Flags, Floats
 from swingwatch.estimator.area.ambient.calm import Calm, Tone, runs, tapered
+from swingwatch.estimator.area.ambient.evidence import PART_TICKS
 from swingwatch.estimator.area.ambient.spectrum import BINS_HZ, Spectrum, binned, transform
-from swingwatch.estimator.area.ambient.trace import PART_S, PART_TICKS, TICK_HZ, ticks
+from swingwatch.estimator.area.ambient.trace import TICK_HZ, ticks
 from swingwatch.estimator.tuning import ambient as tuning
 
 
@@ -43,7 +44,7 @@ class Stretch:
         Without them, a spectrum would rest mostly on its loudest minutes.
         """
         known = ((self.weights == 1) & (weights > 0))[::PART_TICKS]
-        smoothing = np.hanning(tuning.LEVELLED_S // PART_S | 1)
+        smoothing = np.hanning(ticks(tuning.LEVELLED_S) // PART_TICKS | 1)
         logs = np.log(np.where(known, weights[::PART_TICKS], 1))
         logs = convolve1d(logs, smoothing) / convolve1d(known + 1e-6, smoothing)
         logs *= max(1 - tuning.EVEN_SPREAD**2 / (logs.var() + 1e-9), 0)

@@ -19,8 +19,6 @@ STRIDE = round(STEP_HZ / TICK_HZ)
 PIECE_S = 18
 MARGIN_S = 3  # whole seconds, as a resampled stream is unsure at the edges of any other span
 PIECE_TICKS = round(PIECE_S * TICK_HZ)
-PARTS = 3  # the newest piece is renewed so many times, as its samples come
-PART_S, PART_TICKS = PIECE_S // PARTS, PIECE_TICKS // PARTS
 TAPS = 1000 * np.convolve(low_pass(50, TICK_HZ / 2, 7), [-1, 0, 0, 1])
 SPARE = RATE_HZ // 2  # samples of each margin that the taps do not reach
 LEAST_WEIGHT = 0.5
@@ -28,14 +26,9 @@ LEAST_WEIGHT = 0.5
 Samples = Callable[[float, float], Floats]  # [sensor, sample] in Hz, from one time to another
 
 
-def make_piece(samples: Samples, number: int, parts: int = PARTS) -> Floats:
-    """The trace from `number * PIECE_S` on, NaN where it is unknown, and after so many parts."""
-    piece = _trace_until(samples, number * PIECE_S + parts * PART_S)
-    return np.append(piece[-parts * PART_TICKS :], np.full((PARTS - parts) * PART_TICKS, np.nan))
-
-
-def _trace_until(samples: Samples, end_s: int) -> Floats:
-    span = samples(end_s - PIECE_S - MARGIN_S, end_s + MARGIN_S)
+def make_piece(samples: Samples, number: int) -> Floats:
+    """The trace from `number * PIECE_S` on, and NaN where it is unknown."""
+    span = samples(number * PIECE_S - MARGIN_S, (number + 1) * PIECE_S + MARGIN_S)
     if not span.size:
         return np.full(PIECE_TICKS, np.nan)
     mended = mend(span[:, SPARE:-SPARE])
@@ -56,19 +49,9 @@ def is_measuring(samples: Samples, end_s: float) -> bool:
     return bool(span.size and mend(span).live_s(LATE_S).any())
 
 
-def newest_part(now_s: float) -> int:
-    """The last part whose samples all lie before this time."""
-    return int((now_s - MARGIN_S) // PART_S) - 1
-
-
-def piece_of(part: int) -> tuple[int, int]:
-    """Its piece's number, and how many parts that piece has so far."""
-    return part // PARTS, part % PARTS + 1
-
-
 def newest_piece(now_s: float) -> int:
-    """The last whole piece whose samples all lie before this time."""
-    return (newest_part(now_s) + 1) // PARTS - 1
+    """The last piece whose samples all lie before this time."""
+    return int((now_s - MARGIN_S) // PIECE_S) - 1
 
 
 def gain(hz: Floats) -> Floats:

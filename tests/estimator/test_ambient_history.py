@@ -109,3 +109,16 @@ def test_a_fit_that_fails_costs_only_its_vote(tmp_path, samples, monkeypatch, ca
     for now_s in range(418, 436):
         area.tend(now_s)
     assert len(area.fit(436)[0].modes) >= 3
+
+
+@pytest.mark.parametrize(("turn_s", "works_at_close"), [(0.6, False), (1.5, True)])
+def test_work_waits_for_the_record_unless_the_areas_turn_is_too_late(
+    samples, turn_s, works_at_close
+):
+    """The turn goes by the machine's own clock, which may be wrong."""
+    area, at_close = AreaAmbient(5, 1200, None, samples), False
+    for end in range(50, 500, 2):
+        before, waits = (area.traces, area.own.to_bytes()), area.should_wait(end)
+        area.tend(end + (turn_s if waits else 0.05))
+        at_close |= not waits and before != (area.traces, area.own.to_bytes())
+    assert (at_close, len(area.fit(500)[0].modes)) == (works_at_close, 3)

@@ -29,14 +29,16 @@ class AreaAmbient:
         self.own, self.partner = History(span_s, stored), History(span_s)
         self.share: Callable[[bytes], object] = len  # given each new slot of its own trace
         self._follower = Follower(area, span_s, self.own, self.partner)
+        self._is_overdue = False
         self.writer = SideWriter("the ambient history")
         self._pieces_made = 0
         self._pieces_saved: int | None = None  # as of the last write that left the file whole
         self.traces: tuple[Traces, ...] = ()  # from which the newest fit was made, for an audit
 
-    def has_work(self, now_s: float) -> bool:
-        """If so, `tend` had better wait until the window's record is out."""
-        return newest_piece(now_s - WAIT_S) not in self.own or self._follower.is_due(now_s)
+    def should_wait(self, now_s: float) -> bool:
+        """Whether `tend` has work, which waits for the record unless it has missed its turn."""
+        has_work = newest_piece(now_s - WAIT_S) not in self.own or self._follower.is_due(now_s)
+        return has_work and not self._is_overdue
 
     def tend(self, now_s: float, may_fit: bool = True) -> None:
         """Call once a window, or more often. A call makes one piece and one fit at most."""
@@ -47,7 +49,8 @@ class AreaAmbient:
             self.share(slot)
             self._save(offset, slot)
         follower = self._follower
-        if is_early and follower.is_due(now_s):
+        self._is_overdue = (is_due := follower.is_due(now_s)) and not is_early
+        if is_due and is_early:
             try:
                 is_reused = follower.refit(now_s)
             except Exception:  # whatever a partner sends, it must not cost the area its windows

@@ -12,7 +12,7 @@ import numpy as np
 from swingwatch.arrays import RATE_HZ, Complexes, Floats
 from swingwatch.estimator.area import refine
 from swingwatch.estimator.area.ambient.estimate import fit_traces
-from swingwatch.estimator.area.ambient.trace import MARGIN_S, PARTS, PIECE_S, make_piece
+from swingwatch.estimator.area.ambient.trace import MARGIN_S, PIECE_S, make_piece
 from swingwatch.estimator.area.priors import TAILS
 from swingwatch.estimator.area.ringdown import Ringdown
 from swingwatch.estimator.area.spectrum import SpanSpectrum
@@ -34,7 +34,7 @@ def ambient_modes(calm: World, area: int) -> Floats:
         return whole[:, round((start_s - from_s) * RATE_HZ) : round((end_s - from_s) * RATE_HZ)]
 
     trace = np.concatenate([make_piece(samples, number) for number in PIECES])
-    fit = fit_traces(trace, part=PIECES.stop * PARTS - 1)
+    fit = fit_traces(trace, newest=PIECES.stop - 1)
     return fit.local.modes if fit else no_modes()
 
 

@@ -11,9 +11,8 @@ from support import pmu
 from support.archive import eventually, open_rig
 
 from swingwatch.archive.batch import Mark
-from swingwatch.estimator.area.ambient.follower import PARTS_A_BASELINE
+from swingwatch.estimator.area.ambient.follower import BASELINE_S
 from swingwatch.estimator.area.ambient.pairs import partners
-from swingwatch.estimator.area.ambient.trace import PART_S
 from swingwatch.estimator.area.conditioning import condition
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.consensus.participant import Participant
@@ -282,7 +281,7 @@ async def test_an_ambient_record_is_recomputed_and_a_false_one_is_refuted(tmp_pa
     loads = random.normal(0, 1e-4, 30 * span_s)
     swing_hz = lfilter([1, -1], np.poly([z, z.conjugate()]).real, loads)
     async with open_rig(tmp_path, monkeypatch, AREAS) as rig:
-        rig.origin_s -= 1000 + rig.origin_s % (PART_S * PARTS_A_BASELINE)  # as on every run
+        rig.origin_s -= 1000 + rig.origin_s % (3 * BASELINE_S)  # as on every run
         rig.start()
         await rig.settled()
         window, live = Window(rig.origin_s, rig.origin_s + span_s), []

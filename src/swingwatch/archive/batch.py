@@ -62,7 +62,6 @@ class Traces(Struct, frozen=True, array_like=True):
     newest: int  # the number of the last piece
     pieces: int
     sums: tuple[float, ...]  # by which an audit can tell whether it has the same traces
-    parts: int = 3  # of the last piece
 
 
 class Mark(Struct, frozen=True, array_like=True):

@@ -12,13 +12,10 @@ OUTLOOK = np.dtype(
     [
         ("low_pct", "<f2"),  # the ends of its own 95% interval
         ("high_pct", "<f2"),
-        (
-            "fall_margin",
-            "<f2",
-        ),  # over 0 if the odds that it is poorly damped now call for a warning
+        ("fall_margin", "<f2"),  # over 0 if the odds of a poor damping call for a warning
         ("was_pct", "<f2"),  # its damping while it was surely well damped, or 0 if it never was
         ("side_errors", "<f2"),  # the area's own swing in it, in standard errors
-        ("part", "<u4"),  # the number of the trace's newest part
+        ("piece", "<u4"),  # the number of the trace's newest
         # The phase of that swing at the ends of the latest pieces, from 1 to 255, or 0 if unknown.
         ("last_piece", "u1"),  # its number, modulo 256
         ("phases", "u1", (PHASES,)),

@@ -196,7 +196,8 @@ class AreaSamples:
         # No rounds will wait for it. After a late close, there would be no time for an ambient fit.
         if fit and not len(fit.modes) and is_first and now_s < subject.end + PROMPT_S:
             self._has_window = True
-            self.shipper.ship_early()
+            if not self.ambient.should_wait(subject.end):
+                self.shipper.ship_early()
         return None if fit is None else Fitted(self._respondent(fit), WINDOW_S, age_s is None)
 
     def rest(self, end: int, now_s: float) -> bool:

@@ -19,7 +19,8 @@ from swingwatch.net.links import Link
 log = logging.getLogger(__name__)
 
 GATHER_S = 0.06  # fewer syncs, on a disk that the ledger may share, for a little delay
-NAPS, READING_S = 3, 1.0  # it hears nothing during a nap, so it takes none so soon after a read
+# It hears nothing during a nap, so it takes none during a flood, or so soon after a read.
+NAPS, READING_S = 3, 1.0
 RATE_MEMORY_S = 60.0
 GATHER_BYTES = 4 << 20
 SLOW_S = 1.0
@@ -79,7 +80,7 @@ class Intake:
         while True:
             await self._waiting.wait()
             for _ in range(NAPS):
-                if time.monotonic() < self.read_at_s + READING_S:
+                if self._turns or time.monotonic() < self.read_at_s + READING_S:
                     await asyncio.sleep(GATHER_S / NAPS)
                 else:  # one wake-up for many messages saves a fifth of a store's processor time
                     time.sleep(GATHER_S / NAPS)

@@ -26,6 +26,7 @@ from swingwatch.errors import UserError
 from swingwatch.estimator.solve import Solve
 from swingwatch.estimator.turns import FEWEST_AREAS
 from swingwatch.linux import keep_freed_memory
+from swingwatch.nodes.area import BUFFER_ITEMS
 from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.setup import Simulation
 
@@ -121,6 +122,7 @@ def _start(
     async def serve() -> None:
         gc.freeze()  # as the supervisor's children do
         keep_freed_memory()
+        np.setbufsize(BUFFER_ITEMS)
         clock = nullcontext(lambda: time.process_time_ns() / 1e6)
         configurations = [source.configuration for source in sources]
         with counting_arrays() if options.arrays else clock as read:

@@ -7,6 +7,7 @@ import time
 from contextlib import suppress
 
 import msgspec
+import numpy as np
 
 from swingwatch.config import NodeContext
 from swingwatch.estimator.consensus.participant import Participant, Respondent
@@ -31,6 +32,7 @@ from swingwatch.protocol.messages import (
 
 COORDINATOR_LIMITS = Limits(message_bytes=1 << 16, bytes_per_s=1e6, unsent_bytes=1 << 16)
 TIME_WAIT_S = 0.5
+BUFFER_ITEMS = 256  # numpy copies rows that are shorter than its buffer, as a window's are
 WEIGHT = 4  # of all areas together, in ordinary processes
 WEIGHT_A_STEP = 1.25  # of Linux's niceness
 
@@ -57,6 +59,7 @@ class AreaNode:
 
     async def run(self) -> None:
         _yield_to_services(len(self.context.config.area_ids()))
+        np.setbufsize(BUFFER_ITEMS)
         async with asyncio.TaskGroup() as tasks:
             for node in self._coordinators:
                 tasks.create_task(keep_linked(self.context, node, self, COORDINATOR_LIMITS))

@@ -3,6 +3,7 @@
 from typing import Protocol
 
 import numpy as np
+from scipy.linalg import lapack
 
 from swingwatch.arrays import Floats
 from swingwatch.estimator.consensus.plan import Plan, encode_reply, split_target
@@ -42,9 +43,9 @@ def capped_quadratic(fit: LocalFit, plan: Plan) -> tuple[Floats, Floats]:
         curvature, slope = curvature * unit * unit[:, None], slope * unit
     if not (np.isfinite(curvature).all() and np.isfinite(slope).all()):
         return nothing
-    precisions, axes = np.linalg.eigh(curvature)
-    shrunk = axes / (1 + precisions.clip(0))
-    return (shrunk * precisions.clip(0)) @ axes.T, shrunk @ (slope @ axes) * BEST_ERROR_PCT
+    precisions, axes = lapack.dsyevd(curvature, lower=True)[:2]
+    shrunk = axes / (1 + (precisions := np.maximum(precisions, 0)))
+    return (shrunk * precisions) @ axes.T, shrunk @ (slope @ axes) * BEST_ERROR_PCT
 
 
 class Participant:
@@ -70,7 +71,7 @@ class Participant:
             return None
         curvature, slope = quadratic
         point, penalty = split_target(target)
-        if not (penalty >= SOLVABLE_PENALTY).all():
+        if np.count_nonzero(penalty >= SOLVABLE_PENALTY) < len(penalty):
             return None
-        reply = np.linalg.solve(curvature + np.diag(penalty), slope + penalty * point)
-        return encode_reply(self.report, plan, target, np.asarray(reply, float))
+        reply = lapack.dgesv(curvature + np.diag(penalty), slope + penalty * point)[2]
+        return encode_reply(self.report, plan, target, reply)

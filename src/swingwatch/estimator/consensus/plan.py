@@ -23,7 +23,7 @@ class Plan:
     def __init__(self, poles: Complexes) -> None:
         self.poles = poles
         self.size = 2 * len(poles)
-        self.unit_rad_s = np.tile(abs(poles), 2) / 100
+        self.unit_rad_s = np.concatenate([abs(poles) / 100] * 2)
 
     @classmethod
     def decode(cls, plan: bytes) -> "Plan | None":

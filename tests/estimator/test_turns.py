@@ -79,6 +79,15 @@ def test_a_draft_is_dropped_if_a_disturbance_comes_after_it():
     assert age_of(fit) == 0
 
 
+@pytest.mark.parametrize(("hole_s", "age_s"), [(22, AHEAD_S), (28, 0)])
+def test_a_draft_with_a_restart_stands_if_enough_has_followed_that(hole_s, age_s):
+    turns, swing = Turns(0, 40), np.where(abs(TIMES_S - hole_s) < 0.4, np.nan, ringdown())
+    for end in (30, 32):
+        fit = turns.fit(end, window(swing, end), condition(window(swing, end)))
+    assert fit.problem.ringdown.restarts_s and age_of(fit) == age_s
+    assert replay(partial(window, swing), 32, age_s).modes.tolist() == fit.modes.tolist()
+
+
 @pytest.mark.parametrize("age_s", [8, 6 + 2 * AHEAD_S, -2, np.nan])
 def test_no_fit_of_an_age_out_of_bounds_is_replayed(age_s):
     assert replay(partial(window, ringdown()), 44, 6 + AHEAD_S)

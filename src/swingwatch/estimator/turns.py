@@ -8,7 +8,6 @@ No area repeats an earlier window's votes. Release 0.5.0 did, and `replay` recom
 
 import math
 from collections.abc import Callable
-from dataclasses import replace
 
 import numpy as np
 
@@ -26,7 +25,6 @@ from swingwatch.estimator.model import (
     HZ,
     PHASE_RAD,
     LocalFit,
-    poles_of,
 )
 
 TURNS = 4  # a late area fits one window in this many
@@ -56,7 +54,7 @@ class Turns:
     def wants_draft(self, end: int) -> bool:
         """Whether a ringdown is under way."""
         last, age_s = self._last, self._age_s(end)
-        is_under_way = last.state == "disturbance_in_progress" or _can_forecast(last)
+        is_under_way = last.state == "disturbance_in_progress" or last.problem is not None
         is_under_way &= last.free_s + age_s - AHEAD_S >= SHORTEST / STEP_HZ
         is_recent = 0 < end - self._fitted_end <= TURNS * STEP_S
         return self._drafts and is_under_way and is_recent
@@ -128,22 +126,18 @@ def confirmed(fit: LocalFit, age_s: float, conditioned: Conditioned) -> LocalFit
 
 def _may_repeat(fit: LocalFit, age_s: float) -> bool:
     """An early estimate has far too few samples to stand for a later window."""
-    return _can_forecast(fit) and _is_young(age_s) and (fit.state == "ringdown" or age_s < STEP_S)
+    return bool(fit.problem) and _is_young(age_s) and (fit.state == "ringdown" or age_s < STEP_S)
 
 
 def _is_young(age_s: float) -> bool:
     return 0 < age_s <= OLDEST_FIT_S
 
 
-def _can_forecast(fit: LocalFit) -> bool:
-    return isinstance(fit.problem, PronyProblem) and not fit.problem.ringdown.restarts_s
-
-
 def _fit_ahead(samples: Floats, ahead_s: float) -> LocalFit | None:
     """Whether it is an early estimate goes by the span that the whole window will have."""
     fit = fit_window(_without_last(samples, ahead_s))
     is_settled = fit and round((_span_s(fit) + ahead_s) * STEP_HZ) >= SETTLED
-    return replace(fit, state="ringdown") if fit and is_settled else fit
+    return fit.but(state="ringdown") if fit and is_settled else fit
 
 
 def _without_last(samples: Floats, seconds: float) -> Floats:
@@ -154,15 +148,16 @@ def predicts(fit: LocalFit, age_s: float, conditioned: Conditioned) -> bool:
     """Whether the poles of a fit that is `age_s` old forecast the area's mean frequency since."""
     assert isinstance(fit.problem, PronyProblem)
     ringdown = fit.problem.ringdown
-    seen = min(int(ringdown.spectrum.span_s), LEARNT_S) * BLOCK_HZ - 1
+    free_s = ringdown.spectrum.span_s - max(ringdown.restarts_s, default=0.0)
+    seen = min(int(free_s), LEARNT_S) * BLOCK_HZ - 1
     count = (seen + 1 + round(age_s * BLOCK_HZ)) * RATE_HZ // BLOCK_HZ
-    if conditioned.holes[-count:].any():
+    if free_s < SHORTEST / STEP_HZ or np.count_nonzero(conditioned.holes[-count:]):
         return False
     mean = conditioned.weights @ conditioned.deviations_hz[:, -count:]
     blocks = mean.reshape(-1, RATE_HZ // BLOCK_HZ).sum(1)
     changes = blocks[1:] - blocks[:-1]  # the frequency's slow wander would hide the swings
     times_s = np.arange(len(changes)) / BLOCK_HZ
-    waves = np.exp(times_s[:, None] * np.append(ringdown.modes.poles, 0)).view(np.float64)
+    waves = np.exp(times_s[:, None] * [*ringdown.modes.poles.tolist(), 0]).view(np.float64)
     old, whole = _misfit(waves[:seen], changes[:seen]), _misfit(waves, changes)
     spare = seen - waves.shape[1]
     # Chow's test. A draft's two new errors scatter far more than a window's ten, so count as ten.
@@ -183,14 +178,14 @@ def repeated(fit: LocalFit, age_s: float) -> LocalFit:
     that the others give, and a mode that has died away gets none.
     """
     rows, gone_s = fit.modes.tolist(), max(0, _span_s(fit) + age_s - WINDOW_S)
-    poles = poles_of(fit.modes[:, HZ], fit.modes[:, DAMPING_PCT]).tolist()
-    for row, pole in zip(rows, poles, strict=True):
-        remaining = math.exp(pole.real * gone_s)
+    for row in rows:
+        rad_s, ratio = math.tau * row[HZ], row[DAMPING_PCT] / 100
+        remaining = math.exp(-rad_s * ratio / math.sqrt(1 - ratio**2) * gone_s)
         row[AMPLITUDE_MHZ] *= remaining
         row[ERROR_PCT] /= min(remaining, 1)
-        row[PHASE_RAD] = math.remainder(row[PHASE_RAD] + pole.imag * age_s, math.tau)
+        row[PHASE_RAD] = math.remainder(row[PHASE_RAD] + rad_s * age_s, math.tau)
     modes = np.array(rows).reshape(fit.modes.shape)
-    return replace(fit, modes=modes[worth_a_vote(modes)], age_s=age_s)
+    return fit.but(modes=modes[worth_a_vote(modes)], age_s=age_s)
 
 
 def _span_s(fit: LocalFit) -> float:

@@ -14,6 +14,8 @@ A half can also send one old batch. That keeps all of the area's later samples f
 - Before a store deletes one half's samples of a hold that the other keeps, it gives the other a further batch with the frames that it has echoed. From then on those count in place of the figure.
 - Either half's backlog still keeps the whole area's samples, since it may be echoes. But expired samples count against a half's share only if its own backlog keeps them.
 
+A check found a hole in the first version (CK12). It asked whether the other half still held any of the echoing batch's time, so a second hold that began inside that batch kept its earlier echoes from being filled in. It now asks of each source.
+
 **Rejected.** Keeping the sources of the echoes in place. A liar can pad a source with megabytes that nobody may then delete, or echo one frame of each batch so that the honest half can never free its room.
 
 **Limits.** A pair with a liar can take two shares, as it can of the rest of the disk. A further batch claims the times of its echoes, so if all three copies of the batch that it adds to were lost, a replay would not miss that batch's own frames of those times.

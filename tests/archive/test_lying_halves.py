@@ -75,3 +75,14 @@ async def test_sb1_a_false_backlog_takes_none_of_the_other_halfs_share(rig, liar
     rig.pass_time(10 * 3600)
     await eventually(lambda: not any(disk.used_bytes(~liar) for disk in disks))
     assert all(disk.used_bytes(liar) == disk.samples.usage[liar] > 0 for disk in disks)
+
+
+async def test_ck12_echoes_are_filled_in_where_the_liar_keeps_an_overlapping_hold(rig):
+    await put_junk(rig, FIRST, 200_000)
+    await rig.hold("earlier", 2, 8)
+    await rig.hold("later", 7, 10)
+    await rig.let_expire()
+    await eventually(lambda: usage(rig, FIRST) < 100_000)
+    await rig.let_expire()
+    assert usage(rig, FIRST) and await rig.retained() == {"earlier", "later"}
+    assert await rig.replayed(2, 10) == rig.frames(2, 10)

@@ -93,11 +93,16 @@ def span_of(echo: Echo) -> Span:
     return math.floor(echo.first_s * 1000), math.floor(echo.last_s * 1000) + 1
 
 
-def echoed_frames(name: BatchName, get: Callable[[BatchName], Batch | None]) -> list[Batch]:
-    """A further batch of that half, with the frames that this one echoes, if any can be had."""
+def echoed_frames(
+    batch: Batch, get: Callable[[BatchName], Batch | None], is_kept: Callable[[BatchName], bool]
+) -> list[Batch]:
+    """A further batch of that half, with the frames that it echoes, unless all their sources are
+    kept."""
     try:
-        echoes = contents_of(batch).echoes if (batch := get(name)) else []
+        name, echoes = batch.name, contents_of(batch).echoes
     except DamagedBatch:
+        return []
+    if all(is_kept(echo.source) for echo in echoes):
         return []
     sources, runs, found, lost = Sources(), list[RawRun](), list[Span](), list[Span]()
     for each in {echo.source for echo in echoes}:
@@ -108,7 +113,7 @@ def echoed_frames(name: BatchName, get: Callable[[BatchName], Batch | None]) -> 
         (found if parts else lost).append(span_of(echo))
         if sources.echoed_bytes > MAX_CONTENT_BYTES:
             return []
-    if not (batch and runs):
+    if not runs:
         return []
     claims = claims_within(batch.claims, without(merged(found), merged(lost)))[:MAX_CLAIMS]
     made = make_batch(name.half, name.start_ms, name.end_ms, claims, Contents(runs, []))

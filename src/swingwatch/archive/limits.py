@@ -8,7 +8,7 @@ from pathlib import Path
 from swingwatch.config import ArchiveSettings
 from swingwatch.halves import area_of
 
-PMU_BYTES_PER_S = 4000  # stored for 12 phasors at 60 frames a second. Measured: 3,560
+PMU_BYTES_PER_S = 4000  # stored for 12 phasors at 60 frames a second. Measured: 2,900
 ITEMS_PER_MESSAGE = 4  # claims or names that cost a store as much as a message does
 AREA_NAMES = 256  # in one listing for an area, which is plenty for a window
 SLACK_S = 3600  # beyond the retention, since samples expire ten minutes at a time

@@ -2,7 +2,7 @@
 
 import logging
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -30,13 +30,16 @@ class HoldList:
     def __init__(self, holds: list[Hold]) -> None:
         self._set(holds)
 
-    def covers(self, name: BatchName, half: int | None = None) -> bool:
-        """Its time, for the half that wrote it unless another is given."""
-        return any(
-            hold.from_ms < name.end_ms and name.start_ms < hold.to_ms
-            for hold in self.by_slot.get(name.slot, ())
-            if applies_to_half(hold, name.half if half is None else half)
-        )
+    def covers(self, name: BatchName) -> bool:
+        return any(self._covering(name))
+
+    def is_kept_alone(self, name: BatchName) -> bool:
+        """By some hold that the other half has given up."""
+        return any(~name.half in hold.released_halves for hold in self._covering(name))
+
+    def _covering(self, name: BatchName) -> Iterator[Hold]:
+        near = (h for h in self.by_slot.get(name.slot, ()) if applies_to_half(h, name.half))
+        return (hold for hold in near if hold.from_ms < name.end_ms and name.start_ms < hold.to_ms)
 
     def spans(self, area: int) -> list[Span]:
         return merged((hold.from_ms, hold.to_ms) for hold in self.all if applies(hold, area))

@@ -160,8 +160,10 @@ class Trimmer:
             return
         for names in self._samples.walk(slot):
             for name in (name for name in names if name.half in alone):
-                if not self._holds.covers(name, ~name.half) and self._holds.covers(name):
-                    self._samples.add(slot, echoed_frames(name, self._samples.get))
+                if self._holds.covers(name) and (batch := self._samples.get(name)):
+                    self._samples.add(
+                        slot, echoed_frames(batch, self._samples.get, self._holds.covers)
+                    )
             await asyncio.sleep(0)
 
     async def _trim(self, slot: int) -> None:
@@ -177,7 +179,7 @@ class Trimmer:
             wanted += held
             surplus += len(names) - len(held)
             for name in held:
-                may_echo = state.usage[~name.half] and self._holds.covers(name, ~name.half)
+                may_echo = state.usage[~name.half] and not self._holds.is_kept_alone(name)
                 if may_echo and self._disk.has_expired(name) and (batch := self._samples.get(name)):
                     done[SPARED + b"%d" % name.half] += batch.spared_bytes
             await asyncio.sleep(0)

@@ -27,7 +27,7 @@ Files cover ten minutes, not an hour, so that expiry frees space smoothly and da
 
 ## Compression
 
-A second of the simulator's frames, 16.7 kB on average (`bench archive codecs`):
+A second of the simulator's frames, 16.7 kB on average (at 0.6.0; [packing by number](packing.md) has replaced this):
 
 | | Size | Microseconds |
 |---|---|---|

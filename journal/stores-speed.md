@@ -1,0 +1,74 @@
+# The speed of repair, replay and shipping
+
+## The problem
+
+On a contended host, 0.6.0 refilled a store at 16 MB/s, and replayed ten minutes of 400 areas in 100 s. **Most of that was the host.** The same script here gave 101 MB/s and 23 s.
+The disk wrote 337 to 1,068 MB/s synced, from one minute to the next, and read 1,639. Loopback carried 3,382.
+All figures below are from three cores, shared by four stores and the client, on a machine whose other cores were full.
+
+## Repair
+
+`bench archive refill` takes a store's samples from under it while new ones arrive.
+
+| | 0.6.0 | Now |
+|---|---|---|
+| 1,000 real PMUs, 10 minutes | 200 MB/s, 7.6 s (one run) | 321 to 371 MB/s, 3.2 to 3.7 s (six) |
+| New batches' p99 meanwhile; 70 ms without repair | 136 ms | 78 to 102 ms |
+| 5,000 real PMUs, 100 s, three runs in turn | 196 to 247 MB/s, 7.2 to 9.1 s | 227 to 257 MB/s, 5.4 to 6.2 s |
+| New batches' p99 meanwhile; 83 to 110 ms without | 128 to 159 ms | 109 to 140 ms |
+| 400 small areas, 10 minutes, one run | 106 MB/s, 12.6 s | 130 MB/s, 9.8 s |
+
+A store now follows all peers at once, and takes each slot from one at a time, so nothing comes twice. Threads write and sync the log, and the index is synced once in 16 MiB.
+That gave 307 MB/s for large batches, and 106 for small ones, which is no gain. Replies of 1 MiB in place of 4, with four under way and at most 256 names each, then gave 359 and 130.
+
+Five times 0.6.0 was missed. The refilling store's one core is the limit: SHA-256 takes a quarter of its loop, and TLS, receiving and copying nearly all the rest. Small batches add about 60 microseconds each.
+
+**Whole files were not built.** A peer's log has areas that the store must not keep, and each batch is on two peers, so whole files would move 2.25 times the bytes through that core. Each batch must be checked and indexed anyway.
+Names are fetched in the log's order, so the peer's disk reads in sequence, and peers of 0.6.0 serve as well.
+
+**A mistake.** The thread first opened the log by its name. If the log had just been deleted, that made a new one, and the store went on writing to the deleted file. A refill "in 0.1 s" in `bench archive` gave it away. It now reopens the open file.
+
+## Scrubbing and held samples
+
+`scrub_bytes_per_s` now gives way if a pass would take over half the retention, and over 12 h. That also mends the folders that spell out the old default.
+The default room for events is two hours of the store's samples, or sixty events of two minutes. It never shrinks, or a day without a large area would release old events. A liar can raise it only by a twelfth of its own share.
+
+## Replay
+
+| Ten minutes of | 0.6.0's client | Client | Zip file | Command, three workers |
+|---|---|---|---|---|
+| 400 small areas, 4.3 GB | 25.4 s | 25.7 s | 28.3 s | 16.1 s |
+| 1,000 real PMUs, 4.1 GB | 14.0 s | 10.6 to 13.6 s | 12.3 to 13.5 s | 8.8 to 12.0 s |
+
+0.6.0's command took 0.65 s an area, so 260 s for all. One process is no faster than before: it is bound by its core, of which unpacking takes half.
+So the second design spreads the command over up to eight processes. Stores also ask the disk for a whole reply at once, which should help a slow disk, and which we could not measure on this one.
+We blamed the command's first failures on stalls of the disk. In fact its workers raced in the check for a copied folder.
+
+## What the stores cost
+
+At 5,000 real PMUs each takes 0.065 cores, as in 0.6.0. At 400 small areas each took 0.057, mostly in waking for each message. Variants ran side by side, on different stores of one cluster:
+
+| | Cores | Wake-ups a second |
+|---|---|---|
+| Woken by each message | 0.057 | 152 |
+| **Three naps of 20 ms before each sync** | 0.045 | 55 |
+| One nap of 60 ms | 0.045 | 55 |
+
+Under a flood, naps raised the honest areas' p99 from 5.0 to 6.4 s, so a store takes none then, or while it is read. Not working out the placement at each poll saved a further 0.002.
+What is left is spread thin: TLS and decoding 0.013, checking batches 0.006, syncing and answering 0.010, ranges 0.008, and comparing lists 0.004.
+
+## What shipping costs
+
+A small area that does nothing else takes 1.1 to 1.6 ms a window, cold, and took 1.5 in 0.6.0. The goal was 1. Packing is a third of it, and three TLS sends a fifth. The rest is the answers, the promises and the wake-ups.
+On 160 areas side by side, against 1.20 ms:
+
+- zstd without Huffman coding gave 1.17 ms, which is not worth larger configurations.
+- Pausing the links and reading all three answers on one timer gave 1.28 ms, and 5.2 context switches in place of 3.6.
+
+## Open ends
+
+- A faster refill needs TLS and SHA-256 on a second core, which means a link of its own in a thread.
+- The API's zip file is made on the gateway's loop, a batch at a time. It could use the command's workers.
+- Sending each promise with the next batch would save two of an area's five messages, but would show acknowledgements 2 s later.
+- With few slots to copy, peers wait for each other. A refill of a whole day, and one over a long link, were not run.
+- This work and the packing added about 490 lines of Python, and removed no mechanism.

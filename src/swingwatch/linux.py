@@ -14,9 +14,9 @@ from pathlib import Path
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_CHILD_SUBREAPER = 1, 15, 36
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+_M_TRIM_THRESHOLD, _M_MMAP_MAX = -1, -4
 TCP_NOTSENT_LOWAT = 25
-KEPT_FREE_BYTES = 32 << 20
+KEPT_FREE_BYTES = 1 << 30
 
 
 def system_call(name: str, *arguments: int | bytes) -> int:
@@ -58,8 +58,8 @@ def name_process(name: str) -> None:
 def keep_freed_memory() -> None:
     """glibc would hand a fit's arrays back to the kernel, and fault them in again for the next."""
     with suppress(AttributeError):  # another C library
-        for threshold in (_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD):
-            _libc.mallopt(threshold, KEPT_FREE_BYTES)
+        _libc.mallopt(_M_TRIM_THRESHOLD, KEPT_FREE_BYTES)
+        _libc.mallopt(_M_MMAP_MAX, 0)
 
 
 def return_freed_memory() -> None:

@@ -43,7 +43,7 @@ from swingwatch.protocol.messages import (
     Health,
     Subject,
 )
-from swingwatch.protocol.timing import REVISABLE_S
+from swingwatch.protocol.timing import REVISABLE_S, SMALL_AREA_SENSORS
 
 FIT_SPAN_S = LEAD_S + WINDOW_S
 ASSESS_EVERY_S = 9.5
@@ -117,7 +117,8 @@ class AreaSamples:
         self.ambient.tend(now_s, may_fit=self._windows_on_duty > 1)
         self._monitor.detector.learn()
         self._levels.tend(now_s, self._monitor.detector.stored_levels)
-        if (now_s + self._number) % TRIM_EVERY_S < STEP_S:
+        is_small = self._health.sensors <= SMALL_AREA_SENSORS  # or its next close would be late
+        if is_small and (now_s + self._number) % TRIM_EVERY_S < STEP_S:
             return_freed_memory()
 
     def take_in(self) -> None:

@@ -1,7 +1,7 @@
 """A long history, put straight into an empty ledger and its stores, as appending it takes days.
 
-The catalogue, the checkpoints and the alarm log have their full size. Records are made only where
-the benchmark leads a gateway: for three spans of a day, and in each stretch's last segment.
+The catalogue, the checkpoints, the flows and the alarm log have their full size. Records are made
+only where a gateway is led: for three spans of a day, and in each stretch's last segment.
 The other segments are stubs. Every day has the same swings, so the tracker reads only one.
 """
 
@@ -21,6 +21,7 @@ from swingwatch.archive.batch import with_checksum
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.events import Event, Tracker, find_events
 from swingwatch.gateway.alarms.log import KEY_PREFIX, LOG_FORMAT, Page
+from swingwatch.gateway.history import sealed_flows
 from swingwatch.gateway.history.baselines import DAY_S
 from swingwatch.gateway.history.checkpoints import (
     SETTLED_S,
@@ -166,6 +167,13 @@ class Past:
             seal(lines[-1].name, content)
             if ends_stretch:
                 seal(name_of(entries[-1].mark), packed(self._checkpoint(entries)))
+        first_s, span_s = self._origin_s - self._origin_s % sealed_flows.SPAN_S, sealed_flows.SPAN_S
+        for from_s in range(first_s, self.end_of(self.records) - span_s, span_s):
+            rows = [
+                (start, 1, _readings(start), msgspec.msgpack.encode({PATH: start % 997.0}))
+                for start in range(from_s, from_s + span_s, PERIOD_S)
+            ]
+            seal(f"{sealed_flows.PREFIX}{from_s}.{len(rows)}", msgspec.msgpack.encode(rows))
         return lines, self._entries(self.records + 1 - UNSEALED, UNSEALED, last_hash)
 
     def _checkpoint(self, entries: list[Entry]) -> Checkpoint:
@@ -186,10 +194,6 @@ class Past:
                 (each.area, each.reason, start, start + PERIOD_S - STEP_S, 10)
                 for start, _ in periods
                 for each in self._excluded
-            ],
-            "flows": [
-                (start, 1, readings, msgspec.msgpack.encode({PATH: start % 997.0}))
-                for start, readings in periods
             ],
         }
         return Checkpoint(last.mark, tracker, span, rows)

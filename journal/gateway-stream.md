@@ -60,6 +60,22 @@ the 52 ms was clients being woken on its core. A bare loop of `send` took 18 to 
 12 to 14 ms from two threads and 15 to 18 ms from four. Threads would save 6 ms, and only without TLS, which means only
 on loopback. They were not adopted.
 
+For 0.7.0 the goal was 50 ms for a record of 1,000 areas, against 159 ms. That figure came from a contended host: beside the new code, 0.6.0 took 38 to 54 ms. Two designs were tried.
+One cuts the gateway's own work. It asks whether the record is late once a millisecond and not once a client, and makes uvloop send each write at once. The heartbeat rides with the record, which halves the writes.
+The other is the brief stream, of 1.7 kB a record in place of 16 kB. These are the medians of three alternating runs, from the append's start, with everything on three cores of a busy machine.
+
+| | 0.6.0 | Less work | And brief |
+|---|---|---|---|
+| Last of 1,000 clients of `bench api`, ms | 50, 45, 54 | 42, 52, 51 | 47, 44, 53 |
+| Last of 1,000 bare sockets, the gateway on its own core, ms | 37, 40, 34 | 28, 34, 36 | 33, 36, 31 |
+| The first of them, ms | 6, 9, 7 | 6, 8, 7 | 8, 8, 7 |
+| The gateway's cores | 0.040, 0.042, 0.037 | 0.029, 0.027, 0.035 | 0.027, 0.034, 0.031 |
+| 400 areas, last of 500 bare sockets, ms | 21, 18, 20 | 18, 21, 21 | |
+| The gateway's cores | 0.031, 0.027, 0.027 | 0.022, 0.022, 0.024 | |
+
+So the gateway takes a fifth less CPU, but the delay's change is within the noise. We had guessed that the Python loop held up the first client, and it did not.
+Each client costs about 25 µs at any size, which agrees with the bare `send` above. The brief stream saves nine tenths of a link's bytes, and nothing on loopback. TLS was not timed.
+
 ## Stalled readers
 
 2,000 readers that stalled took a gateway to 756 MiB. Each could have 256 KiB waiting, and one that was catching up also

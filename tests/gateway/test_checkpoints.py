@@ -14,7 +14,7 @@ from support.records import mode, notice, record
 from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.events import find_events
 from swingwatch.gateway.decoding import decode_record
-from swingwatch.gateway.history import checkpoints, digest
+from swingwatch.gateway.history import checkpoints, digest, sealed_flows
 from swingwatch.gateway.history.rows import insert
 from swingwatch.ledger.chain import RecordsLost
 from swingwatch.ledger.client import Ledger
@@ -151,11 +151,11 @@ async def test_checkpoints_wait_for_the_stores_through_restarts(rig, read, store
             outage.setattr(rig.stores, "put_sealed", no_answer)
         else:
             old = SimpleNamespace(stores=[SimpleNamespace(alarm_copies=[])])
-            share = checkpoints._share
+            share = checkpoints.share
             archive = SimpleNamespace(
                 health=lambda: asyncio.sleep(0, old), put_sealed=rig.stores.put_sealed
             )
-            outage.setattr(checkpoints, "_share", lambda _, *rest: share(archive, *rest))
+            outage.setattr(checkpoints, "share", lambda _, *rest: share(archive, *rest))
         for records in (450, 890, 1330):
             await rig.start(0)
             fill(rig, records, seed=records)
@@ -187,11 +187,9 @@ async def test_a_stretch_that_lacks_records_gets_no_checkpoint(rig, read):
     assert before["lacking"] and (await rig.get("/v1/events")).json == before
 
 
-async def test_baselines_exclusions_and_flows_come_back_too(rig, read, monkeypatch):
+async def test_baselines_and_exclusions_come_back_too(rig, read, monkeypatch):
     monkeypatch.setattr(checkpoints, "SETTLED_S", 2 * digest.PERIOD_S)
     await rig.start(0)
-    flow = digest.start_of(rig.end), 1, b"", msgspec.msgpack.encode({"north": 812.5})
-    await rig.gateways[0].database.run(insert, "flows", [flow])
     for turn in range(1, 4):
         rig.publish(mode(), count=STRETCH, excluded=[Exclusion(3, "outlier")])
         await until(lambda: len(rig.stores.sealed) == turn)  # noqa: B023
@@ -205,3 +203,16 @@ async def test_baselines_exclusions_and_flows_come_back_too(rig, read, monkeypat
     for name, rows in before.items():
         settled = [row for row in rows if row[3 if name == "exclusions" else 0] < until_s]
         assert settled and await table(rig, name) == settled
+
+
+async def test_flows_come_back_whichever_gateway_had_more_of_them(rig, read):
+    starts = range(0, 2 * sealed_flows.SPAN_S + 1, digest.PERIOD_S)
+    flows = [(at, 1, b"modes", msgspec.msgpack.encode({"north": at / 7})) for at in starts]
+    await rig.start(0, 1)
+    for number, rows in enumerate([flows[::2], flows]):
+        await (database := rig.gateways[number].database).run(insert, "flows", rows, "REPLACE")
+        await sealed_flows.exchange(database, rig.stores, set(rig.stores.sealed))
+    await start_empty(rig, read)
+    async with asyncio.timeout(PATIENCE_S):
+        while [row[:-1] for row in await table(rig, "flows")] != flows[:-1]:
+            await asyncio.sleep(0.01)

@@ -154,6 +154,9 @@ class Stores:
         if self.sealed.setdefault(name, content) != content:
             raise UserError(f"{name} is already sealed, with other content")
 
+    async def sealed_names(self):
+        return set(self.sealed)
+
     async def get_sealed(self, name):
         if name not in self.sealed:
             raise SealedGone(name)

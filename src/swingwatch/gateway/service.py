@@ -24,6 +24,7 @@ from swingwatch.gateway.history.database import Database
 from swingwatch.gateway.history.digest import Digest
 from swingwatch.gateway.history.event_index import Behind, EventIndex
 from swingwatch.gateway.history.retention import keep_retaining
+from swingwatch.gateway.history.sealed_flows import keep_exchanging
 from swingwatch.gateway.history.survey import Survey
 from swingwatch.gateway.modes import known_modes
 from swingwatch.gateway.outputs.c37 import ResultServer
@@ -86,6 +87,8 @@ class Gateway:
                 tasks.create_task(self._keep_running("events", self._run_events))
                 tasks.create_task(self._keep_running("baselines", self.digest.run))
                 tasks.create_task(self._keep_running("flows", self.survey.run))
+                exchange = partial(keep_exchanging, self.database, self.archive)
+                tasks.create_task(self._keep_running("copies of the flows", exchange))
                 for key, part in OUTPUTS.items():
                     tasks.create_task(self._keep_running(part, partial(self._run_output, key)))
 

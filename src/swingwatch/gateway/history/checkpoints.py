@@ -7,6 +7,7 @@ release left is never found. If one is missing or damaged, only its own records 
 
 import asyncio
 import logging
+import re
 from collections.abc import Iterable
 from contextlib import suppress
 from sqlite3 import Connection
@@ -34,8 +35,9 @@ STRETCH_RECORDS = 16_384  # about eight hours, and the most that an empty gatewa
 SHARE_EVERY_S = 60.0
 TRACKED_TABLES = ("events", "former_ids")
 # These tables are filled apart from the events, so their rows are chosen by a column of time.
-TIMED_TABLES = {"periods": "start", "exclusions": "last", "flows": "start"}
+TIMED_TABLES = {"periods": "start", "exclusions": "last"}
 SETTLED_S = 3600  # their newer rows are left to the next checkpoint
+NAME = re.compile(rf"{CHECKPOINT_PREFIX}[0-9.]+-([0-9]+)-([0-9a-f]+)")
 
 Tables = dict[str, list[Row]]
 
@@ -100,8 +102,8 @@ async def fetch(archive: Archive, mark: Mark) -> Checkpoint | None:
 
 async def newest(ledger: Ledger) -> Mark | None:
     """The newest record that still has the hash which a checkpoint's name gives for it."""
-    names = (n for n in await ledger.archive.sealed_names() if n.startswith(CHECKPOINT_PREFIX))
-    for sequence, start_of_hash in sorted((name.split("-")[-2:] for name in names), reverse=True):
+    named = map(NAME.fullmatch, await ledger.archive.sealed_names())
+    for sequence, start_of_hash in sorted((each.groups() for each in named if each), reverse=True):
         with suppress(RecordsLost):
             page = await ledger.page(int(sequence) - 1)
             if page and page[0].hash.startswith(start_of_hash):
@@ -127,22 +129,22 @@ async def keep_sharing(database: Database, archive: Archive) -> None:
     while True:
         try:
             while found := await database.run(_oldest_unshared):
-                await _share(archive, *found)
+                await share(archive, name_of(found[0]), found[1])
                 await database.run(_forget, found[0])
         except ArchiveUnavailable as error:
             log.warning("a checkpoint is waiting for the stores: %s", error)
         await asyncio.sleep(SHARE_EVERY_S)
 
 
-async def _share(archive: Archive, mark: Mark, content: bytes) -> None:
+async def share(archive: Archive, name: str, content: bytes) -> None:
     if any(store.alarm_copies is not None for store in (await archive.health()).stores):
         raise ArchiveUnavailable("a store of 0.6.0 would drop a gateway that offered one")
     try:
-        await archive.put_sealed(name_of(mark), content, is_urgent=True)
+        await archive.put_sealed(name, content, is_urgent=True)
     except ArchiveUnavailable:
         raise
     except (UserError, ValueError) as error:  # another gateway's came first, or it is too large
-        log.info("this gateway's checkpoint is dropped: %s", error)
+        log.info("this gateway's copy is dropped: %s", error)
 
 
 def _oldest_unshared(connection: Connection) -> tuple[Mark, bytes] | None:

@@ -202,7 +202,6 @@ class EventIndex:
         lacking, rows, self._unsettled = self._loaded(connection).lacking, checkpoint.rows, None
         for table in TRACKED_TABLES:
             insert(connection, table, rows[table], "REPLACE")
-        insert(connection, "flows", rows["flows"], "IGNORE")
         newest_end = self._feed.last_window_end or 0
         add_periods(connection, rows["periods"], rows["exclusions"], newest_end)
         connection.execute("DELETE FROM stretch_rows")

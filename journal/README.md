@@ -65,6 +65,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [An estimate that lands after its deadline](late-estimates.md)
 - [Getting a record to the operator, or saying that there is none](gateway-stream.md)
 - [Why reads of history were slow](gateway-reads.md)
+- [A year of history: checkpoints, and the queries on it](checkpoints.md)
 - [A smaller gateway, by fewer mechanisms](gateway-source.md)
 - [Nine faults in the console, and their three causes](console.md)
 - [Colour means "act"](console-colour.md)

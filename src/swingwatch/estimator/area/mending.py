@@ -21,6 +21,7 @@ from swingwatch.pace import (
 
 PLAUSIBLE_HZ = (40.0, 70.0)  # a dead sensor often reads 0
 LONGEST_STEP = int(RATE_HZ / LEAST_RATE)  # rows from one value to the next
+LEAST_FOR_A_BEAT = 3 * RATE_HZ  # rows. Fewer do not hold one period of the slowest
 NOTABLE_BENDS = 3  # of the usual one: no lesser sample is a spike
 LEAP_SHARE = 0.75  # the two samples at a leap stand out too, but the levels beside them differ more
 
@@ -63,7 +64,7 @@ def mend(samples: Floats) -> Mended:
     first = 0  # the level line before a stream began is no slow source
     if not is_whole:
         samples, first = bridged(samples, known), int(known.any(0).argmax())
-    rates_hz = value_rates(samples[:, first:], RATE_HZ)
+    rates_hz = value_rates(samples[:, min(first - known.shape[1], -LEAST_FOR_A_BEAT) :], RATE_HZ)
     if np.count_nonzero(filled):
         known &= ~filled
         samples = bridged(samples, known)

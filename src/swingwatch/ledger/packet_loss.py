@@ -5,14 +5,17 @@ import struct
 from collections import Counter, deque
 from collections.abc import Iterator
 from contextlib import suppress
+from dataclasses import dataclass, field
 
 LOOKS = 6  # that are remembered
 LOSSY_LOOKS = 4  # of those. A sudden long round trip makes TCP send again too, but only briefly
 LEAST_LOSS = 0.05
+SEARCH_EVERY = 10  # looks, for new connections. It also searches when one has ended
 
 # From Linux's sock_diag.h, inet_diag.h and tcp.h. No privilege is needed.
-_SOCK_DIAG, _BY_FAMILY, _DUMP, _INFO, _ESTABLISHED = 4, 20, 0x301, 2, 1
-_REQUEST = struct.Struct("IHH8xBBBxIH46x")
+_SOCK_DIAG, _BY_FAMILY, _ONE, _DUMP, _INFO, _ESTABLISHED = 4, 20, 1, 0x301, 2, 1
+_REQUEST = struct.Struct("IHH8xBBBxI48s")
+_ID = slice(4, 52)
 _HEADER, _ATTRIBUTE = struct.Struct("IH10x"), struct.Struct("HH")
 _SOCKET = struct.Struct("=24x16s4xQ20x")  # the remote host, and a number that is never used again
 _COUNTS = struct.Struct("100xI32xI")  # tcpi_total_retrans, tcpi_segs_out
@@ -22,7 +25,7 @@ class PacketLoss:
     """On the connections that a local port has accepted, on which a leader sends to the others."""
 
     def __init__(self, port: int) -> None:
-        self._port = port
+        self._port = _Port(port)
         self._totals: dict[int, tuple[int, int]] = {}
         self._looks: deque[tuple[Counter[bytes], Counter[bytes]]] = deque(maxlen=LOOKS)
 
@@ -41,28 +44,40 @@ class PacketLoss:
         )
 
 
-def _connections(port: int) -> Iterator[tuple[bytes, int, tuple[int, int]]]:
-    """None where the kernel or a sandbox does not tell."""
-    for family in (socket.AF_INET, socket.AF_INET6):
-        with (
-            suppress(OSError, struct.error),
-            socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, _SOCK_DIAG) as kernel,
-        ):
-            wanted = socket.IPPROTO_TCP, 1 << (_INFO - 1), 1 << _ESTABLISHED, socket.htons(port)
-            kernel.send(_REQUEST.pack(_REQUEST.size, _BY_FAMILY, _DUMP, family, *wanted))
-            for message in _messages(kernel):
-                at = _SOCKET.size
-                while (attribute := _ATTRIBUTE.unpack_from(message, at))[1] != _INFO:
-                    at += -(-attribute[0] // 4) * 4
-                host, number = _SOCKET.unpack_from(message)
-                yield host, number, _COUNTS.unpack_from(message, at + _ATTRIBUTE.size)
+@dataclass
+class _Port:
+    number: int
+    known: list[tuple[int, bytes]] = field(default_factory=list)  # each connection's family and id
+    looks: int = 0
 
 
-def _messages(kernel: socket.socket) -> Iterator[bytes]:
-    while reply := kernel.recv(1 << 16):
-        while reply:
-            size, kind = _HEADER.unpack_from(reply)
-            if kind != _BY_FAMILY:  # the end, or an error
-                return
-            yield reply[_HEADER.size : size]
-            reply = reply[size:]
+def _connections(port: _Port) -> Iterator[tuple[bytes, int, tuple[int, int]]]:
+    """A search walks the kernel's whole table, for many ms. So it mostly asks for known ones."""
+    messages = [each for family, known in port.known for each in _asked(_ONE, family, known)]
+    if port.looks % SEARCH_EVERY == 0 or not 0 < len(messages) == len(port.known):
+        families, wanted = (socket.AF_INET, socket.AF_INET6), port.number.to_bytes(2)
+        messages = [each for family in families for each in _asked(_DUMP, family, wanted)]
+    port.known, port.looks = [(each[0], each[_ID]) for each in messages], port.looks + 1
+    for message in messages:
+        with suppress(struct.error):
+            at = _SOCKET.size
+            while (attribute := _ATTRIBUTE.unpack_from(message, at))[1] != _INFO:
+                at += -(-attribute[0] // 4) * 4
+            host, number = _SOCKET.unpack_from(message)
+            yield host, number, _COUNTS.unpack_from(message, at + _ATTRIBUTE.size)
+
+
+def _asked(flags: int, family: int, wanted: bytes) -> Iterator[bytes]:
+    """The established connections. None where the kernel or a sandbox does not tell."""
+    with (
+        suppress(OSError),
+        socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, _SOCK_DIAG) as kernel,
+    ):
+        about = socket.IPPROTO_TCP, 1 << (_INFO - 1), 1 << _ESTABLISHED, wanted
+        kernel.send(_REQUEST.pack(_REQUEST.size, _BY_FAMILY, flags, family, *about))
+        while reply := kernel.recv(1 << 16, socket.MSG_DONTWAIT):  # it answers as it is asked
+            while reply:
+                size, kind = _HEADER.unpack_from(reply)
+                if kind == _BY_FAMILY and reply[_HEADER.size + 1] == _ESTABLISHED:
+                    yield reply[_HEADER.size : size]
+                reply = reply[size:]

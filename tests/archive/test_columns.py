@@ -135,7 +135,7 @@ def test_a_few_bytes_cannot_unpack_to_more_than_a_batch_holds(monkeypatch, copie
 
 @pytest.mark.parametrize("version", [0, 1])
 async def test_an_area_packs_as_0_6_0_did_until_it_has_a_bundle_that_0_6_0_refuses(rig, version):
-    rig.config.version = version
+    rig.config.version *= version  # a new folder has a version
     rig.start()
     await rig.store_three_copies(0, 1)
     stored = rig.stores[home := rig.homes()[0]].disk.samples.get(*rig.held(home))

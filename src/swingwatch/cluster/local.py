@@ -52,6 +52,7 @@ def create_local(root: Path, areas: int, port: int, standbys: bool = False) -> C
 
 def install_local(root: Path, config: ClusterConfig) -> ClusterConfig:
     config.with_role("gateway")[0].host = "127.0.0.1"
+    config.version = config.version or 1  # all its nodes are of this release
     certify_all(root, config, lasting=True)
     save_config(root, config)
     return config

@@ -36,6 +36,7 @@ Blosc2 had shuffle, byte differences and zstd 1. Its time and pcodec's leave out
 
 Each column follows a straight line with a fading memory, chosen from eight, and its misses get a Rice code. `archive/packing.py` gives the format, and `tests/archive/test_columns.py` reads it in plain Python.
 Packing 4,000 PMUs takes a tenth of a core, as before. Unpacking runs at 450 to 700 MB/s.
+On a running cluster, `bench fleet --areas 10` stored 2,716 bytes a second for each PMU and copy, and acknowledged every sample, with 4,656 PMUs to a core of the areas.
 
 - **A wrong guess: that real floats are noise to their last bit.** Concentrators turn integers into floats, and send channels twice. The first kernel packed the ISO New England event to 302 bytes, worse than 0.6.0.
   A mode that names earlier values, and columns in whole bytes so that zstd finds the twins, brought it to 221. Tuning the Rice parameter for integers then gave back 5.

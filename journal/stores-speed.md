@@ -59,7 +59,7 @@ What is left is spread thin: TLS and decoding 0.013, checking batches 0.006, syn
 
 ## What shipping costs
 
-A small area that does nothing else takes 1.1 to 1.6 ms a window, cold, and took 1.5 in 0.6.0. The goal was 1. These runs had the old packing, by mistake: a folder of `up` did not turn the new one on. Packing is a third of it, and three TLS sends a fifth. The rest is the answers, the promises and the wake-ups.
+A small area that does nothing else takes 1.1 to 1.6 ms a window, cold, and took 1.5 in 0.6.0. The goal was 1. These runs had the old packing, by mistake: a folder of `up` did not turn the new one on. Side by side, the new one takes 1.40 ms against 1.33. Packing is a third of it, and three TLS sends a fifth. The rest is the answers, the promises and the wake-ups.
 On 160 areas side by side, against 1.20 ms:
 
 - zstd without Huffman coding gave 1.17 ms, which is not worth larger configurations.

@@ -46,8 +46,9 @@ def run(options: argparse.Namespace) -> int:
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # for the workers, which start afresh
     seeds = range(options.seed, options.seed + options.grids)
     if options.kind == "bound":
-        half, most = np.quantile(bound.delays_s(seeds, options.areas), [0.5, 0.9])
-        print(f"the ideal test warns after a median of {half:.0f} s, and 9 in 10 by {most:.0f} s")
+        for name, delays_s in bound.delays_s(seeds, options.areas).items():
+            half, most = np.quantile(delays_s, [0.5, 0.9], method="inverted_cdf")
+            print(f"after {name}, the ideal test takes {half:.0f} s, and 9 in 10 take {most:.0f} s")
         return 0
     with ProcessPoolExecutor(len(os.sched_getaffinity(0)), get_context("spawn")) as pool:
         scores = list(pool.map(partial(_score, options), seeds))

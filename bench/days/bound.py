@@ -1,4 +1,4 @@
-"""How soon any test could tell a fall to 2%, at one false warning a week.
+"""How soon any test could tell a fall to 2%, or a slide, at one false warning a week.
 
 It is Page's test on each mode by itself, with no other mode, no sensor noise and no delay. It
 tests 2% against the least healthy damping, as it must ignore every change above that.
@@ -7,31 +7,43 @@ tests 2% against the least healthy damping, as it must ignore every change above
 import numpy as np
 from scipy.signal import lfilter
 
-from bench.days.script import HEALTHY_PCT, healthy_plant
+from bench.days.score import PASSES_3_S
+from bench.days.script import CHANGE_AT_S, HEALTHY_PCT, SLIDE_S, healthy_plant
 from swingwatch.arrays import Floats
 
 WEEK_S, WATCHED_S, FALLS, FALLEN_PCT = 7 * 86400, 600, 100, 2.0
 
 
-def delays_s(seeds: range, areas: int) -> Floats:
+def delays_s(seeds: range, areas: int) -> dict[str, Floats]:
     """Each grid is watched for a week to set the threshold, and then has so many falls."""
-    rng, peaks, falls = np.random.default_rng(seeds.start), [], []
+    rng, peaks, falls, slides = np.random.default_rng(seeds.start), [], [], []
     for seed in seeds:
         plant = healthy_plant(seed, areas)
         poles = plant.poles[: plant.modes]
-        week = np.max([_sums(rng, pole, -pole.real, (WEEK_S,)) for pole in poles], axis=0)
+        week = np.max([_sums(rng, pole, [-pole.real], (WEEK_S,)) for pole in poles], axis=0)
         peaks += week.reshape(-1, WATCHED_S).max(1).tolist()
         pole = poles[plant.widest]
-        falls.append(_sums(rng, pole, FALLEN_PCT / 100 * pole.imag, (FALLS, WATCHED_S)))
-    has_passed = np.concatenate(falls) > sorted(peaks)[-len(seeds)]
-    return np.where(has_passed.any(1), has_passed.argmax(1) + 1, np.inf)
+        falls.append(_sums(rng, pole, [FALLEN_PCT / 100 * pole.imag], (FALLS, WATCHED_S)))
+        sliding = np.linspace(0.08, 0.005, SLIDE_S // 5) * pole.imag
+        slides.append(_sums(rng, pole, sliding.tolist(), (FALLS, SLIDE_S)))
+
+    def first_s(sums: list[Floats]) -> Floats:
+        has_passed = np.concatenate(sums) > sorted(peaks)[-len(seeds)]
+        return np.where(has_passed.any(1), has_passed.argmax(1) + 1, np.inf)
+
+    return {"a fall": first_s(falls), "3% in a slide": first_s(slides) + CHANGE_AT_S - PASSES_3_S}
 
 
-def _sums(rng: np.random.Generator, pole: complex, decay: float, shape: tuple[int, ...]) -> Floats:
-    """Page's sums for the mode's complex amplitude, once a second, when it has that decay."""
+def _sums(
+    rng: np.random.Generator, pole: complex, decays: list[float], shape: tuple[int, ...]
+) -> Floats:
+    """Page's sums for the mode's complex amplitude, once a second, with those decays in turn."""
     noise = rng.standard_normal((*shape[:-1], shape[-1] + 1, 2)) @ np.array([1, 1j]) / 2**0.5
     noise[..., 0] /= np.sqrt(-np.expm1(2 * pole.real))
-    swing = lfilter([1], [1, -np.exp(-decay)], noise)
+    swing = noise[..., :1]
+    for decay, own in zip(decays, np.split(noise[..., 1:], len(decays), -1), strict=True):
+        rung = lfilter([1], [1, -np.exp(-decay)], own, zi=np.exp(-decay) * swing[..., -1:])[0]
+        swing = np.concatenate([swing, rung], -1)
     healthy, fallen = (
         abs(swing[..., 1:] - np.exp(-pct / 100 * pole.imag) * swing[..., :-1]) ** 2
         for pct in (HEALTHY_PCT[0], FALLEN_PCT)

@@ -68,7 +68,7 @@ FALL_GAIN, FALL_OVER_TONE, FALL_OVER_LESS, FALL_OVER_DRIVE = 14.0, 4.0, 3.0, 1.0
 # A wandering tone's half-width in Hz and height. A slow mode that has fallen is just as narrow, so
 # this rival counts only when it fits better by WANDER_ODDS.
 WANDERING_PEAKS, WANDER_ODDS = ((0.004, 20), (0.004, 100)), 8.0
-SUDDEN_FOR_S = 250  # FRESH_S, and half of a model's shortest life
+SUDDEN_FOR_S = 200  # a little over FRESH_S
 DRIVE_ODDS, SURE_TONE_ODDS = 2.0, 6.0  # against a change of drive, and to give notice of a tone
 OLD_DRIVE_ODDS = 8.0  # against one that should have begun a new model by now
 MOVED_ODDS = 4.0  # for a wide peak, just after all frequencies have jumped
@@ -90,9 +90,9 @@ WAS_SHARE = 0.2  # by which a frequency may move at a break, and be the same mod
 
 # A pair calls for a warning at these log odds of a poor damping, by the length of its span. A short
 # one needs more, since the tracker starts by taking every damping as equally likely.
-POOR_ODDS = ((150, 600), (5.0, 2.0))
+POOR_ODDS = ((150, 600), (5.0, 3.0))
 # So much less is enough after a sudden fall. Within the margin, no figure is published.
-SUDDEN_ODDS, DOUBT_MARGIN = 3.5, -5.5
+SUDDEN_ODDS, DOUBT_MARGIN = 4.5, -6.5
 SHOWN_ODDS = 1.3  # the least log odds of a poor damping, in a vote that calls for a warning
 DOUBT_SHARE = 0.65  # of its earlier damping, which its interval must reach for that
 

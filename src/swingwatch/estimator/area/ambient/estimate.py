@@ -137,7 +137,7 @@ def _votes(
                 gains = gains._replace(drive=gains.drive + tuning.MOVED_ODDS, wandering=0)
             if whole.pct < WELL_DAMPED_PCT:
                 gains = gains._replace(drive=0)
-            elif margin > 0 and min(ages_s[mode], gains.fallen_s) > tuning.LEAST_SPAN_S:
+            elif margin > -1 and min(ages_s[mode], gains.fallen_s) > tuning.LEAST_SPAN_S:
                 gains = gains._replace(drive=gains.drive - tuning.OLD_DRIVE_ODDS)
             if gains.is_tone and belief.is_poor[mode]:
                 tones.append(Tone(gains.tone_hz, gains.tone_mhz))

@@ -71,4 +71,4 @@ On 160 areas side by side, against 1.20 ms:
 - The API's zip file is made on the gateway's loop, a batch at a time. It could use the command's workers.
 - Sending each promise with the next batch would save two of an area's five messages, but would show acknowledgements 2 s later.
 - With few slots to copy, peers wait for each other. A refill of a whole day, and one over a long link, were not run.
-- This work and the packing added about 490 lines of Python, and removed no mechanism.
+- This work and the packing added about 510 lines of Python, and removed no mechanism.

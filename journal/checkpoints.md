@@ -54,7 +54,7 @@ Freezing the modules makes a pass 60 to 100 ms, and it now runs only one second 
 ## Open ends
 
 - The two reports miss the goal of 1 s, whatever the history's length. About 1.3 s of each is a new process importing matplotlib, SciPy and our own modules. A process kept warm would cost over 60 MiB, and was not tried.
-- A large answer is still encoded in one step, which can hold a record back by 20 to 70 ms.
+- A large answer is still encoded in one step, which can hold a record back by 20 to 70 ms. The probe's worst wait was 110 ms, with the collector's passes counted.
 - A gateway that reads everything again, because `--write-checkpoints` was not run, lists no events and asks for no holds meanwhile.
 - An earlier release's events, which are kept for their ids, and the nodes' changes are only on a gateway's disk.
 - Checkpoints keep unconfirmed events for ever, so liars can slow an empty start. One of over 24 MB is not sealed. Neither was measured.

@@ -90,6 +90,7 @@ The console adds about 100 more. The aim of 1,200 was far off: little that exist
 
 - The package has not been timed on a live cluster of 400 areas. Its processor time suggests 10 to 15 s on 16 cores. Run `bench package` first.
 - The flows were at first only in each gateway's `history.sqlite`. They are now [sealed in the stores](checkpoints.md#the-flows) too.
+- Tokens and sessions at first expired by the machine's clock, so a wrong one signed everybody out (CK13). They now go by the cluster's time, and no session is deleted while that is in doubt.
 - Availability is sampled. Samples that an area delivers after the look count as unavailable, and a period that is looked at while two stores are down stays unknown.
 - An ambient reading may span an hour, but is plotted against ten minutes of flow.
 - `analyze` on a package was compared with the cluster only for forced swings and ringdowns, with all areas. An ambient event needs more samples than a package has.

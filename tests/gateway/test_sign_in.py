@@ -139,7 +139,7 @@ async def test_a_token_expires_and_its_refusal_names_its_holder(rig, capsys, mon
     dispatch(["token", "add", "new", "--days=1", f"--dir={rig.root}"])
     assert await role_of(rig, capsys.readouterr().out.strip()) == "viewer"
     assert logged(rig, "token add")[0]["person"].startswith("admin@")
-    old = add_token(rig.root, "old", "operator", int(time.time()))
+    old = add_token(rig.root, "old", "operator", int(rig.now_s))
     assert (await post(rig, "/v1/alarms/shelve?areas=1", old))[0] == 401
     assert (await until(lambda: logged(rig, "refusal")))[0]["person"] == "old"
 
@@ -203,3 +203,11 @@ async def test_a_wall_whose_session_expires_asks_only_if_the_provider_is_up(rig,
             async with page.expect_response("**/v1/overview") as polled:
                 pass
             assert (await polled.value).ok and await page.locator("#token-dialog").is_hidden()
+
+
+async def test_a_wrong_clock_neither_signs_anyone_out_nor_keeps_them_out(rig, monkeypatch):
+    token = await signed_in(rig)
+    monkeypatch.setattr(time, "time", lambda right=time.time: right() + 86_400)
+    await asyncio.sleep(0.5)
+    assert await role_of(rig, token) == "operator"
+    assert await role_of(rig, await signed_in(rig, exp=int(rig.now_s) + 300)) == "operator"

@@ -5,7 +5,6 @@ import hashlib
 import logging
 import os
 import secrets
-import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import lru_cache
@@ -34,8 +33,8 @@ class Holder(Struct, forbid_unknown_fields=True, omit_defaults=True):
     sha256: str
     expires_at: int | None = None
 
-    def has_expired(self) -> bool:
-        return self.expires_at is not None and self.expires_at <= time.time()
+    def has_expired(self, now_s: float) -> bool:
+        return self.expires_at is not None and self.expires_at <= now_s
 
 
 class _TokensFile(Struct, forbid_unknown_fields=True):

@@ -89,10 +89,11 @@ class Access:
 
     def signed_in(self, request: web.Request) -> Holder | None:
         """A session that has expired may still read, until the provider is seen to be up."""
+        now_s = request.app[GATEWAY].clock.now_s()
         if holder := holder_of(self._root, token := _token_in(request)):
-            return None if holder.has_expired() else holder
+            return None if holder.has_expired(now_s) else holder
         holder = holder_of(self._sessions, token)
-        return replace(holder, role="viewer") if holder and holder.has_expired() else holder
+        return replace(holder, role="viewer") if holder and holder.has_expired(now_s) else holder
 
     def _note_first_use(self, request: web.Request) -> None:
         """A token signs in by its first use of the day from an address."""

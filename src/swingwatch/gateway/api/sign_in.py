@@ -5,7 +5,7 @@ import base64
 import hashlib
 import secrets
 import ssl
-import time
+from functools import partial
 from typing import Any
 
 import aiohttp
@@ -67,7 +67,7 @@ async def finish(
     if not (is_operator or any(group in groups for group in settings.viewers)):
         raise Problem(403, f"{name} is in none of the groups that may use swingwatch", name)
     role: TokenRole = "operator" if is_operator else "viewer"
-    expires_at = int(time.time() + 3600 * settings.session_hours)
+    expires_at = int(gateway.clock.now_s() + 3600 * settings.session_hours)
     token = await asyncio.to_thread(start_session, gateway.context.data_dir, name, role, expires_at)
     gateway.security.note("sign-in", name, address=request.remote, role=role, subject=claims["sub"])
     return {"token": token}
@@ -90,7 +90,9 @@ async def keep_ending_expired(gateway: Gateway) -> None:
         try:
             if gateway.settings.oidc:
                 await _provider(gateway)
-            await asyncio.to_thread(end_sessions, gateway.context.data_dir, Holder.has_expired)
+            if not gateway.feed.doubt():  # the end of a session cannot be undone
+                is_over = partial(Holder.has_expired, now_s=gateway.clock.now_s())
+                await asyncio.to_thread(end_sessions, gateway.context.data_dir, is_over)
             gateway.security.problems["sign-in"] = ""
         except (Problem, UserError, OSError) as error:
             gateway.security.problems["sign-in"] = f"Nobody can sign in, as {error}."
@@ -127,6 +129,7 @@ async def _claims(gateway: Gateway, code: str, verifier: str, redirect_uri: str)
         raise Problem(401, f"the provider refused the sign-in: {given.get('error')}")
     keys = await _ask(gateway, endpoints.jwks_uri, dict)
     required = jwt.JWTClaimsRegistry(
+        now=int(gateway.clock.now_s()),
         leeway=CLOCK_SLACK_S,
         iss={"essential": True, "value": settings.issuer},
         aud={"essential": True, "value": settings.client_id},

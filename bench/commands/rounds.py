@@ -202,6 +202,8 @@ class _Leader(CoordinatorNode):
         self._standby = standby
         self._marks: dict[str, tuple[float, float]] = {}
         self._appended_s = 0.0
+        # Or it would go on ordering refits of the windows in which the areas were still linking.
+        self._coordinator._roster.with_data = lambda *_: set()  # type: ignore[method-assign]
 
     async def measure(self) -> None:
         running = asyncio.create_task(self.run())

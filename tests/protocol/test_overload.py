@@ -8,6 +8,7 @@ import pytest
 from bench.protocol import faults
 from bench.protocol.trial import fits, warmed_up
 from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.estimator.solve import Solve
 from swingwatch.protocol.area import Fitted
 from swingwatch.protocol.messages import Beat
 from swingwatch.protocol.peers import Peers
@@ -93,6 +94,7 @@ def test_liars_who_claim_overload_stop_neither_the_answer_nor_the_rounds(cluster
 def test_areas_that_are_always_slow_order_no_refit(cluster, are_awaited, monkeypatch):
     if not are_awaited:
         monkeypatch.setattr(Roster, "set_waits", lambda _: None)
+        monkeypatch.setattr(Solve, "lacks_votes", False)
     refits = count_refits(cluster)
     for _ in range(6):
         end = slow_window(cluster, range(2), 0.9)

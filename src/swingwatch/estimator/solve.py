@@ -118,6 +118,9 @@ class Solve:
     def lacks_votes(self) -> bool:
         """Whether the reports of the silent areas could still have a mode published."""
         objections = {candidate.objection for candidate in self._survey.candidates}
+        silent = len(self._roster) - len(self._reports)
+        if "witnesses_disagree" in objections and silent > 2 * self._hostile:
+            return True  # so many votes can settle that, and would otherwise cost a refit
         return "too_few_areas" in objections or 2 * len(self._reports) <= len(self._roster)
 
     @property

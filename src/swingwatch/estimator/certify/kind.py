@@ -20,6 +20,7 @@ is turned up slowly, so it is never given a kind.
 from statistics import fmean, median
 from typing import Literal
 
+import numpy as np
 from msgspec import structs
 
 from swingwatch.arrays import WINDOW_S
@@ -195,7 +196,7 @@ def _another_rings(track: SwingTrack, others: list[Candidate]) -> bool:
 
 
 def _size_mhz(candidate: Candidate) -> float:
-    return float(median(candidate.peak.votes[:, AMPLITUDE_MHZ]))
+    return float(np.median(candidate.peak.votes[:, AMPLITUDE_MHZ]))
 
 
 def _has_risen(track: SwingTrack) -> bool:

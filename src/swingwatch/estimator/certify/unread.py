@@ -45,8 +45,12 @@ def with_unread_tones(
 def _sizes_mhz(estimates: LocalEstimates, hostile: int) -> Floats:
     """At each place, what more than `hostile` areas see."""
     swings = estimates.swings[estimates.swings["hz"].any(1)]
-    is_there = abs(swings["hz"][..., None] - PLACES_HZ) < RESOLUTION_HZ / 2
-    return np.nan_to_num(backed((is_there * swings["mhz"][..., None]).max(1), hostile))
+    every_hz, sizes_mhz = np.sort(swings["hz"], None), np.zeros(len(PLACES_HZ))
+    below, up_to = (every_hz.searchsorted(PLACES_HZ + side * RESOLUTION_HZ) for side in (-1, 1))
+    is_busy = up_to - below > hostile  # few places are, and the others are not worth ranking
+    is_there = abs(swings["hz"][..., None] - PLACES_HZ[is_busy]) < RESOLUTION_HZ / 2
+    sizes_mhz[is_busy] = backed((is_there * swings["mhz"][..., None]).max(1), hostile)
+    return np.nan_to_num(sizes_mhz)
 
 
 def _around(hz: float) -> Flags:

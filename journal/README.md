@@ -122,6 +122,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [From frames to conditioned signals, by kernels](front-end.md)
 - [An area sleeps until its frames are due](wakes.md)
 - [The ringdown's fit at half the cost](cheaper-fit.md)
+- [What a live area costs](live-area-cost.md)
 - [A draft of the fit, confirmed at the close](drafts.md)
 - [Fitting before the window closes](early-fit.md)
 - [Confirming a fit in place of repeating it](turns.md)

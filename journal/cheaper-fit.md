@@ -51,4 +51,4 @@ The kernels' tests, and 1,500 odd windows with holes, no noise or huge values, r
 - What is left is flat. The passes take 1.6 ms, of which 0.4 is the regression. The checks and estimates take 0.6, the onsets 0.4, the draft's mending 0.4 and the pencil 0.4.
   Under half is arithmetic, and the fit still makes 1,240 arrays. The last 47 lines of C gained 0.25 ms. At that rate 3 ms needs 300 more, which would have to hold the priors and the checks' formulas.
 - Drafts now cost an eighth of an area. Where cores are short and delay matters less, they are the first thing to drop. Nobody has measured that at 400 areas since the fit became cheaper.
-- About 6% of fits are still made at the close, and up to half of those in the first window that has estimates. The commonest cause is a draft with a restart, which is never confirmed.
+- About 6% of fits were still made at the close. [A third of those have since gone](live-area-cost.md), and most of the rest fail their forecast.

@@ -140,6 +140,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [The estimator after the fixes, beside 0.5.0](estimates-after-the-fixes.md)
 - [The estimator after the second fixes](estimates-after-the-second-fixes.md)
 - [The estimator after the third fixes](estimates-after-the-third-fixes.md)
+- [The check of the speed work](check-of-speed.md)
 - [The check of continuity](check-of-continuity.md)
 - [The check of the redesigns of 0.7.0](check-of-the-redesigns.md)
 - [The final check of 0.6.0](final-check.md)

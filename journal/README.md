@@ -128,6 +128,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [Confirming a fit in place of repeating it](turns.md)
 - [Rounds that the leader works out by itself](foreseen-rounds.md)
 - [Two round trips, and a leader for 4,000 areas](two-trips.md)
+- [The leader's cost: tables for machines, and turns in the rounds](tables-and-turns.md)
 - [Waiting, relays and the number of rounds](stragglers.md)
 - [Answering when machines are too slow](overload.md)
 - [One process for many areas](shared-process.md)

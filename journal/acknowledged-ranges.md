@@ -60,3 +60,15 @@ A timer on the store's clock deletes a day early when that clock jumps. Sample t
 an area may lie. A store therefore goes by the second-latest clock among the machines. Under `up` all
 stores share one clock, so each also distrusts its own jumps ahead for one retention. What remains is a
 shared clock that is set ahead while everything is stopped, which cannot be told from time passing.
+
+## The rules in full, at release 0.7.0
+
+Where no frames came, the ranges have a gap. A gap within 5 s of the previous one is not shown, so that a bad link cannot make the list endless.
+
+With several streams, a range waits for a stream that is up to 60 s behind, and for 7 s after one falls silent. Frames that come later are still stored, and a replay notices if they are lost.
+
+An area that restarts reloads its last window from the stores. It stores the frames that it had read and not sent, but does not acknowledge them. With several streams, the gap runs from where the slowest had come to where the foremost goes on.
+
+A store cannot tell whether its disk has been replaced by an older copy. After a start, it does not **vouch** for its ranges until it has heard from every other store, or
+
+from stores on two other machines that vouch. While stores on two machines are silent or cannot vouch, `acknowledged` answers 503, and a replay succeeds only if its frames cover the whole span.

@@ -85,3 +85,25 @@ Waiting for both centres raised the median time from an append to a gateway's st
 - A centre that is rebuilt at new addresses must be moved one machine at a time, and that has not been run. A ledger cannot shrink to one centre.
 - A centre whose stores answer but cannot write is not left out. Samples then wait on the areas' disks.
 - With three or more stores in a centre, two may catch up and go on alone while the third has not. A replay then names what is missing.
+
+## The rules and the figures at release 0.7.0
+
+### The rules
+
+**A record** is served only once a ledger member in each centre has it on disk. With a witness, a gateway stops waiting for a centre that is 0.5 s behind, until it has caught up.
+Those records are in the other centre and on the witness. With no witness, only a promotion ends the wait, and it lasts until the other centre votes again.
+
+**A sample** is acknowledged once a store in each centre has it on disk. If all of one centre's stores are silent for 5 s, the others mark them in the ledger as **behind**, and two machines of the surviving centre are then enough.
+That needs a ledger that publishes, so a centre that is cut off acknowledges nothing. Once a store has copied what it missed, it removes its mark.
+
+Stores that are behind cannot go on alone. So if the survivor is lost before the other centre has caught up, `acknowledged` answers 503, and new samples wait on the areas' disks until the lost stores run again, even with empty disks.
+
+### Measurements
+
+`./run drill witness --areas 40 --standbys --seed 7` loses and cuts off a centre in four ways, and `drill no-witness` promotes each centre and tries to promote both. These figures are from one run of each, on four busy cores of an AMD EPYC machine, with no delay between the sites.
+
+| | Result |
+|---|---|
+| With a witness: windows missed, and the worst delay | None, and 2.2 s |
+| A promotion takes | 11 to 19 s |
+| Records lost or altered, and samples left unacknowledged | None |

@@ -36,3 +36,16 @@ At 2 ms, the false notices fell from 224 to 18. True islands kept every notice. 
 - No drifting clock has been tried on a whole cluster, as the simulator sends on ticks of 33 ms, which hide the drift. A stream reader on loopback read mock clocks of 500, 0 and -1,000 ppm as 521, 0 and -1,071 at most.
 - On a link with over about 1 ms of jitter, and in recordings, the three bugs remain. The least delay in each second would stand more jitter, but needs every packet's stamp.
 - A notice outlasts its island by up to 10 s.
+
+## The rule at release 0.7.0
+
+### Islands
+
+Areas get a `split` notice once their frequency has been over 15 mHz from the median area's for about 18 s, or over 80 mHz for about 8 s. Its frequency is that of their gravest swing, or 0.
+
+A clock that drifts by 500 ppm also shifts the frequency by 30 mHz. Two things tell that from an island.
+
+- **Its frames come ever later or earlier than their stamps.** An area is excused by what that drift explains. This needs a link with little jitter.
+- **It still follows the grid's changes.** Up to f such areas get no notice. A notice is confirmed if over f of its areas stray from those changes (for 25 s, within 40 mHz), or if it has over 2f areas.
+
+Without such arrivals, as in a recording, a clock whose error changes gives exactly an island's phasors. It is then reported as one, since a missed island is worse. Check the breakers.

@@ -46,3 +46,14 @@ The alarms could have joined the record stream. Programs that read that stream, 
 terminal asks for the alarms once a second instead. The first version printed an alarm whenever its text changed, which
 was every window, as the text carries the present size. It now follows the alarm's own time of change. At 1,000
 areas on a busy machine, nearly half of the lines were revisions that moved a decimal, so those are left out.
+
+## The figures at release 0.7.0
+
+### Measured
+
+These figures are from Chromium at 1920 by 1080 pixels, on a busy 32-core machine.
+
+| `./run bench console` | What it measures | Result |
+|---|---|---|
+| `colours` | Windows with any colour, in five minutes of a healthy grid of 40 areas | 2 of 150, both violet under overload. The goal is one in twenty. |
+| `baselines --areas 12` | The time to load and draw up to 30 days of 8 modes | 0.4 to 0.5 s, and 0.63 s at worst. They take 1.6 MiB on disk. |

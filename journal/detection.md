@@ -109,3 +109,36 @@ We took out 36 constants and special cases, one at a time. Each variant ran the 
 
 **`quiet` at a start.** A swing of 5 mHz at 0.05 Hz was `quiet` for three windows, 30 s after an area started. Its filter had only half of its samples, and read half of the size.
 A filter's reading is now divided by the share of samples that it has. That stirs the area, although the swing is named no sooner. In 90 quiet minutes of new areas, 22 windows were stirred in place of 5.
+
+## The rules and the figures at release 0.7.0
+
+### A signal vouches only for what it shows
+
+Concentrators and historians fill gaps and slow sources with held values or lines, and rounding can hide that.
+
+| If | Then |
+|---|---|
+| A stretch is too straight for its signal | It counts as missing. |
+| A signal bends only to a beat of under 4.6 a second | It reports swings, but has no vote and counts as unwatched. |
+| A rounded signal never turns back quickly | `watched` claims only the band that its shortest rises and falls prove. |
+| No frequency was measured for 10 s of the window, or has turned or bent in its last 4 s | The area is `silent`, unless it sees a swing. |
+| A new swing is under 0.7 of a coarse sensor's step | It may be mere rounding, so it is not reported, and the area is `silent`. |
+
+A calm grid in two decimals, with no angle, is therefore `silent` for nearly half of the time. A file with no frequency is watched in the quantities that it has.
+
+### The ambient level
+
+Under 5 Hz, it is what each of five filters an octave usually reads over 10 minutes. It is saved in the area's `ambient.levels`, and relearnt if lost.
+Nothing is learnt near a swing, and the level stays within 3 times the spectrum's floor, so a swing that lasts or creeps up is still reported. Above 5 Hz, it is the noise beside the peak.
+
+### Measured
+
+`./run bench detection --seed 31000` starts 100 swings of five times ambient for each quantity, both under and over 5 Hz. All are reported, and 92 or more of each 100 within two cycles and 4 s.
+At most 1 has a `quiet` window, but 9 in frequency under 5 Hz. The median warning takes 11 to 17 s under 5 Hz. Above that it takes 4 s, and never comes from frequency alone.
+
+Of its 42,336 ordinary windows, with harmonics, switching and faults, 32 have a swing and 3 a warning.
+
+As a worst case (`--seed 21000`), load noise keeps a mode of 6% ringing at 12 mHz rms. An area then warns falsely in 10% of windows at 0.25 Hz, and under 2% from 0.5 Hz up.
+`./run bench pace --seed 20000` finds a false `quiet`, or too wide a band, in 4 of 2,400 windows of filled rows.
+
+`./run bench cost --pmus 1000 --areas 1` shows that detection takes 0.05 ms of a core for each real PMU and window, and 0.07 ms in a ringdown.

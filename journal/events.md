@@ -45,3 +45,18 @@ A swing with no certified damping would have had an empty damping chart, so the 
 which its envelope changes, labelled as not certified. On the ISO New England event it reads -1.7%, as the
 recording's own growth does. On a simulated ringdown of 10.3% it read down to -10%, because the next
 disturbance leaks into the envelope. It is now drawn only for swings that change slowly.
+
+## Which swings are events, at release 0.7.0
+
+A swing is listed when one of these holds.
+
+Its damping has been certified.
+
+It has lasted three windows, and reached 10 times its ambient level or got a range of damping when nothing was certified.
+
+It has lasted 12 windows, is confirmed, and is more serious than `oscillating`.
+
+## An event's peak and kind, at release 0.7.0
+
+For `peak_at`, no window counts as over four times its confirmed size. A swing that was forced for longer than it grew is `forced`.
+A source stays until most of the last nine namings are of another. A harmonic lies at twice or three times its swing's frequency, with under half the size and no more power.

@@ -107,3 +107,38 @@ The test against the window's noise was left out, because a ringdown lifts that 
 These 10 hours had not been used. 0.4.0 raised 13 alarms on them, all emergencies. The first run of this release raised 5, also all emergencies. Three were in a file that does swing by 100 mHz. One
 was a load's tone of 5 mHz, which was certified as a natural mode; the estimator no longer does that. The last was wander of 21 mHz at 0.03 Hz, which 0.4.0 met in two files. Below 0.075 Hz, an emergency now needs twice the large
 size. A threshold that rises with the period would have removed that alarm altogether, but liars can move a frequency, and so would have moved the threshold.
+
+## The counts at release 0.7.0
+
+### Measured
+
+`analyze --alarms` on the ISO New England event gives one alarm, `growing` at 1.14 Hz.
+It is an advisory from Sub 2 at 68 s into the recording, confirmed at 70 s, and an emergency with Sub 2 as its source at 76 s, 11 s before the peak.
+
+`bench mains FOLDER` counts the alarms on recordings of mains sockets, where nothing is known to call for any. Each socket is one area, so nothing outvotes a local tone.
+The Cup's practice and test sets were run with this release, and the others with 0.6.0 and `--ambient-every 8`.
+
+| Recordings | Hours | Tuned on | Alarms | Emergencies | Cause |
+|---|---|---|---|---|---|
+| Wuhan: `ghuawhu/ENF-WHU-Dataset`, `H1_ref` | 22 | yes | 0 | 0 | |
+| Wuhan: `cjxyyzs/ENF-SAH-Dataset`, `ref_audio` | 3.4 | yes | 0 | 0 | |
+| IEEE Signal Processing Cup 2016, practice set | 5.0 | yes | 4 | 4 | One file that swings by 100 mHz |
+| Its training set, without grid H | 16.5 | no | 1 | 1 | An ambient mode at 1.6%, perhaps falsely |
+| Its grid H | 2.5 | yes | 6 | 0 | A load beside the socket |
+| Its test set | 10 | yes | 6 | 5 | Two files that swing by 40 to 100 mHz |
+| One team's own recordings | 5.5 | no | 68 | 65 | 150 mHz at 0.2 Hz, probably on a generator set |
+
+The Cup's recordings are the University of Maryland's, from `mrinmoysarkar/SignalProcessingCup_2016`. The goal of one false alarm a day is missed beside a load such as grid H's.
+There, shelve the band or raise the noticeable size. A swing that wanders in frequency for hours raises many alarms.
+
+`bench alarms --areas 40 --grids 3 --minutes 4 --seed 300` runs simulated grids, on which the rules for unconfirmed alarms were tuned. Each swing has one alarm.
+
+| `--scenario` | What happens | First confirmed alarm |
+|---|---|---|
+| `default` | healthy ringdowns | none |
+| `unstable` | damping falls to −1% between 40 and 80 s | 64 to 66 s |
+| `limit-cycle` | a mode grows out of the noise from 20 s | 44 to 56 s |
+| `forced` | forcing from 40 s | 58 to 62 s |
+| `forgery` | a mode at 2%, and forgers | 24 to 28 s; `areas_excluded` at 70 to 78 s |
+
+ambient.md gives the time to an alarm when a quiet grid's mode falls.

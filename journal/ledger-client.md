@@ -43,3 +43,15 @@ a follower.
 Four hours of refusals at 1,000 areas took 7.9 s in appends of 16, 4.8 to 5.4 s in 64s, and 3.8 to 5.3 s
 in 256s, with no election. An append of 256 takes up to 0.26 s, a quarter of a coordinator's timeout,
 and the gain has flattened, so that is the limit.
+
+## An append at release 0.7.0
+
+### Appends
+
+One transaction appends up to 256 records, together with the coordinator's state. It succeeds only if all of these hold, and none depends on a clock:
+
+- The writer's **epoch** is the current one. That number rises each time a coordinator takes the lead.
+- The newest record still has the hash that the writer read. A record's `previous_hash` is the SHA-256 of the bytes of the one before it.
+- A first version follows the previous window by 2 s, and a revision follows the version before it. After a stop of over an hour, one refusal with `missed_from` stands for all but the last 11 minutes of the gap.
+
+A writer tries another member every 100 ms until one answers. Before a gateway says that a record is the latest, or that there is no such record, it reads the newest entry through etcd's replicated log.

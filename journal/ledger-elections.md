@@ -210,3 +210,26 @@ The lead is no longer moved away from the leading coordinator's machine, so the 
 - A leader that loses packets still costs a window now and then, and is not replaced if it was within the last minute. Followers that lose packets restart their own etcd, which helps nobody.
 - If the goal of 1 s matters, the cheapest way back is probably a hint and not a second authority: a keeper that sees its own etcd die could tell the others at once.
 - AD6 is unchanged. With syncs of 0.7 or 1 s, both designs miss most windows, and neither holds an election. AD51 and AD54 cannot be shortened while the start gate stays.
+
+## The figures at release 0.7.0
+
+### Measurements
+
+These ran on four cores of a busy AMD EPYC machine, with etcd 3.5.30.
+
+`./run bench ledger_elections --each 7 --seed 51` puts three members 20, 40 and 60 ms apart, where an append takes 0.1 s. A window can be `overdue` only if an append takes over about 3.4 s.
+
+| The leader | Longest append: median, worst |
+|---|---|
+| is stopped in order | 0.3, 0.9 s |
+| is killed | 1.2, 1.6 s |
+| is paused, or is cut off | 1.4, 3.5 s |
+| hears nothing, but is still heard | 2.3, 2.7 s |
+| stays, while all round trips jump to 0.5 s | 1.1, 1.4 s, with no election |
+
+`./run bench slow_disks --areas 6` makes every sync take 0.4 to 0.5 s, as on disks of 20 IOPS. None of 29 windows was missed, there was no election, and the worst delay was 2.4 s. Losing the leader as well holds an append up for 4 to 6 s.
+
+`./run bench ledger` appends estimates of 400 areas, at 7 kB each, on loopback with 32 cores. An append takes 5 ms, and 17 ms at p99. A sealed record in a year's catalogue is found in 23 ms.
+Once sealing has begun, etcd takes about 200 MiB beside a database of 134 MiB.
+
+`./run bench ledger_storm` strikes with cuts, restarts, and empty, old and damaged disks, and checks every acknowledged record. With `--longest-cut-s 60`, and `--seed 8803` or `--members 5 --seed 8805`, none of 2,112 was lost or altered in 32 faults. Records were taken again at most 8.4 s after each.

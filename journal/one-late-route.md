@@ -55,3 +55,27 @@ Their warnings were listed within 8 s of the return, and raised their alarms. Ru
 - An entry counts as a witness beside the claims of unconfirmed warnings only. A healthy swing whose witnesses are partly on time and partly listed can stay without an event.
 - If liars and one honest swing have spent a window's spare version, a further confirmation is listed at once. Its alarm is then an "Earlier swing" until the window's next turn.
 - An area that restarts forgets what it owes.
+
+## The route in full, at release 0.7.0
+
+### Late swings
+
+An area answers for each swing until the leader's **receipt** says that the ledger has it. With every window, it offers its reports that have no receipt to all
+the coordinators again. A follower passes them on if the leader does not hear that area. So no lost message, cut or failover loses a swing.
+
+The leader adds a late swing to a new version of its own window, at the window's next **turn**: 0.9, 2.9, 12.9, 56.9 or 596.9 s after its end. Turns that were not used
+are spent 2, 10 and 44 s apart. Reports that confirm a swing, or double its confirmed size, need no turn while the window has a spare version.
+Such a version keeps the modes as they were. If there are any, the late area stays in `silent`, as it had no part in them.
+A window has seven versions at most, refits included, and the seventh is kept for the last turn.
+
+### Earlier swings
+
+A window cannot be revised after 11 minutes, or once it is sealed. The next record then lists the swing, with its own time, in `earlier_swings`.
+It does so too if the swing would wait over 45 s for a turn, or a confirmation over 4 s. So a swing can be both listed and in its own records.
+
+An entry is one area's word. It raises an alarm, and is in an event once it is 90 s old. Both are confirmed once more than f areas have reported the swing.
+If the swing already has an event that has not changed for 12 minutes, it gets a second one.
+A record that could not be revised stays as it was: its `quiet` speaks only for the areas that are not under `silent`. To study the swing, replay that area's samples.
+
+A record lists at most 20 entries, one for each area, and the areas take turns. So 100 liars delay each of an honest area's entries by 10 s at most.
+An area gives its gravest swing first. Once it has 100 waiting, it joins further ones to those of the same kind and frequency, whose spans then include calm windows.

@@ -69,3 +69,44 @@ One factor of 18 above 5 Hz was a cliff. The factor is now 1.8 for each Hz, up t
 - A spell joins an area's reports that are up to 20 s apart, and counts the windows between. So liars can confirm an earlier swing from an honest area's two brief reports, at that area's kind and size, where on time it would need five windows. Two such reports also raise an unconfirmed alarm.
 - The limit in mHz still steps from 5 to 45 at 5 Hz. Real PMUs would allow far less than mains sockets do.
 - Flicker is visible from 0.125% at 9 Hz, so 2% of the voltage may be too high for "large" there.
+
+## The judge's rules in full, at release 0.7.0
+
+The manual gives the rules that an operator needs. These are their special cases.
+
+### Rising
+
+- The windows may be any of the last 30 s, each in its highest version. What a revision adds is judged with the windows around its own, and `age_s` says how late it came.
+- Each area's report goes by its own figures, and by the thresholds and shelving at its own frequency. A confirmed notice has the level that more than f witnesses reach.
+- A certified mode counts if its whole interval is below the threshold. For a large one, the estimate must be below it, and the interval within one point.
+- An ambient mode that has fallen from a good damping alarms at once. Other low readings must last three minutes, unless the mode's size is `changing`.
+  They must also be of a named mode, a usually well damped one, or one with three quarters of the loudest's size, since an ordinary day holds faint narrow peaks.
+- A swing has one alarm, whose kind follows what is known of it. It is `forced` for 20 minutes after it was last certified so, and `growing` until it has not grown for 30 s.
+
+### Ending
+
+- An alarm stays up while any window of the last 30 s has half the size, or a damping within 0.5 points of the threshold. It clears after three windows that see the grid without the swing.
+- It stays while more than f of its areas are silent. If fewer are, and no more than f are still heard, it stays as unconfirmed.
+- A calm grid clears no `low_damping`: that takes three better readings. But a reading whose interval holds zero may be a tone's, so its alarm ends with the swing.
+- With no evidence either way, an alarm ends as *lapsed* after 30 to 40 minutes of seeing the grid.
+
+### Unconfirmed alarms
+
+Liars can invent these, so they name their areas and come after every confirmed alarm. Areas that report one swing share an alarm, which escalates when one joins it or starts to grow.
+`area_levels`, `area_hz` and `area_grew_at` give each area's part. An area leaves two minutes after its last report, unless it is silent. It has room for two such alarms at each level.
+
+A confirmed alarm **stands for** an area's report, which then raises nothing, only if all of these hold:
+
+- It is the same swing. Up to 0.05 Hz away is enough if a model placed the alarm, or the area has lately reported its frequency.
+- It has a quarter of the report's size in each noticeable quantity, confirmed at about that time. A forced alarm also excuses three windows in 20 s, for a fault.
+- If the area's swing grows, the alarm says `growing`, or nobody has acknowledged it.
+
+If it stands for all of an unconfirmed alarm's areas, that alarm becomes the confirmed one.
+
+### Earlier swings
+
+A swing that was too late for its own records raises an "Earlier swing" alarm, at the level that it would have had on time, unless an alarm of its own time stands for it.
+`earlier_ends` gives its first and last window. It says nothing of the grid now, so it is not in `GET /v1/swings`.
+
+It is confirmed once more than f areas have reported that frequency at that time. A running gateway remembers each area's last 40 swings for this, and one that starts finds those of the last hour.
+The alarm ends two minutes after its last entry, and stays listed until it is acknowledged. An area's present swings come first for its four places.

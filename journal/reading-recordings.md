@@ -103,3 +103,43 @@ expected a clear gain on long recordings. On four cores of a saturated machine t
 and 145 s for 480 s of NPZ, with 88% and 90% of the cores in use. The repeated work grows with the number of
 workers and with the span, which were both small there. CSV went from 40 to 35 s for 120 s. One ambient
 worker a core added 50 MiB, so there are a third as many.
+
+## How tables are read without a map, at release 0.7.0
+
+### Tables
+
+These rules apply to CSV, Excel, Parquet and MATLAB files. Those for channels apply to COMTRADE too.
+
+| Part | What is read without a map |
+|---|---|
+| Layout | One column for each channel, a time column beside each channel, or rows of time, tag and value. A file may also hold one terminal, which is named after the file. Titles and a footer are skipped. Rows may be missing, repeated or in any order. |
+| Header | A row of names, which rows of types (`F`, `VM`, `VA`, `IM`, `IA`, `STAT`, `Speed in p.u.`) and of units may follow. Type and unit may also be part of the name, as in `Malin:F` or `Malin.VA (deg)`. |
+| Time | A date and time in one, two or six columns, a time or the seconds of the day, relative or Unix seconds, or a spreadsheet's or MATLAB's day number. A heading may give the unit, as in `Time (min)`. |
+| Uneven steps | Steps of up to 0.26 s are interpolated. Rows that share a rounded timestamp are spread evenly, and may then be up to half its step late. |
+| Tags | They are known by their heading, or by ids that come round at each time. Under rounded timestamps, head their column `station`. |
+| Frequency | A column that is headed as one, or that names no quantity and has the grid's level near 50 or 60. `Ash_P` beside `Ash` is a power, and `PMU A` to `PMU F` are six stations. Without frequencies, speeds or angles are used. Without those, a station has only its voltage or power. |
+| Power | Columns in MW and Mvar, or a current and its voltage, each with its angle. A column belongs to the station whose name begins its own. Other powers and voltages share the area `other channels`, if they have a unit and change in over 1 row in 20. Per-unit phasors give no power. |
+| Units of phasors | Without a unit, angles have the one that their slope or range shows. A voltage is in V above 1,200. It is in kV from 2 to 550, unless the table also has such volts, or it is near a low voltage such as 120 or 230. Currents are in A if any is over 30. |
+| Flags | STAT words, OPC qualities, a time quality, or words such as `Good`, `OK` and `Locked`. Other words are bad. Under `Valid` or `Invalid`, 1 means what the heading says. A line's or a breaker's `Status` of 0 and 1 is not used. |
+| Missing values | Blanks, words, nines such as −9999, and a run of one exact value that the signal jumps into and out of. A load may be switched like that, so its value must be 0, −1, an integer's limit or out of all proportion. |
+
+A warning names each column that is left out, and the first row that is unreadable. If more than 2% of the rows are unreadable or
+contradict each other, the file is refused.
+
+### Areas
+
+Each station is an area, except that files which `replay` wrote for several areas keep those. To group stations, give them
+areas in the signal map, or give `--area-map` a list, with or without a header:
+
+```csv
+station,area
+Ash,North
+Cedar,South
+```
+
+A row may name a station, a column or a whole file. Stations without an area are left out, with a warning. If every area's name is
+a number, those are the areas' ids. Otherwise the ids count from 0.
+
+A station that appears in several files is one sensor, with the lines of all of them. So is one that keeps its IDCODE and gets a new name.
+Namesakes are two stations if their IDCODEs differ, or those in a replay's columns `STATION:StreamIDCODE`, or if their frequencies differ at one time by more than rounding or filtering explains.
+A column that repeats another's name and values counts once.

@@ -72,3 +72,26 @@ area at a time in what is left of each period, starting 0.6 s after a window's e
 is over. Link faults only change the tick under which a frame is filed, so a faulty stream and a
 sound one share one send loop. A worker thread was not tried, since every `send` would then have to
 win the interpreter lock back from it. docs/simulator.md has the measured lateness.
+
+## The model and its stream, at release 0.7.0
+
+### The model
+
+Each area has one machine. They form 4 to 7 coherent regions, joined by weak, lossless ties. With angles δ, speeds ω, governor output Pm and a disturbance p:
+
+```
+  dδ/dt = ω
+M dω/dt = -(L + a M) δ - D ω + Pm + p
+T dPm/dt = -Pm - G ω
+```
+
+L is the network's Laplacian, M the inertias, D the damping, T the governors' time constant, G the droop and `a` the secondary control. The true modes are its eigenvalues.
+Load noise is white. Each sensor sees a blend of its line's two ends. There are no voltage dynamics, and a sensor has no filter or latency.
+
+### The stream
+
+A `sensors` node serves up to 250 areas as IEEE C37.118.2 over TCP, on about 0.2 cores and 180 MiB (`./run bench sensors`). Area A has the IDCODE A + 1.
+Each station sends a voltage phasor and a frequency, and the first on each line its current, counted away from the area. A client that stops reading is dropped.
+
+`--play` streams a recording once, at each area's own rate, but from 30 to 240 frames a second. Names are cut to 16 bytes. An area that meters power sends only its terminals' voltages.
+Frames carry power only as phasors, so a terminal in MW gets stand-ins for what it lacks, and those seconds name no source.

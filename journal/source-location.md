@@ -140,3 +140,61 @@ Now the supply itself must be twice its standard error, which is that of all the
 | Three standard errors | not compared | 84 | 68 s |
 
 The third window is [SO60](bugs/so60-short-circuit-misleads-the-source.md), which ended when both spans had to name the same area. So did [SO61](bugs/so61-unstable-mode-gets-a-source.md).
+
+## The rule and its figures, at release 0.7.0
+
+### The method
+
+For each swing that it detects, an area reports its eight largest flows. Let ΔP, ΔQ, Δθ and Δln V be the complex amplitudes, at the swing's angular frequency ω, of a
+terminal's active power, reactive power, voltage angle and logarithm of voltage. Its flow is
+
+```
+½ Re(ΔP (jω Δθ)*)  +  ½ Re(ΔQ (jω Δln V)*)  +  ½ ω Re(ΔQ (Δln V)*)
+```
+
+The first two terms are the dissipating energy flow (Chen, Min and Hu 2013). The third term finds faulty exciters, whose
+own machines often absorb energy. The flow is calculated over the last 28 s, and again over the last 7 s (or three cycles).
+Its standard error comes from the noise at five frequencies above the swing.
+
+An area's supply is the energy that it sends out and cannot have received from other areas. Where a line is measured at both ends, each end is credited
+with the less favourable measurement. An area is set aside if several far ends contradict it. An area is named if all of these hold over both spans:
+
+- It supplies three times as much as the next area.
+- It supplies at least a quarter of what all the others absorb. Otherwise the true source is probably not metered.
+- Its supply is over twice the standard error of all its flows together.
+- No area that sends no flows, or is set aside, supplies more by its neighbours' measurements.
+- No neighbour is unheard, unless the area meters their line itself. An area is unheard if it is silent, or sees the swing and sends no flows. So is one whose four places hold other swings, and it is taken to swing as much as the least of those.
+- It is corroborated, or else no corroborated area would be named in its absence.
+- It is corroborated, or else no unheard area has a larger swing in MW.
+- If its swing is under 7 times its ambient level, it would also be named if every area that sends no flows were unheard.
+
+An unconfirmed notice gets no source if only some of the areas' readings of a swing match its frequency, since a liar can choose that frequency.
+While any area is unheard, energy that arrives from an unknown place does not count as an area's supply.
+
+[The journal](source-location.md) gives the trials behind these rules.
+
+### Measured
+
+`./run bench outside_sources FOLDER` is told each swing's frequency, and looks for its source. The table counts 112 windows of 14 governor and exciter
+faults, on three grids simulated with ANDES and TOPS. Such cases were used in tuning.
+
+| Case | Right area | Wrong area | None named |
+|---|---|---|---|
+| As recorded | 94 | 0 | 18 |
+| The source has no PMU | | 0 | 112 |
+| Half of the currents are measured inwards, and no `lines` say so | 35 | 0 | 77 |
+| Each area has three plants | 93 | 0 | 19 |
+
+On 36 harder faults, which were not kept, release 0.5.0 named the right area in 257 windows and a wrong one in 8, and a wrong one in 20 if the source had no PMU.
+
+`./run bench sources --seeds 300 330` tries 180 windows on 30 grids of 40 areas from our own simulator. In the scenario `forced`, a short circuit
+strikes every 36 s. Each cell counts the windows with the right area, a wrong area, and none.
+
+| Case | `forced` | `limit-cycle` |
+|---|---|---|
+| With `lines` | 154, 0, 26 | 180, 0, 0 |
+| Without `lines` | 124, 0, 56 | 132, 0, 48 |
+| A lying neighbour claims the swing, or blames others | 152, 0, 28 | 174, 0, 6 |
+| The source lies, and denies the swing | 0, 0, 180 | 0, 0, 180 |
+
+Both benchmarks give the rule every area's flows. The whole estimator [names fewer sources](bugs/pc5-neighbour-named-as-source.md), since an area that sends no flows can leave the question open.

@@ -240,3 +240,39 @@ These were weighed by reading, and none was built.
 | The two proofs that a disk is as it was left | 150 | Any restart while another machine is gone would need an operator, as in [AD51](bugs/ad51-second-restart-stops-the-ledger.md). That is the usual state once a control centre is lost. |
 | Reads through the log | 50 | `latest` and every 404 would rest on etcd's read index, which has given stale answers in two known bugs. |
 | The watch on a leader's packet loss | 90 | Up to ten windows for each such fault, as [measured](ledger-elections.md#a-leader-that-loses-packets). |
+
+## The keeper's cases at release 0.7.0
+
+### When something fails
+
+`swingwatch ledger status --dir D` shows each member's state, and what it is waiting for. It exits with 0 if all members vote and none has found its copy damaged. Add `--json` for scripts.
+Restart keepers one at a time, and wait for that exit status in between.
+
+An out-of-date disk looks the same as a good one. So a disk votes as it is only if something has watched it, or has compared it with all the others:
+
+| What happens | What the keeper does |
+|---|---|
+| etcd exits, or has no quorum for 10 s although a quorum's keepers answer. After a network cut it waits only 2.4 s. | It starts etcd again on the same log. |
+| The keeper starts, its copy is damaged or replaced, or etcd fails to start three times. | It rejoins, if the others have a quorum. |
+| The keeper starts with no quorum, and another is absent. | It goes on with its disk if the log is as it was left. Another keeper confirms that after an orderly stop, and its own `node` or `up` after a crash. |
+| The keeper starts, and there is otherwise no quorum. | It waits for all the keepers. A majority with the most advanced logs then starts, and the others rejoin. |
+| Only one log is sure to have every record, as when a disk fails during another's rejoin. | That member starts alone. Until another votes, it takes and shows no records or alarms, and `ledger status` shows `NOSPACE`. |
+| The disk is full or read-only. | The others go on without it, and fetch its last entries if they lack them. It rejoins once there is room for the database and 160 MiB. |
+| The ledger reaches its quota, after days with fewer than two stores. | Reads work. Appends fail until the stores return. |
+| A member of its name runs at another address. | It takes that member's place if its own disk is empty, and otherwise waits until the other stops. |
+
+### Rejoining
+
+Members rejoin one at a time. The keeper checks that the running ledger has the newest record of its own disk, sets its copy aside, and copies the ledger as a learner.
+It checks the whole new copy before it votes, and only then deletes the old one. Without room for both, it first checks another member's.
+
+If the new copy is damaged, it copies from another member. If all are damaged, it joins, and keeps its old copy as `data/ledger-N/kept-*`. Keep that folder, as it may hold the last sound copy of a record.
+
+### Limits
+
+- A disk that is replaced by an older copy is noticed only if its keeper restarts, or sees that happen. Never resume a member from a snapshot of a running machine's memory.
+- Empty disks in new bundles start a new ledger, unless a store with sealed records answers a keeper within 1 s of its start.
+- Damage that moves a key out of its place shows only once that etcd has restarted. Until its keeper has checked the copy, a lookup there may miss that version.
+- A ledger can grow from three members to five, but it cannot shrink.
+- A majority of the disks must sync a write within about 0.5 s.
+- etcd's connections can take two minutes to recover from a cut between two followers. If the leader fails in that time, writes wait about 12 s.

@@ -141,3 +141,17 @@ The table was measured before that limit.
 Of 127 windows that doubted a well-damped mode, half had a peak of barely f + 1 votes, at a frequency where no swing was seen. That is load noise
 on local modes. Not listing such a peak left 62, and cost one of 410 doubts about real dangers. But on the outside cases it hid two true modes of 2.3%, which few
 areas see, so it was taken back. Asking also that the votes be half an error under 5% left 24, and cost 54 doubts about real dangers.
+
+## The rule at release 0.7.0
+
+### When a swing is a warning
+
+Load noise can keep a healthy mode swinging for some seconds. So a swing is only `oscillating` until its envelope, or the area's fit, reads a damping under 3% that is far under 5%:
+by 4.3 standard errors for one area, and by 5.6 among 1,000.
+
+- Growth needs three cycles after a disturbance.
+- Under 0.09 Hz, where a grid wanders, a trend needs five cycles. Above 12 times ambient, it needs fewer in proportion.
+- A swing above 5 Hz, or mainly in voltage, needs only 3 s and three cycles, unless it is halving within 14 s. A fast one in frequency alone must also turn the angle by 2.5 mrad.
+- A small harmonic of a larger swing is no warning.
+
+A warning stands for up to 30 s while a disturbance hides the trend, unless the swing halves. A certified mode never overrules it, as a plant can swing at a healthy mode's frequency.

@@ -136,6 +136,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 
 ## Checks and upkeep
 
+- [Beside other estimators](peers.md)
 - [What the fixes cost](cost-of-the-fixes.md)
 - [How the drill aims, cuts and judges](drill.md)
 - [The estimator after the fixes, beside 0.5.0](estimates-after-the-fixes.md)

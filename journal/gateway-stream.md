@@ -94,3 +94,22 @@ found none. The Python heap was 9 MiB at 12 minutes, 15 at 78, 17 at 3 hours, 18
 2,400 records kept for trends and alarms. After it come the alarm log's 5,000 entries, and the pool of connections to etcd,
 which grows to its busiest moment at 256 KiB each. All are bounded, so nothing was changed. Resident memory still
 rose by 0.9 and 2.1 MiB from hour 12 to hour 26 in two runs. That is outside the Python heap, and we have not traced it.
+
+## The bounds in full, at release 0.7.0
+
+### Bounds
+
+| What | Bound | Beyond it |
+|---|---|---|
+| Connections | 8,192, or what the limit on open files allows | One that has shown no right to read is closed, or else the new one. |
+| Those that have shown no right to read | 512 at a time, each with one answer and 10 s | The address with the most loses its oldest, which is safe from that address's own for 2 s. |
+| A request, with its headers | 32 KiB | The connection is closed. |
+| Requests to one route | 8 at a time; 4 for waveforms; 1,024 for alarms and single windows | They wait for up to 10 s, and then get 503. |
+| Stream clients | 4,096, or 320 under the limit on open files if that is fewer | The answer is 503. |
+| An unread stream | 3 s, or 30 s while catching up; 256 KiB each, and 16 MiB in all | The slowest client is dropped, and can resume. |
+| Long answers that are unread | 128 MiB in all, and 30 s without progress (64 KiB, for a download) | The slowest reader is cut off. |
+| Downloads | 8 at a time | A ninth replaces one that took over 1 s to read 64 KiB, or gets 503. |
+| An HTTP/1.0 download | 64 MiB | The answer is 505. |
+| Temporary files, for samples as CSV or COMTRADE, and for HTTP/1.0 above 4 MiB | Half the room in `TMPDIR` | The answer is 507. Ask for a shorter span. |
+
+Access covers tokens and sign-in.

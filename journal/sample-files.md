@@ -47,3 +47,27 @@ Comparing digests never settles for the file being written, and costs more as di
 store reads the others' indexes from a cursor. The cursor is kept in the file that it describes, so a
 disk that is wiped or rolled back takes its cursors back with it, and nothing has to detect the event.
 Rows are numbered from the clock, so that a rolled-back source does not reuse numbers below a cursor.
+
+## A store's faults and files, at release 0.7.0
+
+### Stores
+
+| Fault | What happens |
+|---|---|
+| A store is killed or paused. | The other two acknowledge. After `absent_s`, the others make its copies among themselves. When it returns, it copies what it missed. |
+| Its disk is empty or out of date. | It copies what it lacks from all the others at once, and replays are complete meanwhile. It names any area whose share is too small for the copies. |
+| Bits flip, or reads fail. | Every read is checked, and the disk is reread every 6 to 12 h. Bad batches are copied again, and a damaged index is rebuilt from its log. |
+| Its disk is full, or takes no writes. | It refuses new samples, deletes nothing early, and still gives what it has. `status --wait` fails. |
+| Its disk or link is slow. | A request fails only after 4 s in which no byte arrives. With syncs of 0.45 s on every store, samples were acknowledged after 3 to 8 s. |
+| Its clock is wrong, or every store's is. | No sample expires early, but they may stay longer. It takes samples that are timely by any store's clock. |
+| An area lies. | It can write and read only its own samples, within its share of the disk, and cannot replace or bury any. Areas that send as fast as they can take turns, so they slow only one another. |
+
+Running a cluster says how to add or retire a store.
+
+| In `data/store-N` | Contents |
+|---|---|
+| `samples/SLOT.log`, `SLOT.sqlite` | Ten minutes of batches, and their index. `SLOT` is the Unix time divided by 600. |
+| `promises.sqlite`, `holds`, `backlogs` | Every area's acknowledged ranges, the spans that are held, and those that were acknowledged late. |
+| `first-slot.N`, `held-room.N`, `format-N` | Empty files that name the oldest slot that has not expired, the room for holds, and the folder's format. |
+| `sealed/` | The ledger's older records, which every store keeps for ever. |
+| `*.damaged` | What was set aside, and has not all been read again yet. |

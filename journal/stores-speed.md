@@ -72,3 +72,19 @@ On 160 areas side by side, against 1.20 ms:
 - Sending each promise with the next batch would save two of an area's five messages, but would show acknowledgements 2 s later.
 - With few slots to copy, peers wait for each other. A refill of a whole day, and one over a long link, were not run.
 - This work and the packing added about 510 lines of Python, and removed no mechanism.
+
+## The figures at release 0.7.0
+
+### Measurements
+
+These are from four stores on three cores of a busy AMD EPYC machine, with one virtual disk. `bench archive` also compares every acknowledged frame with what was sent.
+
+| | Result | `./run bench archive` |
+|---|---|---|
+| From a sample to its acknowledgement, p99 | 2.07 s | `--areas 100 --seconds 15` |
+| The same with a store killed; paused; erased | 2.07; 2.09; 2.06 s | |
+| The same with 40 more areas sending as fast as they may | 5.0 s | `--areas 20 --seconds 8` |
+| Refilling an erased store under load, with 1,000 real PMUs | 320 to 370 MB/s | `refill --areas 8 --pmus 125` |
+| The same with 400 small areas | 130 MB/s | `refill --areas 400` |
+| Replay of their 10 minutes, by the command; as a zip file | 16; 28 s | |
+| Packed floats; integers, above the entropy of their noise | 9%; 40% | `codecs` |

@@ -65,3 +65,25 @@ On the new code it found two things that the hand-made cases had not:
 It missed that a leader which is always behind wrote no late swings, as no story made every area slow. Reading the
 code found that, and there is now such a story. Nor did its checks ask where a confirmed notice lies, until the live run showed the copies.
 With that check it finds them in 4 of 240 trials on the code before, and in none since. One finding was the harness's own: a numpy number in its clock.
+
+## What liars can do to each field, at release 0.7.0
+
+### Reading a notice
+
+A notice has one frequency and one kind. Every kind but `oscillating` is a **warning**.
+Its **witnesses** are the areas that report the same swing as that kind or a more serious one.
+One swing can have several notices. Never take the kind from one and the size from another.
+
+| Field | Meaning | Liars |
+|---|---|---|
+| `frequency_hz` | The median of the largest group that agrees | cannot move a confirmed warning out of the range of over 2f honest areas |
+| `image_hz` | The median witness's other possible frequency | can change it if they are half of the witnesses |
+| `confirmed` | It has more than f witnesses | cannot confirm one alone |
+| `confirmed_mhz`, `_mw`, `_mvar`, `_voltage_pct` | The size that more than f witnesses reach | cannot lower it, or raise it above an honest witness's |
+| `amplitude_mhz`, `_mw`, `_mvar`, `_voltage_pct` | The largest witness's size, zero to peak | can only raise it |
+| `over_ambient` | The size over the ambient level | are bound as for those sizes |
+| `reported_damping_pct` | The witnesses' median, not certified | cannot put a confirmed one below every honest witness's |
+| `damping_range_pct` | If unconfirmed, what these areas' own fits give | can widen or invent it |
+| `claims` | Each area's own warning, listed once in a record: `[area, Hz, mHz, MW, over ambient, Mvar, voltage %]`. Up to 0.5.0, only those above a confirmed size | can change only their own |
+| `areas` | The witnesses, largest first. A confirmed `oscillating` notice names five | can add themselves |
+| `offset_mhz` | An island's frequency minus the grid's | cannot put a confirmed one beyond every honest member's |

@@ -78,5 +78,6 @@ Of 30 simulated trips of 5 to 25 mHz, under 2 mHz of sensor noise, each has an e
 3. An alarm still takes about 20 s after a fall. The area's test for a fall already estimates the new damping, and a warning from that could come much sooner. It must not take a second disturbance for one.
 4. `certify` has three memories of tones: tracks, marks and unread swings. Marks prevented nothing on either set, and cost 15 answers after tones that had stopped. They stay for gaps in the record, which neither set has.
 5. A slow decay whose phases travel now gets its kind later, so the first right estimate is 0.3 s later on average.
-6. On `damped` grids of 400 areas, 84 of 163 modes are answered, and 102 by release 0.6.0. That was not traced, and comes first.
-7. The traps' controls, close pairs and ringdowns beside a tone were not measured again on new seeds. The outside cases need new ones.
+6. On `damped` grids of 400 areas, 84 of 163 modes were answered, and 102 by release 0.6.0.
+
+[The next file](large-grids.md) traces the last of these, and has what is open now.

@@ -33,7 +33,7 @@ A true mode's readings drift as smoothly as a tone's, since neighbouring windows
 
 ## In release 0.7.0
 
-The harmonic is fixed, and so is a steady tone that began just before a fault (SN8). The fading tone is no better: [the table of rules](../withholding-rules.md#tones) has the attempts. Only a knowledge of the grid's own modes can tell it from one.
+A steady tone that began just before a fault is fixed (SN8). A rule for the harmonic was built, and deleted with its test, since it [prevented nothing](../large-grids.md#a-tone-that-starts-with-a-fault) on whole recordings. The fading tone is no better: [the table of rules](../withholding-rules.md#tones) has the attempts. Only a knowledge of the grid's own modes can tell it from one.
 
 **Then narrowed.** A swing's phases were excused for noise, in proportion to its error, and a fading tone's misfit is part of that error. Without the excuse, 18 tuning recordings give 34 wrong readings, for 65, and 18 others give 34.
 [That knowledge of the grid's modes](../known-tones-and-modes.md#its-own-ambient-modes) was built, and lacks 7 to 48% of them. So it cannot end the bug either.

@@ -13,7 +13,7 @@ All figures before [the last part](#on-new-seeds) are from tuning seeds.
 2. **The figure for 400 areas was a replay,** in which only 40 voted, and with no rounds. On 100 such grids, 32 of 134 misses had votes too scattered for a box. With 130 voters on 60 hard grids, 1 of 63 had.
 3. **The rule for rough modes gave no credit beyond ten witnesses.** With 40 voters or more, it cost 24 answers and prevented no wrong reading. Its limit now goes on rising, with the fourth root of the witnesses. That gave back 17 of those answers, and changed none on small rosters.
 4. **Local modes tilted the line of first phases.** A large grid has hundreds of them, and an area fits a few poles to their blend. Those poles have no true phase, but they lie far out on the line, where they have most leverage.
-   Poles over 1.1 Hz are now left out of it. On 54 hard grids of 400 areas, that took the answers from 406 to 420 of 503. On small rosters it is even: 2,695 for 2,697, with 62 wrong readings for 63.
+   Poles over 1.1 Hz are now left out of it. On 55 hard grids of 400 areas, that took the answers from 406 to 420 of 503. On small rosters it is even: 2,695 for 2,697, with 62 wrong readings for 63.
 5. **Chance.** A few grids hold most misses, so 100 grids give the share only to about 4 points either way. Release 0.6.0 answers 91.2% of one set of 110 grids, and 88.4% of another.
 
 With equal numbers of voters, the areas' medians are as good at both sizes. On `damped`, 68% were certified and within a point at 400 areas, and 69% at 40.
@@ -74,7 +74,7 @@ A rough mode's range is now two thirds of its interval, for 0.6. Ranges that mis
 
 ## Limit cycles
 
-They were about half of the misses over every family. A fifth of those were an error in the truth, which counted the other modes' response to a cycle as their own ringing.
+They were 80 of 191 misses over every family. Twenty of those were an error in the truth, which counted the other modes' response to a cycle as their own ringing.
 The rest are the cycle itself, which the simulator makes from a tone of growing size. Its figure is right, but its kind is `forced`. Watching from its first second did not help: of 7 cycles, 1 became natural, and the others got no kind.
 [A tone that is turned up](swing-history.md#limit-cycles) gives the same readings.
 
@@ -82,3 +82,40 @@ The rest are the cycle itself, which the simulator makes from a tone of growing 
 
 On 60 new recordings, a square wave began within a second of a fault, with its third harmonic on a mode. Of 1,177 readings, 51 were wrong, with the rule for harmonics and without it.
 Every area fits such a tone and its mode as one pole, and no history can know of the tone. That is now part of [ES3](bugs/es3-tone-published-as-natural-mode.md).
+
+## On new seeds
+
+[The manual](../docs/accuracy.md#figures) has the figures. Release 0.6.0 ran with today's `dynamics.py`, `truth.py` and `cases.py`. The run of 400 areas had every area in its rounds.
+
+| Goal | Measured (0.6.0) | What stops it |
+|---|---|---|
+| 97% without `damped` | 97.7% at 40 areas; 96.5% at 400 | The sixth cause, below |
+| 95% with it, and 92% of every family | 93.1%; 92.6%; 89.3% | `damped` answers 57 to 64%. A trusted fit that is told the poles answers 78 to 89% of it. See [the fits above](#the-areas-fit), and [earlier ones](known-tones-and-modes.md). |
+| 0.1% misleading | 0.24%; 0.12%; 0.06% | 26 of the 28 are on `damped`, and most are blends after two faults. Right readings there have the same errors. |
+| No later first estimate | 0.1 to 0.2 s later | Not traced |
+| At no age more stale windows | 78, 15 and 8 (100, 16 and 6) | The last is within chance. |
+| 1 outside reading in 100 wrong | 2 of 94 (2 of 104) | [Five formulas for the error](intervals-and-listing.md#the-error) were tried. |
+| No more wrong readings on the traps | 13 of 2,073 (12 of 2,103), on 12 traps of 20 areas | Twelve follow a weak second blow (8), which is CO14. |
+| The controls answer 94% | 80.5% (81.4%) at 20 areas; 84.8% (84.1%) at 100, on an earlier seed | The doubt of a fall |
+
+## A sixth cause
+
+The run of 400 areas answered only 79% of the modes of its `unstable` grids. With nobody lying, more areas pass the quorum in the first seconds, while a growing mode still reads level and no other mode rings clearly.
+One such reading, such as −0.3 ± 0.6% for a true −1.3%, was published as `forced`. The track then stayed driven, which cost 14 answers on each of two grids. It is the first cause again.
+
+| Design, on 19,000 readings | Answers gained | Falsely `forced` | Wrong | Windows that name a tone, of 3,971 |
+|---|---|---|---|---|
+| A driven track may become rung once it surely grows | 6 | the same | the same | the same |
+| A rung swing is not forced by its first rough readings | 11, and none on 60 new grids | 7 fewer | the same | 138 fewer |
+| **A swing that came with a disturbance must be read to 0.3 point** | 31 | 13 fewer | 1 more | 485 fewer |
+
+A tone that is named later is withheld meanwhile, with its warning and its range. This came after the runs above, which were not repeated.
+
+## Open ends
+
+1. Repeat the run of 400 areas, on new seeds. In it, 1.9% of the answerable modes were not even listed, against 0.8% at 40 areas, and that was not traced.
+2. A nearly undamped mode can still be called `forced`. Before the last fix, that was 13 of 528 answerable modes on 60 such grids, and 3 windows of the trap `damping_step`, where 0.6.0 has none.
+3. After a tone stops, 72% of the modes are answered, and 85% by 0.6.0. One grid makes the difference: `bench accuracy --case stiff/tone_stops/40/9301054`. The changes in this file are not the cause.
+4. Fast modes no longer have the line of phases. On `fast` grids their intervals hold 94.7 times in 100, and 96.9 in 0.6.0.
+5. `certify` has about 2,870 lines, and 2,731 in 0.6.0. The files of the ringdown rules are 100 lines shorter than they were, and those for notices, sources and the ambient series grew.
+6. One test each of CO14 and ES7 now passes, although both bugs are open. They need seeds that show them.

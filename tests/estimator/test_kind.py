@@ -57,6 +57,11 @@ def test_a_lone_swing_that_a_disturbance_left_level_is_not_taken_for_a_mode():
     assert told(*FAULT, *alone) != "natural"
 
 
+def test_a_growing_mode_whose_first_reading_is_level_and_rough_is_not_called_forced():
+    windows = [swing(-0.3, 40, error=0.55, lag_rad=STANDING), *[rung(-1.3, 40)] * 3]
+    assert kinds_after(FAULT, windows) == ["natural"] * 3
+
+
 def test_a_second_fault_does_not_turn_a_slowly_dying_mode_into_a_tone():
     assert told(*FAULT, *[rung(0.2)] * 12, *FAULT, *[rung(0.2, 20)] * 3) == "natural"
 
@@ -279,7 +284,7 @@ def kinds_after(before, windows):
 def test_a_standing_tone_that_starts_seconds_after_a_fault_is_not_a_mode_that_it_rang():
     readings = [(-1.7, 4.5, 2.7), (-0.7, 5.2, 2.7), (-0.1, 6.1, 1.2)]
     readings += [(-0.2, 9.4, 0.58), (-0.12, 10.3, 0.34), (-0.06, 10.7, 0.19)]
-    assert kinds_after(FAULT, [rung(*reading) for reading in readings]) == ["forced"] * 3
+    assert kinds_after(FAULT, [rung(*reading) for reading in readings]) == ["forced"]
 
 
 def test_a_travelling_swing_that_fades_slowly_after_a_fault_is_not_a_mode():

@@ -68,6 +68,10 @@ def classify(
     rang = track.rang and not _has_risen(track)
     track = structs.replace(track, origin=_origin(track, is_rung), rang=rang)
     kind = _kind(track)
+    # The first readings of a growing mode can be level too, and a driven track stays driven.
+    is_new = struck and not is_over_a_tone and track.origin != "driven"
+    if kind == "forced" and is_new and track.readings[-1].error_pct > SHARP_ERROR_PCT / 2:
+        kind = None
     if kind == "forced":
         track = structs.replace(track, origin="driven")
     # A ringdown that is withheld over a tone must not become the next disturbance's tone.

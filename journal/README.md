@@ -30,6 +30,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [One table of withholding rules](withholding-rules.md)
 - [Honest intervals, and which withheld modes are listed](intervals-and-listing.md)
 - [What an area knows before the fault](known-tones-and-modes.md)
+- [Why large grids answered less, and what the misses are](large-grids.md)
 - [A figure says what time it describes](describes-until.md)
 - [Telling a second camp from honest disagreement](second-camp.md)
 - [Naming liars without blaming honest areas](reputation.md)

@@ -73,6 +73,8 @@ On the seeds from 5,000, with liars, 93.9% of the figures and **94.3% of the ran
 
 ## Open ends
 
+[The false rate](ambient-false-rate.md), [the groups](ambient-groups.md) and [the cost](ambient-cost.md) have since taken up 1, 2, 3 and 6.
+
 1. **No week has been simulated.** With `--every 32`, an hour costs 44 core-seconds, so a week is still two core-hours. The fits are nearly all of that, so cached traces would not help.
    A large drop that stays healthy can warn: seed 3011 of `ordinary` went from 29% to 8.5% at 0.2 Hz and did so, and is still at the threshold (DY6).
    The seeds from 5,000 had two false warnings in 32 hours, with a record only every 32 s: one of DY5 and one of DY6. Raising `FALL_OVER_TONE` to 5 and `FALL_OVER_HEALTHY` to 2 should stop both, and costs time.

@@ -34,7 +34,7 @@ from swingwatch.estimator.outlooks import decode_outlooks, encode_outlooks
 from swingwatch.estimator.tuning.certify import OWN_PCT
 from swingwatch.record import Record
 
-AREAS, SPAN_S, SEEDS, ENDS = 20, 3600, range(48), (2412, 4194, 5994)
+AREAS, SPAN_S, SEEDS, ENDS = 20, 3600, range(30), (2412, 4194, 5994)
 PAIRS = partners(range(AREAS))
 
 

@@ -8,8 +8,9 @@
 
 **Narrowed.** The tracker now [looks for a jump every 6 s](../ambient-rivals.md), in all modes together. On the same 8 grids, misleading figures fell from 5.2 to 2.0%.
 
-**What remains.** On 8 fresh grids they were 4.0%, some of which were wrong before the switching too. An old frequency stood for up to 170 s. On one, a mode at 6.4% and 0.24 Hz warned for two minutes, as its rivals were weighed under the old grid's model.
+**Fixed.** On 1 of 16 grids, a mode at 6.4% also warned, as its rivals were weighed under the old grid's model. [They now allow for that](../ambient-false-rate.md).
+An old frequency can still stand for up to 170 s. The samples do not tell it sooner, so the manual gives it as a limit.
 
 **Not tried.** Using the ringdown that switching starts, which the window series already measures.
 
-**Test.** `test_dy4_*` in `tests/estimator/test_ambient_rivals.py`, and for what remains in `tests/known/test_ambient.py`.
+**Test.** `test_dy4_*` in `tests/estimator/test_ambient_rivals.py`.

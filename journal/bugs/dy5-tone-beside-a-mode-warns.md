@@ -10,9 +10,9 @@
 
 **Narrowed.** A fall must now [explain the samples better than a line](../ambient-rivals.md). Wuhan's 25 hours now raise no alarm.
 
-**What remains.** A tone that wanders by 3% of its frequency has the spectrum of a poorly damped mode. Of 40 days of `bench days tone`, half with wander, one warned, at 0.19 Hz. A rival that keeps its size while its phase wanders did not stop it.
-A tone that does not wander can still win for under a minute: seed 5000 of `ordinary` warned 57 s after one began, which was once in 32 hours.
+**Fixed.** A tone that wanders has the spectrum of a poorly damped mode, and a rival that kept its size while its phase wandered did not stop it. A steady tone could also win for its first minute.
+The first now has [a rival of its own](../ambient-false-rate.md), whose height the mode's drive does not bind, and the second a wider margin.
 
 **Not tried.** Comparing the tone's shape over all areas with the mode's, or its energy flow.
 
-**Test.** `test_dy5_*` in `tests/estimator/test_ambient_rivals.py`, and for what remains in `tests/known/test_ambient.py`.
+**Test.** `test_dy5_*` in `tests/estimator/test_ambient_rivals.py`.

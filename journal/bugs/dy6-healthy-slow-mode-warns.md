@@ -8,6 +8,6 @@
 
 **Tried.** A margin of 2 over the [healthy rivals](../ambient-rivals.md), in place of 1, raised the median warning of a true fall from 70 to 112 s.
 
-**Not tried.** A margin that grows as the frequency falls.
+**Narrowed.** The margins are now set for [one false warning a week](../ambient-false-rate.md), and a new simulated week had one, at 0.19 Hz. A lower rate would delay every true warning.
 
 **Test.** `test_dy6_*` in `tests/known/test_ambient.py`.

@@ -43,6 +43,9 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 
 ## The ambient series
 
+- [One false warning a week](ambient-false-rate.md)
+- [Larger groups, more signals and a pooled figure, against the pairs](ambient-groups.md)
+- [What the ambient series costs](ambient-cost.md)
 - [A fall against its rivals](ambient-rivals.md)
 - [Tracking each mode's damping](ambient-tracker.md)
 - [Shapes in the ambient series](ambient-shapes.md)

@@ -20,6 +20,19 @@ The first two shared five cores with each other and with the other trials. That 
 | `full`, starved | 40 | 8e7e7f7f | 6 of 561 | 15, 20, 21, 27, 28, 40, 57, 58, 60, 61, 140 |
 | `pairs`, starved | 40 | 8e7e7f7f | 0 of 405 | 28, 36, 45, 57, 60, 66 |
 | `calm`, with turns | 130 | cf78bef5 | 0 of 110 | None |
+| `full`, alone on five cores | 40 | cc85d065 | 0 of 477 | 15, 20, 27, 28, 60, 140, as in the last check |
+
+The last run broke these rules. One of its 1,601 modes misled, which is within the limit, and none was over 0.57 point from the honest-only estimate.
+
+| Promise | What the history shows |
+|---|---|
+| 15, 20 | Every wrong time came while a machine's clock was wrong. |
+| 27 | ES1. All 21 figures came within 7 s of a change, and their `describes_until` lies before it. Five followed a fall, and the rest a recovery. |
+| 28 | It missed 6 of 239 answerable modes, where the last check missed 10 of 244. The goal is 1%. |
+| 60 | CK1, once, as a gateway came back with an old disk. |
+| 140 | Five streams were opened while the gateway was cut off or the ledger had no quorum. The gateway then begins the stream, and checks the position later. |
+
+The two starved runs also broke these.
 
 | Promise, rule | What the history shows |
 |---|---|
@@ -31,7 +44,6 @@ The first two shared five cores with each other and with the other trials. That 
 | 58, 60 and 61 in `full` | Another form of [CK1](bugs/ck1-one-id-two-posts.md). A gateway got an old disk during an outage, and raised `no_records` under a reserved id that had since been used and acknowledged. It took a new id about 11 s later, once it had read the log. A receiver that drops repeats would miss that first post. |
 | 36 | As before, the copy asks one half for the pair's range. That half was down, or was resting and had not shipped yet. |
 | 45 | As before, 64 mHz against 21 in one window after a short circuit. |
-| 15, 20, 27, 28, 140 | The rules that 0.6.0 and the last check broke. They were not traced again. |
 
 In `pairs`, an unharmed pair was silent in 9 of 321 windows, which a starved run cannot tell from CK8. One forged span replayed with no complaint, since the honest half had been down throughout it.
 No run had two centres or changed the settings, so the fixes of CK5 and CK6 still have not met the plans that found them.
@@ -55,7 +67,7 @@ Checkpoints, the brief stream, the event's package and the ringdown's new rules 
 
 ## The changed tests
 
-A script compared every test function of 5d890c66 with its form at 9c4f806d. No seed or time limit of a fault test was eased, and each test of a fixed bug was kept.
+A script compared every test function of 5d890c66 with its form at 8965775e. No seed or time limit of a fault test was eased, and each test of a fixed bug was kept.
 
 | Looser than before | Finding |
 |---|---|
@@ -63,6 +75,7 @@ A script compared every test function of 5d890c66 with its form at 9c4f806d. No 
 | An ambient fall may take 400 s to warn, for 280 | Both falls still warn within 280 s, so that limit is put back. |
 | A steady ambient mode may be withheld as `changing` | It is a real loss, which its author lists. |
 | A harmonic that a fault rings need not be `forced` | Likewise. The rule and three of its tests are gone. |
+| A tone that starts just after a fault is `forced` two windows later | Likewise. It is the price of not calling a growing mode forced. That rule came after the last run. |
 | After a gap, a tone at 1.5 Hz need not withhold a mode at 0.6 Hz | That was CK7. |
 | Areas that are always slow are silent only with two waits switched off | The product now waits for them, and a second case tests that. |
 | A standby rests only if it is as slow as its area | The other case was a cause of CK8, and has its own test. |

@@ -61,3 +61,21 @@ Those were fixed: rough growth needs 3 standard errors, and an error that would 
 frequency withholds a mode. The second cost about 0.3 point of answered share on tuning grids. Having
 been read, those seeds were no longer held out, so the reported figures use the next thousand. They
 gave 96.9%; the difference is within the luck of the draw.
+
+## The cases and the measures, at release 0.7.0
+
+### Method
+
+A case is one grid with one event, followed for 20 windows. They are solved without attack, under attack, and with the honest areas alone.
+The attackers are a tenth of the areas, and mostly those that swing most. The attack `mixed` shares every forgery and lie among them.
+The solve runs in one process, so no record is late. `bench delay` and `drill` judge a live cluster's records.
+
+The **core** is the simulator's five families with eleven events. These are a ringdown, two that overlap, a trip, a changing or negative damping, bad sensors or links, and four kinds of tone.
+**Every family** adds grids with scattered dampings, fast modes or faint events. It also adds limit cycles, small trips, close pairs, and tones that start or stop. `bench/accuracy/cases.py` defines them all.
+
+### Outside cases
+
+On 9 brakes and trips, simulated with ANDES and TOPS on three grids, 2 of 94 readings were wrong, and 14 of 16 modes were found. Release 0.6.0 has 2 of 104, and 15. Nothing was tuned on these cases, which are not in the repository.
+
+A reading is wrong if no eigenvalue is within 0.03 Hz, and within 1.5 points or its interval. The modes to find are those that a central fit finds. One counts as found if it is published rightly, or has a range under 10 points wide that holds it.
+Real recordings have their own page.

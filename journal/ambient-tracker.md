@@ -100,3 +100,57 @@ A model of an hour takes 60 to 100 ms, against 15 to 26 ms for 20 minutes in rel
 1. **A tenth of the modes are not listed,** and that is most of the time that is not covered. They are close pairs that two traces blur, and modes that few areas see. No constant changed it. A third signal in each pair, such as a line's flow, keeps the budget at 2f, and is the next thing to try.
 2. **On outside grids the readings run low,** and too few intervals hold. Find out how much of that is a neighbouring mode.
 3. `bench delay` has not been run with the costlier model. The newest piece is cleaned three times as often, which matters for an area of 1,000 sensors.
+
+## The steps and the figures at release 0.7.0
+
+### Method
+
+The code is in `estimator/area/ambient/`.
+
+| Files | What happens |
+|---|---|
+| `trace`, `history` | Every 18 s, the sensors' frequencies are cleaned, filtered and reduced to 3⅓ samples a second. |
+| `calm`, `bursts`, `breaks` | Disturbances, gaps and tones are taken out. So is all before the grid's last change. |
+| `whittle`, `search`, `baseline` | Every 8 minutes, or sooner after a change, the pair's cross-spectrum is fitted as a background plus resonances. The last 150 s are left out, so that the model can judge them. |
+| `checks`, `envelope` | A peak whose size never varies is a tone. A wandering frequency is followed. |
+| `evidence`, `tracker` | Every 18 s, a linear predictor's errors update a chance for every damping, which may drift, jump or slide. |
+| `rivals` | Where the damping seems to have dropped, a fall and each rival explanation get a likelihood. |
+| `estimate`, `votes` | The vote is the median damping. With it go the odds of a fall, and 64 phases for the shape. |
+
+The trace is kept in `data/<area>/ambient.trace` until one of the area's streams is removed or changed. The file has 51 KB of slots, each with a format number and a checksum. It is never synced, so a power cut
+may leave a gap.
+
+### Measured
+
+The command is `./run bench days KIND --seed 8000 --grids N`, on seeds that nothing was tuned on. Sets of 15 grids differ by several points.
+Each grid has 20 areas, and the two that swing most lie. Its modes of 6 to 20% drift and step, among small trips, gaps and tones. Sensors are not simulated.
+
+A mode is *covered* while its interval or range holds its damping, and is narrow or wholly on one side of 5%. *Narrow* means at most 4 points wide, or half the damping.
+A figure *misleads* if no true mode is within 0.03 Hz and 3 standard errors. The peer (`--peer --span 1200`) is a central subspace fit, to which we gave 1.5 times the least possible error.
+
+| `ordinary --every 16` | This release: 127 grids, a week | Its first 15 | 0.6.0, those 15 | Peer, those 15 |
+|---|---|---|---|---|
+| Listed | 92% | 94% | 89% | 98% |
+| With a certified figure | 59% | 58% | 51% | |
+| Covered | 84% | 85% | 77% | 65% |
+| Narrow | 49% | 50% | 17% | 63% |
+| Intervals that hold | 94.3% | 91.5% | 91.3% | 66% |
+| Withheld ranges that hold | 96.0% | 93.5% | 94.3% | |
+| Median error, points | 0.86 | 0.96 | 1.34 | 1.26 |
+| Figures that mislead | 1.1% | 2.2% | 2.9% | 20% |
+| Shapes with a large swing on the wrong side | 0.4% | 0.4% | 29% | |
+| False warnings | 1 | 0 | 9 | 23 |
+
+| Seconds: the median and 9 in 10, of 20 grids | This release | 0.6.0 | Peer | `bound` |
+|---|---|---|---|---|
+| `fall` to 2%, until the warning | 128, 272 | 96, 256 | 56, 128 | 75, 203 |
+| From its recovery until the record is clear | 104, 160 | 448, over 480 | over 480 | |
+| `slide` from 8% to 0.5% in ten minutes: from 3% until the warning | 104, 216 | 144, 232 | 64, 208 | 39, 154 |
+| From 3% until it is last shown as over 5% | -32, 40 | 136, 224 | 88, 160 | |
+
+The bound, from 15 grids, is for an ideal test at one false warning a week. It sees each mode alone, knows its drive, and has no delay.
+
+| Other trials | Result |
+|---|---|
+| `outside --grids 6`: two hours each of linearised WECC, NPCC and Nordic 44 | 71% of the time has a figure or a useful range (in the first three hours, 66% against 58% for 0.6.0). 86% of intervals and 95% of ranges hold, 1.3% of figures mislead, and 8% of shapes are wrong. The peer has a figure for 90%, of which 23% mislead. |
+| `analyze` with a fault every 36 s, on 5 grids | The one answer is a fresh figure 96% of the time. |

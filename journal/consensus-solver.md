@@ -80,3 +80,7 @@ no proof was attempted. It would have to cover scores that depend on a plan whic
 | Textbook ADMM, unchecked roots | 50.0 | 3250 | 95.8% | 0.234 | 13.7% of 183 |
 
 A root more than a point from any mode is usually a rough one, whose interval says so.
+
+## Lies in the rounds at 400 areas
+
+In `./run bench attacks --grids 12 --trials 20 --seed 9500` on release 0.6.0, a tenth of 400 areas lie. Arbitrary replies moved textbook ADMM by 92 points in the median. No attack moved ours by over 0.74 point, not even one that saw all honest votes.

@@ -43,3 +43,16 @@ On the same 240 seeds, the stale windows at the three ages went from 127, 36 and
 ## Open ends
 
 A withheld mode's range has no date. `bench falls` counts the stale figures within and beyond their dates.
+
+## The figures at release 0.7.0
+
+### A fall in damping
+
+No method can tell a fall at once, so each figure has `describes_until`. `./run bench falls --grids 160 --seed 9500000` lets a ringing mode fall from 5 to 9% to between −1 and 3%, on 12 areas.
+A window is *stale* if its published damping is too high by a point and three standard errors. The *told fit* is a yardstick that knows the mode's state, both dampings, the load noise and the moment of the fall.
+
+| Seconds after the fall | Windows | Stale | Stale, and dated after the fall | The told fit misses |
+|---|---|---|---|---|
+| Under 4 | 233 | 78 (100) | 0 | 45 |
+| 4 to 7 | 247 | 15 (16) | 0 | 26 |
+| 7 to 16 | 713 | 8 (6) | 0 | 65 |

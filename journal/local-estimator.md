@@ -91,3 +91,30 @@ apart, and with no noise nothing in the residual says so. A floor in proportion 
 loudest mode is removed it from only two windows, and cost votes elsewhere. Scaling that floor by the
 square of the damping removed all four and left the simulated grids as they were (89.2% against 89.1%).
 Its constant was chosen with that case in view, so NPCC is no independent test of it.
+
+## The model and the states, at release 0.7.0
+
+### What comes out
+
+| State | Meaning |
+|---|---|
+| `quiet` | Nothing from 0.1 to 2 Hz is worth a fit. Only detection can make a *record* quiet. |
+| `disturbance_in_progress` | Less than 8 s of samples follow the last disturbance. From 5 s on, it comes with early estimates. |
+| `too_uncertain` | Something oscillates, but no damping is known to 4.5 points. |
+| `ringdown` | Up to 8 estimates. |
+
+### The model
+
+After the onset, each channel's discrete Fourier transform at s = jω is
+
+    Y(s) = Σ [ r_k / (s − p_k) + r_k* / (s − p_k*) ] + c₀ + c₁s + c₂s² + d/s + noise.
+
+The sum is exact for any span. The polynomial takes up what lies above 2.15 Hz, and d/s a drifting frequency.
+Load noise drives the modes, so the noise peaks where the signal does. With u as a mode's shape across the channels, its covariance is
+
+    S(ω) = Σ q_k |2s / ((s − p_k)(s − p_k*))|² u_k u_kᴴ + a flat and a rising floor in each channel.
+
+The powers q are learnt between steps. Two priors help to separate neighbouring modes, and the data can overrule both.
+
+- **One disturbance starts every mode,** so the first phases of the modes under 1.1 Hz lie near a line in frequency.
+- **A grid's modes decay at like rates.** A mode's own share of this prior is taken out of what is reported, so a poorly damped mode is not drawn toward healthy ones.

@@ -72,3 +72,30 @@ A drifting mode is refused, not refitted over its later part. A short late part 
 passes every test, so that would have brought the wrong answers back.
 
 The lead test and the fit before the onset were later deleted, for the coordinator's history: [swing-history.md](swing-history.md).
+
+## The check and bad samples, at release 0.7.0
+
+### The check
+
+Two close poles can mimic one mode that does almost anything, so they are merged unless something tells them apart. Then:
+
+| Question | What follows |
+|---|---|
+| Did anything strike inside the span? | The part after it is fitted alone, or every mode may start afresh there. |
+| Does a pole move significantly during the span? | That movement becomes its error. |
+| Has a damping fallen to under 3.5% in the last 13 s? | The vote carries a **doubt**: the odds of that, times the points at stake. |
+
+A vote's error comes from the fit's curvature, and grows with the residual power near the mode.
+
+### Bad samples
+
+Detection says which samples count as measured. The fit treats the rest so:
+
+| Fault | What happens |
+|---|---|
+| A gap up to 0.5 s, or a spike | It is filled from its neighbours. |
+| A longer gap in some sensors | Those sensors are left out. |
+| A longer gap in all sensors | The fit goes around it, and allows for a disturbance in the two longest. |
+| A jump of the angle, or a step of the area's clock | The fit starts after it. |
+| A sensor is frozen, over 2 s late, or swings unlike the rest | It is left out. |
+| Over 64 sensors | The 64 with the fewest gaps are used. |

@@ -231,3 +231,25 @@ and stayed the best for as long as the others agreed with it. Those seeds (43000
 | **And, in place of that, the mean of the sharp readings must be apart from zero too** | 89.0% | 0 | 6 | 3 |
 
 A tone that stands like a mode, and a mode with no damping at all, are the same signal. Both raise an alarm, so only the stated cause can be wrong.
+
+## The rules at release 0.7.0
+
+### Tones beneath a ringdown
+
+Every area fits a mode and a tone beneath it as one pole, with a wrong damping. So the coordinator remembers as a **tone** any swing that was not dying away at a disturbance, or that no disturbance explains, unless it is known to be a mode.
+It forgets a tone once a ringdown has fallen well below it, or nothing has been seen there for 10 s. A tone that was read only roughly, or that the ringdown dwarfs, only widens the interval.
+
+### Forced or natural
+
+One window shows only that a swing hardly decays. Its track adds an **origin**.
+
+| Origin | The evidence | Kind |
+|---|---|---|
+| rung | It followed a disturbance, and another mode rang too or its own phases stand. | `natural`, while it cannot be a tone |
+| unstable | It doubled, at a steadier rate than a tone that is turned up. | `natural`, even once it levels off as a **limit cycle** |
+| swelling | It grew by half, and lost half its rate. | None |
+| driven | It is level, and nothing speaks for a mode. One that came with a disturbance must be read to 0.3 point. | `forced` |
+
+A mode is nearly a standing wave, while a tone's phases travel away from its source. The more they travel, the further from zero a mode's damping must lie. A swing without a kind is withheld, and is alarmed by its size and range.
+
+The kind is outside P4: liars can tip a marginal case. A limit cycle whose growth was not read may be called `forced`, and so may a mode within 0.05 point of zero. A standing tone that starts with a fault and fades passes for a mode, until its fading quickens.

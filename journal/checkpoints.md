@@ -59,3 +59,18 @@ Freezing the modules makes a pass 60 to 100 ms, and it now runs only one second 
 - An earlier release's events, which are kept for their ids, and the nodes' changes are only on a gateway's disk.
 - Checkpoints keep unconfirmed events for ever, so liars can slow an empty start. One of over 24 MB is not sealed. Neither was measured.
 - `/v1/flows` does not say that an empty gateway is still fetching them.
+
+## The times at release 0.7.0
+
+### Speed
+
+`./run bench api` builds a year of 400 areas: 19.7 million records, 36,000 confirmed events and 53,000 changes of alarms. Only the records that it reads exist, and no raw samples. These are from one run on three cores of a busy virtual machine.
+
+| | Time |
+|---|---|
+| An empty gateway shows the present | 4 s |
+| It has all events and baselines | 35 s |
+| Any one window; 500 windows; an hour as CSV | 0.02 s; 0.04 s; 0.2 s |
+| A day's events; a page of 10,000 | 0.002 s; 0.1 s |
+| 30 days of baselines; a year of flows | 0.05 s; 0.4 s |
+| An event's report; a day's report | 1.8 s; 3.3 s |

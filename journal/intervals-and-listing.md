@@ -81,3 +81,19 @@ Of 30 simulated trips of 5 to 25 mHz, under 2 mHz of sensor noise, each has an e
 6. On `damped` grids of 400 areas, 84 of 163 modes were answered, and 102 by release 0.6.0.
 
 [The next file](large-grids.md) traces the last of these, and has what is open now.
+
+## The figures and the listing, at release 0.7.0
+
+A withheld candidate is listed if enough areas have read it well enough, away from better attended peaks, or if areas see it swing. Rougher ones lie at no mode too often. Any area's swing is still in the notices.
+
+### The figures of a mode
+
+Each is an order statistic whose rank allows for `f` liars. The ambient series has its own.
+
+| Field | How it is made |
+|---|---|
+| `standard_error_pct` | The sharper votes' errors, with the votes' scatter. Load noise drives all areas alike, so neither averages out. It grows for a broad, rarely seen, early or straying mode. |
+| `damping_interval_pct` | 1.4 standard errors below, and 1.4 to 2.8 above, since rough readings run low. That suffices for 95%, because the error allows for rare blends. |
+| `describes_until` | The time by which 80% of the fitted energy had passed. **The figure says nothing of a later fall.** |
+| `amplitude_mhz` | The upper quartile of the votes' amplitudes, once the `f` largest are dropped. |
+| `shape` | Each area's own amplitude and phase. Outsized amplitudes are compressed. |

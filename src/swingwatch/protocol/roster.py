@@ -67,6 +67,8 @@ class Reports:
     spans_s: dict[int, int] = field(default_factory=dict)  # given only when they were asked for
     standbys: set[int] = field(default_factory=set)  # the areas whose report is their standby's
     area_by_half: dict[int, int] = field(default_factory=dict)
+    awaited: set[int] = field(default_factory=set)  # by the last round, and until this time:
+    awaited_until_s: float = -inf
 
     def add(self, half: int, report: bytes, now_s: float, span_s: int | None = None) -> bool:
         """True if the wait has changed."""
@@ -77,7 +79,9 @@ class Reports:
             self.standbys.add(area)
         if report and span_s is not None:
             self.spans_s[area] = span_s
-        return self.quorum.heard(area, now_s)
+        was_last = self.awaited == {area}
+        self.awaited.discard(area)
+        return self.quorum.heard(area, now_s) or was_last
 
     def half_of(self, area: int) -> int:
         return ~area if area in self.standbys else area
@@ -202,6 +206,13 @@ class Roster:
             for area in self.linked.keys() - reports.by_area.keys():
                 self.linked[area].has_data = False
         self._recorded_end = end
+
+    def await_the_punctual(self, reports: Reports, end: int, now_s: float) -> None:
+        """Those that were in time for the last window. One that stays slow costs only one wait."""
+        missing = reports.quorum.missing & self.linked.keys()
+        reports.awaited = {area for area in missing if self.linked[area].has_data}
+        wait_s = max(timing.LAST_REPORTS_S, end + self._lag_s - now_s)  # more on busy machines
+        reports.awaited_until_s = now_s + min(wait_s, timing.MOST_EXTRA_S)
 
     def gather(self, pace: Pace, now_s: float) -> Reports:
         return Reports(Quorum(len(self.ids), self.live(now_s), self.hostile_budget, pace))

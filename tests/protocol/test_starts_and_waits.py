@@ -2,7 +2,7 @@
 
 import copy
 from functools import partial
-from itertools import pairwise
+from itertools import pairwise, product
 from random import Random
 
 import pytest
@@ -180,3 +180,33 @@ def test_a_liar_delays_nothing_by_claiming_to_be_large():
 def test_more_than_f_areas_that_always_come_late_are_waited_for():
     records, _ = with_slow_areas({0: 1.2, 1: 1.2}, {})
     assert not any(record.silent for record in records)
+
+
+def with_a_sudden_lag(lag_s, all_before_s=0):
+    """The first versions of a ringdown from when area 3 becomes slower, and their delays."""
+    cluster = warmed_up(seed=1)
+    network, end = cluster.network, int(cluster.network.now_s) // 2 * 2 + 10
+    for at_s, own_s, others_s in ((end - 2.5, all_before_s, all_before_s), (end - 0.5, lag_s, 0)):
+        network.run_until(at_s)
+        for (number, area), name in product(cluster.areas.items(), cluster.coordinators):
+            network.lags_s[area.name, name] = own_s if number == 3 else others_s
+    network.run_until(end + 7)
+    written = (entry.record() for _, entry in cluster.ledger.written)
+    firsts = [r for r in written if (r.series, r.version) == ("window", 1) and r.window.end >= end]
+    assert len(firsts) == 4 and all(record.modes for record in firsts)
+    return firsts, [record.decided_at - record.window.end for record in firsts]
+
+
+@pytest.mark.parametrize("lag_s", [0.01, 0.02, 0.03, 0.05, 0.07])
+def test_ck20_quick_rounds_do_not_leave_out_an_area_that_is_a_little_slower(lag_s):
+    assert not any(record.silent for record in with_a_sudden_lag(lag_s)[0])
+
+
+def test_ck20_an_area_may_be_as_slow_as_many_have_lately_been():
+    assert not any(record.silent for record in with_a_sudden_lag(0.15, all_before_s=0.2)[0])
+
+
+def test_an_area_that_stays_slow_delays_one_estimate_and_only_briefly():
+    usual_s, (first_s, *later_s) = max(with_a_sudden_lag(0)[1]), with_a_sudden_lag(0.3)[1]
+    assert first_s < usual_s + 0.12
+    assert max(later_s) < usual_s + 0.02

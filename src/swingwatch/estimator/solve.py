@@ -115,6 +115,11 @@ class Solve:
         return not self.plan or self._consensus.settled
 
     @property
+    def is_last_round(self) -> bool:
+        """Of those that the areas are asked. No report can join after it."""
+        return self.round >= self._consensus.asked_rounds - 1
+
+    @property
     def lacks_votes(self) -> bool:
         """Whether the reports of the silent areas could still have a mode published."""
         objections = {candidate.objection for candidate in self._survey.candidates}
@@ -144,7 +149,7 @@ class Solve:
     def prepare(self) -> None:
         """Does the work that needs no reply. Calling it while they travel only saves time."""
         # A count costs more than a round, so late reports wait for the last that is asked.
-        is_last = self.done or self.round >= self._consensus.asked_rounds - 1
+        is_last = self.done or self.is_last_round
         if is_last and not self.done and len(self._reports) > self._counted:
             self._count_estimates()
             self._constraints.follow(self._survey.candidates)

@@ -84,6 +84,8 @@ class Attempt:
                 # An area that sees a swing computes for longer, and no rounds give it the time.
                 self._waits_until_s = now_s + LAST_REPORTS_S
                 return Step()
+            if self._last_call_s < inf:
+                self._roster.await_the_punctual(self.reports, self.subject.end, now_s)
             self.rounds = Rounds(
                 self._head.epoch, self.subject, solve, self._roster, self.reports, pace
             )

@@ -43,7 +43,12 @@ class Rounds:
     def due_at_s(self) -> float:
         if not self._is_prepared:
             return -inf
-        return min(self._quorum.closes_at_s, self._repeat_at_s) if self._quorum else inf
+        return min(self._closes_at_s(self._quorum), self._repeat_at_s) if self._quorum else inf
+
+    def _closes_at_s(self, quorum: Quorum) -> float:
+        """A small grid's rounds take less time than a busy machine can keep an area waiting."""
+        is_held = self._reports.awaited and self.solve.is_last_round
+        return max(quorum.closes_at_s, self._reports.awaited_until_s if is_held else -inf)
 
     @property
     def _repeat_at_s(self) -> float:
@@ -75,7 +80,7 @@ class Rounds:
     def advance(self, now_s: float) -> bool:
         """Closes the round and opens the next, when it is time. True if the solve moved on."""
         if self._quorum:
-            if now_s < self._quorum.closes_at_s:
+            if now_s < self._closes_at_s(self._quorum):
                 return False
             self._close_round(self._quorum)
         self._admit_late_reports()
@@ -111,7 +116,7 @@ class Rounds:
         if quorum.is_lacking:
             self._mute |= quorum.missing
         self._quorum = None
-        if self.solve.lacks_votes:  # otherwise they are not worth another count
+        if self.solve.lacks_votes or self.solve.is_last_round:
             self._admit_late_reports()
         self.solve.advance()
 

@@ -10,7 +10,7 @@
 | The clock's drift, ms | 0.95 | 0.11 |
 | Glances, the poll and the loop, ms | 2.3 | 1.4 |
 
-Of a quiet area's 3.9 wake-ups, one is the close, and 2.5 are the stores' answers. It makes about 35 system calls. A ringdown adds the draft, the rounds and the shipping.
+Of a quiet area's 3.9 wake-ups, one is the close, and 2.5 are the stores' answers. It makes about 35 system calls. A ringdown adds the draft, the rounds and the shipping. These figures are from before unsteady links were timed often, which adds five wake-ups and some of the drift's cost.
 
 ## The design
 
@@ -24,7 +24,8 @@ Of a quiet area's 3.9 wake-ups, one is the close, and 2.5 are the stores' answer
 
 | | Wake-ups when quiet | Until the gateway stopped serving the old record |
 |---|---|---|
-| TCP | 4.0 | 0.11 s |
+| TCP, timed only when read | 4.0 | 0.11 s |
+| TCP with the test's 4 ms of jitter, for which its cap rose from 8 to 13 | 9.3 to 9.9 | 0.16 s |
 | Through a splitter | 7.5 | 0.11 s |
 | UDP | 8.8 | 0.56 s |
 
@@ -43,15 +44,30 @@ Of a quiet area's 3.9 wake-ups, one is the close, and 2.5 are the stores' answer
 
 The figures of 0.6.0 are from an earlier run on a slower, overloaded machine, so its delays are too long.
 
+**A link whose arrivals scatter or slide is timed every 0.4 s,** to [tell a drifting clock from an island](clocks-and-islands.md). That is while its lags of the last 24 s span over 1 ms. The area peeks at the newest frame (`MSG_PEEK`), and takes its stamp and the kernel's. Nothing is decoded or taken out, so the locker and the backlog work as before. This costs five wake-ups a window. A peek at a small stream took 0.05 ms, in a busy process and without the wake-up. A UDP port is read as often anyway, and a splitter times its streams every 0.25 s.
+
+A slope now needs 4 standard errors, and not 5. With 5, there were 8 false notices in 40 runs at 2 ms, against the old rule's 5. The table is from other seeds than that choice, with simulated arrivals and five kinds of clock fault in 6 areas of 40. Each cell for a jitter gives the runs with a false `split` notice, and those with a confirmed one. True islands ran as often, at both 2 and 20 ms.
+
+| | 1 ms | 2 ms | 5 ms | Islands that lacked a notice in some window | Windows in which jitter passed for drift, at most |
+|---|---|---|---|---|---|
+| TCP, 40 runs: 5d890c66, every 0.4 s | 0, 0 | 3, 0 | 36, 1 | 5 | 1.1% |
+| Every 2 s | 6, 0 | 37, 1 | 40, 25 | 1 | 0.0% |
+| **Now** | 0, 0 | 0, 0 | 32, 0 | 0 | 0.3% |
+| Split, 20 runs: 5d890c66 | 0, 0 | 3, 0 | 20, 5 | 2 | 1.8% |
+| **Now** | 0, 0 | 1, 0 | 19, 1 | 0 | 0.0% |
+
 ## What went wrong, and what was rejected
 
-- **The drift of a clock was timed by the glances.** With one arrival in 2 s, the old rule confirmed a false island in 4 of 20 runs. It now takes the jitter from 48 s of arrivals, and needs only four for a slope. With 0.2, 0.5, 1 and 2 ms of jitter, 0, 1, 6 and 19 of 20 runs have a false notice, where the old rule with an arrival each second had 0, 0, 2 and 8. At 2 ms, 3 are confirmed. In return, jitter passes for drift 0.3% of the time, and not 4 to 8%. A laxer limit matched the old notices, but hid a true island in a test, which is worse. Reading a socket in pieces should not give more stamps, as the kernel merges packets.
+- **The drift of a clock was timed by the glances.** With one arrival in 2 s, the old rule confirmed a false island in 4 of 20 runs. A new rule took the jitter from up to 48 s of arrivals, and needed only four for a slope. It still gave false notices in 6 and 19 of 20 runs at 1 and 2 ms of jitter, and confirmed 3 (P7). A laxer limit then hid a true island. What was missing was arrivals, so unsteady links are timed often again, as above. Reading a socket in pieces should not give more stamps, as the kernel merges packets.
 - I first took latency to be a frame's age when it was read. A busy area would then take its own delay for the stream's, and wake later still.
 - Areas now tell of a jump at slightly different moments. The coordinator took the late ones for a second jump. It now counts those of one window together.
 - Keeping the unshipped frames in the supervisor's memory needs no thread, and would save 0.3 ms in a ringdown. But they would not outlast a kill of the whole service, as they do in 0.6.0.
 
 ## Open ends
 
+- A TCP link whose lags span over 1 ms misses the goal of four wake-ups. Most real links will, and so should the simulator's. An area's CPU time was not measured again with the peeks.
+- At 5 ms of jitter, most drifting clocks still get a false notice, as they always did.
+- The new malloc settings (`keep_freed_memory`) also reach the workers of `analyze`, whose memory was not measured again.
 - UDP and split streams miss the goal of four wake-ups. For UDP, the price would be noticing a pause later. For a splitter, it would be more frames in its memory.
 - If the supervisor is killed too, up to 2 s of unread frames are lost, as in 0.6.0.
 - A killed splitter loses the up to 0.6 s that it held, though it keeps the 2 s that follow. When only a split area is restarted, those 0.6 s are stored, but not acknowledged.

@@ -10,6 +10,7 @@ from support.scenes import QUIET, records_of
 
 from swingwatch.estimator.area.monitor import MEAN_TAPER
 from swingwatch.phasor.drift import Drift
+from swingwatch.phasor.streams import GLANCE_S
 from swingwatch.phasor.transport import connect, read_connection
 
 SECONDS, AREAS = 110, 40
@@ -29,11 +30,13 @@ def splits(off_hz, is_clock, jitter_s=2e-4, seed=0):
     hz = 60 + rng.normal(0, 0.0005, SECONDS).cumsum() + rng.normal(0, 0.0006, (AREAS, SECONDS))
     hz[:6] += off_hz
     drifts, windows = [Drift() for _ in range(AREAS)], {}
-    for second in range(SECONDS):
-        for area, drift in enumerate(drifts):
-            slow_s = off_hz[:second].sum() / 60 * (is_clock and area < 6)
-            drift.add(second - slow_s, second + 0.04 + rng.exponential(jitter_s))
-        if (end := second + 1) >= 24 and not end % 2:
+    for end in range(2, SECONDS + 1, 2):
+        for at_s in np.arange(end, end - 1.99, -GLANCE_S)[::-1].tolist():
+            slow_s = float(off_hz @ (at_s - np.arange(SECONDS)).clip(0, 1)) / 60 * is_clock
+            for area, drift in enumerate(drifts):
+                if at_s == end or drift.is_unsteady:  # as a live area times a TCP stream
+                    drift.add(at_s - 0.04 - slow_s * (area < 6), at_s + rng.exponential(jitter_s))
+        if end >= 24:
             means_hz = hz[:, end - 24 : end].reshape(AREAS, 2, 12) @ MEAN_TAPER
             windows[end] = {
                 area: replace(
@@ -51,8 +54,19 @@ def splits(off_hz, is_clock, jitter_s=2e-4, seed=0):
 
 
 @pytest.mark.parametrize("case", ERRORS_HZ)
-def test_clocks_that_go_wrong_get_no_split_notice(case):
-    assert not any(splits(ERRORS_HZ[case], is_clock=True).values())
+@pytest.mark.parametrize("jitter_s", [2e-4, 2e-3])
+def test_clocks_that_go_wrong_get_no_split_notice(case, jitter_s):
+    assert not any(splits(ERRORS_HZ[case], is_clock=True, jitter_s=jitter_s).values())
+
+
+@pytest.mark.parametrize(
+    ("jitter_s", "share", "is_unsteady"), [(1e-4, 0, False), (1e-3, 0, True), (0, 1e-4, True)]
+)
+def test_only_a_link_that_scatters_or_slides_is_timed_often(jitter_s, share, is_unsteady):
+    drift, rng = Drift(), np.random.default_rng(0)
+    for at_s in range(0, 60, 2):
+        drift.add(at_s * (1 - share), at_s + rng.exponential(jitter_s) + 0.1 * (at_s == 20))
+    assert drift.is_unsteady == is_unsteady
 
 
 @pytest.mark.parametrize("case", ERRORS_HZ)

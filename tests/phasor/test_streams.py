@@ -16,7 +16,7 @@ from support.pmu import (
     until,
 )
 
-from swingwatch.phasor import streams
+from swingwatch.phasor import drift, streams
 from swingwatch.phasor.codec.configuration import Component, Phasor, encode_configuration
 from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE, layout_of
 from swingwatch.phasor.codec.framing import Command
@@ -194,3 +194,32 @@ async def test_unasked_streams_share_a_port_and_other_senders_are_ignored():
         runs = await drained(reader, 60)
     by_stream = [content(own) for _, own in groupby(runs, lambda run: run.stream)]
     assert by_stream == [SECOND, frames(other, 0, 1)]
+
+
+@pytest.mark.parametrize("cut_bytes", [0, 9])
+async def test_a_drifting_clock_is_timed_while_its_frames_stay_unread(monkeypatch, cut_bytes):
+    monkeypatch.setattr(streams, "GLANCE_S", 0.02)
+    monkeypatch.setattr(drift, "LEAST_GAP_S", 1e-6)
+    device, timed = Device(CONFIG), []
+    async with device.on_tcp() as port, reading({"port": port}) as reader:
+        await until(lambda: Command.START in device.commands)
+        await asyncio.sleep(0.05)  # the kernel starts to stamp packets a moment after it is asked
+        device.send(SECOND)
+        await drained(reader, 30)
+        await asyncio.sleep(0.05)  # for the last poll of the handshake
+        with monkeypatch.context() as steady:
+            steady.setattr(drift.Drift, "add", lambda _, *each: timed.append(each))
+            device.send(frames(CONFIG, 1, 2))  # far sooner than its stamps say
+            await asyncio.sleep(0.1)
+            assert not timed  # until that is read, nothing wakes the area
+        await drained(reader, 30)
+        monkeypatch.setattr(drift.Drift, "add", lambda _, *each: timed.append(each))
+        third, fourth, sent_s = frames(CONFIG, 2, 3), frames(CONFIG, 3, 4), time.monotonic()
+        device.send(third + fourth[:cut_bytes])
+        await until(lambda: len(timed) >= 3)
+        for stamp_s, arrival_s in timed:
+            assert stamp_s - ORIGIN_S == pytest.approx(3 - 1 / 30, abs=1e-4)
+            assert sent_s - 0.01 < arrival_s < time.monotonic()
+        assert not reader.has_untaken
+        device.send(fourth[cut_bytes:])
+        assert content(await drained(reader, 60)) == third + fourth

@@ -10,9 +10,10 @@ from statistics import median
 
 SPANS_S = 6, 12, 24  # of the slopes. A longer one is later, but stands more jitter
 KEPT_S = 24  # the two stretches in which an island is told
-LEAST_GAP_S, LEAST_FRAMES = 0.25, 4  # a quiet area reads a stream, and so times it, every 2 s
+LEAST_GAP_S, LEAST_FRAMES = 0.25, 4  # a steady stream is timed only when it is read, every 2 s
+STEADY_S = 1e-3  # the least drift that looks like an island moves the lags so far in 4 s
 LEAST_SHARE = 1e-4  # less excuses no island
-SURE_ERRORS = 5.0  # a link's jitter must not pass for drift, and so excuse a true island
+SURE_ERRORS = 4.0  # a link's jitter must not pass for drift, and so excuse a true island
 
 Lags = list[tuple[float, float]]  # each arrival, and how long after its stamp that was
 
@@ -28,6 +29,12 @@ class Drift:
         """The arrival is on a clock that never steps."""
         if not self._lags or arrival_s - self._lags[-1][0] >= LEAST_GAP_S:
             self._lags.append((arrival_s, arrival_s - stamp_s))
+
+    @property
+    def is_unsteady(self) -> bool:
+        """Whether the lags scatter or slide. An arrival every 2 s then cannot tell which."""
+        lags_s = [lag_s for at_s, lag_s in self._lags if at_s > self._lags[-1][0] - KEPT_S]
+        return bool(lags_s) and max(lags_s) - min(lags_s) > STEADY_S
 
     def share(self, now_s: float) -> float:
         """By which it has lately run slow, at most. 0 unless that is sure."""

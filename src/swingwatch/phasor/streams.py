@@ -25,7 +25,9 @@ from swingwatch.phasor.codec.framing import (
     Command,
     FrameSplitter,
     Kind,
+    checksum,
     encode_command,
+    head_of,
     idcode_of,
 )
 from swingwatch.phasor.codec.mapped import with_map
@@ -40,6 +42,7 @@ from swingwatch.phasor.transport import (
     DatagramPorts,
     address_facing,
     connect,
+    peek_end,
     read_connection,
     resolve,
     watching,
@@ -279,6 +282,7 @@ class StreamLink(Inbox):
         self._stream, self._owner, self.drift = stream, owner, Drift()
         self.bequest: tuple[Note, socket.socket] | None = None  # what the next process may read
         self._has_backlog = False
+        self._data_head, self._will_peek = b"", False
         self._connection: socket.socket | None = None
         self._splitter = FrameSplitter()  # the connection's; datagrams have their own
         self._port: DatagramPort | None = None
@@ -392,7 +396,7 @@ class StreamLink(Inbox):
 
     async def _idle(self) -> None:
         """Each wake costs, and `read` notices a silence for as long as anyone drains."""
-        glance_s = GLANCE_S - time.time() % GLANCE_S + 0.002  # so that all links wake together
+        glance_s = _until_glance_s()
         if self._outage:
             await self._wait(POLL_S)
         elif self._port:
@@ -403,6 +407,22 @@ class StreamLink(Inbox):
             must_glance, self._has_backlog = self._has_backlog or not self.bequest, False
             with watching(self._connection, min(backlog_bytes, KERNEL_BYTES), self._on_backlog):
                 await self._wait(glance_s if must_glance else 4 * SILENCE_S)
+
+    def _plan_peek(self) -> None:
+        """A UDP port is read at each glance anyway."""
+        if not (self._will_peek or self._port) and self.drift.is_unsteady:
+            self._will_peek = True
+            asyncio.get_running_loop().call_later(_until_glance_s(), self._peek)
+
+    def _peek(self) -> None:
+        """Times the newest frame. It is left unread, for the locker and to show a backlog."""
+        self._will_peek = False
+        if self._connection and not self._decoder.wants_configuration:
+            layout = layout_of(self.configuration)
+            end, arrival_s = peek_end(self._connection, 2 * layout.frame_bytes)
+            if arrival_s and (frame := _last_frame(end, self._data_head, layout.frame_bytes)):
+                self.drift.add(layout.stamps_s(frame)[0], arrival_s)
+            self._plan_peek()
 
     def _on_backlog(self) -> None:
         self._has_backlog = True
@@ -509,7 +529,8 @@ class StreamLink(Inbox):
         self.keep(runs, rulings)
         if runs and arrival_s and not runs[-1].is_unreadable:
             self.drift.add(runs[-1].times_s[-1], arrival_s)
-            self.came_at_s = arrival_s
+            self.came_at_s, self._data_head = arrival_s, head_of(runs[-1].frames)
+            self._plan_peek()
         if rulings or not all(run.is_unreadable for run in runs):
             self._heard_at, self._outage, self._other_idcode = time.monotonic(), "", None
         if self._earlier and decoder.configuration:
@@ -555,6 +576,16 @@ class StreamLink(Inbox):
         is_asked = self._stream.transport != "udp-listen"
         lacks_names = partial(self._owner.lacks_names, self.name)
         return StreamDecoder(self.name, heeds_gaps=True, is_asked=is_asked, lacks_names=lacks_names)
+
+
+def _last_frame(content: bytes, head: bytes, size: int) -> bytes:
+    """The last whole one that starts so, if it is intact."""
+    at = content.rfind(head, 0, max(len(content) - size + len(head), 0))
+    return frame if at >= 0 and not checksum(frame := content[at : at + size]) else b""
+
+
+def _until_glance_s() -> float:
+    return GLANCE_S - time.time() % GLANCE_S + 0.002  # so that all links wake together
 
 
 def _left_in(note: Note, connection: socket.socket) -> list[RawRun]:

@@ -67,6 +67,15 @@ def read_connection(connection: socket.socket, receive: Receiver) -> None:
                 return
 
 
+def peek_end(connection: socket.socket, count: int) -> tuple[bytes, float | None]:
+    """The last bytes that wait to be read, and when they came. All stay in the kernel."""
+    try:
+        size, notes, *_ = connection.recvmsg_into([_room], NOTE_BYTES, socket.MSG_PEEK)
+    except OSError:  # none wait, or it has ended, which the next read finds
+        return b"", None
+    return bytes(_room[:size][-count:]), _arrival_s(notes)
+
+
 def _arrival_s(notes: list[tuple[int, int, bytes]]) -> float | None:
     """When the kernel got the last of those bytes, by the monotonic clock."""
     if not notes:

@@ -6,7 +6,7 @@ spared such clocks also lost true islands ([AD17](bugs/ad17-small-island-notice-
 **New evidence.** Such a clock's frames arrive 0.5 ms later, against their stamps, in every second.
 
 - The time at which an area reads a frame is useless for that. It reads in bunches, so that time is uncertain by a frame's 33 ms, and the drift in 12 s is 6 ms. The kernel's own stamp of each packet is used
-  (`SO_TIMESTAMPNS`), which costs no further wake-up. A live area gets 15 of them in 12 s.
+  (`SO_TIMESTAMPNS`). A live area takes one [every 2 s, or every 0.4 s if they scatter or slide](wakes.md).
 - The median slope over a third of the span took a step of 20 ms in the link's delay for 2,500 ppm. Both halves must now show the slope.
 - A span of 12 s alone was too slow for 3,000 ppm, whose `split` comes after 6 s. There is a span of 6 s too.
 - The drift only excuses an area, and only by its own size and sign. The lack of drift proves nothing, because a concentrator can send on by a clock of its own. Nor can a liar gain by it, as it can excuse only itself.

@@ -206,6 +206,11 @@ def test_ck20_an_area_may_be_as_slow_as_many_have_lately_been():
     assert not any(record.silent for record in with_a_sudden_lag(0.15, all_before_s=0.2)[0])
 
 
+@pytest.mark.xfail(strict=True, reason="CK20: an area that is suddenly much slower is left out")
+def test_ck20_an_area_that_is_suddenly_much_slower_is_not_silent():
+    assert not any(record.silent for record in with_a_sudden_lag(0.25)[0])
+
+
 def test_an_area_that_stays_slow_delays_one_estimate_and_only_briefly():
     usual_s, (first_s, *later_s) = max(with_a_sudden_lag(0)[1]), with_a_sudden_lag(0.3)[1]
     assert first_s < usual_s + 0.12

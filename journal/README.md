@@ -125,6 +125,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [Where native kernels pay, and where they do not](kernels.md)
 - [From frames to conditioned signals, by kernels](front-end.md)
 - [An area sleeps until its frames are due](wakes.md)
+- [A real fleet, and what the speed work came to](fleet-and-speed.md)
 - [The ringdown's fit at half the cost](cheaper-fit.md)
 - [What a live area costs](live-area-cost.md)
 - [A draft of the fit, confirmed at the close](drafts.md)

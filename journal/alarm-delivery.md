@@ -1,6 +1,6 @@
 # From a decision to the screens, the log and the webhook
 
-It ends PC41, AL6 and PC9.
+It ends PC41, AL6 and PC9. [One id, one body](one-id-one-body.md) has since replaced its webhook and its reserved ids.
 
 ## Screens ahead of the log
 
@@ -37,39 +37,11 @@ That also ended the amending of a `cleared` that an acknowledgement had overtake
 
 ## Open ends
 
-- After a lost disk, the logged rise has the time at which it was found, and is posted again with that time under its old id. The copies had kept the true time.
-- A gateway that has never reached the ledger, or that loses its disk twice in one outage, has no reserved id for its alarm.
 - The webhook still waits for the log, so that only one gateway posts. On slow disks it is a write behind the screens.
 
-## The log and the webhook in full, at release 0.7.0
-
-### Storage
+## The log in full, at release 0.7.0
 
 Alarms, acknowledgements, shelving and mode identities are kept in the ledger. Screens show a change at once, and the log and the webhook follow. An operator's request is answered only once it is logged.
 
 The log keeps 5,000 entries of up to ten changes, and older ones compressed, in 1/128 of the ledger's quota. Each gateway copies the last 200,000 changes for reports.
 A gateway that starts judges the windows that none has, up to about a day back. A `blind` alarm names any others.
-
-`no_records` is shown and posted even with no quorum. If its gateway then loses its disk, or is gone for 30 minutes, it is still logged and ended. It then has `found_later`, and its `raised_at` is when it was found.
-
-### The webhook
-
-Each change is posted: `raised`, `escalated`, `updated`, `eased`, `cleared`, `lapsed`, `shelved` or `acknowledged`. `updated` brings another kind, frequency or source, or a doubled size.
-Follow an alarm by its `id`, since its `kind` can change. `GET /v1/alarms` has the newest figures.
-
-```json
-{"type": "alarm", "id": "low_damping-1799103462-573.raised.1799103462", "event": "raised", "at": 1799103462,
- "alarm": {"id": "low_damping-1799103462-573", "kind": "low_damping", "level": "alert", "title": "Low damping",
-           "runbook": "low-damping", "event": "1799103458-573", "frequency_hz": 0.573,
-           "text": "Low damping: 0.57 Hz, 15.9 mHz, damping 4.0% (3.1 to 4.8%).", ...},
- "earlier": []}
-```
-
-A post counts once it gets a 2xx within 3 s. Otherwise it is tried again after 0.5 s, and then at up to 15 s. Each try posts the alarm's oldest untaken change alone.
-If that has failed three times and later ones wait, the newest is posted too, with up to 49 others in `earlier`, oldest first. If you take that, each of those gets three more tries alone.
-The newest then comes again, with `.again` added to its id, so the last word is always the newest and you may ignore `earlier`.
-
-One gateway posts, and the other takes over after 8 s, so drop repeats by `id`, which is also the `Idempotency-Key` header.
-A running gateway keeps 50,000 undelivered changes. One that starts finds those of the last 5,000 entries, and 200 older ones.
-
-Every machine has the cluster's configuration, so keep secrets out of the URL. Put a bearer token in `webhook_token_file` on the gateways' machines.

@@ -11,11 +11,11 @@ A receiver that drops repeats keeps the first, so it disagrees with the log abou
 
 | The rise that is found is | What is lost |
 |---|---|
-| Logged and posted under the reserved id. This is kept. | One id can have two bodies. A receiver that drops repeats pages once, with the true time. |
+| Logged and posted under the reserved id. This was kept at first. | One id can have two bodies. A receiver that drops repeats pages once, with the true time. |
 | Posted with `.again` added to its id. This was built. | After every lost disk, the log and the webhook have different ids. The rig broke `alarm-lost` and `webhook-lost` (CK4), and a receiver can page twice. |
 | Logged and posted under a new id | The first post is in no log, which was PC9. |
 | Logged and not posted | A receiver that was down never gets the rise. |
 
-Only a copy of the first body elsewhere would end it, and a gateway that is cut off from every node can make none.
+We had thought that only a copy of the first body elsewhere would end it. **It is fixed** by [making that copy beforehand](../one-id-one-body.md).
 
-**Test.** `tests/known/test_repeated_alarm.py`.
+**Tests.** `test_ck1_*` in `tests/gateway/test_alarm_restarts.py`.

@@ -9,6 +9,6 @@ One `Idempotency-Key` can also come with two bodies, which differ in `earlier`.
 
 **Narrowed.** One failed post used to be enough. A change now gets three tries alone.
 
-**To try next.** Carry a change only after the receiver has taken some other post since that change first failed, or has answered it with 4xx. A receiver that hangs up on one event would then hold up that alarm until another alarm changes.
+**Fixed.** A change is carried only on [evidence that the receiver is up](../one-id-one-body.md#the-webhook).
 
-**Test.** `test_ck4_*` in `tests/known/test_alarms_in_outages.py`.
+**Tests.** `test_ck4_*` in `tests/gateway/test_alarm_webhook.py`.

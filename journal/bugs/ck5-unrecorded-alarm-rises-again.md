@@ -9,6 +9,6 @@ and the first two lapsed while it went on. Neither is in the log. For 4 to 7 s, 
 
 **Narrowed.** Their acknowledgements used to be answered with 200, and were then lost. They now get 503. A gateway that is cut off also used to give its old list of shelved areas, and now gives none.
 
-**To try next.** The logged alarm had the unrecorded ones' id, without the prefix. With that id from the start, a webhook would page once, and an acknowledgement could be logged against it afterwards.
+**Fixed.** They [wait in an outbox, and are logged as they were posted](../one-id-one-body.md#unrecorded-alarms).
 
-**Test.** `test_ck5_*` in `tests/known/test_alarms_in_outages.py`.
+**Tests.** `test_ck5_*` in `tests/gateway/test_unrecorded_swings.py`.

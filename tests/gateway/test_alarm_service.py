@@ -177,7 +177,7 @@ async def test_an_acknowledged_alarm_for_no_records_is_cleared_once(rig, monkeyp
     await acknowledge(rig, alarm_id, add_token(rig.root, "day", "operator"))
     rig.publish(count=10)
     alarms = rig.gateways[0].alarms
-    await until(lambda: len(alarms.log.history) >= 3 and not alarms.silence.unlogged)
+    await until(lambda: len(alarms.log.history) >= 3 and not alarms.silence.outbox.events)
     assert [event for event, _ in await happenings(rig)] == ["raised", "acknowledged", "cleared"]
     assert not book(rig).alarms
 
@@ -273,7 +273,7 @@ async def test_having_no_records_is_logged_and_cleared_though_the_gateway_was_ki
     rig.links[0].cut = False
     await rig.start(0)
     await until(lambda: hook.taken[-1]["event"] == "cleared" and not book(rig).owed)
-    await until(lambda: not rig.gateways[0].alarms.silence.unlogged)
+    await until(lambda: not rig.gateways[0].alarms.silence.outbox.events)
     assert await happenings(rig) == [("raised", "no_records"), ("cleared", "no_records")]
     assert len({event["alarm"]["id"] for event in hook.taken}) == 1
 

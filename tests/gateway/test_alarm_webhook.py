@@ -76,13 +76,14 @@ async def test_a_receiver_that_comes_back_just_after_a_failed_try_gets_every_eve
 def story(taken):
     """As a receiver that drops repeats has it."""
     changes = (each for post in taken for each in (*post["earlier"], post))
-    return list({each["id"].removesuffix(".again"): each["event"] for each in changes}.values())
+    return list({each["id"].partition(".with.")[0]: each["event"] for each in changes}.values())
 
 
-def plain_story(taken):
-    """As one that drops repeats and knows no `earlier` has it, by the last word on each change."""
-    firsts = {post["id"]: post["event"] for post in taken}
-    return [event for key, event in firsts.items() if f"{key}.again" not in firsts]
+def is_in_order(taken):
+    """For a receiver that drops repeats, no change comes twice and no id has two bodies."""
+    firsts = {post["id"]: post for post in taken}
+    changes = [each["event"] for post in firsts.values() for each in (*post["earlier"], post)]
+    return changes == story(taken) and all(post == firsts[post["id"]] for post in taken)
 
 
 async def acknowledged_and_escalated(rig):
@@ -106,8 +107,9 @@ async def test_an_emergency_is_posted_although_an_earlier_event_always_fails(rig
 @pytest.mark.parametrize("status", [500, 502, None])
 @pytest.mark.parametrize("taken_first", [0, 1])
 async def test_al6_a_receiver_that_recovers_just_as_an_escalation_is_tried(
-    rig, status, taken_first
+    rig, monkeypatch, status, taken_first
 ):
+    monkeypatch.setattr(webhook, "LONGEST_DOUBT_S", 0.3)
     tries = []
 
     def status_of(event):
@@ -118,7 +120,27 @@ async def test_al6_a_receiver_that_recovers_just_as_an_escalation_is_tried(
         await rig.start(0)
         await acknowledged_and_escalated(rig)
         await until(lambda: not book(rig).owed)
-    assert story(taken) == plain_story(taken) == ["raised", "acknowledged", "escalated"]
+    assert story(taken) == ["raised", "acknowledged", "escalated"] and is_in_order(taken)
+
+
+@pytest.mark.parametrize("down_for", [60, 61])
+async def test_ck4_a_receiver_that_comes_back_gets_each_change_alone_and_in_order(rig, down_for):
+    """It comes back for a change, for a repeat, or as soon as the escalation is tried."""
+    tries = []
+
+    def status_of(event):
+        tries.append(event["event"])
+        return 204 if "escalated" in tries or not 2 < len(tries) <= down_for else 503
+
+    async with receiver(rig, status_of) as taken:
+        await rig.start(0)
+        rig.publish(notice(amplitude=50), count=3)
+        rig.publish(count=30)
+        await until(lambda: len(taken) == 2 and not book(rig).owed)
+        await acknowledged_and_escalated(rig)
+        await until(lambda: not book(rig).owed)
+    own = [(post["event"], post["earlier"]) for post in taken if post not in taken[:2]]
+    assert own == [("raised", []), ("acknowledged", []), ("escalated", [])]
 
 
 @pytest.mark.parametrize("failures", [1, 2])
@@ -149,7 +171,7 @@ async def test_a_flaky_receiver_gets_every_change_in_order(rig, monkeypatch, see
     for alarm_id in book(rig).alarms:
         logged = [e.event for e in rig.gateways[0].alarms.log.history if e.alarm.id == alarm_id]
         own = [post for post in taken if post["alarm"]["id"] == alarm_id]
-        assert story(own) == logged and plain_story(own)[-1] == logged[-1]
+        assert story(own) == logged and is_in_order(own)
 
 
 async def test_a_backlog_that_is_too_large_for_the_receiver_comes_in_parts(rig):

@@ -8,7 +8,7 @@ from pathlib import Path
 from support.gateway import until
 
 from swingwatch.cluster import logs
-from swingwatch.gateway.alarms import silence
+from swingwatch.gateway.alarms import outbox
 from tests.gateway.test_alarm_restarts import impatient
 
 __all__ = ["impatient"]  # a fixture
@@ -44,7 +44,7 @@ async def test_pc31_no_records_rises_while_the_disk_hangs(rig, impatient, monkey
             thawed.wait(60)
         return mkdir(path, *args, **options)
 
-    monkeypatch.setattr(silence, "SAVE_WITHIN_S", 0.05)
+    monkeypatch.setattr(outbox, "SAVE_WITHIN_S", 0.05)
     rig.publish()
     await rig.start(0)
     await rig.settled()
@@ -60,9 +60,9 @@ async def test_pc31_no_records_rises_while_the_disk_hangs(rig, impatient, monkey
 
 async def test_al34_a_disk_that_has_hung_gets_the_newest_content(tmp_path, monkeypatch):
     thawed = threading.Event()
-    monkeypatch.setattr(silence, "SAVE_WITHIN_S", 0.01)
-    silence._writer.submit(thawed.wait, 60)
+    monkeypatch.setattr(outbox, "SAVE_WITHIN_S", 0.01)
+    outbox._writer.submit(thawed.wait, 60)
     for content in "first", "last":
-        await silence._save(tmp_path / "file", content)
+        await outbox.save(tmp_path / "file", content)
     thawed.set()
-    await until(lambda: silence._read(tmp_path / "file", str) == "last")
+    await until(lambda: outbox.read(tmp_path / "file", str) == "last")

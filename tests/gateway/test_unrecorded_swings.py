@@ -1,63 +1,133 @@
 """A swing is told although nothing can be recorded."""
 
-import asyncio
 from types import SimpleNamespace
 
 import msgspec
 import pytest
+from support.alarms import book
 from support.gateway import until
+from support.records import notice, record
 
 from swingwatch.gateway import unrecorded
-from swingwatch.gateway.alarms import silence
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.protocol.status import CoordinatorStatus
-from swingwatch.record import Notice, Record, Window
+from tests.gateway.test_alarm_restarts import impatient, receiver  # noqa: F401
+
+SWING = notice("sustained", 0.7, 50)
 
 
-async def test_a_swing_that_cannot_be_recorded_raises_an_alarm_that_says_so(rig, monkeypatch):
-    async def hear(areas, mhz):
-        notices = [
-            Notice(kind="sustained", frequency_hz=0.7, amplitude_mhz=mhz, witnesses=1, areas=[area])
-            for area in areas
-        ]
-        for _ in range(10):
-            rig.now_s += 2
-            status = CoordinatorStatus("coordinator-0", False, 0, rig.now_s, 1, areas=[])
-            status.is_time_confirmed = False
-            status.unrecorded_window = Record(
-                series="window",
-                window=Window((end := int(rig.now_s) // 2 * 2) - 20, end),
-                status="no_trustworthy_estimate",
-                reason="missed_deadline",
-                hostile_budget=2,
-                notices=notices,
-            )
-            link = SimpleNamespace(peer=status.name, send=bool)
-            gateway.coordinators.received(link, msgspec.msgpack.encode(status))
-            await asyncio.sleep(0.02)
-
-    for name in ("RAISE_AFTER_S", "CLEAR_AFTER_S", "TICK_S"):
-        monkeypatch.setattr(silence, name, 0.02)
+@pytest.fixture
+def told(receiver, impatient, monkeypatch):  # noqa: F811
+    """The changes of swings' alarms that a receiver has which drops repeats."""
     monkeypatch.setattr(unrecorded, "TICK_S", 0.005)
+    return lambda: list({e["id"]: e for e in receiver.taken if e["alarm"]["frequency_hz"]}.values())
+
+
+async def cut_off(rig, *numbers):
     rig.publish()
-    await rig.start(0)
-    gateway = rig.gateways[0]
-    history, told = gateway.alarms.log.history, gateway.alarms.unrecorded.events
+    await rig.start(*numbers)
+    await rig.settled()
+    for link in rig.links:
+        link.cut = True
     rig.now_s += 20
-    await until(lambda: history)
-    await hear([1], 0.1)
-    assert not told
-    await hear([2], 200)
+    await until(lambda: all(each.alarms.silence.active() for each in rig.gateways.values()))
+
+
+async def hear(rig, *notices):
+    for _ in range(10):
+        rig.now_s += 2
+        status = CoordinatorStatus("coordinator-0", False, 0, rig.now_s, 1, areas=[])
+        status.is_time_confirmed = False
+        end = int(rig.now_s) // 2 * 2
+        status.unrecorded_window = record(end, *notices, reason="missed_deadline")
+        link = SimpleNamespace(peer=status.name, send=bool)
+        for each in rig.gateways.values():
+            each.coordinators.received(link, msgspec.msgpack.encode(status))
+            await until(lambda: each.alarms.unrecorded._end == end)  # noqa: B023
+
+
+async def heal(rig, told):
+    """The log must then have just what the webhook has."""
+    for link in rig.links:
+        link.cut = False
+    services = [each.alarms for each in rig.gateways.values()]
+    await until(
+        lambda: all(each._logged_sequence() == len(rig.shared.entries) for each in services)
+    )
+    await services[0].refresh()
+    await until(lambda: not book(rig).owed)
+    logged = [each for each in services[0].log.history if each.alarm.frequency_hz]
+    posts = [each | {"earlier": []} for each in msgspec.json.decode(msgspec.json.encode(logged))]
+    assert {each["id"]: each for each in posts} == {each["id"]: each for each in told()}
+
+
+def claims(areas, mhz):
+    return [notice("sustained", 0.7, mhz, [area], confirmed=False) for area in areas]
+
+
+def swing_alarms(rig):
+    return [each for each in book(rig).active() if each.frequency_hz]
+
+
+async def test_a_swing_that_cannot_be_recorded_raises_an_alarm_that_says_so(rig, told):
+    await cut_off(rig, 0)
+    alarms = rig.gateways[0].alarms
+    await hear(rig, *claims([1], 0.1))
+    assert not alarms.unrecorded.alarms
+    await hear(rig, *claims([2], 200))
     with pytest.raises(Unavailable):  # CK5: it was answered, and then lost
-        await gateway.alarms.acknowledge(told[0].alarm.id, "desk", 0)
-    await hear([2, 3], 200)
-    assert [swing.recorded for swing in gateway.alarms.grid().swings] == [False]
-    rig.publish(count=40)
-    await until(lambda: told[-1].alarm.ended_at)
-    assert [(each.event, sorted(each.alarm.areas)) for each in told] == [
-        ("raised", [2]),
-        ("escalated", [2, 3]),
-        ("lapsed", [2, 3]),
+        await alarms.acknowledge((await until(told))[0]["alarm"]["id"], "desk", 0)
+    await hear(rig, *claims([2, 3], 200))
+    assert [swing.recorded for swing in alarms.grid().swings] == [False]
+    rig.publish(count=140)
+    await heal(rig, told)
+    assert [(e["event"], sorted(e["alarm"]["areas"]), e["alarm"]["recorded"]) for e in told()] == [
+        ("raised", [2], False),
+        ("escalated", [2, 3], False),
+        ("updated", [2, 3], True),
+        ("cleared", [2, 3], True),
     ]
-    assert told[0].alarm.text.startswith("Unrecorded.") and "0.70 Hz" in told[0].alarm.text
-    assert not any(each.alarm.recorded for each in told)
+    text = told()[0]["alarm"]["text"]
+    assert text.startswith("Unrecorded.") and "0.70 Hz" in text
+
+
+@pytest.mark.parametrize("swing", [SWING, *claims([2], 200)])
+@pytest.mark.parametrize("numbers", [[0], [0, 1]])
+async def test_ck5_a_swing_keeps_one_alarm_through_an_outage(rig, told, numbers, swing):
+    await cut_off(rig, *numbers)
+    await hear(rig, swing)
+    rig.publish(count=10)
+    rig.publish(swing, count=30)
+    await heal(rig, told)
+    (alarm,) = swing_alarms(rig)
+    pages = [each["alarm"] for each in told() if each["event"] in ("raised", "escalated")]
+    assert [each["recorded"] for each in pages] == [False] * len(numbers)
+    assert alarm.recorded and alarm.id in [each["id"] for each in pages]
+    assert (await rig.gateways[0].alarms.acknowledge(alarm.id, "desk", 0)).acknowledged_by == "desk"
+
+
+async def test_ck5_an_unrecorded_alarm_outlasts_a_restart(rig, told):
+    await cut_off(rig, 0)
+    await hear(rig, SWING)
+    (rise,) = await until(told)
+    await rig.stop(0)
+    rig.links[0].cut = False
+    await rig.start(0)
+    await until(lambda: rig.gateways[0].alarms._judged_sequence)
+    await hear(rig, SWING)
+    rig.publish(SWING, count=40)
+    await heal(rig, told)
+    assert [each.id for each in swing_alarms(rig)] == [rise["alarm"]["id"]]
+    assert [each["event"] for each in told()] == ["raised", "updated"]
+
+
+async def test_a_logged_alarm_that_gets_worse_in_an_outage_is_told_and_stays_the_only_one(
+    rig, told
+):
+    rig.publish(notice("sustained", 0.7, 8), count=8)
+    await cut_off(rig, 0)
+    await hear(rig, SWING)
+    await until(lambda: told() and told()[-1]["alarm"]["level"] == "emergency")
+    rig.publish(SWING, count=40)
+    await heal(rig, told)
+    assert [each.level for each in swing_alarms(rig)] == ["emergency"]

@@ -85,8 +85,7 @@ class Alarm(Statement, kw_only=True):
     id: str
     level: LevelName
     gateway: str | None = None  # the one that has no records, for that kind
-    recorded: bool = True  # false if no record has its swing yet, and the log will not have it
-    found_later: bool = False  # its gateway lost it, so `raised_at` is when it was found
+    recorded: bool = True  # false while no record has its swing
     raised_at: float
     changed_at: float
     age_s: float | None = None  # of the window behind the last change, if it came late

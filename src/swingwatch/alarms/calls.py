@@ -34,7 +34,8 @@ def change_for(call: Call, now: int, taken_ids: Container[str]) -> AlarmEvent | 
     if alarm is None:
         event = raised(said, level, now, taken_ids)
     elif call.ends_as:
-        return ended(call.ends_as, alarm, now)
+        # The records that fill a gap are older than an alarm that rose in it.
+        return ended(call.ends_as, alarm, now) if now >= alarm.changed_at else None
     elif call.is_urgent or level > alarm.rank:
         event = restated("escalated", alarm, said, level, now)
     elif level < alarm.rank:

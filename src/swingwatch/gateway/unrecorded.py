@@ -1,75 +1,113 @@
 """Swings and alarms while nothing can be recorded, for want of a ledger or of a confirmed time.
 
 Coordinators pass on the refusals that they cannot append, and the usual rules judge them. These
-alarms are this gateway's own, and are not logged. They lapse once records come again, since those
-name the same swings, and raise the alarms that are logged.
+alarms are this gateway's own, and wait in an outbox. When records come again they are logged, and
+each goes on as its swing's alarm, or lapses if the log already has one.
 """
 
 import asyncio
 import logging
-from collections import deque
 from collections.abc import Callable
+from contextlib import suppress
 
 from msgspec.structs import replace
 
-from swingwatch.alarms.alarm import Alarm, AlarmEvent, alarm_event, ended
+from swingwatch.alarms.alarm import Alarm, AlarmEvent, alarm_event
+from swingwatch.alarms.book import Book
 from swingwatch.alarms.judge import UnattendedAlarms
 from swingwatch.alarms.rules import MONITOR_KINDS
+from swingwatch.config import NodeContext
+from swingwatch.gateway.alarms.log import AlarmLog
+from swingwatch.gateway.alarms.outbox import Outbox
 from swingwatch.gateway.coordinators import Coordinators
+from swingwatch.ledger.client import Unavailable
+from swingwatch.swing import same_swing
 
 log = logging.getLogger(__name__)
 
+UNRECORDED_FILE = "unrecorded-alarms.json"
 TICK_S = 0.25
-MOST_EVENTS = 500  # that wait for the webhook
+MARK = "Unrecorded. "
 
 
 class Unrecorded:
-    def __init__(self, gateway: str, coordinators: Coordinators) -> None:
-        self.alarms: dict[str, Alarm] = {}  # active or unacknowledged, with their newest figures
-        self._told: set[str] = set()
-        self.events: deque[AlarmEvent] = deque(maxlen=MOST_EVENTS)
+    def __init__(self, context: NodeContext, coordinators: Coordinators, alarm_log: AlarmLog):
+        self.outbox = Outbox(context.data_dir / UNRECORDED_FILE, alarm_log)
         self.judged: UnattendedAlarms | None = None
-        self._prefix, self._coordinators = f"unrecorded-{gateway}-", coordinators
+        self._gateway, self._coordinators, self._log = context.name, coordinators, alarm_log
+        self._ids: dict[str, str] = {}  # by the judge's own, which another gateway's may give too
+        self._newest: dict[str, Alarm] = {}
+        self._end = 0  # of the last window that was judged
+
+    @property
+    def alarms(self) -> dict[str, Alarm]:
+        """Those that are not yet logged, with their newest figures."""
+        return self.outbox.alarms() | self._newest
 
     async def run(
         self, has_no_records: Callable[[], object], begin: Callable[[], UnattendedAlarms]
     ) -> None:
-        end = 0
         while True:
             await asyncio.sleep(TICK_S)
-            if not has_no_records():
-                self._lapse()
-            elif (record := self._coordinators.unrecorded()) and record.window.end != end:
-                self.judged, end = self.judged or begin(), record.window.end
-                try:
-                    for event in self.judged.add(record):
-                        self._tell(event)
-                    self._list(self.judged)
-                except Exception:  # the alarm for having no records is up in any case
-                    log.exception("the alarm rules failed on an unrecorded window")
-                    self.judged.judge.give_up(record)
+            record = self._coordinators.unrecorded()
+            if not record or record.window.end == self._end or not has_no_records():
+                continue
+            judged, self._end = self.judged or self._resume(begin()), record.window.end
+            events: list[AlarmEvent] = []
+            try:
+                events += filter(None, map(self._told, judged.add(record)))
+                self._list(judged)
+            except Exception:  # the alarm for having no records is up in any case
+                log.exception("the alarm rules failed on an unrecorded window")
+                judged.judge.give_up(record)
+            if events:
+                await self.outbox.add(*events)
 
-    def _tell(self, event: AlarmEvent) -> None:
+    async def hand_over(self) -> None:
+        """A new record has come. If the log cannot be written even so, the next tries again."""
+        self.judged, self._ids, self._newest = None, {}, {}
+        if self.outbox.events or self._next_settled(self._log.book):
+            with suppress(Unavailable):
+                await self.outbox.write(then=self._next_settled)
+
+    def _resume(self, judged: UnattendedAlarms) -> UnattendedAlarms:
+        """It goes on with the alarms that this gateway had before a restart."""
+        self.judged, waiting = judged, self.outbox.alarms()
+        judged.book.alarms |= waiting
+        self._ids = {key: key for key in waiting}
+        return judged
+
+    def _told(self, event: AlarmEvent) -> AlarmEvent | None:
         """An alarm that was logged before is left as it is, unless it gets worse."""
-        is_news = event.event in ("raised", "escalated") and event.alarm.kind not in MONITOR_KINDS
-        if is_news or event.alarm.id in self._told:
-            self._told.add(event.alarm.id)
-            self.events.append(alarm_event(event.event, event.at, self._marked(event.alarm)))
+        alarm = event.alarm
+        if event.event in ("raised", "escalated") and alarm.kind not in MONITOR_KINDS:
+            self._ids.setdefault(alarm.id, f"{alarm.id}-{event.at:.0f}-{self._gateway}")
+        is_told = alarm.id in self._ids
+        return alarm_event(event.event, event.at, self._marked(alarm)) if is_told else None
 
     def _marked(self, alarm: Alarm) -> Alarm:
-        text = f"Unrecorded. {alarm.text}"
-        return replace(alarm, id=self._prefix + alarm.id, text=text, recorded=False)
+        text = MARK + alarm.text.removeprefix(MARK)
+        return replace(alarm, id=self._ids[alarm.id], text=text, recorded=False)
 
     def _list(self, judged: UnattendedAlarms) -> None:
-        book, figures = judged.book, judged.judge.statements(judged.book)
-        self._told &= book.alarms.keys()
-        newest = book.alarms | {key: book.alarms[key].saying(said) for key, said in figures.items()}
-        self.alarms = {self._prefix + key: self._marked(newest[key]) for key in self._told}
+        known, figures = judged.book.alarms, judged.judge.statements(judged.book)
+        newest = (known[key].saying(said) for key, said in figures.items() if key in self._ids)
+        self._newest = {each.id: each for each in map(self._marked, newest)}
 
-    def _lapse(self) -> None:
-        if self.judged:
-            now = self.judged.judge.evidence.now
-            self.events += [
-                ended("lapsed", a, now) for a in self.alarms.values() if a.ended_at is None
-            ]
-        self.alarms, self.judged, self._told = {}, None, set()
+    def _next_settled(self, book: Book) -> AlarmEvent | None:
+        up = book.active()
+        for own in (a for a in up if not a.recorded and a.id.endswith(f"-{self._gateway}")):
+            # Windows end on even seconds, so no other change has this id.
+            at, text = max(self._end, own.changed_at) + 1, own.text.removeprefix(MARK)
+            alarm = replace(own, text=text, recorded=True, changed_at=at)
+            if other := next((each for each in up if each.recorded and _covers(each, own)), None):
+                text = f"{text} It goes on as alarm {other.id}."
+                return alarm_event("lapsed", at, replace(alarm, text=text, ended_at=at))
+            return alarm_event("updated", at, alarm)
+        return None
+
+
+def _covers(logged: Alarm, own: Alarm) -> bool:
+    is_present = logged.kind not in MONITOR_KINDS and not logged.earlier_ends
+    is_as_wide = logged.confirmed or (not own.confirmed and set(own.areas) <= set(logged.areas))
+    return is_present and is_as_wide and same_swing(logged.frequency_hz or 0, own.frequency_hz or 0)

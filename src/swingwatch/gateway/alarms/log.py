@@ -39,7 +39,6 @@ class Notes(Struct, kw_only=True, omit_defaults=True):
     """What gateways agree on besides the book."""
 
     thresholds: dict[str, Any] | None = None  # the settings by which every gateway judges
-    reserved: dict[str, str] = {}  # by gateway, the id of its next `no_records`
 
 
 class Page(Struct, kw_only=True):
@@ -187,11 +186,6 @@ class AlarmLog:
             self.on_change(change)
             if isinstance(change, AlarmEvent):
                 self.history.append(change)
-                if (
-                    self.notes.reserved.get(gateway := change.alarm.gateway or "")
-                    == change.alarm.id
-                ):
-                    del self.notes.reserved[gateway]
                 if page.for_webhook:
                     self.book.owe(change, page.gateway)
         if len(self.book.owed) > MOST_OWED:
@@ -200,9 +194,7 @@ class AlarmLog:
 
 
 def _joined(notes: Notes, newer: Notes | None) -> Notes:
-    newer = newer or Notes()
-    thresholds = notes.thresholds if newer.thresholds is None else newer.thresholds
-    return Notes(thresholds=thresholds, reserved=notes.reserved | newer.reserved)
+    return notes if newer is None or newer.thresholds is None else newer
 
 
 def _events_in(entries: Iterable[LoggedEvent]) -> Iterator[AlarmEvent]:

@@ -9,7 +9,7 @@ from swingwatch.alarms.alarm import AlarmEvent, ended
 from swingwatch.alarms.book import Book
 from swingwatch.config import NodeContext
 from swingwatch.gateway.alarms.log import AlarmLog
-from swingwatch.gateway.alarms.silence import no_records
+from swingwatch.gateway.alarms.reservations import no_records, reservations, reserve
 from swingwatch.gateway.feed import Feed
 from swingwatch.ledger.client import Unavailable
 from swingwatch.ledger.presence import Heartbeat, read_heartbeats
@@ -17,7 +17,6 @@ from swingwatch.ledger.presence import Heartbeat, read_heartbeats
 LOOK_EVERY_S = 2.0
 LISTEN_S = 10.0  # after an outage of the ledger, every heartbeat is old
 LOST_AFTER_S, REMOVED_AFTER_S = 1800, 60  # unheard, if it is still configured and if it is not
-GONE = "is gone, and so has no records."
 
 
 class Peers:
@@ -25,6 +24,7 @@ class Peers:
         self._feed, self._log, self._name = feed, alarm_log, context.name
         self._others = {node.name for node in context.config.with_role("gateway")} - {context.name}
         self._beats: dict[str, Heartbeat] = {}
+        self._has_listened = False
 
     async def run(self) -> None:
         while True:
@@ -33,29 +33,33 @@ class Peers:
             await asyncio.sleep(LOOK_EVERY_S)
 
     async def _listen(self) -> None:
-        since_s, listening_since = time.monotonic(), self._feed.clock.now_s()
+        since_s, etcd = time.monotonic(), self._feed.ledger.etcd
         while True:
-            self._beats = await read_heartbeats(self._feed.ledger.etcd)
-            has_listened = time.monotonic() - since_s >= LISTEN_S
-            lapse = partial(self._next_lapse, has_listened, listening_since)
-            if lapse(self._log.book):
-                await self._log.commit(lapse)
+            held = await reservations(etcd)
+            self._beats = await read_heartbeats(etcd)
+            self._has_listened = time.monotonic() - since_s >= LISTEN_S
+            for name, times in held.items():
+                if times and self._is_gone(name, max(times)):
+                    await self._log.commit(partial(self._next_rise, name, times))
+                    await reserve(etcd, name, [])
+            if self._next_lapse(self._log.book):
+                await self._log.commit(self._next_lapse)
             await asyncio.sleep(LOOK_EVERY_S)
 
-    def _next_lapse(self, has_listened: bool, since: float, book: Book) -> AlarmEvent | None:
-        """A gateway that is gone cannot end its own `no_records`, nor one that it may have posted
-        under its reserved id and never logged."""
-        now_s = round(self._feed.clock.now_s())
-        reserved = {
-            alarm_id: no_records(alarm_id, name, round(since), f"{name} {GONE}", found_later=True)
-            for name, alarm_id in self._log.notes.reserved.items()
-            if alarm_id not in book.alarms
-        }
-        for alarm in *book.active(), *(each.alarm for each in reserved.values()):
-            if alarm.gateway is not None and alarm.gateway != self._name:
-                beat = self._beats.get(alarm.gateway)
-                unheard_s = now_s - max(alarm.raised_at, beat.at if beat else 0)
-                is_removed = alarm.gateway not in self._others and unheard_s > REMOVED_AFTER_S
-                if is_removed or (has_listened and unheard_s > LOST_AFTER_S):
-                    return reserved.get(alarm.id) or ended("lapsed", alarm, now_s)
+    def _next_rise(self, name: str, times: list[int], _: Book) -> AlarmEvent | None:
+        """One that it may have posted, and never logged."""
+        rises = (no_records(name, at) for at in times)
+        return next((each for each in rises if each not in self._log.history), None)
+
+    def _next_lapse(self, book: Book) -> AlarmEvent | None:
+        for alarm in book.active():
+            if alarm.gateway and self._is_gone(alarm.gateway, alarm.raised_at):
+                return ended("lapsed", alarm, round(self._feed.clock.now_s()))
         return None
+
+    def _is_gone(self, name: str, since_s: float) -> bool:
+        beat = self._beats.get(name)
+        unheard_s = self._feed.clock.now_s() - max(since_s, beat.at if beat else 0)
+        is_removed = name not in self._others and unheard_s > REMOVED_AFTER_S
+        is_lost = self._has_listened and unheard_s > LOST_AFTER_S
+        return name != self._name and (is_removed or is_lost)

@@ -58,15 +58,14 @@ class AlarmService:
         self.log = AlarmLog(feed.ledger.events, context.name, bool(self._settings.webhook_url))
         self.recent = Recent(self._settings)
         self.silence = SilenceAlarm(context, feed, self.log)
-        self.unrecorded = Unrecorded(context.name, coordinators)
+        self.unrecorded = Unrecorded(context, coordinators, self.log)
         self.ahead = Ahead(self.log, self._has_agreed_thresholds)
         self.webhook = None
         if url := self._settings.webhook_url:
-            token = _webhook_token(context)
-            self.webhook = Webhook(
-                url, token, self.log, self.silence.unlogged, context.name, self.unrecorded.events
-            )
+            outboxes = self.silence.outbox, self.unrecorded.outbox
+            self.webhook = Webhook(url, _webhook_token(context), self.log, outboxes, context.name)
         self._judged_sequence = self._read_sequence = 0
+        self._first_sequence = 0  # the ledger's newest, when this gateway first reached it
         self._has_judged = asyncio.Event()
         self._peers = Peers(context, feed, self.log)
         self._thresholds = thresholds_of(self._settings)
@@ -103,7 +102,7 @@ class AlarmService:
 
     def listed(self) -> list[Alarm]:
         """The active or unacknowledged alarms with their newest figures, most pressing first."""
-        known = self.ahead.book.alarms | {e.alarm.id: e.alarm for e in self.silence.unlogged}
+        known = self.silence.outbox.alarms() | self.ahead.book.alarms
         if self._statements is None:
             try:
                 self._statements = self._judge.statements(self.ahead.book)
@@ -146,6 +145,8 @@ class AlarmService:
             alarm, now_s = book.alarms.get(alarm_id), round(self._feed.clock.now_s(), 3)
             if alarm is None or alarm.acknowledged_at is not None:
                 return None
+            if not alarm.recorded and alarm.ended_at is None:
+                raise Unavailable("the alarm's changes are still being logged")
             if escalations is not None and alarm.escalations > escalations:
                 raise HasEscalated
             seen = replace(alarm, acknowledged_at=now_s, acknowledged_by=operator)
@@ -201,6 +202,7 @@ class AlarmService:
             return Notes() if self._judged_sequence > self.log.book.judged_sequence else None
 
         await self._feed.started.wait()
+        self._first_sequence = self._feed.sequence
         await insist(self.log.refresh)
         await insist(partial(self.log.note, own_thresholds))
         while True:
@@ -276,6 +278,8 @@ class AlarmService:
         record, sequence = None, entry.sequence
         try:
             record = decode_record(entry.body)
+            if sequence > self._first_sequence:
+                await self.unrecorded.hand_over()
             self._judge.see(record, self._age_s(record))
             if may_decide:
                 await self.ahead.decide(_decision(sequence, record, self._judge))

@@ -1,14 +1,15 @@
 """Posts each change of an alarm at least once, and in that alarm's order.
 
-A change that the receiver did not take is also carried by its alarm's newest, under `earlier`. So
-one that it cannot read holds up no later one, and none is lost or overtaken. The gateway that
-logged a change sends it, and then logs that it did. Another takes over if that note does not come.
+A post is one change of the log, and its id always names the same bytes. A change that the receiver
+cannot read is carried by its alarm's next, under `earlier`, in a post with an id of its own. So it
+holds up no later one, and none is lost or overtaken. The gateway that logged a change sends it,
+and then logs that it did. Another takes over if that note does not come.
 """
 
 import asyncio
 import logging
-import math
 import time
+from collections import deque
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -19,6 +20,7 @@ import msgspec
 from swingwatch.alarms.alarm import AlarmEvent
 from swingwatch.alarms.book import Book, Delivered
 from swingwatch.gateway.alarms.log import AlarmLog
+from swingwatch.gateway.alarms.outbox import Outbox
 from swingwatch.ledger.client import Unavailable
 
 log = logging.getLogger(__name__)
@@ -29,19 +31,20 @@ TAKE_OVER_AFTER_S = 8.0
 RETRY_S = (0.5, 15.0)
 ROUND_S = 0.5  # a backlog is sent in rounds, so that a new alarm need not wait for all of it
 MOST_IN_A_POST = 50  # changes
-TRIES_IN_ORDER = 3  # of a change alone, before a later one may carry it
-LAST_TRIES = 3  # of a change that another has carried, for a receiver that does not read `earlier`
+TAKEN, UNREADABLE = range(200, 300), (400, 422)  # statuses
+REFUSALS_TO_CARRY = 3
+LONGEST_DOUBT_S = 300.0  # whether the receiver is down, or fails on repeats. Escalations wait
 
 
 @dataclass
 class Delivery:
     event: AlarmEvent
     due_s: float
+    since_s: float
     failures: int = 0
+    refusals: int = 0  # failures while the receiver was up
+    taken_before: int | None = None  # the count of all posts that were taken, at its last failure
     is_done: bool = False
-    tries_left: float = math.inf
-    carrier: "Delivery | None" = None
-    suffix: str = ""  # of its id, once it has to be the last word again
 
 
 class Webhook:
@@ -50,12 +53,12 @@ class Webhook:
         url: str,
         token: str | None,
         alarm_log: AlarmLog,
-        unlogged: Sequence[AlarmEvent],
+        outboxes: Sequence[Outbox],
         gateway: str,
-        unrecorded: Sequence[AlarmEvent] = (),
     ) -> None:
-        self._unrecorded = unrecorded
-        self._url, self._log, self._unlogged, self._gateway = url, alarm_log, unlogged, gateway
+        self._url, self._log, self._outboxes, self._gateway = url, alarm_log, outboxes, gateway
+        self._taken = 0  # posts
+        self._carried = deque[list[AlarmEvent]](maxlen=100)  # these are repeated only whole
         self._headers = {"Content-Type": "application/json"}
         if token:
             self._headers["Authorization"] = f"Bearer {token}"
@@ -74,34 +77,85 @@ class Webhook:
     async def _keep_sending(self, session: aiohttp.ClientSession) -> None:
         while True:
             is_taken, until_s = False, time.monotonic() + ROUND_S
-            for post in self._due_posts():
-                is_taken = await self._send(session, post)
+            for line in self._due_lines():
+                is_taken = await self._send(session, line)
                 if not is_taken or time.monotonic() > until_s:
                     break
             if not is_taken:
                 await asyncio.sleep(TICK_S)
 
-    def _due_posts(self) -> list[list[Delivery]]:
-        """One for each alarm. Those that have failed least come first."""
+    def _due_lines(self) -> list[list[Delivery]]:
+        """Each alarm's changes in their order. Lines that have failed least come first."""
         waiting = {key: (owed.event, owed.gateway) for key, owed in self._log.book.owed.items()}
-        waiting |= {each.id: (each, self._gateway) for each in (*self._unlogged, *self._unrecorded)}
+        waiting |= {each.id: (each, self._gateway) for box in self._outboxes for each in box.events}
         now_s, known = time.monotonic(), self._deliveries
         self._deliveries = {
             key: known.get(key)
-            or Delivery(event, now_s + TAKE_OVER_AFTER_S * (by != self._gateway))
+            or Delivery(event, now_s + TAKE_OVER_AFTER_S * (by != self._gateway), now_s)
             for key, (event, by) in waiting.items()
         }
         lines: dict[str, list[Delivery]] = {}
-        for each in (each for each in self._deliveries.values() if not each.is_done):
-            lines.setdefault(each.event.alarm.id, []).append(each)
-        posts = (_next_post(line[:MOST_IN_A_POST]) for line in lines.values())
-        due = (post for post in posts if len(post) > 1 or post[0].due_s <= now_s)
-        return sorted(due, key=lambda post: (post[-1].failures, not post[-1].event.alarm.confirmed))
+        for key, each in self._deliveries.items():
+            if not each.is_done:
+                (line := lines.setdefault(each.event.alarm.id, [])).append(each)
+                if key not in known and line[0].failures:  # news waits out no long interval
+                    line[0].due_s = min(line[0].due_s, each.due_s)
+        due = (line for line in lines.values() if line[0].due_s <= now_s)
+        return sorted(due, key=lambda line: (line[0].failures, not line[-1].event.alarm.confirmed))
 
-    async def _send(self, session: aiohttp.ClientSession, post: list[Delivery]) -> bool:
-        *earlier, newest = (
-            msgspec.to_builtins(each.event) | {"id": each.event.id + each.suffix} for each in post
-        )
+    async def _send(self, session: aiohttp.ClientSession, line: list[Delivery]) -> bool:
+        """The oldest change always goes first and alone, for a receiver that has come back."""
+        oldest, *later = line = line[:MOST_IN_A_POST]
+        status = await self._deliver(session, [oldest])
+        if oldest.is_done:
+            return True
+        wait_s = min(RETRY_S[0] * 2 ** min(oldest.failures, 16), RETRY_S[1])
+        oldest.failures, oldest.due_s = oldest.failures + 1, time.monotonic() + wait_s
+        oldest.refusals += status in UNREADABLE or oldest.taken_before not in (None, self._taken)
+        oldest.taken_before = self._taken
+        if later and (carriers := await self._carriers(session, line, status)):
+            carrier = min(carriers, key=lambda each: each.failures)
+            await self._deliver(session, line[: line.index(carrier) + 1])
+            carrier.failures += 1
+            if not carriers[-1].failures:
+                oldest.due_s = time.monotonic()
+        return oldest.is_done
+
+    async def _carriers(
+        self, session: aiohttp.ClientSession, line: list[Delivery], status: int | None
+    ) -> list[Delivery]:
+        """The changes that may carry the oldest, which has just failed. Most statuses do not say
+        whether the receiver is down or cannot read it. A repeat of another change does."""
+        oldest, *later = line
+        repeat = self._harmless_repeat(oldest.event.alarm.id)
+        if status in UNREADABLE or (repeat and await self._post(session, repeat) in TAKEN):
+            if oldest.refusals >= REFUSALS_TO_CARRY:
+                return later
+            oldest.due_s = time.monotonic() + RETRY_S[0]
+            return []
+        is_in_doubt = not repeat or time.monotonic() - oldest.since_s > LONGEST_DOUBT_S
+        has_waited = is_in_doubt and oldest.failures >= REFUSALS_TO_CARRY
+        return [each for each in later if has_waited and each.event.event == "escalated"]
+
+    def _harmless_repeat(self, stuck_alarm: str) -> list[AlarmEvent]:
+        """The last that the receiver has had of an alarm. Another gateway may be sending more of
+        those that have changes waiting."""
+        waiting = {key: each.event for key, each in self._deliveries.items() if not each.is_done}
+        busy = {event.alarm.id for event in waiting.values()} - {stuck_alarm}
+        unsent = waiting.keys() | (self._log.book.owed.keys() - self._deliveries.keys())
+        had = (each for each in reversed(self._log.history) if each.id not in unsent)
+        last = next((each for each in had if each.alarm.id not in busy), None)
+        return next((post for post in self._carried if post[-1] == last), [last]) if last else []
+
+    async def _deliver(self, session: aiohttp.ClientSession, post: list[Delivery]) -> int | None:
+        status = await self._post(session, [each.event for each in post])
+        for each in post:
+            each.is_done = status in TAKEN
+        return status
+
+    async def _post(self, session: aiohttp.ClientSession, events: list[AlarmEvent]) -> int | None:
+        *earlier, newest = map(msgspec.to_builtins, events)
+        newest["id"] += f".with.{len(earlier)}" if earlier else ""
         try:
             async with session.post(
                 self._url,
@@ -109,13 +163,15 @@ class Webhook:
                 headers=self._headers | {"Idempotency-Key": newest["id"]},
                 allow_redirects=False,
             ) as response:
-                trouble = "" if 200 <= response.status < 300 else f"HTTP {response.status}"
+                status, trouble = response.status, f"HTTP {response.status}"
         except (aiohttp.ClientError, OSError, ValueError) as error:
-            trouble = type(error).__name__  # its text may hold a secret URL
-        if trouble:
+            status, trouble = None, type(error).__name__  # its text may hold a secret URL
+        if status in TAKEN:
+            self._taken += 1
+            self._carried += [events] if earlier and events not in self._carried else []
+        else:
             log.warning("the webhook did not take %s: %s", newest["id"], trouble)
-        (_note_failed if trouble else _note_taken)(post)
-        return not trouble
+        return status
 
     async def _keep_noting(self) -> None:
         while True:
@@ -125,31 +181,4 @@ class Webhook:
 
     def _next_note(self, book: Book) -> Delivered | None:
         done = {key for key, each in self._deliveries.items() if each.is_done}
-        carried = (each.carrier for each in self._deliveries.values() if not each.is_done)
-        done -= {carrier.event.id for carrier in carried if carrier}
         return next((Delivered(key) for key in book.owed if key in done), None)
-
-
-def _next_post(line: list[Delivery]) -> list[Delivery]:
-    """An alarm's oldest change. If that is stuck, all that wait follow each try, or any news."""
-    oldest, has_news = line[0], not (line[-1].failures or line[-1].carrier or line[-1].suffix)
-    is_turn_of_all = oldest.failures % 2 and not oldest.carrier
-    is_stuck = oldest.failures >= TRIES_IN_ORDER or (oldest.failures and oldest.carrier)
-    return line if is_stuck and (is_turn_of_all or has_news) else [oldest]
-
-
-def _note_failed(post: list[Delivery]) -> None:
-    wait_s = min(RETRY_S[0] * 2 ** min(post[-1].failures, 16), RETRY_S[1])
-    post[-1].tries_left -= 1
-    for each in post:
-        each.failures += 1
-        each.is_done, each.due_s = not each.tries_left, time.monotonic() + wait_s
-
-
-def _note_taken(post: list[Delivery]) -> None:
-    *earlier, newest = post
-    newest.is_done = True
-    for each in earlier:
-        each.carrier, each.tries_left, each.failures, each.due_s = newest, LAST_TRIES, 0, 0
-    if (carrier := newest.carrier) and carrier.is_done:
-        carrier.is_done, carrier.suffix, carrier.failures, carrier.due_s = False, ".again", 0, 0

@@ -1,0 +1,12 @@
+# AM1: alarms that wait for the log are lost with their gateway's disk
+
+**Found by** the model that wrote [the outboxes](../one-id-one-body.md). It is what remains of CK5 and PC9.
+
+**How it shows.** A gateway posts an unrecorded alarm, and loses its disk before the ledger is back. The receiver never hears that alarm's end, and the log never has it.
+The swing itself is not lost: the records that fill the gap raise an alarm for it. The same happens to the `no_records` of a gateway that had also started during that outage, since it could reserve nothing.
+
+**Cause.** Only that disk and the receiver had the change.
+
+**Not tried.** The coordinator that passed on the window could keep a copy, as in 0.6.0. It often shares the gateway's machine.
+
+**Test.** `tests/known/test_alarms_in_outages.py`.

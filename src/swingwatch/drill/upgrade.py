@@ -178,7 +178,10 @@ async def _roll(
 
 async def _upgrade_in_turn(site: Site, recorder: Recorder, _: AsyncExitStack) -> None:
     """The two releases vote and keep the ledger together, in every proportion."""
-    await _roll(site, recorder, f"{UPGRADE} in turn", site.operator(), MACHINES)
+    roll = partial(_roll, site, recorder, f"{UPGRADE} in turn", site.operator())
+    await roll(MACHINES[: len(MACHINES) // 2])
+    await asyncio.sleep(MIXED_S)  # a new leader, with areas of both releases
+    await roll(MACHINES[len(MACHINES) // 2 :])
 
 
 async def _upgrade_at_once(site: Site, recorder: Recorder, _: AsyncExitStack) -> None:

@@ -2,6 +2,7 @@
 
 import os
 import stat
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -35,6 +36,23 @@ def make_private(folder: Path) -> None:
             is_inside = path == folder or not path.is_symlink()
             if is_inside and (mode := stat.S_IMODE(path.stat().st_mode)) & ~stat.S_IRWXU:
                 path.chmod(mode & stat.S_IRWXU)
+
+
+def give_to_owner(root: Path, paths: Iterable[Path]) -> None:
+    """For what the superuser has written in a cluster's folder, whose owner runs the nodes.
+
+    A link is followed only to what is the owner's.
+    """
+    if os.geteuid() != 0 or not root.exists() or (owner := root.stat()).st_uid == 0:
+        return
+    for path in paths:
+        with suppress(FileNotFoundError):  # a node may be running
+            if path.is_symlink() and path.stat().st_uid != owner.st_uid:
+                continue
+            if path.lstat().st_uid == 0:
+                os.chown(path, owner.st_uid, owner.st_gid, follow_symlinks=False)
+            if path.is_dir():
+                give_to_owner(root, path.iterdir())
 
 
 def open_private(path: str, flags: int) -> int:

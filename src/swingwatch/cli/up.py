@@ -27,10 +27,18 @@ from swingwatch.cluster.preflight import check_machine, claim_folder, reserve_c3
 from swingwatch.cluster.presence import holder
 from swingwatch.cluster.supervisor import Supervisor
 from swingwatch.cluster.survey import changes_in_trouble, gateway_urls
-from swingwatch.config import ClusterConfig, NodeContext, load_config, load_toml, save_config
+from swingwatch.config import (
+    CONFIG_FILE,
+    ClusterConfig,
+    NodeContext,
+    load_config,
+    load_toml,
+    save_config,
+)
 from swingwatch.drill import lying_area
 from swingwatch.drill.scripted_faults import act_out, check_targets, load_playable
 from swingwatch.errors import UserError
+from swingwatch.files import give_to_owner
 from swingwatch.gateway.follow import Published, follow
 from swingwatch.phasor.recording import Recording, open_recording
 from swingwatch.simulator.grid import MAX_AREAS, MIN_AREAS
@@ -45,6 +53,7 @@ ONE_SERVER = (
     "and if its disk is lost, so are all records and samples"
 )
 STARTING_S = 20  # windows are not overdue while the cluster is still starting
+APPLIED = (CONFIG_FILE, "authority", "certificates", "run")  # what --apply writes
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -109,6 +118,7 @@ def _run_on_streams(options: argparse.Namespace) -> int:
             raise UserError(f"`up` is not running in {root}: start it without --apply")
         claim_folder(root, "init")
         log.info("the running nodes now take version %d", install_local(root, config).version)
+        give_to_owner(root, (root / part for part in APPLIED))
         note_settings(root, before, config)
         return 0
     claim_folder(root)

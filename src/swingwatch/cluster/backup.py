@@ -1,7 +1,6 @@
 """Backs a running cluster up into a folder, and restores a stopped machine from one."""
 
 import logging
-import os
 from collections.abc import Iterator
 from contextlib import closing
 from dataclasses import astuple
@@ -20,7 +19,7 @@ from swingwatch.cluster.preflight import PRIVATE_FOLDERS, claim_folder, is_copy_
 from swingwatch.cluster.presence import holder
 from swingwatch.config import CONFIG_FILE, NodeContext, load_config
 from swingwatch.errors import UserError
-from swingwatch.files import OWNER_ONLY, make_private, write_durably
+from swingwatch.files import OWNER_ONLY, give_to_owner, make_private, write_durably
 from swingwatch.gateway.tokens import TOKENS_FILE
 from swingwatch.ledger.backup import LedgerCopy, copy_ledger, expect_restore, make_disk
 from swingwatch.ledger.binary import find_etcd
@@ -121,9 +120,7 @@ async def restore(folder: Path, root: Path) -> Head:
             f"{root} is not restored ({error}), and the backup is incomplete:{_listed(losses)}"
         ) from None
     finally:
-        if os.geteuid() == 0 and root.exists() and root.stat().st_uid != 0:
-            for part in written:
-                _hand_over(root / part, root.stat())
+        give_to_owner(root, (root / part for part in written))
     if losses:
         state = "its nodes may not start" if unsound else "its nodes can start"
         raise UserError(
@@ -197,16 +194,6 @@ def _claim_backup(folder: Path) -> None:
     if not is_empty and not any((folder / ARCHIVE_FOLDER).glob("format-[0-9]")):
         raise UserError(f"{folder} is neither empty nor a backup")
     claim_folder(folder, "backup")
-
-
-def _hand_over(path: Path, owner: os.stat_result) -> None:
-    """The nodes run as the folder's owner. A link is followed only to what is the owner's."""
-    if not path.exists() or (path.is_symlink() and path.stat().st_uid != owner.st_uid):
-        return
-    if path.lstat().st_uid == 0:
-        os.chown(path, owner.st_uid, owner.st_gid, follow_symlinks=False)
-    for inner in path.iterdir() if path.is_dir() else []:
-        _hand_over(inner, owner)
 
 
 def _lost(line: Summary) -> str:

@@ -16,7 +16,7 @@ from pathlib import Path
 
 from swingwatch.config import ClusterConfig, NodeContext
 from swingwatch.control_room import host_and_port
-from swingwatch.files import open_private
+from swingwatch.files import give_to_owner, open_private
 
 log = logging.getLogger(__name__)
 
@@ -75,6 +75,7 @@ def note_command(root: Path, config: ClusterConfig, action: str, **details: obje
             write(NodeContext(root, config, "command"), line)
         except (OSError, ValueError) as error:
             log.warning("the security log cannot be written to %s: %s", place, error)
+    give_to_owner(root, [root / FOLDER.parent])
 
 
 class SecurityLog:

@@ -16,7 +16,7 @@ from msgspec import Struct
 
 from swingwatch.config import load_versioned
 from swingwatch.errors import UserError
-from swingwatch.files import write_durably
+from swingwatch.files import give_to_owner, write_durably
 
 log = logging.getLogger(__name__)
 
@@ -103,6 +103,7 @@ def _changing(root: Path) -> Iterator[list[Holder]]:
     try:
         fcntl.flock(folder, fcntl.LOCK_EX)
         yield load_holders(root)
+        give_to_owner(root, [root / TOKENS_FILE, root / REVOKED_FILE])
     finally:
         os.close(folder)
 

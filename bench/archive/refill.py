@@ -1,10 +1,15 @@
-"""An emptied store refills while new samples arrive, and then one client replays every area."""
+"""An emptied store refills while new samples arrive, and then one client replays every area.
+
+It also runs under release 0.6.0's Python, as `python -m bench.archive.refill AREAS PMUS MINUTES`.
+With 0 PMUs, the areas are the simulator's small ones.
+"""
 
 import asyncio
 import os
 import shutil
 import subprocess
 import sys
+import tempfile
 import time
 from collections import defaultdict
 from pathlib import Path
@@ -49,8 +54,15 @@ class LargeAreas:
 
 class Refill:
     def __init__(
-        self, root: Path, traffic: Traffic | LargeAreas, areas: int, phase_s: float
+        self,
+        root: Path,
+        traffic: Traffic | LargeAreas,
+        areas: int,
+        phase_s: float,
+        minutes: int = 10,
+        other_designs: bool = False,
     ) -> None:
+        self._minutes, self._other_designs = minutes, other_designs
         self._root, self._traffic, self._phase_s = root, traffic, phase_s
         self._config = create_local(root, areas, 0)
         self._stores = self._config.with_role("store")
@@ -72,7 +84,7 @@ class Refill:
 
     def _write_history(self) -> None:
         folders = [StoreFolder(self._made(node.name), 86_400) for node in self._stores]
-        for end_s in range(self._end_s - HISTORY_S + STEP_S, self._end_s + 1, STEP_S):
+        for end_s in range(self._end_s - 60 * self._minutes + STEP_S, self._end_s + 1, STEP_S):
             batches = [self._batch(area, end_s) for area in range(len(self._homes))]
             for node, folder in zip(self._stores, folders, strict=True):
                 own = [batch for batch in batches if node in self._homes[batch.name.area]]
@@ -113,10 +125,25 @@ class Refill:
             await asyncio.sleep(self._phase_s)
             self._report("steady")
             await self._refill(archive)
+            if self._other_designs:
+                await self._refill_by_workers()
             for sender in senders:
                 sender.cancel()
             await asyncio.gather(*senders, return_exceptions=True)
-            await self._replay(archive)
+            if not self._other_designs:
+                await self._replay(archive)
+
+    async def _refill_by_workers(self) -> None:
+        from bench.archive.refill_designs import by_workers, disk_bytes_per_s  # not under 0.6.0
+
+        folder = self._root / "workers"
+        own = {area for area, nodes in enumerate(self._homes) if self._stores[0] in nodes}
+        for count in (1, 2, 3, 6):
+            await asyncio.to_thread(drop_cached_pages, self._root)
+            rate = await by_workers(self._context(VICTIM), own, folder, count)
+            print(f"refill by {count} worker processes: {rate / 1e6:.0f} MB/s", flush=True)
+            await asyncio.to_thread(shutil.rmtree, folder)
+        print(f"the disk writes {disk_bytes_per_s(folder) / 1e6:.0f} MB/s", flush=True)
 
     async def _refill(self, archive: Archive) -> None:
         """Its samples are taken from under it, so its links stay up and new samples go on."""
@@ -176,3 +203,10 @@ class Refill:
         for store, waits_s in sorted(self._waits_s.items())[:2]:
             p50, p99, worst = 1000 * np.quantile(waits_s, [0.5, 0.99, 1])
             print(f"  {store} synced new batches in {p50:.0f}, p99 {p99:.0f}, worst {worst:.0f} ms")
+
+
+if __name__ == "__main__":
+    areas, pmus, minutes = map(int, sys.argv[1:])
+    with tempfile.TemporaryDirectory(prefix="swingwatch-") as name:
+        frames = LargeAreas(pmus, 1) if pmus else Traffic(Path(name), 1)
+        sys.exit(Refill(Path(name), frames, areas, 4, minutes).run())

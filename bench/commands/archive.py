@@ -4,6 +4,7 @@ other ways to compress and file samples."""
 import argparse
 import tempfile
 from pathlib import Path
+from unittest.mock import patch
 
 import uvloop
 
@@ -12,7 +13,9 @@ from bench.archive.codecs import compare_codecs
 from bench.archive.day import Day
 from bench.archive.load import run_load
 from bench.archive.refill import LargeAreas, Refill
+from bench.archive.refill_designs import fetch_and_check_in_thread
 from bench.archive.traffic import Traffic
+from swingwatch.archive.copies import fetch
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -21,6 +24,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--areas", type=int, default=400, help="of the load")
     parser.add_argument("--seconds", type=float, default=20, help="of each phase of the load")
     parser.add_argument("--pmus", type=int, help="real ones in each area, for the refill")
+    parser.add_argument("--minutes", type=int, default=10, help="of samples to refill")
+    parser.add_argument("--design", choices=["threads", "workers"], help="another, for the refill")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--scratch", type=Path, help="a folder on the disk to be measured")
 
@@ -33,7 +38,10 @@ def run(options: argparse.Namespace) -> int:
             return run_load(folder, traffic, options.areas, options.seconds, options.seed)
         if options.part == "refill":
             frames = LargeAreas(options.pmus, options.seed) if options.pmus else traffic
-            return Refill(folder, frames, options.areas, options.seconds).run()
+            sizes = options.areas, options.seconds, options.minutes
+            fetcher = fetch_and_check_in_thread if options.design == "threads" else fetch
+            with patch("swingwatch.archive.store.repair.fetch", fetcher):
+                return Refill(folder, frames, *sizes, options.design == "workers").run()
         if options.part == "day":
             uvloop.run(Day(folder, traffic).run())
         elif options.part == "codecs":

@@ -1,0 +1,1 @@
+"""A cluster that runs for hours while its machines restart in turn."""

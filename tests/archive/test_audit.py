@@ -58,6 +58,7 @@ async def publish(rig, old_areas=0):
     return [replace(v.as_record(window), version=n) for n, v in enumerate(verdicts, 1)]
 
 
+@pytest.mark.slow
 async def test_each_version_is_recomputed_from_the_samples_that_it_used(tmp_path, monkeypatch):
     async with open_rig(tmp_path, monkeypatch, AREAS) as rig:
         rig.origin_s -= rig.origin_s % 2
@@ -81,6 +82,7 @@ async def test_each_version_is_recomputed_from_the_samples_that_it_used(tmp_path
         assert not (await audit_record(rig.archive, first, without=[0])).conclusive
 
 
+@pytest.mark.slow
 async def test_each_pair_is_recomputed_from_the_half_that_reported(tmp_path, monkeypatch):
     """The other half stores other samples and marks, and some for a time that this one missed."""
     async with open_rig(tmp_path, monkeypatch, AREAS, standbys=True) as rig:
@@ -165,6 +167,7 @@ async def test_repeated_votes_and_fits_left_out_are_recomputed_exactly(
         assert [m.recomputed for m in audit.modes] == [m.published for m in audit.modes]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("rate", [30, 50])
 async def test_live_areas_fit_ahead_and_refit_as_their_window_did(tmp_path, monkeypatch, rate):
     monkeypatch.setattr("swingwatch.estimator.turns.FEWEST_AREAS", AREAS)
@@ -206,6 +209,7 @@ async def test_live_areas_fit_ahead_and_refit_as_their_window_did(tmp_path, monk
             assert [m.recomputed for m in audit.modes] == [m.published for m in audit.modes]
 
 
+@pytest.mark.slow
 async def test_areas_that_were_quiet_are_given_no_votes_afterwards(tmp_path, monkeypatch):
     async with open_rig(tmp_path, monkeypatch, AREAS) as rig:
         rig.origin_s -= rig.origin_s % 2
@@ -260,6 +264,7 @@ def test_a_mode_is_not_compared_with_its_certified_neighbour():
     assert (found.recomputed, found.certified, found.agrees) == (neighbour, True, False)
 
 
+@pytest.mark.slow
 async def test_a_record_of_another_release_that_is_far_off_is_shown_to_be_false(
     tmp_path, monkeypatch
 ):

@@ -49,6 +49,7 @@ async def test_an_audit_leaves_out_a_revoked_area_whose_samples_are_gone(rig):
     assert "has left the cluster" in audit.areas_left_out[1]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("repair_share", [1.25, 0], ids=["within its share", "beyond it"])
 async def test_a_store_is_cleared_for_removal_only_once_the_others_have_its_samples(
     rig, monkeypatch, repair_share

@@ -247,6 +247,7 @@ def test_cl6_frames_from_before_an_areas_first_configuration(bits, expected):
     assert doubted((OLD, *bits), RESCALED, (RESCALED, *bits), RESCALED).get(0) == expected
 
 
+@pytest.mark.slow
 async def test_an_answer_confirms_only_the_frames_from_before_its_request(rig, monkeypatch):
     monkeypatch.setattr(streams, "ASK_AGAIN_S", 0.05)
     device = pmu.Device(OLD)

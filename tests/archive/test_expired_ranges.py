@@ -7,6 +7,8 @@ from support.archive import eventually
 
 from swingwatch.archive.errors import ArchiveUnavailable
 
+pytestmark = pytest.mark.slow
+
 
 async def run_for_an_hour_with_a_short_retention(rig):
     """The samples of the last 50 minutes form one range, and the older part of it expires."""
@@ -27,7 +29,6 @@ async def run_for_an_hour_with_a_short_retention(rig):
     await rig.stop()
 
 
-@pytest.mark.slow
 async def test_a_longer_retention_does_not_bring_expired_ranges_back(rig):
     await run_for_an_hour_with_a_short_retention(rig)
     rig.config.archive.retention_s = 24 * 3600
@@ -38,7 +39,6 @@ async def test_a_longer_retention_does_not_bring_expired_ranges_back(rig):
     assert await rig.replayed(from_s, to_s) == rig.frames(from_s, to_s)
 
 
-@pytest.mark.slow
 async def test_a_restart_does_not_bring_expired_ranges_back(rig, monkeypatch):
     await run_for_an_hour_with_a_short_retention(rig)
     monkeypatch.setattr("swingwatch.archive.store.server.UPKEEP_S", 1.0)  # as released

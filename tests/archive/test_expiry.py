@@ -72,6 +72,7 @@ async def test_a_sample_lasts_for_a_retention_of_new_samples_and_its_files_then_
     await eventually(lambda: not list(rig.root.glob("data/*/samples/*")))
 
 
+@pytest.mark.slow
 async def test_stops_neither_count_nor_put_expiry_off(rig):
     span = await store_a_second(rig)
     for hours in (60, 0, 16):
@@ -80,6 +81,7 @@ async def test_stops_neither_count_nor_put_expiry_off(rig):
     assert await lasts(rig, span, 9)
 
 
+@pytest.mark.slow
 async def test_stores_that_are_away_in_turn_or_lose_their_disks_agree_with_the_rest(rig):
     span = await store_a_second(rig)
     for name in rig.homes():
@@ -103,6 +105,7 @@ async def test_a_liar_cannot_age_samples_even_with_every_clock_ahead(rig):
     assert await lasts(rig, span)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("ahead_hours", [3, 30])
 async def test_samples_that_were_stamped_ahead_age_no_later_ones(rig, ahead_hours):
     await stop_for(rig, 720)
@@ -111,6 +114,7 @@ async def test_samples_that_were_stamped_ahead_age_no_later_ones(rig, ahead_hour
     assert await lasts(rig, await store_a_second(rig))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("error_hours", [0, -30, 30])
 @pytest.mark.parametrize("wrong", [1, 4])
 async def test_a_backlog_lasts_from_its_acknowledgement(rig, wrong, error_hours):
@@ -134,6 +138,7 @@ async def test_backlogs_that_follow_a_cut_of_all_areas_do_not_age_one_another(
     assert await lasts(rig, span, slack_hours=2.5)
 
 
+@pytest.mark.slow
 async def test_a_backlog_keeps_only_its_own_areas_samples_and_takes_no_room_from_holds(rig):
     timely = await store_a_second(rig)
     await run_for(rig, 23)
@@ -145,6 +150,7 @@ async def test_a_backlog_keeps_only_its_own_areas_samples_and_takes_no_room_from
     assert not any(disk.held_usage for disk in disks)
 
 
+@pytest.mark.slow
 async def test_new_disks_learn_of_a_backlog_and_copy_it(rig):
     await run_for(rig, 23)
     span = await store_a_second(rig, hours_ago=23)
@@ -166,6 +172,7 @@ async def test_clocks_that_were_a_year_ahead_do_not_keep_samples_for_a_year(rig)
     assert await lasts(rig, span, slack_hours=2.5)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("hours_ago", "hours"), [(0, 0), (0, 22), (0, 26), (23, 10)])
 async def test_a_restore_keeps_what_the_stores_had_for_as_long_as_they_would_have(
     rig, tmp_path, monkeypatch, hours_ago, hours

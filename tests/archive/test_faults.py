@@ -65,6 +65,7 @@ async def test_repair_refills_a_disk_that_was_rolled_back(rig, tmp_path):
     await three_copies(rig, 6)
 
 
+@pytest.mark.slow
 async def test_an_old_disk_and_a_dead_store_give_doubt_and_never_a_short_answer(rig):
     first, second, third = rig.homes()
     rig.start()
@@ -168,6 +169,7 @@ async def test_a_store_that_stays_away_has_its_copies_made_on_the_spare(rig):
     await eventually(lambda: len(rig.held(rig.spare())) == 4)
 
 
+@pytest.mark.slow
 async def test_every_store_can_be_replaced_by_adding_new_ones_and_retiring_the_old(rig):
     rig.start()
     await rig.store(0, 4)
@@ -284,6 +286,7 @@ async def test_stores_whose_folders_link_to_other_disks_survive_the_loss_of_one(
     assert await rig.replayed(0, 4) == rig.frames(0, 4)
 
 
+@pytest.mark.slow
 async def test_stores_that_restart_together_do_not_hide_a_range_that_the_last_one_missed(
     rig, impatient, monkeypatch
 ):

@@ -39,6 +39,7 @@ def noisy(rig, seconds):
     return [replace(run, frames=os.urandom(len(run.frames))) for run in runs]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("how", ["added", "added to a full inbox", "recovered"])
 async def test_st46_a_large_release_loses_no_frame(rig, monkeypatch, how):
     monkeypatch.setattr(shipper, "SPOOL_AFTER_S", 1.5)  # as released

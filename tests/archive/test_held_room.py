@@ -51,6 +51,7 @@ async def fill_the_budget(rig):
     return areas
 
 
+@pytest.mark.slow
 async def test_a_store_that_is_away_costs_no_event_its_samples(rig):
     areas = await fill_the_budget(rig)
     rig.config.archive.absent_s = 0.3
@@ -62,6 +63,7 @@ async def test_a_store_that_is_away_costs_no_event_its_samples(rig):
     assert len(await rig.retained()) == EVENTS
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("told", [1, 4], ids=["one has the bundle", "all have it"])
 async def test_a_retirement_that_is_under_way_costs_no_event_its_samples(rig, told):
     """It may be undone, or come with new stores that the others do not know yet."""
@@ -151,6 +153,7 @@ async def test_one_store_alone_does_not_give_the_list_of_holds(rig, impatient):
         await rig.archive.holds()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_ranges", [True, False], ids=["held now", "held by 0.5.0"])
 async def test_a_replay_of_held_samples_that_is_cut_off_says_so(
     rig, impatient, monkeypatch, has_ranges
@@ -219,6 +222,7 @@ async def test_the_stores_warn_before_their_list_of_holds_is_full(rig):
     assert "events that it can" in str(store.status().problems)
 
 
+@pytest.mark.slow
 async def test_status_gives_the_stores_warnings(rig, monkeypatch, caplog):
     async def nothing(*_):
         return []

@@ -166,6 +166,7 @@ def arrived(rig, stream, at_s, ahead_s=0):
     return rig.run_of(*span, stream=stream, arrival_s=rig.origin_s + at_s + 2)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("ahead_s", [18, 200])
 async def test_st45_a_stream_that_is_ahead_and_heard_first_holds_up_no_other(rig, ahead_s):
     """Once the sound one is heard, the other is quarantined."""

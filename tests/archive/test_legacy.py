@@ -54,6 +54,7 @@ async def test_two_stores_that_restart_while_another_is_down_vouch_again(supervi
         assert await rig.replayed(-2, end_s) == rig.frames(0, end_s)
 
 
+@pytest.mark.slow
 async def test_st56_stores_that_have_not_confirmed_their_holds_name_lost_held_samples(supervised):
     down, *restarted = (rig := supervised).homes()
     await rig.hold("event", 0, 3)
@@ -70,6 +71,7 @@ async def test_st56_stores_that_have_not_confirmed_their_holds_name_lost_held_sa
     assert await rig.replayed(2, 3) == rig.frames(2, 3)
 
 
+@pytest.mark.slow
 async def test_older_disks_hide_no_range_that_the_last_store_missed(supervised, monkeypatch):
     down, *restarted = (rig := supervised).homes()
     await rig.stop(*restarted)

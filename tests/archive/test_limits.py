@@ -27,6 +27,7 @@ from swingwatch.protocol.status import AreaStatus
 DEFAULTS = ArchiveSettings()
 
 
+@pytest.mark.slow
 async def test_sc1_the_default_rate_carries_a_thousand_pmus(rig):
     """Eight seconds of noise, which would take a minute at the rate of release 0.6.0."""
     rig.start()
@@ -91,6 +92,7 @@ def test_liars_cannot_take_the_room_of_an_area_whose_size_is_given(unsized):
     assert used[0] >= 0.999999 * needed_bytes(DEFAULTS, 1000 * PMU_BYTES_PER_S)
 
 
+@pytest.mark.slow
 async def test_an_area_that_floods_a_store_waits_for_its_turn(rig, monkeypatch):
     monkeypatch.setattr("swingwatch.archive.store.intake.SHARED_BYTES_PER_S", 1e6)
     rig.start()

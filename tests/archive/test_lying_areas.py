@@ -142,6 +142,7 @@ async def test_forty_areas_that_keep_to_their_limits_cannot_keep_a_store_busy(ri
     )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", ["c37", "csv"])
 async def test_absurd_doubts_and_rulings_break_no_replay(rig, kind):
     rig.start()

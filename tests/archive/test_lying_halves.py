@@ -41,6 +41,7 @@ def usage(rig, half):
     return max(store.disk.samples.usage[half] for store in rig.stores.values())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("liar", [FIRST, STANDBY])
 async def test_sb1_a_lying_half_costs_the_other_no_held_samples(rig, liar):
     assert usage(rig, STANDBY) < usage(rig, FIRST) / 5

@@ -6,6 +6,7 @@ import json
 import zipfile
 from contextlib import aclosing
 
+import pytest
 from support import pmu
 from support.archive import eventually
 
@@ -20,6 +21,7 @@ def packing(rig):
     return pack(context, manifest, {})
 
 
+@pytest.mark.slow
 async def test_names_stay_text_and_a_loss_is_named(rig):
     rig.start()
     await rig.store(0, 3)

@@ -95,6 +95,7 @@ async def test_either_halfs_frames_are_acknowledged_and_join_up(rig):
     assert list(map(rig.relative, missing.value.spans)) == [(4, 18)]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("late", [FIRST, STANDBY])
 async def test_a_backlog_that_the_other_half_has_stored_is_not_stored_again(rig, late):
     await rig.stop()
@@ -108,6 +109,7 @@ async def test_a_backlog_that_the_other_half_has_stored_is_not_stored_again(rig,
     assert await rig.replayed(0, 60, side=SIDES[late]) == rig.frames(0, 60)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("lie", [forged, rescaled])
 @pytest.mark.parametrize("is_sooner", [True, False])
 @pytest.mark.parametrize("liar", [FIRST, STANDBY])

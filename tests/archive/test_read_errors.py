@@ -82,6 +82,7 @@ def fail_as_sqlite_does(using):
         raise error
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("bad_at", [0, 12], ids=["the separator", "a batch"])
 async def test_a_log_that_is_set_aside_stays_until_all_of_it_was_read(rig, monkeypatch, bad_at):
     rig.start()
@@ -97,6 +98,7 @@ async def test_a_log_that_is_set_aside_stays_until_all_of_it_was_read(rig, monke
     assert await rig.replayed(0, 5) == rig.frames(0, 5)
 
 
+@pytest.mark.slow
 async def test_ranges_that_no_store_can_read_for_a_while_come_back(rig, impatient, monkeypatch):
     rig.start()
     await rig.store_three_copies(0, 5)

@@ -80,6 +80,7 @@ async def test_a_full_disk_stops_acknowledgements_loudly_and_deletes_nothing(rig
     assert (await rig.archive.health()).acknowledging
 
 
+@pytest.mark.slow
 async def test_a_store_that_skipped_batches_says_so_and_copies_them_once_it_can(
     tmp_path, monkeypatch
 ):

@@ -170,6 +170,7 @@ async def test_absurd_timestamps_are_kept_apart_and_move_nothing(rig):
     assert [run async for run in rig.archive.replay(0, 0, 1e12, quarantined=True)] == absurd
 
 
+@pytest.mark.slow
 async def test_samples_from_the_far_future_are_refused_and_do_not_block_the_rest(rig):
     rig.start()
     rig.shipper().add(rig.run_of(300_000_000, 300_000_001))
@@ -187,6 +188,7 @@ async def test_marks_are_found_by_their_window(rig):
     assert pages[0][2].marks == [Mark(rig.origin_s + 2, 2, 77.5, 3)]
 
 
+@pytest.mark.slow
 async def test_an_unknown_area_and_a_backwards_span_are_named(rig):
     with pytest.raises(UserError, match="no area 9"):
         await rig.archive.acknowledged(9)

@@ -45,6 +45,7 @@ def test_sites_count_only_if_there_are_three_and_every_store_is_in_one(sites):
     assert len(set(failure_domains(in_sites(sites)).values())) == 6
 
 
+@pytest.mark.slow
 async def test_with_one_site_gone_ranges_are_whole_and_go_on_growing(rig):
     await rig.store(0, 3)
     await rig.stop("store-0", "store-1")

@@ -56,6 +56,7 @@ async def through_slow_links(rig, name, bytes_per_s):
             await asyncio.gather(*relays)
 
 
+@pytest.mark.slow
 async def test_an_answer_may_take_longer_than_a_store_may_be_silent(rig, monkeypatch):
     rig.start()
     await rig.store_three_copies(0, 60)
@@ -82,6 +83,7 @@ async def test_a_request_whose_answer_was_dropped_ends_although_the_link_is_busy
         assert unanswered.result() is None
 
 
+@pytest.mark.slow
 async def test_a_backlog_crosses_a_slow_link_with_no_batch_sent_twice(rig, monkeypatch):
     monkeypatch.setattr("swingwatch.archive.shipper.RESEND_S", 2.0)
     puts, put = Counter(), Store._put

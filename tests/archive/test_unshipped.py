@@ -93,6 +93,7 @@ async def test_frames_that_come_during_a_slow_write_are_kept_after_it(rig):
     await eventually(area.unshipped.read, 3)
 
 
+@pytest.mark.slow
 async def test_st38_an_area_reloads_no_samples_of_an_earlier_simulation(rig):
     rig.start()
     await rig.settled()

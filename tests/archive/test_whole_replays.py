@@ -50,6 +50,7 @@ async def test_a_minute_that_does_not_fit_in_memory_comes_in_order_and_once(rig,
     assert max(len(contents.runs) for _, _, contents in pages) <= 4
 
 
+@pytest.mark.slow
 async def test_a_timestamp_that_stands_still_buries_no_other_stream(rig, little_memory):
     rig.start()
     stuck = [at_frequency(rig, 0, 1 / 30, 59 + n / 1000, stream="stuck") for n in range(600)]
@@ -70,6 +71,7 @@ async def test_more_batches_than_one_listing_holds_are_all_read(rig, monkeypatch
     assert await rig.replayed(0, 12) == rig.frames(0, 12)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("count", [70, 600])
 async def test_bad_batches_hide_no_samples(rig, tmp_path, count):
     rig.start()
@@ -127,6 +129,7 @@ async def test_different_frames_for_one_time_each_get_a_row(rig, tmp_path, caplo
     )
 
 
+@pytest.mark.slow
 def test_a_wide_table_is_built_a_few_rows_at_a_time():
     store = FrameStore(Scratch())
     configuration = encode_configuration(SENSORS)

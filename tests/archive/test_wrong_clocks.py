@@ -16,6 +16,7 @@ async def upkeep(rig):
         await store.disk.expire()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("at_start", [True, False], ids=["at a start", "while running"])
 @pytest.mark.parametrize("wrong", [2, 4], ids=["two stores", "all stores"])
 @pytest.mark.parametrize("error_s", ERRORS_S)
@@ -61,6 +62,7 @@ async def test_samples_are_taken_again_after_the_sensors_were_ahead_with_the_clo
     await rig.store(0, 2)
 
 
+@pytest.mark.slow
 async def test_a_longer_retention_does_not_bring_expired_ranges_back(rig):
     rig.origin_s -= 2700
     rig.start()

@@ -36,6 +36,7 @@ async def lose_everything(rig):
     shutil.rmtree(rig.root)
 
 
+@pytest.mark.slow
 async def test_a_lost_cluster_comes_back_with_the_same_bytes_and_goes_on(rig, monkeypatch):
     monkeypatch.setattr(upkeep, "ROUND_S", 0.02)
     rig.config.ledger.quota_mib = 16
@@ -74,6 +75,7 @@ async def test_a_lost_cluster_comes_back_with_the_same_bytes_and_goes_on(rig, mo
     assert await rig.archive.sealed_names() > {"history-0", "history-1"}
 
 
+@pytest.mark.slow
 async def test_a_restored_machine_neither_votes_nor_vouches_from_its_old_data(rig):
     async with live_ledger(rig.root, rig.config) as cluster, cluster.client() as ledger:
         await append_refusals(ledger, 5)
@@ -106,6 +108,7 @@ async def test_a_restored_machine_neither_votes_nor_vouches_from_its_old_data(ri
         assert await rig.replayed(0, 4) == rig.frames(0, 4)
 
 
+@pytest.mark.slow
 async def test_a_backup_says_what_it_lacks_and_is_never_overwritten_by_another_ledger(rig):
     async with live_ledger(rig.root, rig.config) as cluster, cluster.client() as ledger:
         await append_refusals(ledger, 5)
@@ -123,6 +126,7 @@ async def test_a_backup_says_what_it_lacks_and_is_never_overwritten_by_another_l
         await restore(rig.backup, rig.root)
 
 
+@pytest.mark.slow
 async def test_a_backup_can_leave_out_the_samples_that_no_event_holds(rig):
     async with live_ledger(rig.root, rig.config):
         await rig.store(0, 6)

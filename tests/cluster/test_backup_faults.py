@@ -23,6 +23,8 @@ from swingwatch.ledger import keys, upkeep
 from swingwatch.ledger.chain import Entry
 from swingwatch.ledger.disk import Disk
 
+pytestmark = pytest.mark.slow
+
 NOBODY = 65534
 
 
@@ -368,7 +370,6 @@ async def test_damaged_records_are_copied_again_only_from_a_ledger_that_has_them
         await back_up_all(rig)
 
 
-@pytest.mark.slow
 async def test_records_too_large_for_one_write_are_restored(rig):
     head = await back_up_all(rig)
     await lose_everything(rig)

@@ -25,6 +25,7 @@ OLD, RESCALED = (
 )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("stations", [[], [1]], ids=["direct", "through a splitter"])
 async def test_cl6_no_window_reads_a_second_change_with_the_layout_from_before(tmp_path, stations):
     async def keep_sending():

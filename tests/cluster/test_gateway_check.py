@@ -10,6 +10,7 @@ from swingwatch.cluster.readiness import wait_until_healthy
 from swingwatch.ledger.presence import Heartbeat, exchange_heartbeats
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("certificate", [None, "the-company.pem"])
 async def test_a_gateway_counts_only_by_a_new_heartbeat_that_says_it_serves(tmp_path, certificate):
     async with live_ledger(tmp_path) as cluster, cluster.client() as ledger:
@@ -48,6 +49,7 @@ async def two_more_rounds(ledger):
         await asyncio.sleep(0.02)
 
 
+@pytest.mark.slow
 async def test_a_gateways_heartbeat_says_what_its_health_check_says(tmp_path):
     async with gateway_rig(tmp_path) as rig:
 

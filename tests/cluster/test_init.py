@@ -299,6 +299,7 @@ def test_rekeying_the_operator_revokes_its_token_under_any_name(init, root):
     assert holder_of(bundle_of(root, "north"), leaked) is None
 
 
+@pytest.mark.slow
 def test_a_trial_keeps_its_grid_when_init_runs_again(init, root):
     trial, plan = (DEPLOY / "trial.toml").read_text(), root / "simulation" / "plan.json"
     assert init(trial).area_ids() == list(range(40))

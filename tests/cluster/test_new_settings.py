@@ -39,6 +39,7 @@ def in_use(in_force):
     return {path: path.read_bytes() for path in in_force.folder.rglob("*.*")}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("old", "new", "roles"),
     [

@@ -153,6 +153,7 @@ def test_a_problem_that_many_areas_share_is_one_line_and_a_liars_text_stays_text
     ]
 
 
+@pytest.mark.slow
 async def test_cl51_frames_that_follow_a_minute_of_held_ones_are_passed_on(tmp_path):
     burst = frames(CONFIG, 0, 1) * (MOST_BYTES // len(frames(CONFIG, 0, 1)))
     config = laid_out({"stations": [1, 2, 3, 4]})

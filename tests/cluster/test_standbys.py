@@ -13,6 +13,8 @@ from support.site import API_PORT, FIRST_PORT, SWINGWATCH, Site, fetch, within
 from swingwatch.config import load_config
 from swingwatch.phasor.codec.framing import FrameSplitter, Kind, kind_of
 
+pytestmark = pytest.mark.slow
+
 PAGE = (Path(__file__).parents[2] / "docs" / "continuity.md").read_text()
 [AREA] = re.findall(r"```toml\n(.*?)```", PAGE, re.S)
 PATCH, REPLAY = re.findall(r"```sh\n(.*?)```", PAGE, re.S)
@@ -88,7 +90,6 @@ def test_a_standby_must_be_another_machine(site, machine):
     assert status and "the standby of area 7 must be another of the [machines]" in said
 
 
-@pytest.mark.slow
 def test_ad59_patching_every_machine_loses_no_sample_and_no_vote(site):
     def ranges_past(area, time_s):
         answer = fetch(f"http://{site.host('a')}:{API_PORT}/v1/areas/{area}/acknowledged")

@@ -46,6 +46,7 @@ def start(tmp_path):
         process.wait()
 
 
+@pytest.mark.slow
 def test_a_dead_node_is_restarted_and_what_it_started_dies(tmp_path, start):
     start("ledger-0")
     keeper = psutil.Process(wait_until(lambda: holder(tmp_path, "ledger-0")))
@@ -55,6 +56,7 @@ def test_a_dead_node_is_restarted_and_what_it_started_dies(tmp_path, start):
     wait_until(lambda: is_gone(child))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", ["area-0", "area-1"])
 def test_a_fork_server_restarts_its_areas_and_is_restarted_itself(tmp_path, start, name):
     supervisor = start()
@@ -67,6 +69,7 @@ def test_a_fork_server_restarts_its_areas_and_is_restarted_itself(tmp_path, star
         wait_until(lambda old=before: holder(tmp_path, name) not in (None, old))
 
 
+@pytest.mark.slow
 def test_a_plain_area_carries_none_of_what_the_supervisor_has_loaded(tmp_path, start):
     def has_cryptography(name):
         maps = psutil.Process(holder(tmp_path, name)).memory_maps()
@@ -77,6 +80,7 @@ def test_a_plain_area_carries_none_of_what_the_supervisor_has_loaded(tmp_path, s
     assert not has_cryptography("area-1")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("how", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
 def test_nothing_outlives_the_supervisor_even_a_stopped_node(tmp_path, start, how):
     supervisor = start()

@@ -40,6 +40,7 @@ def fetch(url):
         return response.read()
 
 
+@pytest.mark.slow
 def test_it_leaves_nothing_when_killed_and_resumes_with_its_records(tmp_path):
     root, scenario = tmp_path / "cluster", tmp_path / "scenario.toml"
     scenario.write_text(FAULT.format("area-1"))
@@ -61,6 +62,7 @@ def test_it_leaves_nothing_when_killed_and_resumes_with_its_records(tmp_path):
     assert all(map(is_gone, processes))
 
 
+@pytest.mark.slow
 def test_one_server_reads_real_streams_and_keeps_its_folder_private(tmp_path, capsys):
     root, file, port = tmp_path / "cluster", tmp_path / "site.toml", free_port()
     command = [*SWINGWATCH, "up", f"--streams={file}", f"--dir={root}", f"--port={port}"]
@@ -129,6 +131,7 @@ def test_the_example_server_is_valid():
     assert lay_out_server(server, None, None).named("area-2").label == "Coast"
 
 
+@pytest.mark.slow
 def test_a_recordings_stations_name_the_areas_while_it_plays(tmp_path):
     head = ["time," + ",".join(f"{station} frequency" for station in STATIONS)]
     recording = save(tmp_path / "event.csv", table(head, TIMES_S, *FREQUENCY_HZ))
@@ -190,6 +193,7 @@ def test_an_etcd_that_cannot_be_had_is_one_line(tmp_path, monkeypatch):
         up(tmp_path, "--areas=4")
 
 
+@pytest.mark.slow
 def test_too_few_descriptors_is_one_line(tmp_path):
     done = subprocess.run(
         [*SWINGWATCH, "up", f"--dir={tmp_path}", "--areas=4"],

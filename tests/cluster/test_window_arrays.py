@@ -45,6 +45,7 @@ async def test_a_window_makes_few_arrays(tmp_path, scenario, most):
     assert 0 < sum(made.values()) <= most, made
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("rings", [True, False])
 async def test_ten_times_the_pmus_make_few_more(tmp_path, rings):
     few, many = [await arrays_a_window(tmp_path / str(n), real(0, n, rings)) for n in (5, 50)]

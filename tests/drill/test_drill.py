@@ -31,6 +31,7 @@ def drill(*arguments):
     return done.returncode, json.loads(done.stdout)
 
 
+@pytest.mark.slow
 def test_the_short_drill_keeps_every_promise(tmp_path):
     status, report = drill(f"--dir={tmp_path}")
     assert (status, report["failures"]) == (0, []), report

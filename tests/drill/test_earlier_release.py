@@ -3,6 +3,7 @@
 import sys
 from unittest.mock import Mock
 
+import pytest
 from support.estimates import verdict_of
 
 from swingwatch.drill import judge
@@ -13,6 +14,7 @@ from swingwatch.simulator.scenario import Scenario, ShortCircuit
 from swingwatch.simulator.world import World
 
 
+@pytest.mark.slow
 def test_up3_a_mode_that_the_earlier_release_rightly_published_is_no_breach(monkeypatch):
     """This release is made to differ by 2 points, and the same code stands for the earlier one."""
 

@@ -9,6 +9,7 @@ from swingwatch.errors import UserError
 from swingwatch.simulator.setup import load_simulation
 
 
+@pytest.mark.slow
 def test_it_lays_its_grid_out_in_the_folder_and_leaves_it_there(tmp_path, monkeypatch):
     async def fail_after_init(site, *_):
         site.init()

@@ -23,6 +23,7 @@ from swingwatch.estimator.model import (
 )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("loads", ["independent", "correlated", "coloured"])
 def test_errors_match_the_scatter(loads):
     scores = []

@@ -88,6 +88,7 @@ def test_a_fall_is_seen_without_a_new_search():
     assert any(fit.baseline is noticed.baseline for fit in fits if fit is not noticed)
 
 
+@pytest.mark.slow
 def test_dy1_a_mode_that_slides_is_not_shown_as_over_5_percent_long_after_it_has_passed_3():
     def is_over_5(fit):
         verdict = solve_in_process("ambient", [0], 0, {0: Participant(fit.local)})
@@ -143,6 +144,7 @@ def test_a_poorly_damped_mode_among_well_damped_ones_keeps_its_reading():
     assert np.mean(readings) == pytest.approx(2.5, abs=0.3)
 
 
+@pytest.mark.slow
 def test_a_tone_that_comes_and_goes_beside_a_mode_is_not_published_as_its_damping():
     """A tone at 0.795 Hz sounds for 58 s in 210, beside 8.1% at 0.763 Hz. It read as 1.9%."""
     case = Case("stiff", "faint tone that comes and goes beside a mode", 20, 153)

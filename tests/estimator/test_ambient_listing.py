@@ -34,6 +34,7 @@ def frequencies(entries):
     return [round(entry.frequency_hz, 2) for entry in entries]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(10))
 def test_a_faint_unsteady_tone_beside_a_mode_is_not_published_as_a_sharp_one(seed):
     rng = np.random.default_rng(seed)
@@ -107,6 +108,7 @@ def chain_of_machines(rng, ticks=2000):
     return 100 * np.fft.irfft(speeds, ticks, axis=0).T
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(6))
 def test_a_chance_hump_in_the_motion_that_all_areas_share_is_not_published_as_a_mode(seed):
     rng = np.random.default_rng(seed)

@@ -158,6 +158,7 @@ def solved(votes, hostile=4, absent=()):
     return solve_in_process("ambient", list(areas), hostile, areas)
 
 
+@pytest.mark.slow
 def test_p4_holds_when_liars_choose_their_readers_votes_too():
     """They push from the votes that would have pulled the other way."""
     published = 0

@@ -106,6 +106,7 @@ def wild_samples(rng):
     return hz
 
 
+@pytest.mark.slow
 @pytest.mark.filterwarnings("error")
 def test_any_samples_give_a_well_formed_fit():
     plan, with_votes = poles_of(np.array([0.3, 0.5]), np.array([5.0, 0.0])), 0

@@ -53,6 +53,7 @@ def splits(off_hz, is_clock, jitter_s=2e-4, seed=0):
     }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("case", ERRORS_HZ)
 @pytest.mark.parametrize("jitter_s", [2e-4, 2e-3])
 def test_clocks_that_go_wrong_get_no_split_notice(case, jitter_s):
@@ -69,6 +70,7 @@ def test_only_a_link_that_scatters_or_slides_is_timed_often(jitter_s, share, is_
     assert drift.is_unsteady == is_unsteady
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("case", ERRORS_HZ)
 @pytest.mark.parametrize("jitter_s", [2e-4, 0.02])
 def test_an_island_that_does_the_same_has_its_notice_however_its_links_jitter(case, jitter_s):

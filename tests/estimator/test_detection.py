@@ -327,6 +327,7 @@ def test_es36_a_calm_grid_in_two_decimals_has_no_swing():
     assert not any(len(fit.swings) for mhz in days for _, fit in watch(mhz.round(-1), Monitor()))
 
 
+@pytest.mark.slow
 def test_a_young_ringdown_is_seldom_named_between_its_modes():
     rng, modes_hz, strays = np.random.default_rng(0), np.array([0.3, 0.5, 0.8]), 0
     for _ in range(40):

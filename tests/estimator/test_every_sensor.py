@@ -35,6 +35,7 @@ def observed(mhz, terminals=None):
     return Monitor().observe(28, 60 + mhz / 1000, terminals)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", [*range(1000, 1024), 5061, 5072])  # two are slow and late
 def test_any_streams_show_a_swing_at_one_sensor_and_nothing_before_it(seed):
     case = Case.draw(seed)

@@ -38,15 +38,18 @@ def stale_ends(folder, seed, ambient_mhz):
     return [end for end in ends if end >= 25 + 7]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_the_old_damping_is_gone_7_s_after_a_fall(tmp_path, seed):
     assert not stale_ends(tmp_path, seed, 0.25)
 
 
+@pytest.mark.slow
 def test_even_in_four_times_the_load_noise(tmp_path):
     assert not stale_ends(tmp_path, 6, 1.0)
 
 
+@pytest.mark.slow
 def test_nor_is_it_published_there_behind_a_wide_interval():
     grid = GridSettings(least_damping_pct=5.8, ambient_mhz=1)
     change = DampingChange(at_s=25, damping_pct=3)

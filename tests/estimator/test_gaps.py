@@ -52,6 +52,7 @@ def test_a_stream_may_begin_at_any_sample():
         assert mend(samples).rates_hz[0] == 30
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("form", [ALL_FLOAT_POLAR, 0], ids=["floats", "integers"])
 @pytest.mark.parametrize("rate", [30, 60])
 def test_no_pattern_of_lost_frames_crashes_an_area(rate, form, seed=0):

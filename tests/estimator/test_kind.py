@@ -100,6 +100,7 @@ def test_nor_is_one_that_rang_other_modes_as_it_switched_on():
     assert told(QUIET, *FAULT, rung(-1.3, error=0.5, lag_rad=TRAVELLING)) == "forced_or_undamped"
 
 
+@pytest.mark.slow
 def test_a_limit_cycle_is_not_called_forced():
     windows = [swing(-2 / (1 + np.exp(0.35 * (step - 10)))) for step in range(36)]
     assert "forced" not in kinds_over(windows)
@@ -110,6 +111,7 @@ def test_a_swing_that_grows_unprovoked_at_one_rate_is_natural():
     assert told(QUIET, *[swing(-1.7)] * 12) == "natural"
 
 
+@pytest.mark.slow
 def test_a_tone_that_swells_and_fades_is_never_natural():
     windows = [swing(-3 * np.cos(step / 4)) for step in range(40)]
     assert "natural" not in {told(*windows[:count]) for count in range(1, 41, 2)}

@@ -87,6 +87,7 @@ def test_a_live_area_casts_no_ambient_vote_once_its_samples_have_ended(end, from
     assert bool(area.fit(Subject("ambient", 28), 28, float)) == votes
 
 
+@pytest.mark.slow
 def test_a_recording_gives_no_ambient_mode_after_its_samples_have_ended(tmp_path):
     hz = 60 + ambient_mhz(660, np.random.default_rng(0))[:1] / 1000
     hz[:, 645 * RATE_HZ :] = hz[:, 645 * RATE_HZ, None]

@@ -10,6 +10,8 @@ from bench.local.variants import VARIANTS
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ
 
+pytestmark = pytest.mark.slow
+
 SIX_MODES, AFTER_13_S = Case("crowded", "ringdown", 40, 33), 42
 
 

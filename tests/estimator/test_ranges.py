@@ -27,6 +27,7 @@ def rough_fits(rng, areas, modes, scatter):
     }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("series", ["window", "ambient"])
 def test_no_liars_push_the_honest_estimate_out_of_the_range(series):
     rng, checked = np.random.default_rng(0), 0

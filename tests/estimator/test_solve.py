@@ -37,6 +37,7 @@ def finish(solve, respondents):
     return solve.conclude()
 
 
+@pytest.mark.slow
 @settings(max_examples=20, deadline=None, derandomize=True)
 @given(st.integers(0, 2**32), st.integers(20, 60), st.integers(1, 3))
 def test_with_no_attack_admm_reaches_the_central_least_squares_fit(seed, areas, modes):

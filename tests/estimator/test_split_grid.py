@@ -30,6 +30,7 @@ def readings(verdict):
     return [(round(mode.frequency_hz, 2), round(mode.damping_pct)) for mode in verdict.modes]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("areas", [1, 3, 5, 10, 20])
 @pytest.mark.parametrize(
     ("island_mode", "main_pct"), [((0.4, 2), 8), ((0.415, 2), 8), ((0.55, 2), 8), ((0.4, 2.5), 4)]

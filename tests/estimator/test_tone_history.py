@@ -180,6 +180,7 @@ def test_an_area_names_the_tones_that_it_saw_before_a_disturbance(tone_mhz, look
     assert fit.tones_hz == pytest.approx((0.6,) * count, abs=0.02)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("start_s", [36, 44, 68])
 def test_a_cluster_that_starts_in_a_ringdown_or_is_cut_off_finds_no_tone_in_it(start_s):
     world, memory, later_modes = World(load_scenario("default"), 6, 0), b"", 0

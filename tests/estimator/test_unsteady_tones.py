@@ -16,6 +16,7 @@ SIZES_MHZ = {
 } | {"builds up": 50 * (1 - np.exp(-0.12 * (TIMES_S - 30).clip(0)))}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("story", SIZES_MHZ)
 def test_it_is_listed_and_never_natural(story):
     def fits(area):

@@ -69,6 +69,7 @@ def test_a_faint_slow_tone_is_a_warning_once_it_has_lasted():
     assert {end for end, _ in warnings(mhz, 400)} >= set(range(160, 220, 2))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("hz", [0.5, 1.2])
 def test_a_healthy_mode_that_loud_load_noise_keeps_ringing_is_seldom_a_warning(hz):
     rng = np.random.default_rng(0)

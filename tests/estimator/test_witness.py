@@ -1,6 +1,7 @@
 """The theorem of docs/method.md, over arbitrary estimates."""
 
 import numpy as np
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -47,6 +48,7 @@ one_mode = st.tuples(st.integers(2400, 2600).map(lambda t: t * TICK_HZ), st.floa
 own_modes = st.lists(one_mode, max_size=3)
 
 
+@pytest.mark.slow
 @settings(max_examples=300, deadline=None, derandomize=True)
 @given(st.lists(own_modes, min_size=1, max_size=9), st.lists(own_modes, max_size=1), own_modes)
 def test_no_estimates_of_a_few_areas_break_the_promise(honest, unheard, lie):

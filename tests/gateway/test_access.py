@@ -61,6 +61,7 @@ async def test_with_tls_every_read_needs_a_token(rig, monkeypatch):
             pass
 
 
+@pytest.mark.slow
 async def test_a_slow_client_that_is_catching_up_over_tls_outlasts_a_heartbeat(rig):
     use_tls(rig)
     token = add_token(rig.root, "desk", "viewer")

@@ -8,6 +8,8 @@ from swingwatch.alarms import grounds
 from swingwatch.estimator.certify import backing, notices
 from swingwatch.protocol.heard import Heard
 
+pytestmark = pytest.mark.slow
+
 
 def broken(seed, trials=2):
     return [fault for trial in Search(seed, 40, 20).run(trials) for fault in trial.violations]
@@ -47,7 +49,6 @@ def test_it_finds_a_confirmed_size_that_does_not_allow_for_liars(monkeypatch):
     assert finds("P7")
 
 
-@pytest.mark.slow
 def test_al60_liars_do_not_delay_an_emergency_by_spending_a_windows_first_revisions():
     assert [trial.violations for trial in Search(204, 40).run(8)] == [[]] * 8
 

@@ -4,6 +4,7 @@ import random
 
 import msgspec
 import numpy as np
+import pytest
 from support.estimates import verdict_of
 
 from swingwatch.alarms.alarm import Statement, ended, raised
@@ -54,6 +55,7 @@ class Watch:
         return [alarm for alarm in self.gateway.book.active() if alarm.confirmed == confirmed]
 
 
+@pytest.mark.slow
 def test_liars_who_come_and_go_keep_few_alarms_up_and_delay_no_real_one():
     watch, chance = Watch(), random.Random(0)
     for _ in range(40):
@@ -73,6 +75,7 @@ def test_liars_who_have_a_small_mode_withheld_do_not_hide_its_low_damping():
         assert [alarm.kind for alarm in watch.up(True)] in (["low_damping"], ["withheld"])
 
 
+@pytest.mark.slow
 async def test_the_fullest_book_fits_an_entry_of_the_log():
     class Events(list):
         async def add(self, key, value, **_):

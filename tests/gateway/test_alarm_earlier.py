@@ -199,6 +199,7 @@ def test_present_swings_take_the_room_of_earlier_ones():
     assert said == [ALERT, "cleared unconfirmed advisory"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 def test_liars_fill_neither_the_list_nor_the_log_and_hide_no_other_area(seed):
     shift, rng, said, liars = Shift(), random.Random(seed), [], range(3)

@@ -44,6 +44,7 @@ def draw_swing(chance):
     )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(6))
 def test_every_record_is_judged_in_a_few_changes(seed):
     chance, shift, known, swings = random.Random(seed), RelayedShift(modes=[PLANT]), {}, []

@@ -42,6 +42,7 @@ def test_a_certified_forced_swing_takes_over_the_alarm_of_its_rough_notice():
     assert shift.most_active == 1, list(shift.book.alarms)
 
 
+@pytest.mark.slow
 def test_one_forced_swing_has_one_alarm_however_its_notices_stray():
     doubled = []
     for seed in range(40):

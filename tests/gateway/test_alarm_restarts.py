@@ -293,6 +293,7 @@ async def test_a_named_modes_thresholds_reach_a_gateway_that_has_not_restarted(r
     assert [alarm.frequency_hz for alarm in await until(book(rig).active)] == [0.6]
 
 
+@pytest.mark.slow
 async def test_a_gateway_that_is_heard_keeps_its_alarm_however_long_it_lasts(rig, impatient):
     rig.publish()
     await rig.start(0, 1)
@@ -310,6 +311,7 @@ async def test_a_gateway_that_is_heard_keeps_its_alarm_however_long_it_lasts(rig
     assert alarm.id in [each.id for each in book(rig).active()]
 
 
+@pytest.mark.slow
 async def test_a_restart_with_a_whole_disk_ends_no_alarm_that_never_rose(rig, receiver):
     rig.publish()
     for _ in range(2):
@@ -337,6 +339,7 @@ async def after_an_outage(rig, windows):
     return [kind for event, kind in await happenings(rig) if event == "raised"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("windows", "first"), [(200, "growing"), (500, "blind")])
 async def test_an_outage_after_a_long_calm_is_judged_or_named(rig, short_memory, windows, first):
     await rig.start(0)
@@ -347,6 +350,7 @@ async def test_an_outage_after_a_long_calm_is_judged_or_named(rig, short_memory,
     assert await after_an_outage(rig, windows) == [first, "low_damping"]
 
 
+@pytest.mark.slow
 async def test_old_records_that_cannot_be_read_hold_up_no_new_alarm(rig, short_memory):
     page = rig.links[0].page
 

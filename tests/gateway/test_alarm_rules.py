@@ -84,6 +84,7 @@ def test_each_mode_has_its_own_alarm(shift):
     assert [alarm.frequency_hz for alarm in shift.book.active()] == [0.25]
 
 
+@pytest.mark.slow
 def test_quiet_is_no_all_clear_and_blind_time_does_not_count_towards_a_lapse(shift):
     shift.windows(3, mode(damping=4))
     assert shift.windows(1300, reason="missed_deadline") == ["raised blind alert"]
@@ -331,6 +332,7 @@ def test_losing_sight_of_a_swing_does_not_clear_it(shift):
     assert shift.windows(3) == ["cleared growing alert"]
 
 
+@pytest.mark.slow
 def test_decoys_neither_delay_nor_outrank_a_real_alarm_and_cannot_fill_the_log(shift):
     chance, said, joined = random.Random(3), [], set()
     for _ in range(30):  # ten minutes, with new lies as soon as the last could have alarmed

@@ -95,6 +95,7 @@ async def test_a_log_that_falls_far_behind_stops_the_judge_and_the_screens_say_s
     await until(lambda: book(rig).tracks.last_id == 8)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 async def test_two_slow_gateways_log_what_one_prompt_judge_would(rig, seed):
     await start(rig, 0, 1)

@@ -94,6 +94,7 @@ async def acknowledged_and_escalated(rig):
     await until(lambda: book(rig).alarms[alarm.id].level == "emergency")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("status", [400, 408, 500, 502, 503, 504, None])
 @pytest.mark.parametrize("failing", ["raised", "acknowledged"])
 async def test_an_emergency_is_posted_although_an_earlier_event_always_fails(rig, status, failing):
@@ -156,6 +157,7 @@ async def test_ck4_a_brief_failure_lets_no_change_overtake(rig, monkeypatch, fai
     assert [post["event"] for post in taken] == ["raised", "acknowledged", "escalated"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 async def test_a_flaky_receiver_gets_every_change_in_order(rig, monkeypatch, seed):
     monkeypatch.setattr(webhook, "MOST_IN_A_POST", 3)
@@ -184,6 +186,7 @@ async def test_a_backlog_that_is_too_large_for_the_receiver_comes_in_parts(rig):
     assert [each["event"] for each in taken] == ["raised", "acknowledged", "escalated"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("status", [400, 500, None])
 async def test_an_emergency_waits_out_no_interval_of_the_events_that_fail(rig, monkeypatch, status):
     """Their intervals have grown to hours."""

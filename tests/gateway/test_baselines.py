@@ -77,6 +77,7 @@ def test_a_short_dip_shows_in_its_step_and_not_in_the_usual_band():
     assert course.median[-1] == pytest.approx(9, abs=0.02)
 
 
+@pytest.mark.slow
 async def test_a_gateway_with_an_empty_disk_says_what_it_lacks_and_catches_up(rig):
     first = an_hour_ago(rig)
     for damping in (9, 8, 7, 6, 5, 4):
@@ -123,6 +124,7 @@ async def test_the_export_has_each_step_and_is_an_error_when_empty(rig):
     assert (row["mode_name"], row["series"], row["damping_pct"]) == ("'=1+1", "window", "6.0")
 
 
+@pytest.mark.slow
 async def test_an_areas_exclusions_are_kept_after_it_is_back(rig):
     first = an_hour_ago(rig)
     out = {"contributing": [0, 1, 2], "excluded": [Exclusion(3, "poor_reputation")]}
@@ -140,6 +142,7 @@ async def test_an_areas_exclusions_are_kept_after_it_is_back(rig):
     assert (await read(rig, "/v1/areas/2/exclusions"))["exclusions"] == []
 
 
+@pytest.mark.slow
 async def test_what_is_older_than_the_month_is_dropped(rig, monkeypatch):
     monkeypatch.setattr(digest, "KEPT_S", 2 * PERIOD_S)
     an_hour_ago(rig)

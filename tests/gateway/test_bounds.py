@@ -95,6 +95,7 @@ async def test_a_host_that_floods_the_port_keeps_no_client_out(rig, monkeypatch,
         writer.close()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("path", ["/v1/alarms", "/v1/windows/{}"])
 async def test_a_crowd_shares_its_reads_of_a_far_ledger(rig, path):
     rig.publish()
@@ -205,6 +206,7 @@ async def test_only_a_few_requests_for_waveforms_hold_their_samples_at_once(rig)
     assert max(counts) <= 4
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("path", ["/v1/stream?after=0", "/v1/export.csv?from=0&to=99"])
 async def test_a_revoked_token_loses_what_it_is_still_reading(rig, path, monkeypatch):
     async def endless(*_):

@@ -74,6 +74,7 @@ async def table(rig, name):
     return sorted(rows)
 
 
+@pytest.mark.slow
 async def test_the_only_gateway_gets_its_events_back_without_the_old_records(rig, read):
     await shared_by_a_first_start(rig)
     assert (former_ids := await table(rig, "former_ids"))
@@ -88,6 +89,7 @@ async def test_the_only_gateway_gets_its_events_back_without_the_old_records(rig
     assert len(read) == PAGE and not await table(rig, "stretch_rows")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", ["missing", "flipped bit", "cut short", "misnamed"])
 async def test_a_bad_checkpoint_costs_only_the_reading_of_its_own_records(rig, read, fault):
     await shared_by_a_first_start(rig)
@@ -101,6 +103,7 @@ async def test_a_bad_checkpoint_costs_only_the_reading_of_its_own_records(rig, r
     assert len(read) == PAGE + STRETCH + 100
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("other", ["ledger", "release"])
 async def test_checkpoints_of_another_ledger_or_release_are_not_used(rig, read, other, monkeypatch):
     await shared_by_a_first_start(rig)
@@ -128,6 +131,7 @@ async def test_checkpoints_that_an_operator_wrote_serve_the_first_gateway(rig, r
     assert len(read) == 3 * STRETCH + PAGE + 100
 
 
+@pytest.mark.slow
 async def test_checkpoints_are_not_added_to_the_index_of_another_ledger(rig):
     own, end = rig.shared, rig.end
     rig.shared = rig.links[0].shared = Shared()
@@ -141,6 +145,7 @@ async def test_checkpoints_are_not_added_to_the_index_of_another_ledger(rig):
     await assert_right_events(rig)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("stores", ["down", "of 0.6.0"])
 async def test_checkpoints_wait_for_the_stores_through_restarts(rig, read, stores, monkeypatch):
     async def no_answer(*_, **__):
@@ -168,6 +173,7 @@ async def test_checkpoints_wait_for_the_stores_through_restarts(rig, read, store
     assert len(read) == PAGE + 100
 
 
+@pytest.mark.slow
 async def test_a_stretch_that_lacks_records_gets_no_checkpoint(rig, read):
     page = rig.links[0].page
 
@@ -187,6 +193,7 @@ async def test_a_stretch_that_lacks_records_gets_no_checkpoint(rig, read):
     assert before["lacking"] and (await rig.get("/v1/events")).json == before
 
 
+@pytest.mark.slow
 async def test_baselines_and_exclusions_come_back_too(rig, read, monkeypatch):
     monkeypatch.setattr(checkpoints, "SETTLED_S", 2 * digest.PERIOD_S)
     await rig.start(0)

@@ -36,7 +36,10 @@ SOURCE = {
 LAPTOP = {"width": 1366, "height": 768}
 SCREENS = [(768, 1024), (1366, 768), (1920, 1080), (3840, 2160)]
 
-pytestmark = pytest.mark.skipif(CHROMIUM is None, reason="needs chromium on PATH")
+pytestmark = [
+    pytest.mark.slow,
+    pytest.mark.skipif(CHROMIUM is None, reason="needs chromium on PATH"),
+]
 expect.set_options(timeout=PATIENCE_S * 1000)
 
 

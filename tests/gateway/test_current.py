@@ -124,6 +124,7 @@ async def test_a_frame_that_was_made_before_a_pause_is_not_sent_after_it():
     assert second > time.time() + 900
 
 
+@pytest.mark.slow
 async def test_frames_do_not_wait_for_a_receiver_that_takes_nothing():
     """To the gateway, a cut link looks the same. What waits would be delivered afterwards."""
     async with c37_server(time.time) as (server, port):
@@ -155,6 +156,7 @@ async def test_a_resumed_follow_gives_nothing_old_as_current(rig):
     assert (items[1].series, items[2].is_current) == ("ambient", False)
 
 
+@pytest.mark.slow
 async def test_follow_does_not_take_its_time_from_heartbeats_that_lag():
     """All that follows a stream's first heartbeat is 10 s old, as behind a full tunnel."""
 
@@ -213,6 +215,7 @@ def test_the_time_does_not_sink_on_a_link_that_lags_for_hours(monkeypatch):
     assert known.now_s() == pytest.approx(1000 + elapsed_s, abs=0.02)
 
 
+@pytest.mark.slow
 async def test_follow_gets_what_it_called_overdue_while_its_first_request_was_held_up(
     rig, monkeypatch
 ):
@@ -275,6 +278,7 @@ async def test_a_stream_beyond_a_slow_ledger_is_ended(rig):
     writer.close()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("clock_ahead_s", [0, 60, -3600])
 async def test_follow_begins_with_its_first_window_if_no_gateway_answered_at_first(
     rig, monkeypatch, clock_ahead_s
@@ -312,6 +316,7 @@ async def test_follow_begins_with_its_first_window_if_no_gateway_answered_at_fir
     assert got[0].record.window.end == owed_end
 
 
+@pytest.mark.slow
 async def test_the_time_that_a_connection_takes_does_not_age_the_records(rig):
     async def slow_to_connect(reader, writer):
         await asyncio.sleep(2)

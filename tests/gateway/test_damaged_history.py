@@ -28,6 +28,7 @@ async def answers(rig, paths):
     return said
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("table", "text", "is_released"),
     [

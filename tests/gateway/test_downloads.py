@@ -3,6 +3,7 @@ import shutil
 from types import SimpleNamespace
 
 import aiohttp
+import pytest
 from support.gateway import tone, until
 
 from swingwatch.gateway.api import downloads, spreadsheets
@@ -43,6 +44,7 @@ async def test_slow_downloads_keep_nobody_out(rig, monkeypatch):
         writer.close()
 
 
+@pytest.mark.slow
 async def test_cl28_a_steady_reader_outlasts_a_large_chunk(rig, monkeypatch):
     size = 12 << 20
 

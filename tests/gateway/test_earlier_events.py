@@ -1,6 +1,9 @@
+import pytest
+
 from swingwatch.record import EarlierSwing
 
 
+@pytest.mark.slow
 async def test_an_earlier_swing_is_listed_and_has_a_report(rig):
     await rig.start(0)
     rig.publish(count=3)

@@ -49,6 +49,7 @@ def is_hung_up(connection):
     return True
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("protocol", MASTERS)
 async def test_a_master_reads_the_points_until_a_window_is_overdue(tmp_path, protocol):
     def read():
@@ -88,6 +89,7 @@ async def test_dnp3_gives_more_points_than_fit_one_fragment(tmp_path):
         assert (await asyncio.to_thread(read))[FIRST_NAMED::EACH_MODE] == [0.7] * 30
 
 
+@pytest.mark.slow
 async def test_iec104_refuses_commands_and_other_stations_interrogations(tmp_path):
     def command():
         with iec104_master(port, POINTS) as master:

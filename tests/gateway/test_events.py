@@ -51,6 +51,7 @@ async def listed(rig, query="", number=0):
     return reply.json["events"]
 
 
+@pytest.mark.slow
 async def test_every_gateway_lists_what_the_fold_gives_whatever_became_of_its_disk(rig):
     await rig.start(0)
     a_busy_hour(rig)
@@ -84,6 +85,7 @@ async def test_a_restart_carries_on_from_its_checkpoint(rig, monkeypatch):
     assert len(decoded) < event_index.SAVE_EVERY
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", ["damaged", "of another ledger"])
 async def test_an_index_that_cannot_be_trusted_is_worked_out_again(rig, fault, monkeypatch):
     monkeypatch.setattr("swingwatch.gateway.service.RESTART_AFTER_S", 0.05)
@@ -132,6 +134,7 @@ async def test_a_lagging_gateway_says_so_but_answers_for_the_past(rig, monkeypat
     assert first in await listed(rig, f"from={first['start']}&to={first['end']}")
 
 
+@pytest.mark.slow
 async def test_spans_filters_and_pages(rig):
     a_busy_hour(rig)
     await rig.start(0)
@@ -152,6 +155,7 @@ async def test_spans_filters_and_pages(rig):
     assert (await rig.get("/v1/events/5-5")).status == 404
 
 
+@pytest.mark.slow
 async def test_a_report_stands_alone_and_names_the_source_and_who_acknowledged(rig):
     rig.config.named("area-1").label = MARKUP
     rig.stores.runs_of = tone
@@ -178,6 +182,7 @@ async def test_a_report_stands_alone_and_names_the_source_and_who_acknowledged(r
     assert "sandbox" in reply.headers["Content-Security-Policy"]
 
 
+@pytest.mark.slow
 async def test_a_report_is_still_made_without_the_stores_or_the_logs_old_entries(rig):
     def down(*_):
         raise ArchiveUnavailable("no store answers")
@@ -330,6 +335,7 @@ async def test_op40_an_event_just_before_a_long_stop_is_held_while_its_samples_l
     assert rig.stores.holds == {f"event-{start}-1130": (start - 50, start + 28, None, 2)}
 
 
+@pytest.mark.slow
 async def test_op50_the_peak_of_a_swing_that_goes_on_is_held_before_it_expires(rig, monkeypatch):
     monkeypatch.setattr("swingwatch.gateway.history.retention.PASS_EVERY_S", 0.02)
     rig.config.archive.retention_s = 1200
@@ -359,6 +365,7 @@ async def test_a_shape_from_raw_samples_has_each_areas_amplitude_and_phase(rig):
     assert along == pytest.approx({0: -5, 1: 5, 2: 15}, abs=0.2)
 
 
+@pytest.mark.slow
 async def test_an_area_cannot_make_a_gateway_decode_without_bound(rig):
     config = pmu.configuration(stations=500)
     frame = pmu.frames(config, rig.end - 5, rig.end - 5 + 1 / 30, origin_s=0)
@@ -383,6 +390,7 @@ async def test_a_link_to_an_event_lasts_when_its_first_word_is_confirmed(rig):
     assert [(await rig.get(f"/v1/events/{link}")).json["event"] for link in links] == [event] * 2
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("late_s", [2, 200])
 @pytest.mark.parametrize("order", [1, -1], ids=["oldest first", "newest first"])
 async def test_gw55_every_id_that_a_wandering_swing_had_opens_it(rig, late_s, order):

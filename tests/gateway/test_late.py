@@ -204,6 +204,7 @@ async def test_the_client_gives_it_as_a_kind_of_overdue_and_goes_on(rig, capsys)
     assert "  LATE, " in capsys.readouterr().out
 
 
+@pytest.mark.slow
 async def test_the_client_judges_by_itself_what_a_gateway_sends_as_history(rig):
     """It was cut off from the gateway, which had the records in time."""
     rig.publish(mode(), count=5)

@@ -179,6 +179,7 @@ async def test_follow_is_not_held_up_by_a_gateway_that_hangs(rig):
         held[0].close()
 
 
+@pytest.mark.slow
 async def test_follow_says_overdue_itself_by_cluster_time_once_its_gateway_has_gone(rig):
     rig.end += 3600  # this machine's clock is an hour slow
     await rig.start(0)
@@ -248,6 +249,7 @@ async def test_a_client_that_leaves_before_the_headers_logs_no_error(
     assert [said.message for said in caplog.records if said.levelname == "ERROR"] == []
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("status", "has_streamed", "stops"),
     [

@@ -57,6 +57,7 @@ async def surveyed(rig, monkeypatch):
     return rig
 
 
+@pytest.mark.slow
 async def test_a_flow_needs_all_its_terminals_and_is_kept_for_years(surveyed):
     old = np.array([(start := NOON - 1000 * DAY_S, 0, 0.25, 4, 1)], READING)
     row = start, 1, old.tobytes(), msgspec.msgpack.encode({"Tie": 900.0})
@@ -68,6 +69,7 @@ async def test_a_flow_needs_all_its_terminals_and_is_kept_for_years(surveyed):
     assert (await surveyed.get("/v1/flows?path=Other")).status == 404
 
 
+@pytest.mark.slow
 async def test_the_report_counts_silence_against_a_pmu_but_not_the_stores_losses(surveyed):
     page = (await surveyed.get("/v1/report", params={"day": "2027-01-15"})).body.decode()
     rows = page.replace("</td><td>", " | ")

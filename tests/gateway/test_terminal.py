@@ -4,6 +4,7 @@ import asyncio
 import sys
 from subprocess import PIPE
 
+import pytest
 from support.alarms import book
 from support.gateway import PATIENCE_S, until
 from support.records import mode, notice, record, withheld
@@ -83,6 +84,7 @@ def test_a_flood_of_unconfirmed_alarms_is_counted_and_hides_no_confirmed_one(cap
     assert [printed.count(each) for each in ("Claimed", "Real", "changed: 78")] == [2, 1, 1]
 
 
+@pytest.mark.slow
 async def test_watch_shows_an_alarm_from_whichever_gateway_answers(rig):
     await rig.start(1)
     rig.publish(mode(damping=1), count=5)
@@ -97,6 +99,7 @@ async def test_watch_shows_an_alarm_from_whichever_gateway_answers(rig):
         await watch.wait()
 
 
+@pytest.mark.slow
 async def test_cl20_watch_prints_an_alarm_that_ended_while_it_was_cut_off(rig, monkeypatch, capsys):
     monkeypatch.setattr(terminal, "ASK_EVERY_S", 0.05)
     rig.publish(count=5)

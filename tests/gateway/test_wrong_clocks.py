@@ -64,6 +64,7 @@ async def why_it_is_blind(rig, gateway):
     return latest.json["problem"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("error_s", ERRORS_S)
 async def test_one_that_has_heard_no_coordinator_calls_nothing_current(rig, monkeypatch, error_s):
     rig.shared.append(record(latest_end(time.time() + min(0, error_s)), mode()))
@@ -103,6 +104,7 @@ async def test_it_is_blind_while_most_coordinators_say_that_the_samples_disagree
     assert (await rig.get("/v1/windows/latest")).status == 200
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("ahead_s", [40, HOUR_S, 2 * DAY_S])
 async def test_a_ledger_that_has_run_ahead_gives_overdue_and_nothing_current(rig, ahead_s):
     rig.shared.append(record(latest_end(time.time() + ahead_s), mode()))

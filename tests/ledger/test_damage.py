@@ -22,6 +22,7 @@ async def from_first(ledger, read):
     return await read
 
 
+@pytest.mark.slow
 async def test_a_damaged_index_or_newest_record_changes_no_lookup(cluster, ledger):
     head = await append_refusals(ledger, 150)
     await ledger.append(head, [refusal(140, version=2)], b"")
@@ -43,6 +44,7 @@ async def test_a_damaged_index_or_newest_record_changes_no_lookup(cluster, ledge
     assert found == sorted(good, key=lambda entry: entry.slot)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("field", "skipped"), [(b"sequence", 10), (b"last_window_end", 19)])
 async def test_a_damaged_head_misleads_no_writer(cluster, ledger, field, skipped):
     head = await append_refusals(ledger, 300)
@@ -68,6 +70,7 @@ async def test_a_wrong_sequence_in_a_head_without_a_checksum_overwrites_nothing(
     assert await ledger.verify_chain() == head
 
 
+@pytest.mark.slow
 async def test_a_member_that_judges_the_fence_wrongly_misleads_nobody(cluster, ledger):
     head = await append_refusals(ledger, 10)
     await saved(cluster, ledger, FIRST)
@@ -95,6 +98,7 @@ async def test_checksums_that_an_older_node_left_out_or_behind_do_no_harm(ledger
     assert [event.value for event in await ledger.events.after()] == [b"a", b"b"]
 
 
+@pytest.mark.slow
 async def test_damage_is_not_called_final_while_a_member_is_away(cluster, ledger):
     await append_refusals(ledger, 3)
     await cluster.stop("ledger-2")
@@ -103,6 +107,7 @@ async def test_damage_is_not_called_final_while_a_member_is_away(cluster, ledger
         await ledger.page(0)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("sequence", "is_read_afresh"), [(3, False), (1, False), (1, True)])
 async def test_a_damaged_key_of_a_record_is_found(
     cluster, ledger, monkeypatch, sequence, is_read_afresh

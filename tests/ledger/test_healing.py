@@ -17,6 +17,7 @@ from swingwatch.ledger.etcd import Etcd
 from swingwatch.ledger.gate import Report
 
 
+@pytest.mark.slow
 async def test_status_fails_while_one_member_has_no_quorum(tmp_path, monkeypatch):
     async def all_but_one(etcd, node):
         return node.name != "ledger-2" and await members.has_quorum(etcd, node)

@@ -22,6 +22,8 @@ from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.members import list_members
 from swingwatch.ledger.reports import ask_keeper
 
+pytestmark = pytest.mark.slow
+
 A, B, C, D, E = (f"ledger-{number}" for number in range(5))
 
 

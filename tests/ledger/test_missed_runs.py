@@ -15,6 +15,7 @@ def run(first, last):
     return replace(refusal(last), reason="missed_deadline", missed_from=end_of(first))
 
 
+@pytest.mark.slow
 async def test_every_window_of_a_run_is_found(ledger):
     head = await append_refusals(ledger, 3)
     head = await ledger.append(head, [run(3, 500_000), refusal(500_001)], b"")

@@ -24,6 +24,8 @@ from swingwatch.ledger import keys, upkeep
 from swingwatch.ledger.chain import Fenced, Unavailable
 from swingwatch.ledger.members import status_of
 
+pytestmark = pytest.mark.slow
+
 QUOTA_MIB = 4
 AREAS = 1000  # makes a record of 4 kB
 
@@ -144,7 +146,6 @@ async def test_sealing_leaves_the_windows_that_can_get_late_swings(
         await ledger.append(head, [refusal(399 - kept_s // STEP_S, version=2)], b"")
 
 
-@pytest.mark.slow
 async def test_records_are_sealed_on_two_of_three_stores_and_get_their_third_copy(stores):
     stores.config.nodes.remove(stores.config.named("store-3"))
     stores.start("store-0", "store-1")
@@ -158,7 +159,6 @@ async def test_records_are_sealed_on_two_of_three_stores_and_get_their_third_cop
         )
 
 
-@pytest.mark.slow
 async def test_a_full_ledger_takes_records_as_soon_as_one_segment_is_sealed(stores, monkeypatch):
     """At the default quota, a compaction or a defragmentation of a full ledger takes minutes."""
     stores.config.ledger.quota_mib = 16
@@ -179,7 +179,6 @@ async def test_a_full_ledger_takes_records_as_soon_as_one_segment_is_sealed(stor
         assert await ledger.verify_chain() == head
 
 
-@pytest.mark.slow
 async def test_a_follower_that_has_not_counted_its_free_pages_keeps_no_ledger_full(
     stores, monkeypatch
 ):
@@ -197,7 +196,6 @@ async def test_a_follower_that_has_not_counted_its_free_pages_keeps_no_ledger_fu
         assert await ledger.verify_chain() == head
 
 
-@pytest.mark.slow
 async def test_a_full_ledger_can_be_recovered(stores):
     save_config(stores.root, stores.config)
     async with live_ledger(stores.root, stores.config) as cluster:

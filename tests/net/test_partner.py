@@ -60,6 +60,7 @@ async def until(holds):
             await asyncio.sleep(0.01)
 
 
+@pytest.mark.slow
 async def test_a_reader_gets_the_whole_span_then_each_piece_and_what_it_missed(context):
     async with running(context(READER)) as reader:
         async with running(context(GIVER), range(100, 160)) as giver:

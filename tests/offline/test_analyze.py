@@ -174,6 +174,7 @@ def test_the_picture_has_room_for_a_fast_swing_but_not_for_a_spike():
     assert extremes_of(swing) == pytest.approx([-1, 1], abs=0.01)
 
 
+@pytest.mark.slow
 def test_a_long_quiet_recording_gets_the_ambient_series(tmp_path, monkeypatch):
     z = np.exp(2 * np.pi * 0.6 * (1j - 0.05) / 30)
     loads = np.random.default_rng(1).normal(0, 1e-4, 30 * 610)

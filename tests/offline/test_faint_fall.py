@@ -3,10 +3,12 @@
 import json
 
 import numpy as np
+import pytest
 
 from swingwatch.cli.main import dispatch
 
 
+@pytest.mark.slow
 def test_a_faint_mode_that_falls_to_two_percent_raises_its_alarm(tmp_path, capsys):
     chance, times_s = np.random.default_rng(23), np.arange(76 * 30) / 30
     since_s, rad_per_s = (times_s - 22).clip(0), 2 * np.pi * 0.3

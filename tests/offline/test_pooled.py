@@ -21,6 +21,7 @@ def ringdowns():
     return [faint_ringdown(seed) for seed in range(24)]
 
 
+@pytest.mark.slow
 def test_a_faint_mode_gets_a_range_and_no_figure(ringdowns):
     figures = [mode for record, _ in ringdowns for mode in record.modes]
     ranges = [mode for record, _ in ringdowns for mode in record.withheld]

@@ -1,10 +1,12 @@
 import numpy as np
 import pandas as pd
+import pytest
 from scipy import signal
 
 import swingwatch
 
 
+@pytest.mark.slow
 def test_from_and_to_give_the_records_of_a_file_that_holds_only_that_span():
     times_s, rng, omega = np.arange(1700) / 10, np.random.default_rng(1), 2 * np.pi * 0.6
     mode = signal.bilinear([0, 1, 0], [1, 2 * 0.02 * omega, omega**2], 10)

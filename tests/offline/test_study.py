@@ -35,6 +35,7 @@ def has_mode(modes, hz, pct, points=1):
     )
 
 
+@pytest.mark.slow
 def test_the_example_is_told_in_a_screenful_with_what_was_understood(command):
     printed = command(EXAMPLE)
     assert len(printed.out.splitlines()) <= 30
@@ -48,6 +49,7 @@ def test_a_disturbance_that_names_no_swing_is_still_told():
     assert "not all was quiet from 28 s to 30 s" in printed
 
 
+@pytest.mark.slow
 def test_python_gives_what_the_command_prints(command):
     found = swingwatch.analyze(EXAMPLE, without=["Ash"], to=50)
     arguments = EXAMPLE, "--without", "Ash", "--to", 50, "--json"
@@ -133,6 +135,7 @@ def test_names_cannot_steer_the_terminal(command, tmp_path):
     assert "\x1b" not in printed.out + printed.err
 
 
+@pytest.mark.slow
 def test_cluster_nodes_load_no_table_library():
     nodes = "area", "coordinator", "gateway", "sensors", "store"
     modules = [*(f"nodes.{node}" for node in nodes), "archive.export", "cli.up", "cli.node"]

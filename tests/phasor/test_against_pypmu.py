@@ -65,6 +65,7 @@ def running(script):
         program.wait()
 
 
+@pytest.mark.slow
 async def test_its_device_delivers_samples(script):
     port = free_port(socket.SOCK_STREAM)
     with running(script(DEVICE, port)):

@@ -341,6 +341,7 @@ FUZZED = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.filterwarnings("error::RuntimeWarning")
 @pytest.mark.parametrize("name", FUZZED)
 def test_a_damaged_file_is_read_or_refused_in_one_line(tmp_path, name, rounds=80):

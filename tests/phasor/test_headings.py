@@ -128,6 +128,7 @@ def test_in101_frame_numbers_are_no_hundredths(tmp_path):
         read(tmp_path, TWO | {"time": times})
 
 
+@pytest.mark.slow
 def test_in102_a_sheet_of_powers_holds_no_stations(tmp_path):
     with pd.ExcelWriter(path := tmp_path / "a.xlsx") as book:
         for title, values in ("Frequency", ASH["f"]), ("MW", 59.5 + 0.3 * np.sin(2 * T)):

@@ -232,6 +232,7 @@ def repeats(chance, now_s):
         yield from own[:: chance.choice([1, -1])]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(10))
 def test_cl35_no_order_of_late_frames_makes_a_gap(seed):
     chance, decoder = random.Random(seed), StreamDecoder(heeds_gaps=True, is_asked=False)

@@ -152,6 +152,7 @@ def check(runs, truth):
     return levels
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(40))
 def test_no_mix_of_changes_late_frames_and_restarts_gives_a_wrong_layout_as_sure(seed):
     batches, truth = logged(seed, changes=1 + seed % 7)

@@ -32,6 +32,7 @@ def read(recording, *span):
     return recording.samples(*span), recording.terminals(*span).mw, readings.hz, readings.mvar
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("narrowed", [False, True])
 def test_a_span_is_the_same_whatever_was_read_before(path, narrowed):
     recording, rng, areas = open_recording([path]), np.random.default_rng(5), [7, 2, 4]

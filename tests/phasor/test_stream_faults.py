@@ -83,6 +83,7 @@ async def test_a_device_that_always_hangs_up_at_cfg3_is_read_with_cfg2(quick):
         assert [kind_of(run.configuration) for run in await drained(reader, 30)] == [Kind.CFG2]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("lost", [1, 2, 99])
 @pytest.mark.parametrize("config", [CHOICE, CHANGED])
 async def test_a_lost_request_does_not_put_a_stream_on_cfg2(quick, config, lost):

@@ -85,6 +85,7 @@ async def test_cfg3_is_asked_for_where_a_station_has_a_choice_of_phasors():
     assert {layout_of(run.configuration).terminal_names for run in runs} == {("PMU 0/CH 3",)}
 
 
+@pytest.mark.slow
 async def test_a_device_that_did_not_answer_for_cfg3_is_not_asked_again(monkeypatch):
     device = Device(configuration(1, phasors=(Phasor("VA"), Phasor("VB"))))
     async with device.on_tcp() as port, reading({"port": port}) as reader:

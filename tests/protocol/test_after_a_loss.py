@@ -17,6 +17,7 @@ from swingwatch.ledger.recovery import PAUSE_S
 SWINGING = Participant(fit_of([(1.13, 200, GROWING)]))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("lost_s", [0, 3, 31])
 @pytest.mark.parametrize(
     ("fault", "is_marked"),
@@ -86,6 +87,7 @@ def test_lg50_one_coordinator_leads_a_ledger_that_was_founded_again(failovers):
     assert not served.keys() & cluster.ledger._slots.keys()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("recovered_s", [8, 50])
 @pytest.mark.parametrize("leader", ["the same", "another", "an earlier epoch", "a later epoch"])
 def test_lg51_the_true_disks_do_not_repeat_what_a_recovered_ledger_published(leader, recovered_s):

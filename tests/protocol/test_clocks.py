@@ -91,6 +91,7 @@ class Site:
         return said_s == pytest.approx([ahead_s] * 3, abs=1)
 
 
+@pytest.mark.slow
 @each_error
 @pytest.mark.parametrize("hosts", [ONE_SERVER, SEVERAL])
 def test_a_step_of_every_machines_clock_costs_no_window(hosts, error_s):
@@ -105,6 +106,7 @@ def test_a_step_of_every_machines_clock_costs_no_window(hosts, error_s):
     assert all(site.answers() for _ in range(2))
 
 
+@pytest.mark.slow
 @each_error
 @pytest.mark.parametrize("hosts", [ONE_SERVER, SEVERAL])
 def test_a_start_with_every_clock_wrong_says_so_and_answers_once_they_are_right(hosts, error_s):
@@ -119,6 +121,7 @@ def test_a_start_with_every_clock_wrong_says_so_and_answers_once_they_are_right(
     assert site.says_that_the_samples_are_ahead_by(None)
 
 
+@pytest.mark.slow
 @each_error
 @each_moment
 @pytest.mark.parametrize("wrong", [1, 2])
@@ -131,6 +134,7 @@ def test_one_or_two_wrong_coordinators_are_outvoted(wrong, at_start, error_s):
     assert all(site.answers() for _ in range(3))
 
 
+@pytest.mark.slow
 @each_error
 @each_moment
 @pytest.mark.parametrize("hosts", [ONE_SERVER, SEVERAL])
@@ -168,6 +172,7 @@ def test_a_dead_concentrator_stops_no_refusal_and_lets_no_step_through(hosts):
     assert all(site.refuses() for _ in range(4))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("error_s", [40, HOUR_S, 2 * DAY_S])
 @pytest.mark.parametrize(("hosts", "has_liar"), [(ONE_SERVER, True), (SEVERAL, False)])
 def test_machines_that_are_up_before_the_concentrator_do_not_record_the_future(
@@ -186,6 +191,7 @@ def test_machines_that_are_up_before_the_concentrator_do_not_record_the_future(
     assert site.answers()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("error_s", [0, 40, HOUR_S])
 @pytest.mark.parametrize("witness", ["areas", "disk"])
 def test_a_clock_that_ran_through_a_long_stop_confirms_only_the_right_time(witness, error_s):
@@ -271,6 +277,7 @@ def test_a_short_suspend_is_followed_though_the_streams_are_late():
     assert site.is_sure_of(site.network.now_s + 6)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("step_s", [5, 20, HOUR_S])
 @pytest.mark.parametrize("early_s", [0.5, 1.5])
 def test_samples_that_were_always_a_little_early_rule_a_suspend_out(early_s, step_s):
@@ -306,6 +313,7 @@ def test_liars_cannot_confirm_a_wrong_clock_or_dispute_a_right_one():
     assert not site.records_of_the_next(30)
 
 
+@pytest.mark.slow
 def test_an_area_that_was_paused_knows_the_time_when_it_wakes():
     site = Site(SEVERAL)
     area = site.areas[3]
@@ -324,6 +332,7 @@ def test_the_time_is_in_doubt_as_soon_as_a_paused_machine_has_new_samples(phase_
     assert site.says_that_the_samples_are_ahead_by(40)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("dead", "early"), [(2, 0), (4, 0), (8, 0), (2, 2), (4, 3)])
 def test_streams_that_died_in_a_pause_do_not_hide_it(dead, early):
     site = Site(ONE_SERVER)
@@ -437,6 +446,7 @@ def errors_s(site, area, seconds):
         yield area.machine.clock.now(area.steady_s, area.wall_s) - site.network.now_s
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("error_s", [0, -1.5, 40, -HOUR_S])
 @pytest.mark.parametrize("lags_s", [(2.5, 0), (8, 0), (0, 3), (3, 3)])
 def test_pc37_links_that_begin_to_lag_leave_an_areas_clock_right(lags_s, error_s):
@@ -448,6 +458,7 @@ def test_pc37_links_that_begin_to_lag_leave_an_areas_clock_right(lags_s, error_s
     assert max(map(abs, errors_s(site, area, 70))) < 0.1
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("error_s", [0, -2, 1, 40, -60])
 @pytest.mark.parametrize("lags_s", [(3, 0), (0, 1.6), (0, 3), (1, 1)])
 def test_pc37_pc52_an_area_that_starts_behind_lagging_links_soon_has_the_time(lags_s, error_s):

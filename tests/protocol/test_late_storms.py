@@ -13,6 +13,8 @@ from swingwatch.estimator.model import GROWING
 from swingwatch.protocol.messages import HandedOver
 from swingwatch.protocol.timing import latest_end
 
+pytestmark = pytest.mark.slow
+
 HZ, MHZ, LIAR = 1.13, 200, 0
 SWINGING = Participant(fit_of([(HZ, MHZ, GROWING)]))
 STORM_S, TOLD_WITHIN_S = 120, 60
@@ -108,7 +110,6 @@ def test_every_swing_is_in_the_ledger_a_minute_after_the_faults(seed):
             assert new.notices[: len(old.notices)] == old.notices
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(40, 48))
 def test_every_swing_ends_up_in_its_own_window_unless_that_was_sealed(seed):
     cluster, swung = storm(seed)

@@ -102,6 +102,7 @@ def test_liars_that_keep_only_the_leader_waiting_cause_no_failover():
     assert site.ledger.head.epoch == epoch
 
 
+@pytest.mark.slow
 def test_failovers_renew_no_turn_and_leave_the_last_for_an_honest_swing():
     site, sizes = Site(areas=100), count(1)
     end = START + 6
@@ -153,6 +154,7 @@ def lying_site():
     return site
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("new_leader", [False, True])
 def test_no_step_after_an_outage_lists_more_than_its_share_of_notices(listed, new_leader):
     site = lying_site()
@@ -169,6 +171,7 @@ def test_no_step_after_an_outage_lists_more_than_its_share_of_notices(listed, ne
     assert all(site.standing()[each.window.end].notices for each in gap)
 
 
+@pytest.mark.slow
 def test_decoys_do_not_let_a_gap_outrun_the_revisions_that_were_owed_before_it():
     site = lying_site()
     site.wait(45)

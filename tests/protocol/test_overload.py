@@ -133,6 +133,7 @@ def backed_off(cluster):
     return cluster
 
 
+@pytest.mark.slow
 def test_takeovers_that_come_too_late_to_help_are_not_repeated(backed_off):
     epoch = backed_off.ledger.head.epoch
     for _ in range(6):

@@ -64,6 +64,7 @@ def test_standbys_rest_while_all_is_well():
     assert resting(cluster) == set(range(AREAS))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("noticed", [True, False])
 @pytest.mark.parametrize("count", [1, 3, 5, AREAS])
 @pytest.mark.parametrize("before_s", [0.04, 0.9, 1.7])
@@ -123,6 +124,7 @@ def test_an_area_that_returns_takes_over_only_once_its_window_is_whole():
     assert not statuses(cluster)[4].is_starting and 4 in resting(cluster)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(4))
 def test_halves_that_flap_cost_no_vote(seed):
     cluster = settled(seed)
@@ -258,6 +260,7 @@ def test_ck8_a_report_that_found_no_link_is_sent_once_there_is_one():
     assert not silent_since(cluster, end - 1)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(4))
 def test_ck8_of_those_that_could_take_over_the_one_that_hears_most_does(seed):
     cluster = settled(seed)

@@ -92,6 +92,7 @@ def test_one_areas_late_report_is_added_and_no_area_fits_again(late_s):
     assert (len(outcome.records), outcome.refits) == (2 * WINDOWS, 0)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("behind_s", [1.95, 2.5, 3.5])
 def test_a_leader_that_is_always_behind_adds_late_swings_too(behind_s):
     slow = dict.fromkeys(range(AREAS), Conduct(delay_s=behind_s))

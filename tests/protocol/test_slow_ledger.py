@@ -63,6 +63,7 @@ def test_a_slow_ledger_that_loses_its_quorum_is_sent_one_append_at_most(cluster,
     assert run(cluster, 1.0, 20)[-1][0].modes
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("slow_s", [0.6, 1.0, 1.4])
 def test_pc42_a_new_leader_revises_old_windows_while_the_ledger_is_slow(cluster, slow_s):
     network, swinging = cluster.network, Participant(fit_of([(1.13, 200, GROWING)]))

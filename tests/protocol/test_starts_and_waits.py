@@ -45,6 +45,7 @@ def test_an_area_closes_its_windows_whatever_the_wait_for_samples():
     assert len(closed) >= 29
 
 
+@pytest.mark.slow
 def test_areas_answer_the_coordinators_of_a_recovered_ledger():
     cluster = warmed_up(seed=1)
     network, ledger = cluster.network, cluster.ledger
@@ -114,6 +115,7 @@ def test_the_refusals_of_8000_areas_fit_in_their_appends():
     assert cluster.ledger.head.last_window_end > cluster.network.now_s - 4
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("late_s", "ledger_s"), [(0.9, 0), (1.3, 0), (1.85, 0), (1.85, 0.2), (0, 0.9), (0.4, 0.9)]
 )

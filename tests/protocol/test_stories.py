@@ -78,6 +78,7 @@ def test_coordinators_that_cannot_hear_each_other_settle_on_one_leader(cluster):
     assert versions(cluster, latest_end(cluster.network.now_s - 1))[0].status == "estimate"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("for_s", [0.3, 0.5, 0.95, 1.5, 3.5, 8])
 def test_a_stalled_ledger_deposes_nobody(cluster, for_s):
     epoch = cluster.ledger.head.epoch

@@ -131,6 +131,7 @@ def test_live_records_are_judged_in_unix_time(tmp_path):
     assert (counts["answerable"], counts["answered"]) == (1 + len(others), 1)
 
 
+@pytest.mark.slow
 def test_a_case_runs_through_the_estimator_into_the_tables():
     case = Case("stiff", "ringdown", 10, 0, attacks=("calm_10", "slow_poisoning"), last_end_s=46)
     runs = run_case(case, with_peers=False)

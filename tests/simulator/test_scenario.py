@@ -6,6 +6,7 @@ from swingwatch.simulator.scenario import load_scenario, scenario_names
 from swingwatch.simulator.world import World
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", scenario_names())
 def test_named_scenarios_run_within_the_hostile_budget(name):
     for seed in range(3):

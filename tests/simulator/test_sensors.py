@@ -54,6 +54,7 @@ def departures(simulation, area, first_tick, ticks):
     return left
 
 
+@pytest.mark.slow
 async def test_an_area_receives_what_a_checker_recomputes(tmp_path):
     faults = [SensorFault(kind="flagged", areas=[3])]
     scenario = replace(load_scenario("default"), sensor_faults=faults)

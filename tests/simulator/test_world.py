@@ -299,6 +299,7 @@ def test_a_mode_that_only_follows_a_limit_cycle_does_not_count_as_ringing():
     assert [mode.index for mode in modes if mode.amplitude_mhz > 0.1] == [2]
 
 
+@pytest.mark.slow
 def test_a_limit_cycle_grows_at_its_damping_levels_off_and_dies():
     cycle = LimitCycle(at_s=0, for_s=150, damping_pct=-2, size_mhz=10, mode=2)
     world = World(Scenario(grid=STILL, events=[cycle]), 20, 1)

@@ -19,6 +19,8 @@ from swingwatch.cli.main import dispatch
 from swingwatch.config import CONFIG_FILE
 from swingwatch.net.addresses import free_port
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"])
 def test_records_frames_events_and_alarms_are_served_as_they_were(tmp_path, release):

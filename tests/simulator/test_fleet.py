@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from swingwatch.arrays import RATE_HZ
+from swingwatch.cluster.cores import cores_needed
 from swingwatch.cluster.local import lay_out
 from swingwatch.phasor.codec.configuration import Kind, encode_configuration
 from swingwatch.phasor.codec.data import layout_of
@@ -39,9 +40,25 @@ def test_the_largest_area_lies_and_reads_all_its_concentrators(simulation):
     for node in config.with_role("area"):
         layouts = [simulation.layout(stream.idcode - 1) for stream in node.streams]
         assert sum(len(own.configuration.stations) for own in layouts) == counts[node.number]
+        assert node.pmus == counts[node.number]
         terminals = {name for own in layouts for name in own.terminal_names}
         assert len(terminals) == 2 * counts[node.number]
         assert node.lines and {line.terminal for line in node.lines} <= terminals
+
+
+def test_a_span_of_frames_can_begin_and_end_between_two_samples(simulation):
+    assert simulation.rate(0) == 60
+    at_s, size = simulation.origin_s + 3, simulation.layout(0).frame_bytes
+    whole = simulation.frames(0, at_s, at_s + 2)
+    assert simulation.frames(0, at_s + 0.01, at_s + 1.01) == whole[size : 61 * size]
+
+
+def test_large_areas_need_more_cores():
+    areas = lay_out(4, "127.0.0", 1).with_role("area")
+    assert cores_needed(areas) == 1
+    for area in areas:
+        area.pmus = 1250
+    assert cores_needed(areas) == 2
 
 
 @pytest.mark.parametrize("kind", [Kind.CFG2, Kind.CFG3])

@@ -10,13 +10,19 @@ from swingwatch.config import Node
 
 # In a ringdown, on the processors of docs/performance.md.
 AREAS_A_CORE = 40
+PMUS_A_CORE = 3000  # of 12 phasors at 60 frames a second
 SERVICES_A_CORE = 16
 CPU_QUOTA = Path("/sys/fs/cgroup/cpu.max")  # of the container, if this is one
 
 
 def cores_needed(nodes: Iterable[Node]) -> int:
-    a_core = (AREAS_A_CORE if node.is_area_or_standby else SERVICES_A_CORE for node in nodes)
-    return math.ceil(sum(1 / count for count in a_core))
+    return math.ceil(sum(map(_share_of_a_core, nodes)))
+
+
+def _share_of_a_core(node: Node) -> float:
+    if node.is_area_or_standby:
+        return 1 / AREAS_A_CORE + node.pmus / PMUS_A_CORE
+    return 1 / SERVICES_A_CORE
 
 
 def cores_here() -> float:

@@ -21,9 +21,9 @@ MEMORY_TIME_CONSTANTS = 12.0  # an input is dropped once it has faded by exp(-ME
 COUPLED_MEMORY_S = 800
 
 
-def first_sample(at_s: float) -> int:
+def first_sample(at_s: float, rate: int = RATE_HZ) -> int:
     """The number of the first sample at or after a time."""
-    return math.ceil(at_s * RATE_HZ - 1e-4)
+    return math.ceil(at_s * rate - 1e-4)
 
 
 def block_times_s(block: int) -> Floats:

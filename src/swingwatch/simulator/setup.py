@@ -19,7 +19,7 @@ from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import STAT_INVALID, Layout
 from swingwatch.simulator.chance import generator
 from swingwatch.simulator.converters import add_swings, at_rate
-from swingwatch.simulator.dynamics import BLOCK, BLOCK_S, first_sample
+from swingwatch.simulator.dynamics import BLOCK_S, first_sample
 from swingwatch.simulator.fleet import Fleet
 from swingwatch.simulator.grid import Grid
 from swingwatch.simulator.metering import BlockPhasors
@@ -75,24 +75,29 @@ class Simulation:
         return self.source
 
     def describe_areas(self, config: ClusterConfig) -> None:
-        """Gives its areas their streams, and the ends of their lines, which a recording lacks."""
+        """Gives its areas their streams, a fleet's sizes, and lines, which a recording lacks."""
         for node in config.with_role("area", "standby"):
             if node.number < self.areas:
-                own = (n for n, area in enumerate(self.stream_areas) if area == node.number)
+                own = self.streams_of(node.number)
                 node.streams = [replace(node.streams[0], idcode=n + 1) for n in own]
                 node.lines = [] if self.replay else self.world.line_settings(node.number)
+                node.pmus = int(self.world.sensor_counts[node.number]) if self.fleet else 0
+
+    def streams_of(self, area: int) -> list[int]:
+        return [stream for stream, its_area in enumerate(self.stream_areas) if its_area == area]
 
     def frames(self, stream: int, from_s: float, to_s: float) -> bytes:
         """The data frames sent with timestamps in [from_s, to_s): in time order, once each."""
-        first, last = first_sample(from_s - self.origin_s), first_sample(to_s - self.origin_s)
-        wanted = []
-        for block in range(first // BLOCK, (last - 1) // BLOCK + 1):
-            numbers = np.arange(block * BLOCK, (block + 1) * BLOCK)
-            sent = np.isfinite(self.sender.delivery(stream, block).leaves_s)
+        rate, size = self.rate(stream), self.layout(stream).frame_bytes
+        first, last = (first_sample(at_s - self.origin_s, rate) for at_s in (from_s, to_s))
+        a_block, a_sample, wanted = BLOCK_S * rate, np.diff(first_frames(rate)), []
+        for block in range(first // a_block, (last - 1) // a_block + 1):
+            numbers = np.arange(block * a_block, (block + 1) * a_block)
+            sent = np.isfinite(self.sender.delivery(stream, block).leaves_s).repeat(a_sample)
             sent &= (numbers >= first) & (numbers < last)
             if sent.any():
-                frames = self.block_frames(stream, block)
-                wanted += [frames[index] for index in np.flatnonzero(sent)]
+                content = b"".join(self.block_frames(stream, block))
+                wanted += [content[at : at + size] for at in size * np.flatnonzero(sent)]
         return b"".join(wanted)
 
     def block_frames(self, stream: int, block: int) -> list[bytes]:

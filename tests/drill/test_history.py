@@ -6,7 +6,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from swingwatch.drill.history import check_records, check_samples
+from swingwatch.drill.history import FramesDigest, check_records, check_samples
 from swingwatch.drill.observations import (
     Acknowledged,
     HistoryFile,
@@ -186,6 +186,19 @@ def test_long_replays_are_compared_in_one_pass_through_time():
     digest = hashlib.sha256(bytes(range(31, 201))).hexdigest()
     assert check_samples([Replayed(area, 300, 30.5, 200.5, digest) for area in (1, 2)], sent) == []
     assert asked == sorted(asked)
+
+
+def test_each_stream_of_an_area_is_compared_however_they_interleave():
+    def found(*runs):
+        digest = FramesDigest()
+        for run in runs:
+            digest.add(*run)
+        replay, sent = Replayed(1, 30, 0, 9, digest.text()), {1: b"ab", 7: b"xy"}
+        return check_samples([replay], lambda stream, *_: sent[stream], lambda _: [*sent])
+
+    assert not found((8, b"x"), (2, b"a"), (8, b"y"), (2, b"b"))
+    assert found((2, b"ab"))
+    assert found((2, b"ab"), (8, b"yx"))
 
 
 def test_a_history_survives_its_file_and_a_cut_file_is_refused(tmp_path):

@@ -29,6 +29,8 @@ STRETCH_S = 60
 
 Kind = TypeVar("Kind")
 Span = tuple[float, float]
+Sent = Callable[[int, float, float], bytes]
+StreamsOf = Callable[[int], list[int]]
 Key = tuple[Series, int, int]  # series, window end, version
 
 
@@ -250,16 +252,31 @@ def held_spans(history: Sequence[Observation]) -> dict[int, list[Span]]:
     return {area: merged(found) for area, found in spans.items()}
 
 
+class FramesDigest:
+    """Each stream has its own SHA-256, since a replay may interleave an area's streams."""
+
+    def __init__(self) -> None:
+        self._hashes: dict[int, hashlib._Hash] = defaultdict(hashlib.sha256)
+
+    def add(self, stream: int, frames: bytes) -> None:
+        if frames:
+            self._hashes[stream].update(frames)
+
+    def text(self) -> str:
+        hashes = self._hashes.values() or [hashlib.sha256()]
+        return " ".join(sorted(each.hexdigest() for each in hashes))
+
+
 def check_samples(
-    history: Sequence[Observation], sent: Callable[[int, float, float], bytes]
+    history: Sequence[Observation], sent: Sent, streams_of: StreamsOf = lambda area: [area]
 ) -> list[Violation]:
-    """P5. `sent(area, from_s, to_s)` gives the frames that the sensors sent."""
+    """P5. `sent(stream, from_s, to_s)` gives the frames that the sensors sent."""
     promised_by_s: dict[int, float] = defaultdict(float)
     for acknowledged in of_kind(history, Acknowledged):
         promised_by_s[acknowledged.area] = max(promised_by_s[acknowledged.area], acknowledged.at_s)
     found, asked_at_the_end = [], defaultdict(list)
     replays = of_kind(history, Replayed)
-    for replay, digest in zip(replays, _digests(replays, sent), strict=True):
+    for replay, digest in zip(replays, _digests(replays, sent, streams_of), strict=True):
         area, span = replay.area, (replay.from_s, replay.to_s)
         if replay.digest is None:
             found.append(Violation("P5", f"area {area} cannot replay {span}: {replay.failure}"))
@@ -273,9 +290,9 @@ def check_samples(
     return found
 
 
-def _digests(replays: Sequence[Replayed], sent: Callable[[int, float, float], bytes]) -> list[str]:
+def _digests(replays: Sequence[Replayed], sent: Sent, streams_of: StreamsOf) -> list[str]:
     """Goes through time once for all areas, since a simulator works out the whole grid at once."""
-    hashes = [hashlib.sha256() for _ in replays]
+    digests = [FramesDigest() for _ in replays]
     pieces = sorted(
         (start_s, number)
         for number, replay in enumerate(replays)
@@ -286,5 +303,6 @@ def _digests(replays: Sequence[Replayed], sent: Callable[[int, float, float], by
     for start_s, number in pieces:
         replay = replays[number]
         span = max(replay.from_s, start_s), min(replay.to_s, start_s + STRETCH_S)
-        hashes[number].update(sent(replay.area, *span))
-    return [each.hexdigest() for each in hashes]
+        for stream in streams_of(replay.area):
+            digests[number].add(stream, sent(stream, *span))
+    return [each.text() for each in digests]

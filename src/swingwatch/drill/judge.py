@@ -104,7 +104,7 @@ def _fits_version(record: Record) -> int:
 
 
 def _check_frames(root: Path, observations: Sequence[Observation]) -> list[Violation]:
-    return check_samples(observations, _simulation(root).frames)
+    return check_samples(observations, _simulation(root).frames, _simulation(root).streams_of)
 
 
 def _grade(

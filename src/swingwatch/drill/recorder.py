@@ -1,7 +1,6 @@
 """Behaves as a cluster's clients do, and writes down all that they are told."""
 
 import asyncio
-import hashlib
 import random
 import time
 from collections import defaultdict
@@ -20,7 +19,7 @@ from swingwatch.cluster.readiness import operator_session
 from swingwatch.cluster.survey import gateway_urls
 from swingwatch.config import NodeContext
 from swingwatch.drill import observations as seen
-from swingwatch.drill.history import DEADLINE_S, Key, Span, key_of, merged
+from swingwatch.drill.history import DEADLINE_S, FramesDigest, Key, Span, key_of, merged
 from swingwatch.errors import UserError
 from swingwatch.gateway.events import StreamEvent
 from swingwatch.gateway.follow import read_stream
@@ -29,6 +28,7 @@ from swingwatch.halves import Side, standbys_in
 from swingwatch.ledger.chain import Entry
 from swingwatch.ledger.client import Ledger, Unavailable
 from swingwatch.ledger.events import KEPT_EVENTS
+from swingwatch.phasor.codec.framing import idcode_of
 from swingwatch.record import Record, Series
 
 HEARTBEAT_GAP_S = 2.5  # a living gateway says something every 2 s
@@ -39,6 +39,7 @@ SPOT_REPLAY_S = 5.0
 READ_BACK_S = 30.0  # without another record
 REPLAYS_AT_ONCE = 4
 EDGE_S = 0.02  # over half of the time between two frames, so that their spans join
+CONNECTING_S = 2.0  # a range begins with an area's first stream, and the others follow within this
 _FAILURES = (aiohttp.ClientError, HttpProcessingError, OSError, UserError)
 
 
@@ -55,6 +56,8 @@ class Recorder:
         self.honest_sides: dict[int, Side] = {}  # for the areas in which one half forges frames
         self._context, self._session = context, session
         self._urls, self._areas = gateway_urls(context.config), context.config.area_ids()
+        areas = context.config.with_role("area")
+        self._with_several_streams = {area.number for area in areas if len(area.streams) > 1}
         self._served: list[Key] = []
         self._sides = get_args(Side)[: 1 + bool(context.config.with_role("standby"))]
         self._stood_in: set[tuple[int, int]] = set()  # an area, and a window that its standby had
@@ -159,6 +162,8 @@ class Recorder:
             status, body = await self._get(url, f"areas/{area}/acknowledged")
             if status == 200:
                 ranges = msgspec.json.decode(body, type=dict[str, list[Span]])["ranges"]
+                if area in self._with_several_streams:
+                    ranges = [(a + CONNECTING_S, b) for a, b in ranges if a + CONNECTING_S < b]
                 self.note(seen.Acknowledged(area, time.time(), ranges))
                 self._promised[area] = merged(self._promised[area] + ranges)
                 return
@@ -175,14 +180,14 @@ class Recorder:
                     self.note(replay)
 
     async def _replay(self, area: int, span: Span) -> seen.Replayed:
-        asked_s, digest = time.time(), hashlib.sha256()
+        asked_s, digest = time.time(), FramesDigest()
         try:
             for part, side in await self._parts(area, span):
                 async for run in self.archive.replay(area, *part, side=side):
-                    digest.update(run.frames)
+                    digest.add(idcode_of(run.frames), run.frames)
         except UserError as error:
             return seen.Replayed(area, asked_s, *span, None, str(error))
-        return seen.Replayed(area, asked_s, *span, digest.hexdigest())
+        return seen.Replayed(area, asked_s, *span, digest.text())
 
     async def _parts(self, area: int, span: Span) -> list[tuple[Span, Side | None]]:
         """As the manual says: where a replay finds that the halves differ, it asks for one."""

@@ -134,6 +134,14 @@ def test_a_flag_in_words_that_are_not_known_needs_the_map(tmp_path):
     assert (np.isnan(samples[0]) == (T >= 50)).all()
 
 
+def test_rc1_a_table_whose_time_error_is_never_known_says_so_and_a_map_reads_it(tmp_path):
+    columns = {"time": T, "Ash F": ASH["f"], "Status": np.where(T < 50, "0x1c0", "0x81c0")}
+    with pytest.raises(UserError, match="always has a time error"):
+        read(path := write_csv(tmp_path / "a.csv", columns))
+    samples = read(path, "channel,good", "Status,0x01C0").samples(0, 0, 60)
+    assert (np.isnan(samples[0]) == (T >= 50)).all()
+
+
 def test_a_tables_proposal_marks_what_is_unclear_and_reads_back(tmp_path, capsysbinary):
     columns = {"time": T, "=Ash:F": ASH["f"], "Data Valid": 1 * (T < 20)}
     for bus, share in ("East", 2), ("West", 1):

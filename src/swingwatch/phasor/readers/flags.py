@@ -10,6 +10,7 @@ import numpy as np
 import pandas as pd
 
 from swingwatch.arrays import Flags, Floats, Ints
+from swingwatch.phasor.codec.data import STAT_TIME_ERROR
 from swingwatch.phasor.readers.labels import MAINS
 from swingwatch.phasor.readers.source import Hints, block_rows
 from swingwatch.phasor.readers.survey import Column
@@ -91,6 +92,10 @@ def set_flags(columns: list[Column], hints: Hints) -> None:
     if all(ruled_out(flag.signal.good, np.array([*values[flag]])).all() for flag in used):
         for flag in (flag for flag in used if flag.said.good or values[flag] == {BAD}):
             flag.settle(good=UNCLEAR, note="has no value or word that is known to mean good")
+        for flag in (flag for flag in used if flag.signal.good.startswith("STAT")):
+            words = _words(flag.signal.good, np.array([*values[flag]]))
+            if (words & STAT_TIME_ERROR == STAT_TIME_ERROR).all():
+                flag.settle(good=UNCLEAR, note="always has a time error over 10 ms, or unknown")
     for column in columns:
         column.flags = [flag for flag in column.flags if flag.quantity == "flag"]
 
@@ -164,6 +169,7 @@ def ruled_out(good: str, values: Floats) -> Flags:
         is_bad = _words(good, values) & OPC_GOOD != OPC_GOOD
     else:
         listed = [float(word) for word in re.split("[ ,]", good) if _NUMBER.fullmatch(word)]
+        listed += [int(word, 16) for word in re.split("[ ,]", code) if _HEX.fullmatch(word)]
         is_bad = ~np.isin(np.where(values < IN_HEX, values, values - IN_HEX), listed)
     return np.asarray((values == BAD) | (is_bad & ~np.isnan(values)))
 

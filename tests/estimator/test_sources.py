@@ -195,6 +195,11 @@ def test_energy_from_outside_is_placed_where_it_enters():
     assert (source.area, source.terminal) == (1, "border")
 
 
+def test_sg1_energy_that_crosses_an_area_is_not_counted_at_each_of_its_stations():
+    crossing = tuple(Flow(f"end {end}", (-1) ** end, False) for end in range(MAX_FLOWS))
+    assert find_source(plants(1, -1) | {2: crossing}, {}).area == 0
+
+
 def star(**lies):
     """Area 0 feeds 1, 2 and 3, which pass some on to 4. `a_b` replaces a's reading towards b."""
     true = {(0, 1): 1.0, (0, 2): 0.8, (0, 3): 0.9, (1, 4): 0.7, (2, 4): 0.1, (3, 4): 0.1}

@@ -49,6 +49,7 @@ class _Balance:
     far_end: dict[int, float] = field(default_factory=dict)  # the same, by that area's reading
     sent: float = 0.0  # on terminals whose far end is not known
     received: float = 0.0
+    largest_received: float = 0.0  # on one of those terminals
     error: float = 0.0  # the standard error of the sum of its own readings
 
     @property
@@ -60,9 +61,13 @@ class _Balance:
         return max(self.received - self.sent - sum(self.own.values()), 0)
 
     def supply(self, others_outflow: float) -> float:
-        """What arrives beyond `others_outflow` is from outside the metered grid, so it counts."""
-        from_areas = min(self.received, others_outflow)
-        unexplained = min(self.sent, max(self.sent, self.received) - from_areas)
+        """What arrives beyond `others_outflow` is from outside the metered grid, so it counts.
+
+        One terminal must show that. Energy that crosses an area arrives anew at each of its
+        stations, so their sum can be many times what entered.
+        """
+        from_outside = max(self.largest_received - others_outflow, 0)
+        unexplained = min(self.sent, max(self.sent - self.received, 0) + from_outside)
         return sum(self._lines().values()) + unexplained
 
     def corroborated_supply(self) -> float:
@@ -264,6 +269,7 @@ def _balances(flows: Mapping[int, Flows], lines: Lines, inwards: Set[int]) -> di
                 balance.sent += outwards
             else:
                 balance.received -= outwards
+                balance.largest_received = max(balance.largest_received, -outwards)
         for far, outwards in balance.own.items():
             balances[far].far_end[area] = -outwards
     return balances

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 import swingwatch
+from bench.detection.band_trials import first_word
 from bench.detection.bands import Day
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.model import GROWING, HZ, OSCILLATING, SUSTAINED
@@ -44,6 +45,12 @@ def test_us2_so_is_a_swing_in_voltage_alone_within_8_s(rate, hz):
     (swing,) = dict(day.watch())[48].swings
     assert swing["kind"] == SUSTAINED and swing["hz"] == pytest.approx(hz, rel=0.03)
     assert swing["voltage_pct"] == pytest.approx(4, rel=0.1) and swing["mhz"] < 2
+
+
+@pytest.mark.parametrize("seed", [31039, 31077, 31082])
+def test_a_faint_swing_that_has_been_named_stays_named(seed):
+    is_named, _, is_quiet_at_times, _ = first_word("0.1 to 5 Hz", "mhz", seed)
+    assert is_named and not is_quiet_at_times
 
 
 def test_a_square_wave_in_voltage_is_no_switching():

@@ -95,14 +95,12 @@ class Poll:
         self._turnout, self._changes = begun - ended, begun + ended
         self._balance = (begun - passed) - (passed - ended)  # votes above, less the others
 
-    def peaks(self, more_than: int, limit: int | None = None) -> list[Peak]:
+    def peaks(self, more_than: int) -> list[Peak]:
         """Where the balance turns and `more_than` areas are outnumbered; best attended first."""
         turns = np.flatnonzero((self._balance[:-1] > 0) & (self._balance[1:] <= 0)) + 1
         turns = turns[self._turnout[turns] > more_than]
         kept: list[int] = []
         for tick in turns[np.argsort(-self._turnout[turns], kind="stable")].tolist():
-            if len(kept) == limit:
-                break
             if all(abs(tick - other) > GUARD_TICKS for other in kept):
                 kept.append(tick)
         return [self._peak(tick) for tick in kept]

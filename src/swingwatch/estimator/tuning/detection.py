@@ -5,6 +5,8 @@
 SWING_OVER_AMBIENT = 4.0
 # The filter bank sees 0.7 of a swing that is two cycles old, and then starts the search for it.
 STIRRED_OVER_AMBIENT = 3.2
+# Ambient motion adds to a swing and takes from it, so one that is named is kept down to this.
+KEPT_OVER_AMBIENT = 2.5
 # Ambient is never taken for less: real PMUs hum and round at a few tenths of a mHz and a MW.
 LEAST_AMBIENT_MHZ, LEAST_AMBIENT_MW = 0.2, 0.5
 LEAST_AMBIENT_VOLTAGE_PCT = 0.03  # loads move a real bus by a few hundredths of a percent

@@ -192,7 +192,10 @@ class _Search:
         rate_hz, changes = RATES_HZ[view], self._signals.changes[view, row]
         known, levels = self._signals.known[view, row], self._reading.ambient(view, row)
         told = [hz / rate_hz for hz in told_hz]
-        for peak in find_peaks(changes, known, levels, BANDS_HZ[view] / rate_hz, told):
+        is_calm = self._calm_s >= SAMPLES / RATE_HZ  # a ringdown's tail is not worth keeping
+        named_hz = [swing.hz for swing in self._followed if is_calm and swing.row == row]
+        eased = self._reading.eased(view, row, named_hz) if named_hz else levels
+        for peak in find_peaks(changes, known, eased, BANDS_HZ[view] / rate_hz, told):
             hz, width_hz = peak.turns * rate_hz, peak.width * rate_hz
             if any(
                 same_swing(hz, other.hz) or abs(hz - other.hz) < min(width_hz, other.width_hz)

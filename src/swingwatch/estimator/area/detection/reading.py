@@ -28,6 +28,7 @@ from swingwatch.estimator.tuning.detection import (
     COARSEST_MHZ,
     FLICKER_STEPS,
     FULL_COVERAGE,
+    KEPT_OVER_AMBIENT,
     LEAST_COVERAGE,
     PEAK_VALLEY_SHARE,
     STIRRED_OVER_AMBIENT,
@@ -119,6 +120,16 @@ class BankReading:
     def ambient(self, view: int, row: int) -> Floats:
         """The row's amplitude at each filter."""
         return np.asarray(np.sqrt(self._ambient[view, row]))
+
+    def eased(self, view: int, row: int, named_hz: list[float]) -> Floats:
+        """The same, but lower around each swing of the last window that the bank still reads."""
+        levels = self.ambient(view, row)
+        least = levels * KEPT_OVER_AMBIENT / SWING_OVER_AMBIENT
+        for above in FILTERS_HZ[view, 0].searchsorted(named_hz).tolist():
+            near = slice(max(above - 1, 0), above + 1)
+            if self._ratios[view, row, near].max() > KEPT_OVER_AMBIENT**2:
+                levels[near] = least[near]
+        return levels
 
     def usual_at(self, view: int, row: int, hz: float) -> float:
         """Its channel's ambient amplitude, without any noise of its own."""

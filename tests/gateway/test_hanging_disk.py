@@ -1,14 +1,20 @@
 """A node whose own disk hangs goes on."""
 
+import asyncio
+import io
 import logging
 import os
+import tempfile
 import threading
 from pathlib import Path
 
-from support.gateway import until
+import aiohttp
+import pytest
+from support.gateway import tone, until
 
 from swingwatch.cluster import logs
 from swingwatch.gateway.alarms import outbox
+from swingwatch.gateway.api import downloads
 from tests.gateway.test_alarm_restarts import impatient
 
 __all__ = ["impatient"]  # a fixture
@@ -66,3 +72,33 @@ async def test_al34_a_disk_that_has_hung_gets_the_newest_content(tmp_path, monke
         await outbox.save(tmp_path / "file", content)
     thawed.set()
     await until(lambda: outbox.read(tmp_path / "file", str) == "last")
+
+
+@pytest.mark.parametrize("is_cut_short", [False, True])
+async def test_ad5_no_download_closes_its_files_on_the_loop(
+    rig, tmp_path, monkeypatch, is_cut_short
+):
+    closers = {}
+
+    class Watched(io.FileIO):
+        def __init__(self, **_):
+            super().__init__(tmp_path / f"spool-{len(closers)}", "w+")
+            closers[self] = None
+
+        def close(self):
+            closers[self] = closers[self] or threading.current_thread()
+            super().close()
+
+    rig.stores.runs_of, rig.stores.check = tone, lambda *_: asyncio.sleep(0, [])
+    await rig.start(0)
+    monkeypatch.setattr(tempfile, "TemporaryFile", Watched)
+    monkeypatch.setattr(downloads, "SPOOLED_IN_MEMORY", 1)
+    if is_cut_short:
+        monkeypatch.setattr(downloads, "MOST_SPOOLED_BYTES", 2000)
+    async with (
+        aiohttp.ClientSession(rig.urls[0], version=aiohttp.HttpVersion10) as session,
+        session.get("/v1/areas/0/samples?from=0&to=5&format=csv") as answer,
+    ):
+        assert answer.status == (505 if is_cut_short else 200) and await answer.read()
+    await until(lambda: all(closers.values()))
+    assert len(closers) == 2 and threading.main_thread() not in closers.values()

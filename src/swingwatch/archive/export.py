@@ -149,7 +149,7 @@ async def _files(
         async for suffix, content in own:
             yield f"area-{area}{suffix}", content
     if scratch:
-        scratch.clear()
+        await asyncio.to_thread(scratch.clear)
 
 
 async def _pieces(

@@ -5,8 +5,8 @@ import logging
 import shutil
 import tempfile
 import time
-from collections.abc import AsyncGenerator, Iterator, Mapping
-from contextlib import aclosing, closing, contextmanager, suppress
+from collections.abc import AsyncGenerator, Callable, Iterator, Mapping
+from contextlib import aclosing, contextmanager, suppress
 from dataclasses import dataclass, field
 from socket import IPPROTO_TCP
 
@@ -77,6 +77,21 @@ class _Spool(Scratch):
             self._file.close()
 
 
+@contextmanager
+def _closed_aside(close: Callable[[], None]) -> Iterator[None]:
+    """Closing waits for a write that a client has left behind, and so for a disk that hangs."""
+
+    def try_to_close() -> None:
+        with suppress(OSError):  # it tries again to write what a full disk has refused
+            close()
+
+    loop = asyncio.get_running_loop()
+    try:
+        yield
+    finally:
+        loop.run_in_executor(None, try_to_close)
+
+
 @dataclass
 class Downloads:
     running: set[_Download] = field(default_factory=set)
@@ -85,7 +100,8 @@ class Downloads:
     @contextmanager
     def spool(self) -> Iterator[Scratch]:
         """A temporary file, whose writes raise Problem before they can fill the disk."""
-        with closing(spool := _Spool(self._spools)):
+        spool = _Spool(self._spools)
+        with _closed_aside(spool.close):
             self._spools.add(spool)
             try:
                 yield spool
@@ -155,7 +171,8 @@ async def _of_known_length(
         spool.write(chunk)
         spool.flush()
 
-    with tempfile.SpooledTemporaryFile(SPOOLED_IN_MEMORY) as spool:
+    spool = tempfile.SpooledTemporaryFile(SPOOLED_IN_MEMORY)  # noqa: SIM115
+    with _closed_aside(spool.close):
         async with aclosing(chunks):
             async for chunk in chunks:
                 if spool.tell() + len(chunk) > MOST_SPOOLED_BYTES:
@@ -163,8 +180,6 @@ async def _of_known_length(
                 try:
                     await asyncio.to_thread(write, chunk)
                 except OSError:
-                    with suppress(OSError):  # it tries to write the rest again
-                        spool.close()
                     raise Problem(507, NEEDS_ROOM_OR_HTTP_1_1) from None
         response.content_length = spool.tell()
         await asyncio.to_thread(spool.seek, 0)

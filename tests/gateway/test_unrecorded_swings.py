@@ -131,3 +131,14 @@ async def test_a_logged_alarm_that_gets_worse_in_an_outage_is_told_and_stays_the
     rig.publish(SWING, count=40)
     await heal(rig, told)
     assert [each.level for each in swing_alarms(rig)] == ["emergency"]
+
+
+async def test_an_alarm_that_an_unconfirmed_clock_dated_ahead_does_not_stay_up(rig, told):
+    await cut_off(rig, 0)
+    rig.now_s += 86400
+    await hear(rig, SWING)
+    await until(told)
+    rig.now_s -= 86400
+    rig.publish(count=80)
+    await heal(rig, told)
+    assert not swing_alarms(rig)

@@ -35,7 +35,6 @@ Kind = Literal[SwingKind, "split", "unconfirmed", MonitorKind]
 LevelName = Literal["advisory", "alert", "emergency"]
 SWING_KINDS: tuple[Kind, ...] = get_args(SwingKind)
 MONITOR_KINDS: tuple[Kind, ...] = get_args(MonitorKind)
-UNRECORDED_KINDS: tuple[Kind, ...] = "no_records", *get_args(StatusKind)  # no record shows these
 
 HOLD_S = 30
 UNCONFIRMED_HOLD_S = 120  # long, so that a liar who comes and goes cannot fill the log

@@ -9,6 +9,7 @@ import asyncio
 import logging
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -16,6 +17,7 @@ from swingwatch.alarms.alarm import Alarm, AlarmEvent, alarm_event
 from swingwatch.alarms.book import Book
 from swingwatch.alarms.judge import UnattendedAlarms
 from swingwatch.alarms.rules import MONITOR_KINDS
+from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import NodeContext
 from swingwatch.gateway.alarms.log import AlarmLog
 from swingwatch.gateway.alarms.outbox import Outbox
@@ -63,12 +65,12 @@ class Unrecorded:
             if events:
                 await self.outbox.add(*events)
 
-    async def hand_over(self) -> None:
+    async def hand_over(self, now_s: float) -> None:
         """A new record has come. If the log cannot be written even so, the next tries again."""
         self.judged, self._ids, self._newest = None, {}, {}
-        if self.outbox.events or self._next_settled(self._log.book):
+        if self.outbox.events or self._next_settled(now_s, self._log.book):
             with suppress(Unavailable):
-                await self.outbox.write(then=self._next_settled)
+                await self.outbox.write(then=partial(self._next_settled, now_s))
 
     def _resume(self, judged: UnattendedAlarms) -> UnattendedAlarms:
         """It goes on with the alarms that this gateway had before a restart."""
@@ -94,12 +96,14 @@ class Unrecorded:
         newest = (known[key].saying(said) for key, said in figures.items() if key in self._ids)
         self._newest = {each.id: each for each in map(self._marked, newest)}
 
-    def _next_settled(self, book: Book) -> AlarmEvent | None:
+    def _next_settled(self, now_s: float, book: Book) -> AlarmEvent | None:
         up = book.active()
         for own in (a for a in up if not a.recorded and a.id.endswith(f"-{self._gateway}")):
             # Windows end on even seconds, so no other change has this id.
             at, text = max(self._end, own.changed_at) + 1, own.text.removeprefix(MARK)
             alarm = replace(own, text=text, recorded=True, changed_at=at)
+            if at > now_s + DEADLINE_S:  # a wrong clock dated it, so no record could end it
+                return alarm_event("lapsed", at, replace(alarm, ended_at=at))
             if other := next((each for each in up if each.recorded and _covers(each, own)), None):
                 text = f"{text} It goes on as alarm {other.id}."
                 return alarm_event("lapsed", at, replace(alarm, text=text, ended_at=at))

@@ -279,7 +279,7 @@ class AlarmService:
         try:
             record = decode_record(entry.body)
             if sequence > self._first_sequence:
-                await self.unrecorded.hand_over()
+                await self.unrecorded.hand_over(self._feed.clock.now_s())
             self._judge.see(record, self._age_s(record))
             if may_decide:
                 await self.ahead.decide(_decision(sequence, record, self._judge))

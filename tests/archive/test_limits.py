@@ -176,3 +176,15 @@ async def test_init_gives_the_disk_for_the_sizes_that_areas_state(rig):
     rig.config.named("area-0").pmus = 1000
     assert "0.36 GB of disk for a PMU" in _disk_needed(rig.config)
     assert "360 GB for the 1,000" in _disk_needed(rig.config)
+
+
+async def test_fc1_a_refilled_store_needs_what_the_others_do(rig):
+    rig.start()
+    await rig.store_three_copies(0, 20)
+    erased, other, _ = rig.homes()
+    await rig.wipe(erased)
+    rig.start(erased)
+    await eventually(lambda: len(rig.held(erased)) == 20)
+    rig.skipped_s = 40
+    most = rig.stores[other].disk.samples.usage[0] / 339 * 25 * 3600
+    assert 0.8 * most < rig.stores[erased].status().needed_bytes <= most

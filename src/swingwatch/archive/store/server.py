@@ -68,7 +68,6 @@ class Store:
         self.repairer, self.scrubber = Repairer(context, self.disk, self.peers), Scrubber(self.disk)
         self.trimmer = Trimmer(self.disk, self.peers, self.repairer)
         self._context, self._started_at_s = context, time.time()
-        self._empty_at_ms = 0 if self.disk.samples.slots else round(1000 * self._started_at_s)
         self._half_of: dict[str, int] = {}
         context.follow(self._take_areas)
         self._referee = Referee(self.disk.samples)
@@ -328,9 +327,7 @@ class Store:
         """Each area's bytes for a second of samples, in the newest slots."""
         now_ms, states = 1000 * self.disk.clock.wall(), self.disk.samples.states
         slots = [slot for slot in states if now_ms - 2 * SLOT_MS < slot * SLOT_MS <= now_ms]
-        since_ms = min(slots, default=0) * SLOT_MS
-        if not any(slot * SLOT_MS < since_ms and state.tip for slot, state in states.items()):
-            since_ms = max(since_ms, self._empty_at_ms)
+        since_ms = max(min(slots, default=0) * SLOT_MS, self.disk.samples.none_before_ms)
         usage = sum((states[slot].usage for slot in slots), Counter[int]())
         span_s = (now_ms - since_ms) / 1000
         return {area: size / span_s for area, size in usage.items() if span_s > LEAST_MEASURED_S}

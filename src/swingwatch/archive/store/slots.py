@@ -14,7 +14,7 @@ from itertools import takewhile
 from pathlib import Path
 
 from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS, Batch, BatchName, DamagedBatch, verify
-from swingwatch.archive.spans import Span
+from swingwatch.archive.spans import ALL_TIME, Span
 from swingwatch.archive.store.database import is_damage, parts_of
 from swingwatch.archive.store.log import Places
 from swingwatch.archive.store.slot import Cursors, SlotFile, Stored
@@ -53,6 +53,7 @@ class Slots:
         stems = (name.removesuffix(".sqlite").removesuffix(".log") for name in self._listing())
         self.slots = {int(stem) for stem in stems if stem.isdecimal()}
         self.states: dict[int, SlotState] = {}
+        self.none_before_ms = 0 if self.slots else ALL_TIME[1]  # no batch of it starts earlier
         self.usage: Counter[int] = Counter()  # by half, as `halves.py` numbers them
         self.damaged_batches = 0
         self.losses = 0  # counts the times that something was dropped, which repair must make good
@@ -144,6 +145,7 @@ class Slots:
             state.tip = file.tip()
         for name in unreadable.keys() & places:
             del unreadable[name]
+        self.none_before_ms = min([self.none_before_ms, *(name.start_ms for name in places)])
         state.cursors |= cursors or {}
         state.usage.update(gained)
         self.usage.update(gained)

@@ -3,18 +3,15 @@
 import asyncio
 import io
 import tempfile
-from collections import deque
 from collections.abc import (
     AsyncGenerator,
     AsyncIterable,
-    Awaitable,
     Callable,
     Collection,
     Iterable,
     Iterator,
 )
 from contextlib import ExitStack, aclosing
-from itertools import islice
 from pathlib import Path
 from typing import Literal
 from zipfile import ZIP_DEFLATED, ZIP_STORED, ZipFile
@@ -34,7 +31,6 @@ from swingwatch.phasor.readers.scratch import Scratch
 Format = Literal["c37", "csv", "comtrade"]
 Table = Callable[[FrameStore, Collection[int]], Iterator[Piece]]
 TABLE_OF_SUFFIX: dict[str, Table | None] = {".c37": None, ".csv": as_csv, ".cfg": as_comtrade}
-AREAS_AT_ONCE = 4  # the stores look for the next ones while one is written
 ZIP_CHUNK_BYTES = 1 << 18
 
 
@@ -95,50 +91,28 @@ async def area_files(
     to_s: float,
     kind: Format = "c37",
     scratch: Scratch | None = None,
-    quarantined: bool = False,
-    side: Side | None = None,
 ) -> AsyncGenerator[Piece]:
     """Each area's files in turn, as names and pieces, and then a list that says which are whole.
 
     One area's loss does not keep back the others. NoSamples is raised if there is nothing to give.
     """
-    replays = ((area, archive.replay(area, from_s, to_s, quarantined, side)) for area in areas)
-    ahead: deque[tuple[int, AsyncGenerator[RawRun], asyncio.Future[RawRun | None]]] = deque()
     listed: list[dict[str, object]] = []
-    try:
-        while True:
-            for area, runs in islice(replays, AREAS_AT_ONCE - len(ahead)):
-                ahead.append((area, runs, asyncio.ensure_future(anext(runs, None))))
-            if not ahead:
-                break
-            (area, runs, first), names, problem = ahead[0], dict[str, None](), None
-            try:
-                async for name, piece in _files(archive, area, _after(first, runs), kind, scratch):
+    for area in areas:
+        runs, names, problem = archive.replay(area, from_s, to_s), dict[str, None](), None
+        try:
+            async with aclosing(_files(archive, area, runs, kind, scratch)) as pieces:
+                async for name, piece in pieces:
                     names[name] = None
                     yield name, piece
-            except MissingSpans as missing:
-                problem = str(missing)
-                yield f"area-{area}.partial.txt", f"{problem}\n".encode()
-            except NoSamples:
-                pass
-            listed.append({"area": ahead.popleft()[0], "files": list(names), "problem": problem})
-    finally:
-        for *_, first in ahead:
-            first.cancel()
-        await asyncio.gather(*(first for *_, first in ahead), return_exceptions=True)
-        await asyncio.gather(*(runs.aclose() for _, runs, _ in ahead))
+        except MissingSpans as missing:
+            problem = str(missing)
+            yield f"area-{area}.partial.txt", f"{problem}\n".encode()
+        except NoSamples:
+            pass
+        listed.append({"area": area, "files": list(names), "problem": problem})
     if not any(each["files"] or each["problem"] for each in listed):
         raise NoSamples("the stores have no samples for that span")
     yield "replay.json", msgspec.json.format(msgspec.json.encode({"areas": listed}))
-
-
-async def _after(
-    first: Awaitable[RawRun | None], rest: AsyncIterable[RawRun]
-) -> AsyncGenerator[RawRun]:
-    if run := await first:
-        yield run
-    async for run in rest:
-        yield run
 
 
 async def _files(

@@ -3,10 +3,8 @@
 import argparse
 import asyncio
 import logging
-import os
 import sys
 import time
-from collections import Counter
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 from functools import partial
@@ -25,21 +23,20 @@ from swingwatch.archive.errors import (
     UnknownArea,
 )
 from swingwatch.archive.export import NoSamples, export, partial_name
+from swingwatch.archive.fan_out import each_area
 from swingwatch.cli.arguments import instant
-from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.preflight import operator_of
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.halves import Side
-from swingwatch.linux import worker_pool
 from swingwatch.phasor.area_notes import note_area
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.readers.timeline import moment
 
 log = logging.getLogger(__name__)
 
-MOST_WORKERS, TURNS_A_WORKER = 8, 4
-AREAS_AT_ONCE = 2  # in a worker, so that it need not wait for the stores
+AREAS_A_TURN = 16
+Outcome = tuple[int, UserError | None]  # an area's frames, and why they are not all, if so
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -80,14 +77,13 @@ def run(options: argparse.Namespace) -> None:
     if options.quarantined and options.out.suffix.lower() != ".c37":
         raise UserError("quarantined frames have no place in time, so --out must end in .c37")
     context = operator_of(options.dir)  # only once, as its check of the ports fails side by side
-    options.config = context.config
     if len(options.area) == 1:
-        frames, errors = _replay(options, options.area)
-        for error in errors.values():
+        frames, error = uvloop.run(_replay_alone(context, options))
+        if error:
             raise error
-        print(f"{frames.total()} frames written to {options.out}", file=sys.stderr)
+        print(f"{frames} frames written to {options.out}", file=sys.stderr)
     else:
-        _replay_many(options, options.area or asyncio.run(_all_areas(context)))
+        _replay_many(context, options, options.area or asyncio.run(_all_areas(context)))
 
 
 async def _all_areas(context: NodeContext) -> list[int]:
@@ -95,54 +91,35 @@ async def _all_areas(context: NodeContext) -> list[int]:
         return await archive.areas()
 
 
-def _replay_many(options: argparse.Namespace, areas: list[int]) -> None:
-    """Unpacking takes most of the time, so it is spread over the cores."""
-    frames, failed = Counter[int](), list[int]()
-    workers = min(MOST_WORKERS, len(os.sched_getaffinity(0)), len(areas))
-    turns = min(len(areas), TURNS_A_WORKER * workers)
-    with worker_pool(workers) as pool:
-        results = pool.map(partial(_replay, options), (areas[n::turns] for n in range(turns)))
-        for written, errors in tqdm(results, total=turns, leave=False, disable=None):
-            frames += written
-            failed += [area for area in errors if not isinstance(errors[area], NoSamples)]
-            for error in errors.values():
-                log.warning("%s", error)
-    if not frames and not failed:
+async def _replay_alone(context: NodeContext, options: argparse.Namespace) -> Outcome:
+    async with Archive(context) as archive:
+        return await _replay(options, archive, options.area[0])
+
+
+def _replay_many(context: NodeContext, options: argparse.Namespace, areas: list[int]) -> None:
+    counts, failed = list[int](), list[int]()
+    outcomes = each_area(context, areas, partial(_replay, options), AREAS_A_TURN)
+    for area, (frames, error) in zip(tqdm(areas, leave=False, disable=None), outcomes, strict=True):
+        if frames:
+            counts.append(frames)
+        if error:
+            log.warning("%s", error)
+        if error and not isinstance(error, NoSamples):
+            failed.append(area)
+    if not counts and not failed:
         raise UserError("none of the areas has samples in that span")
     named = options.out.with_stem(f"{options.out.stem}-AREA")
-    print(f"{frames.total()} frames of {len(frames)} areas written to {named}", file=sys.stderr)
+    print(f"{sum(counts)} frames of {len(counts)} areas written to {named}", file=sys.stderr)
     if failed:
         raise UserError(f"areas {sorted(failed)} could not be replayed whole")
 
 
-def _replay(
-    options: argparse.Namespace, areas: list[int]
-) -> tuple[Counter[int], dict[int, UserError]]:
-    """Gives each area's frames, and why any is not whole."""
-    frames, errors, left = Counter[int](), dict[int, UserError](), iter(areas)
-
-    async def take_turns(archive: Archive) -> None:
-        for area in left:
-            out = options.out.with_stem(options.out.stem + f"-{area}" * (len(options.area) != 1))
-            try:
-                await _replay_one(archive, area, out, options, frames)
-            except (NoSamples, MissingSpans, UnknownArea) as error:
-                errors[area] = UserError(str(error)) if isinstance(error, MissingSpans) else error
-
-    async def replay_all() -> None:
-        async with Archive(NodeContext(options.dir, options.config, OPERATOR)) as archive:
-            await asyncio.gather(*(take_turns(archive) for _ in range(AREAS_AT_ONCE)))
-
-    uvloop.run(replay_all())
-    return frames, errors
-
-
-async def _replay_one(
-    archive: Archive, area: int, out: Path, options: argparse.Namespace, frames: Counter[int]
-) -> None:
-    oddities, last_s = _Oddities(), min(options.to_s, time.time())
+async def _replay(options: argparse.Namespace, archive: Archive, area: int) -> Outcome:
+    out = options.out.with_stem(options.out.stem + f"-{area}" * (len(options.area) != 1))
+    frames, oddities, last_s = 0, _Oddities(), min(options.to_s, time.time())
 
     async def counted() -> AsyncGenerator[RawRun]:
+        nonlocal frames
         first_s, is_hidden = None, len(options.area) != 1 or None
         replay = archive.replay(
             area, options.from_s, options.to_s, options.quarantined, options.half
@@ -151,7 +128,7 @@ async def _replay_one(
             with tqdm(unit=" s of samples", leave=False, disable=is_hidden) as bar:
                 async for raw in runs:
                     first_s = first_s or raw.arrival_s
-                    frames[area] += len(raw.times_s)
+                    frames += len(raw.times_s)
                     oddities.note(raw)
                     bar.total = max(1, round(last_s - first_s) + 1)
                     bar.update(max(0, min(bar.total, round(raw.arrival_s - first_s)) - bar.n))
@@ -162,16 +139,17 @@ async def _replay_one(
     except NoSamples:
         kind = "quarantined frames" if options.quarantined else "samples"
         held = await _acknowledged(archive, area)
-        raise NoSamples(f"area {area} has no {kind} in that span (acknowledged: {held})") from None
-    except MissingSpans as missing:
-        if frames[area]:
-            note_area(partial_name(out), area)
-            what = "both are" if isinstance(missing, HalvesDiffer) else "the rest is"
-            missing.args = (f"{missing}; {what} in {partial_name(out)}",)
-        raise
+        return frames, NoSamples(f"area {area} has no {kind} in that span (acknowledged: {held})")
+    except (MissingSpans, UnknownArea) as error:
+        if not frames or isinstance(error, UnknownArea):
+            return frames, UserError(str(error))
+        note_area(partial_name(out), area)
+        what = "both are" if isinstance(error, HalvesDiffer) else "the rest is"
+        return frames, UserError(f"{error}; {what} in {partial_name(out)}")
     finally:
         oddities.report()
     note_area(out, area)
+    return frames, None
 
 
 async def _acknowledged(archive: Archive, area: int) -> str:

@@ -4,10 +4,8 @@ Each area's files are in a zip file of their own inside it, so that many process
 """
 
 import asyncio
-import os
 import shutil
-from collections import deque
-from collections.abc import AsyncGenerator, Callable, Generator, Iterable
+from collections.abc import AsyncGenerator, Iterable
 from contextlib import aclosing
 from functools import partial
 from itertools import chain, groupby, islice
@@ -22,11 +20,11 @@ from msgspec import Struct
 from swingwatch.alarms.alarm import AlarmEvent
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import MissingSpans
+from swingwatch.archive.fan_out import each_area
 from swingwatch.config import Line, NodeContext
 from swingwatch.errors import UserError
 from swingwatch.events import Event
 from swingwatch.gateway.aside import stream_aside
-from swingwatch.linux import worker_pool
 from swingwatch.phasor.codec.framing import FrameError
 from swingwatch.phasor.codec.proposal import DRAFTED_FRAMES, stream_signals
 from swingwatch.phasor.doubts import blanked
@@ -37,7 +35,6 @@ from swingwatch.phasor.readers.source import BadFile
 from swingwatch.phasor.signal_map import Signal, as_text
 
 MANIFEST, PACKAGE_FORMAT = "swingwatch-event.json", 1
-MOST_WORKERS = 16
 FOLDER = "packing"  # in a gateway's own
 MOST_SIGNALS = 20_000  # of one area in the map. A thousand PMUs of 12 phasors have 14,000
 README = """\
@@ -99,7 +96,7 @@ def _write(context: NodeContext, manifest: Manifest, files: dict[str, bytes], to
     (folder := context.data_dir / FOLDER).mkdir(exist_ok=True)
     work = partial(_pack, context, (manifest.from_s, manifest.to_s), folder)
     package = None  # nothing is written before the first samples, so a refusal can be told
-    for area, own in _packed(work, wanted):
+    for area, own in each_area(context, wanted, work):
         manifest.areas.append(area)
         signals += own
         path = folder / f"{area.stem}.zip"
@@ -117,20 +114,10 @@ def _write(context: NodeContext, manifest: Manifest, files: dict[str, bytes], to
             package.writestr(name, content, ZIP_DEFLATED)
 
 
-def _packed(work: Callable[[PackedArea], Packed], areas: list[PackedArea]) -> Generator[Packed]:
-    """In order. The workers are only a few areas ahead, so a slow reader fills no disk."""
-    workers = min(MOST_WORKERS, len(os.sched_getaffinity(0)), len(areas))
-    with worker_pool(workers) as pool:
-        due = (pool.submit(work, area) for area in areas)
-        running = deque(islice(due, 2 * workers))
-        while running:
-            yield running.popleft().result()
-            running += islice(due, 1)
-
-
-def _pack(context: NodeContext, span: tuple[int, int], folder: Path, area: PackedArea) -> Packed:
-    archive, store = Archive(context), FrameStore(Scratch())
-    idcodes = archive.idcodes(area.area)
+async def _pack(
+    context: NodeContext, span: tuple[int, int], folder: Path, archive: Archive, area: PackedArea
+) -> Packed:
+    store, idcodes = FrameStore(Scratch()), archive.idcodes(area.area)
 
     def write(member: IO[bytes], contents: Iterable[bytes]) -> None:
         for content in contents:
@@ -140,7 +127,7 @@ def _pack(context: NodeContext, span: tuple[int, int], folder: Path, area: Packe
 
     async def copy_frames(member: IO[bytes]) -> None:
         copy = FrameCopy(idcodes)
-        async with archive, aclosing(archive.replay(area.area, *span)) as runs:
+        async with aclosing(archive.replay(area.area, *span)) as runs:
             async for run in runs:
                 area.has_samples = True
                 write(member, [copy.encode(run)])
@@ -150,7 +137,7 @@ def _pack(context: NodeContext, span: tuple[int, int], folder: Path, area: Packe
     with ZipFile(folder / f"{area.stem}.zip", "w", compresslevel=1) as own:
         with own.open(f"{area.stem}.c37", "w", force_zip64=True) as member:
             try:
-                asyncio.run(copy_frames(member))
+                await copy_frames(member)
             except (MissingSpans, FrameError, BadFile) as error:  # a liar spoils only its own
                 area.lacks = str(error)
         tables = chain(as_csv(store, idcodes), as_comtrade(store, idcodes)) if store.parts else ()

@@ -43,7 +43,7 @@ accept. The larger report first cut the reports that an area hands over from 180
 
 ## Measured on a live cluster
 
-With `up --scenario converter --areas 12` on two cores, the alarms came 6.3, 6.3, 6.1 and 8.1 s after the swings at 8, 19 and 23 Hz and in voltage alone began. That is one run. `docs/detection.md` has the other figures.
+With `up --scenario converter --areas 12` on two cores, the alarms came 6.3, 6.3, 6.1 and 8.1 s after the swings at 8, 19 and 23 Hz and in voltage alone began. A second run, on the source of 0.7.0 with `--seed 5201`, gave 6.2, 6.3, 6.3 and 8.3 s. Chromium showed each at its own frequency within 0.6 s more. `docs/detection.md` has the other figures.
 
 ## Fast tones in mains sockets
 
@@ -103,12 +103,47 @@ Of 150 swings of five times ambient in frequency, under 5 Hz, 13 were `quiet` in
 
 None reaches zero. The last was built in full, and undone: on a grid that grows 1.5 times noisier it gave 17 false swings for 8, and one that grows five times noisier was not quiet again in its test.
 
+### Why they are lost
+
+Nine such swings of `--seed 31000` were traced.
+
+- The benchmark's ambient level is one sensor's. The detector's is the mean of the loudest of the three, which is higher. The nine were only 3.5 to 5.0 times that, against a limit of 4.
+- Ambient motion adds to each reading or takes from it, so a swing near the limit flickered. Six were lost after they had been named.
+- A slow filter learns the swing's own start, until it reads 3.2 times. The level then rises toward the swing.
+
+| Design, on those 100 swings in frequency | Swings that lose a window | Windows lost | Ordinary windows of 42,336 with a swing, and a warning |
+|---|---|---|---|
+| As it was | 9 | 60 | 32, 3 |
+| A reading teaches as twice ambient at most | 8 | 52 | not run |
+| A reading teaches only after 16 further calm seconds | 8 | 50 | not run |
+| A peak of 8 cycles needs only 3 times, if it is 6 times the spectrum beside it | 6 | 46 | not run |
+| A named swing is kept while its peak is 2.8 times | 5 | 17 | 43, 6 |
+| The last three together | 4 | 15 | not run |
+| A limit of 3, with keeping and the late teaching | 1 | 1 | 290, 9 |
+
+Keeping gains most, and cannot begin a false swing. But a long spectrum still holds a swing that is over, which doubled the windows with a false warning.
+So the chosen design keeps a swing down to 2.5 times, and only while the bank, which reads three cycles, still has it. For 28 s after a disturbance it keeps none, so a ringdown's notices end as before.
+
+| On new seeds (`--seed 52000`) | Swings in frequency that lose a window, of 100 | Ordinary windows with a swing | With a warning |
+|---|---|---|---|
+| A limit of 4, and no keeping | 10 | 31 | 1 |
+| **A limit of 4, with keeping** | 6 | 36 | 2 |
+| 3.5, searched from 2.8 | 3 | 172 | 3 |
+| 3, searched from 2.6 | 1 | 546 | 11 |
+| 2.5, searched from 2.2 | 1 | 3,809 | 749 |
+
+**What stops it.** No limit reached zero, and each half step multiplies the false swings by three to seven. Those counts are for one area. With a limit of 3, and 40 areas that err independently, two records in five would have a false notice.
+Most of the remaining losses are in a slow swing's third cycle, when there is nothing longer to average. The false swings that were looked at were nearly all in Mvar or voltage, and the losses are in frequency. A lower limit for frequency alone was not tried.
+
+With keeping, the Cup's training set raises 6 alerts on grid H, as before, and none in the other 16.5 hours, at the default `--ambient-every 60`.
+
 ## Ordinary days against 0.6.0
 
 On the same 24 new hours with switching, 0.6.0 has a swing in 942 windows and a warning in 356. Now it is 32 and 3. Those 3 are of about 2 Mvar, in runs of small taps.
 The earlier 15 warnings were one run of unequal jumps, so a square wave's jumps must now agree within a quarter.
 
 Voltages are now checked for a fallen noise floor only when the floor is due. The new bands then add 0.6 to 1.2 ms to a window, for 1.2 to 1.5, in six runs each on a busy host.
+Since [the kernels](detection-cost.md), they add 0.27 ms at 30 frames a second, and 0.37 ms at 60.
 
 ## Open ends
 
@@ -118,4 +153,6 @@ Voltages are now checked for a fallen noise floor only when the floor is due. Th
 - Areas with different rates report one swing at two frequencies, and nothing joins those notices.
 - The fast band reads one peak as one swing, so two tones within 5.5% are one. A harmonic of a fast swing is reported at its image.
 - In an area that meters power, `up --play` sends only the terminals' voltages. The drill's judge knows nothing of `[[converters]]`.
-- A growing mode can name a source although the scenario has none, for up to nine windows (`unstable`, 40 areas, seed 0, from 114 s). It has not been traced.
+- [SG3](bugs/sg3-faint-swing-is-quiet-at-times.md) and [SG4](bugs/sg4-small-taps-get-a-warning.md) are open. Try a lower limit for frequency alone first, and check it with `bench mains`.
+- `bench accuracy` was not run again after swings came to be kept.
+- On eight older outside ringdowns, 0.7.0 finds 9 of 15 modes with 2 of 37 readings wrong, and 0.6.0 finds 11 with 4 of 44. The WECC brake lost both its ranges, with or without keeping. That has not been traced.

@@ -186,6 +186,8 @@ faults, on three grids simulated with ANDES and TOPS. Such cases were used in tu
 | Each area has three plants | 93 | 0 | 19 |
 
 On 36 harder faults, which were not kept, release 0.5.0 named the right area in 257 windows and a wrong one in 8, and a wrong one in 20 if the source had no PMU.
+So 36 were made afresh for 0.7.0: nine exciters and three governors on each grid, at random plants and from 0.2 to 1.6 Hz. It names the right area in 279 of 288 windows, and never a wrong one, even if the source has no PMU.
+They are other cases, and may be easier, so this shows no gain over 0.5.0. Fleets whose PMUs also meter inner lines do worse: see [SG1](bugs/sg1-energy-counted-at-each-station.md) and [SG2](bugs/sg2-source-behind-an-unmetered-line.md).
 
 `./run bench sources --seeds 300 330` tries 180 windows on 30 grids of 40 areas from our own simulator. In the scenario `forced`, a short circuit
 strikes every 36 s. Each cell counts the windows with the right area, a wrong area, and none.

@@ -233,3 +233,33 @@ These ran on four cores of a busy AMD EPYC machine, with etcd 3.5.30.
 Once sealing has begun, etcd takes about 200 MiB beside a database of 134 MiB.
 
 `./run bench ledger_storm` strikes with cuts, restarts, and empty, old and damaged disks, and checks every acknowledged record. With `--longest-cut-s 60`, and `--seed 8803` or `--members 5 --seed 8805`, none of 2,112 was lost or altered in 32 faults. Records were taken again at most 8.4 s after each.
+
+### Measured again after the work on speed
+
+These ran on three busy cores, on commit 1916dc25 or within an hour of it.
+
+| Trial | Result |
+|---|---|
+| `bench ledger_storm --longest-cut-s 30 --seed 9103` | None of 946 records was lost or altered in 16 faults. Records were taken again within 8.5 s. |
+| The same with `--members 5 --seed 9105` | None of 1,124 in 16 faults, and within 4.5 s. |
+| The round trip jumps from 1 ms to 0.5 s, 12 times | No election. The longest append took 1.7 s. |
+| All members restart, 10 times (`test_lg55_*`) | One election each time. |
+| `bench delay --areas 20 --clients 10 --duration 240 --fail-every 14 --seed 9170` | In 17 faults, none of 120 windows was missed. **The worst delay was 1.48 s,** against a goal of 1 s. |
+
+A follower stands after 0.8 to 1.6 s, so only a shorter timer can meet that goal. We tried one again, with `bench ledger_elections --kinds paused` and the least timer lowered.
+
+| The leader is paused, with round trips of | 800 ms: longest append, median and worst | 400 ms |
+|---|---|---|
+| 1 ms, in 12 faults | 1.11, 1.34 s | 0.56, 0.79 s |
+| 0.3 to 0.5 s, in 4 faults | 4.7, 6.5 s, in 6 terms | 14.4, 15.3 s, in 32 terms |
+
+The shorter timer saves half a second where no window is at stake, and triples an outage where windows are. So it stays at 800 ms.
+Moving etcd's lead off the leading coordinator's machine cannot meet the goal either, since the first row has no coordinator in it.
+A timer that is chosen from the round trip was not built: etcd takes it only at its start, and links and disks slow down later.
+
+### The lines that were not saved
+
+The work on the ledger and the time was meant to remove 800 lines, and removed about 240. A last search of `ledger`, `cluster`, `protocol` and `net` found no unused name,
+apart from two fields that peers of 0.6.0 need. Every mention there of an earlier release concerns stored data, which must still open.
+
+[LD1](bugs/ld1-leader-lost-after-a-cut.md) is a further open end.

@@ -86,6 +86,30 @@ All on two cores of a busy 32-core machine, and each once unless stated.
 - `drill pairs` with 20 areas passed on seeds 3 and 21. With standbys, two more drills of 9 and 4 faults of the services kept P1 to P7.
 - Two of their first failures were the checker's. It blamed a pair for an area of 169 sensors that is sometimes too slow with both halves well (SC3). After a blackout, it gave P4's reference 0.2 s of samples that some halves did not have.
 
+## Measured again for the release
+
+The areas, relays and stores had since been rewritten for speed. These ran once each on three busy cores, with 10 areas of 4 PMUs at 60 frames a second, on commit 1916dc25 unless another is named.
+The first three rows go by the acknowledged ranges. The others also count every frame in each area's replay.
+
+| Case | Windows | Missed | With a silent area | Samples lost |
+|---|---|---|---|---|
+| The machine of half the areas crashes | 17 | 0 | 0 | none |
+| One of two centres is lost | 17 | 0 | 0 | none |
+| All six machines restart in turn | 72 | 0 | 0 | none |
+| They are upgraded in turn to 328e76df, in which 30 source files differ | 59 | 0 | 0 | none of 70,800 frames |
+| Standbys are added to a running cluster of 328e76df | 53 | 0 | 0 | none |
+| An upgrade from 0.6.0, which has no standbys | 18 | 0 | 5 | 3.6 to 4.1 s an area |
+| Then its first `init`, which also adds standbys | 53 | 0 | 1 | 0.9 to 1.1 s in half the areas |
+| Then each areas' machine crashes in turn | 54 | 0 | 0 | none |
+
+I had expected that first `init` to lose nothing. It raises the limits under `[archive]`, which restarts the areas, and those of the first machine have no standby running yet.
+No lost frame was acknowledged. A new PMU, a new map and new alarm limits with no standby still lose nothing (`tests/cluster/test_live_changes.py`).
+
+`bench standby --areas 20`, on seeds 9161 and 9162, gave 18.2 and 17.2 ms a window for an area, and 6.8 and 6.7 ms for its standby. Each takes 21 MiB. In these short runs, the standbys added 4.7 and 5.4% to the stores' disks.
+
+In `bench takeover --seconds 200`, a standby that had just been called missed 28 of 1,145 warnings, and added 22, none of them on a healthy grid.
+Its vote differed in 2 of 5,160 windows. Both were on a quiet grid, where the area had fitted noise and the standby gave no mode.
+
 ## Open ends
 
 - This added about 1,150 lines, and replaced no mechanism. Areas with no standby still need the `unshipped` file, the reload and the rule for a restart.
@@ -94,4 +118,4 @@ All on two cores of a busy 32-core machine, and each once unless stated.
 - A replay of a pair reads both logs and compares them frame by frame, which takes four times the processor time: 0.19 s against 0.045 s for 10 minutes. `--half first` is as fast as before.
 - Frames are stored twice if their layout was in doubt, in the last seconds before a standby stops, and wherever two concentrators give the same PMUs other bytes under one stream's name. The last also raises `halves_differ` for good.
 - A lying half can add frames under a new stream's or station's name, or a false signal map, and nothing tells that from what the other half merely lacks. It can also use up the stores' time for comparing. `--half` is right in each case.
-- No release has standbys yet, so only restarts were rolled through a cluster, and no upgrade between two releases.
+- No earlier release has standbys, so an upgrade with them was tried only between two builds of this one.

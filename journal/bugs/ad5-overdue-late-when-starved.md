@@ -29,8 +29,22 @@ Starved far enough, it is the same as a paused gateway, for which P3 rests on th
 So a group of its own protects the gateway from other programs, whatever their priority, and a higher weight helps against a group that was given a far higher one. No weight helps against rivals in its own group, which is the test's case.
 The service files have no `CPUWeight`. They cannot be run here (AD60), and it would change how the machine's other services are scheduled. [The manual](../../docs/deployment.md#sharing-a-machine) tells operators of it.
 
-Three stalls at high load (AD7) are still unexplained, and no test shows them.
+**Three stalls at high load (AD7).** All that is left of them is one sentence, which names no node, length or log, so their cause cannot be established.
+They were noted before [PC30](pc30-hung-disk-stops-at-a-log-line.md) was fixed, when every node still wrote its log on its event loop. A busy disk would explain them, but that is a guess.
+
+We then tried to stall today's gateway. It had 900 stream clients and no running coordinator, while eight more clients asked for one path as fast as they could, for 4 s on each of 19 paths.
+The cluster had six areas and two minutes of history, and shared three cores with another. So this says nothing of a large grid, or of a month's history.
+
+| Suspect | Found |
+|---|---|
+| Work on the loop, or a thread that holds the interpreter's lock | The loop was at most 0.10 s late, during replays. `overdue` came after at most 3.64 s. |
+| Garbage collection | The longest pass took 0.09 s. |
+| Files used on the loop, by strace and by reading | It imports modules, starts a process for a report, reads `/proc`, and looks at the tokens' file. Those wait only for a disk that cannot be read, and were left. It also closed the downloads' temporary files. |
+
+**Fixed: a download could stop the gateway while the temporary folder's disk hung.** Its write waits in a thread, and holds the file's lock. If the client then left, the loop closed the file, and waited for that lock.
+On a frozen file system, leaving such a file took the 3.5 s until the thaw, and now takes 1 ms, since a thread closes it.
+My first guess was that deleting the file would wait too. It did not, in any download that ended during a freeze, and deleting 1 GiB took 0.07 s. `test_ad5_*` in `tests/gateway/test_hanging_disk.py` holds the fix.
 
 **Test.** `test_ad5_*` in `tests/known/test_admitted_up.py`, which is expected to fail.
 
-**Checked** by a model that did not write this. The argument holds inside the gateway. The trial of weights came from that check. The three stalls have no argument.
+**Checked** by a model that did not write this. The argument holds inside the gateway. The trial of weights came from that check.

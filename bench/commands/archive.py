@@ -11,15 +11,17 @@ import uvloop
 from bench.archive.alternatives import compare_engines
 from bench.archive.codecs import compare_codecs
 from bench.archive.day import Day
+from bench.archive.integers import compare_integers
 from bench.archive.load import run_load
 from bench.archive.refill import LargeAreas, Refill
 from bench.archive.refill_designs import fetch_and_check_in_thread
+from bench.archive.shares import compare_shares
 from bench.archive.traffic import Traffic
 from swingwatch.archive.copies import fetch
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parts = ["load", "refill", "day", "codecs", "engines"]
+    parts = ["load", "refill", "day", "codecs", "integers", "shares", "engines"]
     parser.add_argument("part", nargs="?", choices=parts, default="load")
     parser.add_argument("--areas", type=int, default=400, help="of the load")
     parser.add_argument("--seconds", type=float, default=20, help="of each phase of the load")
@@ -46,6 +48,10 @@ def run(options: argparse.Namespace) -> int:
             uvloop.run(Day(folder, traffic).run())
         elif options.part == "codecs":
             compare_codecs(options.seed)
+        elif options.part == "integers":
+            compare_integers(options.seed)
+        elif options.part == "shares":
+            compare_shares(options.seed)
         else:
             compare_engines(folder, traffic)
     return 0

@@ -3,7 +3,9 @@
 import argparse
 from pathlib import Path
 
-from bench.soak.run import prepare, soak
+from bench.soak.report import report
+from bench.soak.run import NOTES, prepare, soak
+from swingwatch.errors import UserError
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -18,6 +20,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(options: argparse.Namespace) -> int:
-    context = prepare(options.dir, options.areas, options.retention, options.seed, options.port)
-    soak(context, options.duration, options.restart_every)
-    return 0
+    if not (options.dir / NOTES).exists():
+        options.dir.mkdir(parents=True, exist_ok=True)
+        if any(options.dir.iterdir()):
+            raise UserError(f"{options.dir} is neither empty nor an earlier soak's")
+        context = prepare(options.dir, options.areas, options.retention, options.seed, options.port)
+        soak(context, options.duration, options.restart_every)
+    return report(options.dir)

@@ -72,5 +72,6 @@ async def test_a_gateway_that_falls_back_to_loopback_does_not_say_that_it_serves
         await rig.start(0)
         await until(rig.gateways[0].is_serving)
         rig.shared.keys.clear()
-        (beat,) = await until(lambda: list(rig.shared.keys.values()))
+        pairs = rig.shared.keys.values()  # a reservation may be written first
+        (beat,) = await until(lambda: [pair for pair in pairs if b'"is_serving"' in pair.value])
         assert b'"is_serving":false' in beat.value

@@ -22,7 +22,7 @@ Only the process that made a reservation uses it. One that starts during an outa
 
 We had meant to give them the id that the records would give later. That fails, since two gateways hear different coordinators, and would post one id with two bodies.
 So each gateway's has its own id. The first record after the outage has them logged, before it is judged. Each then gets `updated` and is its swing's alarm, or `lapsed` if the log has one for that swing.
-The judge ends no alarm on a record that is older than the alarm's last change, or the calm start of the gap would clear it.
+The judge ends no alarm on a record that is older than the alarm's last change, or the calm start of the gap would clear it. So one that a wrong clock dated ahead lapses at once.
 
 ## The webhook
 

@@ -5,7 +5,9 @@
 **How it shows.** A gateway posts an unrecorded alarm, and loses its disk before the ledger is back. The receiver never hears that alarm's end, and the log never has it.
 The swing itself is not lost: the records that fill the gap raise an alarm for it. The same happens to the `no_records` of a gateway that had also started during that outage, since it could reserve nothing.
 
-**Cause.** Only that disk and the receiver had the change.
+The promise rig found another form. A gateway that starts during an outage does not know which alarms are up, so it raises a second for a swing. That one lapses when records return.
+
+**Cause.** Only that disk and the receiver had the change, and only the ledger has the book.
 
 **Not tried.** The coordinator that passed on the window could keep a copy, as in 0.6.0. It often shares the gateway's machine.
 

@@ -19,3 +19,18 @@ async def test_am1_an_unrecorded_alarm_outlives_its_gateways_disk(rig, told):  #
     rig.publish(SWING, count=40)
     await until(lambda: swing_alarms(rig))
     assert rise["id"] in [each.id for each in rig.gateways[0].alarms.log.history]
+
+
+@xfail_live(reason="AM1: a gateway that starts without the ledger raises a second alarm")
+async def test_am1_a_gateway_that_starts_in_an_outage_knows_the_alarm_that_is_up(rig, told):  # noqa: F811
+    rig.publish(SWING, count=8)
+    await rig.start(0)
+    await until(told)
+    await rig.stop(0)
+    await lose_disk(rig)
+    rig.links[0].cut = True
+    rig.now_s += 20
+    await rig.start(0)
+    await until(rig.gateways[0].alarms.silence.active)
+    await hear(rig, SWING)
+    assert not rig.gateways[0].alarms.unrecorded.alarms

@@ -4,6 +4,8 @@ Each check ran once, on b7775fd2 or a few commits later. The figures for 0.6.0 a
 
 | Check | 0.6.0 | Now |
 |---|---|---|
+| The promise rig's `full`, on 400 areas at 5f152af2 | | Promises 51 and 57 to 61 held, with 197 posts. 140 breaks by [PC27](bugs/pc27-stream-beyond-an-unreachable-ledger.md) |
+| Old releases' folders, with their alarm logs | | They open |
 | Three cycles of `unstable` and `forced`, against the truth | | Both tests pass |
 | `bench alarms`, first confirmed alarm: `unstable`, `limit-cycle`, `forced`, `forgery` | 64 to 66, 44 to 56, 58 to 62 and 24 to 28 s | The same, and no nuisance alarm |
 | `bench mains --ambient-every 8`, practice set: alarms (emergencies), and events | 4 (4), 15 | 4 (4), 27 |

@@ -32,5 +32,22 @@ None was a calm grid or a ringdown. Such a sensor loses its vote, and still repo
 
 ## In 0.7.0
 
-**Fixed.** Lines in steps of 1 mHz can give the very rows of a smooth live sensor, so `watched` now claims [only the band that a signal proves](../pace.md#a-signal-vouches-only-for-what-it-shows).
+**Narrowed.** Lines in steps of 1 mHz can give the very rows of a smooth live sensor, so `watched` now claims [only the band that a signal proves](../pace.md#a-signal-vouches-only-for-what-it-shows).
 Of 800 sources of 1 to 4 values a second, none claims too wide a band, where 286 did. `test_es24_*` in `tests/estimator/test_pace.py` shows it.
+
+**That did not end the false modes.** A model that checked the new test read the records too. Where rounding hid the beat, areas claimed a band of 0.5 Hz and still voted for an image at 1.5 Hz.
+An image fades as fast as its mode, and is smaller by the square of their frequencies' ratio. `monitor._without_image_votes` drops such a vote where under 4.6 values a second are proven.
+
+The table counts published modes on eight grids. Each was read in six forms: lines between 1, 2 and 2.5 values a second in three decimals, between 2 in two decimals, and two coarse live ones. The rules' limits were set before the run, but the rule was chosen by it.
+
+| Rule | Modes that do not exist | True ones |
+|---|---|---|
+| Release 0.6.0 | 105 | 564 |
+| The narrow band alone | 34 | 622 |
+| No vote above half of the proven rate | 0 | 555 |
+| No vote that is small enough to be an image | 1 | 566 |
+| **No such vote that also fades like its mode** | 1 | 616 |
+
+The quick accuracy suite gives the same report with the rule as without it.
+
+**Open.** With one value a second, a mode near 0.5 Hz and its image cannot be told apart, and one reading was 0.48 Hz where the grid has none. `test_es24_*` in `tests/known/test_estimates.py` shows it.

@@ -51,5 +51,10 @@ def test_dy5_a_wandering_tone_is_no_fall(seed):
 
 
 @pytest.mark.slow
+def test_dy6_a_slow_mode_that_drops_to_6_percent_does_not_warn():
+    assert not day_warns("drop", 20)
+
+
+@pytest.mark.slow
 def test_dy4_a_healthy_mode_does_not_warn_after_switching():
     assert not day_warns("switching", 3007)

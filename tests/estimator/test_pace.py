@@ -368,6 +368,14 @@ def test_es24_lines_in_steps_of_1_mhz_are_watched_only_up_to_half_of_their_rate(
     assert observed(interpolated(live, 15).round(3)).watch.up_to_hz <= 1
 
 
+@pytest.mark.slow
+def test_es24_and_their_records_claim_no_more_and_have_no_image_as_a_mode(tmp_path):
+    records = recorded(tmp_path, ringing(), lambda hz: interpolated(hz, 15).round(3))
+    quiet = [record for record in records if record.reason == "quiet"]
+    assert quiet and max(record.watched.up_to_hz for record in quiet) <= 1
+    assert not [m for r in records for m in [*r.modes, *r.notices] if m.frequency_hz > 1]
+
+
 def test_es24_a_live_voltage_proves_the_rate_of_a_smooth_frequency():
     hz = swings({}, sensors=3, noise_mhz=0, ambient_mhz=1)
     hz, kv = gaussian_filter1d(hz, 4).round(3), np.random.default_rng(0).normal(130, 0.01, hz.shape)

@@ -34,4 +34,5 @@ def test_so61_an_unstable_mode_names_only_the_area_that_truly_feeds_it_most(seed
     supplies = np.bincount(near, grid.line_stiffness * (shape[near] * shape[far].conj()).imag)
     ends_s = *range(80, 128, 4), *range(584, 600, 2)
     found = {named(world, poles[mode].imag / (2 * np.pi), end_s) for end_s in ends_s}
-    assert found <= {None, supplies.argmax()}
+    second, most = np.sort(supplies)[-2:]
+    assert found - {None} == ({supplies.argmax()} if most > 2.5 * second else set())

@@ -15,6 +15,7 @@ from support.stories import (
     readings,
     recorded,
     ringing,
+    share_of_ranges_at_a_mode,
     step_any,
     tone_on_mode,
     tone_passes_after_fault,
@@ -100,7 +101,7 @@ def test_a_tone_that_came_with_a_fault_is_withheld_once_it_fades_ever_faster(tmp
     assert sum(low <= 0 and high > 1 for low, high in open_pct) >= 3
 
 
-@pytest.mark.parametrize(("story", "seed"), [("trip", 3), ("trip", 7), ("burst", 2)])
+@pytest.mark.parametrize(("story", "seed"), [("trip", 3), ("trip", 7), ("burst", 2), ("fault", 0)])
 def test_a_second_disturbance_gives_no_sideband_and_no_growing_mode(tmp_path, story, seed):
     assert false_modes_after(tmp_path, story, seed) == []
 
@@ -116,6 +117,10 @@ def test_the_onset_of_a_forced_swing_is_no_ringdown(tmp_path, areas, seed):
 @pytest.mark.parametrize("seed", [0, 2])
 def test_no_mode_is_published_between_two_true_ones_after_a_forcing_has_stopped(tmp_path, seed):
     assert false_modes_after_a_forcing(tmp_path, seed) == []
+
+
+def test_nearly_all_ranges_lie_at_a_mode_or_at_the_tone(tmp_path):
+    assert share_of_ranges_at_a_mode(tmp_path, 0, tone_hz=0.708) >= 0.95
 
 
 def test_a_tone_that_begins_just_before_a_fault_is_never_a_natural_mode(tmp_path):

@@ -1,18 +1,20 @@
 """Open bugs of the estimates, on seeded recordings that `swingwatch.analyze` reads."""
 
-import numpy as np
 import pytest
 from support.known import xfail_mostly
 from support.stories import (
     false_modes_after,
-    forcing_that_stops,
+    grid,
     near,
     played,
     readings,
     recorded,
     ringing,
+    share_of_ranges_at_a_mode,
     tone_passes_after_fault,
 )
+
+from tests.estimator.test_pace import interpolated
 
 pytestmark = pytest.mark.slow
 
@@ -34,7 +36,7 @@ def test_es3_a_tone_that_starts_on_a_mode_with_a_fault_does_not_bend_its_damping
 
 
 @xfail_mostly(reason="CO14: a second disturbance gives wrong modes")
-@pytest.mark.parametrize(("story", "seed"), [("fault", 0), ("burst", 7)])
+@pytest.mark.parametrize(("story", "seed"), [("fault", 7), ("fault", 52), ("burst", 7)])
 def test_co14_a_second_disturbance_gives_no_mode_that_the_grid_lacks(tmp_path, story, seed):
     assert false_modes_after(tmp_path, story, seed) == []
 
@@ -46,7 +48,14 @@ def test_pc13_every_published_mode_is_one_that_the_grid_has(tmp_path):
 
 @xfail_mostly(reason="ES7: withheld ranges lie at no mode")
 def test_es7_nearly_all_ranges_lie_at_a_mode_or_at_the_tone(tmp_path):
-    true, records = forcing_that_stops(tmp_path, 0)
-    listed_hz = [entry.frequency_hz for record in records for entry in record.withheld]
-    inter_area = [hz for hz in listed_hz if hz < true[-1].frequency_hz and abs(hz - 0.708) > 0.03]
-    assert np.mean([bool(near(true, hz)) for hz in inter_area]) >= 0.95
+    assert share_of_ranges_at_a_mode(tmp_path, 5, tone_hz=0.391) >= 0.95
+
+
+@xfail_mostly(reason="ES24: a slow source's mode and its image can blend")
+def test_es24_lines_between_one_value_a_second_give_no_mode_that_the_grid_lacks(tmp_path):
+    world = grid(56, 101)
+    world.main.damping_pct = 4
+    world.blow(31, 60)
+    records = recorded(tmp_path, world, lambda hz: interpolated(hz, 30).round(3))
+    found_hz = [mode.frequency_hz for record in records for mode in record.modes]
+    assert all(any(abs(hz - true.mean_hz) <= 0.03 for true in world.modes) for hz in found_hz)

@@ -103,6 +103,16 @@ def test_areas_that_are_always_slow_order_no_refit(cluster, are_awaited, monkeyp
     assert set(refits) == {1}
 
 
+@pytest.mark.parametrize("late_s", [0.9, 1.7])
+def test_nor_does_one_that_is_always_silent_with_every_wait_left_on(cluster, late_s):
+    refits = count_refits(cluster)
+    for _ in range(6):
+        end = slow_window(cluster, [0], late_s)
+    cluster.network.run_until(end + 1.9)
+    assert [record.silent for record in versions(cluster, end)] == [[0]]
+    assert set(refits) == {1}
+
+
 def test_a_leaders_silence_is_judged_by_its_size_and_its_recent_gaps():
     def silence_s(areas, gaps_s):
         peers, now_s = Peers(areas), 0.0

@@ -6,6 +6,7 @@ from itertools import pairwise, product
 from random import Random
 
 import pytest
+from support.known import xfail_always
 
 from bench.notices.cluster import QUIET, fit_of
 from bench.protocol import faults
@@ -208,7 +209,7 @@ def test_ck20_an_area_may_be_as_slow_as_many_have_lately_been():
     assert not any(record.silent for record in with_a_sudden_lag(0.15, all_before_s=0.2)[0])
 
 
-@pytest.mark.xfail(strict=True, reason="CK20: an area that is suddenly much slower is left out")
+@xfail_always(reason="CK20: an area that is suddenly much slower is left out")
 def test_ck20_an_area_that_is_suddenly_much_slower_is_not_silent():
     assert not any(record.silent for record in with_a_sudden_lag(0.25)[0])
 

@@ -37,14 +37,23 @@ from swingwatch.estimator.area.energy_flow import energy_flows
 from swingwatch.estimator.area.local import fit_conditioned
 from swingwatch.estimator.area.mending import Mended, mend
 from swingwatch.estimator.area.prelude import Prelude
-from swingwatch.estimator.model import DAMPING_PCT, OSCILLATING, SUSTAINED, LocalFit, Swings, Watch
+from swingwatch.estimator.model import (
+    AMPLITUDE_MHZ,
+    DAMPING_PCT,
+    HZ,
+    OSCILLATING,
+    SUSTAINED,
+    LocalFit,
+    Swings,
+    Watch,
+)
 from swingwatch.estimator.tuning.detection import (
     DEFAULT_AMBIENT_MHZ,
     FULL_COVERAGE,
     MEAN_S,
     SWING_OVER_AMBIENT,
 )
-from swingwatch.pace import is_alive, proven_rates
+from swingwatch.pace import LEAST_RATE, is_alive, proven_rates
 from swingwatch.swing import FAST_ABOVE_HZ, POORLY_DAMPED_PCT
 
 MEAN_TAPER = hann(MEAN_S) / hann(MEAN_S).sum()
@@ -135,6 +144,8 @@ class Monitor:
         is_due = end % CALM_FIT_S == 0 or end <= self._moved_end + CALM_FIT_S
         if moves or (is_due and _is_whole(window.conditioned) and len(window.fitted.modes)):
             found, self._moved_end = window.fitted, max(self._moved_end, end)
+        proven_hz = _proven_rate(samples, readings)
+        found = _without_image_votes(found, proven_hz)
         swings = self._classifier.swings(end, seen_swings, found)
         flows = energy_flows(terminals, _driven_hz(swings, found)) if len(swings) else []
         earlier_hz, later_hz, newest_hz = _means_hz(seconds_hz, known)
@@ -146,7 +157,7 @@ class Monitor:
             flows=flows,
             tones_hz=self._prelude.tones_hz(end, found, swings),
             unwatched=unwatched if has_frequency else 0,
-            watch=_watch(slow_watch, fast_watch, beat_hz, _proven_rate(samples, readings)),
+            watch=_watch(slow_watch, fast_watch, beat_hz, proven_hz),
         )
 
 
@@ -218,6 +229,21 @@ def _without_images(
         for swing in swings
         if not any(explains(each, swing) for each in swings)
     ]
+
+
+def _without_image_votes(fit: LocalFit, proven_hz: float) -> LocalFit:
+    """Rounding can hide the beat of a slow source whose rows lie on straight lines. Each mode then
+    has an image above half of that rate, smaller by the square of their frequencies' ratio.
+    Both fade equally fast."""
+    if proven_hz >= LEAST_RATE or len(fit.modes) < 2:
+        return fit
+    hz = fit.modes[:, HZ]
+    sizes = fit.modes[:, AMPLITUDE_MHZ] * hz**2
+    decays = fit.modes[:, DAMPING_PCT] * hz
+    may_mirror = (hz[:, None] > hz) & (hz[:, None] + hz > 0.9 * proven_hz)
+    is_small = sizes[:, None] < 2 * sizes
+    fades_alike = abs(decays[:, None] - decays) < 0.6 * abs(decays) + 0.3
+    return fit.but(modes=fit.modes[~(may_mirror & is_small & fades_alike).any(1)])
 
 
 def _are_one(slow: SeenSwing, fast: SeenSwing) -> bool:

@@ -69,3 +69,36 @@ In run 4 (seed 9103), a machine with a store, a ledger member, 10 areas and 10 s
 Its store copied 1.4 GB in 14 s, which is **100 MB/s**, of which 10 were new samples. On the idle cluster, one TCP connection from the other centre had carried 214 MB/s to the old machine, and three from all its peers 390 MB/s.
 So the refill has a quarter of the link's speed, and the goal is half. `status --wait` passed 45 s after the start.
 All 12,000 seconds of streams that were sent before the replay began were the same. We had also asked for the 20 s after that by mistake, and those were partly missing.
+
+## 1,000 areas in three sites
+
+Each site had a machine of 8 cores with a coordinator, a ledger member and a gateway, four of 8 cores for areas, and two of 4 cores for a store and for the sensors. The scenario was `hostile`.
+The runs took turns on the same machines. The leader and the recorder were in the middle site, and the delay is to the slowest of the three gateways.
+
+| With no fault | 0.7.0, seed 9201 | 0.6.0, seed 9202 | 0.7.0, seed 9202 |
+|---|---|---|---|
+| Answered windows | 120 | 74 | 113 |
+| Delay, p50 | 0.35 s | 0.35 s | 0.27 s |
+| Delay, p99 and worst | 0.51, 0.67 s | 0.45, 0.46 s | 0.33, 0.37 s |
+| Answerable modes that were answered | 266 of 273 | 115 of 133 | 180 of 181 |
+| Misleading modes | 0 of 451 | 0 of 197 | 0 of 319 |
+| First versions that call a living area `silent` | 34 of 158 | 73 of 89 | 11 of 138 |
+
+**The p99 is 0.33 to 0.51 s.** The two runs of 0.7.0 differ by more than either does from 0.6.0, so these runs show no gain in delay. They do show that fewer areas are left out.
+The area machines were 10 to 16% busy. The host took 10% or more of five of them in the first run, and of one in the last.
+
+Two machines were each cut off during a solve, and then lost their power:
+
+| Lost | Worst delay | Answerable modes answered | Checked |
+|---|---|---|---|
+| The leader's machine, at the end of the first run | 0.89 s | 28 of 28 | `drill check` passed the whole run: P1 to P5, with 1,950 replays. Another coordinator resumed the solve. |
+| A machine of 84 areas, at the end of the last | 0.38 s | 56 of 56 | P1 to P3, and no misleading mode. We did not wait for the read-back that P4 and P5 need. |
+
+The first run lost that area machine too, but only after the recorder had stopped timing.
+
+## Open ends
+
+- SM4 and SM5 are open. Fix SM5 first, and then show `drill check` passing on the whole fleet.
+- Find why the fleet is slower after a centre has returned, and why a refill is at a quarter of the link's speed.
+- `init` counts no cores for a store's bytes. No fleet has run on as few cores as it asks for.
+- Two centres with no witness, and 0.6.0 under the fleet, have not run on separate machines.

@@ -122,6 +122,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 
 - [The baseline](baseline.md)
 - [What is left of an area's cost, and of the delay](cost-and-delay.md)
+- [The fleet and 1,000 areas on separate machines](separate-machines.md)
 - [What an area and a store spend outside the fit](area-cpu.md)
 - [An area's memory: from 15 MiB to 12, against a target of 10](area-memory.md)
 - [Where native kernels pay, and where they do not](kernels.md)

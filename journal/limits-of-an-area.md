@@ -30,6 +30,22 @@ A fleet whose largest area has a fifth of the PMUs would then need 1.67 times it
 
 Only the operator knows better, so the description's `pmus` gives an area room of its own. Without it the old rule holds, and the store says in advance which areas will outgrow their share.
 
+### Derived shares, in a model
+
+`bench archive shares --seed 77` plays a day on one store's disk, with 40 areas of 10 to 1,000 PMUs. Four liars, drawn 50 times, declare the 1,000 PMUs that the defaults must carry, and fill their shares at once.
+It is arithmetic, and no running store. The first two rows call the product's own rule. The table gives the honest samples that are refused, on a disk of 1.25 times the fleet's samples.
+
+| An area's share | No liar | With liars, mean | Worst |
+|---|---|---|---|
+| **Four equal shares, as by default** | 11.5% | 17.0% | 24.4% |
+| **By the description's `pmus`** | 0 | 0 | 0 |
+| What its streams' configuration needs, up to 1,000 PMUs | 0 | 49.2% | 54.6% |
+| The disk in proportion to that | 0 | 26.1% | 30.2% |
+| What its streams need, up to its `pmus` | 0 | 0 | 0 |
+
+On a disk of twice the samples, no rule refused any. So deriving wins only on a tight disk with no `pmus` and no liar, and there it lets liars take the others' room.
+Under an operator's bound it gains nothing, since a store hears of the streams only from the area. It was therefore not built.
+
 ## The spool
 
 It is bounded by the disk. It stops at twice the reserve, since a spool that filled the disk to the reserve would keep a store on that disk from taking the very backlog.
@@ -56,9 +72,24 @@ It now keeps 60 s, and logs the reason for each drop.
 
 With 40 areas flooding beside 20 honest ones on four cores, samples were acknowledged after 3.47 s at p99, against 2.06 s without them.
 
+### Again at release 0.7.0
+
+Single runs of c0105b01, at the lowest priority on two cores that also carried [the soak](soak.md).
+
+| | Result |
+|---|---|
+| An area of 150 PMUs; of 300 | All acknowledged, and silent in none of 36 windows. It took 0.028 cores; 0.050. |
+| A cut of 80 minutes, with 4 PMUs of 6 phasors | Nothing lost. 34 MB, empty after 48 s. |
+| A cut of 6 hours, with 2 such PMUs | Nothing lost. 81 MB, empty after 201 s. |
+| The [property test](store-first.md#what-the-property-test-found) | Its own 50 cases passed, and so did 879 new seeds from 50,000. |
+| `test_lying_areas.py` and `test_limits.py` | All passed. |
+
+The cuts were not waited for. The area's own spool was filled as each would have left it, and the area then started.
+
 ## Open ends
 
 - Catching up is bound by the count of batches, at about 50 a second, and not by the link. A store pays for each batch, so the cure is to repack a backlog into larger ones.
+- Without `pmus`, f liars can fill 40% of a disk. That takes others' room unless the disk is 1.67 times what the honest areas need.
 - A large area without `pmus` gets 4 equal shares of the disk, which in a fleet of 40 is a tenth. `status` warns, but only the operator can mend it.
 - Datagrams that the kernel drops never reach the area. They show only in the stream's share of good frames.
 - The spool's names are in memory, about 600,000 for a day of 1,000 PMUs. That was not run.

@@ -44,9 +44,25 @@ On a running cluster, `bench fleet --areas 10` stored 2,716 bytes a second for e
 - A reader checks the unpacked size before it makes room. 26,000 damaged inputs and 3,000 round trips passed under the address and undefined-behaviour sanitizers.
 - The outer format is unchanged, so stores of 0.6.0 take the batches. Its readers cannot unpack them, so an area packs in the old way until it has a bundle that 0.6.0 refuses. `drill upgrade` passed.
 
+## Two more designs for integers
+
+`bench archive integers --seed 78` gives bytes a second for a PMU. It checks that the arithmetic code gives back every frame.
+
+| | Polar, entropy 495 | Rectangular, entropy 560 |
+|---|---|---|
+| **The design above, in batches of 2 s** | 681 (+38%) | 785 (+40%) |
+| The same, carried on for 6 s | 628 (+27%) | 730 (+30%) |
+| The same, carried on for 36 s | 624 (+26%) | 716 (+28%) |
+| A polynomial for each column, and an arithmetic code of the noise, in batches of 2 s | 594 (+20%) | 687 (+23%) |
+
+- Long batches show what batches that depend on earlier ones could gain. It is a third of the gap, and a lost batch would then take later ones with it.
+- The arithmetic code spends 494 and 564 bytes on the noise, which is its entropy. The rest is each column's polynomial and scale, the checksums and the configuration, which the entropy does not count.
+  Packing the polynomials better gained only 1 to 3 points.
+- It packs 4 MB/s in numpy, so 1,000 such PMUs would take a whole core. Its reader depends on floating point, so another processor could read other frames. In C and in integers, it would save 3% of what a PMU of floats takes. It stays in `bench/`.
+
 ## Open ends
 
 - **Integers miss the goal.** Their noise is 2.4 bits a value, and we spend 0.9 more. A column's first value and form take 0.33 of that, and the rest is finding the line again and Rice's whole bits.
-  A longer escape and five settings of the Rice parameter all gave +39 to +41%. Closing the gap needs an arithmetic coder and batches that depend on earlier ones, for under 200 bytes a second. Neither was built.
+  A longer escape and five settings of the Rice parameter all gave +39 to +41%. Neither design above reaches 15% by itself, and they were not tried together.
 - Checksums, and channels that follow from others, are stored as noise.
 - Each batch repeats its configuration, which matters for streams of one PMU.

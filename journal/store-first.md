@@ -45,6 +45,8 @@ With those mended, 1,000 new seeds passed. Its devices that do not count their c
 - `drill upgrade` from 0.6.0 with 12 areas kept P5 in 685 replays. A spool that 0.6.0 wrote is in the tests.
 - Reading and packing a window of 30 sensors took about 290 µs, against 245 in 0.6.0 at best.
 - `archive` and `phasor` lost 234 lines by this change, where I aimed at 500. The decoder still needs its rules for CFG-2 and CFG-3, for stale answers and for stray stamps, and labels in files are new.
+- At release 0.7.0 a search for more to delete found no name in the two packages that nothing uses, and no logic that stands twice in them. What mentions releases before 0.6.0 reads their backups, or keeps a field's place in a message, and must stay.
+  With standbys, signal maps and packing, they have about 2,350 lines more than in 0.6.0.
 
 ## For standbys
 

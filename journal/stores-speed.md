@@ -44,6 +44,11 @@ The default room for events is two hours of the store's samples, or sixty events
 So the second design spreads the command over up to eight processes. Stores also ask the disk for a whole reply at once, which should help a slow disk, and which we could not measure on this one.
 We blamed the command's first failures on stalls of the disk. In fact its workers raced in the check for a copied folder.
 
+The command, the zip file and an event's package each had a fan-out of their own. The command and the package now share `archive/fan_out.py`.
+The zip file cannot use workers, since it must stream a day of frames without a disk. It used to ask for the next three areas ahead, and now takes them in turn.
+For 30 small areas, in three runs each, ten minutes took 2.1 to 2.7 s before and 2.0 to 2.4 s after. Ten seconds took 0.09 to 0.12 s before and 0.11 to 0.13 s after.
+That was on loopback. Over long links, a short span of many areas can take up to four times as long as it did, which was not measured.
+
 ## What the stores cost
 
 At 5,000 real PMUs each takes 0.065 cores, as in 0.6.0. At 400 small areas each took 0.057, mostly in waking for each message. Variants ran side by side, on different stores of one cluster:

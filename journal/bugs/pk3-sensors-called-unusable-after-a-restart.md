@@ -9,4 +9,4 @@ A first guess, that the restart's gap counts against the sensors, was wrong: a b
 
 **Open.** It was traced after the release's source was closed. Judging again after every fit while no sensor is usable should end it.
 
-**Test.** `tests/known/test_status_after_a_restart.py`.
+**Test.** `tests/known/test_status_after_a_restart.py` shows the kept verdict. Four restarts of a small cluster outside systemd did not show the fault, so this cause is likely but not proven.

@@ -1,18 +1,15 @@
-import time
+from support.known import xfail_always
+from support.pmu import ORIGIN_S, configuration, frames, run_of
 
-import pytest
-from support.known import xfail_live
-
-from swingwatch.arrays import WINDOW_S
+from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.nodes.area_samples import AreaSamples
 
 
-@pytest.mark.slow
-@xfail_live(reason="PK3: an area keeps its first verdict on its sensors for 10 s")
-def test_pk3_areas_that_vote_after_a_restart_are_not_called_blind(site):
-    site.launch()
-    time.sleep(WINDOW_S)
-    for down_s in (3, 3.5, 4, 4.5):
-        site.stop("c")
-        time.sleep(down_s)
-        site.start("c")
-        assert "no usable samples" not in site.must("status", "--dir", site.operator, "--wait", 60)
+@xfail_always(reason="PK3: an area keeps its first verdict on its sensors for 10 s")
+async def test_pk3_sensors_are_usable_once_frames_follow_the_reloaded_ones(stores):
+    area, config = AreaSamples(stores.context("area-0"), Participant), configuration()
+    for span_s, fitted_s in (((0, 20), 24), ((24, 32), 32)):
+        area._buffer.add(run_of(config, frames(config, *span_s)))
+        area._collected_at_s, area._all_decoded, area._has_window = ORIGIN_S + fitted_s, True, True
+        area.between_windows(ORIGIN_S + fitted_s)
+    assert (area.health().usable_sensors, area.health().sensors) == (3, 3)

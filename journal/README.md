@@ -154,6 +154,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [The check of the speed work](check-of-speed.md)
 - [The check of continuity](check-of-continuity.md)
 - [The check of the redesigns of 0.7.0](check-of-the-redesigns.md)
+- [Installing, upgrading and running 0.7.0](release-0.7.0.md)
 - [The final check of 0.6.0](final-check.md)
 - [Finds whose write-ups were lost](finds-without-write-ups.md)
 - [The loosened tests that let a wrong answer pass](loosened-tests.md)

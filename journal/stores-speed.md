@@ -28,6 +28,23 @@ Names are fetched in the log's order, so the peer's disk reads in sequence, and 
 
 **A mistake.** The thread first opened the log by its name. If the log had just been deleted, that made a new one, and the store went on writing to the deleted file. A refill "in 0.1 s" in `bench archive` gave it away. It now reopens the open file.
 
+### Two more designs
+
+A profile of the refilling store gave 32% to SHA-256 and TLS's cipher, 30% to the kernel, 17% to Python and 16% to the C library, mostly for copying. Its loop's thread took 5.5 s for 2.1 GB, which bounds it near 390 MB/s.
+The peers together spend about as much on each byte, since they check it and seal it too. So five times 0.6.0's 200 MB/s would take about three cores at each end.
+
+`bench archive refill --areas 4 --pmus 60 --design D` tries two ways to use more cores. These are single short runs on two cores for all four stores, so neither had any to use:
+
+| | MB/s |
+|---|---|
+| 0.6.0, whose batches are 30% larger | 175 |
+| **One loop, with threads that write** | 184 |
+| `threads`: SHA-256 in threads too | 182 |
+| `workers`: 1, 2, 3 and 6 processes, each with its own links, logs and indexes | 234, 252, 267, 218 |
+
+The workers' times leave out the listing, and the wait until a store knows that it has caught up, so compare them with each other.
+The disk wrote 332 to 1,900 MB/s, from one minute to the next. Workers would need a lock on each slot's index, and their own share of the rules for room, expiry and damage, so they stay in `bench/`.
+
 ## Scrubbing and held samples
 
 `scrub_bytes_per_s` now gives way if a pass would take over half the retention, and over 12 h. That also mends the folders that spell out the old default.

@@ -89,13 +89,28 @@ On 160 areas side by side, against 1.20 ms:
 
 ## Open ends
 
-- A faster refill needs TLS and SHA-256 on a second core, which means a link of its own in a thread.
-- The API's zip file is made on the gateway's loop, a batch at a time. It could use the command's workers.
+- A faster refill needs several cores at both ends. Time `--design workers` on an idle machine before building it.
+- The API's zip file is made on the gateway's loop, a batch at a time.
 - Sending each promise with the next batch would save two of an area's five messages, but would show acknowledgements 2 s later.
 - With few slots to copy, peers wait for each other. A refill of a whole day, and one over a long link, were not run.
 - This work and the packing added about 510 lines of Python, and removed no mechanism.
 
 ## The figures at release 0.7.0
+
+### On an idle machine
+
+One run of each release, on 32 cores.
+
+| | 0.6.0 | 5ab5d5b7 |
+|---|---|---|
+| Refill, 400 small areas | 100 MB/s, 13.2 s | 86 MB/s, 14.7 s |
+| Refill, 30 minutes of 1,000 real PMUs | No result within the run's 130 s | 194 MB/s, with the store at 0.91 cores |
+| Refill, 480 real PMUs; the same with `threads` | | 228 MB/s; 229, both at 0.89 cores |
+| Replay of ten minutes of 400 areas, in one process | 27.4 s | 26.5 s |
+| The same as a zip file; by the command | | 29.0 s; 6.1 s |
+
+So spare cores do not help the refill, and for small areas this run was slower than 0.6.0. It gave no figure for the worker processes, which have been timed only on two cores.
+The command is 4.5 times as fast as 0.6.0's one process.
 
 ### Measurements
 

@@ -16,7 +16,7 @@ The third run halted for 72 s with all coordinators new and 70% of the areas old
 In the two mixed halts no honest area was silent, and in 3 of 72 windows one was excluded. So the earlier losses did not come back with enough cores. They were not traced.
 
 **The drill was too quick.** It passed through ten machines in 34 s, and its only halt was with one machine upgraded. It now also halts halfway for two ringdowns, with a new leader and areas of both releases.
-With that halt, on the final source (9cad4421), it passed again on three cores that were 74% busy. The roll lost no window, and the other order lost 8, with a delay of 16.9 s.
+With that halt, on 9cad4421, before the last fix of ES24, it passed again on three cores that were 74% busy. The roll lost no window, and the other order lost 8, with a delay of 16.9 s.
 One of those 8 was refused as `too_few_areas` while only the first machine restarted, 20 s after the cluster had become healthy. It was not traced.
 
 [UP3](bugs/up3-upgrade-drill-judges-by-the-new-estimator.md) and [UP4](bugs/up4-drill-calls-a-late-estimate-wrong.md) were already mended, with tests, and neither showed.
@@ -70,7 +70,7 @@ Each gave the same modes for the example, served the console's 37 files, and rai
 | 1 s | 363 | 1,238 |
 
 More workers could not help, as the run used 27 minutes of processor time. So a test function is now `slow` if its cases take a second each, or two seconds together and over 0.15 s each. That moved 276 functions, and changed nothing in them.
-`tests/live` stays quick, so that the quick set still runs a real cluster. It then passed 6,659 tests in 7 min 20 s, on two cores that other tests were using too.
+`tests/live` stays quick, so that the quick set still runs a real cluster. It then passed 6,659 tests in 7 min 20 s, on two cores that other tests were using too. On the final source it passed in 6 min 47 s, on cores that were busy when it began. No run had two cores to itself.
 
 ## The drills
 

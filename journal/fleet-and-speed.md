@@ -63,7 +63,6 @@ The first gain includes the kernels, and the two were not timed apart. In the se
 
 ## Open ends
 
-- The first version has not been run beside these. Nor have separate machines, a run of two hours, or `--stragglers` since the last round began to wait.
+- [The release's own runs](three-versions.md) replace the single ones above.
 - After each start, the leader refits every area's first five windows. That is about 0.5 ms a window in so short a run.
 - The stores still take 0.26 cores at 400 small areas, as in 0.6.0, although [their own benchmark](stores-speed.md) showed a gain.
-- On one small fleet with no `lines`, a forced swing of 58 mHz had no source after 90 s. That has not been traced.

@@ -8,6 +8,6 @@
 
 A bound on how far the ledger can have grown was considered. It would refuse only absurd positions, and not the real case, a client that followed the ledger from before a restore. A gateway that started during the outage has no sequence to reckon from at all.
 
-**What holds.** Such a stream gets `overdue` and no record. It is closed when the ledger answers, and the next try gets 409. `docs/api.md` says so.
+**What holds.** Such a stream gets `overdue` and no record. It is closed when the ledger answers, and the next try gets 409. It is a known issue.
 
-**Test.** `test_pc27_*` in `tests/gateway/test_bounds.py`.
+**Test.** `test_pc27_*` in `tests/gateway/test_bounds.py`, and the expected failure in `tests/known/test_lone_gateway.py`.

@@ -1,11 +1,52 @@
 # The check of release 0.7.0
 
 A model that wrote none of the code checked [each promise](../tests/drill/PROMISES.md) from outside, and judged what its clients sent and got back while nodes failed. Every run is listed.
-The runs on the final source are still to come.
+
+**No run lost or altered an acknowledged record or sample, or gave a window two records.** P4 held. P3 did not: in `full` at 400 areas, 163 of 349,435 words came late.
+
+## The last runs
+
+These had 9cad4421. One change to the source came later: the fix of ES24, for signals of under 4.6 values a second.
+
+| Plan | Areas, cores | Faults | Broken promises |
+|---|---|---|---|
+| `full`. Two windows were `overloaded`, just after the blackout. | 400, 12 | 80 | 11, 15, 20, 27, 28, 140 |
+| `long` | 40, 4 | 26 | 27, 28, 39, 51, 57, 140 |
+| `storm` | 40, 4 | 77 | 27, 28, 140 |
+| `known` | 40, 4 | 4 | 28 |
+| `survivors` with seed 4, and `switch-down` | 40, 4 | 1 each | 140 |
+| `gateway-start` | 40, 4 | 4 | 28 |
+| Adapted: 5,000 PMUs with standbys, and each centre lost. It missed no window and lost no sample. | 40, 12 | 5 | 21, 24, 25, 28 |
+| First tries of `long`, `storm` and `known` | 40, 4 | | Stopped unjudged after 3 minutes, as their cores were taken |
+
+## The verdicts
+
+They are for today's [list](../tests/drill/PROMISES.md). The rig's own rules still have the wording of 0.5.0, and [each breach is explained below](#what-each-breach-was).
+
+| Verdict | Promises |
+|---|---|
+| Held in the rig | 1 to 10, 13, 14, 16 to 19, 29, 44, 46 to 50, 52, 53, 58 to 62, 65, 67, 68, 71, 152, 154, 155, 160 |
+| Held in the rig, as far as it tries them. Tests cover the rest. | 31, 37, 40, 72, 90, 93, 94, 96, 98, 101, 103, 128, 136, 143, 153, 158 |
+| Likewise, but only on earlier commits | 41, 112, 115, 157, 159, 161, 162 |
+| Held as the manual states them, though a rule of the rig fired | 12, 20, 21, 24, 25, 27, 36, 39, and probably 45 |
+| **Broken** | 11 (FC3, and see the open ends), 15 (FC3), 34 (once, on an earlier commit), 51 and 57 (AM1), 66 (FC4), 140 (PC27), 164 (FC2) |
+| **Goals that were missed** | 28, and 26 in one run |
+| Not judged here | 69, 81 and 149; and 56, 70, 123 and 124, whose benchmarks the manual reports |
+| Left to the tests and drills that the list names, which this check did not run | All the others |
+
+## Open ends
+
+The first three have no test yet.
+
+- **P3 at 400 areas.** A gateway had started 13 s before, and had just been cut off from the ledger for 7 s. It gave 144 clients one window's word late, at about 4.4 s. Its log then had `protocol.pause_writing() failed`. The cause was not found, and it may be AD5's.
+  In the same run, one client that may have been catching up waited 4.1 s.
+- **Two alarms for one swing.** In the last `long`, a gateway that had kept its disk also listed a second alarm, just as the ledger returned. AM1 does not cover that.
+- **`second_camp` with only f liars.** It refused one window in each run of the adapted `full`.
+- The rig is not in this repository, and neither is its adapted copy. No breach was planted to try the added rules.
 
 ## Earlier runs
 
-Each had seed 1, and 40 areas on four cores of its own, unless it says otherwise. No window of any run was refused as `overloaded`.
+Each had seed 1, and 40 areas on four cores of its own, unless it says otherwise. No window of these runs was refused as `overloaded`.
 
 | Plan | Commit | Broken promises |
 |---|---|---|

@@ -17,6 +17,7 @@ These had 9cad4421. One change to the source came later: the fix of ES24, for si
 | `survivors` with seed 4, and `switch-down` | 40, 4 | 1 each | 140 |
 | `gateway-start` | 40, 4 | 4 | 28 |
 | Adapted: 5,000 PMUs with standbys, and each centre lost. It missed no window and lost no sample. | 40, 12 | 5 | 21, 24, 25, 28 |
+| `storm`, on 529ea296. It started late, and was stopped before its last checks and references. So it gives no verdict on P4, or on samples' bytes. 15 of 231 windows were `overloaded`. Its breaches were not traced, and the verdicts below leave it out. | 1,000, 20 | 76 | 11, 27, 28, 66, 140 |
 | First tries of `long`, `storm` and `known` | 40, 4 | | Stopped unjudged after 3 minutes, as their cores were taken |
 
 ## The verdicts

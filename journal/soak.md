@@ -16,7 +16,7 @@ A cluster must run for months, and every test of it ended within minutes. Do its
 ## What clients saw
 
 There were 37 restarts. All 3,600 windows reached every client alike within 4 s: p50 0.28 s, p99 1.00 s, and 3.73 s at worst. Every sample was acknowledged, and no node logged a warning.
-Each area was silent in two windows, and the liar in 16. That was not traced.
+All areas were silent in two windows, and the liar in 14 more. Those, and every delay over 2 s, came after minute 67. The two, with the worst delay, came while a second cluster of 40 areas ran on the same cores, which is the likely cause.
 
 ## What grew
 

@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 from support.alarms import book, happenings
 from support.gateway import until
 
@@ -70,3 +71,37 @@ async def test_the_loss_of_one_of_two_concentrators_raises_an_alarm(rig, heard):
     heard[2].streams, heard[2].usable_sensors = streams(0, 100), 48
     (alarm,) = await until(lambda: book(rig).active())
     assert (alarm.kind, alarm.areas) == ("stream_lost", [2]) and "pdc-0" in alarm.text
+
+
+async def test_uw5_an_area_that_loses_its_only_stream_raises_an_alarm(rig, heard):
+    heard[1] = AreaStatus(1, True, streams=streams(0), is_starting=True)
+    heard[2].streams, heard[2].usable_sensors = streams(40), 0
+    heard[3] = AreaStatus(3, True, streams=streams(0))  # it has never had a frame
+    (alarm,) = await until(lambda: book(rig).active())
+    assert (alarm.kind, alarm.areas) == ("stream_lost", [2, 3])
+
+
+COPIES = [Delivery("first", None, 0, True), Delivery("second", 5, 100, True)]
+HALVED = {"streams": streams(0, 100), "usable_sensors": 48}
+
+
+@pytest.mark.parametrize(
+    ("fault", "worse"),
+    [
+        ({"streams": COPIES}, {"usable_sensors": 0}),
+        ({"absent_half": "standby-2"}, {"absent_half": "", "usable_sensors": 0}),
+        (HALVED, {"sensors": 48}),
+        (HALVED, {"sensors": 0, "usable_sensors": 0, "streams": [], "is_starting": True}),
+    ],
+    ids=["last concentrator", "last half", "restarted", "restarting"],
+)
+async def test_uw6_a_further_fault_clears_no_alarm(rig, heard, fault, worse):
+    sound, heard[2] = heard[2], replace(heard[2], **fault)
+    (alarm,) = await until(lambda: book(rig).active())
+    heard[2] = replace(heard[2], **worse)
+    rig.publish(count=61)
+    await rig.settled()
+    await asyncio.sleep(0.05)
+    assert book(rig).active() == [alarm]
+    heard[2] = sound
+    await until(lambda: not book(rig).active())

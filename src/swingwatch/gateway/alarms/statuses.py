@@ -35,8 +35,11 @@ def _stream_lost(area: AreaStatus) -> str | None:
             return f"Its PMUs no longer come through {each.name}."
     lost = [each.name for each in area.streams if each.good_pct < LOST_BELOW_PCT]
     is_large = area.sensors - area.usable_sensors >= LOST_SHARE * area.sensors
-    is_lost = lost and is_large and area.usable_sensors and len(lost) < len(area.streams)
-    return f"It goes on without its stream {lost[0]}." if is_lost else None
+    if not (lost and is_large):
+        return None
+    if area.usable_sensors:
+        return f"It goes on without its stream {lost[0]}."
+    return None if area.is_starting else f"It sees nothing without its stream {lost[0]}."
 
 
 def _half_lost(area: AreaStatus) -> str | None:
@@ -54,6 +57,18 @@ CONDITIONS: dict[StatusKind, Callable[[AreaStatus], str | None]] = {
     "half_lost": _half_lost,
     "halves_differ": _halves_differ,
 }
+
+
+def _can_tell(kind: StatusKind, area: AreaStatus | None) -> bool:
+    """Whether its status would show that trouble. A worse fault can hide it, and is no recovery."""
+    if area is None or not area.is_reporting or area.is_starting:
+        return False
+    if kind == "stream_lost":
+        # After a restart, an area does not know the sensors of a stream that it has not heard.
+        dead = sum(not each.good_pct for each in area.streams)
+        if dead > area.sensors - area.usable_sensors and dead >= LOST_SHARE * len(area.streams):
+            return False
+    return kind == "samples_dropped" or area.usable_sensors > 0
 
 
 class StatusAlarms:
@@ -78,11 +93,7 @@ class StatusAlarms:
         shelved = book.shelved_at(now)
         said = {n: own for n in areas if n not in shelved and (own := CONDITIONS[kind](areas[n]))}
         known = {n for n in (alarm.areas if alarm else ()) if n in self._names and n not in shelved}
-        # An area that is not heard has not said that all is well again.
-        named = [
-            *said,
-            *(n for n in known - said.keys() if not (n in areas and areas[n].is_reporting)),
-        ]
+        named = [*said, *(n for n in known - said.keys() if not _can_tell(kind, areas.get(n)))]
         if set(named) == set(alarm.areas if alarm else ()):
             return None
         logged = (each.alarm for each in reversed(self._log.history) if each.alarm.kind == kind)

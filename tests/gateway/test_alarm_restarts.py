@@ -319,7 +319,7 @@ async def test_a_restart_with_a_whole_disk_ends_no_alarm_that_never_rose(rig, re
         await until(lambda: rig.gateways[0].alarms.silence.reserved)
         await asyncio.sleep(3 * silence.TICK_S)
         await rig.stop(0)
-    assert (len(rig.shared.events), receiver.taken) == (0, [])
+    assert receiver.taken == [each for each in rig.shared.events if b'"alarm"' in each.value] == []
 
 
 @pytest.fixture

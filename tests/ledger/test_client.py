@@ -183,6 +183,14 @@ async def test_verify_chain_finds_an_altered_record(ledger, back):
     await ledger.etcd.transact([put(key, entry.body)])
 
 
+async def test_lf1_an_event_is_not_written_after_one_that_the_ledger_has_lost(ledger):
+    first = await ledger.events.add("alarms/0", b"kept")
+    with pytest.raises(BrokenChain):
+        await ledger.events.add("alarms/2", b"follows a lost one")
+    second = await ledger.events.add("alarms/1", b"new")
+    assert await ledger.events.after() == [first, second]
+
+
 async def test_events_are_written_once_followed_in_order_and_trimmed(ledger, monkeypatch):
     first = await ledger.events.add("z", b"1")
     assert await ledger.events.add("z", b"2") == first

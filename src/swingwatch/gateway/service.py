@@ -142,7 +142,7 @@ class Gateway:
             try:
                 await self.alarms.run()
             finally:
-                self.alarms = AlarmService(self.context, self.feed, self.coordinators)
+                self.alarms = self.alarms.successor(self.context, self.coordinators)
 
         def basis() -> object:
             token = self.context.bundle / (self.settings.webhook_token_file or "")
@@ -175,7 +175,7 @@ class Gateway:
 
     def is_serving(self) -> bool:
         """Whether it has a current record, and its alarms work."""
-        is_failing = self.alarms.is_failing or "alarms" in self._failures
+        is_failing = not self.alarms.is_judging() or "alarms" in self._failures
         return not is_failing and self.feed.lapse() is None
 
     def _serves_clients(self) -> bool:

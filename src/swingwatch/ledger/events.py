@@ -11,7 +11,7 @@ from msgspec import Struct
 
 from swingwatch.archive.batch import digest_of
 from swingwatch.ledger import keys
-from swingwatch.ledger.chain import Unavailable
+from swingwatch.ledger.chain import BrokenChain, Unavailable
 from swingwatch.ledger.etcd import (
     TIMEOUT_S,
     Etcd,
@@ -50,6 +50,12 @@ def _event(pair: Pair) -> LoggedEvent:
     )
 
 
+def _place_before(place: bytes) -> Iterator[bytes]:
+    series, slash, number = place.removeprefix(keys.EVENTS).rpartition(b"/")
+    if slash and number.isdigit() and int(number):
+        yield b"%s%s/%d" % (keys.EVENTS, series, int(number) - 1)
+
+
 def event_writes(key: str, value: bytes) -> list[Json]:
     return [put(keys.LAST_EVENT, b""), *summed_put(keys.EVENTS + key.encode(), value)]
 
@@ -62,13 +68,18 @@ class EventLog:
         self._etcd, self.bundle_bytes = etcd, BUNDLES_SHARE * (quota_mib << 20)
 
     async def add(self, key: str, value: bytes, *, timeout_s: float = TIMEOUT_S) -> LoggedEvent:
-        """Returns the event that holds the key: this one, or an earlier one. Safe to repeat."""
+        """Returns the event that holds the key: this one, or an earlier one. Safe to repeat.
+
+        A key such as `alarms/7` is written only after `alarms/6`. Otherwise its writer knows events
+        that the ledger has lost, and this raises BrokenChain."""
         place = keys.EVENTS + key.encode()
         if len(key.encode()) + len(value) > MAX_EVENT_BYTES:
             raise ValueError(f"an event takes at most {MAX_EVENT_BYTES} bytes")
         steps = [*event_writes(key, value), read(place)]
-        outcome = await self._etcd.transact(steps, [written(place, 0)], [read(place)], timeout_s)
-        held = outcome.pairs(-1)
+        only_if = [written(place, 0), *map(exists, _place_before(place))]
+        outcome = await self._etcd.transact(steps, only_if, [read(place)], timeout_s)
+        if not (held := outcome.pairs(-1)):
+            raise BrokenChain(f"the ledger has lost the event before {key}")
         if [(pair.key, pair.value) for pair in held] != [(place, value)]:
             held = await read_summed(self._etcd, place, place + b"\0", timeout_s)
         if not held:

@@ -59,6 +59,7 @@ class Page(Struct, kw_only=True):
 class AlarmLog:
     def __init__(self, events: EventLog, gateway: str, has_webhook: bool) -> None:
         self.book, self.notes = Book(), Notes()
+        self.thresholds_from: str | None = None  # the gateway that last changed them
         self.is_progress_noted = True  # so `book.judged_sequence` is not far behind what was judged
         self.on_change: Callable[[Change], None] = lambda _: None
         self.history: deque[AlarmEvent] = deque(maxlen=KEPT_EVENTS)
@@ -68,6 +69,10 @@ class AlarmLog:
         self._next_number = 0
         self._trusted_until_s = 0.0
         self._writing = asyncio.Lock()
+
+    @property
+    def is_empty(self) -> bool:
+        return self._next_number == 0
 
     async def run(self) -> None:
         async for event in self._events.follow():
@@ -92,6 +97,15 @@ class AlarmLog:
             return (
                 None if (notes := wanted()) is None else replace(self._page(sequence), notes=notes)
             )
+
+        await self._write(next_page)
+
+    async def rewind(self, lost_sequence: int, sequence: int) -> None:
+        """Takes back the log's word that a record was judged, if the ledger has lost that one."""
+
+        async def next_page() -> Page | None:
+            is_due = self.book.judged_sequence == lost_sequence
+            return replace(self._page(sequence), judged_sequence=sequence) if is_due else None
 
         await self._write(next_page)
 
@@ -180,7 +194,9 @@ class AlarmLog:
             older = {k: v for k, v in page.book_before.owed.items() if k not in self.book.owed}
             self.book = replace(page.book_before, owed=older | self.book.owed)
         self.book.judged_sequence = page.judged_sequence
-        self.notes, self.is_progress_noted = _joined(self.notes, page.notes), page.is_progress_noted
+        self.is_progress_noted = page.is_progress_noted
+        if (notes := _joined(self.notes, page.notes)) != self.notes:
+            self.notes, self.thresholds_from = notes, page.gateway
         for change in page.change, *page.further_changes:
             self.book.apply(change)
             self.on_change(change)

@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+import time
+from contextlib import suppress
 from functools import partial
 from math import inf
 
@@ -30,7 +32,7 @@ from swingwatch.gateway.alarms.log import AlarmLog, Notes, Proposal
 from swingwatch.gateway.alarms.peers import Peers
 from swingwatch.gateway.alarms.silence import SilenceAlarm
 from swingwatch.gateway.alarms.statuses import StatusAlarms
-from swingwatch.gateway.alarms.thresholds import settings_of, thresholds_of
+from swingwatch.gateway.alarms.thresholds import OwnThresholds, settings_of
 from swingwatch.gateway.alarms.webhook import Webhook
 from swingwatch.gateway.coordinators import Coordinators
 from swingwatch.gateway.decoding import decode_record
@@ -46,6 +48,8 @@ log = logging.getLogger(__name__)
 NOTE_PROGRESS_EVERY = 1000  # records, and fewer than any gateway judges when it starts
 MOST_CAUGHT_UP = 54_000  # records, about a day's. The newest wait while these are judged
 OLD_PAGE_S = 20.0
+BEHIND_AFTER_S = DEADLINE_S + STEP_S
+OFFER_EVERY_S = 1.0
 
 
 class HasEscalated(Exception):
@@ -65,10 +69,13 @@ class AlarmService:
             outboxes = self.silence.outbox, self.unrecorded.outbox
             self.webhook = Webhook(url, _webhook_token(context), self.log, outboxes, context.name)
         self._judged_sequence = self._read_sequence = 0
+        self._judged_before = 0  # the newest record that an earlier judge of this process took
+        self._kept_up_s = time.monotonic()
         self._first_sequence = 0  # the ledger's newest, when this gateway first reached it
         self._has_judged = asyncio.Event()
         self._peers = Peers(context, feed, self.log)
-        self._thresholds = thresholds_of(self._settings)
+        self._own_thresholds = OwnThresholds(context, feed.ledger.etcd, self.log)
+        self._thresholds = self._own_thresholds.values
         self.is_failing = False  # the rules failed on the newest record
         self._names = {node.number: node.label for node in context.config.with_role("area")}
         self._statuses = StatusAlarms(
@@ -76,6 +83,12 @@ class AlarmService:
         )
         self._judge = Judge(self._settings, self._names)
         self._statements: dict[str, Statement] | None = None  # until the next record
+
+    def successor(self, context: NodeContext, coordinators: Coordinators) -> "AlarmService":
+        """One for new settings, which must not apply them to what this one has judged."""
+        fresh = AlarmService(context, self._feed, coordinators)
+        fresh._judged_before = max(self._judged_before, self._logged_sequence())
+        return fresh
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -115,10 +128,16 @@ class AlarmService:
                 known[alarm_id] = alarm.saying(said)
         return sorted((known | self.unrecorded.alarms).values(), key=most_pressing_first)
 
+    def is_judging(self) -> bool:
+        """Whether it keeps up with the records, or is at least getting through the past ones."""
+        is_waited_for = self._read_sequence < self._feed.sequence
+        is_stalled = is_waited_for and time.monotonic() - self._kept_up_s > BEHIND_AFTER_S
+        return not (self.is_failing or is_stalled)
+
     def grid(self) -> Grid:
         evidence, tracks = self._judge.evidence, self.ahead.book.tracks
         # A gateway that has just started is still judging the past.
-        is_behind = self._feed.clock.now_s() - evidence.now > DEADLINE_S + STEP_S
+        is_behind = self._feed.clock.now_s() - evidence.now > BEHIND_AFTER_S
         is_current = not is_behind and self._feed.lapse() is None and not self.is_failing
         up = [alarm for alarm in self.listed() if alarm.ended_at is None]
         named, now_s = self._settings.modes, self._feed.clock.now_s()
@@ -192,27 +211,52 @@ class AlarmService:
         return waiting[0].sequence - 1 if waiting else self._judged_sequence
 
     async def _read_records(self) -> None:
-        """The gateway that started last has the newest settings, and the others take them."""
+        await self._feed.started.wait()
+        self._first_sequence = self._feed.sequence
+        await insist(self.log.refresh)
+        await insist(self._check_progress)
+        await insist(self._offer_thresholds)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._keep_offering_thresholds())
+            tasks.create_task(self._keep_judging())
 
-        def own_thresholds() -> Notes | None:
-            return None if self._has_agreed_thresholds() else Notes(thresholds=self._thresholds)
+    async def _keep_judging(self) -> None:
+        """Every gateway judges by the thresholds in the log."""
 
         def own_progress() -> Notes | None:
             """What it has judged by the old thresholds is not to be judged again by the new."""
             return Notes() if self._judged_sequence > self.log.book.judged_sequence else None
 
-        await self._feed.started.wait()
-        self._first_sequence = self._feed.sequence
-        await insist(self.log.refresh)
-        await insist(partial(self.log.note, own_thresholds))
         while True:
+            self._thresholds = self.log.notes.thresholds or {}
+            if self._thresholds != self._own_thresholds.values:
+                log.info("judging by the alarm log's thresholds: %s", self._thresholds)
+            self._judge = Judge(settings_of(self._thresholds), self._names)
             await self._judge_records()
-            self._judged_sequence = self._logged_sequence()
+            self._judged_before = self._judged_sequence = self._logged_sequence()
             await self.ahead.forget()
             await insist(partial(self.log.note, own_progress, self._judged_sequence))
-            self._thresholds = self.log.notes.thresholds or {}
-            log.info("judging by another gateway's newer settings: %s", self._thresholds)
-            self._judge = Judge(settings_of(self._thresholds), self._names)
+
+    async def _keep_offering_thresholds(self) -> None:
+        while True:
+            await asyncio.sleep(OFFER_EVERY_S)
+            with suppress(Unavailable):
+                await self._offer_thresholds()
+
+    async def _offer_thresholds(self) -> None:
+        """The records from before this gateway's start are first judged by those of their time."""
+        judged = max(self._judged_before, self._logged_sequence())
+        if self.log.is_empty or judged >= self._feed.found.sequence:
+            await self._own_thresholds.offer(judged)
+
+    async def _check_progress(self) -> None:
+        """A ledger that has lost records uses their sequences again. If the log says that one of
+        those was judged, all the new records up to it would be skipped. Raises Unavailable."""
+        noted = self.log.book.judged_sequence
+        if noted > self._feed.sequence and noted > (head := await self._feed.head()).sequence:
+            kept = await self._feed.place_before(head.lost_after + 1) if head.lost_after else 0
+            log.warning("the ledger has lost record %d, so alarms go on from %d", noted, kept)
+            await self.log.rewind(noted, kept)
 
     def _has_agreed_thresholds(self) -> bool:
         return self._thresholds == (self.log.notes.thresholds or {})
@@ -225,7 +269,7 @@ class AlarmService:
         is_behind = usual > 0 and judged < usual + REMEMBERED_RECORDS
         after = int(max(0, min(usual, max(judged, usual - MOST_CAUGHT_UP) - REMEMBERED_RECORDS)))
         informed_from = after + REMEMBERED_RECORDS if after else 0
-        pages = self._feed.pages(after)
+        pages, last_past = self._feed.pages(after), self._feed.sequence
         while True:
             try:
                 # The stores may no longer have the oldest, and the newest must not wait for them.
@@ -236,12 +280,19 @@ class AlarmService:
                 pages = self._feed.pages(after)
                 continue
             for entry in page:
+                await insist(self._check_progress)
                 if not self._has_agreed_thresholds():
                     return
                 may_decide, after = entry.sequence >= informed_from, entry.sequence
                 if may_decide and is_behind and entry.sequence == informed_from:
                     await self._own_up(entry.sequence)
                 await self._take(entry, may_decide)
+                lag_s = (self._feed.last_window_end or 0) - self._judge.evidence.now
+                if entry.sequence <= last_past or lag_s <= DEADLINE_S:
+                    self._kept_up_s = time.monotonic()
+                if entry.sequence == self._feed.found.sequence:
+                    with suppress(Unavailable):
+                        await self._offer_thresholds()
                 await asyncio.sleep(0)  # a backlog must not hold up the stream
 
     async def _own_up(self, sequence: int) -> None:

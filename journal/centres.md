@@ -34,6 +34,14 @@ The second centre is promoted on the operator's word that the first has stopped.
 So it may go unaided only if one of its keepers has run since it last had a quorum.
 For that, a member's rejoin itself removes the other centre's mark. At first the keeper's upkeep did so a second later, and a cut in that second could have left both centres publishing.
 
+### Changing the first centre
+
+A **choice** is `first_centre` with the version that last changed it. A keeper restarts when its choice changes, and no machine's settings go back. A centre may go unfenced only if all its keepers have one choice, which names it,
+and one of them has had **consent** since it started: a keeper of the other centre answered, and every keeper that answered had that same choice.
+
+Suppose that both may go. Their choices name different centres, so one is later. The centre with the later choice heard a keeper of the other report it. That keeper cannot now have the earlier one, so its centre may not go.
+[BK6](bugs/bk6-both-centres-publish.md) has the options that were rejected.
+
 ## Samples
 
 | Option | Verdict |

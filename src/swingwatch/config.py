@@ -230,6 +230,7 @@ class ClusterConfig(Settings, kw_only=True):
     nodes: list[Node]
     hostile_budget: int
     first_centre: str = ""  # of two with no witness: the one that can be promoted unaided
+    first_centre_since: int = 0  # the version that last changed it
     revoked: list[str] = []  # serial numbers, in hex, of certificates that are refused
     ledger_rekeys: int = 0  # how often some of those were for etcd
     estimator: EstimatorSettings = msgspec.field(default_factory=EstimatorSettings)

@@ -2,11 +2,20 @@
 
 import asyncio
 import signal
-from contextlib import aclosing, asynccontextmanager
+from contextlib import aclosing, asynccontextmanager, nullcontext
 
 import pytest
+from msgspec.structs import replace
 from support import archive
-from support.ledger import append_refusals, live_ledger, operate, refusal, stop_in_a_rejoin
+from support.ledger import (
+    append_refusals,
+    complains,
+    eventually,
+    live_ledger,
+    operate,
+    refusal,
+    stop_in_a_rejoin,
+)
 
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import UncertainRanges
@@ -15,11 +24,14 @@ from swingwatch.cluster.certificates import certify_all
 from swingwatch.cluster.description import Simulated, configure
 from swingwatch.cluster.local import describe_local, private_loopback_subnet
 from swingwatch.cluster.placement import check_change, check_placement, cost_of_losing_a_site
-from swingwatch.config import save_config
+from swingwatch.config import NodeContext, save_config
 from swingwatch.drill.centres import place
 from swingwatch.errors import UserError
 from swingwatch.ledger.chain import Unavailable
+from swingwatch.ledger.first_centre import may_go_unfenced
+from swingwatch.ledger.gate import Report
 from swingwatch.ledger.members import has_quorum
+from swingwatch.ledger.reports import Order, ask_keeper
 from swingwatch.nodes.store_marks import Marks
 
 MAIN, BACKUP = ("ledger-0", "ledger-2"), ("ledger-1", "ledger-3")
@@ -176,6 +188,66 @@ async def test_after_a_refused_promotion_the_centres_still_start_together(tmp_pa
         cluster.start(*BACKUP)
         await cluster.voting()
         assert await ledger.verify_chain() == head
+
+
+async def report_of(cluster, name, order=None):
+    return await ask_keeper(cluster.context("operator"), cluster.config.named(name), order)
+
+
+async def give_settings(cluster, first_centre, version, *names):
+    """As a change does, machine by machine. The operator's bundle stays as it was."""
+    config = replace(
+        cluster.config, first_centre=first_centre, first_centre_since=version, version=version
+    )
+    context = cluster.context
+    cluster.context = lambda n: NodeContext(cluster.root, config, n) if n in names else context(n)
+    for name in names:
+        await cluster.stop(name)
+        cluster.start(name)
+        await cluster.voting(name)
+        await archive.eventually(lambda name=name: cluster.keepers[name]._has_voted)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("changed", "centre", "may_go"),
+    [
+        (MAIN + BACKUP, "main", False),
+        (MAIN + BACKUP, "backup", True),
+        (BACKUP, "main", True),
+        (BACKUP, "backup", False),
+        ((*BACKUP, MAIN[0]), "main", False),
+    ],
+)
+async def test_bk6_the_keepers_say_which_centre_is_first(tmp_path, changed, centre, may_go):
+    async with two_centres(tmp_path, witness=False) as cluster, cluster.client() as ledger:
+        await append_refusals(ledger, 5)
+        await give_settings(cluster, "backup", 2, *changed)
+        if changed == BACKUP:
+            save_config(tmp_path, cluster.context(BACKUP[0]).config)
+        await cluster.stop(*(BACKUP if centre == "main" else MAIN))
+        with nullcontext() if may_go else pytest.raises(UserError, match="--fenced"):
+            await operate(cluster, "promote", centre)
+
+
+def test_bk6_a_keeper_that_missed_a_change_and_its_undoing_does_not_speak_for_its_centre():
+    stale = Report(first_centre=("main", 0), settings_version=1, is_first=True)
+    assert not may_go_unfenced({"a": stale, "b": Report(first_centre=("main", 3))})
+    assert may_go_unfenced({"a": stale, "b": Report(first_centre=("main", 0), settings_version=3)})
+    assert may_go_unfenced({"a": stale, "of 0.7.0": Report(settings_version=1)})
+    assert not may_go_unfenced({"a": stale, "of 0.7.0": Report(settings_version=2)})
+
+
+@pytest.mark.slow
+async def test_bk6_a_keeper_of_the_second_centre_refuses_an_unfenced_order(tmp_path):
+    async with two_centres(tmp_path, witness=False) as cluster:
+        await cluster.stop(*MAIN, *BACKUP)
+        cluster.start(*BACKUP)
+        await complains(cluster, BACKUP[0], "waiting for a quorum")
+        stay = (await eventually(lambda: report_of(cluster, BACKUP[0]))).stay
+        order = Order(stay=stay, lost=" ".join(MAIN), promote=True, is_unfenced=True)
+        await report_of(cluster, BACKUP[0], order)
+        await complains(cluster, BACKUP[0], "--fenced")
 
 
 @asynccontextmanager

@@ -21,6 +21,7 @@ from swingwatch.ledger import binary, release
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.etcd import Etcd
+from swingwatch.ledger.first_centre import may_go_unfenced
 from swingwatch.ledger.gate import Report, StartPlan, decide, promotion, superseded
 from swingwatch.ledger.losses import warn_of_losses
 from swingwatch.ledger.members import has_quorum, status_of
@@ -249,8 +250,7 @@ async def _promote(context: NodeContext, centre: str, is_fenced: bool, accept_lo
     reports = await ask_keepers(context, members)
     if absent := [node.name for node in own if node.name not in reports]:
         raise UserError(f"first start the keeper of {' and '.join(absent)}, even on an empty disk")
-    # The other centre can have been promoted only while the first was stopped.
-    if centre != config.first_centre or not any(reports[node.name].has_voted for node in own):
+    if not may_go_unfenced({node.name: reports[node.name] for node in own}):
         if alive := others & reports.keys():
             raise UserError(f"the other centre is not fenced: {min(alive)} answers")
         if not is_fenced:
@@ -264,7 +264,8 @@ async def _promote(context: NodeContext, centre: str, is_fenced: bool, accept_lo
     plan = promotion({node.name: reports[node.name] for node in own}, accepts_loss=accept_loss)
     if not isinstance(plan, StartPlan):
         raise UserError(f"cannot promote {centre}: {plan}")
-    order = Order(lost=" ".join(sorted(others)), promote=True, recover=accept_loss)
+    lost = " ".join(sorted(others))
+    order = Order(lost=lost, promote=True, is_unfenced=not is_fenced, recover=accept_loss)
     for node in sorted(own, key=lambda node: node.name in plan.starters):
         await ask_keeper(context, node, replace(order, stay=reports[node.name].stay))
     await _order_until(partial(_publishes, context), context, own, None)

@@ -71,6 +71,8 @@ def _number(
     if before:
         known = dict.fromkeys((node.name for node in before.nodes), 0) | before.added_in
         config.added_in = {n.name: v for n in config.nodes if (v := known.get(n.name, last + 1))}
+        is_same = config.first_centre == before.first_centre
+        config.first_centre_since = before.first_centre_since if is_same else last + 1
     for config.version in (last, last + 1):
         config.checksums = {name: checksum(config.version, own) for name, own in keys.items()}
         if config == before:

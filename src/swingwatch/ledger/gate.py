@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import replace
 
 from swingwatch.ledger.wal import LogEnd, Membership, Voters
@@ -58,7 +58,10 @@ class Report(Struct, kw_only=True):
     witness_of: list[str] = []  # the members that stopped in order, and left it their logs' digests
     may_resume: bool = False  # in answer to one of those
     entries: list[bytes] = []  # in answer to a keeper that asks for the end of its log
-    has_voted: bool = False  # since this keeper started, so its machine has not been stopped since
+    first_centre: tuple[str, int] | None = None  # by its settings, and the version that chose it
+    # Since this keeper started, it has had a leader, and the other centre has agreed that this one
+    # is first. So the other cannot have been promoted, which needs this machine to be stopped.
+    is_first: bool = field(default=False, name="has_voted")
 
     @property
     def votes(self) -> bool:

@@ -24,6 +24,7 @@ from swingwatch.ledger import members
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.disk import FOUNDING_TERM, Disk, Holdings
+from swingwatch.ledger.first_centre import FirstCentre, choice_of, may_go_unfenced
 from swingwatch.ledger.gate import (
     SIZES,
     Outlook,
@@ -84,7 +85,7 @@ class Keeper:
         self._last_words = ""  # of etcd, at the last of those
         self._turn_ends_s = 0.0  # 0 unless a rejoin was interrupted since this member last voted
         self._status: members.Status | None = None  # of the voter that runs now, if it answers
-        self._has_voted = False
+        self._has_voted, self._first_centre = False, FirstCentre(context)
         self._seen_index = 0  # the last that this etcd called committed
         self._witness, self._legacy = Witness(), legacy or Legacy(context)
         self._watched: int | None = None  # the identity of the log that a voter was stopped on
@@ -98,6 +99,7 @@ class Keeper:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._upkeep.run())
                 tasks.create_task(self._sync_renames())
+                tasks.create_task(self._first_centre.seek_consent())
                 while True:
                     await self._admit_and_supervise()
         except* Exception as errors:
@@ -133,7 +135,9 @@ class Keeper:
             self.report,
             outlook=own and Outlook(own.header.member_id, not own.leader, bool(damage)),
             problem=problem,
-            has_voted=self._has_voted,
+            settings_version=self.context.config.version,
+            first_centre=choice_of(self.context.config),
+            is_first=self._has_voted and self._first_centre.is_own,
             witness_of=list(self._witness.digests),
             keeps_turn=time.monotonic() < self._turn_ends_s,
         )
@@ -307,8 +311,13 @@ class Keeper:
             return plan
         if absent := [node.name for node in expected if node.name not in reports]:
             return f"waiting for a quorum, or for the keeper of {' and '.join(absent)}"
-        order, everyone = self._order, {**reports, self.node.name: self.report}
+        order, everyone = self._order, {**reports, self.node.name: self._own_report()}
         if order.promote:
+            centre = {node.name for node in self.etcd.members if node.site == self.node.site}
+            if everyone.keys() != centre:
+                return "the operator's bundle has other members in this centre: use a current one"
+            if order.is_unfenced and not may_go_unfenced(everyone):
+                return "both centres could publish, so this promotion needs --fenced"
             decision = promotion(everyone, accepts_loss=order.recover)
         else:
             recover_from = self.node.name if order.recover else None

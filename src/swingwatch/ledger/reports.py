@@ -29,6 +29,7 @@ class Order(Struct, kw_only=True):
     found: bool = False  # start an empty ledger, although there has been one
     stop: bool = False  # come to the gate
     promote: bool = False  # start a cluster from this centre's best disk. `recover` accepts a loss
+    is_unfenced: bool = False  # the operator has not given their word for that promotion
     scrub: bool = False  # look for damage now. Another keeper may ask for this too
     stopped_with: bytes = b""  # from a keeper to its witness: the digest of its log
     resumes_with: bytes = b""  # likewise
@@ -56,8 +57,7 @@ async def serve_reports(
         may_resume = link.role == "ledger" and witness(link.peer, order)
         wanted = order.entries_after if link.role == "ledger" else None
         entries = lend(*wanted) if wanted else []
-        own = replace(report(), settings_version=context.config.version)
-        link.send(msgspec.msgpack.encode(replace(own, may_resume=may_resume, entries=entries)))
+        link.send(msgspec.msgpack.encode(replace(report(), may_resume=may_resume, entries=entries)))
 
     roles = {"ledger": LENDER, "operator": LIMITS}
     return await serve(context, context.node.keeper_port, Receiver(answer), roles)

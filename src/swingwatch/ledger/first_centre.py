@@ -1,0 +1,54 @@
+"""Which of two centres may be promoted unfenced. journal/centres.md shows that at most one may.
+
+A change of `first_centre` reaches the machines one at a time, so each centre's own settings can
+name that centre. It is therefore first only once the other centre has agreed.
+"""
+
+import asyncio
+from collections.abc import Mapping
+
+from swingwatch.config import ClusterConfig, NodeContext
+from swingwatch.ledger.gate import Report
+from swingwatch.ledger.reports import ask_keepers
+
+ASK_EVERY_S = 0.25
+
+
+def choice_of(config: ClusterConfig) -> tuple[str, int]:
+    """A keeper restarts when this changes."""
+    return config.first_centre, config.first_centre_since
+
+
+class FirstCentre:
+    """What one keeper has heard since it started."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context, self.is_own = context, False
+
+    async def seek_consent(self) -> None:
+        context, centre = self._context, self._context.node.site
+        others = [node for node in context.config.with_role("ledger") if node != context.node]
+        while context.config.first_centre == centre and not self.is_own:
+            reports = await ask_keepers(context, others)
+            is_heard = any(node.site != centre and node.name in reports for node in others)
+            self.is_own = is_heard and all(
+                _agrees(each, choice_of(context.config), context.config.version)
+                for each in reports.values()
+            )
+            await asyncio.sleep(ASK_EVERY_S)
+
+
+def may_go_unfenced(reports: Mapping[str, Report]) -> bool:
+    """From the reports of all the keepers of one centre."""
+    return any(
+        all(_agrees(each, own.first_centre, own.settings_version) for each in reports.values())
+        for own in reports.values()
+        if own.is_first
+    )
+
+
+def _agrees(report: Report, choice: tuple[str, int] | None, version: int) -> bool:
+    """A keeper of 0.7.0 tells only the version of its settings."""
+    if choice and report.first_centre:
+        return report.first_centre == choice
+    return report.settings_version == version

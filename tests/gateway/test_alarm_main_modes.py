@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import numpy as np
+import pytest
 from support.alarms import Shift
 from support.records import mode, withheld
 from support.scenes import alarms_of, voting
@@ -40,10 +41,25 @@ def test_a_faint_mode_that_falls_from_8_to_1_percent_raises_an_alarm():
     assert shift.ambient(60, loud, mode(0.6, 1, amplitude=0.2 * 8**0.5))
 
 
-def test_a_faint_peak_that_was_never_well_damped_raises_none():
+def test_a_faint_peak_that_was_never_certified_or_well_damped_raises_none():
     shift, loud = Shift(), mode(0.16, 7, amplitude=1.2)
     shift.ambient(20, loud)
-    assert shift.ambient(60, loud, mode(0.6, 1, amplitude=0.55)) == []
+    assert shift.ambient(60, loud, withheld(0.6, 0.55, backed=(0.4, 1.6))) == []
+
+
+@pytest.mark.parametrize(("pct", "level"), [(1.5, "emergency"), (4, "alert")])
+def test_je9_a_certified_poor_mode_alarms_beside_a_far_louder_one(pct, level):
+    shift, modes = Shift(), (mode(0.16, 7, amplitude=1.2), mode(0.6, pct, amplitude=0.1))
+    assert shift.ambient(15, *modes) == []
+    assert shift.ambient(10, *modes) == [f"raised low_damping {level}"]
+
+
+def test_je9_so_does_one_whose_figure_comes_and_goes():
+    shift, loud, said = Shift(), mode(0.16, 7, amplitude=1.2), []
+    for _ in range(3):
+        said += shift.ambient(8, loud, mode(0.6, 1.5, amplitude=0.1))
+        said += shift.ambient(2, loud, withheld(0.6, 0.1, backed=(0.6, 2.6)))
+    assert said == ["raised low_damping emergency"]
 
 
 def test_a_faint_mode_whose_withheld_range_falls_raises_one_once_it_is_all_under_5_percent():

@@ -14,6 +14,7 @@ from swingwatch.config import Credentials, NodeContext
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import MAX_APPEND, BrokenChain, Fenced, Unavailable
 from swingwatch.ledger.etcd import Etcd, put
+from swingwatch.ledger.summed import summed_delete
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
@@ -188,7 +189,9 @@ async def test_lf1_an_event_is_not_written_after_one_that_the_ledger_has_lost(le
     with pytest.raises(BrokenChain):
         await ledger.events.add("alarms/2", b"follows a lost one")
     second = await ledger.events.add("alarms/1", b"new")
-    assert await ledger.events.after() == [first, second]
+    assert await ledger.events.after(first.position) == [second]
+    for each in first, second:  # the module's tests share one ledger
+        await ledger.etcd.transact(summed_delete(keys.EVENTS + each.key.encode()))
 
 
 async def test_events_are_written_once_followed_in_order_and_trimmed(ledger, monkeypatch):

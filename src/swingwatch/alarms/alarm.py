@@ -114,6 +114,10 @@ class Alarm(Statement, kw_only=True):
     def acknowledged_size(self) -> Size:
         return self.size if self.acknowledged_mhz is None else Size.of(self, "acknowledged")
 
+    @property
+    def statement(self) -> Statement:
+        return Statement(**{name: getattr(self, name) for name in Statement.__struct_fields__})
+
     def saying(self, statement: Statement) -> "Alarm":
         return replace(self, **asdict(statement))
 
@@ -145,7 +149,7 @@ def restated(
     event: Happening, alarm: Alarm, statement: Statement, level: Level, at: int
 ) -> AlarmEvent:
     """An alarm that escalates must be acknowledged again."""
-    if alarm.confirmed and alarm.acknowledged_at is not None:
+    if alarm.acknowledged_at is not None:
         alarm = replace(alarm, **alarm.acknowledged_size.fields("acknowledged"))
     alarm = replace(alarm.saying(statement), level=level.word, changed_at=at, age_s=None)
     if alarm.confirmed:

@@ -65,6 +65,8 @@ class Book(Struct):
     bands: list[ShelvedBand] = []
     judged_sequence: int = 0  # the newest record that led to a change, or to a note of progress
     lately_cleared: list[Alarm] = []  # confirmed, which stand for late claims of their time
+    lately_shelved: list[Alarm] = []  # confirmed, which return unless their cause has gone
+    unshelved: list[ShelvedBand] = []  # those that were ended early, with that time as `until`
     seen_by_shelving: list[str] = []  # alarms that an operator has shelved since they last rose
 
     def copy(self) -> "Book":
@@ -125,12 +127,19 @@ class Book(Struct):
         before = next((b for b in self.bands if (b.from_hz, b.to_hz) == (low, high)), None)
         self.bands = [band for band in self.bands if band is not before]
         if change.until <= change.at:
+            self._end_early(before, change.at)
             return
         if (at := _kept_start(before, change)) is None:
             self._note_seen(a for a in self.active() if low <= (a.frequency_hz or -1) < high)
         self.bands.append(change if at is None else replace(change, at=at))
         if len(self.bands) > MOST_SHELVED_BANDS:  # one wrong clock must not expire the others
-            self.bands.remove(min(self.bands[:-1], key=lambda band: band.until))
+            self.bands.remove(soonest := min(self.bands[:-1], key=lambda band: band.until))
+            self._end_early(soonest, change.at)
+
+    def _end_early(self, band: ShelvedBand | None, at: float) -> None:
+        if band:
+            ended = replace(band, until=min(band.until, at))
+            self.unshelved = [*self.unshelved, ended][-MOST_SHELVED_BANDS:]
 
     def _note_seen(self, alarms: Iterable[Alarm]) -> None:
         self.seen_by_shelving = sorted({*self.seen_by_shelving, *(each.id for each in alarms)})
@@ -146,6 +155,11 @@ class Book(Struct):
         is_present_swing = alarm.frequency_hz is not None and not alarm.earlier_ends
         if change.event == "cleared" and alarm.confirmed and is_present_swing:
             self.lately_cleared = [*self.lately_cleared, alarm][-MOST_LATELY_CLEARED:]
+        if change.event == "shelved" and alarm.confirmed and is_present_swing:
+            others = (
+                a for a in self.lately_shelved if not alarm.is_about(a.kind, a.frequency_hz or 0)
+            )
+            self.lately_shelved = [*others, alarm][-MOST_SHELVED_BANDS:]
         ended = [alarm for alarm in self.alarms.values() if alarm.ended_at is not None]
         if len(ended) > MOST_ENDED:
             del self.alarms[ended[_least_wanted_last(ended)[-1]].id]

@@ -6,6 +6,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from swingwatch.alarms import grounds, wording
+from swingwatch.alarms.absence import Absence
 from swingwatch.alarms.alarm import Alarm, Statement
 from swingwatch.alarms.book import Book
 from swingwatch.alarms.calls import Call, ending
@@ -14,7 +15,6 @@ from swingwatch.alarms.evidence import Evidence, Look
 from swingwatch.alarms.grounds import UNRESOLVED, Ground, holds_zero, standing_damping
 from swingwatch.alarms.rules import (
     HOLD_S,
-    LAPSE_WINDOWS,
     NEWS_FACTOR,
     RECORDS_TO_CLEAR,
     SWING_KINDS,
@@ -57,7 +57,7 @@ def present_calls(evidence: Evidence, book: Book) -> Iterator[Call]:
             yield ending(alarm, "shelved")
         elif evidence.now - alarm.raised_at >= HOLD_S:
             yield from _unsupported(alarm, is_better, evidence)
-    for each in rising[:1]:
+    for each in (rising or list(_still_unheard(up, shelf, evidence, book)))[:1]:
         yield _rise(each.said, each.raises, evidence, book)
 
 
@@ -83,6 +83,18 @@ def earlier_calls(evidence: Evidence, book: Book) -> Iterator[Call]:
             has_grown = exceeds(each.size, alarm.size, DISPUTED_FACTOR, evidence.settings)
             yield Call(alarm, said, max(each.raises, alarm.rank), is_urgent=has_grown)
     yield from (ending(alarm, "cleared") for alarm in unsupported)
+
+
+def _still_unheard(
+    up: Sequence[Alarm], shelf: Shelf, evidence: Evidence, book: Book
+) -> Iterator[Ground]:
+    """A shelved alarm returns if its areas have not been able to say that the swing has gone."""
+    for alarm in book.lately_shelved:
+        hz = alarm.frequency_hz or 0.0
+        is_gone = not any(each.is_about(alarm.kind, hz) for each in up)
+        is_due = is_gone and alarm.kind != "low_damping" and shelf.frees(hz, alarm.size)
+        if is_due and Absence(alarm, Level.ALERT, evidence).is_out_of_sight():
+            yield Ground(alarm.rank, alarm.rank, alarm.statement)
 
 
 def _pressure(ground: Ground) -> tuple[Level, Level, int]:
@@ -137,11 +149,18 @@ def _held(alarm: Alarm, own: Sequence[Ground], evidence: Evidence) -> Call:
         text = said.text.replace(said.title, alarm.title, 1)
         return Call(alarm, said.reworded(kind=alarm.kind, text=text), level)
     is_fresh = now - (said.seen_at or now) < RESTATE_EVERY_S or said.kind == "low_damping"
-    if is_fresh and holds >= alarm.rank and is_new_danger(alarm, said, evidence):
-        return Call(alarm, said, level, is_urgent=True)
-    if not is_fresh or now - alarm.changed_at < RESTATE_EVERY_S:
+    is_unheard = level < alarm.rank and not _has_eased(alarm, evidence)
+    if is_fresh and (holds >= alarm.rank or is_unheard) and is_new_danger(alarm, said, evidence):
+        return Call(alarm, said, max(level, alarm.rank), is_urgent=True)
+    if not is_fresh or now - alarm.changed_at < RESTATE_EVERY_S or is_unheard:
         return Call(alarm, said, max(level, alarm.rank))
     return Call(alarm, said, level, is_news=_is_news(alarm, said, evidence))
+
+
+def _has_eased(alarm: Alarm, evidence: Evidence) -> bool:
+    """A swing also reads smaller if the areas where it is largest are no longer heard."""
+    absence = Absence(alarm, alarm.rank, evidence)
+    return alarm.kind == "low_damping" or absence.unheard() is not None or absence.has_lapsed()
 
 
 def _is_older_name(event: str | None, own: str | None, first_end: int) -> bool:
@@ -185,23 +204,22 @@ def _is_shelved(alarm: Alarm, shelf: Shelf, evidence: Evidence) -> bool:
 
 def _unsupported(alarm: Alarm, is_better_damped: bool, evidence: Evidence) -> Iterator[Call]:
     """It ends on evidence: a better damping, or windows that hear its areas without the swing."""
-    since, witnesses = _since_last_seen(alarm, evidence)
-    newest = [a for a in since[:RECORDS_TO_CLEAR] if evidence.now - a.window.end < HOLD_S]
+    absence = Absence(alarm, Level.ALERT, evidence)
     is_damping = alarm.series == "ambient" or not holds_zero(alarm.damping_range_pct)
-    if alarm.kind == "low_damping" and is_damping:
-        is_over = is_better_damped
-    elif is_over := len(newest) == RECORDS_TO_CLEAR:
-        unheard = sorted(area for area in witnesses if any(area in a.silent for a in newest))
-        is_over = len(unheard) <= (hostile := newest[0].hostile_budget)
-        if is_over and unheard and len(witnesses) - len(unheard) <= hostile:
-            # All that say it has stopped may be lying, and so may all that are silent.
-            text = f"Unconfirmed: {area_names(unheard, evidence.names)} fell silent. {alarm.text}"
-            hz = None if alarm.kind == "split" else alarm.frequency_hz
-            said = Statement(kind="unconfirmed", text=text, frequency_hz=hz, areas=unheard)
-            yield Call(alarm, said, Level(alarm.rank - 1))
-            return
-    if is_over or len(since) >= LAPSE_WINDOWS:
-        yield ending(alarm, "cleared" if is_over else "lapsed")
+    is_damping = is_damping and alarm.kind == "low_damping"
+    if is_damping and is_better_damped:
+        yield ending(alarm, "cleared")
+    elif absence.has_lapsed():
+        yield ending(alarm, "lapsed")
+    elif is_damping or (unheard := absence.unheard()) is None:
+        return
+    elif unheard:
+        # All that say it has stopped may be lying, and so may all that are silent.
+        text = f"Unconfirmed: {area_names(unheard, evidence.names)} fell silent. {alarm.text}"
+        said = Statement(kind="unconfirmed", text=text, frequency_hz=absence.hz, areas=unheard)
+        yield Call(alarm, said, Level(alarm.rank - 1))
+    else:
+        yield ending(alarm, "cleared")
 
 
 def _since_last_seen(alarm: Alarm, evidence: Evidence) -> tuple[list[Look], set[int]]:

@@ -25,6 +25,7 @@ from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.config import GatewaySettings
 from swingwatch.events import Event, Tracker
 from swingwatch.events.sightings import (
+    Sighting,
     harmonic_order,
     is_blind,
     same_place,
@@ -50,12 +51,14 @@ class Look(NamedTuple):
     findings: list[Finding]  # confirmed
     earlier: list[Finding]  # of the swings that it lists as too late for their own windows
     sizes: list[tuple[float, Size]]  # of every confirmed swing, by its frequency
+    kindless: list[Sighting]  # its `oscillating` notices
     claims: Claims
     unshelved: dict[object, list[Finding | None]]  # what each set of bands leaves of the findings
     troubles: dict[MonitorKind, Trouble]  # the gravest first
     sees_grid: bool  # so any swing would be in the record
     loudest_mhz: float  # of its ambient modes, and no more than the honest areas give
     silent: frozenset[int]
+    impaired: tuple[frozenset[int], ...]  # the areas that watch less than they might, by degrees
     excluded: list[int] | None  # None if it tested nobody
 
     def hears(self, area: int) -> bool:
@@ -169,12 +172,15 @@ class Evidence:
             spare -= looks.pop(0).sees_grid
         if len(looks) > UNCONFIRMED_HOLD_S:  # there can be thousands of claims in each window
             old = looks[-UNCONFIRMED_HOLD_S - 1]
-            looks[-UNCONFIRMED_HOLD_S - 1] = old._replace(claims=Claims(None, self.settings))
+            looks[-UNCONFIRMED_HOLD_S - 1] = old._replace(
+                claims=Claims(None, self.settings), kindless=[]
+            )
 
     def _look(self, record: Record) -> Look:
         is_window = record.series == "window"
         excluded = [exclusion.area for exclusion in record.excluded]
-        swings = (each for each in sightings_in(record) if each.confirmed and each.kind != "split")
+        sightings = sightings_in(record)
+        swings = (each for each in sightings if each.confirmed and each.kind != "split")
         return Look(
             series=record.series,
             window=record.window,
@@ -183,12 +189,14 @@ class Evidence:
             findings=[],
             earlier=[],
             sizes=[(each.frequency_hz, each.size) for each in swings],
+            kindless=[s for s in sightings if (s.listed_as, s.kind) == ("notice", "oscillating")],
             claims=Claims(record if is_window else None, self.settings),
             unshelved={},
             troubles=troubles_in(record, self.settings),
             sees_grid=is_window and not is_blind(record),
             loudest_mhz=0 if is_window else loudest_mhz(record),
             silent=frozenset(record.silent),
+            impaired=_impaired(record),
             excluded=excluded if excluded or record.status == "estimate" else None,
         )
 
@@ -257,6 +265,15 @@ def claim_level(claim: Finding, looks: list[Look], kind: str | None = None) -> L
     own = (each for look in looks for each in look.claims_at(claim.area, claim.hz))
     counted = (each._replace(windows=claim.windows) for each in own if kind in (None, each.kind))
     return min(lasting_level(counted, claim.end, WINDOW_S), claim.raises)
+
+
+def _impaired(record: Record) -> tuple[frozenset[int], ...]:
+    """The areas that are silent; with those that watch for less than the others; and with those
+    that lack any sensor. Where most areas have no samples, they are no exceptions."""
+    silent, watched = frozenset(record.silent), record.watched
+    has_samples = watched and (watched.least_mhz or watched.least_mw or watched.least_voltage_pct)
+    dim = watched.except_areas if watched and has_samples else record.unwatched_areas
+    return silent, silent.union(dim), silent.union(record.unwatched_areas)
 
 
 def _place(look: Look | Record) -> tuple[int, Series]:

@@ -133,6 +133,11 @@ def _by_size(kind: Kind, hz: float, size: Size, settings: GatewaySettings) -> We
     return raises, holds, rules.PROMPT_WINDOWS if is_prompt else rule.windows
 
 
+def level_held(is_growing: bool, hz: float, size: Size, settings: GatewaySettings) -> Level:
+    """The level that a confirmed swing of this size would keep up, if it did not decay."""
+    return _by_size("growing" if is_growing else "sustained", hz, size, settings)[1]
+
+
 def in_window(seen: Sighting, settings: GatewaySettings) -> Finding | None:
     """By its confirmed figures. A good damping is a finding too, as it clears alarms."""
     kind, hz, size = cast(Kind, seen.kind), seen.frequency_hz, seen.size
@@ -184,6 +189,10 @@ class Claims:
     def __init__(self, record: Record | None, settings: GatewaySettings) -> None:
         self._record, self._settings = record, settings
         self._found: dict[int, list[Finding]] = {}
+
+    @property
+    def are_forgotten(self) -> bool:
+        return self._record is None
 
     @cached_property
     def listed(self) -> Listed:

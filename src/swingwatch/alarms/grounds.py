@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
-from itertools import groupby, islice, takewhile
+from itertools import dropwhile, groupby, islice, takewhile
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -17,6 +17,7 @@ from swingwatch.alarms.rules import (
     HOLD_S,
     NONE,
     RECORDS_TO_CLEAR,
+    RULES,
     SWING_KINDS,
     Level,
 )
@@ -48,6 +49,7 @@ def current(evidence: Evidence, book: Book) -> Iterator[Ground]:
             yield _of_swing(lasting_level(recent, now, HOLD_S), recent, own, evidence)
     if seen is None:
         return
+    yield from _of_unshelved(shelf, evidence, book)
     for new in (each for each in evidence.news() if each.raises):
         if new.kind == "low_damping":
             level = _level_of_reading(seen, new, evidence)
@@ -55,6 +57,46 @@ def current(evidence: Evidence, book: Book) -> Iterator[Ground]:
                 yield Ground(level, new.holds, _of_reading(seen, new, evidence))
         elif new.end < now:
             yield from _of_revision(new, Shelf(book, evidence, new.end), evidence)
+
+
+def _of_unshelved(shelf: Shelf, evidence: Evidence, book: Book) -> Iterator[Ground]:
+    """Shelving hides an alarm, and takes none of its grounds away. So as it ends, a poor damping
+    that still stands raises the level that it had before, or would have reached meanwhile."""
+    places: list[float] = []
+    for look in evidence.newest_first() if shelf.just_ended else ():
+        for each in (f for f in look.findings if f.holds and _is_measured(look, f)):
+            hz = each.sighting.frequency_hz
+            if any(same_swing(hz, own) for own in places) or not shelf.frees(hz, each.size):
+                continue
+            places.append(hz)
+            poor, _ = standing_damping(said := _of_reading(look, each, evidence), evidence)
+            if poor and (run := _poor_run(_readings(hz, evidence))):
+                hidden = (a for a in book.lately_shelved if a.changed_at >= run[-1][1].end)
+                levels = [a.rank for a in hidden if a.is_about(said.kind, hz)]
+                if level := min(poor.holds, max([*levels, _level_reached(run, evidence)])):
+                    yield poor._replace(raises=level)
+
+
+def _poor_run(readings: Iterable[Reading]) -> list[Reading]:
+    """The newest poor readings, back to where enough better ones would have cleared an alarm."""
+    run: list[Reading] = []
+    better = Counter[str]()
+    for look, each in readings:
+        if better[look.series] < RECORDS_TO_CLEAR:
+            better[look.series] = 0 if each.holds else better[look.series] + 1
+            run += [(look, each)] * bool(each.holds)
+    return run
+
+
+def _level_reached(run: list[Reading], evidence: Evidence) -> Level:
+    """The highest that these readings have raised, each in its time."""
+    count = RULES["low_damping"].windows
+    fits = [each.raises for look, each in run if look.series == "window"]
+    level = max((min(fits[at : at + count]) for at in range(len(fits) - count + 1)), default=NONE)
+    for look, each in run:
+        if look.series == "ambient" and each.raises > level:
+            level = max(level, _level_of_reading(look, each, evidence))
+    return level
 
 
 def _by_swing(findings: Iterable[Finding]) -> list[list[Finding]]:
@@ -147,9 +189,12 @@ def standing_damping(alarm: Statement, evidence: Evidence) -> tuple[Ground | Non
     news = sum(each.series == look.series or each.window.start >= since for each in better)
     if news >= RECORDS_TO_CLEAR or (look.series == "window" and len(poor) < newest.windows):
         return None, news >= RECORDS_TO_CLEAR
-    # Readings that would raise no alarm do not take over that of a swing.
-    is_own = alarm.kind == "low_damping"
-    holds = max(each.holds if is_own else each.raises for _, each in poor[:RECORDS_TO_CLEAR])
+    holds = max(each.holds for _, each in poor[:RECORDS_TO_CLEAR])
+    if alarm.kind != "low_damping":
+        # They take over a swing's alarm only at a level that they have raised themselves.
+        run = _poor_run(each for each in readings if not each[1].holds or each[1].end <= newest.end)
+        raised = [each.raises for _, each in poor[:RECORDS_TO_CLEAR]]
+        holds = min(holds, max(*raised, _level_reached(run, evidence)))
     return Ground(NONE, holds, _of_reading(look, newest, evidence)) if holds else None, False
 
 
@@ -168,9 +213,12 @@ def _readings(hz: float, evidence: Evidence) -> Iterator[Reading]:
     for look in evidence.newest_first():
         for each in (f for f in look.findings if same_swing(f.sighting.frequency_hz, hz)):
             driven |= {each.account.event} if each.account.is_driven else set()
-            is_measured = look.series == "ambient" or each.sighting.damping_pct is not None
-            if is_measured and each.account.event not in driven:
+            if _is_measured(look, each) and each.account.event not in driven:
                 yield look, each
+
+
+def _is_measured(look: Look, found: Finding) -> bool:
+    return look.series == "ambient" or found.sighting.damping_pct is not None
 
 
 def _level_of_reading(look: Look, reading: Finding, evidence: Evidence) -> Level:
@@ -185,7 +233,7 @@ def _level_of_reading(look: Look, reading: Finding, evidence: Evidence) -> Level
     # other evidence: the mode has changed, or time has passed.
     if seen.has_changed or seen.has_fallen:
         return level
-    for earlier in evidence.ambient_readings():
+    for earlier in dropwhile(lambda a: a.window.end > seen.end, evidence.ambient_readings()):
         levels = (f.raises for f in earlier.findings if same_swing(f.sighting.frequency_hz, hz))
         level = min(level, max(levels, default=NONE))
         if not level or seen.end - earlier.window.end >= AMBIENT_LASTS_S:

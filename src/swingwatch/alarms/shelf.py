@@ -1,9 +1,13 @@
 """What an operator's shelving silences. Each area's claim goes by its own frequency and size."""
 
-from swingwatch.alarms.book import Book
+from functools import cached_property
+from itertools import islice
+
+from swingwatch.alarms.book import Book, ShelvedBand
 from swingwatch.alarms.evidence import Evidence, Look
 from swingwatch.alarms.findings import Finding, of_notice
 from swingwatch.alarms.rules import HOLD_S, is_large, settings_at
+from swingwatch.arrays import STEP_S
 from swingwatch.events.size import Size
 from swingwatch.swing import same_swing
 
@@ -12,7 +16,7 @@ class Shelf:
     """As it stands for the window that ends at `end`, or else for the newest."""
 
     def __init__(self, book: Book, evidence: Evidence, end: int | None = None) -> None:
-        self._evidence, self._settings = evidence, evidence.settings
+        self._book, self._evidence, self._settings = book, evidence, evidence.settings
         self.areas, self.bands = book.in_force_at(evidence.now if end is None else end)
         self._edges = tuple((band.from_hz, band.to_hz) for band in self.bands)
 
@@ -24,6 +28,17 @@ class Shelf:
 
     def silences_confirmed(self, hz: float | None, size: Size) -> bool:
         return self.silences(hz, size) and not self._was_large(hz or 0.0)
+
+    @cached_property
+    def just_ended(self) -> list[ShelvedBand]:
+        """It counts windows and not seconds, since one record can stand for a long stop."""
+        newest = islice(self._evidence.newest_first("window"), HOLD_S // STEP_S)
+        since, now = min((look.window.end for look in newest), default=0), self._evidence.now
+        return [b for b in (*self._book.bands, *self._book.unshelved) if since <= b.until <= now]
+
+    def frees(self, hz: float, size: Size) -> bool:
+        was_shelved = any(band.from_hz <= hz < band.to_hz for band in self.just_ended)
+        return was_shelved and not self.silences_confirmed(hz, size)
 
     def findings(self, look: Look) -> list[Finding]:
         """Its confirmed findings that could hold an alarm up, less what is silenced."""

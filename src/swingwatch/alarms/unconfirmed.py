@@ -4,14 +4,15 @@ Each area is judged by its own claims, and has room of its own. So liars can nei
 area's alarm, nor keep more than a few alarms each up."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Sequence, Set
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import islice
+from itertools import islice, takewhile
 
 from msgspec.structs import replace
 
 from swingwatch.alarms import wording
+from swingwatch.alarms.absence import is_still_listed, lost_witnesses, newest_windows
 from swingwatch.alarms.alarm import Alarm, Happening, Statement
 from swingwatch.alarms.book import Book
 from swingwatch.alarms.calls import Call, Part, ending, parts_of
@@ -22,14 +23,14 @@ from swingwatch.alarms.rules import (
     HOLD_S,
     LAPSE_WINDOWS,
     NEWS_FACTOR,
-    RECORDS_TO_CLEAR,
     ROOM_OF_AN_AREA,
     UNCONFIRMED_HOLD_S,
+    Level,
     exceeds,
     share_of_large,
 )
 from swingwatch.alarms.shelf import Shelf
-from swingwatch.alarms.urgency import growth_since_pause
+from swingwatch.alarms.urgency import growth_since_pause, has_outgrown
 from swingwatch.arrays import WINDOW_S
 from swingwatch.events.sightings import same_place
 from swingwatch.events.size import Size, largest
@@ -177,14 +178,19 @@ def _seat(claim: Finding, groups: list[Group], own: list[Group], evidence: Evide
 
 
 def _calls_again(claim: Finding, part: Part, alarm: Alarm | None, evidence: Evidence) -> bool:
-    """Whether it starts to grow, or is an earlier swing of another time. So that liars cannot fill
-    the log, a further call waits for two minutes, or a growth for an acknowledgement."""
+    """Whether it starts to grow, has outgrown what was acknowledged, or is an earlier swing of
+    another time. So that liars cannot fill the log, a further call waits for two minutes or for an
+    acknowledgement."""
     is_due = evidence.now - (part.called_at or 0) >= UNCONFIRMED_HOLD_S
     if claim.earlier_ends:
         return bool(alarm and is_due and not is_same_time(claim.earlier_ends, alarm.earlier_ends))
+    is_seen, area = alarm is not None and alarm.acknowledged_at is not None, claim.area
+    if alarm and is_seen:
+        own = [f for look in evidence.windows(2 * HOLD_S) for f in look.claims_at(area, part.hz)]
+        if has_outgrown(alarm, claim.size, claim.windows, own, evidence):
+            return True
     if not (is_growing := _grows(claim, evidence)) or part.called_at is None:
         return is_growing
-    is_seen, area = alarm is not None and alarm.acknowledged_at is not None, claim.area
     recent = evidence.windows(UNCONFIRMED_HOLD_S)
     looks = [each for each in recent if part.called_at < each.window.end <= claim.end]
     found = [look.claims_at(area, part.hz) for look in looks if is_due or is_seen]
@@ -225,6 +231,10 @@ def _call(group: Group, evidence: Evidence) -> Call | None:
         (len(parts) < len(alarm.areas) and now - alarm.raised_at >= UNCONFIRMED_HOLD_S)
         or (alarm.amplitude_mhz is not None and _has_doubled(said.size, alarm.size, evidence))
     )
+    if alarm and alarm.acknowledged_at and said.seen_at and len(parts) < len(alarm.areas):
+        # An area that has left must not set the size from which the others are heard again.
+        left = alarm.acknowledged_size.at_most(said.size)
+        alarm = replace(alarm, **left.fields("acknowledged"))
     level, is_urgent = max(own.level for own in parts.values()), bool(group.news)
     return Call(alarm, said, level, is_urgent, True, parts=parts) if is_urgent or is_news else None
 
@@ -240,11 +250,21 @@ def _leaves(area: int, alarm: Alarm, shelf: Shelf, evidence: Evidence) -> Happen
             return "shelved"
     if evidence.now - alarm.raised_at < UNCONFIRMED_HOLD_S or any(claims()):
         return None
-    newest = islice(evidence.newest_first("window"), RECORDS_TO_CLEAR)
-    if is_earlier or all(look.hears(area) for look in newest):
+    if is_earlier:
         return "cleared"
-    unheard = sum(area in look.silent for look in islice(evidence.seeing(), LAPSE_WINDOWS))
-    return "lapsed" if unheard == LAPSE_WINDOWS else None
+    newest = newest_windows(hz, evidence)
+    if not newest or any(area in look.silent for look in newest):
+        unheard = takewhile(lambda look: area in look.silent, evidence.seeing())
+        return "lapsed" if any(islice(unheard, LAPSE_WINDOWS - 1, None)) else None
+
+    def reports(look: Look, among: Set[int]) -> Set[int]:
+        """Old claims are forgotten, but without them the area would have left by now."""
+        may_have = look.claims.are_forgotten and area not in look.impaired[-1]
+        return among if may_have or look.claims_at(area, hz) else set()
+
+    if word := lost_witnesses(reports, newest, alarm.raised_at, evidence, [area]).get(area):
+        return "lapsed" if word.windows_ago >= LAPSE_WINDOWS else None
+    return None if is_still_listed(alarm, hz, Level.ALERT, newest, evidence, area) else "cleared"
 
 
 def _has_doubled(size: Size, stated: Size, evidence: Evidence) -> bool:

@@ -25,14 +25,15 @@ def is_new_source(alarm: Alarm, said: Statement) -> bool:
 
 
 def is_new_danger(alarm: Alarm, said: Statement, evidence: Evidence) -> bool:
-    """Whether it starts to grow, or is not the swing, source or size that the operator saw."""
+    """Whether it starts to grow, or is not of the kind, source or size that the operator saw."""
     is_graver = said.gravity > alarm.gravity
     if alarm.acknowledged_at is None or alarm.kind == "split":
         return is_graver and said.kind == "growing"
+    found = [each for look in evidence.windows(2 * HOLD_S) for each in look.backing(alarm)]
     return (
-        (is_graver and (said.kind == "growing" or said.event != alarm.event))
+        is_graver
         or is_new_source(alarm, said)
-        or _has_outgrown(alarm, said, alarm.acknowledged_at, evidence)
+        or has_outgrown(alarm, said.size, RULES[said.kind].windows, found, evidence)
         or (said.kind == "growing" and _grows_again(alarm, alarm.acknowledged_at, evidence))
     )
 
@@ -49,20 +50,24 @@ def growth_since_pause(found: list[list[Finding]], is_pause: Callable[[int], boo
     return []
 
 
-def _has_outgrown(alarm: Alarm, said: Statement, seen_at: float, evidence: Evidence) -> bool:
-    """A second swing at its frequency gives the alarm its size, and must not pass unheard. A steady
-    swing may have shrunk since it was acknowledged, so its size of a minute ago counts too."""
-    found = [each for look in evidence.windows(2 * HOLD_S) for each in look.backing(alarm)]
+def has_outgrown(
+    alarm: Alarm, size: Size, windows: int, found: list[Finding], evidence: Evidence
+) -> bool:
+    """Whether so many `windows` have four times the size that was acknowledged. A steady swing may
+    have shrunk since then, so its size earlier in `found`, the last minute's, counts too."""
+    if (seen_at := alarm.acknowledged_at) is None:
+        return False
     since = evidence.now - HOLD_S
     before = [each.size for each in found if seen_at < each.end <= since]
-    is_steady = alarm.kind in ("sustained", "forced") and len(before) >= RECORDS_TO_CLEAR
+    is_steady = alarm.kind in ("sustained", "forced", "unconfirmed")
 
-    def is_dwarfed(size: Size) -> bool:
-        figures = size, DISPUTED_FACTOR, evidence.settings
-        loud = {each.end for each in found if each.end > since and exceeds(each.size, *figures)}
-        return exceeds(said.size, *figures) and len(loud) >= RULES[said.kind].windows
+    def dwarfs(earlier: Size) -> bool:
+        figures = earlier, DISPUTED_FACTOR, evidence.settings
+        loud = (each.end for each in found if each.end > since and exceeds(each.size, *figures))
+        return exceeds(size, *figures) and len(set(loud)) >= windows
 
-    return is_dwarfed(alarm.acknowledged_size) or (is_steady and is_dwarfed(largest(before)))
+    has_leapt = is_steady and len(before) >= RECORDS_TO_CLEAR and dwarfs(largest(before))
+    return has_leapt or dwarfs(alarm.acknowledged_size)
 
 
 def _grows_again(alarm: Alarm, seen_at: float, evidence: Evidence) -> bool:

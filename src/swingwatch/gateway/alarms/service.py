@@ -169,10 +169,10 @@ class AlarmService:
             if escalations is not None and alarm.escalations > escalations:
                 raise HasEscalated
             seen = replace(alarm, acknowledged_at=now_s, acknowledged_by=operator)
-            if alarm.confirmed:  # the log has a swing's peak, and the operator saw its size now
-                shown = next((each for each in self.listed() if each.id == alarm_id), alarm)
-                is_sized = shown.amplitude_mhz is not None
-                seen = replace(seen, **shown.size.fields("acknowledged")) if is_sized else seen
+            # The log has a swing's peak, and the operator saw its size now.
+            shown = next((each for each in self.listed() if each.id == alarm_id), alarm)
+            if shown.amplitude_mhz is not None:
+                seen = replace(seen, **shown.size.fields("acknowledged"))
             return alarm_event("acknowledged", now_s, seen)
 
         if alarm_id in self.unrecorded.alarms:

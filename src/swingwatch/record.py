@@ -105,6 +105,7 @@ class Notice(Struct, kw_only=True):
     confirmed_mvar: float | None = None
     confirmed_voltage_pct: float | None = None
     reported_damping_pct: float | None = None  # the median of what these areas say; not certified
+    least_damping_pct: float | None = None  # of a warning: the lowest that any of them says
     damping_range_pct: tuple[float, float] | None = None  # if unconfirmed, by their own fits
     offset_mhz: float | None = None  # of a split: its frequency, less that of the main grid
     over_ambient: float | None = None  # its amplitude, over that of the areas' ambient swings

@@ -626,3 +626,25 @@ def test_a_faint_peak_or_a_marginal_mode_does_not_keep_a_swings_alarm_up(shift):
     shift.windows(3, mode(0.4, 5.2))
     shift.windows(10, notice("sustained", 0.8, 8), notice("sustained", 0.4, 8))
     assert shift.windows(20) == ["cleared sustained alert"] * 2
+
+
+HYDRO = NamedMode(name="Hydro", from_hz=0.75, to_hz=0.85, alert_below_pct=2, emergency_below_pct=1)
+
+
+@pytest.mark.parametrize(
+    ("hz", "pct", "level"),
+    [(0.8, 2.6, None), (0.8, 1.6, "alert"), (0.8, 0.9, "emergency"), (0.6, 2.6, "emergency")],
+)
+def test_uw8_a_poorly_damped_notice_goes_by_its_modes_own_limits(hz, pct, level):
+    said = Shift(modes=[HYDRO]).windows(
+        9, notice("poorly_damped", hz, 60, reported_damping_pct=pct)
+    )
+    assert said == [f"raised poorly_damped {level}"] * bool(level)
+
+
+@pytest.mark.parametrize(("least_pct", "alarms"), [(2.5, 0), (0.9, 1), (None, 1)])
+def test_uw8_liars_cannot_lift_an_areas_damping_over_those_limits(least_pct, alarms):
+    figures = {"reported_damping_pct": 2.9, "least_damping_pct": least_pct}
+    lifted = notice("poorly_damped", 0.8, 60, areas=[0, 1, 2], **figures)
+    said = Shift(modes=[HYDRO]).windows(9, lifted, hostile_budget=2)
+    assert said == ["raised unconfirmed alert"] * alarms

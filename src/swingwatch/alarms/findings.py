@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from functools import cached_property
+from functools import cached_property, partial
 from math import sqrt
 from typing import NamedTuple, cast
 
@@ -21,6 +21,7 @@ from swingwatch.events.sightings import (
 from swingwatch.events.size import Size
 from swingwatch.events.tracker import Swing
 from swingwatch.record import Claim, Notice, Record
+from swingwatch.swing import POORLY_DAMPED_PCT
 
 Ends = tuple[int, int]  # of a swing's first and last window
 Weight = tuple[Level, Level, int]  # a finding's `raises`, `holds` and `windows`
@@ -101,12 +102,13 @@ def of_notice(
     kind, hz, sure = cast(Kind, notice.kind), notice.frequency_hz, notice.size
     low_hz, high_hz = hz - witness_reach_hz(hz), hz + witness_reach_hz(hz)
     edges = (edge for edge in rules.edges_hz(settings) if low_hz <= edge <= high_hz)
-    possible = {_by_size(kind, own_hz, sure, settings) for own_hz in (low_hz, high_hz, *edges)}
+    weigh = partial(_of_warning, kind, notice.reported_damping_pct, settings)
+    possible = {weigh(own_hz, sure) for own_hz in (low_hz, high_hz, *edges)}
     weights, fullest = defaultdict[int, list[Weight]](list), set[int]()
     for each in witnesses:
         size = Size.of(each).at_most(sure)
         is_known = len(possible) == 1 and size == sure
-        own = min(possible) if is_known else _by_size(kind, each.frequency_hz, size, settings)
+        own = min(possible) if is_known else weigh(each.frequency_hz, size)
         weights[each.area].append(own)
         if all(_urgency(own) >= _urgency(other) and own[1] >= other[1] for other in possible):
             fullest.add(each.area)
@@ -121,6 +123,25 @@ def of_notice(
 
 def _urgency(weight: Weight) -> tuple[Level, int]:
     return weight[0], -weight[2]
+
+
+def _of_warning(
+    kind: Kind, damping_pct: float | None, settings: GatewaySettings, hz: float, size: Size
+) -> Weight:
+    raises, holds, windows = _by_size(kind, hz, size, settings)
+    most = partial(_most_for, kind, damping_pct, settings_at(hz, settings))
+    return min(raises, most()), min(holds, most(rules.MARGIN_PCT)), windows
+
+
+def _most_for(
+    kind: Kind, damping_pct: float | None, settings: GatewaySettings, margin_pct: float = 0
+) -> Level:
+    """Areas call a swing poorly damped by a fixed limit. A user's own limits may be lower."""
+    is_lower = kind == "poorly_damped" and settings.emergency_below_pct < POORLY_DAMPED_PCT
+    if not is_lower or damping_pct is None:
+        return EMERGENCY
+    least = ALERT if settings.alert_below_pct >= POORLY_DAMPED_PCT else NONE
+    return max(least, rules.level_by_damping(damping_pct - margin_pct, settings))
 
 
 def _by_size(kind: Kind, hz: float, size: Size, settings: GatewaySettings) -> Weight:
@@ -142,7 +163,8 @@ def in_window(seen: Sighting, settings: GatewaySettings) -> Finding | None:
     """By its confirmed figures. A good damping is a finding too, as it clears alarms."""
     kind, hz, size = cast(Kind, seen.kind), seen.frequency_hz, seen.size
     if seen.listed_as == "notice" or seen.damping_range_pct is None:
-        return Finding(seen, kind, *_by_size(kind, hz, size, settings)) if kind in RULES else None
+        figures = seen.reported_damping_pct, settings, hz, size
+        return Finding(seen, kind, *_of_warning(kind, *figures)) if kind in RULES else None
     own, is_certified = settings_at(hz, settings), seen.damping_pct is not None
     kind = "low_damping" if is_certified else "growing" if kind == "growing" else "withheld"
     # A figure that is withheld as too safe still warns as it would have, but clears nothing.
@@ -226,7 +248,11 @@ class Claims:
         if kind != "split" and not size.reaches(self._least):
             return None
         settings = settings_at(hz, self._settings)
-        if not (level := rules.level_by_size(kind, hz, size, settings)):
+        # Liars could lift the median of so few, and so hide an honest area's swing.
+        is_few = 1 < notice.witnesses <= 2 * self._record.hostile_budget
+        pct = notice.least_damping_pct if is_few else notice.reported_damping_pct
+        level = min(rules.level_by_size(kind, hz, size, settings), _most_for(kind, pct, settings))
+        if not level:
             return None
         windows = max(RULES[kind].windows, RULES["unconfirmed"].windows)
         windows = rules.PROMPT_WINDOWS if rules.is_prompt(kind, hz, size, settings) else windows

@@ -84,6 +84,15 @@ def test_a_concentrator_that_sends_other_values_hides_nothing():
     assert sum("Frequency" in heading for heading in table_of(calm, true)[0]) == 6
 
 
+@pytest.mark.parametrize("both_lack", [{}, {"frequency_hz": np.nan}])
+def test_ct2_a_voltage_that_the_first_copy_lacks_is_taken_from_the_second(both_lack):
+    faulty = sent(FIRST, "a", magnitude_v=np.nan, **both_lack)
+    both = buffer_of(faulty, true := sent(SECOND, "b", **both_lack))
+    (merged,), (whole,) = both.readings(*SPAN), buffer_of(true).readings(*SPAN)
+    np.testing.assert_equal(vars(merged), vars(whole))
+    assert table_of(faulty, true)[1:] == table_of(sent(FIRST, "a", **both_lack))[1:]
+
+
 def test_the_pmus_of_a_dead_concentrator_are_still_watched():
     buffer = buffer_of(sent(FIRST, "a"), run_of(SECOND, frames(SECOND, 0, 50), "b"))
     assert buffer.absent_sensors({"a": [], "b": []}, ORIGIN_S + 22, ORIGIN_S + 50) == 0

@@ -73,8 +73,7 @@ class Copies:
                 apart = 0 if is_same else np.count_nonzero(both & _differ(best, new, slack))
                 verdicts.append(apart > MOST_APART * count)
             if not is_same:
-                is_better = np.isnan(best[0]) & (np.isfinite(new[0]) | np.isnan(best).all(0))
-                best = np.where(is_better, new, best)
+                best = _best_of(best, new)
         if verdicts:
             (self.distinct.add if any(verdicts) else self.distinct.discard)(key)
         if key not in self.distinct:
@@ -115,6 +114,14 @@ def _remapped(old: Track, new: Track) -> list[int]:
     said = {key: own.said for key, own in zip(new.keys, new.layout.mapped, strict=True)}
     mapped = enumerate(old.layout.mapped)
     return [at for at, own in mapped if said.get(old.keys[at], own.said) != own.said]
+
+
+def _best_of(one: NDArray[Any], other: NDArray[Any]) -> NDArray[Any]:
+    """[quantity, instant]: the usable copy, or else the fuller. A copy may lack only its voltage,
+    so two usable ones fill each other's gaps."""
+    has, other_has = np.isfinite(one), np.isfinite(other)
+    is_better = ~has[0] & (other_has[0] | (other_has.sum(0) > has.sum(0)))
+    return np.where(is_better | (other_has[0] & ~has), other, one)
 
 
 def _differ(one: NDArray[Any], other: NDArray[Any], slack: Sequence[float]) -> NDArray[Any]:

@@ -9,6 +9,11 @@ WELL_DAMPED_PCT = 5.0  # one with less than this is not well damped: the default
 # A faster swing comes from converters or shafts. It is no mode of the grid, has no damping figure,
 # and is larger than it reads, because a PMU's filter weakens it.
 FAST_ABOVE_HZ = 5.0
+# The grid's modes lie well inside this band, so that liars cannot pull one out of it.
+SLOWEST_HZ, FASTEST_HZ = 0.075, 2.5
+SMALL_SHARE = 0.25  # of the noticeable size. An ordinary day's narrow peaks stay under it
+# The same swing in angle has more mHz the faster it is. Mains sockets reach 83 mHz at 11 Hz.
+FAST_FACTOR_PER_HZ, MOST_FAST_FACTOR = 1.8, 18
 
 # A frequency read from 20 s without a model is this uncertain, and real swings wander.
 SAME_SWING_HZ, SAME_SWING_SHARE = 0.03, 0.04
@@ -16,6 +21,11 @@ SLOW_SWING_SHARE = 0.25  # the tolerance is never more than this share of the fr
 # No inertia holds a fast swing's frequency, so its tolerance widens to this share. A steeper start
 # would break the proof of P6. journal/fast-and-voltage-swings.md.
 FAST_SWING_SHARE, WIDENING = 0.15, 0.8
+
+
+def mhz_factor(hz: float) -> float:
+    """A swing at this frequency needs so many times the mHz of a slow one to be as serious."""
+    return min(FAST_FACTOR_PER_HZ * hz, MOST_FAST_FACTOR) if hz > FAST_ABOVE_HZ else 1.0
 
 
 def wander_hz(hz: float) -> float:

@@ -91,6 +91,25 @@ def test_two_fast_swings_are_both_told():
     assert observed(day).swings["hz"].tolist() == pytest.approx([8, 19], abs=0.05)
 
 
+def test_sx6_a_tone_that_many_signals_show_hides_no_other_fast_swing():
+    day = calm()
+    day.add("mhz", 80, 19, 20)
+    day.signals["voltage_pct"][1] += 0.6 * np.sin(2 * np.pi * 8 * np.arange(3000) / 60)
+    swings = observed(day, day.window(50)[2].of([0] * 40 + [1], [])).swings
+    assert sorted(swings["hz"]) == pytest.approx([8, 19], abs=0.05)
+
+
+def test_sx7_harmless_tones_leave_a_place_for_an_alarm_and_the_rest_are_admitted():
+    day = calm()
+    for hz in 11, 14, 17, 21, 26:
+        day.add("mhz", 80, hz, 20)
+    day.add("voltage_pct", 0.4, 8, 20)
+    day.add("mw", 30, 0.9, 34)
+    fit = dict(day.watch())[50]
+    assert sorted(fit.swings["hz"])[:2] == pytest.approx([0.9, 8], abs=0.05)
+    assert len(fit.swings) == 4 and fit.watch.mhz == pytest.approx(80, rel=0.05)
+
+
 def test_a_faster_stream_settles_which_image_is_true():
     slow, fast = calm(30), calm(60)
     for day in slow, fast:

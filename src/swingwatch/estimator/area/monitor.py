@@ -30,6 +30,7 @@ from swingwatch.estimator.area.detection.detector import Detector
 from swingwatch.estimator.area.detection.envelope import SeenSwing
 from swingwatch.estimator.area.detection.fast import TOP_SHARE, folded_hz, look_fast
 from swingwatch.estimator.area.detection.kinds import Classifier
+from swingwatch.estimator.area.detection.room import within_room
 from swingwatch.estimator.area.detection.signals import MAX_SENSORS
 from swingwatch.estimator.area.detection.sums import block_sums
 from swingwatch.estimator.area.detection.voltage import voltages_of
@@ -54,7 +55,7 @@ from swingwatch.estimator.tuning.detection import (
     SWING_OVER_AMBIENT,
 )
 from swingwatch.pace import LEAST_RATE, is_alive, proven_rates
-from swingwatch.swing import FAST_ABOVE_HZ, POORLY_DAMPED_PCT
+from swingwatch.swing import FAST_ABOVE_HZ, POORLY_DAMPED_PCT, same_swing
 
 MEAN_TAPER = hann(MEAN_S) / hann(MEAN_S).sum()
 # [second, mean]: over the last two stretches of MEAN_S, and over the newest seconds.
@@ -118,10 +119,12 @@ class Monitor:
         )
         fast_swings, fast_watch = look_fast(readings)
         if self._is_first and readings:  # no earlier window has told what came and went in this one
-            past = (look_fast(readings, by_s).swings for by_s in range(STEP_S, WINDOW_S, STEP_S))
-            fast_swings = fast_swings or [
-                replace(each, kind=OSCILLATING) for each in next(filter(None, past), [])
-            ]
+            for by_s in range(STEP_S, WINDOW_S, STEP_S):
+                fast_swings += [
+                    replace(past, kind=OSCILLATING)
+                    for past in look_fast(readings, by_s).swings
+                    if not any(same_swing(past.hz, own.hz) for own in fast_swings)
+                ]
         self._is_first = False
         beat_hz = median_low(mended.rates_hz.tolist())
         rate_hz = min(beat_hz, max((own.rate for own in readings), default=RATE_HZ))
@@ -146,7 +149,10 @@ class Monitor:
             found, self._moved_end = window.fitted, max(self._moved_end, end)
         proven_hz = _proven_rate(samples, readings)
         found = _without_image_votes(found, proven_hz)
-        swings = self._classifier.swings(end, seen_swings, found)
+        swings, watch = within_room(
+            self._classifier.swings(end, seen_swings, found),
+            _watch(slow_watch, fast_watch, beat_hz, proven_hz),
+        )
         flows = energy_flows(terminals, _driven_hz(swings, found)) if len(swings) else []
         earlier_hz, later_hz, newest_hz = _means_hz(seconds_hz, known)
         return found.but(
@@ -157,7 +163,7 @@ class Monitor:
             flows=flows,
             tones_hz=self._prelude.tones_hz(end, found, swings),
             unwatched=unwatched if has_frequency else 0,
-            watch=_watch(slow_watch, fast_watch, beat_hz, proven_hz),
+            watch=watch,
         )
 
 

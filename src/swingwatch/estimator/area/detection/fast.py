@@ -16,7 +16,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy import fft
 
-from swingwatch.arrays import LATE_S, Flags, Floats, Readings, Singles, bridged, hann
+from swingwatch.arrays import LATE_S, Flags, Floats, Ints, Readings, Singles, bridged, hann
 from swingwatch.estimator.area.detection.bank import gain
 from swingwatch.estimator.area.detection.envelope import SIZES, UNKNOWN, SeenSwing, lasting_kind
 from swingwatch.estimator.area.detection.sums import medians, spectra
@@ -32,7 +32,6 @@ PADDING = 4  # of a spectrum that places a peak
 BAND_HZ, BAND_SHARE = 0.6, 0.055  # to each side of a peak: what is one swing
 NOISE_HZ, NOISE_QUANTILE = 4.0, 0.7  # so high a rank takes a train of spikes for noise
 NOISE_LOOKS = 2.0  # ambient is what a look of 1 s reads, which is twice what one of 4 s does
-MOST_ROWS, MOST_SWINGS = 12, 2  # that are searched in a stream, and found in an area
 IMAGE_MARGIN = 0.15  # within which an angle tells a frequency
 MHZ, VOLTAGE, MW, MVAR = range(4)
 LEAST_AMBIENT = np.array(
@@ -50,6 +49,14 @@ class FastSighting(NamedTuple):
     watch: Watch  # of the area's median sensor
 
 
+class _Peak(NamedTuple):
+    row: int
+    band: Flags  # its bins in the padded spectrum
+    hz: float
+    size: float
+    ambient: float
+
+
 def look_fast(readings: Sequence[Readings], back_s: int = 0) -> FastSighting:
     """At the newest samples, or at those of so many seconds before."""
     streams = [_Stream(own, end) for own in readings if (end := _end_of(own, back_s))]
@@ -62,10 +69,9 @@ def look_fast(readings: Sequence[Readings], back_s: int = 0) -> FastSighting:
             found.append(swing)
         else:
             found[at] = _joined(found[at], swing)
-    found.sort(key=lambda swing: (-(swing.kind or 0), -swing.over_ambient))
     counts = list(accumulate(len(stream.readings.stations) for stream in streams))
     usual = streams[bisect(counts, counts[-1] / 2)].watch() if streams else Watch()
-    return FastSighting(found[:MOST_SWINGS], usual)
+    return FastSighting(found, usual)
 
 
 def folded_hz(hz: float, rate: float) -> float:
@@ -142,57 +148,69 @@ class _Stream:
             for rows in self._rows[:MVAR]
         )
         row = self._is_seen.argmax()
-        rate = self._rate_of(self._values[row]) if self._is_seen[row] else self.rate
+        rate = float(self._rates_of(self._values[[row]])[0]) if self._is_seen[row] else self.rate
         top_hz = min(TOP_SHARE * rate, FASTEST_SWING_HZ)
         return Watch(up_to_hz=top_hz, mhz=mhz, mw=mw, voltage_pct=voltage_pct)
 
-    def _rate_of(self, values: Singles) -> float:
+    def _rates_of(self, values: Singles) -> Floats:
         """Its rows may be filled from a slower source."""
-        return float(value_rates(values[None].astype(np.float64), self.rate, FAST_ABOVE_HZ)[0])
+        return value_rates(values.astype(np.float64), self.rate, FAST_ABOVE_HZ)
 
     def swings(self) -> list[tuple[SeenSwing, float]]:
-        """Each with the rate of the values that show it."""
+        """Each with the rate of the values that show it. Every row is searched to the end."""
         # A swing that wanders spreads over several bins.
         least = self._least * (tuning.SWING_OVER_AMBIENT / 2)
-        peaks = self._powers.max(1, initial=0)
-        if not len(rows := (peaks > least**2).nonzero()[0]):
+        if not len(rows := (self._powers.max(1, initial=0) > least**2).nonzero()[0]):
             return []
-        # Noisy sensors must not use up the searches.
-        floors = medians(self._powers[rows]) * NOISE_LOOKS**2
-        rows = rows[np.argsort(-peaks[rows] / np.maximum(self._least[rows] ** 2, floors))]
-        hz, searched = _spectra(self._changes[rows[:MOST_ROWS]], self.rate, PADDING)
+        hz, powers = _spectra(self._changes[rows], self.rate, PADDING)
+        is_untold = np.ones(len(hz), np.bool_)
         found: list[tuple[SeenSwing, float]] = []
-        for row, powers in zip(rows.tolist(), searched, strict=False):
-            left = powers.copy()
-            for swing, rate in found:
-                left[_band(hz, folded_hz(swing.hz, rate))] = 0
-            while len(found) <= MOST_SWINGS and (each := self._swing(row, hz, powers, left)):
-                found.append(each)
-                left[_band(hz, folded_hz(each[0].hz, each[1]))] = 0
+        while len(rows):
+            at = (left := powers * is_untold).argmax(1)
+            around = powers * _band(hz, hz[at, None])
+            sizes = _size(around)
+            is_peak = (left.max(1) >= around.max(1)) & is_untold[at]  # and no flank of another
+            ambient = self._least[rows]
+            own = (is_peak & (sizes >= tuning.SWING_OVER_AMBIENT * ambient)).nonzero()[0]
+            ambient[own] = self._ambient(rows[own], hz[at[own]])
+            own = own[sizes[own] >= tuning.SWING_OVER_AMBIENT * ambient[own]]
+            own = own[np.argsort(-sizes[own] / ambient[own])]
+            passed, rate = self._first_measured(rows[own], hz[at[own]], sizes[own])
+            if len(own := own[passed:]):
+                best = own[0]
+                peak = _Peak(
+                    row=int(rows[best]),
+                    band=_band(hz, hz[at[best]]),
+                    hz=float(hz @ around[best] / around[best].sum()),
+                    size=float(sizes[best]),
+                    ambient=float(ambient[best]),
+                )
+                found.append((self._swing(peak, rate), rate))
+                is_untold &= ~(peak.band | _band(hz, peak.hz))
+            rows, powers = rows[own], powers[own]
         return found
 
-    def _swing(
-        self, row: int, hz: Floats, powers: Singles, left: Singles
-    ) -> tuple[SeenSwing, float] | None:
-        """At the highest peak that is `left` of the row's spectrum."""
-        peak_hz = float(hz[at := int(left.argmax())])
-        band = _band(hz, peak_hz)
-        if left[at] < powers[band].max():
-            return None  # it is the flank of another
-        size = float(_size(powers[band]))
-        most = size / tuning.SWING_OVER_AMBIENT
-        if most < self._least[row] or most < (ambient := self._ambient(row, peak_hz)):
-            return None
-        values = self._trend_values[row]
-        rate, step = self._rate_of(values), float(steps_of(values[None].astype(np.float64))[0])
-        if (
-            peak_hz > rate / 2 + BAND_HZ
-            or size < tuning.FLICKER_STEPS * step < np.ptp(values) / 1.5
-        ):
-            return None  # it comes from the filling of the rows, or from their rounding
-        peak_hz = float(hz[band] @ powers[band] / powers[band].sum())
-        kind = lasting_kind(_envelope(values, peak_hz, self.rate), 0.5, ambient)
-        sizes = _size(_spectra(self._changes, self.rate, PADDING)[1][:, band])
+    def _first_measured(self, rows: Ints, peaks_hz: Floats, sizes: Floats) -> tuple[int, float]:
+        """The place of the first peak that comes neither from the filling of its row nor from its
+        rounding, and that row's rate."""
+        for first, end in pairwise(sorted({0, min(1, len(rows)), len(rows)})):  # one mostly does
+            values, size = self._trend_values[rows[first:end]], sizes[first:end]
+            rates = self._rates_of(values)
+            flickers = tuning.FLICKER_STEPS * steps_of(values.astype(np.float64))
+            is_made = peaks_hz[first:end] > rates / 2 + BAND_HZ
+            is_made |= (size < flickers) & (flickers < np.ptp(values, axis=1) / 1.5)
+            if not is_made[at := int(is_made.argmin())]:
+                return first + at, float(rates[at])
+        return len(rows), math.nan
+
+    @cached_property
+    def _padded_powers(self) -> Singles:
+        return _spectra(self._changes, self.rate, PADDING)[1]
+
+    def _swing(self, peak: _Peak, rate: float) -> SeenSwing:
+        row, band, peak_hz, size, ambient = peak
+        kind = lasting_kind(_envelope(self._trend_values[row], peak_hz, self.rate), 0.5, ambient)
+        sizes = _size(self._padded_powers[:, band])
         # Another row's noise is no part of the swing.
         least = tuning.SWING_OVER_AMBIENT * NOISE_LOOKS * np.sqrt(medians(self._powers))
         clear = np.where(sizes > least, sizes, 0)
@@ -209,7 +227,7 @@ class _Stream:
             and not (others > tuning.SWING_OVER_AMBIENT).any()
         ):
             kind = OSCILLATING
-        swing = SeenSwing(
+        return SeenSwing(
             hz=frequencies_hz[0],
             width_hz=1 / SPAN_S,
             mhz=np.nan_to_num(mhz),
@@ -221,21 +239,20 @@ class _Stream:
             image_hz=frequencies_hz[1],
             kind=kind,
         )
-        return swing, rate
 
-    def _ambient(self, row: int, peak_hz: float) -> float:
-        """From the spectrum of its changes, in which a step is level, down to below the band."""
-        count = self._changes.shape[1]
-        powers = abs(fft.rfft(self._changes[row] * hann(count)) * (4 / (count + 1))) ** 2
+    def _ambient(self, rows: Ints, peaks_hz: Floats) -> Floats:
+        """From the spectra of their changes, in which a step is level, down to below the band."""
+        count, at_hz = self._changes.shape[1], peaks_hz[:, None]
+        powers = abs(fft.rfft(self._changes[rows] * hann(count)) * (4 / (count + 1))) ** 2
         hz = fft.rfftfreq(count, 1 / self.rate)
-        near = (
-            (abs(hz - peak_hz) < max(NOISE_HZ, 4 * BAND_SHARE * peak_hz))
-            & ~_band(hz, peak_hz)
-            & (hz > FROM_HZ / 2)
-        )
-        floor = np.quantile(powers[near], NOISE_QUANTILE) / -math.log(1 - NOISE_QUANTILE)
-        noise = math.sqrt(floor) / float(gain(peak_hz / self.rate))
-        return max(float(self._least[row]), NOISE_LOOKS * noise)
+        near = abs(hz - at_hz) < np.maximum(NOISE_HZ, 4 * BAND_SHARE * at_hz)
+        near &= ~_band(hz, at_hz) & (hz > FROM_HZ / 2)
+        rising = np.sort(np.where(near, powers, np.inf))
+        shares, ranks = np.modf(NOISE_QUANTILE * (near.sum(1) - 1))
+        low, high = np.take_along_axis(rising, ranks.astype(int)[:, None] + [0, 1], 1).T
+        floors = (low + shares * (high - low)) / -math.log(1 - NOISE_QUANTILE)
+        noise = np.sqrt(floors) / gain(peaks_hz / self.rate)
+        return np.asarray(np.maximum(self._least[rows], NOISE_LOOKS * noise))
 
     def _is_image(self, hz: float, rate: float, mhz: Floats) -> bool:
         """A swing of A Hz at f Hz turns the angle by A / f rad, wherever the samples show it."""
@@ -277,8 +294,8 @@ def _size(powers: Singles) -> Floats:
     return np.asarray(np.sqrt(powers.sum(-1) / (1.5 * PADDING)))
 
 
-def _band(hz: Floats, peak_hz: float) -> np.ndarray:
-    return np.asarray(abs(hz - peak_hz) <= max(BAND_HZ, BAND_SHARE * peak_hz))
+def _band(hz: Floats, peak_hz: Floats | float) -> Flags:
+    return np.asarray(abs(hz - peak_hz) <= np.maximum(BAND_HZ, BAND_SHARE * peak_hz))
 
 
 def _envelope(values: Singles, hz: float, rate: int) -> Floats:

@@ -12,7 +12,6 @@ from swingwatch.estimator.model import (
     ERROR_PCT,
     GROWING,
     HZ,
-    MAX_SWINGS,
     OSCILLATING,
     POORLY_DAMPED,
     SUSTAINED,
@@ -98,7 +97,7 @@ class Classifier:
         if all(end >= warning.end for warning in self._warnings):  # and so is no revision
             self._warnings = standing
         swings = np.array(rows, SWING)
-        return swings[np.lexsort((swings["over_ambient"], swings["kind"]))[::-1][:MAX_SWINGS]]
+        return swings[np.lexsort((swings["over_ambient"], swings["kind"]))[::-1]]
 
     def _earlier(self, end: int, swing: SeenSwing) -> _Warning | None:
         for warning in self._warnings:

@@ -1,0 +1,42 @@
+"""Which swings get a report's few places, and what the area says of those that it leaves out."""
+
+import numpy as np
+
+from swingwatch.config import GatewaySettings
+from swingwatch.estimator.area.detection.envelope import SIZES
+from swingwatch.estimator.model import GROWING, MAX_SWINGS, OSCILLATING, Swings, Watch
+from swingwatch.swing import FAST_ABOVE_HZ, FASTEST_HZ, SLOWEST_HZ, SMALL_SHARE, mhz_factor
+
+# An area goes by the default limits of alarms, so that the same samples give the same report.
+_NOTICEABLE, _LARGE = (
+    np.array([getattr(GatewaySettings(), f"{limit}_{size}") for size in SIZES])
+    for limit in ("least_uncertified", "large_swing")
+)
+
+
+def within_room(swings: Swings, watch: Watch) -> tuple[Swings, Watch]:
+    """Keeps those that are nearest to an alarm, and vouches for no size that it has left out."""
+    if len(swings) <= MAX_SWINGS:
+        return swings, watch
+    order = sorted(range(len(swings)), key=lambda at: _urgency(swings[at]), reverse=True)
+    left = swings[order[MAX_SWINGS:]]
+    mhz, mw, mvar, voltage_pct = (float(np.fmax.reduce(left[size], initial=0)) for size in SIZES)
+    return swings[sorted(order[:MAX_SWINGS])], watch._replace(
+        mhz=max(watch.mhz, mhz),
+        mw=max(watch.mw, mw, mvar),
+        voltage_pct=max(watch.voltage_pct, voltage_pct),
+    )
+
+
+def _urgency(swing: np.void) -> tuple[bool, bool, float]:
+    """Whether it would raise an alarm, whether it may warn of a mode, and its share of the size
+    that makes an emergency."""
+    hz, is_warning = float(swing["hz"]), bool(swing["kind"] != OSCILLATING)
+    sizes = np.nan_to_num([float(swing[size]) for size in SIZES]) / [mhz_factor(hz), 1, 1, 1]
+    shares = sizes / (_LARGE if hz < SLOWEST_HZ else _NOTICEABLE)
+    may_be_mode = SLOWEST_HZ <= hz <= FASTEST_HZ and shares[:2].max() >= SMALL_SHARE
+    return (
+        is_warning and bool(may_be_mode or shares.max() >= 1),
+        is_warning and hz <= FAST_ABOVE_HZ,
+        float((shares if swing["kind"] == GROWING else sizes / _LARGE).max()),
+    )

@@ -12,6 +12,7 @@ from bench.protocol.network import Network, Process
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.config import ClusterConfig
 from swingwatch.estimator.consensus.participant import Respondent
+from swingwatch.estimator.report import has_swing
 from swingwatch.halves import area_of, half_of, name_of
 from swingwatch.phasor.clock import EARLY_S
 from swingwatch.phasor.streams import GLANCE_S
@@ -227,8 +228,16 @@ class SimulatedArea(Process):
         respondent = self._cluster.respondent(self._number, subject.end) if usable else None
         return Fitted(respondent, WINDOW_S) if respondent else None
 
+    _rested: tuple[tuple[int, bytes], ...] = ()
+
     def rest(self, end: int, now_s: float) -> bool:
-        return self.complete_until(end, now_s)
+        has_samples = self.complete_until(end, now_s)
+        seen = self._cluster.respondent(self._number, end) if has_samples else None
+        self._rested = ((end, seen.report),) if seen and has_swing(seen.report) else ()
+        return has_samples
+
+    def whole_sensors(self, end: int) -> int | None:
+        return 3
 
     def newest_s(self) -> float | None:
         return None if self.stamps_error_s is None else self.network.now_s + self.stamps_error_s
@@ -237,7 +246,8 @@ class SimulatedArea(Process):
         return self.newest_s()
 
     def take_late_reports(self) -> list[tuple[int, bytes]]:
-        return []
+        reports, self._rested = self._rested, ()
+        return list(reports)
 
     def take_late_span_s(self) -> tuple[float, float] | None:
         if self.network.now_s < self.held_back_s[1]:

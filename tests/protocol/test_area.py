@@ -16,6 +16,7 @@ def test_the_time_that_a_fit_takes_does_not_read_as_a_clock_offset():
         newest_s=lambda: None,
         take_late_span_s=lambda: None,
         take_late_reports=list,
+        whole_sensors=lambda end: None,
         health=Health,
     )
     area = Area(["leader"], 0.5, samples, lambda: clock.wall_s)

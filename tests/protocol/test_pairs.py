@@ -1,14 +1,19 @@
 """Areas with standbys, on the simulated network."""
 
 from collections import Counter
+from math import inf
 
 import numpy as np
 import pytest
+from support.pmu import ORIGIN_S, configuration, frames, run_of
 
 from bench.protocol.trial import AREAS, warmed_up
 from swingwatch.cluster.local import lay_out
+from swingwatch.config import NodeContext
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import SWING, SWING_KINDS, LocalFit
+from swingwatch.halves import standbys_in
+from swingwatch.nodes.area_samples import AreaSamples
 from swingwatch.protocol.messages import Reply, Subject, Target
 from swingwatch.protocol.pairs import WHOLE_S
 from swingwatch.protocol.timing import latest_end
@@ -40,9 +45,9 @@ def statuses(cluster):
     return cluster.leader().machine.status(cluster.leader().steady_s).areas
 
 
-def swinging():
+def swinging(hz=1.9, mhz=40):
     swings = np.zeros(1, SWING)
-    swings["hz"], swings["width_hz"], swings["mhz"], swings["over_ambient"] = 1.9, 0.02, 40, 50
+    swings["hz"], swings["width_hz"], swings["mhz"], swings["over_ambient"] = hz, 0.02, mhz, 50
     swings["kind"], swings["growth_per_s"] = SWING_KINDS.index("growing"), 0.1
     swings["damping_pct"], swings["image_hz"] = -0.8, np.nan
     return Participant(LocalFit("quiet", swings=swings))
@@ -171,6 +176,56 @@ def test_two_active_halves_that_agree_confirm_nothing_but_two_areas_do():
     halves.add(~5)
     wait(cluster, 4)
     assert list(notices(cluster, since_s).values())[-1][0].confirmed
+
+
+@pytest.mark.parametrize(("voter", "seer"), [(4, ~4), (~4, 4)])
+def test_pr2_js26_a_swing_that_only_the_half_with_no_vote_sees_is_listed(voter, seer):
+    cluster = settled()
+    cluster.areas[voter].whole_sensors = lambda end: 4
+    wait(cluster, 6)
+    report_a_swing(cluster, halves := {seer})
+    since_s = cluster.network.now_s
+    wait(cluster, 10)
+    halves.clear()
+    wait(cluster, 8)
+    assert [len(each) for each in notices(cluster, since_s).values()][:4] == [1] * 4
+    assert all((4 in standbys_in(r)) == (voter < 0) for _, r in records(cluster, since_s))
+    assert (cluster.areas[seer].machine._owed.since() or inf) > since_s + 10
+
+
+def test_pr2_halves_that_see_much_the_same_swing_cause_no_revision():
+    cluster = settled()
+    usual, own = cluster.respondent, {4: swinging(), ~4: swinging(hz=1.901, mhz=40.2)}
+    wait(cluster, latest_end(cluster.network.now_s) + 3.5 - cluster.network.now_s)
+    cluster.respondent = lambda half, end: own.get(half) or usual(half, end)
+    since_s = cluster.network.now_s
+    wait(cluster, 20)
+    assert {record.version for _, record in records(cluster, since_s)} == {1}
+    assert cluster.areas[~4].machine._owed.since() > since_s + 10
+
+
+def test_pr2_a_break_that_both_halves_have_moves_no_vote():
+    cluster = settled()
+    since_s = cluster.network.now_s
+    for half in 4, ~4:
+        cluster.areas[half].whole_sensors = lambda end: 1 if 3 < end - since_s < 9 else 3
+    wait(cluster, 14)
+    assert not any(4 in standbys_in(record) for _, record in records(cluster, since_s))
+
+
+def test_pr2_a_resting_standby_tells_each_windows_swings_and_counts_its_whole_sensors(tmp_path):
+    standby = AreaSamples(NodeContext(tmp_path, CONFIG, "standby-4"), Participant)
+    whole, broken = configuration(), configuration(2, first_idcode=9)
+    for config, stream, span in (
+        (whole, "a", (0, 40)),
+        (broken, "b", (0, 20)),
+        (broken, "b", (28, 40)),
+    ):
+        standby._buffer.add(run_of(config, frames(config, *span), stream))
+    for end in (ends := range(ORIGIN_S + 30, ORIGIN_S + 41, 2)):
+        assert standby.rest(end, end + 1)
+    assert [end for end, _ in standby.take_late_reports()] == list(ends)
+    assert standby.whole_sensors(ends[-1]) == 3
 
 
 def test_a_pair_is_one_witness_of_the_time():

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from swingwatch.arrays import LEAD_S, STEP_S, WINDOW_S, Complexes, Flags, Floats
 from swingwatch.estimator.flows import SwingFlows
 from swingwatch.record import NoticeKind
-from swingwatch.swing import FAST_ABOVE_HZ
+from swingwatch.swing import FAST_ABOVE_HZ, same_swing_up_to_hz
 
 ESTIMATOR = 7  # it rises with each release that fits the same samples to other figures
 BAND_HZ = (0.1, 2.0)
@@ -64,6 +64,16 @@ class PredictionProblem(Protocol):
 
     def quadratic(self, plan_poles: Complexes) -> tuple[Floats, Floats]:
         """(H, g) of the cost t'Ht - 2g't, in inverse-variance units; see `roots` for t."""
+
+
+def are_told(swings: Swings, told: Swings, margin: float) -> Flags:
+    """For [..., slot]: whether `told` has each swing at its kind, and nearly at its size."""
+    new, old = swings[..., :, None], told[..., None, :]
+    low_hz, high_hz = np.minimum(new["hz"], old["hz"]), np.maximum(new["hz"], old["hz"])
+    is_told = (high_hz <= same_swing_up_to_hz(low_hz)) & (new["kind"] <= old["kind"])
+    for size in "mhz", "mw", "mvar", "voltage_pct":
+        is_told &= ~(new[size] > margin * np.nan_to_num(old[size]))
+    return np.asarray((is_told.any(-1) | (swings["hz"] == 0)).all(-1))
 
 
 def no_modes() -> Floats:

@@ -4,11 +4,10 @@ from collections import deque
 from collections.abc import Callable
 
 from swingwatch.arrays import LATE_S, STEP_S
-from swingwatch.estimator.model import LocalFit, Swings
+from swingwatch.estimator.model import LocalFit, Swings, are_told
 from swingwatch.estimator.report import encode_report
 from swingwatch.protocol.messages import MAX_LATE_REPORTS
 from swingwatch.protocol.timing import REVISABLE_S
-from swingwatch.swing import same_swing
 
 NOTABLY_LARGER = 1.5  # a late sensor's swing, than the one that was told
 
@@ -38,9 +37,11 @@ class LateWatch:
         # While it still skips windows, catching up would cost it more of them.
         self._last_end, self._may_catch_up = end, 0 if first < end else MAX_LATE_REPORTS
 
-    def rested(self, end: int) -> None:
-        """The other half of the pair has reported that window, so it was not skipped."""
-        self._last_end = end
+    def rested(self, end: int, fit: LocalFit | None) -> None:
+        """The other half of the pair has the vote, but may lack the samples that show a swing."""
+        self.closed(end, fit)
+        if fit and len(fit.swings):
+            self._reports.append((end, encode_report(fit)))
 
     def came_late(self, time_s: float) -> None:
         self._lacking |= {end for end in self._told if end > time_s}
@@ -51,7 +52,7 @@ class LateWatch:
             if now_s >= end + LATE_S or self._is_whole(end):
                 self._lacking.remove(end)
                 told, fit = self._told.pop(end), self._look(end)
-                if fit and not all(_was_told(swing, told) for swing in fit.swings):
+                if fit and not are_told(fit.swings, told, NOTABLY_LARGER):
                     self._reports.append((end, encode_report(fit)))
         while self._skipped and self._may_catch_up:
             end, self._may_catch_up = self._skipped.pop(0), self._may_catch_up - 1
@@ -60,15 +61,3 @@ class LateWatch:
 
     def take_reports(self) -> list[tuple[int, bytes]]:
         return [self._reports.popleft() for _ in range(min(len(self._reports), MAX_LATE_REPORTS))]
-
-
-def _was_told(swing: Swings, told: Swings) -> bool:
-    return any(
-        same_swing(float(swing["hz"]), float(old["hz"]))
-        and swing["kind"] <= old["kind"]
-        and not any(
-            swing[size] > NOTABLY_LARGER * old[size]
-            for size in ("mhz", "mw", "mvar", "voltage_pct")
-        )
-        for old in told
-    )

@@ -14,7 +14,7 @@ from swingwatch.estimator.area.conditioning import Conditioned
 from swingwatch.estimator.area.local import fit_conditioned
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.consensus.participant import Respondent
-from swingwatch.estimator.model import ESTIMATOR, OSCILLATING, LocalFit
+from swingwatch.estimator.model import ESTIMATOR, LocalFit
 from swingwatch.estimator.turns import (
     AHEAD_S,
     OLDEST_FIT_S,
@@ -33,7 +33,7 @@ from swingwatch.nodes.area_unshipped import UnshippedFile
 from swingwatch.nodes.splitter import AreaStreams
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.clock import AGREEMENT_S, StreamsClock
-from swingwatch.protocol.area import Fitted
+from swingwatch.protocol.area import RESTING_PHASE_S, Fitted
 from swingwatch.protocol.messages import (
     MAX_AILING,
     MAX_NAME_CHARS,
@@ -47,7 +47,6 @@ from swingwatch.protocol.timing import REVISABLE_S, SMALL_AREA_SENSORS
 
 FIT_SPAN_S = LEAD_S + WINDOW_S
 ASSESS_EVERY_S = 9.5
-RESTING_LOOK_S = 10  # these windows also get the fine spectrum, and teach the floor
 TRIM_EVERY_S = 60  # freed memory is kept, but what a rare window needed should not be for ever
 DRAFTS_SPREAD_S = 0.28  # areas that all work at once slow each other down by a third
 SHORTEST_WAIT_S = 0.005  # less is the rounding of a frame's time
@@ -101,6 +100,7 @@ class AreaSamples:
     def _take_settings(self, context: NodeContext, levels: Path) -> None:
         self._configured = {line.terminal for line in context.node.lines}
         self._settings_version = context.config.version
+        self._is_paired = any(n.number == self._number for n in context.config.with_role("standby"))
         self._buffer.expect_only(self.reader.meters)
         forget_other_source(context, [])  # it notes them for the next start
         if forget_other_map(context, levels):
@@ -202,15 +202,14 @@ class AreaSamples:
         return None if fit is None else Fitted(self._respondent(fit), WINDOW_S, age_s is None)
 
     def rest(self, end: int, now_s: float) -> bool:
-        """Looks at a few windows, which keeps its levels and its slow history. It follows a
-        warning through every window, since the next one's kind depends on that."""
         self._collect(now_s)
+        self._fitted_until_s = max(self._fitted_until_s, end - 1e-3)
         looked_end, fit = self._newest_look
-        is_calm = fit is not None and (fit.swings["kind"] == OSCILLATING).all()
-        if end != looked_end and (end % RESTING_LOOK_S == 0 or not is_calm):
-            fit = self._observe(end, self._refit)
+        if end != looked_end:
+            due_s = end + RESTING_PHASE_S
+            fit = self._observe(end, partial(self._turns.fit, late_s=lambda: now_s - due_s))
             self._newest_look, self._all_decoded = (end, fit), True
-        self._late.rested(end)
+            self._late.rested(end, fit)
         self._windows_on_duty, self._draft_end = 0, None
         self.shipper.ship_early()
         return fit is not None and (self._buffer.newest_s or 0.0) > end - LATE_S
@@ -278,6 +277,11 @@ class AreaSamples:
         self._health.backlog = self.shipper.backlog()
         self._health.settings_version = self._settings_version
         return self._health
+
+    def whole_sensors(self, end: int) -> int | None:
+        """The newest seconds are left out, as a resting half has had longer to get them."""
+        span = end - FIT_SPAN_S, end - STEP_S
+        return self._buffer.whole_sensors(*span) if self._is_paired else None
 
     def _assess(self) -> Health:
         sensors, problems, ailing = self._buffer.quality(self._collected_at_s)

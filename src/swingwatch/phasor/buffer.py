@@ -249,6 +249,15 @@ class SampleBuffer:
             unheard.difference_update(self._sensors(stream, track.layout))
         return absent + len(unheard)
 
+    def whole_sensors(self, start_s: int, end_s: int) -> int:
+        """How many have a frame in each of those seconds, from one of their streams."""
+        whole = (
+            self._sensors(stream, track.layout)
+            for stream, track in self._tracks_in(start_s, end_s)
+            if all(track.has_frames_in(at_s, at_s + 1) for at_s in range(start_s, end_s))
+        )
+        return len(set[Hashable]().union(*whole))
+
     def redundant_streams(self) -> list[str]:
         sensors = {name: self._sensors(name, feed.layout) for name, feed in self._feeds.items()}
         shared = set(in_several(sensors.items()))

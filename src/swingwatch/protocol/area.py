@@ -56,7 +56,7 @@ class Samples(Protocol):
         """`late_s` tells how long ago this work was due, so that a fit can be left out."""
 
     def rest(self, end: int, now_s: float) -> bool:
-        """What a standby does in place of a fit. True if it has the samples for one."""
+        """A standby looks for swings, and tells them as late reports. True if it could vote."""
 
     def newest_s(self) -> float | None:
         """The time by its streams' stamps, right or wrong. None if they have stopped."""
@@ -69,6 +69,9 @@ class Samples(Protocol):
     def take_late_reports(self) -> list[tuple[int, bytes]]: ...
 
     def health(self) -> Health: ...
+
+    def whole_sensors(self, end: int) -> int | None:
+        """As in `WindowClosed`."""
 
 
 class Area:
@@ -227,13 +230,13 @@ class Area:
                 *health.problems,
             ]
             health = replace(health, problems=problems[:MAX_PROBLEMS])
-        late_reports = samples.take_late_reports()
+        late_reports, whole_sensors = samples.take_late_reports(), samples.whole_sensors(end)
         wall_s = self._read_wall_s()  # afresh, or the fit's time would read as an offset
         messages: list[tuple[str, WindowClosed]] = []
         for coordinator in self._coordinators:
             report = fitted.respondent.report if fitted else b""  # a liar's differ each time
             closed = WindowClosed(end, report, wall_s, newest_s, late_span_s, health)
-            closed.late_reports = late_reports
+            closed.late_reports, closed.whole_sensors = late_reports, whole_sensors
             closed.kept_s = None if self._kept_offset_s is None else steady_s + self._kept_offset_s
             closed.steady_s = steady_s + max(0.0, wall_s - began_s)
             messages.append((coordinator, closed))

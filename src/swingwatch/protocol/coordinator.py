@@ -43,7 +43,7 @@ from swingwatch.arrays import DEADLINE_S, STEP_S
 from swingwatch.config import ClusterConfig
 from swingwatch.estimator.report import has_swing
 from swingwatch.estimator.solve import after_missed
-from swingwatch.halves import area_of, half_of
+from swingwatch.halves import area_of, half_of, is_standby
 from swingwatch.ledger.chain import MAX_APPEND, Head
 from swingwatch.protocol.attempt import Attempt
 from swingwatch.protocol.background import Background
@@ -436,7 +436,8 @@ class Coordinator:
                 beat.unheard = self._roster.unheard(now_s)
                 receipts = self._roster.receipts.take()
                 self._send_receipts(self._roster.to_both_halves(receipts), now_s)
-                beat.receipts = {area: receipts[area] for area in beat.unheard if area in receipts}
+                halves = (half for area in beat.unheard for half in (area, ~area))
+                beat.receipts = {half: receipts[half] for half in halves if half in receipts}
                 beat.awaits_reports = self._awaits_reports(self._term, now_s)
         self._ready.to_all_peers.append(beat)
 
@@ -522,7 +523,7 @@ class Coordinator:
         """False if it can wait for the next `poll`, as most reports and replies can."""
         now_s, area = self._clock.now(steady_s), area_of(half)
         if area in self._passing_on and not self._term:
-            self._pass_on(area, message)
+            self._pass_on(half, message)
         if isinstance(message, WindowClosed):
             self._tables.set_mailbox(half, message.mailbox)
             return self._roster.closed(half, message, steady_s, now_s)
@@ -532,7 +533,7 @@ class Coordinator:
             return self._replied(self._tables.unpack(message.rows), now_s)
         if isinstance(message, HandedOver) and now_s is not None:
             for report in message.reports:
-                self._roster.heard.add(area, *report, now_s)
+                self._roster.heard.add(half, *report, now_s)
         elif isinstance(message, Reported) and self._term and now_s is not None:
             return self._term.background.reported(half, message, now_s)
         return True
@@ -554,20 +555,23 @@ class Coordinator:
                 self._passing_on = dict.fromkeys(message.unheard, peer)
                 self._ready.to_areas += self._roster.to_both_halves(message.receipts)
         elif now_s is not None and isinstance(message, PassedOn):
-            for report in message.reports:
-                self._roster.heard.add(*report, now_s)
+            for area, end, is_first, report in message.reports:
+                half = ~area if message.is_standby else area
+                self._roster.heard.add(half, end, is_first, report, now_s)
             for area, swing in message.old_swings.items():
                 self._roster.receipts.heard(area, swing)
         return not isinstance(message, Beat) or self._peers.gist() != before
 
-    def _pass_on(self, area: int, said: FromArea) -> None:
+    def _pass_on(self, half: int, said: FromArea) -> None:
+        area = area_of(half)
         reports, old = said.reports if isinstance(said, HandedOver) else [], {}
         if isinstance(said, WindowClosed):
             late = ((end, False, report) for end, report in said.late_reports)
             reports = [(said.end, True, said.report), *late]
             old = {area: said.old_swing} if said.old_swing else {}
         if (swings := [(area, *each) for each in reports if has_swing(each[-1])]) or old:
-            self._ready.to_one_peer.append((self._passing_on[area], PassedOn(swings, old)))
+            passed = PassedOn(swings, old, is_standby(half))
+            self._ready.to_one_peer.append((self._passing_on[area], passed))
 
     def peer_unlinked(self, peer: str, steady_s: float) -> None:
         if (now_s := self._clock.now(steady_s)) is not None:

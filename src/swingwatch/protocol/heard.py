@@ -8,9 +8,10 @@ from typing import NamedTuple
 from swingwatch.arrays import HEARD_FOR_S, STEP_S
 from swingwatch.estimator.certify.notices import awaits_confirmation
 from swingwatch.estimator.certify.sources import Lines
-from swingwatch.estimator.model import HZ
+from swingwatch.estimator.model import HZ, are_told
 from swingwatch.estimator.report import STATES, LocalEstimates, has_report_size, has_swing
 from swingwatch.estimator.solve import notices_beside
+from swingwatch.halves import area_of, is_standby, standbys_in
 from swingwatch.protocol.timing import REVISABLE_S
 from swingwatch.record import Notice, Record
 
@@ -21,8 +22,9 @@ log = logging.getLogger(__name__)
 NOTICES_A_STEP = 100
 REPORTS_A_NOTICE = 100  # reading that many takes about as long
 THINNED_AT_ONCE = 8
+NOTABLY_LARGER = 1.1  # a swing at one half of a pair, than at the half whose report stood
 
-# An area, and whether this is the report that closed the window. Late samples can give a second.
+# A half, and whether this is the report that closed the window. Late samples can give a second.
 Sender = tuple[int, bool]
 
 
@@ -30,6 +32,7 @@ class Voteless(NamedTuple):
     area: int
     unwatched: int  # sensors
     is_unfitted: bool
+    is_standby: bool
 
 
 class Heard:
@@ -48,12 +51,12 @@ class Heard:
         """Call at the start of each step."""
         self._work = 0.0
 
-    def add(self, area: int, end: int, is_first: bool, report: bytes, now_s: float) -> None:
+    def add(self, half: int, end: int, is_first: bool, report: bytes, now_s: float) -> None:
         """A report that comes again changes nothing, but is answered again."""
         is_wanted = end % STEP_S == 0 and self.wanted_since_s(now_s) < end < now_s + 1
         is_old = end < self._old_before_s
         if is_wanted and has_report_size(report) and (not is_old or has_swing(report)):
-            self._reports.setdefault(end, {}).setdefault(sender := (area, is_first), report)
+            self._reports.setdefault(end, {}).setdefault(sender := (half, is_first), report)
             self.unanswered.setdefault(end, set()).add(sender)
             if not is_old:
                 self._unthinned.add(end)
@@ -86,12 +89,27 @@ class Heard:
 
     def without_votes(self, record: Record) -> list[Voteless]:
         """The silent areas whose late reports need no solve. The others' votes await a refit."""
-        first = _by_area(self._of(record), is_first=True)
-        areas = sorted(first.keys() & record.silent)
-        estimates = LocalEstimates.read(areas, first)
+        voices = _voices(record, reports := self._of(record))
+        areas = sorted(voices.keys() & record.silent)
+        estimates = LocalEstimates.read(areas, {a: reports[voices[a], True] for a in areas})
         is_unfitted = estimates.states == STATES.index("overloaded")
-        said = map(Voteless, areas, estimates.unwatched.tolist(), is_unfitted.tolist())
+        by_standby = (is_standby(voices[area]) for area in areas)
+        said = map(Voteless, areas, estimates.unwatched.tolist(), is_unfitted.tolist(), by_standby)
         return list(compress(said, estimates.valid & ~estimates.modes[..., HZ].any(1)))
+
+    def echoes(self, record: Record) -> dict[Sender, Sender]:
+        """The reports of pairs that add nothing to the one that speaks for their area, with that.
+
+        Two halves see the same swings, but never at quite the same figures.
+        """
+        reports = self._reports.get(record.window.end, {})
+        if not (paired := {~half for half, _ in reports if is_standby(half)}):
+            return {}
+        voices = {a: (half, True) for a, half in _voices(record, reports).items() if a in paired}
+        others = {s: voice for s in reports if (voice := voices.get(area_of(s[0]), s)) != s}
+        rows = dict(enumerate(reports[sender] for both in others.items() for sender in both))
+        swings = LocalEstimates.read(list(rows), rows).swings
+        return dict(compress(others.items(), are_told(swings[::2], swings[1::2], NOTABLY_LARGER)))
 
     def may_confirm(self, record: Record) -> bool:
         """Whether the reports would confirm a swing that the record does not. It lists nothing."""
@@ -99,7 +117,7 @@ class Heard:
         if len(reports) + sum(len(each.claims) for each in record.notices) <= record.hostile_budget:
             return False
         self._work += len(reports) / REPORTS_A_NOTICE
-        rows, areas = dict(enumerate(reports.values())), [area for area, _ in reports]
+        rows, areas = dict(enumerate(reports.values())), [area_of(half) for half, _ in reports]
         estimates = LocalEstimates.read(list(rows), rows)
         return awaits_confirmation(estimates, areas, record.hostile_budget, record.notices)
 
@@ -107,8 +125,12 @@ class Heard:
         self, record: Record, lines: Lines, refits: Mapping[int, bytes] | None = None
     ) -> list[Notice]:
         """What the record lacks."""
-        first = _by_area(reports := self._of(record), is_first=True)
-        late = [*_by_area(reports, is_first=False).items(), *(refits or {}).items()]
+        voices, echoes = _voices(record, reports := self._of(record)), self.echoes(record)
+        first = {area: reports.pop((half, True)) for area, half in voices.items()}
+        late = [
+            (area_of(sender[0]), own) for sender, own in reports.items() if sender not in echoes
+        ]
+        late += (refits or {}).items()
         try:
             added = notices_beside(record, first, late, lines)
         except Exception:  # as in a solve: the next leader would have the same reports
@@ -121,8 +143,13 @@ class Heard:
         """Its hostile budget does not allow for areas that have joined since."""
         areas = {*record.contributing, *record.silent, *(each.area for each in record.excluded)}
         reports = self._reports.get(record.window.end, {})
-        return {sender: report for sender, report in reports.items() if sender[0] in areas}
+        return {sender: own for sender, own in reports.items() if area_of(sender[0]) in areas}
 
 
-def _by_area(reports: Mapping[Sender, bytes], *, is_first: bool) -> dict[int, bytes]:
-    return {area: report for (area, first), report in reports.items() if first == is_first}
+def _voices(record: Record, senders: Iterable[Sender]) -> dict[int, int]:
+    """The half whose report speaks for each area: the one that the record names, if it is heard."""
+    voices, standbys = dict[int, int](), set(standbys_in(record))
+    for half in (half for half, is_first in senders if is_first):
+        if (area := area_of(half)) not in voices or is_standby(half) == (area in standbys):
+            voices[area] = half
+    return voices

@@ -89,6 +89,7 @@ class WindowClosed(Message):
     steady_s: Time | None = None  # its monotonic clock, for `ClusterTime.most_offset_s`
     is_resting: bool = False  # a standby that has the samples, and makes no report unless called
     mailbox: Mailbox | None = None
+    whole_sensors: Count | None = None  # of a half of a pair: those that it has had with no break
 
 
 class Duty(Message):
@@ -191,6 +192,7 @@ class PassedOn(Message):
 
     reports: list[tuple[int, int, bool, bytes]]  # the area, and then as in `HandedOver`
     old_swings: dict[int, OldSwing] = {}  # by area
+    is_standby: bool = False  # which half of its pair sent them
 
 
 FromArea = WindowClosed | HandedOver | Reported | Reply | Replies

@@ -123,9 +123,9 @@ class Receipts:
         self._carried: dict[int, OldSwing] = {}  # each area's last
         self._to_send: dict[int, Receipt] = {}
 
-    def for_area(self, area: int) -> Receipt:
+    def for_half(self, half: int) -> Receipt:
         """The next that it will be sent."""
-        return self._to_send.setdefault(area, Receipt([], None))
+        return self._to_send.setdefault(half, Receipt([], None))
 
     def take(self) -> dict[int, Receipt]:
         receipts, self._to_send = self._to_send, {}
@@ -136,7 +136,7 @@ class Receipts:
             self._offered.pop(area, None)
         elif swing == self._carried.get(area):
             self._offered.pop(area, None)
-            self.for_area(area).old_swing = swing
+            self.for_half(area).old_swing = swing
         else:
             self._offered[area] = swing
 

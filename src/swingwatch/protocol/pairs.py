@@ -1,17 +1,19 @@
 """Which half of a pair has its one vote. The halves never talk, and each coordinator chooses alone.
 
 1. The first half reports every window. Its standby does too, unless it is told to rest.
-2. The speaker is the half that has had whole windows for longer, then the one with more usable
-   sensors, and then the first. Only its clocks and its health count for the area.
+2. The speaker is the half that has had whole windows for longer, then the one that has had more
+   sensors with no break, then more usable ones, and then the first. Only its clocks and its health
+   count for the area.
 3. The speaker's report stands. Once that is overdue the standby is called, and either's may.
    One of a shorter run of samples stands only once the wait for the speaker is over.
    If neither was in time for the last solve, the first gets longer, as its standby is no faster.
 4. All of a solve's targets go to the half whose report stood, and only its replies count.
+5. The swings of both halves are listed, whichever has the vote (`heard.py`).
 
 A half that lies can take the vote, so its pair is then one of the hostile areas.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import inf
 
 from swingwatch.arrays import LEAD_S, STEP_S, WINDOW_S
@@ -30,6 +32,7 @@ class _Half:
     # The first and last ends of its unbroken run of windows with samples.
     first_end: float = inf
     last_end: float = -inf
+    whole_sensors: dict[int, int] = field(default_factory=dict)  # by the ends of its last windows
 
 
 class Pair:
@@ -59,6 +62,11 @@ class Pair:
             self._reported_end = said.end
             self._lag_s = now_s - self._called_at_s if said.end == self._called_end else 0.0
         own.said = own.said if is_repeat and said.is_resting else said
+        if said.whole_sensors is not None:
+            counts = own.whole_sensors | {said.end: said.whole_sensors}
+            own.whole_sensors = {
+                end: n for end, n in counts.items() if abs(said.end - end) <= 2 * STEP_S
+            }
         if said.report or said.is_resting:
             is_unbroken = said.end - own.last_end <= STEP_S
             own.first_end, own.last_end = own.first_end if is_unbroken else said.end, said.end
@@ -67,11 +75,16 @@ class Pair:
             own.first_end, own.last_end = inf, -inf
 
     def choose(self, now_s: float | None) -> None:
-        def rank(half: int) -> tuple[float, int, int]:
+        # One half reports later than the other, so they are compared in a window that both have.
+        first, standby = (self._linked.get(half, _Half()) for half in (self._area, ~self._area))
+        end = max(first.whole_sensors.keys() & standby.whole_sensors.keys(), default=-1)
+
+        def rank(half: int) -> tuple[float, int, int, int]:
             own = self._linked[half]
             if now_s is None or own.said is None or now_s - own.said.end > FRESH_S:
-                return -inf, -1, half
-            return self._run_s(half, now_s), own.said.health.usable_sensors, half
+                return -inf, -1, -1, half
+            sensors = own.whole_sensors.get(end, 0), own.said.health.usable_sensors
+            return self._run_s(half, now_s), *sensors, half
 
         self.speaker = max(self._linked, key=rank, default=self._area)
 

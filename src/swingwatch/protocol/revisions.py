@@ -19,6 +19,7 @@ from math import inf
 from msgspec.structs import replace
 
 from swingwatch.arrays import DEADLINE_S, HEARD_FOR_S
+from swingwatch.halves import area_of, standbys_in
 from swingwatch.ledger.chain import MAX_VERSIONS
 from swingwatch.protocol.heard import Sender
 from swingwatch.protocol.roster import Roster
@@ -123,6 +124,9 @@ class Revisions:
             self._answer(end, late.waiting, is_written=False)
             return late.waiting.clear()
         written = late.waiting & late.written | _solved_with(record, late.waiting)
+        if (unwritten := late.waiting - written) and (echoes := heard.echoes(record)):
+            solved = _solved_with(record, set(echoes.values()))
+            written |= {sender for sender in unwritten if echoes.get(sender) in solved}
         self._answer(end, written, is_written=True)
         late.waiting -= written
         if not late.waiting:
@@ -150,8 +154,8 @@ class Revisions:
             late.in_vain_at_s = now_s
 
     def _answer(self, end: int, senders: set[Sender], *, is_written: bool) -> None:
-        for area, is_first in self._roster.heard.with_swings(end, senders):
-            receipt = self._roster.receipts.for_area(area)
+        for half, is_first in self._roster.heard.with_swings(end, senders):
+            receipt = self._roster.receipts.for_half(half)
             (receipt.reports if is_written else receipt.turned_away).append((end, is_first))
 
     def next_refit(self, now_s: float) -> Record | None:
@@ -202,6 +206,8 @@ class Revisions:
         joined = {each.area for each in heard_late}
         new.silent = [area for area in new.silent if area not in joined]
         new.contributing = sorted([*new.contributing, *joined])
+        if new.solver and (by_standby := [each.area for each in heard_late if each.is_standby]):
+            new.solver = replace(new.solver, standbys=sorted(standbys_in(new) + by_standby))
         unfitted = (each.area for each in heard_late if each.is_unfitted)
         new.unfitted_areas = sorted([*new.unfitted_areas, *unfitted])
         if unwatched := {each.area: each.unwatched for each in heard_late if each.unwatched}:
@@ -243,8 +249,9 @@ def _was_refitted(record: Record) -> bool:
 
 def _solved_with(record: Record, senders: set[Sender]) -> set[Sender]:
     """A refit has reports of its own, which need not show what the first ones did."""
-    silent = set(record.silent)
-    firsts = {(area, True) for area, is_first in senders if is_first and area not in silent}
+    silent, standbys = set(record.silent), set(standbys_in(record))
+    areas = {area_of(half) for half, _ in senders} - silent
+    firsts = senders & {(~area if area in standbys else area, True) for area in areas}
     return set() if _was_refitted(record) else firsts
 
 

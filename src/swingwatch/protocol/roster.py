@@ -175,7 +175,11 @@ class Roster:
         return [self._pairs[a].to_ask() if a in self._pairs else a for a in self.linked]
 
     def to_both_halves(self, receipts: dict[int, Receipt]) -> list[tuple[int, Receipt]]:
-        return [*receipts.items(), *((~a, receipts[a]) for a in receipts if a in self._pairs)]
+        """Each half answers for its own reports, but an old swing may be either's."""
+        old = {
+            a: own.old_swing for a, own in receipts.items() if own.old_swing and a in self._pairs
+        }
+        return [*receipts.items(), *((~area, Receipt([], swing)) for area, swing in old.items())]
 
     def live(self, now_s: float) -> set[int]:
         return self.linked.keys() & self._heard_lately(now_s).keys()
@@ -242,7 +246,7 @@ class Roster:
         presence.kept_offset_s = None if said.kept_s is None else said.kept_s - steady_s
         if now_s is not None:
             for end, report in said.late_reports:
-                self.heard.add(area, end, False, report, now_s)
+                self.heard.add(half, end, False, report, now_s)
             presence.behind_at_s = now_s if said.is_behind else presence.behind_at_s
         presence.is_out_of_step = now_s is None or not -DEADLINE_S < said.end - now_s < 1
         is_current, pair = not (said.end % STEP_S or presence.is_out_of_step), self._pairs.get(area)
@@ -251,8 +255,8 @@ class Roster:
         self.receipts.heard(area, said.old_swing or (pair.old_swing() if pair else None))
         if now_s is None:
             return False
+        self.heard.add(half, said.end, True, said.report, now_s)
         if not is_current:
-            self.heard.add(area, said.end, True, said.report, now_s)
             return False
         self._hear(area, now_s)
         if not said.is_resting:
@@ -263,7 +267,6 @@ class Roster:
 
     def _count(self, half: int, said: WindowClosed, now_s: float) -> bool:
         presence, area = self.halves[half], area_of(half)
-        self.heard.add(area, said.end, True, said.report, now_s)
         if said.late_span_s:
             first_s, last_s = said.late_span_s
             oldest = latest_end(max(first_s, now_s - REVISABLE_S)) + STEP_S

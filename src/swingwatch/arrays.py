@@ -51,6 +51,8 @@ class Readings:
     voltage_kv: Floats | None  # or per unit
     mw: Floats
     mvar: Floats
+    owners: tuple[str, ...] = ()  # each terminal's station, if the source says
+    lacking: tuple[str, ...] = ()  # the stations that offer a signal which these arrays do not hold
 
     def of(self, stations: Sequence[int], terminals: Sequence[int]) -> "Readings":
         hz, angle_rad, voltage_kv = (
@@ -62,7 +64,9 @@ class Readings:
             tuple(self.terminals[n] for n in terminals),
         )
         power = self.mw[list(terminals)], self.mvar[list(terminals)]
-        return Readings(self.rate, *names, hz, angle_rad, voltage_kv, *power)
+        owners = self.owners and tuple(self.owners[n] for n in terminals)
+        lacking = tuple(name for name in self.lacking if name in names[0])
+        return Readings(self.rate, *names, hz, angle_rad, voltage_kv, *power, owners, lacking)
 
 
 def bridged(values: Floats, known: Flags) -> Floats:

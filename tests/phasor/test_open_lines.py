@@ -131,7 +131,9 @@ def test_cl54_in97_a_current_that_may_have_either_voltage_needs_the_map(
         with pytest.raises(UserError, match=r"North IM.*East V, West V.*`channel,voltage`"):
             last_mw_and_hz(path)
     else:
-        assert np.isnan(last_mw_and_hz(path)[0]).all()
+        least_mva = 3e-6 * min(share, 1) * abs(volts * amperes)
+        expected = least_mva if share > 0.04 else np.nan
+        np.testing.assert_allclose(last_mw_and_hz(path)[0], expected, atol=0.5)
         assert "no map says which is theirs: 'Ash/North I', 'Ash/South I'" in caplog.text
     assert_last_line_is_read(path, "channel,voltage", "*th I*,West V")
 
@@ -141,7 +143,9 @@ def test_voltages_that_agree_leave_nothing_to_choose(tmp_path, form):
     volts, amperes = live(ASH)
     phasors = volts, volts * np.where(T < 45, 1.005, 1.1), NO_CURRENT, amperes
     mw, _ = last_mw_and_hz(written(tmp_path, form, ["East", "West", "North", "South"], phasors))
-    np.testing.assert_allclose(mw, np.where(T < 45, ASH["mw"], np.nan), atol=0.5)
+    in_table = np.where(T < 45, ASH["mw"], np.nan)
+    expected = in_table if form == "table" else 3e-6 * abs(volts * amperes)
+    np.testing.assert_allclose(mw, expected, atol=0.5)
 
 
 @FORMS

@@ -152,6 +152,8 @@ class _Rest(Stations):
         self.rate, self.newest_s, self.nominal_hz = of.rate, of.newest_s, of.nominal_hz[rows]
         self.keys = [of.keys[row] for row in rows]
         self.terminal_keys = [of.terminal_keys[line] for line in lines]
+        self.wirings = [of.wirings[row] for row in rows]
+        self.owners = tuple(of.owners[line] for line in lines)
         self._values, self._power = values.take(rows, axis=1), power.take(lines, axis=1)
 
     def values(self, start_s: float, end_s: float) -> NDArray[Any]:

@@ -6,14 +6,16 @@ from abc import ABC, abstractmethod
 from array import array
 from collections import Counter
 from collections.abc import Iterable
+from itertools import compress
 from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
 from swingwatch.arrays import Flags, Floats, Ints, Readings
+from swingwatch.phasor.codec.components import Wiring
 from swingwatch.phasor.codec.data import LEAP_OCCURRED, LEAP_PENDING, TIME_QUALITY_AT, Layout
-from swingwatch.phasor.codec.voltages import with_spares
+from swingwatch.phasor.codec.voltages import with_least_power, with_spares
 from swingwatch.phasor.frequency import SNAP_TOLERANCE, believable, resampled_hz
 from swingwatch.phasor.power import EVERY_QUANTITY, believable_terminals, power_of
 from swingwatch.phasor.resample import columns_of, first_index
@@ -39,6 +41,8 @@ class Stations(ABC):
     nominal_hz: Floats
     keys: list[SensorKey]
     terminal_keys: list[tuple[str, int]]
+    wirings: list[Wiring]  # of each station
+    owners: tuple[str, ...]  # each terminal's station
 
     @abstractmethod
     def values(self, start_s: float, end_s: float) -> NDArray[Any]:
@@ -72,7 +76,13 @@ class Stations(ABC):
         terminals = tuple([name for name, _ in self.terminal_keys])
         hz, angle_rad, kv = self.values(start_s, end_s)
         mw, mvar, *_ = self.power(start_s, end_s)
-        return Readings(self.rate, names, terminals, hz, angle_rad, kv, mw, mvar)
+        stations = zip(names, self.wirings, np.isnan(kv).all(1).tolist(), strict=True)
+        lacking = (
+            *(name for name, own, is_lost in stations if own.unread or (own.voltages and is_lost)),
+            *compress(self.owners, np.isnan(mvar).all(1).tolist()),
+        )
+        arrays = hz, angle_rad, kv, mw, mvar
+        return Readings(self.rate, names, terminals, *arrays, self.owners, lacking)
 
 
 class Track(Stations):
@@ -86,6 +96,8 @@ class Track(Stations):
         self.rate, self.nominal_hz = layout.configuration.rate, layout.nominal_hz
         self.keys = sensor_keys(layout)
         self.terminal_keys = _numbered(layout.terminal_names)
+        self.wirings = [own.wiring for own in layout.mapped]
+        self.owners = tuple(layout.mapped[at].station.name for at in layout.terminal_stations)
         self.newest_s = -math.inf
         self.off_grid_at_s = self.clash_at_s = self._modified_at_s = -math.inf
         self._newest_frame = b""
@@ -99,6 +111,7 @@ class Track(Stations):
         self._modified = np.zeros((len(self.keys), self._slots), np.bool_)
         self._values = np.zeros((3, len(self.keys), self._slots), np.float32)  # Hz, rad and kV
         self._power = np.zeros((4, len(layout.power_stations), self._slots), np.float32)
+        self._least_mva = np.zeros((len(layout.unclear), self._slots), np.float32)
         self._unread_at_s = np.full(len(layout.terminal_names), -math.inf)
 
     def add(self, frames: bytes) -> None:
@@ -149,6 +162,10 @@ class Track(Stations):
         if "power" not in (read := self._read(start_s, end_s)):
             power = self._held(self._power, start_s, end_s, self.layout.power_stations)
             read["power"] = with_spares(power, self.layout.spared)
+            if len(unclear := self.layout.unclear):
+                stations = self.layout.terminal_stations[unclear]
+                least_mva = self._held(self._least_mva, start_s, end_s, stations)
+                with_least_power(read["power"], unclear, least_mva)
         return read["power"]
 
     def unread_since(self, time_s: float) -> Flags:
@@ -225,6 +242,7 @@ class Track(Stations):
         if np.count_nonzero(found := faults(measured, layout.time_quality(frames))):
             deviation_hz[found != 0] = kv[found != 0] = np.nan
             measured.terminal_v[found[layout.power_stations] > SampleFault.NO_VOLTAGE] = np.nan
+            measured.lowest_v[found[layout.terminal_stations[layout.unclear]] != 0] = np.nan
         angle_rad[np.isinf(angle_rad)] = np.nan
         for ring, own in zip(self._values, (deviation_hz, angle_rad, kv), strict=True):
             ring[:, slots] = own
@@ -236,6 +254,10 @@ class Track(Stations):
             self._power[:, :, slots] = power_of(
                 measured.terminal_v, measured.terminal_rad, measured.current_a, measured.current_rad
             )
+        if len(layout.unclear):
+            amperes = measured.current_a[layout.unclear]
+            in_phase = np.zeros_like(amperes)
+            self._least_mva[:, slots] = power_of(measured.lowest_v, in_phase, amperes, in_phase)[0]
         self._undecoded.clear()
 
 

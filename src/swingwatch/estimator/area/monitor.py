@@ -13,6 +13,7 @@ from swingwatch.arrays import (
     RATE_HZ,
     STEP_S,
     WINDOW_S,
+    Flags,
     Floats,
     Readings,
     Terminals,
@@ -110,7 +111,8 @@ class Monitor:
             return None
         mended = mend(samples)
         window = _Fitting(mended, fit)
-        slow_swings, stirred, is_unsure, unwatched, slow_watch = self.detector.look(
+        readings = self.detector.without_dead(end, offered := readings)
+        slow_swings, stirred, is_unsure, unwatched, unexamined, slow_watch = self.detector.look(
             end,
             mended,
             terminals,
@@ -162,9 +164,24 @@ class Monitor:
             newest_hz=newest_hz,
             flows=flows,
             tones_hz=self._prelude.tones_hz(end, found, swings),
-            unwatched=unwatched if has_frequency else 0,
+            unwatched=max(unwatched * has_frequency, _partly_unwatched(offered, *unexamined)),
             watch=watch,
         )
+
+
+def _partly_unwatched(offered: Sequence[Readings], terminals: Flags, voltages: Flags) -> int:
+    """The stations that offer a voltage or a line which was not examined, wherever it was lost."""
+    names = {name for own in offered for name in own.lacking}
+    names.update(compress((name for own in offered for name in own.owners), terminals.tolist()))
+    if voltages.any():
+        rows = (
+            row
+            for own in offered
+            if own.voltage_kv is not None
+            for row in zip(own.stations, own.voltage_kv, strict=True)
+        )
+        names.update(name for name, kv in compress(rows, voltages) if not np.isnan(kv).all())
+    return max(len(names), int(terminals.any()))
 
 
 def _can_tell_quiet(samples: Floats, mended: Mended) -> bool:

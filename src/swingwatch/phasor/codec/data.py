@@ -106,6 +106,7 @@ class Layout:
             [choice(n, line.voltages) for n, line in self._lines]
             + [choice(n, [line.second]) for n, line in self._lines if line.second is not None]
         )
+        self.unclear = self._voltages.unclear  # the terminals that may have any of several voltages
         used = [n for n, own in enumerate(self.mapped) if own.frequency.quantity != "unused"]
         self._used = [self.channel(n, n, len(stations[n].phasors)) for n in used]
         channels = [self.channel(row, n, at) for (n, at), row in read.items() if at is not None]
@@ -158,6 +159,7 @@ class Layout:
             size[count + self._powered],
             angle[count + self._powered],
             *self._voltages.read(size, angle),
+            self._voltages.lowest(size) if len(self.unclear) else size[:0],
         )
 
     def unread(self, measured: "Measurements") -> Flags:
@@ -265,6 +267,7 @@ class Measurements:
     current_rad: Floats
     terminal_v: Floats
     terminal_rad: Floats
+    lowest_v: Floats  # [unclear terminal, frame]
 
 
 def _stored_map(text: str) -> SignalMap:

@@ -12,6 +12,7 @@ from swingwatch.arrays import Floats, Ints
 DEAD_SHARE, INDUCED_V = 0.04, 5000  # the share is of the station's highest
 RATED_SHARE = 1 / 3  # the limit in their place, where the map gives the rated voltage
 AGREEMENT = 0.02  # two transformers on one bus differ by less, and the power is then within 2%
+CLEAR_SHARE = 0.95  # of a span, in which they must agree. A fault parts them only briefly
 
 
 class Choice(NamedTuple):
@@ -27,8 +28,8 @@ class LineVoltages:
 
     def __init__(self, choices: Sequence[Choice]) -> None:
         self._own = np.array([choice.rows[0] for choice in choices], np.int64)
-        self._unclear = np.flatnonzero([len(choice.rows) > 1 for choice in choices])
-        self._others = _padded([choices[at].rows[1:] for at in self._unclear.tolist()])
+        self.unclear = np.flatnonzero([len(choice.rows) > 1 for choice in choices])
+        self._others = _padded([choices[at].rows[1:] for at in self.unclear.tolist()])
         self._stations = _padded([[choice.rows[0], *choice.station] for choice in choices])
         rated_v = np.array([float(c.rated_kv or "nan") * 1000 / 3**0.5 for c in choices])[:, None]
         self._is_rated = np.isfinite(rated_v)
@@ -43,11 +44,31 @@ class LineVoltages:
                 is_dead[low] &= self._is_rated[low] | (own_v[low] <= DEAD_SHARE * highest_v)
                 own_v[is_dead] = np.nan
             for rows in self._others:
-                apart_rad = angle_rad[rows] - own_rad[self._unclear]
+                apart_rad = angle_rad[rows] - own_rad[self.unclear]
                 apart_rad -= 2 * np.pi * np.rint(apart_rad / (2 * np.pi))
-                apart = (volts[rows] / own_v[self._unclear] - 1) ** 2 + apart_rad**2
-                own_v[self._unclear] = np.where(apart <= AGREEMENT**2, own_v[self._unclear], np.nan)
+                apart = (volts[rows] / own_v[self.unclear] - 1) ** 2 + apart_rad**2
+                own_v[self.unclear] = np.where(apart <= AGREEMENT**2, own_v[self.unclear], np.nan)
         return own_v, own_rad
+
+    def lowest(self, volts: Floats) -> Floats:
+        """[unclear line, sample]: the lowest voltage that may be its own. NaN if any is dead, as a
+        blown fuse may hide a lower one."""
+        own_v = volts[np.vstack([self._own[self.unclear], self._others])]
+        lowest_v = own_v.min(0)
+        is_dead = (lowest_v < INDUCED_V) & (lowest_v <= DEAD_SHARE * own_v.max(0))
+        return np.where(is_dead, np.nan, lowest_v)
+
+
+def with_least_power(power: NDArray[Any], unclear: Ints, least_mva: NDArray[Any]) -> None:
+    """A line whose voltage is unclear has no known power, but its current still shows a swing.
+
+    The least apparent power that it can have then stands for its MW, over the whole span, as a
+    change would pass for a step. It has no Mvar, and no voltage by which to name a source.
+    """
+    given = np.isfinite(power[0, unclear]).sum(axis=1)
+    is_better = given < CLEAR_SHARE * np.isfinite(least_mva).sum(axis=1)
+    power[:, unclear[is_better]] = np.nan
+    power[0, unclear[is_better]] = least_mva[is_better]
 
 
 def with_spares(power: NDArray[Any], spared: Sequence[int]) -> NDArray[Any]:

@@ -9,12 +9,14 @@ Until it is learnt, a default stands in.
 """
 
 import math
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
 
-from swingwatch.arrays import STEP_S, Flags, Floats, Ints
+from swingwatch.arrays import STEP_S, Flags, Floats, Ints, Readings
 from swingwatch.estimator.area.detection.bank import LENGTHS, TURNS
+from swingwatch.estimator.area.detection.dead_voltages import LiveLevels
 from swingwatch.estimator.area.detection.signals import FAST, RATES_HZ, SLOW, VOLTAGE
 from swingwatch.estimator.tuning.detection import (
     AMBIENT_MEMORY_S,
@@ -49,13 +51,15 @@ class _StoredLevels(msgspec.Struct):
     format: int
     channels: tuple[str, ...]
     tables: tuple[bytes, bytes]  # for each view, [channel, part, filter]
+    live_kv: dict[str, float] = {}
 
 
 class AmbientLevel:
     """Its arrays are [view, channel, filter]."""
 
     def __init__(self, stored: bytes) -> None:
-        self.names, self._table = _restored(stored)  # the table has four such parts
+        self.names, self._table, live_kv = _restored(stored)  # the table has four such parts
+        self._live = LiveLevels(live_kv)
         self._noise_powers = np.zeros(FILTERS_HZ.shape)  # of the frequency's sensors
         self.follow(self.names)
 
@@ -63,6 +67,14 @@ class AmbientLevel:
         mean, looks = self._table[MEAN], self._table[MEAN_LOOKS]
         learnt = (mean * looks + self._default_sum) / (looks + self._default_looks)
         return np.asarray(np.maximum(np.minimum(learnt, self._most), self._least))
+
+    def without_dead(self, readings: Sequence[Readings], is_new: bool) -> list[Readings]:
+        """A voltage's level is a share of what it was while it was learnt, and of nothing else."""
+        readings, moved = self._live.without_dead(readings, is_new)
+        if moved:
+            self._table[:, :, np.isin(self.names, [VOLTAGE + name for name in moved])] = 0
+            self.follow(self.names)
+        return readings
 
     def floor_is_due(self, end: int) -> bool:
         is_learnt = self._table[FLOOR_LOOKS, 0, 0, 0] >= MOST_FLOOR_LOOKS / 3
@@ -108,7 +120,8 @@ class AmbientLevel:
 
     def stored(self) -> bytes:
         fast, slow = (view.astype("<f4").tobytes() for view in self._table.transpose(1, 2, 0, 3))
-        return msgspec.msgpack.encode(_StoredLevels(LEVELS_FORMAT, self.names, (fast, slow)))
+        stored = _StoredLevels(LEVELS_FORMAT, self.names, (fast, slow), self._live.levels_kv)
+        return msgspec.msgpack.encode(stored)
 
     def _bound(self, view: int) -> None:
         floor, looks = np.exp(self._table[LOG_FLOOR, view]), self._table[FLOOR_LOOKS, view, :, :1]
@@ -124,14 +137,15 @@ class AmbientLevel:
         self._default_sum[view] = most * self._default_looks
 
 
-def _restored(content: bytes) -> tuple[tuple[str, ...], Floats]:
+def _restored(content: bytes) -> tuple[tuple[str, ...], Floats, dict[str, float]]:
     """Levels that cannot be read are learnt again."""
     try:
         stored = msgspec.msgpack.decode(content, type=_StoredLevels)
         shape = len(stored.channels), 4, len(TURNS)
         table = np.array([np.frombuffer(view, "<f4").reshape(shape) for view in stored.tables])
         if stored.format == LEVELS_FORMAT and stored.channels and np.isfinite(table).all():
-            return stored.channels, table.transpose(2, 0, 1, 3).astype(np.float64, order="C")
+            table = table.transpose(2, 0, 1, 3).astype(np.float64, order="C")
+            return stored.channels, table, stored.live_kv
     except (msgspec.DecodeError, ValueError):
         pass
-    return ("frequency",), np.zeros((4, len(RATES_HZ), 1, len(TURNS)))
+    return ("frequency",), np.zeros((4, len(RATES_HZ), 1, len(TURNS))), {}

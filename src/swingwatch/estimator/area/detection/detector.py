@@ -3,13 +3,13 @@
 A bank of filters says where to look, spectra place each swing, and its envelope gives the trend.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, STEP_S, WINDOW_S, Floats, Singles, Terminals
+from swingwatch.arrays import RATE_HZ, STEP_S, WINDOW_S, Flags, Floats, Readings, Singles, Terminals
 from swingwatch.estimator.area.detection.ambient_level import AmbientLevel
 from swingwatch.estimator.area.detection.bank import TURNS
 from swingwatch.estimator.area.detection.envelope import (
@@ -57,7 +57,8 @@ class Sighting(NamedTuple):
     swings: list[SeenSwing]
     stirred: bool  # something was above ambient in the window's later half
     is_unsure: bool  # a coarse signal shows what may be a swing, or only its rounding
-    unwatched: int  # sensors
+    unwatched: int  # sensors whose frequency could show no swing
+    unexamined: tuple[Flags, Flags]  # the terminals and the voltages that lacked the samples
     watch: Watch
 
 
@@ -77,6 +78,15 @@ class Detector:
         self._followed: list[SeenSwing] = []  # the last window's
         self._untaught: BankReading | None = None
 
+    def without_dead(self, end: int, readings: Sequence[Readings]) -> list[Readings]:
+        """With NaN for each voltage while it is dead. Call it before `look`."""
+        self.learn()
+        return self._level.without_dead(readings, self._is_new(end))
+
+    def _is_new(self, end: int) -> bool:
+        """An old window is a revision, unless the clock was put right."""
+        return self._end is None or not 0 <= self._end - end < HISTORY_S
+
     def look(
         self,
         end: int,
@@ -85,9 +95,9 @@ class Detector:
         is_disturbed: Callable[[], bool],
         voltages: Voltages | None = None,
     ) -> Sighting:
-        """Only a new window teaches. An old one is a revision, unless the clock was put right."""
+        """Only a new window teaches."""
         self.learn()
-        is_new = self._end is None or not 0 <= self._end - end < HISTORY_S
+        is_new = self._is_new(end)
         names = channel_names(*(own.names if own else () for own in (terminals, voltages)))
         if names != self._level.names:
             self._slow.keep(self._level.follow(names))
@@ -104,7 +114,8 @@ class Detector:
             self._end, self._stirred_end = end, end if stirred else self._stirred_end
             self._followed, self._untaught = found, reading
         stirred = stirred or 0 <= end - self._stirred_end < WINDOW_S / 2
-        return Sighting(found + past, stirred, search.is_unsure, signals.unwatched, reading.watch())
+        lacking = signals.unwatched, signals.unexamined()
+        return Sighting(found + past, stirred, search.is_unsure, *lacking, reading.watch())
 
     def _before_first(self, signals: Signals, found: list[SeenSwing]) -> list[SeenSwing]:
         """The swings that came and went in the first window, which no earlier one has told."""

@@ -18,7 +18,8 @@ def within_room(swings: Swings, watch: Watch) -> tuple[Swings, Watch]:
     """Keeps those that are nearest to an alarm, and vouches for no size that it has left out."""
     if len(swings) <= MAX_SWINGS:
         return swings, watch
-    order = sorted(range(len(swings)), key=lambda at: _urgency(swings[at]), reverse=True)
+    urgencies = list(map(_urgency, swings.flat))
+    order = sorted(range(len(swings)), key=urgencies.__getitem__, reverse=True)
     left = swings[order[MAX_SWINGS:]]
     mhz, mw, mvar, voltage_pct = (float(np.fmax.reduce(left[size], initial=0)) for size in SIZES)
     return swings[sorted(order[:MAX_SWINGS])], watch._replace(
@@ -28,15 +29,12 @@ def within_room(swings: Swings, watch: Watch) -> tuple[Swings, Watch]:
     )
 
 
-def _urgency(swing: np.void) -> tuple[bool, bool, float]:
-    """Whether it would raise an alarm, whether it may warn of a mode, and its share of the size
-    that makes an emergency."""
+def _urgency(swing: np.void) -> tuple[int, float]:
+    """Those that would raise an alarm come first, and then other slow warnings. Among equals, each
+    goes by its share of the size that makes an emergency."""
     hz, is_warning = float(swing["hz"]), bool(swing["kind"] != OSCILLATING)
     sizes = np.nan_to_num([float(swing[size]) for size in SIZES]) / [mhz_factor(hz), 1, 1, 1]
     shares = sizes / (_LARGE if hz < SLOWEST_HZ else _NOTICEABLE)
     may_be_mode = SLOWEST_HZ <= hz <= FASTEST_HZ and shares[:2].max() >= SMALL_SHARE
-    return (
-        is_warning and bool(may_be_mode or shares.max() >= 1),
-        is_warning and hz <= FAST_ABOVE_HZ,
-        float((shares if swing["kind"] == GROWING else sizes / _LARGE).max()),
-    )
+    rank = 2 if may_be_mode or shares.max() >= 1 else int(hz <= FAST_ABOVE_HZ)
+    return rank * is_warning, float((shares if swing["kind"] == GROWING else sizes / _LARGE).max())

@@ -93,6 +93,12 @@ class Signals:
             then[FAST, :, by_s * RATE_HZ :] = now[FAST, :, : -by_s * RATE_HZ]
         return replace(self, changes=changes, known=known)
 
+    def unexamined(self) -> tuple[Flags, Flags]:
+        """The terminals, and the voltages, that have too few new samples to show a swing."""
+        lacks = np.count_nonzero(self.known[FAST, :, -STRETCH:], 1) <= LEAST_COVERAGE * STRETCH
+        mw, mvar = np.split(lacks[self.sensors : self.first_voltage], 2)
+        return mw & mvar, lacks[self.first_voltage :]
+
     def coarse_step(self, row: int) -> float:
         """Of a frequency or a voltage that mostly rests, as far as rounding explains it."""
         if row < self.sensors:

@@ -28,8 +28,6 @@ def voltages_of(readings: Sequence[Readings]) -> Voltages | None:
     for own in readings:
         if (kv := own.voltage_kv) is not None:
             names += own.stations
-            if not 0 < kv.min(initial=1) <= kv.max(initial=1) < np.inf:
-                kv = np.where((kv > 0) & (kv < np.inf), kv, np.nan)
             parts.append(resample(kv, own.rate))
     if not names:
         return None

@@ -90,7 +90,10 @@ def test_a_swing_in_any_one_signal_is_reported(is_fast, signal, trouble):
     elif trouble == "open line":
         fleet.values[0, :HZ, 5 * rate :] = 30 * fleet.noise(4)[:, 5 * rate :]
     calm = fleet.values.copy()
-    fleet.swing(station, signal, hz, 30)
+    fleet.swing(station, signal, hz, 30, share=0.3)
+    if signal == "voltage_pct":  # the power stays as it was
+        fleet.values[station, LINE:HZ] *= calm[station, BUS] / fleet.values[station, BUS]
+        fleet.values[station, OTHER_BUS] *= fleet.values[station, BUS] / calm[station, BUS]
     copies = [fleet.values]
     if "copy" in trouble:
         place = station, SIGNALS[signal][0]

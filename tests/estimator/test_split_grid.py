@@ -8,7 +8,8 @@ from support.swings import TIMES_S
 
 from swingwatch.estimator.area.monitor import MEAN_TAPER, Monitor
 from swingwatch.estimator.certify.split import count_strays, split_notices
-from swingwatch.estimator.report import LocalEstimates
+from swingwatch.estimator.model import LocalFit
+from swingwatch.estimator.report import LocalEstimates, encode_report
 
 AREAS, HOSTILE = 40, 4
 
@@ -118,3 +119,18 @@ def test_clocks_that_go_wrong_and_are_put_right_are_never_confirmed(until_s):
 
 def test_an_island_that_is_no_further_off_than_a_clock_is_confirmed_and_stays_so():
     assert all(confirmed_at_30_mhz(is_island=True)[40:])
+
+
+@pytest.mark.parametrize("apart_hz", [0.02, 0.026, 0.3])
+@pytest.mark.parametrize("lower", [7, 8, 9, 10, 11])
+def test_ly1_no_two_liars_hide_a_grid_that_has_split_near_its_middle(lower, apart_hz):
+    rng, areas = np.random.default_rng(lower), list(range(20))
+    sides = set(range(lower)), set(range(lower, 18))
+    for _ in range(40):
+        shares = np.repeat([[0.0] * 3, [1] * 3], [lower, 20 - lower], axis=0)
+        shares[18:] = rng.choice([-3, 0.3, 0.5, 0.7, 4, np.nan], (rng.integers(1, 3), 3))
+        said_hz = 60 + apart_hz * shares + rng.normal(0, 1e-4, shares.shape)
+        fits = (LocalFit("quiet", means_hz=(a, b), newest_hz=c) for a, b, c in said_hz)
+        estimates = LocalEstimates.read(areas, dict(enumerate(map(encode_report, fits))))
+        confirmed = [n for n in split_notices(estimates, areas, 2) if n.confirmed]
+        assert [set(n.areas) - {18, 19} in sides for n in confirmed] == [True]

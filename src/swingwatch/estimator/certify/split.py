@@ -26,39 +26,63 @@ MOST_STRAYED, SURE_STRAYED = 15, 3
 LONG_STRAYED, KEPT_STRAYED = 9, 39
 
 
-def _from_median_hz(estimates: LocalEstimates) -> Floats:
-    """[area, stretch]. 0 where it is unknown."""
-    if not len(means_hz := estimates.means_hz):
-        return means_hz
-    middles = np.isfinite(means_hz).sum(0) // 2
-    return np.asarray(np.nan_to_num(means_hz - np.sort(means_hz, axis=0)[middles, [0, 1]]))
+def _main_part(estimates: LocalEstimates) -> Flags:
+    """The areas that keep together in the largest island.
+
+    If no island has half of the areas, liars can put the median of all where they like. But the
+    larger of two has a third, and so holds one of these ranks in both stretches.
+    """
+    means_hz = estimates.means_hz
+    is_known = np.isfinite(means_hz).any(1)
+    parts = (
+        is_known & ~(abs(means_hz - _at_rank_hz(means_hz, share)) > SPLIT_HZ / 2).any(1)
+        for share in (1 / 2, 1 / 3, 2 / 3)
+    )
+    main = max(parts, key=np.count_nonzero)
+    return np.asarray(main if 3 * main.sum() >= is_known.sum() else is_known)
+
+
+def _at_rank_hz(means_hz: Floats, share: float) -> Floats:
+    """[stretch]: the figure that has this share of the known ones below it."""
+    ranks = (share * np.isfinite(means_hz).sum(0)).astype(np.int64)
+    return np.sort(np.vstack([means_hz, [np.nan, np.nan]]), axis=0)[ranks, [0, 1]]
+
+
+def _from_main_hz(estimates: LocalEstimates) -> Floats:
+    """[area, stretch], from the main part's median. 0 where it is unknown."""
+    main_hz = _at_rank_hz(estimates.means_hz[_main_part(estimates)], 1 / 2)
+    return np.asarray(np.nan_to_num(estimates.means_hz - main_hz))
+
+
+def _main_median(estimates: LocalEstimates, figures: Floats) -> float:
+    known = figures[_main_part(estimates) & np.isfinite(figures)]
+    return float(np.median(known)) if len(known) else np.nan
 
 
 def _offsets_hz(estimates: LocalEstimates) -> Floats:
-    """From the median area. It is 0 unless both stretches are off, or the area is far off still.
+    """From the main part. It is 0 unless both stretches are off, or the area is far off still.
 
     A trip moves the areas' angles once, which shows in one stretch alone. Nor is an area off by
     what the drift of its sensors' clocks explains.
     """
-    earlier, later = _from_median_hz(estimates).T
+    earlier, later = _from_main_hz(estimates).T
     side, newest_hz = np.sign(later), estimates.newest_hz
     is_off = np.minimum(earlier * side, abs(later)) > SPLIT_HZ
-    if not np.isnan(newest_hz).all():
-        newest_hz = newest_hz - np.nanmedian(newest_hz)
-        is_off |= np.minimum(newest_hz * side, abs(later)) > CLEAR_SPLIT_HZ
+    newest_hz = newest_hz - _main_median(estimates, newest_hz)
+    is_off |= np.minimum(newest_hz * side, abs(later)) > CLEAR_SPLIT_HZ
     clocks_hz = estimates.clocks_hz * side
     is_clock = (clocks_hz > SPLIT_HZ / 2) & (abs(later) < CLOCK_MARGIN * clocks_hz + SPLIT_HZ / 2)
     return np.asarray(later * (is_off & ~is_clock))
 
 
 def _may_be_clocks(estimates: LocalEstimates) -> Flags:
-    return np.asarray(abs(_from_median_hz(estimates)).max(1) < CLOCK_HZ)
+    return np.asarray(abs(_from_main_hz(estimates)).max(1) < CLOCK_HZ)
 
 
 def islands(estimates: LocalEstimates) -> list[Ints]:
     """Rows of the roster, for each part but the main one.
 
-    Parts are found by their distance from the median, as liars could fill any gap.
+    Parts are found by their distance from the main one, as liars could fill any gap.
     """
     offsets_hz = _offsets_hz(estimates)
     rows = np.flatnonzero(offsets_hz)
@@ -121,7 +145,7 @@ def count_strays(
 def _strays_hz(estimates: LocalEstimates) -> tuple[Floats, float]:
     """How far each area's change is from the grid's, and the grid's."""
     changes_hz = np.diff(estimates.means_hz)[:, 0]
-    grid_hz = float(np.nanmedian(changes_hz))
+    grid_hz = _main_median(estimates, changes_hz)
     return abs(changes_hz - grid_hz), grid_hz
 
 

@@ -183,6 +183,17 @@ def test_ad15_a_start_does_not_vouch_for_swings_that_need_more_history():
     assert from_hz[20] == pytest.approx(0.15) and from_hz[200] == 0.02
 
 
+@pytest.mark.parametrize(("quantity", "size"), [("mw", 98), ("mvar", 40), ("voltage_pct", 5)])
+@pytest.mark.parametrize("from_s", [5, 10, 14, 17])
+def test_ou4_a_swing_that_starts_in_the_first_window_is_not_its_ambient_level(
+    quantity, size, from_s
+):
+    day = calm(30, seconds=44, seed=from_s)
+    day.add(quantity, size, 0.9, from_s)
+    fits = [fit for end, fit in day.watch() if end >= from_s + 6]
+    assert all((abs(fit.swings["hz"] - 0.9) < 0.05).any() for fit in fits)
+
+
 def test_os2_a_ringdown_that_is_over_before_the_first_window_ends_is_named():
     day, time_s = calm(30, seconds=20), np.arange(19 * 30) / 30
     day.signals["mhz"][:, 30:] += 75 * np.exp(-0.36 * time_s) * np.sin(2 * np.pi * 2.2 * time_s)

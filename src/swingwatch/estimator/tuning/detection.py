@@ -19,6 +19,7 @@ DEFAULT_AMBIENT_MHZ = 1.1  # at most, until it is learnt: 5 mHz is then a swing 
 AMBIENT_MEMORY_S = 600  # long against a mode's own beats, and short against the day's load
 # The level is learnt afresh once the floor above this frequency has fallen so many times.
 NOISE_BAND_HZ, QUIETER = 1.2, 2.5
+ONSET_LIFT = 3.0  # a floor that is so many times that of its calmer half holds a swing's start
 BURST_OVER_RANGE = 4.0  # of the motion around it. One random ringdown in 1,000 reaches that
 NOISE_MARGIN = 1.5  # on a sensor's noise, which a few seconds measure only roughly
 # Flickering between two values stirs an area from 0.3 of a coarse sensor's step. It can read as

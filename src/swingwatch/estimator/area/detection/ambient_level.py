@@ -35,6 +35,7 @@ from swingwatch.estimator.tuning.detection import (
 LEVELS_FORMAT = 1
 MEAN, MEAN_LOOKS, LOG_FLOOR, FLOOR_LOOKS = range(4)
 FLOOR_EVERY_S = 10  # and a third as often once it is learnt
+YOUNG_LOOKS = 4
 MOST_FLOOR_LOOKS = AMBIENT_MEMORY_S / FLOOR_EVERY_S
 
 # These are [view, 1, filter]. A look is one filter's length of new samples.
@@ -79,6 +80,12 @@ class AmbientLevel:
     def floor_is_due(self, end: int) -> bool:
         is_learnt = self._table[FLOOR_LOOKS, 0, 0, 0] >= MOST_FLOOR_LOOKS / 3
         return end % (FLOOR_EVERY_S * (3 if is_learnt else 1)) == 0
+
+    def is_young(self, channels: Ints) -> Flags:
+        """Whether one floor can still decide each one's level. The frequency's has a default."""
+        return np.asarray(
+            (self._table[FLOOR_LOOKS, FAST, channels, 0] < YOUNG_LOOKS) & (channels > 0)
+        )
 
     def learn_mean(self, powers: Floats, usable: Flags) -> None:
         mean, looks = self._table[MEAN], self._table[MEAN_LOOKS]

@@ -30,6 +30,7 @@ from swingwatch.estimator.tuning.detection import (
     FULL_COVERAGE,
     KEPT_OVER_AMBIENT,
     LEAST_COVERAGE,
+    ONSET_LIFT,
     PEAK_VALLEY_SHARE,
     STIRRED_OVER_AMBIENT,
     SWING_OVER_AMBIENT,
@@ -223,6 +224,17 @@ class BankReading:
         known = signals.known[view, :, -reach:]
         return bank.floor_powers(signals.changes[view], known, rows, len(typical), first)
 
+    def _without_onsets(self, rows: Ints, floors: Floats) -> Floats:
+        """A swing that starts lifts the whole spectrum, but only in the half that has its start."""
+        changes, known = self.signals.changes[FAST, rows], self.signals.known[FAST, rows]
+        half = (bank.REACH - int(known[:, -bank.REACH :].any(0).argmax())) // 2
+        calmer = floors.copy()
+        for part in slice(-2 * half, -half), slice(-half, None):
+            if len(own := (known[:, part].mean(1) > FULL_COVERAGE).nonzero()[0]):
+                found = bank.floor_powers(changes[:, part].copy(), known[:, part], own, 0, 0)
+                calmer[own] = np.minimum(calmer[own], found)
+        return np.where(floors > ONSET_LIFT**2 * calmer, calmer, floors)
+
     def _learn_floors(self, wanted: Flags) -> None:
         signals = self.signals
         # A few seconds give a floor far below that of a real grid's slow ambient swings.
@@ -232,6 +244,9 @@ class BankReading:
             if len(channels := wanted[view].nonzero()[0]):
                 typical = self._typical(view)
                 floors = self._floors(view, channels, typical, bank.REACH, 0)
+                if view == FAST and (is_young := self._level.is_young(channels)).any():
+                    rows = channels[is_young] + (signals.sensors - 1)
+                    floors[is_young] = self._without_onsets(rows, floors[is_young])
                 noise = bank.noise_powers(signals.changes[view, typical])
                 self._level.learn_floor(view, channels, floors, noise)
 

@@ -1,9 +1,22 @@
 """An area that had no processor time looks for swings in the windows that it skipped."""
 
+import time
+from itertools import pairwise
+
+import numpy as np
+import pytest
+from support.pmu import ORIGIN_S, configuration, frames, run_of, until
+
 from bench.notices.cluster import fit_of
+from swingwatch.cluster.local import lay_out
+from swingwatch.config import NodeContext
+from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import GROWING, LocalFit
+from swingwatch.nodes.area import AreaNode
 from swingwatch.nodes.area_late import LateWatch
-from swingwatch.protocol.messages import MAX_LATE_REPORTS
+from swingwatch.nodes.area_samples import AreaSamples
+from swingwatch.protocol.messages import MAX_LATE_REPORTS, ClusterTime, Receipt, Subject
+from swingwatch.protocol.timing import latest_end
 
 
 def reported(closed_ends, swinging):
@@ -33,3 +46,44 @@ def test_an_area_catches_up_only_once_it_keeps_up():
 def test_a_step_of_the_time_orders_no_more_than_the_samples_that_are_kept():
     sent = reported([100, *range(9000, 9040, 2), *range(200, 240, 2)], swinging=range(10_000))
     assert all(8940 <= end < 9000 for ends in sent for end in ends)
+
+
+@pytest.mark.parametrize("pause_s", [44, 56, 110])
+def test_js39_the_frames_that_waited_through_a_pause_are_searched(tmp_path, pause_s):
+    context = NodeContext(tmp_path, lay_out(4, "127.0.0", 0), "area-0")
+    area, config, arriving = AreaSamples(context, Participant), configuration(), []
+    nothing = area.reader.take(ORIGIN_S)
+    area.reader.take = lambda now_s: nothing._replace(readable=[arriving.pop()] if arriving else [])
+    times_s = np.arange(30 * (pause_s + 70)) / 30
+    hz = 60 + np.random.default_rng(0).normal(0, 3e-4, (3, len(times_s)))
+    hz += 0.08 * np.sin(2 * np.pi * 0.7 * (times_s - 32).clip(0, 10))
+    told, ends = [], [0, 30, *range(30 + pause_s, 71 + pause_s, 2)]
+    for before, end in pairwise(ends):
+        sent = frames(config, before, end, frequency_hz=hz[:, 30 * before : 30 * end])
+        arriving.append(run_of(config, sent))
+        area.complete_until(now_s := ORIGIN_S + end, now_s)
+        area.fit(Subject("window", now_s), now_s, lambda: 0.0)
+        told += [late_end - ORIGIN_S for late_end, _ in area.take_late_reports()]
+        area.between_windows(now_s + 1)
+    assert {38, 40, 42} <= set(told) and len(told) == len(set(told))
+
+
+async def test_js3_an_area_that_restarts_still_offers_the_swings_that_it_owed(tmp_path):
+    context = NodeContext(tmp_path, lay_out(4, "127.0.0", 0), "area-0")
+    report, end = Participant(fit_of([(0.7, 80, GROWING)])).report, latest_end(time.time()) - 30
+
+    async def restarted(node):
+        node._before_shipping()
+        await until(lambda: not node._samples.owed.writer.is_busy)
+        return AreaNode(context)
+
+    node = AreaNode(context)
+    for each in end - 1000, end:
+        node._area._owed.add(each, True, report)
+    old_swing = node._area._owed.old_swing(time.time())
+    node = await restarted(node)
+    offer = node.answer("coordinator-0", ClusterTime(time.time(), hand_over_since_s=0))
+    assert [each[:2] for each in offer.reports] == [(end, True)]
+    assert old_swing and node._area._owed.old_swing(time.time()) == old_swing
+    node.answer("coordinator-0", Receipt([(end, True)], old_swing))
+    assert not (await restarted(node))._area.still_owed(time.time())

@@ -47,7 +47,7 @@ class AreaNode:
         self._samples = AreaSamples(context, self.respondent, self.now_s)
         names = [node.name for node in self._coordinators]
         wait_s = context.config.estimator.sample_wait_s
-        self._area = Area(names, wait_s, self._samples, time.time)
+        self._area = Area(names, wait_s, self._samples, time.time, self._samples.owed.content)
         self._poller = Poller(self._poll)
         self._told_time = asyncio.Event()
         self._inbox, self._relay = Inbox(self.answer), Relay(self.send)
@@ -76,6 +76,7 @@ class AreaNode:
     def _before_shipping(self) -> None:
         task = asyncio.current_task()
         self._samples.between_windows(self.now_s(), is_stopping=bool(task and task.cancelling()))
+        self._samples.owed.keep(self._area.still_owed(self.now_s()))
 
     def now_s(self) -> float:
         return self._area.clock.now(time.monotonic(), time.time())

@@ -7,7 +7,7 @@ from swingwatch.arrays import LATE_S, STEP_S
 from swingwatch.estimator.model import LocalFit, Swings, are_told
 from swingwatch.estimator.report import encode_report
 from swingwatch.protocol.messages import MAX_LATE_REPORTS
-from swingwatch.protocol.timing import REVISABLE_S
+from swingwatch.protocol.timing import REVISABLE_S, latest_end
 
 NOTABLY_LARGER = 1.5  # a late sensor's swing, than the one that was told
 
@@ -40,8 +40,11 @@ class LateWatch:
     def rested(self, end: int, fit: LocalFit | None) -> None:
         """The other half of the pair has the vote, but may lack the samples that show a swing."""
         self.closed(end, fit)
-        if fit and len(fit.swings):
-            self._reports.append((end, encode_report(fit)))
+        self._tell(end, fit)
+
+    def leave_until(self, time_s: float) -> None:
+        """The windows since the last one that it closed are looked at by a `Pause`."""
+        self._last_end = latest_end(time_s)
 
     def came_late(self, time_s: float) -> None:
         self._lacking |= {end for end in self._told if end > time_s}
@@ -54,10 +57,19 @@ class LateWatch:
                 told, fit = self._told.pop(end), self._look(end)
                 if fit and not are_told(fit.swings, told, NOTABLY_LARGER):
                     self._reports.append((end, encode_report(fit)))
-        while self._skipped and self._may_catch_up:
-            end, self._may_catch_up = self._skipped.pop(0), self._may_catch_up - 1
-            if (fit := self._look(end)) and len(fit.swings):
-                self._reports.append((end, encode_report(fit)))
+        while self._skipped and self.has_time():
+            self.caught_up(end := self._skipped.pop(0), self._look(end))
+
+    def has_time(self) -> bool:
+        return self._may_catch_up > 0 and len(self._reports) < MAX_LATE_REPORTS
+
+    def caught_up(self, end: int, fit: LocalFit | None) -> None:
+        self._may_catch_up -= 1
+        self._tell(end, fit)
+
+    def _tell(self, end: int, fit: LocalFit | None) -> None:
+        if fit and len(fit.swings):
+            self._reports.append((end, encode_report(fit)))
 
     def take_reports(self) -> list[tuple[int, bytes]]:
         return [self._reports.popleft() for _ in range(min(len(self._reports), MAX_LATE_REPORTS))]

@@ -28,6 +28,8 @@ from swingwatch.linux import return_freed_memory
 from swingwatch.nodes.area_ambient import AreaAmbient
 from swingwatch.nodes.area_late import LateWatch
 from swingwatch.nodes.area_levels import LevelsFile
+from swingwatch.nodes.area_owed import OwedFile
+from swingwatch.nodes.area_pause import Pause
 from swingwatch.nodes.area_source import forget_other_map, forget_other_source, source_since_s
 from swingwatch.nodes.area_unshipped import UnshippedFile
 from swingwatch.nodes.splitter import AreaStreams
@@ -47,6 +49,7 @@ from swingwatch.protocol.timing import REVISABLE_S, SMALL_AREA_SENSORS
 
 FIT_SPAN_S = LEAD_S + WINDOW_S
 ASSESS_EVERY_S = 9.5
+LONG_PAUSE_S = REVISABLE_S - LATE_S  # the buffer keeps a shorter one until the area has caught up
 TRIM_EVERY_S = 60  # freed memory is kept, but what a rare window needed should not be for ever
 DRAFTS_SPREAD_S = 0.28  # areas that all work at once slow each other down by a third
 SHORTEST_WAIT_S = 0.005  # less is the rounding of a frame's time
@@ -67,6 +70,7 @@ class AreaSamples:
         trace, levels = context.data_dir / "ambient.trace", context.data_dir / "ambient.levels"
         unshipped = context.data_dir / "unshipped"
         forget_other_source(context, [trace, levels, unshipped])
+        self.owed = OwedFile(context.data_dir / "owed")
         forget_other_map(context, levels)
         self._source_since_s = source_since_s(context)
         self.unshipped = UnshippedFile(unshipped)
@@ -83,6 +87,7 @@ class AreaSamples:
         self._monitor = Monitor(self._levels.read(), len(context.config.area_ids()))
         self._turns = Turns(context.node.number, len(context.config.area_ids()))
         self._late = LateWatch(self._look_again, self._buffer.is_whole_until)
+        self._pause: Pause | None = None
         self._respondent, self._streams_clock = respondent, StreamsClock()
         self._fitted_until_s = self._collected_at_s = self._assessed_at_s = 0.0
         self._ages_s: deque[tuple[int, float | None]] = deque(maxlen=REVISABLE_S // STEP_S + 1)
@@ -99,7 +104,7 @@ class AreaSamples:
 
     def _take_settings(self, context: NodeContext, levels: Path) -> None:
         self._configured = {line.terminal for line in context.node.lines}
-        self._settings_version = context.config.version
+        self._settings_version, self._areas = context.config.version, len(context.config.area_ids())
         self._is_paired = any(n.number == self._number for n in context.config.with_role("standby"))
         self._buffer.expect_only(self.reader.meters)
         forget_other_source(context, [])  # it notes them for the next start
@@ -114,12 +119,19 @@ class AreaSamples:
             self._collect(now_s)
         self._all_decoded = self._has_window = False
         self._late.tend(now_s)
+        self._catch_up(now_s)
         self.ambient.tend(now_s, may_fit=self._windows_on_duty > 1)
         self._monitor.detector.learn()
         self._levels.tend(now_s, self._monitor.detector.stored_levels)
         is_small = self._health.sensors <= SMALL_AREA_SENSORS  # or its next close would be late
         if is_small and (now_s + self._number) % TRIM_EVERY_S < STEP_S:
             return_freed_memory()
+
+    def _catch_up(self, now_s: float) -> None:
+        while self._pause and self._late.has_time() and (seen := self._pause.look(now_s)):
+            self._late.caught_up(*seen)
+        if self._pause and self._pause.is_over(now_s):
+            self._pause = None
 
     def take_in(self) -> None:
         """The frames that came unasked. So a large area decodes them before the close."""
@@ -131,10 +143,14 @@ class AreaSamples:
         now_s = max(now_s, self._now_s())  # after a pause, frames would seem to have come early
         if now_s < self._collected_at_s - AGREEMENT_S:  # its clock was ahead, and is put right
             self._collected_at_s = self._fitted_until_s = 0.0
+        if self._collected_at_s and now_s > self._collected_at_s + LONG_PAUSE_S:
+            self._note_pause(self._collected_at_s, now_s)
         # Audit picks runs by arrival time, so that must rise even if the clock steps back.
         self._collected_at_s = max(now_s, self._collected_at_s + 1e-6)
         taken = self.reader.take(self._collected_at_s)
         self.shipper.add(*taken.runs, *taken.rulings)
+        if self._pause:
+            self._pause.add(taken.readable, taken.revised, now_s)
         if taken.left:
             self.shipper.recover(taken.left)
         for run in taken.left:
@@ -147,6 +163,13 @@ class AreaSamples:
                 self._note_late([t for t in run.times_s if t < self._fitted_until_s])
         for run in taken.revised:
             self._buffer.forget_doubted(run)
+
+    def _note_pause(self, from_s: float, to_s: float) -> None:
+        if not self._pause:
+            monitor = Monitor(self._monitor.detector.stored_levels(), self._areas)
+            self._pause = Pause(from_s, to_s, monitor)
+        self._pause.to_s = to_s
+        self._late.leave_until(to_s)
 
     async def reload(self, now_s: float) -> None:
         async for runs in self.shipper.reload(now_s - FIT_SPAN_S, now_s):

@@ -34,6 +34,7 @@ LOOK_AGAIN_S = 0.008
 LONGEST_WAIT_S = 1.9  # for samples: the next window is then due, and the leader's wait is over
 KEPT_WINDOWS = 3
 RESTING_PHASE_S = 1.0
+OVERDUE_S = DEADLINE_S + STEP_S  # for a receipt. While all is well, no report waits so long
 
 
 @dataclass(frozen=True)
@@ -81,7 +82,9 @@ class Area:
         sample_wait_s: float,
         samples: Samples,
         read_wall_s: Callable[[], float],
+        owed: bytes = b"",
     ) -> None:
+        """`owed` is from `still_owed` of its last run."""
         self.clock = AreaClock()
         self._coordinators, self._sample_wait_s = coordinators, min(sample_wait_s, LONGEST_WAIT_S)
         self._look_s = -FIRST_LOOK_S  # from a window's end
@@ -89,7 +92,7 @@ class Area:
         self._closed_end: int | None = None
         self._windows: dict[Subject, Respondent] = {}
         self._asked: dict[Subject, Fitted | None] = {}
-        self._owed = Owed()
+        self._owed = Owed(owed)
         self._may_rest: dict[str, bool] = {}  # a standby's last `Duty` on each link
         self._rested_end: int | None = None
         self._newest_epoch = 0
@@ -103,6 +106,10 @@ class Area:
     def is_resting(self) -> bool:
         """Not while any coordinator wants its reports, or none can say."""
         return bool(self._may_rest) and all(self._may_rest.values())
+
+    def still_owed(self, now_s: float) -> bytes:
+        """To keep through a restart. A new run finds later swings again, in its first window."""
+        return self._owed.stored(now_s - OVERDUE_S)
 
     def unlinked(self, coordinator: str) -> None:
         self._may_rest.pop(coordinator, None)

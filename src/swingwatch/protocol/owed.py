@@ -7,12 +7,15 @@
 3. A swing is old once the leader turns it away, or its window can no longer be revised. The area
    sums its old swings up, and offers them one at a time. The leader lists them in the next
    record's `earlier_swings`. Areas take turns there, so liars can only delay one another's.
+4. What is overdue is also on the area's disk, so that a restart loses none of it.
 
 At worst, a swing is told twice.
 """
 
+from contextlib import suppress
 from math import inf
 
+from msgspec import DecodeError, msgpack
 from msgspec.structs import asdict, replace
 
 from swingwatch.arrays import HEARD_FOR_S, STEP_S, WINDOW_S
@@ -29,17 +32,27 @@ MAX_CARRIED = 20  # by one record
 OFFERED_AT_ONCE = 32  # about 12 kB, which is a fifth of what a link may carry in a window
 
 Key = tuple[int, bool]  # a window's end, and whether this is the report that closed it
+Stored = tuple[list[tuple[int, bool, bytes]], list[OldSwing]]
 
 
 class Owed:
     """An area's side."""
 
-    def __init__(self) -> None:
+    def __init__(self, stored: bytes = b"") -> None:
         self._reports: dict[Key, bytes] = {}  # while their windows can be revised
         self._owed: set[Key] = set()  # those that await a receipt
         self._offered: set[Key] = set()  # in this round through them
         self._untold: set[Key] = set()  # those that never had one, and are in no old swing
         self._old: list[OldSwing] = []
+        with suppress(DecodeError):
+            reports, self._old = msgpack.decode(stored, type=Stored)
+            for report in reports:
+                self.add(*report)
+
+    def stored(self, last_end: float) -> bytes:
+        """What the ledger may lack of the windows up to that one. It is empty if there is none."""
+        reports = [(*key, self._reports[key]) for key in sorted(self._untold) if key[0] <= last_end]
+        return msgpack.encode((reports, self._old)) if reports or self._old else b""
 
     def add(self, end: int, is_first: bool, report: bytes) -> None:
         if (key := (end, is_first)) not in self._reports and has_swing(report):

@@ -228,11 +228,12 @@ class BankReading:
         """A swing that starts lifts the whole spectrum, but only in the half that has its start."""
         changes, known = self.signals.changes[FAST, rows], self.signals.known[FAST, rows]
         half = (bank.REACH - int(known[:, -bank.REACH :].any(0).argmax())) // 2
-        calmer = floors.copy()
+        # A short span understates a real grid's floor at the filters that are longer than it.
+        calmer, margins = floors.copy(), np.maximum(bank.LENGTHS / half, 1) ** 4
         for part in slice(-2 * half, -half), slice(-half, None):
             if len(own := (known[:, part].mean(1) > FULL_COVERAGE).nonzero()[0]):
                 found = bank.floor_powers(changes[:, part].copy(), known[:, part], own, 0, 0)
-                calmer[own] = np.minimum(calmer[own], found)
+                calmer[own] = np.minimum(calmer[own], margins * found)
         return np.where(floors > ONSET_LIFT**2 * calmer, calmer, floors)
 
     def _learn_floors(self, wanted: Flags) -> None:

@@ -10,12 +10,16 @@ from pathlib import Path
 
 import aiohttp
 import pytest
-from support.gateway import tone, until
+from support.gateway import mode, tone, until
 
 from swingwatch.cluster import logs
+from swingwatch.control_room import FlowPath, PathTerminal
 from swingwatch.gateway.alarms import outbox
 from swingwatch.gateway.api import downloads
+from swingwatch.gateway.api.app import ROUTES
+from swingwatch.gateway.history import database
 from tests.gateway.test_alarm_restarts import impatient
+from tests.gateway.test_not_known import VALUES
 
 __all__ = ["impatient"]  # a fixture
 
@@ -102,3 +106,32 @@ async def test_ad5_no_download_closes_its_files_on_the_loop(
         assert answer.status == (505 if is_cut_short else 200) and await answer.read()
     await until(lambda: all(closers.values()))
     assert len(closers) == 2 and threading.main_thread() not in closers.values()
+
+
+async def test_sx1_every_route_answers_while_the_disk_hangs(rig, monkeypatch):
+    rig.config.gateway.paths = [
+        FlowPath(name="Tie", terminals=[PathTerminal(area=2, terminal="I")])
+    ]
+    rig.stores.check = rig.stores.acknowledged = lambda *_: asyncio.sleep(0, [])
+    rig.publish(mode(), count=5)
+    await rig.start(0)
+    await rig.settled()
+    monkeypatch.setattr(database, "READ_WITHIN_S", 0.05, raising=False)
+    values = VALUES | {"end": rig.end, "from": rig.end - 20, "to": rig.end}
+    query = "&".join(f"{name}={value}" for name, value in values.items())
+    paths = [route.path for route in ROUTES if route.method == "GET" and route.path != "/v1/stream"]
+    thread, thawed = rig.gateways[0].database._thread, threading.Event()
+    hanging = asyncio.create_task(rig.gateways[0].database.run(lambda _: thawed.wait(60)))
+    try:
+        answers = {path: await rig.get(f"{path.format(**values)}?{query}") for path in paths}
+        for _ in range(50):
+            await rig.get("/v1/events")
+        assert thread._work_queue.qsize() < 50
+    finally:
+        thawed.set()
+        await hanging
+    refused = {path for path, each in answers.items() if b"disk is slow" in each.body}
+    assert refused >= {"/v1/events", "/v1/baselines", "/v1/report", "/v1/cluster/changes"}
+    assert {answers[path].status for path in refused} == {503}
+    monkeypatch.undo()
+    assert (await rig.get("/v1/events")).json["events"]

@@ -18,6 +18,7 @@ from swingwatch.cluster.local import certify_all, lay_out
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.gateway.api.app import serve
+from swingwatch.gateway.disk import DiskTrouble
 from swingwatch.gateway.follow import open_session
 from swingwatch.gateway.report.reporter import DRAW_S
 from swingwatch.gateway.service import Gateway
@@ -198,6 +199,8 @@ class Rig:
             await until(lambda: task.done() or is_listening(gateway.context.node.port))  # noqa: B023
             if task.done():
                 self._tasks.pop(number).result()
+            with suppress(DiskTrouble):  # a slow disk takes seconds to make the file
+                await gateway.database.run(lambda _: None)
 
     async def stop(self, *numbers):
         for number in numbers or list(self._tasks):

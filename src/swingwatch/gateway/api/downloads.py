@@ -15,6 +15,7 @@ from aiohttp import HttpVersion11, web
 from swingwatch.errors import UserError
 from swingwatch.gateway.api.routes import Problem
 from swingwatch.gateway.delivery import STALLED_S
+from swingwatch.gateway.disk import DiskTrouble, on_disk
 from swingwatch.ledger.client import BrokenChain, Unavailable
 from swingwatch.linux import TCP_NOTSENT_LOWAT
 from swingwatch.phasor.readers.scratch import Scratch
@@ -154,7 +155,7 @@ async def download(
                 await this.send(response, first)
                 async for chunk in chunks:
                     await this.send(response, chunk)
-            except (Unavailable, BrokenChain, UserError, OSError) as error:
+            except (Unavailable, BrokenChain, DiskTrouble, UserError, OSError) as error:
                 log.warning("the download of %s was cut short: %r", name, error)
                 this.transport.abort()
     finally:
@@ -178,10 +179,10 @@ async def _of_known_length(
                 if spool.tell() + len(chunk) > MOST_SPOOLED_BYTES:
                     raise Problem(505, NEEDS_HTTP_1_1)
                 try:
-                    await asyncio.to_thread(write, chunk)
+                    await on_disk(write, chunk)
                 except OSError:
                     raise Problem(507, NEEDS_ROOM_OR_HTTP_1_1) from None
         response.content_length = spool.tell()
-        await asyncio.to_thread(spool.seek, 0)
-        while chunk := await asyncio.to_thread(spool.read, CHUNK_BYTES):
+        await on_disk(spool.seek, 0)
+        while chunk := await on_disk(spool.read, CHUNK_BYTES):
             yield chunk

@@ -13,6 +13,7 @@ from aiohttp import web
 from msgspec import Meta, Struct
 from msgspec.structs import asdict
 
+from swingwatch.gateway.disk import in_request
 from swingwatch.gateway.overdue import Overdue
 from swingwatch.gateway.service import Gateway
 
@@ -89,6 +90,7 @@ class Turns:
 
 async def handle(route: Route, turns: Turns | None, request: web.Request) -> web.StreamResponse:
     gateway = request.app[GATEWAY]
+    in_request.set(True)
     given = asdict(
         parsed({**request.query, **await request.post(), **request.match_info}, route.parameters)
     )

@@ -17,6 +17,7 @@ from swingwatch.control_room import OpenId, import_extra, is_safe_url
 from swingwatch.errors import UserError
 from swingwatch.gateway.api.access import ACCESS, SIGN_IN
 from swingwatch.gateway.api.routes import Problem, Routes
+from swingwatch.gateway.disk import on_disk
 from swingwatch.gateway.service import Gateway
 from swingwatch.gateway.tokens import Holder, TokenRole, end_sessions, start_session
 from swingwatch.phasor.names import printable
@@ -68,7 +69,7 @@ async def finish(
         raise Problem(403, f"{name} is in none of the groups that may use swingwatch", name)
     role: TokenRole = "operator" if is_operator else "viewer"
     expires_at = int(gateway.clock.now_s() + 3600 * settings.session_hours)
-    token = await asyncio.to_thread(start_session, gateway.context.data_dir, name, role, expires_at)
+    token = await on_disk(start_session, gateway.context.data_dir, name, role, expires_at)
     gateway.security.note("sign-in", name, address=request.remote, role=role, subject=claims["sub"])
     return {"token": token}
 
@@ -77,7 +78,7 @@ async def finish(
 async def sign_out(gateway: Gateway, request: web.Request) -> object:
     """Ends this session. A token from `swingwatch token` stays valid."""
     if holder := request.app[ACCESS].signed_in(request):
-        await asyncio.to_thread(
+        await on_disk(
             end_sessions, gateway.context.data_dir, lambda own: own.sha256 == holder.sha256
         )
         gateway.security.note("sign-out", holder.name, address=request.remote)

@@ -5,6 +5,7 @@ import logging
 import os
 import re
 import sqlite3
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
@@ -13,6 +14,7 @@ from pathlib import Path
 from typing import Concatenate, ParamSpec, TypeVar
 
 from swingwatch.files import OWNER_ONLY
+from swingwatch.gateway.disk import READ_WITHIN_S, DiskTrouble, SlowDisk, in_request, in_time
 from swingwatch.gateway.history.rows import (
     Damaged,
     Row,
@@ -22,6 +24,8 @@ from swingwatch.gateway.history.rows import (
     insert,
     is_sound,
 )
+
+__all__ = ["Database", "DiskTrouble", "keep_newest", "prepare"]
 
 log = logging.getLogger(__name__)
 
@@ -63,15 +67,12 @@ CHECK_EVERY_S = 3600.0
 CHECKED_AT_ONCE, CHECK_PAUSE_S = 500, 0.01  # rows, so that no request or record waits for long
 
 
-class DiskTrouble(Exception):
-    pass
-
-
 class Database:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._thread = ThreadPoolExecutor(1, "history")
         self._connection: sqlite3.Connection | None = None
+        self._busy_since_s: float | None = None  # with the present transaction
         self.set_asides = 0
         self.filling = asyncio.Lock()  # so that nothing is worked out while checkpoints bring it
 
@@ -84,6 +85,7 @@ class Database:
         """Does that work as one transaction. Raises DiskTrouble."""
 
         def transact() -> Result:
+            self._busy_since_s = time.monotonic()
             try:
                 with self._opened() as connection:
                     return work(connection, *args, **kwargs)
@@ -91,8 +93,16 @@ class Database:
                 if self._is_damage(error):
                     self._set_aside(error)
                 raise DiskTrouble(f"cannot use {self._path.name}: {error}") from None
+            finally:
+                self._busy_since_s = None
 
-        return await asyncio.get_running_loop().run_in_executor(self._thread, transact)
+        start = partial(asyncio.get_running_loop().run_in_executor, self._thread, transact)
+        if not in_request.get():
+            return await start()
+        # Work that is given up stays in the thread's queue, so none is added while the disk hangs.
+        if (since_s := self._busy_since_s) and time.monotonic() - since_s > READ_WITHIN_S:
+            raise SlowDisk
+        return await in_time(start(), READ_WITHIN_S)
 
     async def check(self) -> None:
         """A read checks the rows that it gets. This finds damage that hides a row from a read."""

@@ -22,6 +22,7 @@ from swingwatch.gateway.history.database import Database
 from swingwatch.gateway.history.late_arrivals import LateArrivals
 from swingwatch.gateway.overdue import (
     OVERDUE_AFTER_S,
+    STALE_S,
     Deadlines,
     Overdue,
     can_be_late,
@@ -139,6 +140,18 @@ class Feed:
     def lapse(self) -> Overdue | None:
         """Why the newest window has no current record, if it has none."""
         return self.overdue() or self._deadlines.lapse(self.clock.now_s())
+
+    async def unread_after(self, end: int | None) -> list[tuple[int, int]]:
+        """The span that a view may lack, if its newest window ends then. One that is not current
+        is whole only if the ledger confirms that it has no later window."""
+        now_s = self.clock.now_s()
+        if end is not None and now_s - end < STALE_S["window"] and not self.doubt():
+            return []
+        with suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout(CONFIRM_WITHIN_S):
+                if ((await self.head()).last_window_end or 0) <= (end or 0):
+                    return []
+        return [(end or 0, max(end or 0, int(now_s)) + 1)]
 
     def late_age_s(self, record: Record) -> float | None:
         """How old its window was when the first estimate reached this gateway, if that was late."""
@@ -339,15 +352,24 @@ class Feed:
         self._grew.set()
         self._grew.clear()
 
+    def _tell_laggards(self, end: int) -> None:
+        """Records go in order, so one that came on time is still late for a client far behind."""
+        if end <= (self.last_window_end or 0) and not self._deadlines.was_overdue(end):
+            sequence = (self.remembered("window", end, 1) or self.found).sequence
+            event = overdue_event(overdue(end, "late"))
+            self.subscribers.announce_to_laggards(end, sequence, event)
+
     async def _keep_time(self) -> None:
         await self.first_look()
-        beaten_end = 0
+        beaten_end, due_end = 0, latest_end(self.clock.now_s() - OVERDUE_AFTER_S)
         self._deadlines.newly_overdue(self.clock.now_s())  # clients are told these as they connect
         self._has_looked = True
         while True:
             await tick(self.clock)
             self.overdue()
             now_s = self.clock.now_s()
+            if due_end != (due_end := latest_end(now_s - OVERDUE_AFTER_S)):
+                self._tell_laggards(due_end)
             if beaten_end != (end := latest_end(now_s - HEARTBEAT_PHASE_S)):
                 beaten_end = end
                 self.subscribers.beat(heartbeat(now_s))

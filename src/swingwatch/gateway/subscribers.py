@@ -21,6 +21,8 @@ class Subscriber:
     sequence: int | None  # the last record that it has. None: it wants whatever comes next
     is_brief: bool = False
     has_time: bool = False  # a record has brought the time since the last heartbeat was due
+    told_end: int = 0  # while it catches up: it is owed no word of this window or an earlier one
+    overdue_end: int = 0  # the last window that it alone was told is overdue
 
     def write(self, event: bytes) -> None:
         self.transport.write(_chunk(event) if self.chunked else event)
@@ -29,6 +31,7 @@ class Subscriber:
 class Subscribers:
     def __init__(self) -> None:
         self.all: dict[Subscriber, None] = {}  # in order of arrival
+        self.catching_up = asyncio.Lock()  # those that are behind take turns
         self.dropped = 0
         self.last_fan_out_s = 0.0
 
@@ -45,6 +48,17 @@ class Subscribers:
 
     def announce(self, event: bytes) -> None:
         _write(self._keeping_up(), lambda _: event)
+
+    def announce_to_laggards(self, end: int, sequence: int, event: bytes) -> None:
+        """For those that are still catching up, and have not got that window's record."""
+        behind = [
+            each
+            for each in self._keeping_up()
+            if each.sequence is not None and each.sequence < sequence and each.told_end < end
+        ]
+        _write(behind, lambda _: event)
+        for subscriber in behind:
+            subscriber.overdue_end = end
 
     def beat(self, heartbeat: bytes) -> None:
         """Only for those that got none with a record, as even a small write is costly."""

@@ -1,6 +1,7 @@
 """The event stream."""
 
 import asyncio
+import time
 from contextlib import suppress
 from socket import IPPROTO_TCP
 
@@ -12,11 +13,16 @@ from swingwatch.gateway.decoding import decode_record
 from swingwatch.gateway.delivery import STALLED_S, UNDELIVERED_S, drop_if_undelivered
 from swingwatch.gateway.events import heartbeat, overdue_event, record_event
 from swingwatch.gateway.feed import Feed
-from swingwatch.gateway.overdue import OVERDUE_AFTER_S, can_be_late, past_a_near_deadline
+from swingwatch.gateway.overdue import (
+    OVERDUE_AFTER_S,
+    can_be_late,
+    has_deadline,
+    past_a_near_deadline,
+)
 from swingwatch.gateway.service import Gateway
 from swingwatch.gateway.subscribers import NOT_PLACED, Subscriber
 from swingwatch.ledger.chain import RecordsLost
-from swingwatch.ledger.client import BrokenChain, Unavailable
+from swingwatch.ledger.client import BrokenChain, Entry, Unavailable
 from swingwatch.ledger.etcd import insist
 from swingwatch.linux import TCP_NOTSENT_LOWAT
 from swingwatch.protocol.timing import latest_end
@@ -25,6 +31,7 @@ routes = Routes()
 
 QUEUED_BYTES = 16 << 10  # in the kernel and again in our own buffer, before catching up waits
 CHECK_POSITION_S = 0.25
+SLICE_S = 0.001  # of catching up, in one turn of the event loop
 
 
 @routes.add("/v1/stream", "text/event-stream", at_once=None)
@@ -62,16 +69,16 @@ async def stream(
         owed_end = first_end or latest_end(feed.clock.now_s() - OVERDUE_AFTER_S)
         due = feed.overdue()
         await response.write(heartbeat(feed.clock.now_s()) + (overdue_event(due) if due else b""))
+        subscriber.told_end = latest_end(feed.clock.now_s())
         feed.subscribers.all[subscriber] = None
         if position is None and (first_end or not feed.started.is_set()):
             subscriber.sequence = NOT_PLACED  # the ledger may be well ahead of it
             subscriber.sequence = await feed.place_before(owed_end)
         await feed.started.wait()
         while subscriber.sequence is not None and subscriber.sequence < feed.sequence:
-            await _catch_up(feed, subscriber, subscriber.sequence)
+            await _catch_up(feed, subscriber, await feed.page(subscriber.sequence))
             async with asyncio.timeout(STALLED_S):
                 await request.writer.drain()
-            await asyncio.sleep(0)
         drop_if_undelivered(transport, UNDELIVERED_S)
         transport.set_write_buffer_limits(0)  # or uvloop holds each write until the last is made
         await insist(lambda: _check_position(feed, position))
@@ -93,19 +100,30 @@ async def _check_position(feed: Feed, after: int | None) -> None:
         raise Problem(409, f"the ledger has no record {after}")
 
 
-async def _catch_up(feed: Feed, subscriber: Subscriber, after: int) -> None:
+async def _catch_up(feed: Feed, subscriber: Subscriber, entries: list[Entry]) -> None:
+    """One client at most is served in each turn of the event loop. However many are behind, new
+    records, deadlines and connections then wait for only one slice."""
+    async with feed.subscribers.catching_up:
+        await asyncio.sleep(0)
+        await feed.wait_for_the_clock(entries)
+        await past_a_near_deadline(feed.clock)
+        _write_slice(feed, subscriber, entries)
+
+
+def _write_slice(feed: Feed, subscriber: Subscriber, entries: list[Entry]) -> None:
     """Writes what fits, and lets go of the rest, so that a stalled reader holds no page."""
     transport, brief = subscriber.transport, subscriber.is_brief
-    entries = await feed.page(after)
-    await feed.wait_for_the_clock(entries)
-    await past_a_near_deadline(feed.clock)
+    until_s = time.monotonic() + SLICE_S
     for entry in entries:
         if transport.is_closing():
             raise ConnectionResetError
         is_late = feed.is_late(record := decode_record(entry.body))
+        is_late |= can_be_late(record) and record.window.end <= subscriber.overdue_end
+        if has_deadline(record):
+            subscriber.told_end = max(subscriber.told_end, record.window.end)
         if can_be_late(record) and not is_late:
             drop_if_undelivered(transport, UNDELIVERED_S)
         subscriber.sequence = entry.sequence
         subscriber.write(record_event(entry.sequence, entry.body, is_late=is_late, is_brief=brief))
-        if transport.get_write_buffer_size() > QUEUED_BYTES:
+        if transport.get_write_buffer_size() > QUEUED_BYTES or time.monotonic() > until_s:
             return

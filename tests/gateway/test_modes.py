@@ -83,3 +83,28 @@ async def test_sn2_a_withheld_mode_is_listed_with_its_range(rig):
     await rig.settled()
     assert b"\nswingwatch_mode_now" not in (await rig.get("/metrics")).body
     assert not any(each["now"]["current"] for each in (await rig.get("/v1/modes")).json["modes"])
+
+
+def test_je2_a_safe_figure_does_not_outlast_a_ringdowns_warning():
+    safe, fell = record(NOW - 20, mode(damping=6.5)), record(NOW - 10, withheld(backed=(0, 7)))
+    vague = record(NOW - 2, withheld(backed=(-2, 15), may_be_poorly_damped=False))
+    for later in ([], [record(NOW - 2)], [vague], [ambient(NOW - 4, CALM)]):
+        now = answer(safe, fell, *later)
+        assert (now.damping_pct, now.damping_range_pct, now.warns) == (None, (0, 7), True)
+    assert answer(ambient(NOW - 14, CALM), fell, record(NOW - 2), ambient(NOW - 4, CALM)).warns
+
+
+def test_je2_a_better_reading_or_a_revision_ends_a_warning():
+    safe, fell = record(NOW - 20, mode(damping=6.5)), record(NOW - 10, withheld(backed=(0, 7)))
+    for later in (
+        record(NOW - 2, mode(damping=6.6, error=0.5, describes_until=NOW - 12)),
+        record(NOW - 2, withheld(backed=(5.5, 9))),
+        record(NOW - 10, version=2),
+    ):
+        now = answer(safe, fell, later)
+        assert (now.damping_pct, now.warns) == (6.5, False)
+
+
+@pytest.mark.parametrize(("pct", "warns"), [(1, True), (4.5, True), (6.5, False)])
+def test_ot3_a_mode_that_is_certified_under_its_limit_warns(pct, warns):
+    assert answer(record(NOW - 2, mode(damping=pct))).warns == warns

@@ -7,10 +7,12 @@ from typing import NamedTuple
 from msgspec import Struct
 from msgspec.structs import replace
 
+from swingwatch.alarms.rules import level_by_damping, settings_at
+from swingwatch.config import GatewaySettings
 from swingwatch.events.identity import Kind
-from swingwatch.gateway.recent import KEPT_S, PublishedMode, Recent
-from swingwatch.record import Mode, Record, Series, Window, Withheld
-from swingwatch.swing import same_swing
+from swingwatch.gateway.recent import KEPT_S, PublishedMode, Recent, WithheldMode
+from swingwatch.record import Mode, Record, Series, Window
+from swingwatch.swing import WELL_DAMPED_PCT, same_swing
 
 FRESH_S = 60
 # A ringdown shows a fall at once, and the ambient series may take this long to follow.
@@ -26,7 +28,7 @@ class Answer(Struct, kw_only=True):
     damping_pct: float | None  # None if only a range is known
     damping_range_pct: tuple[float, float]
     reason: str | None  # why there is no figure
-    warns: bool  # its record says that the mode has fallen, or may be poorly damped
+    warns: bool  # the mode has fallen, may be poorly damped, or is certified under its alert limit
     amplitude_mhz: float | None
     describes_until: float
     age_s: float  # since then
@@ -62,7 +64,7 @@ def known_modes(
     for mode_id, by_series in readings.items():
         own = list(by_series.items())
         own += [("window", best)] if (best := recent.most_precise.get(mode_id)) else []
-        answers[mode_id] = [_answer(s, r.window, r.mode, r.excluded, now_s) for s, r in own]
+        answers[mode_id] = [_answer(series, each, now_s, recent.settings) for series, each in own]
     known = []
     for held in _withheld(recent, now_s):
         apart_hz = {
@@ -81,11 +83,15 @@ def known_modes(
 
 
 def _withheld(recent: Recent, now_s: float) -> Iterator[Answer]:
+    """Those of the newest records, and the earlier windows' warnings."""
     for series, record in recent.newest.items():
         excluded = [exclusion.area for exclusion in record.excluded]
-        for held in record.withheld if now_s - record.window.end < KEPT_S else ():
-            if held.damping_range_pct:
-                yield _answer(series, record.window, held, excluded, now_s)
+        listed = [WithheldMode(record.window, each, excluded) for each in record.withheld]
+        if series == "window":
+            listed += (each for each in recent.warnings if each.window != record.window)
+        for each in listed:
+            if each.mode.damping_range_pct and now_s - each.window.end < KEPT_S:
+                yield _answer(series, each, now_s, recent.settings)
 
 
 def _chosen(answers: list[Answer]) -> Answer:
@@ -104,11 +110,27 @@ def _chosen(answers: list[Answer]) -> Answer:
             best.lag_s, AMBIENT_FOLLOWS_S
         )
         is_lower = each.damping_range_pct[1] < best.damping_range_pct[0]
-        if (is_lower and (is_newer or is_unseen)) or (is_newer and each is ambient and each.warns):
+        is_news = is_newer or (is_unseen and each in fresh)
+        if (is_lower and (is_newer or is_unseen)) or (is_news and _warns_against(each, best, own)):
             worse.append(each)
     if worse or best is not ambient:
         return max(worse, key=_time, default=best)
     return min((_sharpened(best, each) for each in own), key=_width)
+
+
+def _warns_against(answer: Answer, best: Answer, others: list[Answer]) -> bool:
+    """A warning lasts until a ringdown has measured the mode again."""
+    if not answer.warns or answer.series == "ambient":
+        return answer.warns
+    if answer.damping_pct is not None and best.warns:
+        return False
+    later = (
+        each for each in others if each.series == "window" and each.window.end > answer.window.end
+    )
+    return not any(
+        each.damping_pct is not None or each.damping_range_pct[0] >= WELL_DAMPED_PCT
+        for each in later
+    )
 
 
 def _sharpened(ambient: Answer, ringdown: Answer) -> Answer:
@@ -136,12 +158,15 @@ def _sharpened(ambient: Answer, ringdown: Answer) -> Answer:
 
 
 def _answer(
-    series: Series, window: Window, entry: Mode | Withheld, excluded: list[int], now_s: float
+    series: Series, reading: PublishedMode | WithheldMode, now_s: float, settings: GatewaySettings
 ) -> Answer:
+    window, entry, excluded = reading
     until_s = entry.describes_until or window.end
     pct: float | None
     if isinstance(entry, Mode):
-        pct, range_pct, reason, warns = entry.damping_pct, entry.damping_interval_pct, None, False
+        pct, range_pct, reason = entry.damping_pct, entry.damping_interval_pct, None
+        is_low = level_by_damping(pct, settings_at(entry.frequency_hz, settings))
+        warns = entry.kind == "natural" and bool(is_low)
     else:
         pct, range_pct = None, entry.damping_range_pct or (0, 0)
         reason, warns = entry.reason, entry.may_be_poorly_damped

@@ -13,7 +13,8 @@ from swingwatch.config import GatewaySettings
 from swingwatch.events.sightings import is_blind, is_confirmed
 from swingwatch.gateway.area_states import AreaStates
 from swingwatch.gateway.overdue import has_samples
-from swingwatch.record import Mode, Record, Series, Window
+from swingwatch.record import Mode, Record, Series, Window, Withheld
+from swingwatch.swing import same_swing
 
 KEPT_RECORDS = 2400
 KEPT_S = 3600
@@ -59,17 +60,29 @@ class PublishedMode(NamedTuple):
     excluded: list[int]  # whose parts of the shape are suspect
 
 
+class WithheldMode(NamedTuple):
+    window: Window
+    mode: Withheld
+    excluded: list[int]
+
+
 class Recent:
     def __init__(self, settings: GatewaySettings) -> None:
-        self._settings = settings
+        self.settings = settings
         self.newest: dict[Series, Record] = {}
         self.areas = AreaStates()
         self.has_samples = True  # in the newest window
         self._readings: dict[tuple[int, Series], PublishedMode] = {}
         # Of each mode's last ringdown, whose tail is faint.
         self.most_precise: dict[int, PublishedMode] = {}
+        # The newest at each frequency. A later window that is silent on it does not take it back.
+        self.warnings: list[WithheldMode] = []
         self.counts = Counter[int | None]()  # of each mode's readings in the rows
         self._rows: dict[tuple[Series, int], Row] = {}
+
+    @property
+    def newest_end(self) -> int | None:
+        return newest.window.end if (newest := self.newest.get("window")) else None
 
     def add(self, record: Record, mode_ids: Sequence[int | None]) -> None:
         """Records come in the ledger's order. A revision replaces the version before it."""
@@ -82,7 +95,7 @@ class Recent:
         if series == "ambient" and not self.has_samples:
             record, mode_ids = replace(record, modes=[]), []  # it only repeats what is known
         if record.version == 1 or (series, end) in self._rows:
-            before, row = self._rows.get((series, end)), _row(record, mode_ids, self._settings)
+            before, row = self._rows.get((series, end)), _row(record, mode_ids, self.settings)
             was_blind = before is not None and (before.is_filled_in or before.is_blind)
             row.is_filled_in = was_blind and not row.is_blind
             self._rows[series, end] = row
@@ -106,6 +119,19 @@ class Recent:
         for mode_id, mode in zip(mode_ids, record.modes, strict=True):
             if mode_id is not None:
                 self._keep(mode_id, series, PublishedMode(record.window, mode, excluded))
+        if series == "window":
+            self._keep_warnings(record, excluded)
+
+    def _keep_warnings(self, record: Record, excluded: list[int]) -> None:
+        window = record.window
+        own = (WithheldMode(window, m, excluded) for m in record.withheld if m.may_be_poorly_damped)
+        others = (each for each in self.warnings if 0 < abs(window.end - each.window.end) < KEPT_S)
+        kept: list[WithheldMode] = []
+        for each in sorted((*own, *others), key=lambda each: -each.window.end):
+            newer = (other.mode for other in kept if other.window != each.window)
+            if not any(same_swing(each.mode.frequency_hz, mode.frequency_hz) for mode in newer):
+                kept.append(each)
+        self.warnings = kept
 
     def _keep(self, mode_id: int, series: Series, reading: PublishedMode) -> None:
         known = self._readings.get((mode_id, series))

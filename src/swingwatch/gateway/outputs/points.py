@@ -2,15 +2,24 @@
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import zip_longest
 from typing import NamedTuple
 
 from swingwatch.alarms.alarm import Alarm
-from swingwatch.config import NamedMode
+from swingwatch.alarms.rules import (
+    NONE,
+    level_by_damping,
+    level_by_size,
+    settings_at,
+    share_of_large,
+)
+from swingwatch.config import GatewaySettings, NamedMode
+from swingwatch.events.sightings import GRAVITY
 from swingwatch.events.size import Size
 from swingwatch.gateway.modes import Answer, KnownMode
-from swingwatch.record import Record, gravest_first
+from swingwatch.record import Notice, Record
+from swingwatch.swing import same_swing
 
 ALARM_ANALOGS = ("ALARM_LEVEL", "AGE_S")
 ALARM_BITS = ("ADVISORY", "ALERT", "EMERGENCY", "UNACKNOWLEDGED", "ESTIMATE", "QUIET", "OVERDUE")
@@ -32,6 +41,7 @@ class Snapshot:
     alarms: Sequence[Alarm]
     is_time_in_doubt: bool = False
     modes: Sequence[KnownMode] = ()
+    settings: GatewaySettings = field(default_factory=GatewaySettings)
 
 
 class Group(NamedTuple):
@@ -44,7 +54,7 @@ class Group(NamedTuple):
 
 def groups(named: Sequence[NamedMode], now: Snapshot, time_s: float) -> list[Group]:
     """The named modes come last, so that adding one moves no other point."""
-    swing, voltage = _swing(now.window)
+    swing, voltage = _swing(now)
     found = [
         Group("HEARTBEAT", ("SECOND",), [time_s % 3600 // 1] if now.window else None),
         Group("ALARMS", ALARM_ANALOGS, _alarms(now, time_s)),
@@ -54,7 +64,7 @@ def groups(named: Sequence[NamedMode], now: Snapshot, time_s: float) -> list[Gro
     ]
     for band in (WHOLE_BAND, *named):
         found += [
-            Group(f"N {band.name}", NOW_ANALOGS, _answer(now.modes, band)),
+            Group(f"N {band.name}", NOW_ANALOGS, _answer(now.modes, band, now.settings)),
             Group(f"W {band.name}", MODE_ANALOGS, _mode(now.window, band)),
             Group(f"A {band.name}", MODE_ANALOGS, _mode(now.window and now.ambient, band)),
         ]
@@ -90,14 +100,29 @@ def alarm_bits(now: Snapshot) -> list[bool]:
     return [name in raised for name in ALARM_BITS]
 
 
-def _swing(record: Record | None) -> tuple[Values, Values]:
-    notices = [notice for notice in record.notices if notice.kind != "split"] if record else []
+def _danger(notice: Notice, now: Snapshot) -> tuple[bool, int, int, float]:
+    """A sort key. A swing's level is that of its alarm, or that which its size will give it."""
+    kind, hz, size = notice.kind, notice.frequency_hz, _size(notice)
+    limits = settings_at(hz, now.settings)
+    up = (each for each in now.alarms if each.ended_at is None and not each.earlier_ends)
+    own = (each for each in up if each.frequency_hz and same_swing(each.frequency_hz, hz))
+    levels = [each.rank for each in own if each.confirmed == notice.confirmed]
+    levels.append(NONE if kind == "oscillating" else level_by_size(kind, hz, size, limits))
+    return notice.confirmed, max(levels), GRAVITY[kind], share_of_large(size, limits)
+
+
+def _size(notice: Notice) -> Size:
+    """One liar can inflate the largest reported size."""
+    return Size.of(notice, "amplitude" if notice.confirmed_mhz is None else "confirmed")
+
+
+def _swing(now: Snapshot) -> tuple[Values, Values]:
+    notices = [each for each in now.window.notices if each.kind != "split"] if now.window else []
     if not notices:
         return None, None
-    first = gravest_first(notices)[0]
+    first = max(notices, key=lambda each: _danger(each, now))
     source = first.source_areas[0] if first.source_areas else None
-    # One liar can inflate the largest reported size.
-    size = Size.of(first, "amplitude" if first.confirmed_mhz is None else "confirmed")
+    size = _size(first)
     swing = first.frequency_hz, size.mhz, size.mw, first.confirmed, source
     return swing, (size.mvar, size.voltage_pct)
 
@@ -115,12 +140,14 @@ def _mode(record: Record | None, band: NamedMode) -> Values:
     return mode.frequency_hz, mode.damping_pct, *mode.damping_interval_pct, mode.amplitude_mhz
 
 
-def _answer(modes: Sequence[KnownMode], band: NamedMode) -> Values:
-    """The current one in the band that warns, or else is least damped."""
+def _answer(modes: Sequence[KnownMode], band: NamedMode, settings: GatewaySettings) -> Values:
+    """The current one in the band that would raise the gravest alarm, or else warns, or else is
+    least damped."""
 
-    def safety(now: Answer) -> tuple[bool, float]:
+    def safety(now: Answer) -> tuple[int, bool, float]:
+        level = level_by_damping(now.damping_range_pct[1], settings_at(now.frequency_hz, settings))
         middle_pct = sum(now.damping_range_pct) / 2
-        return not now.warns, middle_pct if now.damping_pct is None else now.damping_pct
+        return -level, not now.warns, middle_pct if now.damping_pct is None else now.damping_pct
 
     current = (each.answer for each in modes if each.is_current and each.kind == "natural")
     if not (inside := [now for now in current if band.from_hz <= now.frequency_hz < band.to_hz]):

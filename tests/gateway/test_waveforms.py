@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 from support.pmu import run_of
 
+from swingwatch.errors import UserError
+from swingwatch.gateway import waveforms
 from swingwatch.gateway.waveforms import WaveformReader, rate_for
 from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.setup import Simulation
@@ -27,3 +29,17 @@ async def test_a_swing_at_19_hz_is_drawn_at_19_hz(rate):
         spectrum = abs(np.fft.rfft(next(iter(own.kept.values())))[1:]) / (5 * rate)
         assert spectrum.argmax() + 1 == 190 and spectrum.max() == pytest.approx(size, rel=0.1)
     assert list(read.lines_mvar.kept) == list(read.lines_mw.kept)
+
+
+async def test_sx2_a_large_area_is_read_in_shorter_pieces_with_the_same_result(monkeypatch):
+    span = ORIGIN_S + 100, ORIGIN_S + 111
+    whole = await WaveformReader(Simulated()).read(1, *span)
+    bytes_a_second = len(Simulated.simulation.frames(1, span[0], span[0] + 1))
+    monkeypatch.setattr(waveforms, "MOST_BYTES", 9 * bytes_a_second)
+    pieces = await WaveformReader(Simulated()).read(1, *span)
+    assert pieces.frequency_hz == pytest.approx(whole.frequency_hz, abs=1e-5)
+    for name, mw in whole.lines_mw.kept.items():
+        assert pieces.lines_mw.kept[name] == pytest.approx(mw, abs=0.01)
+    monkeypatch.setattr(waveforms, "MOST_BYTES", bytes_a_second)
+    with pytest.raises(UserError, match="too much"):
+        await WaveformReader(Simulated()).read(1, *span)

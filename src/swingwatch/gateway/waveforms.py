@@ -22,12 +22,16 @@ from swingwatch.phasor.track import SensorKey, renames
 from swingwatch.swing import FAST_ABOVE_HZ
 
 LONGEST_SPAN_S = 600
-PIECE_S, EDGE_S = 30, 1  # decoded at once, and more on each side for the filters
-MOST_BYTES = 48 << 20  # for a piece: about 800 stations
+PIECE_S, EDGE_S = 30, 1  # decoded at once at most, and more on each side for the filters
+MOST_BYTES = 128 << 20  # for a piece. The shortest holds 3,000 PMUs of 12 phasors at 60 frames/s
 MOST_TRACES = 64  # stations, and as many lines
 AT_ONCE = 2
 SHAPE_AREAS = 16
 TOPS_HZ = {RATE_HZ: FAST_ABOVE_HZ, 60: 25, 120: 50, 240: 120}  # by each rate that can be drawn
+
+
+class TooMuch(UserError):
+    pass
 
 
 @dataclass
@@ -99,20 +103,27 @@ class WaveformReader:
         samples = (to_s - from_s) * rate
         hz, mw, kv, mvar = (Traces(first, samples) for first in (first_station, first_line) * 2)
         read = Waveforms(area, from_s, np.full(samples, np.nan), hz, mw, kv, mvar, rate)
-        try:
-            for start_s in range(from_s, to_s, PIECE_S):
-                end_s = min(to_s, start_s + PIECE_S)
-                async with self._turns:
-                    runs, padded = [], (start_s - EDGE_S, end_s + EDGE_S)
-                    try:
-                        async for run in bounded_runs(self._archive, area, *padded, rate):
-                            runs.append(run)
-                    except MissingSpans:
-                        read.is_whole = False
-                    await asyncio.to_thread(_decode_into, read, runs, start_s, end_s)
-        except FrameError as error:
-            raise UserError(f"area {area}'s frames cannot be read: {error}") from None
+        start_s, piece_s = from_s, PIECE_S
+        while piece_s := min(piece_s, to_s - start_s):
+            try:
+                await self._read_piece(read, start_s, start_s + piece_s)
+                start_s += piece_s
+            except TooMuch:  # a large area is read in shorter pieces
+                if not (piece_s := piece_s // 2):
+                    raise
+            except FrameError as error:
+                raise UserError(f"area {area}'s frames cannot be read: {error}") from None
         return read
+
+    async def _read_piece(self, read: Waveforms, from_s: int, to_s: int) -> None:
+        async with self._turns:
+            runs, padded = [], (from_s - EDGE_S, to_s + EDGE_S)
+            try:
+                async for run in bounded_runs(self._archive, read.area, *padded, read.rate):
+                    runs.append(run)
+            except MissingSpans:
+                read.is_whole = False
+            await asyncio.to_thread(_decode_into, read, runs, from_s, to_s)
 
     async def read_all(
         self, areas: Iterable[int], from_s: int, to_s: int, rate: int = RATE_HZ
@@ -152,7 +163,7 @@ async def bounded_runs(
                 streams.add(stream)  # it gets room for the whole span, however few it sent
                 size_bytes += _bytes_a_second(run, rate) * (to_s - from_s)
             if size_bytes > MOST_BYTES:
-                raise UserError(f"area {area} sends too much to draw")
+                raise TooMuch(f"area {area} sends too much to draw")
             yield run
 
 

@@ -162,7 +162,10 @@ async def waveforms(
     }
 
 
-@routes.add("/v1/shape", {"areas": [{"area": int, "amplitude_mhz": float, "phase_rad": float}]})
+@routes.add(
+    "/v1/shape",
+    {"areas": [{"area": int, "amplitude_mhz": float, "phase_rad": float}], "unread": [int]},
+)
 async def shape(
     gateway: Gateway,
     millihertz: Annotated[int, Meta(ge=1, le=120_000)],
@@ -170,13 +173,15 @@ async def shape(
     areas: AreaList,
 ) -> object:
     """The amplitude and phase of a swing in up to 16 areas, from one window's raw samples. The
-    first 8 of `areas` are among them. It is not certified."""
+    first 8 of `areas` are among them. It is not certified. `unread` has those whose samples
+    could not be read."""
     chosen = spread_over(sorted(gateway.areas), known_areas(gateway, areas.split(",")))
+    swings = await gateway.waveforms.shape(chosen, millihertz / 1000, end)
     rows = [
         {"area": area, "amplitude_mhz": abs(swing), "phase_rad": cmath.phase(swing)}
-        for area, swing in (await gateway.waveforms.shape(chosen, millihertz / 1000, end)).items()
+        for area, swing in swings.items()
     ]
-    return {"areas": rows}
+    return {"areas": rows, "unread": [area for area in chosen if area not in swings]}
 
 
 def _listed(values: Floats, decimals: int) -> list[float]:

@@ -25,7 +25,10 @@ from swingwatch.gateway.report.material import Material
 from swingwatch.swing import FAST_ABOVE_HZ
 
 AREAS_NAMED = 8
-NO_SAMPLES = "The stores gave no raw samples for this. They have expired, or the stores are down."
+NO_SAMPLES = (
+    "The stores gave no raw samples for this. They have expired or cannot be read, or the stores"
+    " are down."
+)
 NO_DAMPING = "No window gave a damping or a range for it."
 
 

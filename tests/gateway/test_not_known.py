@@ -4,12 +4,13 @@ import re
 from datetime import UTC, datetime
 
 import pytest
-from support.gateway import tone
+from support.gateway import tone, until
 from support.records import mode
 
 from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.control_room import FlowPath, PathTerminal
 from swingwatch.gateway.api.app import ROUTES
+from swingwatch.gateway.recent import Recent
 from swingwatch.record import Exclusion
 
 VALUES = {"area": 2, "id": "1-1", "areas": 1, "millihertz": 250, "path": "Tie", "redirect_uri": "x"}
@@ -149,3 +150,28 @@ async def test_the_metrics_leave_out_what_is_not_known(cut_off):
     text = (await cut_off.get("/metrics")).body.decode()
     assert not re.findall(r"^swingwatch_(?:alarms|webhook_backlog|ledger_sequence).*", text, re.M)
     assert "swingwatch_blind 1" in text
+
+
+@pytest.mark.parametrize("is_cut", [False, True])
+async def test_ot2_ot4_what_a_gateway_once_knew_stands_only_while_the_ledger_agrees(rig, is_cut):
+    rig.publish(mode(damping=1.0), count=10)
+    await rig.start(0)
+    await rig.settled()
+    await until(lambda: rig.gateways[0].digest._read_sequence == 10)
+    rig.links[0].cut = is_cut
+    rig.now_s += 8
+    unread = [[rig.end, rig.end + 9]] * is_cut
+    for path in ("/v1/trend", "/v1/baselines", "/v1/areas/2/exclusions"):
+        assert (await rig.get(path)).json["lacking"] == unread
+    assert (await rig.get("/v1/baselines.csv")).status == (503 if is_cut else 200)
+    text = (await rig.get("/metrics")).body.decode()
+    assert bool(re.search(r"^swingwatch_alarms.*emergency", text, re.M)) != is_cut
+
+
+async def test_ot5_a_gateway_that_is_reading_again_does_not_say_that_there_is_no_mode(rig):
+    await rig.start(0)
+    rig.publish(mode(), count=10)
+    await rig.settled()
+    rig.gateways[0].alarms.recent = Recent(rig.config.gateway)  # as after a change of settings
+    assert (await rig.get("/v1/modes")).status == 503
+    assert (await rig.get("/v1/trend")).json["lacking"]

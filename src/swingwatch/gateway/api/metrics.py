@@ -9,7 +9,7 @@ from aiohttp import web
 from prometheus_client import ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
-from swingwatch.alarms.rules import Kind, LevelName
+from swingwatch.alarms.rules import MONITOR_KINDS, Kind, LevelName
 from swingwatch.events.identity import name_of
 from swingwatch.events.sightings import is_blind
 from swingwatch.gateway.api.routes import Routes
@@ -45,9 +45,9 @@ class _Collected(list[Metric]):
 async def metrics(gateway: Gateway) -> object:
     """Metrics for Prometheus."""
     process = ProcessCollector(registry=None).collect()
-    collected = _Collected(
-        [*process, *_feed(gateway), *_grid(gateway), *_answers(gateway), *_cluster(gateway)]
-    )
+    is_behind = bool(await gateway.feed.unread_after(gateway.recent.newest_end))
+    collected = _Collected([*process, *_feed(gateway), *_grid(gateway), *_answers(gateway)])
+    collected += [*_alarms(gateway, is_behind), *_cluster(gateway)]
     return web.Response(body=generate_latest(collected), headers={"Content-Type": CONTENT_TYPE})
 
 
@@ -94,9 +94,21 @@ def _grid(gateway: Gateway) -> Iterator[Metric]:
     for field, meaning in MODE_FIELDS.items():
         values = {labels: getattr(mode, field) for labels, mode in modes.items()}
         yield _gauges(f"mode_{field}", meaning, values, "mode", "name", "series", "kind")
-    if not gateway.knows_alarms():
+
+
+def _alarms(gateway: Gateway, is_behind: bool) -> Iterator[Metric]:
+    """A gateway that is behind counts only the alarms that it is judging itself, with no zeros."""
+    alarms = gateway.alarms
+    up = [each for each in alarms.listed() if each.ended_at is None]
+    if is_behind or not gateway.knows_alarms():
+        apart = alarms.unrecorded.judged
+        own = [each for each in up if each.kind == "no_records"]
+        if apart and gateway.coordinators.unrecorded():
+            own += (each for each in apart.book.active() if each.kind not in MONITOR_KINDS)
+        if active := Counter((each.kind, each.level) for each in own):
+            yield _gauges("alarms", "Active alarms.", active, "kind", "level")
         return
-    active = Counter((a.kind, a.level) for a in alarms.listed() if a.ended_at is None)
+    active = Counter((each.kind, each.level) for each in up)
     counts = {labels: active[labels] for labels in product(get_args(Kind), get_args(LevelName))}
     yield _gauges("alarms", "Active alarms.", counts, "kind", "level")
     yield _gauge("webhook_backlog", "Alarm events not yet delivered.", len(alarms.log.book.owed))

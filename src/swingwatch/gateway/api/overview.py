@@ -63,19 +63,22 @@ async def modes(gateway: Gateway) -> object:
     """Each mode of the last hour, with its name, its present damping and its newest estimates."""
     if due := gateway.feed.overdue():
         return due
-    gateway.require_recent()
+    if await _unread(gateway):
+        raise Problem(503, "this gateway has not read the newest records yet")
     return {"modes": _modes(gateway)}
 
 
-@routes.add("/v1/trend", {"rows": [Row], "late": [int]})
+@routes.add("/v1/trend", {"rows": [Row], "late": [int], "lacking": [[int]]})
 async def trend(gateway: Gateway, seconds: Annotated[int, Meta(ge=1, le=KEPT_S)] = 600) -> object:
-    """The recent windows in brief, with each mode's number."""
-    gateway.require_recent()
+    """The recent windows in brief, with each mode's number, and the span that this gateway has
+    not read."""
+    lacking = await _unread(gateway)
     after_end = gateway.clock.now_s() - seconds
     rows, age_of = list(gateway.recent.rows(after_end)), gateway.feed.late_arrivals.age_s
     windows = (row for row in rows if row.series == "window")
     late_ends = [row.end for row in windows if row.is_filled_in or age_of(row.end)]
-    return {"rows": rows, "late": late_ends, "alarmed": _alarmed(gateway, after_end)}
+    alarmed = _alarmed(gateway, after_end)
+    return {"rows": rows, "late": late_ends, "alarmed": alarmed, "lacking": lacking}
 
 
 @routes.add("/v1/cluster", dict)
@@ -123,6 +126,16 @@ async def healthz(gateway: Gateway) -> object:
     if lapse := gateway.feed.lapse():
         return lapse
     raise Problem(503, "this gateway's alarms are failing, and its log says why")
+
+
+async def _unread(gateway: Gateway) -> list[tuple[int, int]]:
+    """What it may lack of the last hour. It refuses while it is still working through that hour."""
+    feed = gateway.feed
+    lacking = await feed.unread_after(gateway.recent.newest_end)
+    due_end = (feed if lacking else feed.found).last_window_end
+    if not feed.started.is_set() or (gateway.recent.newest_end or 0) < (due_end or 0):
+        raise Problem(503, "this gateway has not read the last hour's records yet")
+    return lacking
 
 
 def _summary(gateway: Gateway, record: Record | None) -> dict[str, object] | None:

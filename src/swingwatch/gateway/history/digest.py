@@ -66,6 +66,7 @@ class Digest:
         self._first_start: int | None = None  # of the ledger's first period
         self._unsettled: dict[tuple[Series, int], _Brief] = {}
         self._read_sequence = 0
+        self._read_end: int | None = None  # of the newest window among those records
 
     async def run(self) -> None:
         await self._feed.started.wait()
@@ -91,14 +92,14 @@ class Digest:
         feed = self._feed
         spans: list[tuple[int, int]] = []
         if feed.started.is_set() and self._read_sequence >= feed.found.sequence:
-            starts = await self._due()
+            unread, starts = await feed.unread_after(self._read_end), await self._due()
         else:  # it has only what it stored before its start
             now_s = int(feed.clock.now_s())
-            starts = await self._unstored(now_s, now_s + 1)
+            unread, starts = [], await self._unstored(now_s, now_s + 1)
         for start in starts:
             from_s = spans.pop()[0] if spans and spans[-1][1] == start else start
             spans.append((from_s, start + PERIOD_S))
-        return spans
+        return spans + unread
 
     def _periods_beyond(self, stored: Collection[int]) -> list[tuple[int, list[_Brief]]]:
         briefs = sorted(self._unsettled.values(), key=lambda brief: brief.end)
@@ -109,6 +110,8 @@ class Digest:
         after_sequence = max(0, self._feed.sequence - UNSETTLED_RECORDS)
         async for sequence, record in self._feed.records(after_sequence):
             self._read_sequence = sequence
+            if record.series == "window":
+                self._read_end = max(self._read_end or 0, record.window.end)
             self._unsettled[record.series, record.window.end] = _brief(record)
             if len(self._unsettled) > UNSETTLED_RECORDS:
                 del self._unsettled[next(iter(self._unsettled))]

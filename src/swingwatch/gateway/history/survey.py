@@ -62,7 +62,8 @@ class Survey:
         for start in range(start_of(from_s), to_s, PERIOD_S):
             times_s = [at_s for at_s in look_times(start) if from_s <= at_s < to_s]
             is_done = start in done or (start >= settled_s and self._drafts.get(start) == times_s)
-            if times_s and not is_done and not any(a <= start < b for a, b in lacking):
+            is_unread = any(a < start + PERIOD_S and start < b for a, b in lacking)
+            if times_s and not is_done and not is_unread:
                 due[start] = times_s
         return due
 

@@ -12,8 +12,10 @@ import aiohttp
 import pytest
 from support.gateway import mode, tone, until
 
+from swingwatch.archive.client import ArchiveHealth
 from swingwatch.cluster import logs
 from swingwatch.control_room import FlowPath, PathTerminal
+from swingwatch.gateway import health
 from swingwatch.gateway.alarms import outbox
 from swingwatch.gateway.api import downloads
 from swingwatch.gateway.api.app import ROUTES
@@ -135,3 +137,17 @@ async def test_sx1_every_route_answers_while_the_disk_hangs(rig, monkeypatch):
     assert {answers[path].status for path in refused} == {503}
     monkeypatch.undo()
     assert (await rig.get("/v1/events")).json["events"]
+
+
+async def test_sx3_the_view_of_the_cluster_goes_on_while_the_disk_hangs(rig, monkeypatch):
+    thawed, hanging = threading.Event(), threading.Event()
+    monkeypatch.setattr(health, "PERIOD_S", 0.01)
+    await rig.start(0)
+    monkeypatch.setattr(health, "save_changes", lambda *_: hanging.set() or thawed.wait(60))
+    monkeypatch.setattr(health.NodeWatch, "changes", lambda *_: ["a change"])
+    try:
+        await until(hanging.is_set)
+        rig.stores.state = ArchiveHealth([], [], False, ["No store answers."])
+        await until(lambda: "No store answers." in rig.gateways[0].problems())
+    finally:
+        thawed.set()

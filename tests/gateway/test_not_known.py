@@ -174,4 +174,4 @@ async def test_ot5_a_gateway_that_is_reading_again_does_not_say_that_there_is_no
     await rig.settled()
     rig.gateways[0].alarms.recent = Recent(rig.config.gateway)  # as after a change of settings
     assert (await rig.get("/v1/modes")).status == 503
-    assert (await rig.get("/v1/trend")).json["lacking"]
+    assert (await rig.get("/v1/trend")).status == 503

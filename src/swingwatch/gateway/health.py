@@ -21,6 +21,7 @@ log = logging.getLogger(__name__)
 PERIOD_S = 2
 PHASE_S = 1.0  # clear of the moment when records go out
 MISSED_AFTER_S = 7.0
+MOST_UNSAVED = 1000  # polls whose changes wait for the disk
 NOT_ANSWERING = "not answering"
 
 
@@ -34,10 +35,24 @@ class ClusterHealth:
         self.gateways: dict[str, NodeState] = {}  # the others, while the ledger can tell
         self._context, self._feed, self._archive = context, feed, archive
         self._coordinators = coordinators
+        self._unsaved = asyncio.Queue[list[NodeChange]](MOST_UNSAVED)
         self._started_at = time.time()
         self._exchanging_since_s: float | None = None
 
     async def run(self, database: Database, is_serving: Callable[[], bool]) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._keep_polling(is_serving))
+            tasks.create_task(self._keep_saving(database))
+
+    async def _keep_saving(self, database: Database) -> None:
+        """Apart from the polling, which must go on while the disk hangs."""
+        while True:
+            try:
+                await database.run(save_changes, await self._unsaved.get())
+            except DiskTrouble as error:
+                log.warning("left out of the nodes' history: %s", error)
+
+    async def _keep_polling(self, is_serving: Callable[[], bool]) -> None:
         watch, name, now_s = NodeWatch(), self._context.name, self._feed.clock.now_s
         members = self._context.config.with_role("ledger")
         changes = [NodeChange(round(now_s()), "started", [name])]
@@ -49,11 +64,10 @@ class ClusterHealth:
                 *map(self._ask_member, members),
             )
             changes += watch.changes(self._states(), now_s())
-            if changes:
-                try:
-                    await database.run(save_changes, changes)
-                except DiskTrouble as error:
-                    log.warning("left out of the nodes' history: %s", error)
+            if changes and self._unsaved.full():
+                log.warning("left out of the nodes' history, as the disk hangs: %s", changes)
+            elif changes:
+                self._unsaved.put_nowait(changes)
             slept_from_s, changes = now_s(), []
             await asyncio.sleep(PERIOD_S - (slept_from_s - PHASE_S) % PERIOD_S)
             if now_s() - slept_from_s > MISSED_AFTER_S:

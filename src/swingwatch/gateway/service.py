@@ -22,7 +22,7 @@ from swingwatch.gateway.history.alarm_copy import AlarmCopy
 from swingwatch.gateway.history.baselines import STEP_S_BY_DAYS, read_baselines
 from swingwatch.gateway.history.database import Database
 from swingwatch.gateway.history.digest import Digest
-from swingwatch.gateway.history.event_index import Behind, EventIndex
+from swingwatch.gateway.history.event_index import EventIndex
 from swingwatch.gateway.history.retention import keep_retaining
 from swingwatch.gateway.history.sealed_flows import keep_exchanging
 from swingwatch.gateway.history.survey import Survey
@@ -114,7 +114,8 @@ class Gateway:
     def _snapshot(self) -> Snapshot:
         records = self.current("window"), self.current("ambient")
         modes = known_modes(self.recent, self.clock.now_s(), self.current)
-        return Snapshot(*records, self.alarms.listed(), self.feed.doubt() is not None, modes)
+        is_in_doubt = self.feed.doubt() is not None
+        return Snapshot(*records, self.alarms.listed(), is_in_doubt, modes, self.settings)
 
     async def _run_output(self, key: str) -> None:
         async def run() -> None:
@@ -187,13 +188,6 @@ class Gateway:
             self.feed.found.sequence or self.feed.sequence
         )
         return is_empty or bool(self.recent.newest)
-
-    def require_recent(self) -> None:
-        """Raises Behind until the records from before this gateway's start have been read."""
-        newest, found_end = self.recent.newest.get("window"), self.feed.found.last_window_end
-        is_behind = found_end is not None and (newest is None or newest.window.end < found_end)
-        if is_behind or not self.feed.started.is_set():
-            raise Behind("this gateway has not read the last hour's records yet")
 
     def problems(self) -> list[str]:
         """What is wrong with the cluster, in sentences."""

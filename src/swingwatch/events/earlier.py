@@ -31,13 +31,15 @@ class Spells(Struct):
     waiting: list[Told] = []
     news: list[Told] = []  # of the last record, which alarms take at once
 
-    def add(self, record: Record, settled_end: int) -> list[Told]:
+    def add(self, record: Record, settled_end: int, known_notices: int) -> list[Told]:
         """For each entry, what more areas bear out than may lie, and then its area's own word.
-        It waits until its windows are settled, as a revision may yet tell the same."""
+        It waits until its windows are settled, as a revision may yet tell the same. The first
+        `known_notices` were in an earlier version, and are not weighed again."""
         end, known = record.window.end, len(self.waiting)
         doubted = [each for each in record.notices if not each.confirmed and each.kind != "split"]
+        new = set(map(id, record.notices[known_notices:]))
         for notice, claims in claims_in(replace(record, notices=doubted)):
-            for claim in claims:
+            for claim in claims if id(notice) in new else ():
                 said = Size.of(claim).fields()
                 said.update(frequency_hz=claim.frequency_hz, first_end=end, last_end=end)
                 self._join(EarlierSwing(area=claim.area, kind=notice.kind, **said))

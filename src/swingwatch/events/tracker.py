@@ -23,7 +23,7 @@ from swingwatch.events.size import largest
 from swingwatch.record import Record, Series, Window
 from swingwatch.swing import same_swing
 
-TRACKER_VERSION = 9  # raise it when the same records would give other events
+TRACKER_VERSION = 10  # raise it when the same records would give other events
 GAP_S: dict[Series, int] = {"window": WINDOW_S, "ambient": 180}  # unseen for longer, it has ended
 REVISABLE_S = 90  # a later revision, as of an area that was long cut off, can only add notices
 KEPT_S = HEARD_FOR_S + 30  # after which no record of a window can come
@@ -90,13 +90,13 @@ class Swing(Struct, kw_only=True, eq=False):
             return
         if self.is_withdrawn:
             self.is_withdrawn, self.recent, self.totals = False, {}, Totals()
-        is_newest = all(end > known for known in self.recent)
+        is_newest, before = all(end > known for known in self.recent), self.recent.get(end, [])
         self.recent[end] = sightings
-        if not is_newest:
+        if is_newest:
+            self.totals.add(sightings)
+        else:
             self.recent = {at: said for at, said in sorted(self.recent.items()) if said}
-            self.totals = deepcopy(self.settled)
-        for at in [end] if is_newest else self.recent:
-            self.totals.add(self.recent[at])
+            self._revise(before, sightings)
         if sightings and end > self.last + GAP_S[self.series]:
             self.unsure_after = self.unsure_after or self.last
         is_steady = any(GRAVITY[each.kind] >= GRAVITY["sustained"] for each in sightings)
@@ -109,6 +109,21 @@ class Swing(Struct, kw_only=True, eq=False):
             hz = self.totals.tone_hz(end) or self._placed_hz(end) or hz
             if all(same_swing(hz, each.frequency_hz) for each in sightings):
                 self.frequency_hz = hz
+
+    def _revise(self, before: list[Sighting], after: list[Sighting]) -> None:
+        """Liars can add to every unconfirmed swing in every version, so what they add must not
+        cost a new count of all its windows."""
+        if after == before:
+            return
+        if self.confirmed or any(each not in after for each in before):
+            self.totals = deepcopy(self.settled)
+            for said in self.recent.values():
+                self.totals.add(said)
+            return
+        if before:
+            self.totals.count(Tally.of(before), -1)
+        (window := Totals()).add(after)
+        self.totals.absorb(window)
 
     def _placed_hz(self, end: int) -> float | None:
         """Where a fit has lately found it. Its notices stray for some seconds after a fault."""
@@ -197,7 +212,7 @@ class Tracker(Struct):
         known_notices, _ = self.read.get(end, (0, False))
         if series == "window":
             self.read[end] = len(record.notices), is_blind(record)
-            for told in self.spells.add(record, newest_end - REVISABLE_S):
+            for told in self.spells.add(record, newest_end - REVISABLE_S, known_notices):
                 self._add_earlier(told, record)
         if end < newest_end - REVISABLE_S:
             if series == "window" and end >= newest_end - KEPT_S:

@@ -11,7 +11,7 @@ from swingwatch.estimator.flows import SwingFlows
 from swingwatch.record import NoticeKind
 from swingwatch.swing import FAST_ABOVE_HZ, same_swing_up_to_hz
 
-ESTIMATOR = 7  # it rises with each release that fits the same samples to other figures
+ESTIMATOR = 8  # it rises with each release that fits the same samples to other figures
 BAND_HZ = (0.1, 2.0)
 MAX_LOCAL_MODES = 8
 

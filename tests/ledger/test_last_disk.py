@@ -65,8 +65,8 @@ async def test_os9_os10_a_log_ends_where_etcd_says(cluster, ledger, tmp_path):
 
     def with_a_snapshot_beyond_the_commit():
         path.write_bytes(whole)
-        (_, kind), (_, crc) = islice(wal._fields(memoryview(whole)[starts[-1] + 8 :]), 2)
-        last = wal._Frame(kind, crc, b"", end)
+        _, (_, crc) = islice(wal._fields(memoryview(whole)[starts[-1] + 8 :]), 2)
+        last = wal._Tail(crc, end)
         wal._append(path, last, [(wal.SNAPSHOT, wal.protobuf(9000, 2))])
         return path.read_bytes()
 

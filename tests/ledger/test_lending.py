@@ -22,7 +22,7 @@ def log_of(folder, *entries):
     start = [(wal.METADATA, protobuf(1, 7)), (wal.SNAPSHOT, protobuf(before, 1))]
     start.append((wal.STATE, protobuf(2, 1, max(1, before))))
     frames = start + [(wal.ENTRY, entry(*each)) for each in entries]
-    wal._append(path, wal._Frame(0, 0, memoryview(b""), 0), frames)
+    wal._append(path, wal._Tail(), frames)
     return folder
 
 
@@ -51,7 +51,7 @@ def test_nothing_is_lent_across_a_snapshot_or_damage(tmp_path):
         (wal.STATE, protobuf(3, 0, 2)),
         (wal.ENTRY, entry(3, 3)),
     ]
-    wal._append(path, list(wal._frames([path]))[-1], later)
+    wal._append(path, wal._Frames([path]).tail, later)
     assert not Log(replaced).entries_after(LogEnd(2, 1, 7))
     long = log_of(tmp_path / "b", *((2, index) for index in range(1, 100)))
     assert len(Log(long).entries_after(LogEnd(2, 1, 7))) == 98

@@ -5,6 +5,7 @@ and padding. The rest of the last file is zeros. journal/last-disk.md lists the 
 """
 
 import os
+from bisect import bisect
 from collections.abc import Iterator
 from contextlib import suppress
 from itertools import pairwise
@@ -12,16 +13,22 @@ from pathlib import Path
 from typing import NamedTuple
 
 import google_crc32c
+import numpy as np
 from msgspec import DecodeError, Struct
 
+from swingwatch.arrays import Ints
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import MAX_APPEND_BYTES, Entry, Mark
+from swingwatch.native import raft_log
 
 METADATA, ENTRY, STATE, CRC, SNAPSHOT = 1, 2, 3, 4, 5
 ENTRY_DATA, TRANSACTION, SUCCESS, PUT, KEY, VALUE = 4, 6, 2, 2, 1, 2  # fields, from the outside in
 CHANGE = 1  # the type of an entry that changes the members
 ADD_VOTER, REMOVE, ADD_LEARNER = 0, 1, 3
 VOTERS, LEARNERS = 1, 2  # fields of a snapshot's members
+# The columns of a table of frames. The last three are the fields of an entry.
+KIND, STATED_CRC, TRUE_CRC, DATA_START, DATA_STOP, END, TYPE, TERM, INDEX = range(COLUMNS := 9)
+FRAMES_PER_SCAN = 1 << 14  # other threads wait meanwhile
 LENGTH_BYTES = 8
 PADDING_SHIFT = 56
 SECTOR_BYTES = 512
@@ -65,17 +72,59 @@ class _Message(NamedTuple):
     data: memoryview
 
 
-class _Frame(NamedTuple):
-    kind: int
-    crc: int
-    data: memoryview
-    end_offset: int
+class _Tail(NamedTuple):
+    """What the next frame of a file continues."""
+
+    crc: int = 0
+    offset: int = 0
 
 
-class _Entry(NamedTuple):
-    term: int
-    change: memoryview | None  # to the members
-    whole: memoryview
+class _Frames:
+    """A log's frames, up to any damage, or to a write that a power cut tore, where etcd cuts it.
+
+    A day's log has half a million, so they are rows of a table, and no loop here visits each.
+    """
+
+    def __init__(self, files: list[Path]) -> None:
+        self.tail, self.damage = _Tail(), ""
+        self._contents: list[memoryview] = []
+        self._first_rows: list[int] = []
+        tables = [np.empty((0, COLUMNS), np.int64)]
+        for path in files:
+            self._contents.append(memoryview(content := path.read_bytes()))
+            self._first_rows.append(sum(map(len, tables)))
+            tables += self._sound_frames(content)
+            start = self.tail.offset + LENGTH_BYTES
+            if header := int.from_bytes(content[self.tail.offset : start], "little"):
+                padding, size = divmod(header, 1 << PADDING_SHIFT)
+                end = start + size + padding % LENGTH_BYTES
+                if not (path == files[-1] and _is_torn(content, start, end)):
+                    self.damage = f"{path} is damaged at byte {start}"
+                break
+        self.table = np.concatenate(tables)
+
+    def _sound_frames(self, content: bytes) -> Iterator[Ints]:
+        self.tail, count = _Tail(self.tail.crc), FRAMES_PER_SCAN
+        while count == FRAMES_PER_SCAN:
+            rows: Ints = np.empty((FRAMES_PER_SCAN, COLUMNS), np.int64)
+            rows = rows[: raft_log.scan(content, self.tail.offset, self.tail.crc, rows)]
+            # The oldest file states the CRC of those that have been deleted.
+            is_opening = (rows[:, KIND] == CRC) & (rows[:, TRUE_CRC] == 0)
+            fits = is_opening | (rows[:, TRUE_CRC] == rows[:, STATED_CRC])
+            if count := int(np.append(fits & (rows[:, KIND] != 0), False).argmin()):
+                self.tail = _Tail(*rows[count - 1, [STATED_CRC, END]].tolist())
+                yield rows[:count]
+
+    def rows_of(self, kind: int) -> Ints:
+        return np.flatnonzero(self.table[:, KIND] == kind)
+
+    def data(self, row: int) -> memoryview:
+        content = self._contents[bisect(self._first_rows, row) - 1]
+        return content[self.table[row, DATA_START] : self.table[row, DATA_STOP]]
+
+    def last_numbers(self, kind: int) -> list[int] | None:
+        rows = self.rows_of(kind)
+        return _parse(self.data(rows[-1])).numbers if len(rows) else None
 
 
 def log_files(folder: Path) -> list[Path]:
@@ -87,53 +136,60 @@ class Log:
 
     def __init__(self, folder: Path) -> None:
         self._files = log_files(folder)
-        frames = [(frame, _parse(frame.data)) for frame in _frames(self._files)]
-        numbers = {frame.kind: said.numbers for frame, said in frames}  # the last of each kind
-        if METADATA not in numbers:
-            raise DamagedLog(f"{folder} has no log")
-        _, self._own_id, cluster, *_ = numbers[METADATA]
-        _, self._term, _, self._committed, _ = numbers.get(STATE, [0] * 5)
-        self._last_frame = frames[-1][0]
+        self._frames = frames = _Frames(self._files)
+        if frames.damage or not (metadata := frames.last_numbers(METADATA)):
+            raise DamagedLog(frames.damage or f"{folder} has no log")
+        _, self._own_id, cluster, *_ = metadata
+        _, self._term, _, self._committed, _ = frames.last_numbers(STATE) or [0] * 5
         # A snapshot beyond the saved commit index is one that etcd had not finished taking in.
-        snapshots = [said for frame, said in frames if frame.kind == SNAPSHOT]
+        snapshots = [_parse(frames.data(row)) for row in frames.rows_of(SNAPSHOT)]
         self._start, term, self._members = max(
             ((n[1], n[2], bytes(members)) for n, members in snapshots if n[1] <= self._committed),
             default=(0, 0, b""),
         )
-        self._entries: dict[int, _Entry] = {}
-        last = self._start
-        for frame, ((_, kind, entry_term, index, _), data) in frames:
-            if frame.kind == ENTRY:  # it replaces any earlier entries from its index on
-                if index > last + 1:
-                    raise DamagedLog(f"{folder} lacks entry {last + 1}")
-                last = index if index > self._start else last
-                change = data if kind == CHANGE else None
-                self._entries[index] = _Entry(entry_term, change, frame.data)
+        rows = frames.rows_of(ENTRY)
+        indexes = frames.table[rows, INDEX]
+        reached = np.append(self._start, indexes[indexes > self._start])
+        for before in reached[:-1][np.diff(reached) > 1]:
+            raise DamagedLog(f"{folder} lacks entry {before + 1}")
+        last = int(reached[-1])
+        # An entry replaces any earlier ones from its index on.
+        self._indexes, newest = np.unique(indexes[::-1], return_index=True)
+        self._rows = rows[::-1][newest]
         # The entries before a snapshot are still this log's, unless a leader's copy replaced them.
-        is_own = self._start in self._entries and self._entries[self._start].term == term
-        first = 0 if is_own else self._start + 1
-        self._entries = {at: each for at, each in self._entries.items() if first <= at <= last}
-        self.end = LogEnd(self._entries[last].term if last > self._start else term, last, cluster)
+        is_own = frames.table[self._entries(self._start, self._start), TERM].tolist() == [term]
+        self._first = 0 if is_own else self._start + 1
+        if last > self._start:
+            term = frames.table[self._entries(last, last), TERM].item()
+        self.end = LogEnd(term, last, cluster)
+
+    def _entries(self, first: int, last: int) -> Ints:
+        """The rows of those that it has, from one index to another."""
+        return self._rows[(first <= self._indexes) & (self._indexes <= last)]
 
     def membership(self) -> Membership:
-        later = ((at, self._entries[at]) for at in range(self._start + 1, self.end.index + 1))
-        changes = [(at, entry.change) for at, entry in later if entry.change is not None]
+        later, table = self._entries(self._start + 1, self.end.index), self._frames.table
+        changes = [
+            (int(table[row, INDEX]), _parse(self._frames.data(row)).data)
+            for row in later[table[later, TYPE] == CHANGE]
+        ]
         voters = list(_voters(memoryview(self._members), changes))
         return Membership(self._own_id, self._committed, voters)
 
     def entries_after(self, end: LogEnd) -> list[bytes]:
         """What this log has beyond another. Empty unless it continues that one."""
-        shared = [self._entries.get(at) for at in range(end.index, self.end.index + 1)]
-        if not (shared and all(shared) and self._entries[end.index].term == end.term):
+        shared = self._entries(max(self._first, end.index), self.end.index)
+        is_whole = 0 < len(shared) == self.end.index + 1 - end.index
+        if not (is_whole and self._frames.table[shared[0], TERM] == end.term):
             return []
-        entries = [bytes(entry.whole) for entry in shared[1:] if entry]
+        entries = [bytes(self._frames.data(row)) for row in shared[1:]]
         return entries if sum(map(len, entries)) <= MOST_LENT_BYTES else []
 
     def append(self, entries: list[bytes]) -> None:
         """As etcd would take them from a leader. They must continue this log."""
         term = _parse(memoryview(entries[-1])).numbers[2]
         raised = [(STATE, protobuf(term, 0, self._committed))] if term > self._term else []
-        _append(self._files[-1], self._last_frame, raised + [(ENTRY, each) for each in entries])
+        _append(self._files[-1], self._frames.tail, raised + [(ENTRY, each) for each in entries])
 
     def commit_all(self, least_term: int) -> None:
         """For a copy that is to start alone. etcd would drop the entries past the saved commit
@@ -141,7 +197,7 @@ class Log:
         which a crash can leave ahead, so empty entries are added."""
         term, last = max(least_term, self._term, self.end.term), self.end.index + SPARE_ENTRIES
         empty = [(ENTRY, protobuf(0, term, at)) for at in range(self.end.index + 1, last + 1)]
-        _append(self._files[-1], self._last_frame, [*empty, (STATE, protobuf(term, 0, last))])
+        _append(self._files[-1], self._frames.tail, [*empty, (STATE, protobuf(term, 0, last))])
 
 
 def read_log_end(folder: Path) -> LogEnd | None:
@@ -157,13 +213,12 @@ def read_newest(folder: Path) -> Mark | None:
 
     An append in the log may have been fenced. One that a later append builds on was not.
     """
-    frames, built_on = [], set()
-    with suppress(DamagedLog):
-        for frame in _frames(log_files(folder)):
-            frames.append(frame)
-    for frame in reversed(frames):
+    frames, built_on = _Frames(log_files(folder)), set()
+    for entry in map(frames.data, frames.rows_of(ENTRY)[::-1]):
+        if keys.RECORDS not in bytes(entry):
+            continue
         with suppress(IndexError, DecodeError, UnicodeDecodeError):
-            if frame.kind == ENTRY and (records := _appended(frame.data)):
+            if records := _appended(entry):
                 if records[-1].hash in built_on:
                     return records[-1].mark
                 built_on.add(records[0].previous_hash)
@@ -205,7 +260,7 @@ def _voters(members: memoryview, changes: list[tuple[int, memoryview]]) -> Itera
     yield Voters(frozenset(voters))
 
 
-def _append(path: Path, last: _Frame, contents: list[tuple[int, bytes]]) -> None:
+def _append(path: Path, last: _Tail, contents: list[tuple[int, bytes]]) -> None:
     crc, written = last.crc, bytearray()
     for kind, data in contents:
         crc = google_crc32c.extend(crc, data)
@@ -214,35 +269,14 @@ def _append(path: Path, last: _Frame, contents: list[tuple[int, bytes]]) -> None
         header = len(record) | ((0x80 | padding) << PADDING_SHIFT if padding else 0)
         written += header.to_bytes(LENGTH_BYTES, "little") + record + bytes(padding)
     with path.open("r+b") as file:
-        file.seek(last.end_offset)
+        file.seek(last.offset)
         file.write(written)
         file.truncate()
         file.flush()
         os.fsync(file.fileno())
 
 
-def _frames(files: list[Path]) -> Iterator[_Frame]:
-    """Up to a write that a power cut tore, where etcd cuts the log. Raises DamagedLog."""
-    crc = 0
-    for path in files:
-        content, at = memoryview(path.read_bytes()), 0
-        while header := int.from_bytes(content[at : at + LENGTH_BYTES], "little"):
-            padding, size = divmod(header, 1 << PADDING_SHIFT)
-            start = at + LENGTH_BYTES
-            at = start + size + padding % LENGTH_BYTES
-            frame = None
-            with suppress(IndexError):
-                (_, kind, said, *_), data = _parse(content[start : start + size])
-                crc = (crc or said) if kind == CRC else google_crc32c.extend(crc, bytes(data))
-                frame = _Frame(kind, crc, data, at) if crc == said and kind else None
-            if frame is None or at > len(content):
-                if path == files[-1] and _is_torn(content, start, at):
-                    return
-                raise DamagedLog(f"{path} is damaged at byte {start}")
-            yield frame
-
-
-def _is_torn(content: memoryview, start: int, end: int) -> bool:
+def _is_torn(content: bytes, start: int, end: int) -> bool:
     """The frame runs past the file's end, or its part of some sector was never written."""
     if end > len(content):
         return True

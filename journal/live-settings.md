@@ -18,6 +18,22 @@ In 0.6.0, every change meant restarting every machine. In a trial as a reliabili
 I removed the sync at a start, thinking that the saved copy made it needless. But the tokens and a trial's grid are read where they were copied, and a power cut then left them empty, so that a machine
 never started again (CK3). The start syncs again, and those files are synced whenever they are copied.
 
+## One checked, ordered thing
+
+In 0.7.0 the checksum left out the settings and the tokens, and an older bundle could be put back. That caused BK1, DR6, DR7 and DR8.
+
+`cluster.json` now has the checksums of the keys and of the tokens, and one of itself. One function verifies a bundle, whether it was copied, kept or unpacked, and a lower version is refused.
+What `token` does on a machine is kept beside the bundle, in `revoked-tokens` and `added-tokens/`, so it acts at once and spoils no checksum.
+
+| Option | Outcome |
+|---|---|
+| A checksum of the decoded settings | No. A later release with one more default would find every bundle damaged. It covers the keys that the file has. |
+| Take a damaged copy for a first start | No. An old bundle beside it would then bring revoked keys back. The unpacked files are a second copy already. |
+| Revoke for good every token that a new bundle lacks | No. A `tokens.json` that was mislaid in the folder of `init` would end every token. The settings list those that were revoked. |
+| Refuse other content under the same version | Only for bundles of 0.7.0, where nothing else shows damage. A restored folder of `init` can repeat a version, and `status --wait` could not tell that it had been refused. |
+
+Two bundles of 0.7.0 with one version can have different tokens, and nothing says which is later. That ends with the first bundle of the new `init`.
+
 ## Options
 
 | Option | Outcome |
@@ -27,7 +43,7 @@ never started again (CK3). The start syncs again, and those files are synced whe
 | Keep the settings in the ledger | Not built. Areas may not reach etcd, keys would still travel in bundles, and a cluster with no quorum could not be given the settings that mend it. |
 | Nodes read the copied folder directly | Not built. A node that dies during a copy would find a certificate without its key, and a power cut would leave no sound bundle. |
 | A command to reload | Not built. A forgotten reload would take effect at some later restart. `up --streams` does need `--apply`, since half a description can be a valid one. |
-| The checksum covers `cluster.json` too | No. The manual of 0.6.0 tells users to edit `retention_s` in it before a restore. An edit by hand therefore takes effect, under the same version. |
+| The checksum covers `cluster.json` too | Not at first, since the manual of 0.6.0 tells users to edit `retention_s` in it before a restore. That was a mistake: see above. |
 | Coordinators change their roster as they run | Not built. The roster and f reach the quorums, the clock's vote, the checkpoints and the reputations. A restart is an ordinary failover, and cost no window in the tests. |
 
 ## While machines hold different versions

@@ -239,6 +239,9 @@ class ClusterConfig(Settings, kw_only=True):
     gateway: GatewaySettings = msgspec.field(default_factory=GatewaySettings)
     added_in: dict[str, int] = {}  # the version that brought each node, unless the first did
     checksums: dict[str, str] = {}  # of the keys in each machine's bundle
+    tokens_checksum: str = ""  # of the tokens in the gateways' bundles, if there are any
+    revoked_tokens: list[str] = []  # their hashes
+    checksum: str = ""  # of all the rest. Bundles of 0.7.0 and the folders of `up` have none
 
     def with_role(self, *roles: Role) -> list[Node]:
         return [node for node in self.nodes if node.role in roles]
@@ -273,9 +276,13 @@ def saved_config(root: Path) -> bytes:
 
 
 def load_versioned(path: Path, shape: type[Table], newest_format: int) -> Table:
+    return decode_versioned(path.read_bytes(), path, shape, newest_format)
+
+
+def decode_versioned(saved: bytes, path: Path, shape: type[Table], newest_format: int) -> Table:
     """Reads JSON. The format comes first, as a newer one need not have this shape."""
     try:
-        content = path.read_text(encoding="utf-8-sig")
+        content = saved.decode("utf-8-sig")
         found = msgspec.json.decode(content, type=_Versioned).format
         if found > newest_format:
             raise UserError(f"{path} has format {found}, which needs a newer swingwatch")

@@ -1,19 +1,29 @@
 """Which bundles come into force, and which nodes then restart."""
 
+import asyncio
 import json
+import random
 import shutil
+import ssl
+import time
 from pathlib import Path
+from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from swingwatch.cli.main import dispatch
-from swingwatch.cluster.bundles import bundle_of
+from swingwatch.cluster.bundles import bundle_of, key_files
 from swingwatch.cluster.changes import must_restart, restarted_roles
 from swingwatch.cluster.in_force import InForce
-from swingwatch.config import load_config
+from swingwatch.config import NodeContext, load_config
 from swingwatch.errors import UserError
+from swingwatch.gateway.api.access import Access
+from swingwatch.gateway.api.routes import GATEWAY
+from swingwatch.gateway.tokens import add_token, revoke_token
 
 EXAMPLE = (Path(__file__).parents[2] / "deploy" / "example.toml").read_text()
+KEPT = "in-force/machine.bundle"
 COAST = 'host = "198.51.100.1"'
 
 
@@ -147,13 +157,210 @@ def test_a_certificate_for_the_api_that_does_not_fit_its_key_is_refused(root, no
     assert_refused(north, "cannot use own.pem")
 
 
-def test_an_older_bundle_can_be_put_back_unless_a_key_was_revoked_since(root, north, tmp_path):
+@pytest.mark.parametrize(("option", "why"), [("--renew", "older"), ("--rekey=area-3", "revoked")])
+def test_an_older_bundle_is_refused(root, north, tmp_path, option, why):
     first = shutil.copytree(bundle_of(root, "north"), tmp_path / "first")
-    for option, version in ("--renew", 1), ("--rekey=area-3", 3):
-        init(root, EXAMPLE, option)
-        for bundle in bundle_of(root, "north"), first:
-            kept = InForce(shutil.copytree(bundle, north, dirs_exist_ok=True)).start()
-        assert kept.config.version == version
+    init(root, EXAMPLE, option)
+    install(bundle_of(root, "north"), north)
+    install(first, north)
+    assert_refused(north, why)
+
+
+def install(bundle, machine):
+    return InForce(shutil.copytree(bundle, machine, dirs_exist_ok=True)).start()
+
+
+def works(machine, token):
+    """As a gateway of that machine decides it."""
+    folder = InForce(machine).folder
+    access = Access(NodeContext(machine, load_config(folder), "gateway-0", folder))
+    app = {GATEWAY: SimpleNamespace(clock=SimpleNamespace(now_s=time.time))}
+    request = SimpleNamespace(app=app, headers={"Authorization": f"Bearer {token}"})
+    return access.signed_in(request) is not None
+
+
+def first_token(root):
+    return (root / "token").read_text().strip()
+
+
+def flip(path, at, bit=1):
+    content = bytearray(path.read_bytes())
+    content[at] ^= bit
+    path.write_bytes(content)
+
+
+def test_bk1_a_refused_bundle_changes_no_token(root, north, tmp_path):
+    first, leaked = shutil.copytree(bundle_of(root, "north"), tmp_path / "first"), first_token(root)
+    init(root, EXAMPLE, "--rekey=operator")
+    init(other := tmp_path / "other")
+    for bundle in bundle_of(root, "north"), first, bundle_of(other, "north"):
+        install(bundle, north)
+        assert works(north, first_token(root))
+        assert not works(north, leaked) and not works(north, first_token(other))
+    install(bundle_of(other, "coast"), north)
+    dispatch(["token", "revoke", "operator", f"--dir={north}"])
+    assert not works(north, first_token(root))
+
+
+def test_dr6_a_change_of_tokens_raises_the_version_and_restarts_nothing(root):
+    before = load_config(root)
+    for version, action in enumerate(["add", "revoke"], 2):
+        dispatch(["token", action, "desk", f"--dir={root}"])
+        assert (after := init(root)).version == version and not must_restart(before, after)
+
+
+def test_an_old_copy_of_the_folder_of_init_brings_back_no_token(root, north, tmp_path):
+    add_token(root, "desk", "operator")
+    restored = shutil.copytree(root, tmp_path / "restored")
+    revoke_token(root, "desk")
+    for folder in root, restored:
+        init(folder)
+        install(bundle_of(folder, "north"), north)
+    assert_refused(north, "'desk' that has been revoked")
+
+
+def test_a_token_that_is_added_on_a_machine_works_until_the_next_version(root, north, capsys):
+    init(root, EXAMPLE, "--renew")
+    shutil.copytree(bundle_of(root, "north"), north, dirs_exist_ok=True)
+    dispatch(["token", "add", "desk", f"--dir={north}"])
+    assert works(north, token := capsys.readouterr().out.split()[-1])
+    assert InForce(north).start().config.version == 2 and works(north, token)
+    init(root, EXAMPLE, "--renew")
+    install(bundle_of(root, "north"), north)
+    assert not works(north, token)
+
+
+@pytest.mark.parametrize("place", ["cluster.json", "in-force/machine/cluster.json"])
+def test_dr7_a_flipped_bit_changes_no_setting(north, place):
+    running, text = InForce(north), b'"emergency_below_pct": '
+    flip(north / place, (north / place).read_bytes().index(text) + len(text), 2)
+    running.renew()
+    assert load_config(running.folder).gateway.emergency_below_pct == 3
+
+
+def test_dr8_a_damaged_copy_is_replaced(north):
+    before, sound = in_use(InForce(north)), (path := north / KEPT).read_bytes()
+    flip(path, sound.index(b"-----\n", sound.index(b"cluster/authority.pem")) + 6)
+    InForce(north).start()
+    assert in_use(InForce(north)) == before and path.read_bytes() == sound
+
+
+def test_dr11_a_bundle_that_names_a_missing_webhook_token_is_refused(root, north, tmp_path):
+    hook = f'webhook_url = "https://example.com"\nwebhook_token_file = "{tmp_path}/hook"'
+    init(root, f"{EXAMPLE}\n[gateway]\n{hook}\n")
+    install(bundle_of(root, "north"), north)
+    assert_refused(north, "the webhook's token")
+    (tmp_path / "hook").write_text("secret")
+    assert InForce(north).start().config.version == 2
+
+
+async def test_dr14_a_certificate_that_is_renewed_in_place_is_presented(root, monkeypatch):
+    def place(node, *suffixes):
+        for suffix in suffixes:
+            shutil.copy(root / f"certificates/cluster/{node}.{suffix}", root / f"own.{suffix}")
+
+    monkeypatch.setattr("swingwatch.gateway.api.access.RECHECK_S", 0.01)
+    place("gateway-0", "pem", "key")
+    settings = (config := load_config(root)).gateway
+    settings.tls_certificate, settings.tls_key = f"{root}/own.pem", f"{root}/own.key"
+    access = Access(NodeContext(root, config, "gateway-0"))
+    watching = asyncio.create_task(access.keep_ending_revoked())
+    server = await asyncio.start_server(lambda _, w: w.close(), "127.0.0.1", 0, ssl=access.tls)
+    async with server:
+        for suffix, node in ("pem", "gateway-0"), ("key", "gateway-1"):
+            place("gateway-1", suffix)
+            await asyncio.sleep(0.05)
+            address = server.sockets[0].getsockname()
+            shown = await asyncio.to_thread(ssl.get_server_certificate, address)
+            assert shown == (root / f"certificates/cluster/{node}.pem").read_text()
+    watching.cancel()
+
+
+def test_the_bundle_and_the_copy_of_0_7_0_open(root, north):
+    bundle, path = InForce(north).kept(), north / "cluster.json"
+    later = {"checksum", "tokens_checksum", "revoked_tokens", "first_centre_since"}
+    config = {key: value for key, value in json.loads(path.read_text()).items() if key not in later}
+    keys = {place: bundle.files[place] for place in key_files(bundle.config, "north")}
+    shutil.rmtree(InForce(north).folder)
+    old = {"machine": "north", "config": config, "keys": keys}
+    (north / KEPT).write_bytes(msgspec.msgpack.encode(old))
+    path.write_text(json.dumps(config | {"hostile_budget": 0}))
+    running = InForce(north)
+    assert running.start().config.hostile_budget == 1
+    assert works(north, first_token(root))
+    path.write_text(json.dumps(config))
+    running.renew()
+    token = add_token(north, "desk", "viewer")  # under the same version, as that release did
+    running.renew()
+    assert works(north, token)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(4))
+def test_no_order_of_bundles_brings_back_a_token_a_key_or_a_setting(
+    root, north, tmp_path, monkeypatch, seed
+):
+    monkeypatch.setattr("os.sync", lambda: None)
+    init(other := tmp_path / "other")
+    chance, running, version = random.Random(seed), InForce(north), 1
+    tokens, issued, revoked_here, made = {}, {first_token(other)}, set(), {}
+
+    def make_bundle(*options):
+        limit = f"gateway.alert_below_pct = {4 + len(made) / 100}\n"
+        config = init(root, limit * bool(made) + EXAMPLE, *options)
+        tokens["operator"] = first_token(root)
+        issued.update(tokens.values())
+        folder = shutil.copytree(bundle_of(root, "north"), tmp_path / str(config.version))
+        made[config.version] = folder, dict(tokens)
+
+    def copy(bundle, share=1.0):
+        files = sorted(filter(Path.is_file, bundle.rglob("*")))
+        for source in chance.sample(files, round(share * len(files))):
+            shutil.copy2(source, north / source.relative_to(bundle))
+            if source.suffix == ".json":
+                running.renew()
+
+    make_bundle()
+    for step in range(60):
+        least, names = version, sorted(tokens.keys() - {"operator"})
+        match chance.choice(["change", "new", "old", "part", "foreign", "damage", "revoke"]):
+            case "change":
+                tokens[f"desk {step}"] = add_token(root, f"desk {step}", "operator")
+                if names and chance.random() < 0.6:
+                    revoke_token(root, name := chance.choice(names))
+                    del tokens[name]
+                make_bundle(*chance.choice([[], [], ["--rekey=operator"], ["--rekey=gateway-0"]]))
+            case "new":
+                copy(made[least := max(made)][0])
+            case "old":
+                copy(made[chance.choice(list(made))][0])
+            case "part":
+                copy(made[chance.choice(list(made))][0], chance.random())
+            case "foreign":
+                copy(chance.choice([bundle_of(other, "north"), bundle_of(root, "south")]))
+            case "damage":
+                places = ["cluster.json", "tokens.json", "certificates/cluster/authority.pem"]
+                places += [KEPT, *(f"in-force/machine/{place}" for place in places)]
+                size = (path := north / chance.choice(places)).stat().st_size
+                flip(path, int(chance.random() * size), 1 << chance.randrange(8))
+                (running := InForce(north)).start()
+            case "revoke":
+                name, token = chance.choice(sorted(made[version][1].items()))
+                if name != "operator" and token not in revoked_here:
+                    dispatch(["token", "revoke", name, f"--dir={north}"])
+                    revoked_here.add(token)
+        if chance.random() < 0.2:
+            (running := InForce(north)).start()
+        running.renew()
+        version = load_config(running.folder).version
+        assert version >= least
+        folder, valid = made[version]
+        for path, content in in_use(running).items():
+            source = folder / path.relative_to(running.folder)
+            read = json.loads if path.suffix == ".json" else bytes
+            assert read(content) == read(source.read_bytes())
+        assert {each for each in issued if works(north, each)} == {*valid.values()} - revoked_here
+    assert version > 2
 
 
 def test_a_machine_that_is_removed_keeps_no_key(root, tmp_path):

@@ -2,6 +2,7 @@
 
 import errno
 import multiprocessing
+import os
 
 from swingwatch.gateway import tokens
 from swingwatch.gateway.tokens import add_token, holder_of, revoke_token
@@ -17,6 +18,15 @@ def test_gw14_one_failed_read_of_the_tokens_does_not_lock_everyone_out(tmp_path,
         briefly.setattr(tokens, "load_holders", out_of_descriptors)
         holder_of(tmp_path, token)
     assert holder_of(tmp_path, token) is not None
+
+
+def test_bk5_a_revoked_token_stays_so_when_its_file_returns_with_its_inode_and_date(tmp_path):
+    token = add_token(tmp_path, "day", "operator")
+    os.link(path := tmp_path / tokens.TOKENS_FILE, tmp_path / "aside")
+    assert holder_of(tmp_path, token)
+    revoke_token(tmp_path, "day")
+    (tmp_path / "aside").replace(path)
+    assert holder_of(tmp_path, token) is None
 
 
 def _revoke_with_the_others(root, name, start):

@@ -7,16 +7,24 @@ from pathlib import Path
 from typing import get_args
 
 from swingwatch.cli.arguments import between
+from swingwatch.cluster.in_force import InForce, token_folders
 from swingwatch.cluster.layout import BUNDLES, MACHINE_FILE, own_machine
 from swingwatch.config import load_config
 from swingwatch.errors import UserError
 from swingwatch.events.words import moment
 from swingwatch.gateway.security_log import note_command
-from swingwatch.gateway.tokens import TokenRole, add_token, load_holders, revoke_token
+from swingwatch.gateway.tokens import (
+    Holder,
+    TokenRole,
+    add_token,
+    add_token_on_machine,
+    load_holders,
+    revoke_token,
+)
 
 _STILL_TO_DO = {
     "init": "This takes effect once you run `init` again, and copy the gateways' bundles.",
-    "add": "It works only on this machine, and only until the next bundle is copied here.",
+    "add": "It works only on this machine, and only until it gets the next version.",
     "revoke": "It is revoked only on this machine. Do the same on each other gateway's machine, "
     "and in the folder that `init` wrote.",
 }
@@ -38,22 +46,29 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(options: argparse.Namespace) -> None:
-    gateways = (config := load_config(options.dir)).with_role("gateway")
-    is_bundle = (options.dir / MACHINE_FILE).exists()
-    if is_bundle and own_machine(options.dir) not in (node.machine for node in gateways):
-        raise UserError(f"no gateway reads {options.dir}: use the folder that `init` wrote")
+    root, name = options.dir, options.name
+    due = InForce(root).due()
+    config = due.config if due else load_config(root)
+    bundles = token_folders(root) if due or (root / MACHINE_FILE).exists() else []
+    machines = {node.machine for node in config.with_role("gateway")}
+    if bundles == [root] and (due.machine if due else own_machine(root)) not in machines:
+        raise UserError(f"no gateway reads {root}: use the folder that `init` wrote")
     if options.action == "list":
-        for holder in load_holders(options.dir):
+        for holder in load_holders(root, *bundles):
             until = f"  (until {moment(holder.expires_at)})" if holder.expires_at else ""
             print(f"{holder.role:8}  {holder.name}{until}")
-    elif not options.name or not options.name.isprintable():
+    elif not name or not name.isprintable():
         raise UserError(f"token {options.action} needs the holder's name, in printable characters")
     elif options.action == "add":
         expires_at = options.days and int(time.time() + 86400 * options.days)
-        print(add_token(options.dir, options.name, options.role, expires_at))
-        note_command(options.dir, config, "token add", holder=options.name, role=options.role)
+        if bundles:
+            holder = Holder(name, options.role, "", expires_at, config.version)
+            print(add_token_on_machine(root, bundles, holder))
+        else:
+            print(add_token(root, name, options.role, expires_at))
+        note_command(root, config, "token add", holder=name, role=options.role)
     else:
-        revoke_token(options.dir, options.name)
-        note_command(options.dir, config, "token revoke", holder=options.name)
-    if options.action != "list" and (is_bundle or (options.dir / BUNDLES).exists()):
-        print(_STILL_TO_DO[options.action if is_bundle else "init"], file=sys.stderr)
+        revoke_token(root, name, bundles)
+        note_command(root, config, "token revoke", holder=name)
+    if options.action != "list" and (bundles or (root / BUNDLES).exists()):
+        print(_STILL_TO_DO[options.action if bundles else "init"], file=sys.stderr)

@@ -1,6 +1,7 @@
 """One folder a machine, with the configuration and only the keys that it needs."""
 
 import hashlib
+import json
 import re
 from collections.abc import Collection, Mapping
 from pathlib import Path
@@ -15,7 +16,14 @@ from swingwatch.cluster.placement import leaving
 from swingwatch.config import CONFIG_FILE, ClusterConfig, NodeContext, Role, save_config
 from swingwatch.errors import UserError
 from swingwatch.files import OWNER_ONLY, write_durably
-from swingwatch.gateway.tokens import TOKENS_FILE, add_token, holder_of, load_holders, revoke_token
+from swingwatch.gateway.tokens import (
+    TOKENS_FILE,
+    add_token,
+    holder_of,
+    load_holders,
+    revoke_token,
+    revoked_tokens,
+)
 from swingwatch.simulator.setup import FOLDER as SIMULATION_FOLDER
 
 ISSUED = re.compile(rf"({'|'.join(get_args(Role))})-\d+\.(key|pem)")
@@ -73,10 +81,21 @@ def _number(
         config.added_in = {n.name: v for n in config.nodes if (v := known.get(n.name, last + 1))}
         is_same = config.first_centre == before.first_centre
         config.first_centre_since = before.first_centre_since if is_same else last + 1
+    if (tokens := root / TOKENS_FILE).exists():
+        load_holders(root)  # so that a damaged file reaches no gateway
+        config.tokens_checksum = hashlib.sha256(tokens.read_bytes()).hexdigest()
+    config.revoked_tokens = sorted(revoked_tokens(root))
     for config.version in (last, last + 1):
         config.checksums = {name: checksum(config.version, own) for name, own in keys.items()}
+        config.checksum = settings_checksum(msgspec.json.encode(config))
         if config == before:
             break
+
+
+def settings_checksum(saved: bytes) -> str:
+    """Of the keys that the file has, so that a later release with more settings gets the same."""
+    settings = json.loads(saved) | {"checksum": ""}
+    return hashlib.sha256(json.dumps(settings, sort_keys=True).encode()).hexdigest()
 
 
 def checksum(version: int, keys: Mapping[str, bytes]) -> str:

@@ -1,7 +1,13 @@
-"""A machine's own copy of the last sound bundle. Its nodes read their settings and keys there."""
+"""A machine's own copy of the last sound bundle.
 
+Its nodes read their settings, keys and tokens only there. One version and one checksum cover all
+three, and the version never goes back.
+"""
+
+import hashlib
 import logging
 import os
+from collections.abc import Callable
 from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
@@ -9,13 +15,21 @@ from pathlib import Path
 import msgspec
 from cryptography import x509
 
-from swingwatch.cluster.bundles import checksum, key_files, remove_stale_secrets
+from swingwatch.archive.batch import checked, with_checksum
+from swingwatch.cluster.bundles import checksum, key_files, remove_stale_secrets, settings_checksum
 from swingwatch.cluster.layout import MACHINE_FILE, own_machine
 from swingwatch.cluster.placement import check_hostile_budget
-from swingwatch.config import CONFIG_FILE, SIMULATION_PLAN, ClusterConfig, load_config, saved_config
+from swingwatch.config import (
+    CONFIG_FILE,
+    CONFIG_FORMAT,
+    SIMULATION_PLAN,
+    ClusterConfig,
+    decode_versioned,
+    load_config,
+)
 from swingwatch.errors import UserError
 from swingwatch.files import OWNER_ONLY, read_at_most, sync_folder, write_durably
-from swingwatch.gateway.tokens import TOKENS_FILE
+from swingwatch.gateway.tokens import TOKENS_FILE, end_added_tokens, holders_in
 from swingwatch.net.certificates import renewal_notice
 from swingwatch.net.tls import api_tls_context
 
@@ -28,7 +42,13 @@ AUTHORITY = "certificates/cluster/authority.pem"
 class Bundle(msgspec.Struct):
     machine: str
     config: ClusterConfig
-    keys: dict[str, bytes]  # with the certificates, by their places
+    files: dict[str, bytes]  # by their places
+
+
+class _KeptByRelease070(msgspec.Struct):
+    machine: str
+    config: dict[str, object]
+    keys: dict[str, bytes]
 
 
 class InForce:
@@ -38,36 +58,48 @@ class InForce:
         """A `service` that runs only some of the folder's nodes has a copy of its own."""
         self._root, self.folder = root, root.resolve() / FOLDER / (service or MACHINE_FILE)
         self._file = self.folder.with_name(f"{self.folder.name}.bundle")
-        self._copied = saved_config(root)
+        self._copied, self._unpacked = _glance(root), _glance(self.folder)
         self._refusals = "", ""  # the last two
         self._synced_ns: dict[Path, int] = {}
 
     def kept(self) -> Bundle | None:
-        with suppress(FileNotFoundError, msgspec.DecodeError):
-            return msgspec.msgpack.decode(self._file.read_bytes(), type=Bundle)
+        """If the file is damaged, what was unpacked from it stands in."""
+        with suppress(UserError):
+            return self._packed() or _read_bundle(self.folder)
+        return None
+
+    def _packed(self) -> Bundle | None:
+        content = read_at_most(self._file, -1)
+        with suppress(UserError, KeyError, ValueError, msgspec.DecodeError):
+            if packed := checked(content):
+                files = msgspec.msgpack.decode(packed, type=dict[str, bytes])
+            else:
+                old = msgspec.msgpack.decode(content, type=_KeptByRelease070)
+                files = old.keys | {MACHINE_FILE: old.machine.encode()}
+                files[CONFIG_FILE] = msgspec.json.encode(old.config)
+                with suppress(OSError, UserError):  # that release read them where they were copied
+                    holders_in(tokens := (self._root / TOKENS_FILE).read_bytes(), self._root)
+                    files[TOKENS_FILE] = tokens
+            return _verified(files.__getitem__, self._file)
         return None
 
     def offered(self) -> Bundle:
         """What has been copied to this machine. Raises UserError if that must be refused."""
-        try:
-            config, machine = load_config(self._root), own_machine(self._root)
-            keys = {
-                place: (self._root / place).read_bytes() for place in key_files(config, machine)
-            }
-        except OSError as error:
-            raise UserError(f"{error.filename}: {error.strerror}") from None
-        except UnicodeDecodeError:
-            raise UserError(f"{self._root / MACHINE_FILE} is damaged") from None
-        # A bundle of 0.6.0 has no checksum, and nor has that of a machine that was removed.
-        if config.checksums.get(machine) not in (None, checksum(config.version, keys)):
-            raise UserError(f"the keys in {self._root} are not all of version {config.version}")
-        check_hostile_budget(config)
-        if any(node.machine == machine for node in config.with_role("gateway")):
-            api_tls_context(config.gateway, self._root)
-        _check_dates(bundle := Bundle(machine, config, keys))
+        bundle = _read_bundle(self._root)
+        check_hostile_budget(bundle.config)
+        if _has_gateway(bundle.config, bundle.machine):
+            _check_gateways_files(bundle.config, self._root)
+        _check_dates(bundle)
         if before := self.kept():
             _check_succession(before, bundle)
         return bundle
+
+    def due(self) -> Bundle | None:
+        """The bundle that is in force, or that will be once the service has seen it."""
+        try:
+            return self.offered()
+        except UserError:
+            return self.kept()
 
     def start(self) -> Bundle:
         """Raises UserError only if no bundle has ever been sound."""
@@ -79,6 +111,8 @@ class InForce:
                 raise
             log.warning("version %d stays in force: %s", kept.config.version, error)
             bundle, self._refusals = kept, (str(error), str(error))
+            with suppress(OSError):  # a full disk must stop no start
+                self._keep(bundle)
         self._unpack(bundle)
         return bundle
 
@@ -86,8 +120,10 @@ class InForce:
         """A bundle that was refused is tried again, since the rest of it may have come."""
         self._sync_the_rest()
         earlier, last = self._refusals
-        before, self._copied = self._copied, saved_config(self._root)
+        before, self._copied = self._copied, _glance(self._root)
         try:
+            if _glance(self.folder) != self._unpacked and (kept := self.kept()):
+                self._unpack(kept)
             if self._copied != before or last:
                 self._unpack(self._accept())
             self._refusals = "", ""
@@ -107,16 +143,21 @@ class InForce:
                     self._synced_ns[path] = changed_ns
 
     def _accept(self) -> Bundle:
-        if (bundle := self.offered()) != self.kept():
-            self._file.parent.mkdir(mode=0o700, exist_ok=True)
-            write_durably(self._file, msgspec.msgpack.encode(bundle), OWNER_ONLY)
+        self._keep(bundle := self.offered())
         remove_stale_secrets(self._root, bundle.config)
+        end_added_tokens(self._root, bundle.config.version)
         return bundle
+
+    def _keep(self, bundle: Bundle) -> None:
+        content = with_checksum(msgspec.msgpack.encode(bundle.files, order="sorted"))
+        if read_at_most(self._file, -1) != content:
+            self._file.parent.mkdir(mode=0o700, exist_ok=True)
+            write_durably(self._file, content, OWNER_ONLY)
 
     def _unpack(self, bundle: Bundle) -> None:
         """The configuration comes last, since the supervisor acts on it."""
-        contents = bundle.keys | {CONFIG_FILE: msgspec.json.encode(bundle.config)}
-        files = {self.folder / place: content for place, content in contents.items()}
+        places = sorted(bundle.files, key=lambda place: place == CONFIG_FILE)
+        files = {self.folder / place: bundle.files[place] for place in places}
         for path, content in files.items():
             if read_at_most(path, len(content) + 1) == content:  # a full disk must stop no start
                 continue
@@ -126,10 +167,67 @@ class InForce:
             draft.replace(path)
         for path in set(filter(Path.is_file, self.folder.rglob("*"))) - files.keys():
             path.unlink()
+        self._unpacked = _glance(self.folder)
+
+
+def token_folders(root: Path) -> list[Path]:
+    """Where a machine's gateways read their tokens, or will once they start."""
+    return [path.parent for path in root.glob(f"{FOLDER}/*/{TOKENS_FILE}")] or [root]
+
+
+def _glance(folder: Path) -> list[bytes]:
+    """For noticing a change. A bundle of 0.7.0 can bring new tokens under the same settings."""
+    return [read_at_most(folder / name, -1) for name in (CONFIG_FILE, TOKENS_FILE)]
+
+
+def _read_bundle(folder: Path) -> Bundle:
+    try:
+        load_config(folder), own_machine(folder)  # these explain a folder that is no bundle
+        return _verified(lambda place: (folder / place).read_bytes(), folder)
+    except OSError as error:
+        raise UserError(f"{error.filename}: {error.strerror}") from None
+    except UnicodeDecodeError:
+        raise UserError(f"{folder / MACHINE_FILE} is damaged") from None
+
+
+def _verified(read: Callable[[str], bytes], source: Path) -> Bundle:
+    """Each file is read once, since a copy may be under way."""
+    files = {place: read(place) for place in (CONFIG_FILE, MACHINE_FILE)}
+    saved, machine = files[CONFIG_FILE], files[MACHINE_FILE].decode().strip()
+    config = decode_versioned(saved, source / CONFIG_FILE, ClusterConfig, CONFIG_FORMAT)
+    if config.checksum not in ("", settings_checksum(saved)):
+        raise UserError(f"{source / CONFIG_FILE} is damaged, or was changed without `init`")
+    keys = {place: read(place) for place in key_files(config, machine)}
+    # A bundle of 0.6.0 has no checksum, and nor has that of a machine that was removed.
+    if config.checksums.get(machine) not in (None, checksum(config.version, keys)):
+        raise UserError(f"the keys in {source} are not all of version {config.version}")
+    if _has_gateway(config, machine) and config.tokens_checksum:
+        files[TOKENS_FILE] = read(TOKENS_FILE)
+        if hashlib.sha256(files[TOKENS_FILE]).hexdigest() != config.tokens_checksum:
+            raise UserError(f"the tokens in {source} are not those of version {config.version}")
+    elif _has_gateway(config, machine) and not config.checksum:
+        with suppress(FileNotFoundError, KeyError):
+            files[TOKENS_FILE] = read(TOKENS_FILE)
+            holders_in(files[TOKENS_FILE], source)
+    return Bundle(machine, config, files | keys)
+
+
+def _has_gateway(config: ClusterConfig, machine: str) -> bool:
+    return any(node.machine == machine for node in config.with_role("gateway"))
+
+
+def _check_gateways_files(config: ClusterConfig, root: Path) -> None:
+    """A gateway cannot start without these, and those at absolute paths are in no bundle."""
+    api_tls_context(config.gateway, root)
+    if config.gateway.webhook_url and (name := config.gateway.webhook_token_file):
+        try:
+            (root / name).read_text(encoding="utf-8-sig")
+        except (OSError, UnicodeDecodeError) as error:
+            raise UserError(f"cannot read the webhook's token from {name}: {error}") from None
 
 
 def _check_dates(bundle: Bundle) -> None:
-    for place in bundle.keys:
+    for place in bundle.files:
         if Path(place).match("certificates/cluster/*.pem"):
             expiry = _certificate(bundle, place).not_valid_after_utc
             if expiry < datetime.now(UTC):
@@ -138,18 +236,31 @@ def _check_dates(bundle: Bundle) -> None:
 
 def _check_succession(before: Bundle, after: Bundle) -> None:
     stays = any(node.machine == before.machine for node in after.config.nodes)
-    authorities = {_certificate(each, AUTHORITY) for each in (before, after) if each.keys}
+    authorities = {
+        _certificate(each, AUTHORITY) for each in (before, after) if AUTHORITY in each.files
+    }
     was_revoked, is_revoked = set(before.config.revoked), set(after.config.revoked)
-    if len(authorities) > 1 or (before.keys and not stays and is_revoked == was_revoked):
+    had_keys = AUTHORITY in before.files
+    if len(authorities) > 1 or (had_keys and not stays and is_revoked == was_revoked):
         raise UserError(f"it is another cluster's. To join that, delete the folder {FOLDER}")
     if stays and after.machine != before.machine:
         raise UserError(f"it is the bundle of {after.machine}, and this is {before.machine}")
     if was_revoked - is_revoked:
         raise UserError(f"version {after.config.version} would accept keys that have been revoked")
+    old, new = before.config, after.config
+    if new.version < old.version:
+        raise UserError(f"version {new.version} is older than version {old.version}")
+    # Only this shows damage to the settings in a bundle of 0.7.0.
+    if 0 < new.version == old.version and not new.checksum and new != old:
+        raise UserError(f"its settings are not those of version {new.version}")
+    tokens = after.files.get(TOKENS_FILE)
+    for holder in holders_in(tokens, Path()) if tokens else ():
+        if holder.sha256 in old.revoked_tokens:
+            raise UserError(f"it would accept a token of {holder.name!r} that has been revoked")
 
 
 def _certificate(bundle: Bundle, place: str) -> x509.Certificate:
     try:
-        return x509.load_pem_x509_certificate(bundle.keys[place])
+        return x509.load_pem_x509_certificate(bundle.files[place])
     except ValueError:
         raise UserError(f"{place} is not a certificate") from None

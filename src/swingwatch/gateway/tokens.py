@@ -5,23 +5,25 @@ import hashlib
 import logging
 import os
 import secrets
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from functools import lru_cache
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
-from swingwatch.config import load_versioned
+from swingwatch.config import decode_versioned
 from swingwatch.errors import UserError
-from swingwatch.files import give_to_owner, write_durably
+from swingwatch.files import give_to_owner, sync_folder, write_durably
 
 log = logging.getLogger(__name__)
 
 TOKENS_FILE = "tokens.json"
 REVOKED_FILE = "revoked-tokens"  # no bundle has it, so copying one here undoes no revocation
+ADDED_FOLDER = "added-tokens"  # for those that were added on a machine, and are in no bundle
 TOKENS_FORMAT = 1
 MOST_SESSIONS = 100  # of one person, who may have signed in a wall of screens
 TokenRole = Literal["viewer", "operator"]
@@ -32,6 +34,7 @@ class Holder(Struct, forbid_unknown_fields=True, omit_defaults=True):
     role: TokenRole
     sha256: str
     expires_at: int | None = None
+    added_under: int = 0  # the version that the machine had, if the token was added there
 
     def has_expired(self, now_s: float) -> bool:
         return self.expires_at is not None and self.expires_at <= now_s
@@ -42,35 +45,71 @@ class _TokensFile(Struct, forbid_unknown_fields=True):
     holders: list[Holder]
 
 
-def load_holders(root: Path) -> list[Holder]:
-    try:
-        holders = load_versioned(root / TOKENS_FILE, _TokensFile, TOKENS_FORMAT).holders
-    except FileNotFoundError:
-        return []
-    revoked = _revoked(root)
-    return [holder for holder in holders if holder.sha256.encode() not in revoked]
+def holders_in(saved: bytes, folder: Path) -> list[Holder]:
+    return decode_versioned(saved, folder / TOKENS_FILE, _TokensFile, TOKENS_FORMAT).holders
+
+
+def load_holders(root: Path, *bundles: Path) -> list[Holder]:
+    """Those of the bundles, or else of `root`, with what was added and revoked in `root`."""
+    holders: dict[str, Holder] = {}
+    for folder in (*(bundles or [root]), root / ADDED_FOLDER):
+        with suppress(FileNotFoundError):
+            saved = (folder / TOKENS_FILE).read_bytes()
+            holders |= {holder.sha256: holder for holder in holders_in(saved, folder)}
+    revoked = revoked_tokens(root)
+    return [holder for digest, holder in holders.items() if digest not in revoked]
 
 
 def add_token(root: Path, name: str, role: TokenRole, expires_at: int | None = None) -> str:
     with _changing(root) as holders:
-        if any(holder.name == name for holder in holders):
-            raise UserError(f"{name!r} has a token already: revoke it first")
+        _check_is_new(name, holders)
         token = secrets.token_urlsafe(32)
         _save(root, [*holders, Holder(name, role, _digest(token), expires_at)])
     return token
 
 
-def revoke_token(root: Path, name: str) -> None:
-    """It also ends that person's sessions on the gateways of this folder."""
+def add_token_on_machine(root: Path, bundles: Sequence[Path], holder: Holder) -> str:
+    """The bundle's own file stays as it is, since its checksum covers that."""
+    _check_is_new(holder.name, load_holders(root, *bundles))
+    (folder := root / ADDED_FOLDER).mkdir(exist_ok=True)
+    give_to_owner(root, [folder])
+    sync_folder(root)
+    with _changing(folder) as holders:
+        token = secrets.token_urlsafe(32)
+        _save(folder, [*holders, replace(holder, sha256=_digest(token))])
+    return token
+
+
+def end_added_tokens(root: Path, version: int) -> None:
+    """Those that were added on a machine before it had this version."""
+    with suppress(UserError):  # the gateway reports a damaged file
+        end_sessions(root / ADDED_FOLDER, lambda holder: holder.added_under < version)
+
+
+def _check_is_new(name: str, holders: list[Holder]) -> None:
+    if any(holder.name == name for holder in holders):
+        raise UserError(f"{name!r} has a token already: revoke it first")
+
+
+def revoke_token(root: Path, name: str, bundles: Sequence[Path] = ()) -> None:
+    """It also ends that person's sessions on the gateways of this folder.
+
+    On a machine, `bundles` are those in force. One that waits in `root` is searched too.
+    """
     ended = [end_sessions(own, lambda h: h.name == name) for own in root.glob("data/gateway-*")]
-    with _changing(root) as holders:
-        if not (digests := {holder.sha256.encode() for holder in holders if holder.name == name}):
+    with _changing(root, *bundles) as holders:
+        with suppress(UserError):
+            holders += load_holders(root) if bundles else []
+        if not (digests := {holder.sha256 for holder in holders if holder.name == name}):
             if any(ended):
                 return
             raise UserError(f"{name!r} has no token")
-        kept = [holder for holder in holders if holder.name != name]
-        _save(root, kept)
-        write_durably(root / REVOKED_FILE, b"\n".join(sorted(_revoked(root) | digests)) + b"\n")
+        if not bundles:
+            _save(root, [holder for holder in holders if holder.name != name])
+        lines = (f"{digest}\n" for digest in sorted(revoked_tokens(root) | digests))
+        write_durably(root / REVOKED_FILE, "".join(lines).encode())
+        with suppress(OSError):  # during an upgrade, a gateway of 0.7.0 goes by this date
+            os.utime(root / TOKENS_FILE)
 
 
 def start_session(folder: Path, name: str, role: TokenRole, expires_at: int) -> str:
@@ -89,20 +128,20 @@ def end_sessions(folder: Path, is_over: Callable[[Holder], bool]) -> bool:
     return found
 
 
-def _revoked(root: Path) -> set[bytes]:
+def revoked_tokens(root: Path) -> set[str]:
     try:
-        return set((root / REVOKED_FILE).read_bytes().split())
+        return set((root / REVOKED_FILE).read_text(errors="replace").split())
     except FileNotFoundError:
         return set()
 
 
 @contextmanager
-def _changing(root: Path) -> Iterator[list[Holder]]:
+def _changing(root: Path, *bundles: Path) -> Iterator[list[Holder]]:
     """One command at a time, or each would undo the other's change."""
     folder = os.open(root, os.O_RDONLY)
     try:
         fcntl.flock(folder, fcntl.LOCK_EX)
-        yield load_holders(root)
+        yield load_holders(root, *bundles)
         give_to_owner(root, [root / TOKENS_FILE, root / REVOKED_FILE])
     finally:
         os.close(folder)
@@ -117,24 +156,37 @@ def _digest(token: str) -> str:
     return hashlib.sha256(token.encode(errors="replace")).hexdigest()
 
 
-def holder_of(root: Path, token: str) -> Holder | None:
-    """It follows the file, so that adding or revoking a token needs no restart."""
+def holder_of(root: Path, token: str, bundle: Path | None = None) -> Holder | None:
+    """It follows the files, so that adding or revoking a token needs no restart."""
     if not token:
         return None
+    bundle = bundle or root
     try:
-        status = (root / TOKENS_FILE).stat()
-        return _holders_by_digest(root, status.st_ino, status.st_mtime_ns).get(_digest(token))
-    except FileNotFoundError:
-        return None
+        stamps = map(stamp_of, _files(root, bundle))
+        return _holders_by_digest(root, bundle, *stamps).get(_digest(token))
     except OSError as error:  # not remembered, so the next request reads again
         log.error("a token is refused, as the tokens cannot be read: %s", error)
         return None
 
 
 @lru_cache(maxsize=8)
-def _holders_by_digest(root: Path, *file_version: int) -> dict[str, Holder]:
+def _files(root: Path, bundle: Path) -> tuple[Path, ...]:
+    return bundle / TOKENS_FILE, root / ADDED_FOLDER / TOKENS_FILE, root / REVOKED_FILE
+
+
+def stamp_of(path: Path) -> tuple[int, ...]:
+    """Changes with each write. A copy can bring back an inode's number and date, but not this."""
     try:
-        return {holder.sha256: holder for holder in load_holders(root)}
+        status = path.stat()
+    except FileNotFoundError:
+        return ()
+    return status.st_ino, status.st_size, status.st_ctime_ns
+
+
+@lru_cache(maxsize=8)
+def _holders_by_digest(root: Path, bundle: Path, *stamps: object) -> dict[str, Holder]:
+    try:
+        return {holder.sha256: holder for holder in load_holders(root, bundle)}
     except UserError as error:
         log.error("no token is accepted until this is put right: %s", error)
         return {}

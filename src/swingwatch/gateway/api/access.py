@@ -2,18 +2,18 @@
 
 import asyncio
 import logging
-import ssl
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from urllib.parse import urlsplit
 
 from aiohttp import web
 from msgspec.structs import replace
 
 from swingwatch.config import NodeContext
+from swingwatch.errors import UserError
 from swingwatch.gateway.api.routes import GATEWAY, Problem
-from swingwatch.gateway.tokens import Holder, holder_of, load_holders
+from swingwatch.gateway.tokens import Holder, holder_of, load_holders, stamp_of
 from swingwatch.net.addresses import is_loopback
 from swingwatch.net.tls import api_tls_context
 
@@ -30,22 +30,38 @@ class Access:
     """Without TLS, the API is on loopback and free to read. With it, every read needs a token."""
 
     def __init__(self, context: NodeContext) -> None:
-        self.tls = api_tls_context(settings := context.config.gateway, context.bundle)
-        context.follow(lambda: self._present(api_tls_context(settings, context.bundle)))
+        self._context, self._settings = context, context.config.gateway
+        self._presented, self._complaint = self._certificate_stamps(), ""
+        self.tls = api_tls_context(settings := self._settings, context.bundle)
+        context.follow(self._follow_certificate)
         self.host = context.node.host
-        self._root, self._sessions = context.root, context.data_dir
         self._uses: set[tuple[str, str | None, float]] = set()
         self._running: dict[int, web.Request] = {}
         if not is_loopback(self.host) and not (
-            self.tls and (settings.oidc or load_holders(context.root))
+            self.tls and (settings.oidc or load_holders(context.root, context.bundle))
         ):
             log.warning("listening on loopback, not %s: that needs TLS and a token", self.host)
             self.host = "127.0.0.1"
 
-    def _present(self, newest: ssl.SSLContext | None) -> None:
-        """New connections get that certificate."""
-        if self.tls:
-            self.tls.sni_callback = lambda connection, *_: setattr(connection, "context", newest)
+    def _certificate_stamps(self) -> list[object]:
+        names = self._settings.tls_certificate, self._settings.tls_key
+        with suppress(OSError):  # loading them says why
+            return [stamp_of(self._context.bundle / name) for name in names if name]
+        return []
+
+    def _follow_certificate(self) -> None:
+        """New connections get the newest. One at an absolute path changes with no new version."""
+        if not self.tls or (stamps := self._certificate_stamps()) == self._presented:
+            return
+        try:
+            newest = api_tls_context(self._settings, self._context.bundle)
+        except UserError as error:
+            if str(error) != self._complaint:
+                log.warning("the API keeps its old certificate: %s", error)
+            self._complaint = str(error)
+            return
+        self._presented, self._complaint = stamps, ""
+        self.tls.sni_callback = lambda connection, *_: setattr(connection, "context", newest)
 
     def _check_read(self, request: web.Request) -> None:
         if self.tls is None:
@@ -69,6 +85,7 @@ class Access:
     async def keep_ending_revoked(self) -> None:
         while True:
             await asyncio.sleep(RECHECK_S)
+            self._follow_certificate()
             needing = (each for each in self._running.values() if self.needs_token(each))
             by_token = {each.headers.get("Authorization"): each for each in needing}
             revoked = {token for token, each in by_token.items() if not self.signed_in(each)}
@@ -89,10 +106,10 @@ class Access:
 
     def signed_in(self, request: web.Request) -> Holder | None:
         """A session that has expired may still read, until the provider is seen to be up."""
-        now_s = request.app[GATEWAY].clock.now_s()
-        if holder := holder_of(self._root, token := _token_in(request)):
+        context, now_s = self._context, request.app[GATEWAY].clock.now_s()
+        if holder := holder_of(context.root, token := _token_in(request), context.bundle):
             return None if holder.has_expired(now_s) else holder
-        holder = holder_of(self._sessions, token)
+        holder = holder_of(context.data_dir, token)
         return replace(holder, role="viewer") if holder and holder.has_expired(now_s) else holder
 
     def _note_first_use(self, request: web.Request) -> None:
@@ -115,7 +132,9 @@ ACCESS = web.AppKey("access", Access)
 def note(request: web.Request, action: str, person: str | None = None, **details: object) -> None:
     """In the security log, which also names the holder of an expired token."""
     context, token = (gateway := request.app[GATEWAY]).context, _token_in(request)
-    if holder := holder_of(context.root, token) or holder_of(context.data_dir, token):
+    if holder := holder_of(context.root, token, context.bundle) or holder_of(
+        context.data_dir, token
+    ):
         person = person or holder.name
     gateway.security.note(action, person, address=request.remote, path=request.path_qs, **details)
 

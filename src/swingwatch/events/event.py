@@ -2,7 +2,6 @@
 
 from collections import Counter
 from collections.abc import Sequence
-from operator import itemgetter
 from statistics import median_low
 from typing import Any, Self
 
@@ -266,6 +265,7 @@ def _peak_of(seen: Sighting) -> Peak:
 def _joined(one: Peak | None, other: Peak | None) -> Peak | None:
     if one is None or other is None:
         return one or other
-    scale, at = max((one.at_scale, one.at), (other.at_scale, other.at), key=itemgetter(0))
-    sighting = max(one.sighting, other.sighting, key=present_size)
-    return Peak(sighting, largest([one.loudest, other.loudest]), at, scale)
+    # Of equals, the earlier stands, in whichever order revisions bring them.
+    top = max(one, other, key=lambda peak: (peak.at_scale, -peak.at))
+    sighting = max(one.sighting, other.sighting, key=lambda s: (*present_size(s), -s.end))
+    return Peak(sighting, largest([one.loudest, other.loudest]), top.at, top.at_scale)

@@ -47,14 +47,14 @@ def test_forward(modes):
     found = first.after(pieces[:7], decays).after(pieces[7:], decays)
 
     chain, stays = matrices = np.zeros((2, 2 * len(PCTS), 2 * len(PCTS)))
-    matrices[:, *tracker.LINKS.T] = tracker.SHARES.T
+    matrices[:, *first.chain.links.T] = first.chain.shares.T
     chances, ages, shifts, variances = (
         first.chances,
         first.ages,
         first.shifts,
         first.shift_variances,
     )
-    both, (prior, usual, fresh) = np.tile(decays, 2), tracker.LEAPS
+    both, (prior, usual, fresh) = np.tile(decays, 2), first.chain.leaps
     for number, piece in enumerate(pieces):
         own = np.diag(piece)[1:].reshape(-1, 2)
         pulls = (piece[0, 1:] - piece[1:, 1:] @ shifts.ravel()).reshape(-1, 2) + own * shifts

@@ -1,5 +1,7 @@
 """Peaks that are no modes: tones that only some pairs recognise, and stray votes."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from support.traces import TIMES_S, changing_swing, fit_trace, swings, trace_of
@@ -12,6 +14,7 @@ from swingwatch.estimator.area.ambient.votes import MeasuredPoles, as_swings, as
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import LocalFit
+from swingwatch.estimator.outlooks import OUTLOOK, encode_outlooks
 
 AREAS, HOSTILE = 40, 4
 
@@ -122,3 +125,13 @@ def test_a_mode_whose_frequency_is_unsure_gets_only_a_range():
     verdict = solved([area((0.3, 12, 2.5), (1.0, 12, 2.5))] * AREAS)
     assert frequencies(verdict.modes) == [0.3, 0.8]
     assert [(held.frequency_hz, held.reason) for held in verdict.withheld] == [(1, "too_uncertain")]
+
+
+def test_ly7_liars_cannot_date_a_mode_that_few_areas_see():
+    def dated(piece):
+        outlooks = np.zeros(2, OUTLOOK)
+        outlooks["piece"] = piece
+        return replace(area((0.5, 9, 1)), outlooks=encode_outlooks(outlooks))
+
+    (held,) = solved([dated(2**32 - 1)] * HOSTILE + [dated(99)] * 8).withheld
+    assert held.describes_until == 1800

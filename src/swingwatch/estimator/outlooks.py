@@ -1,6 +1,7 @@
 """What an ambient report says of each vote beyond the columns that windows have too.
 
 It follows the report's fixed part, in place of the flows, which release 0.6.0 then reads as none.
+The votes' `wary_pct` come last, where release 0.7.0 reads them into a slot that has no vote.
 """
 
 import numpy as np
@@ -8,7 +9,7 @@ from numpy.typing import NDArray
 
 MARK = b"\xc0"  # flows never begin with it
 PHASES = 64
-OUTLOOK = np.dtype(
+_FIRST = np.dtype(
     [
         ("low_pct", "<f2"),  # the ends of its own 95% interval
         ("high_pct", "<f2"),
@@ -21,16 +22,28 @@ OUTLOOK = np.dtype(
         ("phases", "u1", (PHASES,)),
     ]
 )
+_LAST = np.dtype([("wary_pct", "<f2")])  # what it may have fallen to by now, or 0 if not given
+OUTLOOK = np.dtype(_FIRST.descr + _LAST.descr)
 Outlooks = NDArray[np.void]
 
 
 def encode_outlooks(outlooks: Outlooks) -> bytes:
-    return MARK + outlooks.tobytes() if len(outlooks) else b""
+    rows = np.frombuffer(outlooks.tobytes(), np.uint8).reshape(-1, OUTLOOK.itemsize)
+    first, last = np.hsplit(rows, [_FIRST.itemsize])
+    return MARK + first.tobytes() + last.tobytes() if len(outlooks) else b""
 
 
 def decode_outlooks(tails: list[bytes], slots: int) -> Outlooks:
     """[area, slot], and all 0 where an area gives none."""
-    size = slots * OUTLOOK.itemsize
-    given = (tail[1 : size + 1] * tail.startswith(MARK) for tail in tails)
-    whole = b"".join(own.ljust(size, b"\0") for own in given)
-    return np.frombuffer(whole, OUTLOOK).reshape(-1, slots)
+    firsts, lasts = [], []
+    for given in (tail[1:] * tail.startswith(MARK) for tail in tails):
+        split = len(given) - len(given) % _FIRST.itemsize
+        firsts.append(given[:split])
+        lasts.append(given[split:])
+    rows = np.hstack([_rows(firsts, slots, _FIRST.itemsize), _rows(lasts, slots, _LAST.itemsize)])
+    return rows.view(OUTLOOK).reshape(-1, slots)
+
+
+def _rows(parts: list[bytes], slots: int, size: int) -> NDArray[np.uint8]:
+    whole = b"".join(part[: slots * size].ljust(slots * size, b"\0") for part in parts)
+    return np.frombuffer(whole, np.uint8).reshape(-1, size)

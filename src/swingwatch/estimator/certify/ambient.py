@@ -60,7 +60,11 @@ def survey_ambient(estimates: LocalEstimates, hostile_areas: int, tails: list[by
     steady = [c for c in candidates if c.objection != "changing"]
     judged = {c.peak.tick: c for c in with_dissent(steady, len(estimates.valid), hostile)}
     candidates = without_rivals([judged.get(c.peak.tick, c) for c in candidates])
-    candidates = _with_listing(candidates, _enough(estimates, hostile))
+    enough = _enough(estimates, hostile)
+    candidates = [
+        _allowing_for_a_fall(c, outlooks_of(c.peak), hostile, enough)
+        for c in _with_listing(candidates, enough)
+    ]
     for peak, fields in ((c.peak, c.ambient_fields) for c in candidates if c.is_listed):
         fields |= ambient_shape(peak, outlooks_of(peak), len(estimates.valid), hostile)
     return Survey(
@@ -106,6 +110,32 @@ def _with_listing(candidates: list[Candidate], enough: int) -> list[Candidate]:
     return marked
 
 
+def _allowing_for_a_fall(
+    candidate: Candidate, outlooks: Outlooks, hostile: int, enough: int
+) -> Candidate:
+    """A vote is a long mean, so the interval reaches down to a fall that cannot yet be proved."""
+    pct, pcts = candidate.peak.median_pct, candidate.peak.votes[:, DAMPING_PCT].clip(LEAST_PCT)
+    below_pct, above_pct = candidate.margins_pct
+    if not 0 < pct - below_pct < pct:
+        return candidate
+    wary_pct = _sound(outlooks["wary_pct"], MAX_DAMPING_PCT)
+    drops = np.log(pcts / np.where(wary_pct > 0, wary_pct, pcts)).clip(0)
+    drop = float(backed(drops, min(max(len(drops) // 2, hostile), enough)))
+    if pct + above_pct < WELL_DAMPED_PCT:  # it passes for safe with nobody, and alarms need it
+        drop = min(drop, tuning.MOST_DROP)
+    margin = math.hypot(math.log(1 - below_pct / pct), tuning.WARY_FACTOR * drop)
+    below_pct = pct * (1 - math.exp(-margin))
+    error_pct = max(candidate.error_pct, below_pct / ERRORS_IN_95)
+    is_open = error_pct > tuning.MAX_ERROR_SHARE * pct
+    is_open |= drop > tuning.MOST_DROP and pct >= WELL_DAMPED_PCT
+    return replace(
+        candidate,
+        objection=candidate.objection or ("changing" if is_open else None),
+        error_pct=error_pct,
+        margins_pct=(below_pct, above_pct),
+    )
+
+
 def _examine(
     poll: Poll, peak: Peak, outlooks: Outlooks, estimates: LocalEstimates, hostile: int
 ) -> Candidate:
@@ -139,7 +169,8 @@ def _examine(
     fields: dict[str, Any] = {}
     if has_fallen:
         fields["fell_from_pct"] = round(float(np.median(was_pct[was_pct > 0])), 1)
-    if piece := -backed_median(-outlooks["piece"].astype(float), hostile):
+    # A liar cannot postdate its reader's vote, so most of the dates are honest.
+    if piece := -backed_median(-outlooks["piece"].astype(float), hostile // VOTES_A_LIAR):
         fields["describes_until"] = (piece + 1) * PIECE_S
     return Candidate(
         peak=peak,

@@ -54,6 +54,13 @@ LEAST_SPREAD = 0.03  # of a damping's logarithm, for all that the model leaves o
 DROWNED_NOW = 6.0  # times the usual load noise, up to which a minute that is not calm is tracked
 CURRENT_S = 60  # unless a third of so long a time is usable, an area casts no vote
 
+# What a figure allows for. journal/ambient-wary-figures.md has the trials.
+WARY_EVERY_S, WARY_ODD_SHARE = 2000, 0.5  # of the wary chain's jumps, and of its slides
+STRUCK_CHANCE = 0.4  # that chain's, of a jump with a disturbance
+WARY_SHARE = 0.025  # the chance by that chain of a damping under a vote's `wary_pct`
+WARY_FACTOR = 0.7  # from the drop to that, in the logarithm, to the interval's further margin
+MOST_DROP = 0.9  # beyond which a figure may not pass for safe
+
 # A fall against its rivals. journal/ambient-rivals.md has the trials.
 FRESH_S = 150.0  # the latest seconds, which a model leaves to the tracker
 FALLS_PCT, HEALTHY_PCT = (1.0, 2.0, 3.5), 6.0  # what a mode may have fallen to, and not fallen

@@ -10,12 +10,18 @@ from swingwatch.estimator.area.ambient.bursts import find_bursts
 from swingwatch.estimator.area.ambient.calm import Tone
 from swingwatch.estimator.area.ambient.checks import check_span
 from swingwatch.estimator.area.ambient.envelope import Envelope
-from swingwatch.estimator.area.ambient.evidence import LOGS, Predictor, fit_whitening, whitened
+from swingwatch.estimator.area.ambient.evidence import (
+    LOGS,
+    Predictor,
+    fit_whitening,
+    struck_pieces,
+    whitened,
+)
 from swingwatch.estimator.area.ambient.readings import Reading, read
 from swingwatch.estimator.area.ambient.search import MODES, find_resonances
 from swingwatch.estimator.area.ambient.stretch import Stretch
 from swingwatch.estimator.area.ambient.trace import PIECE_S, PIECE_TICKS, ticks
-from swingwatch.estimator.area.ambient.tracker import Belief
+from swingwatch.estimator.area.ambient.tracker import WARY, Belief
 from swingwatch.estimator.area.ambient.votes import with_doubts
 from swingwatch.estimator.area.ambient.whittle import LOG_RATIO, TILT, Model
 from swingwatch.estimator.outlooks import OUTLOOK, PHASES, Outlooks
@@ -29,7 +35,7 @@ class Baseline:
     """Each list and array has a place for each mode. It is kept small, as every area holds one."""
 
     newest: int  # the number of the span's last piece, which may not be whole
-    first_open: int  # and of the first that `belief` and `turns` leave out
+    first_open: int  # and of the first that the beliefs and `turns` leave out
     turns: Floats
     known_s: float
     readings: list[Reading]  # over the whole span
@@ -37,6 +43,7 @@ class Baseline:
     outlooks: Outlooks  # with all that the shapes need
     predictor: Predictor
     belief: Belief
+    wary: Belief
     offsets: Floats  # from the logarithm of the model's damping to that of the reading
     spreads: Floats  # and what the tracker cannot know of it, as it takes the model as true
 
@@ -84,6 +91,8 @@ def make_baseline(
     is_new = PIECE_S * (len(pieces) - first) < tuning.LEAST_SPAN_S
     settled = first if is_new and gain > tuning.SHIFT_GAINS[0] / 2 else len(pieces)
     belief = Belief.first(len(rows)).after(pieces[:settled], predictor.decays)
+    is_struck = struck_pieces(errors, weights)[:settled]
+    wary = Belief.first(len(rows), WARY).through(pieces[:settled], predictor.decays, is_struck)
     whole, logs = list(readings.values()), np.log(100) + model.rows[rows, LOG_RATIO]
     outlooks = _with_shapes(cleaned, model, rows, newest)
     # A resonance that may not be there has no sure side, however well its shape is fitted.
@@ -104,6 +113,7 @@ def make_baseline(
         outlooks=outlooks,
         predictor=predictor,
         belief=belief,
+        wary=wary,
         offsets=np.log([each.pct for each in whole]) - logs,
         spreads=np.sqrt(np.maximum(variances - own_variances, 0) + tuning.LEAST_SPREAD**2),
     )

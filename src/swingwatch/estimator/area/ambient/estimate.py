@@ -12,7 +12,7 @@ from swingwatch.arrays import Floats
 from swingwatch.estimator.area.ambient.baseline import Baseline, make_baseline
 from swingwatch.estimator.area.ambient.breaks import find_shift, is_white, turns_of
 from swingwatch.estimator.area.ambient.calm import Calm, Tone, find_calm
-from swingwatch.estimator.area.ambient.evidence import PCTS, whitened
+from swingwatch.estimator.area.ambient.evidence import PCTS, struck_pieces, whitened
 from swingwatch.estimator.area.ambient.readings import Reading
 from swingwatch.estimator.area.ambient.rivals import RECENT_TICKS, Gains, weigh
 from swingwatch.estimator.area.ambient.stretch import Stretch
@@ -99,6 +99,8 @@ def _tracked(baseline: Baseline, traces: Floats, newest: int) -> AmbientFit | No
     if 3 * np.mean((latest := weights[-ticks(tuning.CURRENT_S) :]) > 0) < 1:
         return None
     belief, pieces = baseline.belief, predictor.evidence(recent, weights[-count:])
+    is_struck = struck_pieces(errors, weights)[-len(pieces) :]
+    wary = baseline.wary.through(pieces, predictor.decays, is_struck)
     first, gain, moved = find_shift(np.concatenate([baseline.turns, turns_of(pieces)]))
     if gain > tuning.SHIFT_GAINS[0] and first > len(baseline.turns) - LATE_PIECES:
         earlier, pieces = np.split(pieces, [max(first - len(baseline.turns), 0)])
@@ -111,17 +113,22 @@ def _tracked(baseline: Baseline, traces: Floats, newest: int) -> AmbientFit | No
     )
     longer = traces[: predictor.areas, -RECENT_TICKS:]
     longer_errors = cache(lambda: whitened(longer, predictor.whitening))
-    local = _votes(baseline, belief, lambda *of: weigh(longer[0], *longer_errors(), *of), newest)
+    heard = newest - int(np.argmax(weights[::-1] > 0)) // PIECE_TICKS  # a gap tells nothing new
+    local = _votes(
+        baseline, belief, wary, lambda *of: weigh(longer[0], *longer_errors(), *of), heard
+    )
     if age_s >= tuning.NEWS_AFTER_S:
         is_stale |= bool(baseline.tones) or not is_white(errors, weights)
     return AmbientFit(local, traces.shape[1] / TICK_HZ, baseline, bool(is_stale))
 
 
 def _votes(
-    baseline: Baseline, belief: Belief, weighed: Callable[..., Gains], newest: int
+    baseline: Baseline, belief: Belief, wary: Belief, weighed: Callable[..., Gains], newest: int
 ) -> LocalFit:
     outlooks, tones, readings = baseline.outlooks.copy(), list(baseline.tones), {}
     outlooks["piece"], ages_s, shifts_hz = newest % (1 << 32), belief.ages_s, belief.shifts_hz
+    warily = wary.blurred(np.full(len(outlooks), tuning.LEAST_SPREAD), baseline.offsets)
+    outlooks["wary_pct"] = [quantiles_pct(each, (tuning.WARY_SHARE,))[0] for each in warily]
     for mode, chances in enumerate(belief.blurred(baseline.spreads, baseline.offsets)):
         whole, outlook = baseline.readings[mode], outlooks[mode]
         needed = float(np.interp(baseline.known_s, *tuning.POOR_ODDS))

@@ -94,6 +94,15 @@ def whitened(traces: Floats, whitening: Floats) -> tuple[Floats, Floats]:
     return errors, weights.repeat(PART_TICKS) * usable
 
 
+def struck_pieces(errors: Floats, weights: Floats) -> Flags:
+    """[piece]: whether a disturbance began in it. The arguments are what `whitened` returns."""
+    powers = np.square(errors).reshape(len(errors), -1, PART_TICKS).mean((0, 2))
+    by_part = weights.reshape(-1, PART_TICKS).max(1)
+    is_struck, (known,) = np.zeros(len(powers), bool), by_part.nonzero()
+    is_struck[known[1:]] = powers[known[1:]] * by_part[known[:-1]] > tuning.SUDDEN
+    return np.asarray(is_struck.reshape(-1, PIECE_TICKS // PART_TICKS).any(1))
+
+
 def fit_whitening(traces: Floats, calm: Flags) -> tuple[Floats, Floats]:
     """The covariance of the lagged traces, and the filter that gives the errors of prediction."""
     areas, usable = len(traces), _throughout(calm)

@@ -2,9 +2,13 @@
 
 The damping is taken to drift slowly, and now and then to jump or to slide down. That makes this
 Shiryaev's test for a change either way, and also a mean over as long a time as suits.
+
+A warning needs strong evidence, so the usual chain expects a change seldom. A figure must give way
+to weak evidence, so a wary chain, which expects one often, says how low the damping may be by now.
 """
 
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import numpy as np
 
@@ -30,42 +34,48 @@ def bells(means: Floats, spreads: Floats | float) -> Floats:
     return _normalised(np.exp(-0.5 * ((LOGS - means[:, None]) / spreads) ** 2) + 1e-30)
 
 
-def _chain() -> tuple[Ints, Floats]:
-    """The links from one piece's state to the next's. Their chances, and those without a change.
+class Chain(NamedTuple):
+    """The states are each damping while it only drifts, and then each while it slides."""
 
-    The states are each damping while it only drifts, and then each while it slides.
-    """
+    links: Ints  # from one piece's state to the next's
+    shares: Floats  # their chances, and those without a change
+    leaps: Floats  # where a jump lands, its chance, and its chance after a change in the span
+
+
+def _chain(jump_every_s: float, slide_every_s: float, odd_share: float) -> Chain:
     count = len(PCTS)
     spread = tuning.DRIFT_AN_HOUR**2 * PIECE_S / 3600 / LOG_STEP**2 / 2
     drift = spread * (np.eye(count, k=1) + np.eye(count, k=-1))
     drift += np.diag(1 - drift.sum(1))
     slid = np.log(np.maximum(PCTS - tuning.SLIDE_PCT_S * PIECE_S, PCTS * 0.8))
     slide = bells(slid, np.hypot(LOG_STEP, LOGS - slid)[:, None])
-    jumps = PIECE_S / tuning.JUMP_EVERY_S
-    begins, ends = PIECE_S / tuning.SLIDE_EVERY_S, PIECE_S / tuning.SLIDE_LASTS_S
+    jumps = PIECE_S / jump_every_s
+    begins, ends = PIECE_S / slide_every_s, PIECE_S / tuning.SLIDE_LASTS_S
     none = np.zeros((count, count))
     slides = (1 - jumps - ends) * slide
     stays = np.block(
         [[(1 - jumps - begins) * drift, none], [ends * drift, slides * KEPT_IN_A_SLIDE]]
     )
     chain = stays + np.block([[none, begins * slide], [none, slides * (1 - KEPT_IN_A_SLIDE)]])
-    return np.argwhere(linked := chain > 1e-6).copy(), np.c_[chain[linked], stays[linked]]
-
-
-def _prior() -> Floats:
     usual = bells(np.log([tuning.USUAL_PCT]), tuning.USUAL_SPREAD)[0]
-    return np.append((1 - tuning.ODD_SHARE) * usual + tuning.ODD_SHARE / len(PCTS), 0 * usual)
+    prior = np.append((1 - odd_share) * usual + odd_share / count, 0 * usual)
+    # A mode that has lost its damping is likelier to regain it than one that never had it.
+    recoveries = np.tile(IS_POOR, 2) * PIECE_S / tuning.RECOVERY_EVERY_S
+    return Chain(
+        np.argwhere(linked := chain > 1e-6).copy(),
+        np.c_[chain[linked], stays[linked]],
+        np.array([prior, np.full(2 * count, jumps), jumps + recoveries]),
+    )
 
 
 # Made once, so that forked areas share them.
-PRIOR, (LINKS, SHARES) = _prior(), _chain()
-# A mode that has lost its damping is likelier to regain it than one that never had it.
-JUMPS = np.full(len(PRIOR), PIECE_S / tuning.JUMP_EVERY_S)
-LEAPS = np.array([PRIOR, JUMPS, JUMPS + np.tile(IS_POOR, 2) * PIECE_S / tuning.RECOVERY_EVERY_S])
+USUAL = _chain(tuning.JUMP_EVERY_S, tuning.SLIDE_EVERY_S, tuning.ODD_SHARE)
+WARY = _chain(tuning.WARY_EVERY_S, tuning.WARY_EVERY_S, tuning.WARY_ODD_SHARE)
 
 
 @dataclass(frozen=True)
 class Belief:
+    chain: Chain
     chances: Floats  # [mode, state]
     ages: Floats  # [mode, state]: the seconds since the last change, times the state's chance
     shifts: Floats  # [mode, 2]: of the decay and the frequency, as the regression sees them
@@ -74,21 +84,31 @@ class Belief:
     has_switched: bool = False
 
     @classmethod
-    def first(cls, modes: int) -> "Belief":
+    def first(cls, modes: int, chain: Chain = USUAL) -> "Belief":
         """Every damping is as likely, since the model's reading has had its prior already."""
         chances = np.tile(np.repeat([1 / len(PCTS), 0], len(PCTS)), (modes, 1))
         zeros = np.zeros((modes, 2))
-        return cls(chances, 0 * chances, zeros, np.full(modes, tuning.FIRST_SHIFT**2))
+        return cls(chain, chances, 0 * chances, zeros, np.full(modes, tuning.FIRST_SHIFT**2))
 
     def switched(self, modes: Flags) -> "Belief":
         """Those modes' frequencies have jumped, and so their dampings may have."""
         return replace(
             self,
-            chances=self.chances + modes[:, None] * tuning.SWITCHED_CHANCE * (PRIOR - self.chances),
+            chances=self.chances
+            + modes[:, None] * tuning.SWITCHED_CHANCE * (self.chain.leaps[0] - self.chances),
             ages=~modes[:, None] * self.ages,
             shift_variances=self.shift_variances + modes * tuning.SWITCHED_SHIFT**2,
             has_switched=bool(modes.all()),
         )
+
+    def through(self, pieces: Floats, decays: Floats, is_struck: Flags) -> "Belief":
+        """As `after`, but whatever struck a piece may have left any damping."""
+        belief, parts = self, np.split(pieces, np.flatnonzero(is_struck) + 1)
+        for part in parts[:-1]:
+            belief = belief.after(part, decays)
+            jumped = tuning.STRUCK_CHANCE * (self.chain.leaps[0] - belief.chances)
+            belief = replace(belief, chances=belief.chances + jumped)
+        return belief.after(parts[-1], decays)
 
     def after(self, pieces: Floats, decays: Floats) -> "Belief":
         """`pieces` are the products of `Predictor.evidence`, and `decays` are its own too.
@@ -100,9 +120,9 @@ class Belief:
         span_s, modes = self.span_s + PIECE_S * len(pieces), len(decays)
         fresh_s = tuning.MOST_SHARE * np.arange(self.span_s, span_s, PIECE_S, dtype=float)
         steps = PIECE_S, tuning.FLUKE, tuning.SHIFT_A_PIECE**2
-        native.forward(pieces, decays, LINKS, SHARES, LEAPS, fresh_s, *steps, masses, shifts)
+        native.forward(pieces, decays, *self.chain, fresh_s, *steps, masses, shifts)
         moves, variances = shifts[:-modes].reshape(-1, 2), shifts[-modes:]
-        return Belief(masses[0], masses[1], moves, variances, span_s, self.has_switched)
+        return Belief(self.chain, masses[0], masses[1], moves, variances, span_s, self.has_switched)
 
     @property
     def ages_s(self) -> Floats:

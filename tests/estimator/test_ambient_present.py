@@ -1,0 +1,68 @@
+"""An ambient figure is right for its own date, while the damping sinks, falls or is struck."""
+
+import numpy as np
+import pytest
+from support.quiet_grid import MODES_HZ, blow, records, traces
+from support.traces import TIMES_S
+
+from swingwatch.estimator.outlooks import OUTLOOK, decode_outlooks, encode_outlooks
+
+
+def middle(entries):
+    return [each for each in entries if abs(each.frequency_hz - MODES_HZ[1]) < 0.03]
+
+
+def figures(grid, start_s, stop_s):
+    return [mode for record in records(grid, start_s, stop_s) for mode in middle(record.modes)]
+
+
+def too_safe(found, pct):
+    """How many are over the damping of their own date by three errors."""
+    lows = [mode.damping_pct - 3 * mode.standard_error_pct for mode in found]
+    return sum(lows > np.interp([mode.describes_until for mode in found], TIMES_S, pct))
+
+
+@pytest.mark.slow
+def test_je42_a_sinking_mode_is_hardly_ever_certified_as_three_errors_too_safe():
+    pct = np.interp(TIMES_S, (550, 1150), (10, 1.5))
+    found = [mode for seed in range(6) for mode in figures(traces(seed, pct), 560, 1150)]
+    assert len(found) > 100
+    assert too_safe(found, pct) < 0.02 * len(found)
+
+
+@pytest.mark.slow
+def test_je4_the_old_figure_seldom_outlasts_the_first_piece_after_a_fall():
+    pct = np.where(TIMES_S < 900, 10, 1.5)
+    found = [mode for seed in range(12) for mode in figures(traces(seed, pct), 880, 1040)]
+    assert len(found) > 40
+    assert too_safe([mode for mode in found if mode.describes_until > 918], pct) < 15
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(2))
+def test_je46_the_old_figure_is_not_dated_after_the_fault_that_ended_it(seed):
+    found = figures(traces(seed, np.where(TIMES_S < 620, 10, 3), blow(620, 100)), 560, 720)
+    assert 590 < max(mode.describes_until for mode in found if mode.damping_pct > 5) < 620
+
+
+@pytest.mark.slow
+def test_the_figure_comes_back_after_a_fault_that_changed_nothing():
+    assert figures(traces(0, force=blow(620, 100)), 600, 800)[-1].describes_until > 750
+
+
+@pytest.mark.slow
+def test_a_figure_is_dated_before_a_gap_that_still_lasts():
+    grid = np.where(TIMES_S < 612, traces(0), np.nan)
+    assert [mode.describes_until for mode in figures(grid, 624, 660)] == [612] * 5
+
+
+def test_outlooks_are_understood_by_and_from_release_0_7_0():
+    ours = np.zeros(3, OUTLOOK)
+    ours["was_pct"], ours["phases"], ours["wary_pct"] = (7, 8, 9), 200, (4, 5, 6)
+    tail, old = encode_outlooks(ours), np.dtype(OUTLOOK.descr[:-1])
+    assert old.itemsize == 79
+    assert np.frombuffer(tail, old, 3, offset=1)["was_pct"].tolist() == [7, 8, 9]
+    new, earlier = decode_outlooks([tail, tail[: 1 + 3 * old.itemsize]], 8)[:, :3]
+    assert new.tobytes() == ours.tobytes()
+    ours["wary_pct"] = 0
+    assert earlier.tobytes() == ours.tobytes()

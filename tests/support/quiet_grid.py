@@ -1,0 +1,45 @@
+"""Ten areas on a grid of three modes, followed through the ambient series as a cluster would."""
+
+import numpy as np
+from support.traces import TICKS, TIMES_S, trace_of
+
+from swingwatch.estimator.area.ambient.follower import Follower
+from swingwatch.estimator.area.ambient.history import History
+from swingwatch.estimator.area.ambient.pairs import partners
+from swingwatch.estimator.area.ambient.trace import PIECE_TICKS, TICK_HZ
+from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.estimator.in_process import solve_in_process
+from swingwatch.estimator.model import poles_of
+from swingwatch.record import Window
+
+AREAS, MODES_HZ, HEALTHY_PCT = 10, (0.25, 0.5, 0.85), (8, 10, 7)
+
+
+def traces(seed, middle_pct=HEALTHY_PCT[1], force=0.0):
+    """The middle mode's damping and a force on all modes may be curves. Load noise is about 1."""
+    rng, pcts = np.random.default_rng(seed), np.outer(HEALTHY_PCT, np.ones(TICKS))
+    pcts[1] = middle_pct
+    steps = np.exp(poles_of(np.c_[list(MODES_HZ)] + 0 * TIMES_S, pcts) / TICK_HZ)
+    states = 0.4 * (rng.standard_normal((3, TICKS)) + force + 0j)
+    for tick in range(1, TICKS):
+        states[:, tick] += steps[:, tick] * states[:, tick - 1]
+    shapes = np.cos(np.pi * np.outer(np.arange(AREAS) + 0.5, (1, 2, 3)) / AREAS)
+    return np.array([trace_of(mhz, rng) for mhz in shapes @ states.real])
+
+
+def blow(at_s, size):
+    return size * (np.arange(TICKS) == TIMES_S.searchsorted(at_s))
+
+
+def records(traces, start_s, stop_s):
+    histories = [History(3600) for _ in traces]
+    for history, trace in zip(histories, traces, strict=True):
+        for number in range(TICKS // PIECE_TICKS):
+            history.add(number, trace[number * PIECE_TICKS :][:PIECE_TICKS])
+    pairs = partners(range(AREAS)).items()
+    areas = [Follower(area, 3600, histories[area], histories[other]) for area, other in pairs]
+    for end in range(start_s, stop_s, 8):
+        for area in (area for area in areas if area.is_due(end)):
+            area.refit(end)
+        votes = {number: Participant(area.fit.local) for number, area in enumerate(areas)}
+        yield solve_in_process("ambient", range(AREAS), 1, votes).as_record(Window(0, end))

@@ -648,3 +648,8 @@ def test_uw8_liars_cannot_lift_an_areas_damping_over_those_limits(least_pct, ala
     lifted = notice("poorly_damped", 0.8, 60, areas=[0, 1, 2], **figures)
     said = Shift(modes=[HYDRO]).windows(9, lifted, hostile_budget=2)
     assert said == ["raised unconfirmed alert"] * alarms
+
+
+def test_wb5_a_certified_damping_is_given_with_its_own_frequency(shift):
+    shift.windows(3, mode(0.446, -0.9, amplitude=25), notice("growing", 0.42, 30))
+    assert [(a.frequency_hz, a.damping_pct) for a in shift.book.active()] == [(0.446, -0.9)]

@@ -1,6 +1,7 @@
 """What `up` and `watch` print."""
 
 import asyncio
+import socket
 import sys
 from subprocess import PIPE
 
@@ -16,6 +17,8 @@ from swingwatch.cli.terminal import Terminal
 from swingwatch.events.lines import COLUMNS, outline
 from swingwatch.gateway.follow import Published
 from swingwatch.record import EarlierSwing
+from tests.gateway.test_alarm_restarts import impatient, receiver  # noqa: F401
+from tests.gateway.test_unrecorded_swings import SWING, cut_off, hear, told  # noqa: F401
 
 END = 1_800_000_000
 
@@ -151,3 +154,41 @@ def test_an_earlier_swing_is_shown_once_with_its_own_time(capsys):
         "earlier, by area 2 alone: 1.13 Hz growing, 20.0 mHz, from 2027-01-15 07:00:00Z (+1)",
         "quiet",
     ]
+
+
+async def until_printed(capsys, words):
+    printed = []
+    await until(lambda: printed.append(capsys.readouterr().out) or words in "".join(printed))
+    return "".join(printed)
+
+
+async def test_ot9_watch_prints_the_alarms_of_an_outage(rig, told, monkeypatch, capsys):  # noqa: F811
+    monkeypatch.setattr(terminal, "ASK_EVERY_S", 0.02)
+    await cut_off(rig, 0, 1)
+    watching = asyncio.create_task(terminal.Terminal(is_json=False).follow_alarms(rig.urls))
+    try:
+        await hear(rig, SWING)
+        assert "No records" in await until_printed(capsys, "EMERGENCY raised: Unrecorded.")
+    finally:
+        watching.cancel()
+
+
+async def test_ot10_a_gateway_that_hangs_holds_up_no_alarm(rig, monkeypatch, capsys):
+    monkeypatch.setattr("swingwatch.gateway.follow.SILENCE_S", 3600)
+    rig.publish(SWING, count=5)
+    await rig.start(0)
+    await rig.settled()
+    with socket.create_server(("127.0.0.1", 0)) as hung:
+        urls = [f"http://127.0.0.1:{hung.getsockname()[1]}", rig.urls[0]]
+        watching = asyncio.create_task(terminal.Terminal(is_json=False).follow_alarms(urls))
+        try:
+            assert "0.70 Hz" in await until_printed(capsys, "EMERGENCY raised")
+        finally:
+            watching.cancel()
+
+
+def test_uw26_an_alarm_that_is_already_up_is_shown_with_the_time_of_its_rise(capsys):
+    said = Statement(kind="growing", text="It grows.")
+    later = restated("updated", raised(said, Level.ALERT, 1000, []).alarm, said, Level.ALERT, 1060)
+    terminal.Terminal(is_json=False).show_alarms([later.alarm])
+    assert "1000 s  ALERT raised" in capsys.readouterr().out

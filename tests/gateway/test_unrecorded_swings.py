@@ -9,6 +9,7 @@ from support.gateway import until
 from support.records import notice, record
 
 from swingwatch.gateway import unrecorded
+from swingwatch.gateway.alarms import silence
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.protocol.status import CoordinatorStatus
 from tests.gateway.test_alarm_restarts import impatient, receiver  # noqa: F401
@@ -142,3 +143,83 @@ async def test_an_alarm_that_an_unconfirmed_clock_dated_ahead_does_not_stay_up(r
     rig.publish(count=80)
     await heal(rig, told)
     assert not swing_alarms(rig)
+
+
+def shown(rig):
+    return [a for a in rig.gateways[0].alarms.listed() if a.frequency_hz and not a.ended_at]
+
+
+async def test_rg1_a_logged_alarm_that_gets_worse_in_an_outage_is_listed_once(rig, told):
+    rig.publish(notice("sustained", 0.7, 8), count=8)
+    await cut_off(rig, 0)
+    await hear(rig, SWING)
+    await until(lambda: told() and told()[-1]["alarm"]["level"] == "emergency")
+    assert [each.level for each in shown(rig)] == ["emergency"]
+
+
+@pytest.mark.parametrize("goes_on", [False, True])
+@pytest.mark.parametrize("restarts", [False, True])
+async def test_rg7_rg8_ot11_a_gateway_that_was_away_brings_no_alarm_back(
+    rig, told, restarts, goes_on, monkeypatch
+):
+    await cut_off(rig, 0)
+    await hear(rig, SWING)
+    (rise,) = await until(told)
+    monkeypatch.setattr(silence, "RAISE_AFTER_S", 3600)
+    if restarts:
+        await rig.stop(0)
+    rig.publish(*[SWING] * goes_on, count=80, decided_at=rig.now_s)
+    if restarts:
+        rig.links[0].cut = False
+        await rig.start(0)
+        await rig.settled()
+        assert len(shown(rig)) == goes_on
+        rig.publish(*[SWING] * goes_on)
+    await heal(rig, told)
+    own = [each["event"] for each in told() if each["alarm"]["id"] == rise["alarm"]["id"]]
+    assert (own, len(shown(rig))) == (["raised", "lapsed"], goes_on)
+
+
+async def test_rg6_the_records_that_fill_a_gap_do_not_take_an_alarm_back_in_time(rig, told):
+    await cut_off(rig, 0)
+    stages = notice("growing", 0.7, 30), SWING, SWING, SWING
+    for each in stages:
+        await hear(rig, each)
+    rig.publish(count=10)
+    for each in (*stages, SWING):
+        rig.publish(each, count=10)
+    await heal(rig, told)
+    assert [each["event"] for each in told()] == ["raised", "updated", "updated"]
+
+
+async def test_js35_a_disk_from_an_earlier_outage_does_not_silence_the_next(rig, told, receiver):  # noqa: F811
+    def rises():
+        return {each["id"] for each in receiver.taken if each["event"] == "raised"}
+
+    await cut_off(rig, 0)
+    old = {path: path.read_bytes() for path in rig.root.glob("data/gateway-0/*.json")}
+    rig.publish(count=12)
+    rig.links[0].cut = False
+    await until(lambda: receiver.taken and receiver.taken[-1]["event"] == "cleared")
+    await rig.stop(0)
+    before = rises()
+    for path, content in old.items():
+        path.write_bytes(content)
+    rig.links[0].cut = True
+    rig.now_s += 60
+    await rig.start(0)
+    await until(lambda: rises() - before)
+
+
+async def test_lf9_an_alarm_that_cannot_be_logged_yet_is_not_called_unknown(rig, told):
+    async def refuse(*_):
+        raise Unavailable("the quota is full")
+
+    rig.publish()
+    await rig.start(0)
+    await rig.settled()
+    rig.links[0].events.add = refuse
+    rig.now_s += 20
+    alarm = await until(rig.gateways[0].alarms.silence.active)
+    with pytest.raises(Unavailable):
+        await rig.gateways[0].alarms.acknowledge(alarm.id, "desk", 0)

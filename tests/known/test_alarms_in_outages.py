@@ -2,6 +2,7 @@
 
 from support.gateway import until
 from support.known import xfail_live
+from support.records import notice
 
 from tests.gateway.test_alarm_restarts import impatient, lose_disk, receiver  # noqa: F401
 from tests.gateway.test_unrecorded_swings import SWING, cut_off, hear, swing_alarms, told  # noqa: F401
@@ -34,3 +35,12 @@ async def test_am1_a_gateway_that_starts_in_an_outage_knows_the_alarm_that_is_up
     await until(rig.gateways[0].alarms.silence.active)
     await hear(rig, SWING)
     assert not rig.gateways[0].alarms.unrecorded.alarms
+
+
+@xfail_live(reason="RG1: an alarm that gets worse in an outage is posted under a second id")
+async def test_rg1_an_alarm_that_gets_worse_in_an_outage_keeps_its_id(rig, told):  # noqa: F811
+    rig.publish(notice("sustained", 0.7, 8), count=8)
+    await cut_off(rig, 0)
+    await hear(rig, SWING)
+    await until(lambda: told() and told()[-1]["alarm"]["level"] == "emergency")
+    assert len({each["alarm"]["id"] for each in told()}) == 1

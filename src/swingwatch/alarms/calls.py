@@ -33,9 +33,14 @@ def change_for(call: Call, now: int, taken_ids: Container[str]) -> AlarmEvent | 
     alarm, said, level = call[:3]
     if alarm is None:
         event = raised(said, level, now, taken_ids)
+    elif now < alarm.changed_at:
+        # The records that fill a gap are older than an alarm that rose in it. Their only news is a
+        # higher level from before it rose.
+        if now >= alarm.raised_at or level <= alarm.rank:
+            return None
+        event = restated("escalated", alarm, said, level, round(alarm.changed_at))
     elif call.ends_as:
-        # The records that fill a gap are older than an alarm that rose in it.
-        return ended(call.ends_as, alarm, now) if now >= alarm.changed_at else None
+        return ended(call.ends_as, alarm, now)
     elif call.is_urgent or level > alarm.rank:
         event = restated("escalated", alarm, said, level, now)
     elif level < alarm.rank:

@@ -157,6 +157,8 @@ def _of_swing(
             seen = replace(next(steady, seen), frequency_hz=seen.frequency_hz)
         seen = replace(seen, areas=listed[0].sighting.areas)
         fit = min((each.sighting for each in own), key=uncertainty)
+        if fit.damping_pct is not None:
+            seen = replace(seen, frequency_hz=fit.frequency_hz)
         said = wording.of_present(kind, seen, account, evidence, fit)
     witnesses = set[int]().union(*(each.sighting.areas for each in counted)) if is_rough else None
     return Ground(raises, max(each.holds for each in counted), said, witnesses)

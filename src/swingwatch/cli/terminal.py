@@ -1,32 +1,24 @@
 """Shows records and alarms as they come: a short line for each window, or the whole as JSON."""
 
-import asyncio
-import logging
 import sys
 import textwrap
 from collections.abc import Sequence
 from pathlib import Path
 
-import aiohttp
 import msgspec
 
 from swingwatch.alarms.alarm import Alarm, AlarmEvent
-from swingwatch.config import Table
+from swingwatch.cli.alarm_poll import AlarmPoll
 from swingwatch.errors import UserError
 from swingwatch.events.lines import COLUMNS, earlier_warning, gist, moment, outline
-from swingwatch.gateway.follow import Late, Published, open_session
+from swingwatch.gateway.follow import Late, Published
 from swingwatch.gateway.overdue import Overdue, has_samples
-from swingwatch.ledger.events import KEPT_EVENTS
 from swingwatch.phasor.names import printable
 from swingwatch.record import Record
-
-log = logging.getLogger(__name__)
 
 WINDOWS_REMEMBERED = 60
 UNCONFIRMED_SHOWN = 2  # at a time, so that liars cannot fill the screen
 ASK_EVERY_S = 1.0
-EVENTS_A_POLL = 8
-UNREAD_FOR_S = 10  # a gateway that is starting cannot answer yet
 COLOURS = {"alert": "\x1b[1;33m", "emergency": "\x1b[1;31m"}
 PLAIN = "\x1b[0m"
 OVERDUE_WORDS = {
@@ -41,31 +33,6 @@ OVERDUE_WORDS = {
 def describe_overdue(notice: Overdue) -> str:
     words = notice.problem or OVERDUE_WORDS[notice.reason]
     return f"{moment(notice.window.end)}  OVERDUE, no trustworthy estimate: {words}"
-
-
-class _Alarms(msgspec.Struct):
-    alarms: list[Alarm]  # the most pressing first
-
-
-class _Log(msgspec.Struct):
-    events: list[AlarmEvent]  # the oldest first
-
-
-async def _get(session: aiohttp.ClientSession, url: str, shape: type[Table]) -> Table:
-    async with session.get(url, raise_for_status=True) as response:
-        return msgspec.json.decode(await response.read(), type=shape)
-
-
-async def _events_after(
-    session: aiohttp.ClientSession, url: str, last: AlarmEvent | None
-) -> list[AlarmEvent]:
-    for limit in (EVENTS_A_POLL, KEPT_EVENTS):
-        events = (await _get(session, f"{url}/v1/alarms/log?limit={limit}", _Log)).events
-        if last in events:
-            return events[len(events) - events[::-1].index(last) :]
-        if len(events) < limit:
-            break
-    return [event for event in events if last is None or event.at > last.at]
 
 
 def _change(known: Alarm | None, alarm: Alarm) -> str:
@@ -151,7 +118,8 @@ class Terminal:
             if change == "ended":
                 self._say(f"{'':11}Alarm ended: {text}")
             else:
-                start = f"{moment(int(alarm.changed_at))}  {alarm.level.upper()}"
+                at = alarm.raised_at if change == "raised" else alarm.changed_at
+                start = f"{moment(int(at))}  {alarm.level.upper()}"
                 self._say(f"{start} {change}: {text}", alarm.level)
         if folded:
             self._say(f"{'':11}Other unconfirmed alarms that changed: {len(folded)}")
@@ -160,25 +128,8 @@ class Terminal:
         self, urls: Sequence[str], token: str | None = None, authority: Path | None = None
     ) -> None:
         """For ever. JSON has records only, as programs that read it expect."""
-        failures, has_begun = 0, False
-        last: AlarmEvent | None = None
-        async with open_session(token, authority) as session:
-            while not self._is_json:
-                try:
-                    url = urls[failures % len(urls)].rstrip("/")
-                    if not has_begun:
-                        log_now = await _get(session, f"{url}/v1/alarms/log?limit=1", _Log)
-                        last, has_begun = next(iter(log_now.events), None), True
-                    events = await _events_after(session, url, last)
-                    read = await _get(session, f"{url}/v1/alarms", _Alarms)
-                except (aiohttp.ClientError, OSError, msgspec.DecodeError):
-                    if (failures := failures + 1) == UNREAD_FOR_S / ASK_EVERY_S:
-                        log.warning("no gateway gives the alarms, so changes to them are not shown")
-                else:
-                    failures %= len(urls)  # stays with the gateway that answers
-                    last = events[-1] if events else last
-                    self.show_alarms(read.alarms, events)
-                await asyncio.sleep(ASK_EVERY_S)
+        if not self._is_json:
+            await AlarmPoll(self.show_alarms, ASK_EVERY_S).run(urls, token, authority)
 
     def _say(self, text: str, level: str = "") -> None:
         text = textwrap.fill(self._prefix + text, COLUMNS, subsequent_indent=" " * 11)

@@ -2,7 +2,8 @@
 
 Coordinators pass on the refusals that they cannot append, and the usual rules judge them. These
 alarms are this gateway's own, and wait in an outbox. When records come again they are logged, and
-each goes on as its swing's alarm, or lapses if the log already has one.
+each goes on as its swing's alarm, or lapses if the log already has one. It also lapses if the
+gateway has been away, since the records then know better what has become of the swing.
 """
 
 import asyncio
@@ -16,13 +17,14 @@ from msgspec.structs import replace
 from swingwatch.alarms.alarm import Alarm, AlarmEvent, alarm_event
 from swingwatch.alarms.book import Book
 from swingwatch.alarms.judge import UnattendedAlarms
-from swingwatch.alarms.rules import MONITOR_KINDS
+from swingwatch.alarms.rules import HOLD_S, MONITOR_KINDS
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import NodeContext
 from swingwatch.gateway.alarms.log import AlarmLog
 from swingwatch.gateway.alarms.outbox import Outbox
 from swingwatch.gateway.coordinators import Coordinators
 from swingwatch.ledger.client import Unavailable
+from swingwatch.record import Record
 from swingwatch.swing import same_swing
 
 log = logging.getLogger(__name__)
@@ -40,11 +42,26 @@ class Unrecorded:
         self._ids: dict[str, str] = {}  # by the judge's own, which another gateway's may give too
         self._newest: dict[str, Alarm] = {}
         self._end = 0  # of the last window that was judged
+        self._is_current = False  # what the outbox says is up has been held against the present
 
     @property
     def alarms(self) -> dict[str, Alarm]:
         """Those that are not yet logged, with their newest figures."""
         return self.outbox.alarms() | self._newest
+
+    def joined(self, logged: dict[str, Alarm], is_cut_off: bool) -> list[Alarm]:
+        """Those and its own, with one alarm for each swing. What an earlier process left as up is
+        shown only while no record can say better."""
+        own = [a for a in self.alarms.values() if a.ended_at or self._is_current or is_cut_off]
+        # An unrecorded alarm is up in the log only until its gateway's next entry.
+        others = [a for a in logged.values() if a.recorded or a.ended_at]
+        own_up = [alarm for alarm in own if not alarm.ended_at]
+
+        def is_overtaken(other: Alarm) -> bool:
+            return any(alarm.rank >= other.rank and _covers(alarm, other) for alarm in own_up)
+
+        kept = (other for other in others if other.ended_at or not is_overtaken(other))
+        return list({alarm.id: alarm for alarm in (*kept, *own)}.values())
 
     async def run(
         self, has_no_records: Callable[[], object], begin: Callable[[], UnattendedAlarms]
@@ -65,9 +82,10 @@ class Unrecorded:
             if events:
                 await self.outbox.add(*events)
 
-    async def hand_over(self, now_s: float) -> None:
+    async def hand_over(self, record: Record, now_s: float) -> None:
         """A new record has come. If the log cannot be written even so, the next tries again."""
         self.judged, self._ids, self._newest = None, {}, {}
+        self._is_current &= now_s - (record.decided_at or now_s) < HOLD_S
         if self.outbox.events or self._next_settled(now_s, self._log.book):
             with suppress(Unavailable):
                 await self.outbox.write(then=partial(self._next_settled, now_s))
@@ -75,6 +93,7 @@ class Unrecorded:
     def _resume(self, judged: UnattendedAlarms) -> UnattendedAlarms:
         """It goes on with the alarms that this gateway had before a restart."""
         self.judged, waiting = judged, self.outbox.alarms()
+        self._is_current = True
         judged.book.alarms |= waiting
         self._ids = {key: key for key in waiting}
         return judged
@@ -107,11 +126,13 @@ class Unrecorded:
             if other := next((each for each in up if each.recorded and _covers(each, own)), None):
                 text = f"{text} It goes on as alarm {other.id}."
                 return alarm_event("lapsed", at, replace(alarm, text=text, ended_at=at))
+            if not self._is_current:
+                return alarm_event("lapsed", at, replace(alarm, ended_at=at))
             return alarm_event("updated", at, alarm)
         return None
 
 
-def _covers(logged: Alarm, own: Alarm) -> bool:
-    is_present = logged.kind not in MONITOR_KINDS and not logged.earlier_ends
-    is_as_wide = logged.confirmed or (not own.confirmed and set(own.areas) <= set(logged.areas))
-    return is_present and is_as_wide and same_swing(logged.frequency_hz or 0, own.frequency_hz or 0)
+def _covers(one: Alarm, other: Alarm) -> bool:
+    are_present = not any(a.kind in MONITOR_KINDS or a.earlier_ends for a in (one, other))
+    is_as_wide = one.confirmed or (not other.confirmed and set(other.areas) <= set(one.areas))
+    return are_present and is_as_wide and same_swing(one.frequency_hz or 0, other.frequency_hz or 0)

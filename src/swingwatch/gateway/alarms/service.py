@@ -126,7 +126,9 @@ class AlarmService:
             alarm = known.get(alarm_id)
             if alarm and alarm.ended_at is None and (said.seen_at or 0) > alarm.changed_at:
                 known[alarm_id] = alarm.saying(said)
-        return sorted((known | self.unrecorded.alarms).values(), key=most_pressing_first)
+        return sorted(
+            self.unrecorded.joined(known, self.silence.has_lasted), key=most_pressing_first
+        )
 
     def is_judging(self) -> bool:
         """Whether it keeps up with the records, or is at least getting through the past ones."""
@@ -177,6 +179,8 @@ class AlarmService:
 
         if alarm_id in self.unrecorded.alarms:
             raise Unavailable("the acknowledgement of an unrecorded alarm could not be logged")
+        if alarm_id in self.silence.outbox.alarms():
+            await self.silence.outbox.write()
         await self._commit_for_operator(propose)
         logged = (event.alarm for event in reversed(self.log.history))
         return self.log.book.alarms.get(alarm_id) or next(
@@ -330,7 +334,7 @@ class AlarmService:
         try:
             record = decode_record(entry.body)
             if sequence > self._first_sequence:
-                await self.unrecorded.hand_over(self._feed.clock.now_s())
+                await self.unrecorded.hand_over(record, self._feed.clock.now_s())
             self._judge.see(record, self._age_s(record))
             if may_decide:
                 await self.ahead.decide(_decision(sequence, record, self._judge))

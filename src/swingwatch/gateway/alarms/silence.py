@@ -8,6 +8,7 @@ only once the next is reserved.
 
 import asyncio
 import time
+from collections.abc import Container
 from contextlib import suppress
 from itertools import count
 
@@ -40,6 +41,8 @@ class SilenceAlarm:
         self._path = context.data_dir / RESERVED_FILE
         self._known_times = read(self._path, list[int]) or []
         self._has_looked = False  # for reservations that this disk does not know
+        self._inherited = set(self.outbox.alarms())  # an old disk cannot say if these have ended
+        self.has_lasted = False  # this process has had no current record for long enough
         self._is_over = False  # records have come for long enough
 
     async def run(self) -> None:
@@ -57,7 +60,8 @@ class SilenceAlarm:
             self._is_over = not was_late and lasted_s >= CLEAR_AFTER_S
             new_cluster = self._feed.started.is_set() and self._feed.sequence == 0
             patience_s = FIRST_RECORD_WITHIN_S if new_cluster else RAISE_AFTER_S
-            if lapse and not self.active() and lasted_s >= patience_s:
+            self.has_lasted = was_late and lasted_s >= patience_s
+            if lapse and self.has_lasted and not self.active(self._inherited):
                 await self._rise(lapse.problem)
 
     async def _rise(self, problem: str | None) -> None:
@@ -70,8 +74,10 @@ class SilenceAlarm:
             events.append(alarm_event("updated", at, explained))
         await self.outbox.add(*events)
 
-    def active(self) -> Alarm | None:
-        known = self._log.book.alarms | self.outbox.alarms()
+    def active(self, doubted: Container[str] = ()) -> Alarm | None:
+        """One that is `doubted` counts only on the log's word."""
+        waiting = {key: each for key, each in self.outbox.alarms().items() if key not in doubted}
+        known = self._log.book.alarms | waiting
         return next((a for a in known.values() if self._is_own(a) and a.ended_at is None), None)
 
     async def _keep_logging(self) -> None:

@@ -162,6 +162,13 @@ def test_liars_cannot_lower_a_confirmed_damping():
     assert (notice.confirmed, notice.reported_damping_pct) == (True, 2.5)
 
 
+def test_uw8_liars_cannot_lift_the_least_damping():
+    honest, lie = swinging((0.5, 9, POORLY_DAMPED)), swinging((0.5, 9, POORLY_DAMPED))
+    honest.swings["damping_pct"], lie.swings["damping_pct"] = 1.5, 2.9
+    (notice,) = verdict(dict.fromkeys(range(HOSTILE), lie) | {50: honest}).notices
+    assert (notice.reported_damping_pct, notice.least_damping_pct) == (2.9, 1.5)
+
+
 def test_liars_cannot_inflate_a_confirmed_split():
     fits = dict.fromkeys(range(HOSTILE), swinging((2.0, 900, GROWING), mean_hz=59.89))
     fits[50] = swinging((0.4, 3, OSCILLATING), mean_hz=59.9)

@@ -287,6 +287,7 @@ def _notice(
         areas, sizes, loudest = reported.votes(np.flatnonzero(untold))
     largest, is_warning = backed(sizes, 0), kind != OSCILLATING
     damping_pct = -backed_median(-reported.damping_pct[loudest], hostile * is_confirmed)
+    least_pct = -float(backed(-reported.damping_pct[members], 0)) if is_warning else math.nan
     return Notice(
         kind=SWING_KINDS[kind],
         frequency_hz=hz,
@@ -301,6 +302,7 @@ def _notice(
         confirmed_voltage_pct=_rounded_up(sure[VOLTAGE_PCT]),
         over_ambient=_rounded_up((sure if is_confirmed else largest)[OVER_AMBIENT]),
         reported_damping_pct=None if math.isnan(damping_pct) else round(damping_pct, 2),
+        least_damping_pct=None if math.isnan(least_pct) else round(least_pct, 2),
         damping_range_pct=(
             None if is_confirmed else _own_range_pct(hz, estimates.modes[reported.rows[loudest]])
         ),

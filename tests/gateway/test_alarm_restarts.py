@@ -149,7 +149,8 @@ async def test_an_alarm_that_was_posted_outlives_its_gateways_disk(rig, impatien
     await until(lambda: "cleared" in story() and alarm_id in book(rig).alarms)
     logged = [each.id for each in rig.gateways[0].alarms.log.history if each.alarm.id == alarm_id]
     assert logged == list({e["id"]: 0 for e in posted if e["alarm"]["id"] == alarm_id})  # PC9
-    assert book(rig).alarms[alarm_id].raised_at == posted[0]["alarm"]["raised_at"]
+    times = {e["alarm"]["raised_at"] for e in posted if e["alarm"]["id"] == alarm_id}
+    assert times == {book(rig).alarms[alarm_id].raised_at}
 
 
 async def outage(rig, receiver):

@@ -8,10 +8,10 @@ from support.tracks import AREAS, FAULT, HOSTILE, HZ, QUIET, STANDING, rung, swi
 from swingwatch.estimator.model import MODEL_HOLDS
 
 
-def ringing(pct, mhz, error, mark=None):
+def ringing(pct, mhz, error, mark=None, marking=AREAS):
     windows = [rung(pct, mhz, error) for _ in range(8)]
     for fits in windows if mark else ():
-        for area in range(AREAS):
+        for area in range(marking):
             modes = fits[area].modes
             modes[modes[:, 0] == HZ, MODEL_HOLDS] = mark
     return records_of([QUIET, *FAULT, *windows], AREAS)
@@ -33,10 +33,15 @@ def test_a_fall_neither_delays_nor_lowers_an_alarm(pct, mhz, error, level):
     assert levels(falling) == levels(steady)
 
 
-def test_a_claimed_fall_raises_no_alarm_that_the_figure_would_not():
-    records = ringing(5.2, 30, 0.1, FALLING)
-    assert [mode.reason for mode in records[-1].withheld] == ["model_fails"]
-    assert levels(records) == []
+def test_a_fall_that_only_liars_claim_raises_no_alarm():
+    assert levels(ringing(5.2, 30, 0.1, FALLING, marking=HOSTILE)) == []
+
+
+@pytest.mark.parametrize(("mhz", "alerts"), [(30, 1), (3, 0)])
+def test_je3_a_fall_that_honest_areas_see_is_an_alert_before_it_is_measured(mhz, alerts):
+    records = ringing(5.2, mhz, 0.1, FALLING)
+    ends = [r.window.end for r in records if [m.reason for m in r.withheld] == ["model_fails"]]
+    assert levels(records) == [(ends[3], "alert")] * alerts
 
 
 @pytest.mark.parametrize(

@@ -209,7 +209,7 @@ class Evidence:
                 if found and found.raises and not is_main_mode(seen, record, usual, self.settings):
                     found = found._replace(raises=NONE)
             elif found := findings.in_window(seen, self.settings):
-                found = self._as_witnessed(found, look)
+                found = self._as_witnessed(findings.with_fall(found, record, self.settings), look)
             if found:
                 swing = self.tracker.swing_of(seen)
                 own = Account.of(swing, seen.end) if swing else Account(place_hz=seen.place_hz)

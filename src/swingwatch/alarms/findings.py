@@ -21,7 +21,7 @@ from swingwatch.events.sightings import (
 from swingwatch.events.size import Size
 from swingwatch.events.tracker import Swing
 from swingwatch.record import Claim, Notice, Record
-from swingwatch.swing import POORLY_DAMPED_PCT
+from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT
 
 Ends = tuple[int, int]  # of a swing's first and last window
 Weight = tuple[Level, Level, int]  # a finding's `raises`, `holds` and `windows`
@@ -184,6 +184,25 @@ def in_window(seen: Sighting, settings: GatewaySettings) -> Finding | None:
         min(raises, rules.level_by_damping(judged_pct, own)),
         min(holds, rules.level_by_damping(held_pct - rules.MARGIN_PCT, own)),
         RULES["growing"].windows if judged_pct < 0 and raises == EMERGENCY else windows,
+    )
+
+
+def with_fall(found: Finding, record: Record, settings: GatewaySettings) -> Finding:
+    """A window that holds a fall in damping fits no one figure, so its range is too wide to alarm
+    until the fall has left it. The fall itself, which an honest area must see, is an alert."""
+    hz, size = found.sighting.frequency_hz, found.size
+    own = (each for each in record.withheld if each.frequency_hz == hz and found.kind == "withheld")
+    if not any(each.reason == "model_fails" and each.may_be_poorly_damped for each in own):
+        return found
+    settings = settings_at(hz, settings)
+    is_sizeable = rules.is_noticeable(size, settings) and rules.is_worth_an_alarm(
+        hz, size, settings
+    )
+    # Areas weigh a fall against the usual limit, so it says nothing of a lower one.
+    if found.raises or not is_sizeable or settings.alert_below_pct < WELL_DAMPED_PCT:
+        return found
+    return found._replace(
+        raises=ALERT, holds=max(found.holds, ALERT), windows=rules.FALLING_WINDOWS
     )
 
 

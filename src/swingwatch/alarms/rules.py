@@ -25,7 +25,7 @@ from swingwatch.events.identity import band_at
 from swingwatch.events.sightings import STANDS_OUT
 from swingwatch.events.size import Size, each_of
 from swingwatch.record import Notice
-from swingwatch.swing import FAST_ABOVE_HZ
+from swingwatch.swing import FAST_ABOVE_HZ, FASTEST_HZ, SLOWEST_HZ, SMALL_SHARE, mhz_factor
 
 # A swing has one alarm, whose kind follows what is known of it. From the mildest to the gravest.
 SwingKind = Literal["withheld", "poorly_damped", "low_damping", "sustained", "forced", "growing"]
@@ -45,12 +45,8 @@ ROOM_OF_AN_AREA = 2
 NEWS_FACTOR = 2  # an alarm is restated when its swing has grown this much
 MARGIN_PCT, MARGIN_FACTOR = 0.5, 2.0  # in damping and in size, for an alarm to stay up
 LARGE_DOUBT_PCT = 1.0  # how far above a threshold a large swing's interval may reach
-SMALL_SHARE = 0.25  # of the noticeable size. An ordinary day's narrow peaks stay under it
-# The grid's modes lie well inside this band, so that liars cannot pull one out of it.
-SLOWEST_HZ, FASTEST_HZ = 0.075, 2.5
-# The same swing in angle has more mHz the faster it is. Mains sockets reach 83 mHz at 11 Hz.
-FAST_FACTOR_PER_HZ, MOST_FAST_FACTOR = 1.8, 18
 PROMPT_WINDOWS = 2  # an area warns of a fast swing, or one in voltage, only once it has lasted
+FALLING_WINDOWS = 4  # load noise can feign a fall in damping for three
 LARGE, NOTICEABLE = "large_swing", "least_uncertified"  # begin the names of the settings for sizes
 AMBIENT_LASTS_S = 180  # areas renew an unchanged reading this often
 
@@ -204,7 +200,7 @@ def settings_at(frequency_hz: float, settings: GatewaySettings) -> GatewaySettin
     """Returns the settings with the thresholds at that frequency, a named mode's own included."""
     if frequency_hz > FAST_ABOVE_HZ:
         names = f"{LARGE}_mhz", f"{NOTICEABLE}_mhz"
-        factor = min(FAST_FACTOR_PER_HZ * frequency_hz, MOST_FAST_FACTOR)
+        factor = mhz_factor(frequency_hz)
         settings = replace(settings, **{name: factor * getattr(settings, name) for name in names})
     if (band := band_at(frequency_hz, settings.modes)) is None:
         return settings

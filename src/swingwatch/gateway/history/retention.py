@@ -5,10 +5,11 @@ import logging
 from collections.abc import Iterator
 from typing import NamedTuple, get_args
 
+from swingwatch.alarms.rules import level_by_damping, settings_at
 from swingwatch.archive.client import Archive, ArchiveHealth
 from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.archive.messages import MAX_HOLD_MS, MAX_HOLDS
-from swingwatch.config import ClusterConfig
+from swingwatch.config import ClusterConfig, GatewaySettings
 from swingwatch.events import Event
 from swingwatch.events.sightings import Kind
 from swingwatch.gateway.clock import ClusterClock
@@ -33,10 +34,11 @@ class WantedHold(NamedTuple):
     rank: int
 
 
-def is_worth_holding(event: Event, alert_below_pct: float) -> bool:
+def is_worth_holding(event: Event, settings: GatewaySettings) -> bool:
     """Well-damped ringdowns and faint ambient peaks come every day, and their records will do."""
-    is_poorly_damped = event.damping_pct is not None and event.damping_pct < alert_below_pct
-    return event.series == "window" and (event.kind in DANGEROUS or is_poorly_damped)
+    if event.kind in DANGEROUS or event.damping_pct is None:
+        return event.kind in DANGEROUS
+    return bool(level_by_damping(event.damping_pct, settings_at(event.frequency_hz, settings)))
 
 
 def holds_of(event: Event, now_s: float, retention_s: float) -> Iterator[WantedHold]:
@@ -84,5 +86,5 @@ async def _wanted(
     recent = Query(from_s, now_s, MAX_HOLDS // 2, get_args(Kind), newest_first=True)
     dangerous = recent._replace(kinds=DANGEROUS, only_confirmed=True)
     found = await events.find(dangerous) + await events.find(recent)
-    worthy = (each for each in found if is_worth_holding(each, config.gateway.alert_below_pct))
+    worthy = (each for each in found if is_worth_holding(each, config.gateway))
     return {hold for event in worthy for hold in holds_of(event, now_s, retention_s)}

@@ -15,7 +15,7 @@ from swingwatch.archive.batch import Batch, BatchName, DamagedBatch, verify
 from swingwatch.archive.limits import room_bytes
 from swingwatch.archive.spans import Span, merged
 from swingwatch.config import ArchiveSettings
-from swingwatch.files import make_private, open_private
+from swingwatch.files import OWNER_ONLY, make_private, open_private, write_durably
 
 log = logging.getLogger(__name__)
 
@@ -33,7 +33,7 @@ class BatchSpool:
         self._folder, self._settings = folder, settings
         self._gaps_path = folder.with_suffix(".gaps")
         self.sizes: dict[BatchName, int] = {}  # oldest first
-        self._bytes = 0
+        self._bytes, self._written_gaps = 0, list[Span]()
         self._give_up_s: dict[BatchName, float] = {}
         with suppress(OSError):  # an area can do without a disk
             make_private(folder.parent)
@@ -75,15 +75,16 @@ class BatchSpool:
                 excess -= size
             sizes = {name: size for name, size in sizes.items() if name not in dropped}
             gaps = merged(gaps + [(name.start_ms, name.end_ms) for name in dropped])
+            await asyncio.to_thread(self._write_gaps, gaps)  # first, so that no kill hides a drop
             await self.remove(dropped)
-            await asyncio.to_thread(self._write, [b for b in batches if b.name in sizes], gaps)
+            await asyncio.to_thread(self._write, [b for b in batches if b.name in sizes])
         except OSError as error:
             self.problem = f"unacknowledged samples cannot be spooled: {error.strerror or error}"
         else:
             self.problem = ""
             self.sizes |= sizes
             self._bytes += sum(sizes.values())
-        return dropped
+        return {name for name in dropped if name not in self.sizes}
 
     async def load(self, names: list[BatchName]) -> list[Batch]:
         """Those that are still readable."""
@@ -108,15 +109,14 @@ class BatchSpool:
         self._folder.mkdir(0o700, parents=True, exist_ok=True)
         return max(0, room_bytes(self._folder, self._settings, 2))
 
-    def _write(self, batches: list[Batch], gaps: list[Span]) -> None:
-        if gaps:
-            with open(
-                draft := self._gaps_path.with_suffix(".new"), "wb", opener=open_private
-            ) as file:
-                file.write(msgspec.msgpack.encode(gaps))
-            draft.replace(self._gaps_path)
-        else:
+    def _write_gaps(self, gaps: list[Span]) -> None:
+        if not gaps:
             self._gaps_path.unlink(missing_ok=True)
+        elif gaps != self._written_gaps:
+            write_durably(self._gaps_path, msgspec.msgpack.encode(gaps), OWNER_ONLY)
+        self._written_gaps = gaps
+
+    def _write(self, batches: list[Batch]) -> None:
         for batch in batches:
             with open(self._path(batch.name), "wb", opener=open_private) as file:
                 file.write(batch.blob)

@@ -10,6 +10,8 @@ They also kept every sample for the retention time plus the longest backlog. Onc
 A batch expires once more than f areas each have a retention time of acknowledged samples that were taken after its acknowledgement. `archive/store/expiry.py` works that out from the acknowledged ranges, which every store and backup has already.
 So a restart, a new disk and a restore all reach the same answer, and a stop needs no marker: it has no samples.
 
+Samples that a full store turns away count too, since [LS1](bugs/ls1-full-stores-never-empty.md).
+
 - **A timely batch** is acknowledged within an hour of its own time, so its slot stands for that moment.
 - **A backlog** gets a note, which says that this area's samples from that slot on expire only with the present slot. The note is on the disk before the answer, and the stores share their notes.
   It counts towards that area's own share, so a liar who writes to every old slot keeps only its own samples.

@@ -90,6 +90,6 @@ The cuts were not waited for. The area's own spool was filled as each would have
 
 - Catching up is bound by the count of batches, at about 50 a second, and not by the link. A store pays for each batch, so the cure is to repack a backlog into larger ones.
 - Without `pmus`, f liars can fill 40% of a disk. That takes others' room unless the disk is 1.67 times what the honest areas need.
-- A large area without `pmus` gets 4 equal shares of the disk, which in a fleet of 40 is a tenth. `status` warns, but only the operator can mend it.
+- A large area without `pmus` got only 4 equal shares of the disk, until [JS21](bugs/js21-large-area-refused.md) was fixed.
 - Datagrams that the kernel drops never reach the area. They show only in the stream's share of good frames.
 - The spool's names are in memory, about 600,000 for a day of 1,000 PMUs. That was not run.

@@ -7,6 +7,8 @@ import pytest
 from support.archive import eventually, open_rig
 
 from swingwatch.archive.backup import ArchiveCopy
+from swingwatch.archive.batch import MAX_EXTENT_MS, Contents, make_batch
+from swingwatch.archive.messages import Put, Refused
 from swingwatch.archive.restore import fill_stores
 from swingwatch.archive.saved import SavedArchive
 from swingwatch.archive.store.expiry import Backlogs
@@ -219,3 +221,45 @@ async def test_st61_a_store_that_starts_a_day_ahead_keeps_timely_samples_no_long
     await eventually(lambda: all(store.disk.backlogs.notes() for store in rig.stores.values()))
     await run_for(rig, 0.001)
     await eventually(lambda: not any(store.disk.backlogs.notes() for store in rig.stores.values()))
+
+
+async def offer_for(rig, hours, areas):
+    """Full stores turn those hours of samples away."""
+    first_ms = round(1000 * (rig.origin_s + 300 + rig.skipped_s))
+    rig.skipped_s += hours * HOUR_S
+    await upkeep(rig)
+    for store in rig.stores.values():
+        store.disk.measure()
+    for area in areas:
+        async with rig.links_of(f"area-{area}") as links:
+            for at_ms in range(first_ms, first_ms + 1000 * hours * HOUR_S, MAX_EXTENT_MS):
+                span = at_ms, at_ms + MAX_EXTENT_MS
+                put = Put(make_batch(area, *span, [(0, *span)], Contents([], [])).blob)
+                assert len(await links.ask_all(put, Refused)) == 4
+    for store in rig.stores.values():
+        store.disk.measure()
+    await upkeep(rig)
+
+
+@pytest.mark.slow
+async def test_ls1_samples_expire_while_the_stores_are_full_but_not_on_a_liars_word(
+    rig, monkeypatch
+):
+    span = await store_a_second(rig)
+    monkeypatch.setattr("swingwatch.archive.store.disk.room_bytes", lambda *_: -1)
+    await offer_for(rig, 26, [LIAR])
+    await offer_for(rig, 23, OTHERS)
+    await stop_for(rig, 60)
+    assert await rig.replayed(*span) == rig.frames(*span[:2])
+    await offer_for(rig, 3, OTHERS)
+    await eventually(lambda: not list(rig.root.glob("data/*/samples/*")))
+
+
+async def test_ls1_a_store_counts_a_backlog_in_the_disk_that_it_needs(rig):
+    await store_a_second(rig)
+    await run_for(rig, 12)
+    await store_a_second(rig)
+    status = rig.stores[rig.homes()[0]].status
+    before = await eventually(lambda: status().needed_bytes)
+    await store_a_second(rig, hours_ago=11)
+    assert 1.35 < status().needed_bytes / before < 1.5

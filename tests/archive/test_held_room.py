@@ -1,14 +1,21 @@
 """Held samples are not deleted for another's fault, and a replay notices if they are lost."""
 
+import asyncio
 import copy
 import random
+import shutil
+import sqlite3
+from contextlib import closing
 
 import pytest
 from support.archive import eventually, flip, open_rig
 
 from swingwatch.archive import messages
+from swingwatch.archive.backup import ArchiveCopy
 from swingwatch.archive.batch import Contents, make_batch
 from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans
+from swingwatch.archive.restore import fill_stores
+from swingwatch.archive.saved import SavedArchive
 from swingwatch.archive.store.promises import Promises
 from swingwatch.archive.store.repair import Repairer
 from swingwatch.cli import status
@@ -254,3 +261,48 @@ async def test_the_usual_room_for_events_grows_with_the_load_and_never_shrinks(r
     await eventually(lambda: all(store.trimmer._settled for store in rig.stores.values()))
     assert await rig.retained() == {"event"}
     assert not any(hold.released_areas for hold in await rig.archive.holds())
+
+
+async def test_ls2_a_batch_that_was_mended_is_counted_once(rig):
+    await rig.store_three_copies(0, 2)
+    samples = rig.stores[name := rig.homes()[0]].disk.samples
+    before, (first, _) = samples.usage[0], rig.held(name)
+    flip(samples.path(first.slot).with_suffix(".log"), 100)
+    assert None in list(map(samples.get, rig.held(name)))
+    await eventually(lambda: len(rig.held(name)) == 2)
+    assert samples.usage[0] == before
+
+
+@pytest.mark.slow
+async def test_ls2_one_stores_wrong_count_releases_nothing(rig):
+    areas = await fill_the_budget(rig)
+    await rig.stop("store-0")
+    for path in rig.root.glob("data/store-0/samples/*.sqlite"):
+        with closing(sqlite3.connect(path)) as db, db:
+            db.execute("UPDATE usage SET bytes = 3 * bytes")
+    rig.start("store-0")
+    await trim_twice(*rig.stores.values())
+    await asyncio.sleep(0.3)
+    assert not any(hold.released or hold.released_areas for hold in await rig.archive.holds())
+    for area in areas:
+        assert await rig.replayed(0, EVENTS, area) == rig.frames(0, EVENTS)
+
+
+@pytest.mark.slow
+async def test_ta1_a_restore_keeps_the_events_that_the_grown_room_held(rig, tmp_path, monkeypatch):
+    await rig.store_three_copies(0, EVENTS)
+    await hold_each_second(rig)
+    await rig.let_expire()
+    (backup := tmp_path / "backup").mkdir()
+    with closing(ArchiveCopy(backup, rig.config.archive.retention_s)) as copied:
+        (await copied.update(rig.archive, held_only=True))[0].save(backup)
+    await rig.stop()
+    shutil.rmtree(rig.root / "data")
+    rig.config.archive.held_bytes = 1000
+    monkeypatch.setattr("swingwatch.archive.store.disk.USUAL_HELD_BYTES", 1000)
+    stores = [rig.context(node.name) for node in rig.config.with_role("store")]
+    assert not fill_stores(SavedArchive(backup), stores)
+    rig.start()
+    await rig.let_expire()
+    await asyncio.sleep(0.5)
+    assert await rig.replayed(0, EVENTS) == rig.frames(0, EVENTS)

@@ -163,7 +163,7 @@ async def test_a_store_says_what_a_day_needs_and_when_that_is_not_there(
     await rig.store_three_copies(0, 60)
     rig.skipped_s = 60
     store = rig.stores[rig.homes()[0]]
-    needed = store.disk.samples.usage[0] / 60 * 25 * 3600
+    needed = store.disk.samples.usage[0] / 60 * 25.25 * 3600
     assert 0.6 * needed < store.status().needed_bytes <= needed
     needed = store.status().needed_bytes
     monkeypatch.setattr("swingwatch.archive.store.disk.room_bytes", lambda *_: room * needed)
@@ -175,7 +175,7 @@ async def test_a_store_says_what_a_day_needs_and_when_that_is_not_there(
 async def test_init_gives_the_disk_for_the_sizes_that_areas_state(rig):
     rig.config.named("area-0").pmus = 1000
     assert "0.36 GB of disk for a PMU" in _disk_needed(rig.config)
-    assert "360 GB for the 1,000" in _disk_needed(rig.config)
+    assert "364 GB for the 1,000" in _disk_needed(rig.config)
 
 
 async def test_fc1_a_refilled_store_needs_what_the_others_do(rig):
@@ -186,5 +186,5 @@ async def test_fc1_a_refilled_store_needs_what_the_others_do(rig):
     rig.start(erased)
     await eventually(lambda: len(rig.held(erased)) == 20)
     rig.skipped_s = 40
-    most = rig.stores[other].disk.samples.usage[0] / 339 * 25 * 3600
+    most = rig.stores[other].disk.samples.usage[0] / 339 * 25.25 * 3600
     assert 0.8 * most < rig.stores[erased].status().needed_bytes <= most

@@ -13,6 +13,7 @@ from support.archive import eventually
 from swingwatch.archive import batch as batches
 from swingwatch.archive import messages
 from swingwatch.archive.batch import Contents, Mark, make_batch
+from swingwatch.archive.echoes import echoed_frames
 from swingwatch.archive.errors import MissingSpans
 from swingwatch.archive.export import stream_export
 from swingwatch.archive.limits import Allowance
@@ -157,3 +158,21 @@ async def test_absurd_doubts_and_rulings_break_no_replay(rig, kind):
     await rig.store(2, 3)
     content = b"".join([c async for c in stream_export(rig.archive, 0, at_s, at_s + 3, kind)])
     assert rig.frames(1, 3) in content if kind == "c37" else content.count(b"\n") == 91
+
+
+async def test_dr2_a_batch_that_is_nested_too_deep_is_only_a_damaged_one(rig):
+    rig.start()
+    await rig.store(0, 2, area=1)
+    await rig.stop("area-1")
+    at_ms, nested = rig.origin_s * 1000, b"\x91" * 50_000 + b"\xc0"
+    head = [1, at_ms, at_ms + 1000, [], zstandard.compress(b"\x95\x90\x90\x90\x90" + nested), 0]
+    batch = batches.verify(batches.with_checksum(body := msgspec.msgpack.encode(head)))
+    for store in rig.stores.values():
+        store.disk.samples.add(batch.name.slot, [batch])
+    assert await rig.replayed(0, 2, area=1) == rig.frames(0, 2)
+    standbys = make_batch(~1, at_ms, at_ms + 1000, [], Contents([rig.run_of(0, 1)], []))
+    rig.stores["store-0"]._referee.look_at(standbys)
+    assert not rig.stores["store-0"].status().differing_areas
+    assert echoed_frames(batch, {}.get, bool) == []
+    with pytest.raises(batches.DamagedBatch):
+        batches.verify(batches.with_checksum(b"\x97" + body[1:] + nested))

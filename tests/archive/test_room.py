@@ -2,9 +2,14 @@
 
 import asyncio
 import resource
+import shutil
 
 import pytest
 from support.archive import eventually, open_rig
+
+from swingwatch.archive.batch import Contents, make_batch
+from swingwatch.archive.spool import BatchSpool
+from swingwatch.config import ArchiveSettings
 
 DAY_S = 24 * 3600
 
@@ -133,3 +138,51 @@ async def test_samples_can_be_replayed_from_a_disk_that_is_quite_full(rig):
     finally:
         resource.setrlimit(resource.RLIMIT_FSIZE, limits)
     assert count == 150
+
+
+@pytest.mark.parametrize("folder", ["samples", "sealed"])
+async def test_ls4_a_store_whose_folder_is_deleted_starts_again_and_copies_it_back(rig, folder):
+    rig.start()
+    await rig.store_three_copies(0, 2)
+    name = rig.homes()[0]
+    shutil.rmtree(rig.context(name).data_dir / folder)
+    assert "was removed" in str(await eventually(lambda: rig.failure(name), 5))
+    rig.start(name)
+    await eventually(lambda: len(rig.held(name)) == 2)
+
+
+async def test_js62_new_stores_whose_clocks_are_two_days_ahead_take_samples(rig):
+    rig.clock_errors_s = {f"store-{number}": 2 * DAY_S for number in range(4)}
+    rig.start()
+    await rig.store(0, 2)
+    assert await rig.replayed(0, 2) == rig.frames(0, 2)
+
+
+async def test_js62_an_area_keeps_timely_samples_that_wrong_clocks_refuse(rig):
+    stores = [f"store-{number}" for number in range(4)]
+    rig.clock_errors_s = dict.fromkeys(stores, 365 * DAY_S)
+    rig.start()
+    rig.feed(0, 4)
+    shipper = rig.shipper()
+    await eventually(lambda: shipper.ship() or len(shipper._refusals) > 1)
+    await rig.stop(*stores)
+    rig.clock_errors_s = {}
+    rig.start()
+    await rig.deliver()
+    assert await rig.replayed(0, 4) == rig.frames(0, 4)
+
+
+async def test_dr10_a_spool_records_a_gap_before_it_drops_the_batch(tmp_path, monkeypatch):
+    old, kept, new = (make_batch(0, at, at + 1, [], Contents([], [])) for at in (1, 2, 3))
+    settings = ArchiveSettings(spool_bytes=2 * len(old.blob))
+    spool = BatchSpool(tmp_path / "spool", settings)
+    await spool.save([old, kept], [])
+
+    async def remove_and_die(names, remove=spool.remove):
+        await remove(names)
+        raise asyncio.CancelledError
+
+    monkeypatch.setattr(spool, "remove", remove_and_die)
+    with pytest.raises(asyncio.CancelledError):
+        await spool.save([new], [])
+    assert BatchSpool(tmp_path / "spool", settings).read_gaps() == [(1, 2)]

@@ -6,7 +6,8 @@ only the header, so what an area compresses cannot hold them up.
 
 import hashlib
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from typing import Annotated, Final
 
 import msgspec
@@ -18,7 +19,6 @@ from swingwatch.archive.packing import packed, unpack_run
 from swingwatch.archive.spans import ALL_TIME, STANDBY_LANES, Claim
 from swingwatch.halves import area_of, is_standby
 from swingwatch.phasor.codec.data import layout_of
-from swingwatch.phasor.codec.framing import FrameError
 from swingwatch.phasor.raw import RawRun, Ruling
 
 FORMAT: Final = b"\x01"
@@ -38,6 +38,17 @@ Claims = Annotated[list[tuple[Lane, Millisecond, Millisecond]], Meta(max_length=
 
 class DamagedBatch(ValueError):
     pass
+
+
+@contextmanager
+def damage_if_unreadable() -> Iterator[None]:
+    """Around the decoding of an area's bytes, which can be chosen to raise almost anything."""
+    try:
+        yield
+    except MemoryError:  # the bytes may be sound, and must not be dropped
+        raise
+    except Exception as error:
+        raise DamagedBatch(str(error)) from error
 
 
 class BatchName(Struct, frozen=True, array_like=True, gc=False):
@@ -168,10 +179,8 @@ def verify(blob: bytes, expected: BatchName | None = None) -> Batch:
     digest, encoded = blob[1 : 1 + DIGEST_BYTES], memoryview(blob)[1 + DIGEST_BYTES :]
     if blob[:1] != FORMAT or digest_of(encoded) != digest:
         raise DamagedBatch("its checksum or format is wrong")
-    try:
+    with damage_if_unreadable():
         body = _decode_body(encoded)
-    except msgspec.DecodeError as error:
-        raise DamagedBatch(str(error)) from None
     name = body.name(digest)
     if not 0 < name.end_ms - name.start_ms <= MAX_EXTENT_MS:
         raise DamagedBatch("its time span is empty or too long")
@@ -185,7 +194,7 @@ def verify(blob: bytes, expected: BatchName | None = None) -> Batch:
 def contents_of(batch: Batch, most_bytes: int = MAX_CONTENT_BYTES) -> Contents:
     """Raises DamagedBatch: a lying area can seal anything under a right checksum."""
     compressed = _decode_body(memoryview(batch.blob)[1 + DIGEST_BYTES :]).compressed
-    try:
+    with damage_if_unreadable():
         if not 0 <= zstandard.frame_content_size(compressed) <= most_bytes:
             raise DamagedBatch("it is too large when decompressed")
         contents = _decode_contents(_decompressor.decompress(compressed))
@@ -193,8 +202,6 @@ def contents_of(batch: Batch, most_bytes: int = MAX_CONTENT_BYTES) -> Contents:
             most_bytes -= unpack_run(run, most_bytes)
             if not math.isfinite(sum(run.times_s)):
                 raise ValueError("a frame's time is not a number")
-    except (zstandard.ZstdError, ValueError) as error:
-        raise DamagedBatch(str(error)) from None
     return contents
 
 
@@ -202,10 +209,8 @@ def unpack(batch: Batch, most_bytes: int = MAX_CONTENT_BYTES) -> Contents:
     """As `contents_of`, for a batch that another node wrote."""
     contents, by_standby = contents_of(batch, most_bytes), is_standby(batch.name.half)
     entries: list[RawRun | Ruling] = [*contents.runs, *contents.rulings]
-    try:
+    with damage_if_unreadable():
         sizes = {c: layout_of(c).frame_bytes for each in entries if (c := each.configuration)}
-    except FrameError as error:
-        raise DamagedBatch(str(error)) from None
     sign = -1 if by_standby else 1  # so that neither half can rule on the other's frames
     for run in contents.runs:
         if run.configuration and len(run.frames) != sizes[run.configuration] * len(run.times_s):

@@ -5,13 +5,16 @@ import time
 from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 
+from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS
 from swingwatch.config import ArchiveSettings
 from swingwatch.halves import area_of
 
 PMU_BYTES_PER_S = 4000  # stored for 12 phasors at 60 frames a second. Measured: 2,900
 ITEMS_PER_MESSAGE = 4  # claims or names that cost a store as much as a message does
 AREA_NAMES = 256  # in one listing for an area, which is plenty for a window
-SLACK_S = 3600  # beyond the retention, since samples expire ten minutes at a time
+TIMELY_MS = 3_600_000  # release 0.6.0 took no older backlog by default, and noted none
+SLACK_S = (TIMELY_MS + MAX_EXTENT_MS + SLOT_MS) // 1000  # beyond the retention: `store/expiry.py`
+LEFT_FREE = 0.2  # of its own need, by an area that borrows, in case the smaller areas grow
 
 
 class Allowance:
@@ -75,6 +78,28 @@ def with_standbys(
     twice = sum(sorted((shares[area] for area in paired), reverse=True)[: hostile_budget or 1])
     scale = capacity / (capacity + twice) if twice > 0 else 1.0
     return {half: scale * shares[area_of(half)] for half in (*shares, *(~area for area in paired))}
+
+
+def with_loans(
+    shares: Mapping[int, float],
+    needs: Mapping[int, float],
+    used: Callable[[int], int],
+    free: float,
+    capacity: float,
+) -> dict[int, float]:
+    """An area may go beyond its share, into the `free` room that no smaller area is going to need.
+
+    A liar can so get ahead of an area only by taking less than it. As much room as has been lent
+    is kept for the smaller areas from those within their shares too, or liars could take turns.
+    """
+    lent = sum(max(0, used(half) - share) for half, share in shares.items())
+    limits, kept = {}, 0.0
+    for need, half in sorted((max(needs.get(half, 0), used(half)), half) for half in shares):
+        most, left = used(half) + free, kept + LEFT_FREE * min(need, capacity)
+        share = min(shares[half], most - min(lent, left)) if lent else shares[half]
+        limits[half] = max(share, most - left)
+        kept += need - used(half)
+    return limits
 
 
 def backlog_ms(settings: ArchiveSettings) -> int:

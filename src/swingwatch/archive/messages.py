@@ -131,6 +131,8 @@ class Polled(_PolledAsReleased, kw_only=True):
     current: bool = False  # as in `Described`
     backlogs: list[tuple[int, int, int]] = []  # likewise, for all areas
     wants_to_be_alone: bool = False  # or is: it may have samples that the other centre has not
+    cannot_write: bool = False  # its disk is full, or fails
+    held_usage: dict[int, int] = {}  # bytes by half, once it has counted them for these holds
 
 
 class Tail(StoreMessage):

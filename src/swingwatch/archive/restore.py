@@ -53,7 +53,7 @@ class _Filling:
 
     def run(self) -> list[str]:
         self._check_room()
-        saved, tally = self._saved, Tally()
+        saved, tally, held = self._saved, Tally(), Counter[str]()
         for disk in self._disks.values():  # first, so that a store that is left short knows it
             disk.holds.merge(saved.checklist.holds)
             disk.backlogs.merge(saved.backlogs.notes())
@@ -74,7 +74,11 @@ class _Filling:
                     tally.add(batch)
                     for store in self._takers(batch):
                         own[store].append(batch)
+                        if self._holds.covers(batch.name):
+                            held[store] += len(batch.blob) + ROW_COST_BYTES + batch.spared_bytes
                 for store, taken in own.items():
+                    # The room had grown with a load that the backup need not show.
+                    self._disks[store].grow_held_room(held[store])
                     self._disks[store].samples.add(slot, taken)
         return tally.losses(saved.checklist, self._slots, self._kept_spans)
 

@@ -470,11 +470,16 @@ class Shipper:
             unpacked = filed_spans(self._runs + self._packer.held)
             self._recent.append(self._ranges.stored(shipment.batch, unpacked))
             self._promise(shipment.synced)
-        elif self._links.are_independent(shipment.out_of_time):
+        elif self._links.are_independent(shipment.out_of_time) and not self._is_timely(shipment):
             self._finish(reply.id)
             if contents_of(shipment.batch).runs:  # a ruling on absurd stamps is no loss
                 self._note_dropped([shipment.batch.name], "the stores refuse their times")
             self._ranges.forget(shipment.batch.name)
+
+    def _is_timely(self, shipment: _Shipment) -> bool:
+        """By this machine's clock. Then it is kept, as it may be the stores' that are wrong."""
+        name, now_ms = shipment.batch.name, 1000 * time.time()
+        return now_ms - self._backlog_ms < name.end_ms and name.start_ms < now_ms + SLOT_MS
 
     def _finish(self, number: int) -> None:
         name = self._shipments.pop(number).batch.name

@@ -35,18 +35,26 @@ class Marks:
             while True:
                 await asyncio.sleep(ROUND_S)
                 with suppress(Unavailable):
-                    if any(time.monotonic() - each.heard_s < SILENT_S for each in self._others):
+                    if not self._is_left_alone():
                         self._store.go_alone(False)
                         self._peers.wants_to_be_alone = False
                         await self._remove_own_mark()
                     elif not self._store.is_alone:
                         await self._mark_the_others()
 
+    def _is_left_alone(self) -> bool:
+        """Whether the other centre takes no samples. A store that takes none either does not mark
+        stores that answer, as they may be the first to have room again."""
+        since_s = time.monotonic() - SILENT_S
+        return all(each.writing_s < since_s for each in self._others) and (
+            not self._store.cannot_write or all(each.heard_s < since_s for each in self._others)
+        )
+
     async def _mark_the_others(self) -> None:
         self._peers.wants_to_be_alone = self._peers.may_be_marked = True
         marks = [put(keys.behind(each.node.name), b"") for each in self._others]
         if (await self._etcd.transact(marks, [written(self._key, 0)])).succeeded:
-            log.warning("the other centre's stores are silent, so this centre goes on alone")
+            log.warning("the other centre's stores take no samples, so this centre goes on alone")
             self._store.go_alone(True)
             self._peers.may_be_marked = False
 

@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 
 HEARD_FOR_S = 30.0
+UNCHECKED_ERROR_S = 2 * 86_400  # by which the clocks may be ahead while no sample bears them out
 
 
 def _uptime_s() -> float:
@@ -59,7 +60,8 @@ class StoreClock:
 
     def possible_s(self) -> tuple[float, float]:
         """The earliest and the latest time that it could be."""
-        earliest_s = min(self._uptime() + self._offset_s, self._sampled_s or math.inf)
+        clock_s = self._uptime() + self._offset_s
+        earliest_s = min(clock_s, self._sampled_s or clock_s - UNCHECKED_ERROR_S)
         return earliest_s, self._uptime() + self._highest_offset_s
 
     def _walls_s(self) -> list[float]:

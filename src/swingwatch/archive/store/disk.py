@@ -7,8 +7,10 @@ import os
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
-from functools import cache
+from functools import cache, reduce
+from operator import or_
 from pathlib import Path
+from statistics import median
 
 from swingwatch.archive.batch import SLOT_MS, Batch, BatchName, digest_of
 from swingwatch.archive.limits import (
@@ -16,6 +18,7 @@ from swingwatch.archive.limits import (
     needed_bytes,
     room_bytes,
     shares_bytes,
+    with_loans,
     with_standbys,
 )
 from swingwatch.archive.messages import Refusal
@@ -24,6 +27,7 @@ from swingwatch.archive.store.clock import StoreClock
 from swingwatch.archive.store.database import check_format
 from swingwatch.archive.store.expiry import (
     Backlogs,
+    TurnedAway,
     first_kept_slot,
     outlived_slots,
     slot_acknowledged_at,
@@ -42,6 +46,7 @@ EXPIRED_PREFIX = "first-slot."  # a file's name, where no flipped bit in the dat
 HELD_PREFIX = "held-room."  # likewise
 USUAL_HELD_BYTES = ArchiveSettings().held_bytes
 HELD_S = 7200  # of all samples, which is sixty events of two minutes
+LEAST_MEASURED_S = 30.0
 FUTURE_MS = 1_200_000
 REPAIR_SHARE = 1.25  # repair may exceed an area's share by this much, as stores differ a little
 
@@ -74,6 +79,7 @@ class StoreDisk(StoreFolder):
             self._lock.close()
             raise UserError(f"another store is using {self.folder}") from None
         super().__init__(self.folder, self.settings.retention_s)
+        self.turned_away = TurnedAway(self.folder)
         self.held_usage: Counter[int] = Counter()  # by half, in slots that have expired
         self.lent_usage: Counter[int] = Counter()  # likewise, kept by the other half's backlog
         for folder in (self.folder, self.folder.parent, self.folder.parent.parent):
@@ -84,6 +90,7 @@ class StoreDisk(StoreFolder):
         self.accepted_ms: Span = (0, 0)
         rooms = (int(each.suffix[1:]) for each in self.folder.glob(f"{HELD_PREFIX}*"))
         self._held_room_bytes = max(rooms, default=USUAL_HELD_BYTES)
+        self._peaks = set[int](), dict[int, float]()
         self._counted_at: object = None
         self._newest_ms: int | None = None
         self.measure()
@@ -102,13 +109,58 @@ class StoreDisk(StoreFolder):
         capacity = self.samples.usage.total() - self.held_usage.total() + max(0, self.room_bytes)
         shares = shares_bytes(self.settings, self.pmus, capacity, self._used_by_larger_half)
         self._shares = with_standbys(shares, self.paired, capacity, self._hostile_budget)
+        self._lend(shares, capacity)
         with suppress(OSError):  # the ranges are copied again, and nothing expires early meanwhile
-            ends_ms = sorted(self.promises.newest_ms(self.areas), reverse=True)
+            newest = Counter(self.promises.newest_ms(self.areas))
+            newest |= Counter(self.turned_away.newest_ms())
+            ends_ms = sorted((newest[area] for area in self.areas & newest.keys()), reverse=True)
             self._newest_ms = ends_ms[: self._hostile_budget + 1][-1] if ends_ms else None
         self.clock.sampled(self._newest_ms and self._newest_ms / 1000)
         first_ms, last_ms = (round(time_s * 1000) for time_s in self.clock.possible_s())
         earliest_ms = max(first_ms - backlog_ms(self.settings), self.expired_before_ms)
         self.accepted_ms = (earliest_ms, last_ms + FUTURE_MS)
+
+    def _lend(self, shares: dict[int, float], capacity: int) -> None:
+        """Only once it knows what the areas need, and never the room that `pmus` keeps."""
+        if not self.samples.is_surveyed or not (rates := self._rates()):
+            return
+        needs = {half: needed_bytes(self.settings, rate) for half, rate in rates.items()}
+        for half, need in self._peak_needs().items():  # so that one that is cut off keeps its room
+            needs[half] = max(need, needs.get(half, 0))
+        usual = min(median(needs.values()), capacity / max(1, len(self.areas)))
+        unsized = {
+            half: size for half, size in self._shares.items() if not self.pmus[area_of(half)]
+        }
+        sized = (area for area in self.areas if self.pmus[area])
+        free = self.room_bytes - sum(
+            max(0, shares[a] - self._used_by_larger_half(a)) for a in sized
+        )
+        needs = dict.fromkeys(self.areas, usual) | needs
+        self._shares |= with_loans(unsized, needs, self.used_bytes, free, capacity)
+
+    def needs(self) -> dict[int, float]:
+        """The bytes that each half will have when its oldest expire."""
+        kept_s, longer_s = needed_bytes(self.settings, 1), self.backlogs.overstay_s()
+        return {half: rate * (kept_s + longer_s[half]) for half, rate in self._rates().items()}
+
+    def _rates(self) -> dict[int, float]:
+        """Each half's bytes for a second of samples, in the newest slots."""
+        now_ms, states = 1000 * self.clock.wall(), self.samples.states
+        slots = [slot for slot in states if now_ms - 2 * SLOT_MS < slot * SLOT_MS <= now_ms]
+        since_ms = max(min(slots, default=0) * SLOT_MS, self.samples.none_before_ms)
+        usage = sum((states[slot].usage for slot in slots), Counter[int]())
+        if (span_s := (now_ms - since_ms) / 1000) <= LEAST_MEASURED_S:
+            return {}
+        return {half: size_bytes / span_s for half, size_bytes in usage.items()}
+
+    def _peak_needs(self) -> dict[int, float]:
+        """At the rate of each half's fullest slot. It is worked out once for each new slot."""
+        if self._peaks[0] != (states := self.samples.states).keys():
+            usages = (state.usage for slot, state in states.items() if slot >= self.first_slot)
+            fullest = reduce(or_, usages, Counter[int]())
+            slots_kept = needed_bytes(self.settings, 1000 / SLOT_MS)
+            self._peaks = set(states), {half: size * slots_kept for half, size in fullest.items()}
+        return self._peaks[1]
 
     def note_acknowledging(self, half: int, start_ms: int) -> None:
         """The note must be saved before the answer. It takes in the slot that reaches there."""
@@ -124,8 +176,11 @@ class StoreDisk(StoreFolder):
             same = os.path.samestat(os.fstat(self._lock.fileno()), (self.folder / "lock").stat())
         except FileNotFoundError:
             same = False
-        if not same:
-            raise UserError(f"{self.folder} was removed or replaced while the store was running")
+        if not (same and self.samples.folder.is_dir() and self.sealed.folder.is_dir()):
+            raise UserError(
+                f"{self.folder}, or a folder in it, was removed or replaced "
+                "while the store was running"
+            )
 
     @property
     def expired_before_ms(self) -> int:
@@ -214,12 +269,12 @@ class StoreDisk(StoreFolder):
         if moves:  # last, as the disk may have been full
             self._mark(EXPIRED_PREFIX, self.first_slot)
         if first_slot is not None:
-            self._grow_held_room()
+            self.grow_held_room()
 
-    def _grow_held_room(self) -> None:
+    def grow_held_room(self, least_bytes: int = 0) -> None:
         states = self.samples.states.items()
         unexpired_bytes = sum(s.usage.total() for slot, s in states if slot >= self.first_slot)
-        wanted_bytes = HELD_S * unexpired_bytes / needed_bytes(self.settings, 1)
+        wanted_bytes = max(least_bytes, HELD_S * unexpired_bytes / needed_bytes(self.settings, 1))
         if wanted_bytes > self._held_room_bytes:
             self._held_room_bytes = round(1.05 * wanted_bytes)
             self._mark(HELD_PREFIX, self._held_room_bytes)
@@ -232,9 +287,10 @@ class StoreDisk(StoreFolder):
         return self._held_room_bytes if is_usual else self.settings.held_bytes
 
     def _mark(self, prefix: str, number: int) -> None:
-        for marker in self.folder.glob(f"{prefix}*"):
-            marker.unlink()
-        (self.folder / f"{prefix}{number}").touch(OWNER_ONLY)
+        path = self.folder / f"{prefix}{number}"
+        for marker in list(self.folder.glob(f"{prefix}*")):
+            marker.replace(path)  # so that no crash leaves it without one
+        path.touch(OWNER_ONLY)
 
     async def _count_samples(self) -> int | None:
         """The first slot to keep. None while little can have changed, as a count takes a while.
@@ -245,9 +301,10 @@ class StoreDisk(StoreFolder):
         step_ms = min(SLOT_MS, 100 * self.settings.retention_s)
         if (at := (until_ms // step_ms, (self._newest_ms or 0) // step_ms)) == self._counted_at:
             return None
+        self.turned_away.save((self.expired_before_ms, until_ms + FUTURE_MS))
         outlived = []
         for area in self.areas:
-            claims = self.promises.within(area, (0, until_ms))
+            claims = self.promises.within(area, (0, until_ms)) + self.turned_away.claims(area)
             outlived.append(outlived_slots(self.settings, claims, until_ms))
             await asyncio.sleep(0)
         self._counted_at = at

@@ -1,24 +1,27 @@
 """When samples expire. journal/expiry.md has the reasons.
 
-A batch expires once more than f areas each have a retention time of acknowledged samples that were
-taken after its acknowledgement. A stop, a wrong clock or a liar adds none of those.
+A batch expires once more than f areas have each brought a retention time of samples that were taken
+after its acknowledgement. A stop, a wrong clock or a liar adds none of those. Samples that a store
+had no room for count too, or a full store would stay full.
 
 Nearly every batch is acknowledged within an hour of its own time, so its slot stands for that
 moment. The others are noted as backlog, and keep only their own area's samples for longer.
 """
 
+from collections import Counter
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
-from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS, checked, with_checksum
-from swingwatch.archive.limits import backlog_ms
-from swingwatch.archive.spans import AREA_LANE, Claim, by_lane, clipped
+from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS, Batch, checked, with_checksum
+from swingwatch.archive.limits import TIMELY_MS, backlog_ms
+from swingwatch.archive.spans import AREA_LANE, Claim, Span, by_lane, clipped
 from swingwatch.config import ArchiveSettings
 from swingwatch.files import OWNER_ONLY, read_at_most, write_durably
 
-TIMELY_MS = 3_600_000  # release 0.6.0 took no older backlog by default, and noted none
+BRIDGED_MS = 60_000  # a shorter gap in what is turned away is not kept, which bounds the list
 NOTES_A_RETENTION = 24  # for one area. Each may keep its samples longer by that part of one
 MOST_FILE_BYTES = 16 << 20
 Note = tuple[int, int, int]  # a half, the slot that they expire with, and its first such slot
@@ -46,6 +49,39 @@ def first_kept_slot(outlived: Iterable[int], hostile_budget: int) -> int:
 def start_of(first_slot: int) -> int:
     """Of what is whole. A batch in an expired slot can reach this far into the next one."""
     return first_slot and first_slot * SLOT_MS + MAX_EXTENT_MS
+
+
+class TurnedAway:
+    """The times of the new samples that this store has had no room for, by area."""
+
+    def __init__(self, folder: Path) -> None:
+        self._path = folder / "turned-away"
+        self._spans: dict[int, list[Span]] = {}
+        if content := checked(read_at_most(self._path, MOST_FILE_BYTES)):
+            self._spans = msgspec.msgpack.decode(content, type=dict[int, list[Span]])
+
+    def note(self, batch: Batch) -> None:
+        for _, start, end in batch.claims:
+            spans = self._spans.setdefault(batch.name.area, [])
+            if not spans or start > spans[-1][1] + BRIDGED_MS:
+                spans.append((start, end))
+            elif end > spans[-1][1]:
+                spans[-1] = spans[-1][0], end
+
+    def claims(self, area: int) -> list[Claim]:
+        return [(AREA_LANE, *span) for span in self._spans.get(area, ())]
+
+    def newest_ms(self) -> dict[int, int]:
+        return {area: spans[-1][1] for area, spans in self._spans.items()}
+
+    def save(self, kept: Span) -> None:
+        """If the disk takes nothing, they still count for as long as the process runs."""
+        if self._spans:
+            parts = ((area, clipped(spans, kept)) for area, spans in self._spans.items())
+            self._spans = {area: spans for area, spans in parts if spans}
+            content = with_checksum(msgspec.msgpack.encode(self._spans))
+            with suppress(OSError):
+                write_durably(self._path, content, OWNER_ONLY)
 
 
 class Backlogs:
@@ -96,6 +132,13 @@ class Backlogs:
     def first_slot(self, area: int, usual: int) -> int:
         """Either half's backlog may be echoes of the other's samples."""
         return min(usual, self.first_slots.get(area, usual), self.first_slots.get(~area, usual))
+
+    def overstay_s(self) -> Counter[int]:
+        """By half: how much longer than timely samples the oldest of its backlog stay."""
+        longest: Counter[int] = Counter()
+        for half, due, slot in self.notes():
+            longest[half] = max(longest[half], (due - slot) * SLOT_MS // 1000)
+        return longest
 
     def halves_in(self, slot: int) -> list[int]:
         return sorted(half for half, first in self.first_slots.items() if first <= slot)

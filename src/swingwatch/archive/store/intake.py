@@ -41,6 +41,7 @@ class Intake:
         self._turns: dict[Link, asyncio.Task[None]] = {}  # the links that wait for theirs
         self._taken: Counter[int] = Counter()  # bytes from each area, since it last waited
         self._failure, self._failed_at_s = "", -math.inf
+        self.is_failing = False  # its last write of batches failed
 
     def add_batch(self, batch: Batch, asker: Asker) -> None:
         self._disk.note_acknowledging(batch.name.half, batch.name.start_ms)
@@ -103,11 +104,12 @@ class Intake:
             self._disk.promises.add(row for rows, _ in promises for row in rows)
 
     def _commit_batches(self, slot: int, entries: list[tuple[Batch, Asker]]) -> None:
+        self.is_failing = True
         with self._answering([asker for _, asker in entries]):
             self._disk.backlogs.save()
             gained = self._disk.samples.add(slot, [batch for batch, _ in entries])
             self._recent_bytes = self.bytes_per_s() * RATE_MEMORY_S + gained
-            self._recent_at_s = time.monotonic()
+            self._recent_at_s, self.is_failing = time.monotonic(), False
 
     def _report(self, trouble: str) -> None:
         if not self.problem():

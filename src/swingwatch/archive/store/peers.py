@@ -3,7 +3,10 @@
 import asyncio
 import logging
 import time
+from collections import Counter
 from dataclasses import dataclass, field
+from functools import reduce
+from operator import or_
 
 from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.messages import PeerPoll, Polled
@@ -20,6 +23,7 @@ POLL_S = 1.0
 class Peer:
     node: Node
     heard_s: float = field(default_factory=time.monotonic)
+    writing_s: float = field(default_factory=time.monotonic)  # when it last could take samples
     latest: Polled | None = None
     # Its tips as of the poll before last: anything newer may be on its way from the area anyway.
     settled: Polled | None = None
@@ -75,6 +79,11 @@ class StorePeers:
         """The largest of the stores' settings, so that one store's mistake releases nothing."""
         return max([self._disk.held_bytes, *(each.held_bytes for each in self._polls())])
 
+    def held_usage(self) -> Counter[int]:
+        """The most that another store counts for each half, under the same holds as this one."""
+        polls = (each for each in self._polls() if each.holds_digest == self._disk.holds.digest)
+        return reduce(or_, (Counter(each.held_usage) for each in polls), Counter[int]())
+
     def sampled_areas(self) -> set[int]:
         """Those of which some store has samples, whether or not they are still in the cluster."""
         spans = (span for p in self.all if p.latest for span in p.latest.sampled_areas or [])
@@ -112,6 +121,10 @@ class StorePeers:
                 peer.settled = None
                 await asyncio.sleep(POLL_S / 10)
                 continue
+            # A store of 0.7.0 says so only on the link.
+            reply.wants_to_be_alone |= peer.node.name in self.links.rule.alone
+            if not reply.cannot_write:
+                peer.writing_s = time.monotonic()
             peer.heard_s, peer.settled = (
                 time.monotonic(),
                 reply if peer.is_unsaved else last or reply,

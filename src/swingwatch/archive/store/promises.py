@@ -96,7 +96,7 @@ class Promises:
             rows = _checked(db.execute(query, (change, limit)))
         return [row[1:5] for row in rows], rows[-1][0] if rows else change
 
-    def newest_ms(self, areas: Iterable[int]) -> list[int]:
+    def newest_ms(self, areas: Iterable[int]) -> dict[int, int]:
         """Where the ranges end, for each of those areas that has any."""
         query = f"SELECT {COLUMNS} FROM promises WHERE area = ? AND lane = ? ORDER BY to_ms DESC"
         rows: list[StoredRow] = []
@@ -104,7 +104,7 @@ class Promises:
             for key in ((area, AREA_LANE) for area in areas):
                 latest = self._latest.get(key)
                 rows += [latest] if latest else _checked(db.execute(f"{query} LIMIT 1", key))
-        return [row[4] for row in rows]
+        return {row[1]: row[4] for row in rows}
 
     def expire(self, before_ms: int, kept: Callable[[int], list[Span]]) -> None:
         """Cuts the ranges that began before that time down to each area's `kept` spans, so that

@@ -4,7 +4,7 @@ import time
 from collections import defaultdict
 from contextlib import suppress
 
-from swingwatch.archive.batch import Batch, DamagedBatch, unpack
+from swingwatch.archive.batch import Batch, DamagedBatch, damage_if_unreadable, unpack
 from swingwatch.archive.echoes import differing
 from swingwatch.archive.limits import AREA_NAMES, Allowance
 from swingwatch.archive.spans import Span, clipped, merged
@@ -37,7 +37,7 @@ class Referee:
         allowances = self._time[name.half], self._all_time
         if may_differ and all(each.spend(0) for each in allowances):
             started_s = time.thread_time()
-            with suppress(DamagedBatch, OSError):
+            with suppress(DamagedBatch), damage_if_unreadable():
                 self._compare(batch, span, started_s + FOR_A_HALF_S[1])
             for each in allowances:
                 each.spend(time.thread_time() - started_s, is_owed=True)

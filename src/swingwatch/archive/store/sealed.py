@@ -15,7 +15,7 @@ class SealedFiles:
 
     def __init__(self, folder: Path) -> None:
         make_private(folder)
-        self._folder = folder
+        self.folder = folder
         self.names = {path.name for path in folder.iterdir() if not path.name.startswith(".")}
         self._digest = b""
         self._unreadable: set[str] = set()
@@ -29,7 +29,7 @@ class SealedFiles:
         """False if the name is taken by other content. Reads the new file back from the disk."""
         if (held := self.get(name)) is not None:
             return held == content
-        path = self._folder / name
+        path = self.folder / name
         write_durably(path, with_checksum(content), OWNER_ONLY)
         with path.open("rb") as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
@@ -49,7 +49,7 @@ class SealedFiles:
         """A damaged file is set aside, and so gets repaired."""
         if name not in self.names:
             return None
-        path = self._folder / name
+        path = self.folder / name
         try:
             stored = path.read_bytes()
         except FileNotFoundError:

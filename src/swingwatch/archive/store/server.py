@@ -3,14 +3,19 @@
 import asyncio
 import logging
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable
 
-import msgspec
-
 from swingwatch.archive import messages
-from swingwatch.archive.batch import MAX_BATCH_BYTES, SLOT_MS, DamagedBatch, digest_of, verify
-from swingwatch.archive.limits import AREA_NAMES, ITEMS_PER_MESSAGE, Allowance, needed_bytes
+from swingwatch.archive.batch import (
+    MAX_BATCH_BYTES,
+    SLOT_MS,
+    DamagedBatch,
+    damage_if_unreadable,
+    digest_of,
+    verify,
+)
+from swingwatch.archive.limits import AREA_NAMES, ITEMS_PER_MESSAGE, Allowance
 from swingwatch.archive.messages import Done, Refused, Reply, Request
 from swingwatch.archive.spans import clipped, is_lane_of, ranges_of
 from swingwatch.archive.store.clock import StoreClock
@@ -35,7 +40,6 @@ AREA_WORK_PER_S = 100  # messages, and fractions of one for each claim or name i
 AREA_READING = (500_000, 256 << 20)  # bytes: in each second, and to reload the largest window
 AREA_LISTING_S = (0.001, 0.005)  # of the processor's time: in each second, and at once
 CLOCK_ERROR_S = 60.0
-LEAST_MEASURED_S = 30.0
 READERS = (messages.Describe, messages.Find, messages.Fetch, messages.Promise, messages.GetStatus)
 SEALED_READERS = (messages.GetSealed, messages.ListSealed)
 HOLDERS = (messages.PutHold, messages.ListHolds)
@@ -120,12 +124,17 @@ class Store:
                 link.close()
         self.is_alone = is_alone
 
+    @property
+    def cannot_write(self) -> bool:
+        return self.disk.room_bytes <= 0 or self.intake.is_failing
+
     def link_down(self, link: Link) -> None:
         self._links.discard(link)
 
     def received(self, link: Link, payload: bytes) -> None:
         try:
-            request = messages.request_decoder.decode(payload)
+            with damage_if_unreadable():
+                request = messages.request_decoder.decode(payload)
             if not isinstance(request, REQUESTS_BY_ROLE[link.role]):
                 return link.expel(f"it may not send {type(request).__name__}")
             if link.role == "area" and (offence := self._offence(link, request)):
@@ -133,7 +142,7 @@ class Store:
             if isinstance(request, messages.Describe | messages.Find | messages.Fetch):
                 self.intake.read_at_s = time.monotonic()
             reply = self._answer(link, request)
-        except (msgspec.DecodeError, DamagedBatch) as error:
+        except DamagedBatch as error:
             return link.expel(f"it sent nonsense: {error}")
         except OSError as error:
             log.error("cannot answer %s: %s", link.peer, error)
@@ -222,9 +231,11 @@ class Store:
             raise DamagedBatch("the batch is another area's")
         self.intake.take_turns(link, batch.name.half, len(batch.blob))
         if reason := self.disk.refusal(batch.name):
+            if reason != "out_of_time":
+                self.disk.turned_away.note(batch)
             return Refused(reason)
-        self._referee.look_at(batch)
         self.intake.add_batch(batch, (link, request.id))
+        self._referee.look_at(batch)
         return None
 
     def _promise(self, link: Link, request: messages.Promise) -> Reply | None:
@@ -289,6 +300,9 @@ class Store:
             backlogs=disk.backlogs.notes(),
             greedy_areas=disk.greedy_areas(),
             current=self.peers.current,
+            wants_to_be_alone=self.peers.wants_to_be_alone,
+            cannot_write=self.cannot_write,
+            held_usage=self.trimmer.counted(),
         )
 
     def _tail(self, request: messages.Tail) -> Reply:
@@ -318,24 +332,15 @@ class Store:
             started_at=self._started_at_s,
             held_bytes=self.disk.held_usage.total(),
             clock_s=self.disk.clock.wall(),
-            needed_bytes=round(needed_bytes(self.disk.settings, sum(self._rates().values()))),
+            needed_bytes=round(sum(self.disk.needs().values())),
             settings_version=self._context.config.version,
             differing_areas=self._referee.differing_areas(),
         )
 
-    def _rates(self) -> dict[int, float]:
-        """Each area's bytes for a second of samples, in the newest slots."""
-        now_ms, states = 1000 * self.disk.clock.wall(), self.disk.samples.states
-        slots = [slot for slot in states if now_ms - 2 * SLOT_MS < slot * SLOT_MS <= now_ms]
-        since_ms = max(min(slots, default=0) * SLOT_MS, self.disk.samples.none_before_ms)
-        usage = sum((states[slot].usage for slot in slots), Counter[int]())
-        span_s = (now_ms - since_ms) / 1000
-        return {area: size / span_s for area, size in usage.items() if span_s > LEAST_MEASURED_S}
-
     def _problems(self) -> list[str]:
         disk = self.disk
         problems = [self.intake.problem()]
-        needs = {area: needed_bytes(disk.settings, rate) for area, rate in self._rates().items()}
+        needs = disk.needs()
         capacity = disk.samples.usage.total() - disk.held_usage.total() + disk.room_bytes
         if disk.room_bytes <= 0:
             problems.append(

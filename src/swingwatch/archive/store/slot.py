@@ -23,6 +23,7 @@ CREATE TABLE usage (area INTEGER PRIMARY KEY, bytes);
 CREATE TABLE cursors (source BLOB PRIMARY KEY, sequence) WITHOUT ROWID;
 """
 NAMED = "area = ? AND start_ms = ? AND end_ms = ? AND digest = ?"
+ADD_USAGE = "INSERT INTO usage VALUES (?1, ?2) ON CONFLICT (area) DO UPDATE SET bytes = bytes + ?2"
 
 # How far the copying from each source has got. It is kept in the index that it describes, so a
 # slot that is lost or rolled back takes its cursors with it and is filled again.
@@ -54,7 +55,7 @@ class SlotFile:
         return int(self._db.execute("SELECT max(sequence) FROM batches").fetchone()[0] or 0)
 
     def usage(self) -> Counter[int]:
-        return Counter({area: int(size) for area, size in self._db.execute("SELECT * FROM usage")})
+        return +Counter({area: int(size) for area, size in self._db.execute("SELECT * FROM usage")})
 
     def cursors(self) -> Cursors:
         return {source: int(at) for source, at in self._db.execute("SELECT * FROM cursors")}
@@ -78,18 +79,18 @@ class SlotFile:
             replaced = (_key(name) for name in new if name not in absent)
             self._db.executemany(f"DELETE FROM batches WHERE {NAMED}", replaced)
             self._db.executemany("INSERT INTO batches VALUES (?, ?, ?, ?, ?, ?, ?)", rows)
-            self._db.executemany(
-                "INSERT INTO usage VALUES (?1, ?2) "
-                "ON CONFLICT (area) DO UPDATE SET bytes = bytes + ?2",
-                gained.items(),
-            )
+            self._db.executemany(ADD_USAGE, gained.items())
             self._db.executemany("REPLACE INTO cursors VALUES (?, ?)", cursors.items())
         return gained
 
     def forget(self, sequences: Sequence[int]) -> None:
         """Drops damaged rows, and the cursors, so that the other stores are gone through again."""
+        query = "SELECT size, area, start_ms, end_ms, digest FROM batches WHERE sequence = ?"
         with self._db:
-            self._db.executemany("DELETE FROM batches WHERE sequence = ?", zip(sequences))
+            for sequence in sequences:
+                for size, name in _numbered(self._db.execute(query, (sequence,))):
+                    self._db.execute(ADD_USAGE, (name.half, -size - ROW_COST_BYTES))
+                self._db.execute("DELETE FROM batches WHERE sequence = ?", (sequence,))
             self._db.execute("DELETE FROM cursors")
 
     def missing(self, names: Iterable[BatchName]) -> list[BatchName]:

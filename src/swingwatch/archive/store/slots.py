@@ -222,7 +222,9 @@ class Slots:
         with self.using(slot) as file:
             file.forget(sequences)
             self.losses += 1
-            self.states[slot] = SlotState(file.tip(), {}, self.states[slot].usage)
+            before, self.states[slot] = self.states[slot], SlotState(file.tip(), {}, file.usage())
+            self.usage -= before.usage
+            self.usage += self.states[slot].usage
 
     def set_aside(self, slot: int, why: str) -> None:
         """The scrubber saves what it can from the log, which may hold a batch's last copy."""

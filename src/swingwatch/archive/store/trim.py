@@ -8,6 +8,7 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from contextlib import closing
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -31,12 +32,20 @@ RELEASE_SHOWN_S = 86_400.0
 UNREADABLE_S = 3600.0  # for which a held batch that cannot be read or replaced stops a trim
 
 
+class _Count(NamedTuple):
+    holds_digest: bytes
+    slots: list[int]
+    usage: Counter[int]
+
+
 class Trimmer:
     def __init__(self, disk: StoreDisk, peers: StorePeers, repairer: Repairer) -> None:
         self._peers, self._repairer = peers, repairer
         self._disk, self._samples, self._holds = disk, disk.samples, disk.holds
         self._drafts = disk.folder / "trimming"
         self._settled: object = None
+        self._count = _Count(b"", [], Counter())
+        self._compared: Counter[int] | None = None
         self._ranges_cut: object = None
         self._released: tuple[float, str] = (-math.inf, "")  # when, and the last hold
 
@@ -78,10 +87,14 @@ class Trimmer:
         if holds.is_confirmed and self._ranges_cut != kept:
             disk.promises.expire(disk.expired_before_ms, disk.kept_spans)
             self._ranges_cut = kept
+        is_surveyed = samples.is_surveyed
+        if is_surveyed and self._settled is None:  # only now is the load known
+            disk.grow_held_room()
         budget, areas = self._peers.held_bytes(), self._repairer.own_areas
         expired = {slot: state for slot, state in samples.states.items() if slot < disk.first_slot}
         seen = kept, budget, areas, {slot: state.tip for slot, state in expired.items()}
         if seen == self._settled:
+            self._release(budget, areas)
             return
         for slot in holds.by_slot:  # before any trim, as a source may be in the next slot
             await self._fill_in_echoes(slot)
@@ -97,21 +110,35 @@ class Trimmer:
             for half, size_bytes in samples.states[slot].usage.items():
                 if half not in late:  # a backlog counts towards its own half's share
                     (disk.lent_usage if ~half in late else disk.held_usage)[half] += size_bytes
-        if holds.is_confirmed and samples.is_surveyed and all(map(self._is_trimmed, held)):
-            holds.merge(self._releases(held, budget, areas))
+        if holds.is_confirmed and is_surveyed and all(map(self._is_trimmed, held)):
+            self._count, self._compared = _Count(kept[1], held, self._usage(held)), None
             holds.merge(self._emptied())
             self._settled = seen
 
-    def _releases(self, slots: list[int], budget: int, areas: set[int]) -> list[Hold]:
-        """Each half that is over its area's share gives up its least hold. It is counted as if it
-        had no echoes, so nothing that the other half stores can put it over. Copies that were made
-        for an absent or retiring store do not count, as they are within that store's budget."""
+    def counted(self) -> dict[int, int]:
+        """The bytes that each half has under the present holds. Empty until they are counted."""
+        return dict(self._count.usage) if self._count.holds_digest == self._holds.digest else {}
+
+    def _usage(self, slots: list[int]) -> Counter[int]:
+        """As if a half had no echoes, so that nothing which the other half stores adds to it."""
         usage = self._disk.held_usage.copy()
         for slot in slots:
             cursors = self._samples.states[slot].cursors.items()
             usage.update(
                 {int(key[len(SPARED) :]): n for key, n in cursors if key.startswith(SPARED)}
             )
+        return usage
+
+    def _release(self, budget: int, areas: set[int]) -> None:
+        """A release binds every store for good, so it goes only by bytes that two have counted."""
+        if (agreed := self._count.usage & self._peers.held_usage()) != self._compared:
+            self._holds.merge(self._releases(agreed, budget, areas))
+            self._compared = agreed
+
+    def _releases(self, usage: Counter[int], budget: int, areas: set[int]) -> list[Hold]:
+        """Each half that is over its area's share gives up its least hold. Copies that were made
+        for an absent or retiring store do not count, as they are within that store's budget."""
+        slots = self._count.slots
         share_bytes = _share((max(usage[area], usage[~area]) for area in areas), budget)
         ranked = sorted(
             (hold for slot in slots for hold in self._holds.by_slot.get(slot, ())), key=worth

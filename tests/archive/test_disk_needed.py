@@ -7,7 +7,6 @@ from swingwatch.archive.store.expiry import outlived_slots
 from swingwatch.config import ArchiveSettings
 
 
-@pytest.mark.xfail(reason="SR1: samples stay 15 minutes longer than is allowed for", strict=True)
 @pytest.mark.parametrize("retention_s", [3600, 86_400])
 def test_sr1_the_disk_that_is_said_to_be_needed_holds_all_that_is_kept(retention_s):
     settings = ArchiveSettings(retention_s=retention_s)

@@ -228,6 +228,7 @@ async def test_echoes_cannot_multiply_into_more_than_a_reader_holds(rig):
 @pytest.mark.parametrize("liar", [FIRST, STANDBY])
 async def test_a_lying_half_uses_up_only_its_own_room(rig, monkeypatch, liar):
     monkeypatch.setattr("swingwatch.archive.store.disk.shares_bytes", lambda *_: {0: 2e4, 1: 2e4})
+    monkeypatch.setattr("swingwatch.archive.store.disk.room_bytes", lambda *_: 2e4)  # none to lend
     for store in rig.stores.values():
         store.disk.measure()
     async with rig.links_of("standby-0" if liar else "area-0") as links:

@@ -33,6 +33,7 @@ MOST_REQUEST_BYTES = 32 << 10
 PIECE_BYTES = 32 << 10
 MOST_HELD_BYTES = 128 << 20  # of all the long answers that wait for their readers
 BACKLOG = 4096
+ACCEPTED_AT_ONCE = 32  # in one turn of the event loop, so that a crowd gets in while turns are slow
 RETRY_S = 0.05
 
 
@@ -142,20 +143,24 @@ class Connections:
     ) -> None:
         listener.setblocking(False)
         while True:
-            await asyncio.sleep(0)
+            await _readable(listener)
+            room = self._most - len(self._open)
             try:
-                accepted, (peer, *_) = await asyncio.get_running_loop().sock_accept(listener)
+                for _ in range(max(1, min(room, ACCEPTED_AT_ONCE))):
+                    accepted, (peer, *_) = listener.accept()
+                    accepted.setblocking(False)
+                    if room > 0:
+                        keep(accepted, peer)
+                    elif self._strangers.count:
+                        self._set_deadline(next(iter(self._strangers.most_crowded())), 0)
+                        keep(accepted, peer)
+                    else:
+                        accepted.close()
+            except BlockingIOError:
+                continue
             except OSError as error:  # such as a lack of descriptors
                 log.warning("cannot accept a client: %s", error)
                 await asyncio.sleep(1)
-                continue
-            if len(self._open) < self._most:
-                keep(accepted, peer)
-            elif self._strangers.count:
-                self._set_deadline(next(iter(self._strangers.most_crowded())), 0)
-                keep(accepted, peer)
-            else:
-                accepted.close()
 
     def trust(self, request: web.Request) -> None:
         if connection := self._open.get(request.protocol):

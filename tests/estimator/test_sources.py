@@ -283,3 +283,10 @@ def test_the_simulated_source_is_found(event, seed):
     flows = {area: flows_at(world.terminals(area, 30, 50), hz) for area in range(20)}
     lines = {area: world.line_settings(area) for area in range(20)}
     assert find_source(flows, lines).area == injection.area
+
+
+@pytest.mark.parametrize("arrival", [(), (Flow("in", -1, False),)])
+def test_uw12_energy_that_several_stations_pass_on_makes_no_source(arrival):
+    onward = tuple(Flow(f"on {station}", 0.95, False) for station in range(5))
+    source = find_source(plants(1, -0.9) | {2: (*arrival, *onward)}, {})
+    assert source is None or source.area == 0

@@ -10,7 +10,7 @@ so may not be zero.
 import math
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence, Set
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from swingwatch.config import Line
@@ -22,6 +22,7 @@ from swingwatch.estimator.tuning.sources import (
     FAINT_OVER_AMBIENT,
     LEAST_SHARE,
     RECENT_SHARE,
+    SERIES_MARGIN,
 )
 from swingwatch.record import Mode, Notice, Source, Withheld
 from swingwatch.swing import same_swing
@@ -49,7 +50,8 @@ class _Balance:
     far_end: dict[int, float] = field(default_factory=dict)  # the same, by that area's reading
     sent: float = 0.0  # on terminals whose far end is not known
     received: float = 0.0
-    largest_received: float = 0.0  # on one of those terminals
+    largest_sent: float = 0.0  # on one of those terminals
+    largest_received: float = 0.0
     error: float = 0.0  # the standard error of the sum of its own readings
 
     @property
@@ -69,6 +71,10 @@ class _Balance:
         from_outside = max(self.largest_received - others_outflow, 0)
         unexplained = min(self.sent, max(self.sent - self.received, 0) + from_outside)
         return sum(self._lines().values()) + unexplained
+
+    def in_series(self) -> "_Balance":
+        """As it would be if its terminals of unknown far end all metered one path."""
+        return replace(self, sent=self.largest_sent, received=self.largest_received)
 
     def corroborated_supply(self) -> float:
         """What both ends of its lines agree on."""
@@ -215,10 +221,8 @@ def _clear_winner(
     first, second, *_ = sorted([0.0, *(b.outflow for b in balances.values())], reverse=True)
     if any_unheard:  # so nothing that arrives is known to come from outside the metered grid
         first = second = math.inf
-    supplies = {
-        area: balance.supply(second if balance.outflow == first else first)
-        for area, balance in balances.items()
-    }
+    elsewhere = {a: second if own.outflow == first else first for a, own in balances.items()}
+    supplies = {area: own.supply(elsewhere[area]) for area, own in balances.items()}
     ranked = sorted(supplies, key=supplies.__getitem__, reverse=True)
 
     def standing_out(place: int) -> Source | None:
@@ -244,6 +248,10 @@ def _clear_winner(
         return None
     if source.corroborated:
         return source
+    # Several stations may meter the same energy on its way, and that must not decide the answer.
+    once = {area: own.in_series().supply(elsewhere[area]) for area, own in balances.items()}
+    if once.pop(source.area) <= SERIES_MARGIN * max([0.0, *once.values()]):
+        return None
     # One area's word, however large, does not displace a source that others confirm.
     below = (standing_out(place) for place, a in enumerate(ranked) if place and supplies[a] > 0)
     return None if any(other and other.corroborated for other in below) else source
@@ -267,6 +275,7 @@ def _balances(flows: Mapping[int, Flows], lines: Lines, inwards: Set[int]) -> di
                 balance.own[line.to_area] = balance.own.get(line.to_area, 0.0) + outwards
             elif outwards > 0:
                 balance.sent += outwards
+                balance.largest_sent = max(balance.largest_sent, outwards)
             else:
                 balance.received -= outwards
                 balance.largest_received = max(balance.largest_received, -outwards)

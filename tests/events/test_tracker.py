@@ -218,3 +218,10 @@ def test_a_ringdown_after_an_outage_does_not_prolong_a_tones_event(is_steady_aga
     told = [(e.kind, e.start, e.end, e.peak_mhz, e.cut_short) for e in find_events(records)]
     parted = [("sustained", 100, 118, 30, True), ("oscillating", 320, 326, 90, False)]
     assert [each[1:3] for each in told] == [(100, 328)] if is_steady_again else told == parted
+
+
+def test_bk8_the_span_that_a_recovery_lost_is_kept():
+    tracker = Tracker()
+    for each in (record(100), record(5000, gap_after=100), record(5000, version=2), record(5002)):
+        tracker.add(each)
+    assert tracker.unrecorded == [(100, 5000)]

@@ -13,6 +13,7 @@ from support.gateway import mode
 from swingwatch.archive.errors import MissingSpans
 from swingwatch.config import NamedMode
 from swingwatch.control_room import FlowPath, PathTerminal
+from swingwatch.events.words import moment
 from swingwatch.gateway.history import looks, survey
 from swingwatch.gateway.history.baselines import DAY_S, against_flow
 from swingwatch.gateway.history.digest import PERIOD_S, READING
@@ -101,3 +102,36 @@ async def test_a_pmu_that_fell_silent_before_the_day_is_still_listed(surveyed):
     folder = gateway.context.data_dir / looks.FOLDER
     sums, counts = looks.availability(folder, NOON + PERIOD_S, NOON + DAY_S)
     assert (sums[1]["PMU 0"], counts[1], counts[2]) == (0, 1, 0)
+
+
+async def report_rows(rig):
+    await rig.settled()
+    while await rig.gateways[0].digest.lacking():
+        await asyncio.sleep(0.02)
+    while await rig.gateways[0].survey.catch_up():
+        pass
+    page = (await rig.get("/v1/report", params={"day": "2027-01-15"})).body.decode()
+    return page.replace("</td><td>", " | ")
+
+
+@pytest.mark.slow
+async def test_uw13_the_lowest_damping_is_that_of_the_poorest_ringdown(surveyed):
+    for pct, windows in ((7, 20), (2.5, 8), (7, 20)):
+        surveyed.publish(count=15)
+        surveyed.publish(mode(0.25, pct), count=windows)
+    assert "0.25 Hz | ringdowns | 0.250 | 7.0 | 2.5" in await report_rows(surveyed)
+
+
+@pytest.mark.slow
+async def test_uw10_a_long_stop_is_named_and_does_not_count_against_the_pmus(surveyed):
+    rig, runs_of = surveyed, surveyed.stores.runs_of
+    stop = [rig.end + 2, rig.end + 7202]
+    rig.stores.runs_of = lambda area, a, b: runs_of(area, a, b) if a < stop[0] else []
+    rig.end += 7200
+    rig.publish(reason="missed_deadline", missed_from=stop[0])
+    rig.publish(reason="missed_deadline", count=25)
+    rows = await report_rows(rig)
+    assert f"Nothing is known from {moment(stop[0])} to {moment(stop[1])}" in rows
+    assert f"has not been watched since {moment(stop[0])}" in rows
+    assert "0 | PMU 0 | 100.0%" in rows
+    assert (await rig.get("/v1/events")).json["lacking"] == [stop]

@@ -9,7 +9,7 @@ from typing import NamedTuple, cast
 from swingwatch.alarms import rules
 from swingwatch.alarms.rules import ALERT, EMERGENCY, NONE, RULES, Kind, Level, settings_at
 from swingwatch.config import GatewaySettings
-from swingwatch.events.event import Naming, present_size
+from swingwatch.events.event import Naming
 from swingwatch.events.sightings import (
     Listed,
     Sighting,
@@ -43,7 +43,7 @@ class Account(NamedTuple):
     def of(cls, swing: Swing, end: int) -> "Account":
         totals, event = swing.totals, swing.id if swing.confirmed or swing.is_event() else None
         source = totals.source if swing.series == "window" else None
-        now = max(swing.recent.get(end, ()), key=present_size, default=None)
+        now = swing.sized_at(end)
         tone = totals.as_tone() if totals.is_tone(end) else None
         sizes = now.loudest if now else None, tone, totals.tone_hz(end)
         return cls(event, swing.place_hz, source, totals.harmonics, totals.is_driven(end), *sizes)

@@ -19,7 +19,7 @@ from swingwatch.alarms.rules import (
     MonitorKind,
 )
 from swingwatch.arrays import STEP_S
-from swingwatch.events.words import area_names
+from swingwatch.events.words import area_names, moment
 
 RENAME_AREAS_EVERY_S = 120  # the excluded areas change all the time during an attack
 
@@ -33,6 +33,7 @@ def calls(evidence: Evidence, book: Book) -> Iterator[Call]:
             headline, detail, areas = trouble
             named = f"{headline}: {detail} ({area_names(areas, evidence.names)})."
             text = named if areas else f"{headline}. {detail}"
+            text += _long_stop(evidence) * (kind == "blind")
             said = Statement(kind=kind, text=text, areas=[*areas])
         yield from _call(kind, said, _has_lasted(kind, evidence), sees_grid, evidence, book)
     # It names those that are excluded again and again, which an honest area seldom is.
@@ -44,6 +45,14 @@ def calls(evidence: Evidence, book: Book) -> Iterator[Call]:
         said = Statement(kind="areas_excluded", text=text, areas=[*areas], seen_at=evidence.now)
     has_lasted, is_tested = max([0, *counts.values()]) >= needed, len(tests) >= RECORDS_TO_CLEAR
     yield from _call("areas_excluded", said, has_lasted, is_tested, evidence, book)
+
+
+def _long_stop(evidence: Evidence) -> str:
+    """One record stands for a long stop, so the alarm rises only at the stop's end."""
+    for from_s, to_s in evidence.tracker.unrecorded:
+        if 0 <= evidence.now - to_s <= BLIND_WITHIN_S:
+            return f" The grid has not been watched since {moment(from_s)}."
+    return ""
 
 
 def _has_lasted(kind: MonitorKind, evidence: Evidence) -> bool:

@@ -265,6 +265,8 @@ def _peak_of(seen: Sighting) -> Peak:
 def _joined(one: Peak | None, other: Peak | None) -> Peak | None:
     if one is None or other is None:
         return one or other
+    if not one.sighting.is_sized_as(other.sighting):  # a fit's size is of an earlier time
+        return max(one, other, key=lambda peak: present_size(peak.sighting))
     # Of equals, the earlier stands, in whichever order revisions bring them.
     top = max(one, other, key=lambda peak: (peak.at_scale, -peak.at))
     sighting = max(one.sighting, other.sighting, key=lambda s: (*present_size(s), -s.end))

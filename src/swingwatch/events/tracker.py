@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from copy import deepcopy
 from functools import partial
-from itertools import pairwise
+from itertools import pairwise, permutations
 
 import msgspec
 from msgspec import Struct
@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from swingwatch.arrays import HEARD_FOR_S, STEP_S, WINDOW_S
 from swingwatch.events.earlier import Spells, Told
-from swingwatch.events.event import Event, Tally, Totals, uncertainty
+from swingwatch.events.event import Event, Tally, Totals, present_size, uncertainty
 from swingwatch.events.sightings import GRAVITY, Sighting, is_blind, same_place, sightings_in
 from swingwatch.events.size import largest
 from swingwatch.record import Record, Series, Window
@@ -69,6 +69,27 @@ class Swing(Struct, kw_only=True, eq=False):
     @property
     def place_hz(self) -> float | None:
         return None if self.is_split else self.frequency_hz
+
+    def sized_at(self, end: int) -> Sighting | None:
+        """The sighting that gives its size in that window. A fit reckons back to its span's start,
+        so a swing that has died away under the areas' notice keeps its last notice's size."""
+        now = max(self.recent.get(end, ()), key=present_size, default=None)
+        if now is None or GRAVITY[now.kind] > GRAVITY["poorly_damped"]:
+            return now
+        for at in range(end, end - WINDOW_S, -STEP_S):
+            if notices := [s for s in self.recent.get(at, ()) if s.listed_as == "notice"]:
+                return min(now, max(notices, key=present_size), key=lambda s: s.size.scale)
+        return now
+
+    def is_rough_start_of(self, other: "Swing", end: int) -> bool:
+        """A slow swing's first notices lie beside it. They then move over to where a fit has it."""
+        is_young = self.last == end - STEP_S and end - self.start <= PLACED_S
+        is_near = abs(self.frequency_hz - other.frequency_hz) <= 1 / WINDOW_S
+        if not (is_young and is_near and self.start <= other.start):
+            return False
+        own = {(s.listed_as, s.kind) for said in self.recent.values() for s in said}
+        noticed = {s.end for said in other.recent.values() for s in said if s.listed_as == "notice"}
+        return own == {("notice", "oscillating")} and noticed == {end} and not other.is_split
 
     def is_event(self) -> bool:
         if self.series == "ambient":  # each record already spans minutes
@@ -199,6 +220,7 @@ class Tracker(Struct):
     newest_end: dict[Series, int] = {}
     disturbed: tuple[int, int] = (0, 0)  # the first and last window of the newest disturbance
     spells: Spells = msgspec.field(default_factory=Spells)
+    unrecorded: list[tuple[int, int]] = []  # the spans of long stops, and of lost records
     late_number: int = 10**6  # ends an earlier swing's id, as a final event may have the usual one
     # By the record added last: an id, that of the swing it now belongs to, and if that is confirmed
     renamed: list[tuple[str, str, bool]] = []
@@ -366,6 +388,11 @@ class Tracker(Struct):
                 with self._renaming(other, one):
                     other.absorb(one)
                 self._drop({one})
+        for rough, other in permutations((s for s in confirmed if s in self.swings), 2):
+            if rough in self.swings and rough.is_rough_start_of(other, end):
+                with self._renaming(other, rough):
+                    other.absorb(rough)
+                self._drop({rough})
 
     def _join_late_confirmations(self, end: int) -> None:
         """A revision can confirm a swing that a few areas had reported."""
@@ -394,6 +421,8 @@ class Tracker(Struct):
         end, (first, last) = record.window.end, self.disturbed
         if record.reason == "disturbance_in_progress":
             self.disturbed = first if end - last <= WINDOW_S // 2 else end, end
+        if from_s := record.gap_after or record.missed_from:
+            self.unrecorded.append((from_s, end))
         passed_s = end - self.newest_end.get("window", end)
         if (blind_s := passed_s - (0 if is_blind(record) else STEP_S)) > 0:
             for swing in self.swings:

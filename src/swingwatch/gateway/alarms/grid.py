@@ -10,7 +10,7 @@ from swingwatch.alarms.alarm import Alarm
 from swingwatch.alarms.evidence import Evidence
 from swingwatch.alarms.rules import MONITOR_KINDS, RULES, LevelName
 from swingwatch.config import NamedMode
-from swingwatch.events.event import MOST_CONFIRMED_AREAS, present_size, source_fields, uncertainty
+from swingwatch.events.event import MOST_CONFIRMED_AREAS, source_fields, uncertainty
 from swingwatch.events.identity import Tracks, name_of
 from swingwatch.events.size import Size
 from swingwatch.events.tracker import Swing
@@ -139,7 +139,7 @@ def _of_alarm(alarm: Alarm) -> LiveSwing:
 
 def _of_swing(swing: Swing) -> LiveSwing:
     said, kind = swing.recent[swing.last], swing.totals.kind()
-    largest, sharpest = max(said, key=present_size), min(said, key=uncertainty)
+    largest, sharpest = swing.sized_at(swing.last) or said[0], min(said, key=uncertainty)
     largest = swing.totals.as_tone() if kind == "forced" else largest
     return LiveSwing(
         id=swing.id,

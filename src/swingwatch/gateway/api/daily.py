@@ -21,6 +21,7 @@ from swingwatch.phasor.readers.source import zone_named
 routes = Routes()
 
 MOST_EVENTS = 1000
+UNRECORDED = "Nothing is known from {} to {}. The monitor was stopped, or its records are lost."
 
 
 @routes.add("/v1/report", "text/html", at_once=1)
@@ -43,10 +44,14 @@ async def report(gateway: Gateway, day: date | None = None, timezone: str = "UTC
     confirmed = every._replace(only_confirmed=True)
     queries = every, confirmed, confirmed._replace(kinds=DANGEROUS)
     events = {event.id: event for query in queries for event in await gateway.events.find(query)}
-    lacking = await gateway.digest.lacking() + gateway.events.lacking(from_s, to_s)
+    lacking = {
+        "This gateway lacks the records from {} to {}.": await gateway.digest.lacking(),
+        UNRECORDED: gateway.events.lacking(from_s, to_s),
+    }
     notes = [
-        ("Missing", f"This gateway lacks the records from {moment(start)} to {moment(end)}.")
-        for start, end in lacking
+        ("Missing", words.format(moment(start), moment(end)))
+        for words, spans in lacking.items()
+        for start, end in spans
         if start < to_s and end > from_s
     ]
     if len(events) >= MOST_EVENTS:

@@ -55,7 +55,7 @@ async def events(
 ) -> object:
     """The events that overlap a span, in order of their starts. They are the same from every
     gateway. `after` is the `next_after` of the page before. `lacking` has the spans whose
-    records are lost."""
+    records are lost, and the stops of over an hour."""
     check_span(from_, to)
     chosen = parsed(kinds.split(","), list[Kind])
     query = Query(from_, to, limit + 1, chosen, order == "newest", only == "confirmed", after)

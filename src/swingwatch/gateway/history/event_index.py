@@ -130,7 +130,8 @@ class EventIndex:
         return await self._database.run(self._find, query, wanted)
 
     def lacking(self, from_s: float, to_s: float) -> list[tuple[int, int]]:
-        return [span for span in self._state.lacking if span[0] < to_s and span[1] > from_s]
+        spans = sorted(self._state.lacking + self._state.tracker.unrecorded)
+        return [span for span in spans if span[0] < to_s and span[1] > from_s]
 
     async def get(self, event_id: str) -> Event | None:
         """Also finds an event by an earlier id, or by another gateway's id for it. The id

@@ -83,7 +83,7 @@ async def _period(
             own |= {
                 name: own.get(name, 0) + part / len(known) for name, part in look.usable.items()
             }
-    for path in paths:
+    for path in paths if times_s else ():
         total_mw = np.zeros(len(times_s))
         for end in path.terminals:
             mw = np.array([look.get(folded(end.terminal), np.nan) for look in powers[end.area]])

@@ -1,12 +1,14 @@
 """Has each period looked at, and keeps its flows for ever, beside its modes."""
 
 import asyncio
+from contextlib import suppress
 from functools import partial
 from sqlite3 import Connection
 
 import msgspec
 import numpy as np
 
+from swingwatch.arrays import STEP_S
 from swingwatch.config import NodeContext
 from swingwatch.gateway.aside import done_aside
 from swingwatch.gateway.feed import Feed
@@ -22,6 +24,8 @@ from swingwatch.gateway.history.digest import (
 )
 from swingwatch.gateway.history.looks import LOOK_S, Flows, look_at, look_times
 from swingwatch.gateway.history.rows import checked, insert
+from swingwatch.ledger.chain import RecordsLost
+from swingwatch.ledger.client import Unavailable
 
 STORED_WITHIN_S = 10
 PERIODS_AT_ONCE, LONGEST_S = 6, 300.0
@@ -38,8 +42,9 @@ class Survey:
     async def run(self) -> None:
         while True:
             await asyncio.sleep(PERIOD_S)
-            while await self.catch_up():
-                pass
+            with suppress(Unavailable):  # the next pass makes up for it
+                while await self.catch_up():
+                    pass
 
     async def catch_up(self) -> bool:
         """Surveys the newest few periods that are due, and returns whether there are more."""
@@ -68,7 +73,8 @@ class Survey:
         return due
 
     async def _survey(self, times_s: dict[int, list[int]], settled_s: int) -> None:
-        answer = await done_aside(partial(look_at, self._context, times_s), LONGEST_S)
+        running_s = {start: await self._while_running(own) for start, own in times_s.items()}
+        answer = await done_aside(partial(look_at, self._context, running_s), LONGEST_S)
         found, rows = msgspec.msgpack.decode(answer, type=dict[int, Flows]), []
         readings = await self._digest.readings()
         for start, flows in found.items():
@@ -77,6 +83,14 @@ class Survey:
         await self._database.run(insert, "flows", rows, "REPLACE")
         if max(times_s) >= max(self._drafts, default=0):
             self._drafts, self.unread = times_s, flows.unread
+
+    async def _while_running(self, times_s: list[int]) -> list[int]:
+        """A stop of the monitor must not count against the PMUs."""
+        ends: set[int] = set()
+        with suppress(RecordsLost):
+            async for page in self._feed.standing("window", times_s[0], times_s[-1] + STEP_S):
+                ends.update(each.window.end for each in page if each.reason != "missed_deadline")
+        return [at_s for at_s in times_s if at_s + at_s % STEP_S in ends]
 
     async def flows(self, path: str, from_s: int) -> tuple[Readings, dict[int, float]]:
         """The modes in the periods in which that path's flow is known, and those flows."""

@@ -6,6 +6,7 @@ from xml.etree.ElementTree import Element
 import numpy as np
 from matplotlib.figure import Figure
 
+from swingwatch.alarms.alarm import Alarm
 from swingwatch.alarms.rules import settings_at
 from swingwatch.events import Event, charts, words
 from swingwatch.events.size import Size
@@ -16,6 +17,8 @@ from swingwatch.gateway.report.figures import WIDTH_IN, as_svg
 from swingwatch.gateway.report.html import document, fact_list, image, node, section, table
 from swingwatch.gateway.report.material import Day
 from swingwatch.gateway.report.page import alarm_table
+from swingwatch.record import Series
+from swingwatch.swing import same_swing
 
 SERIES = {"window": ("ringdowns", "C0"), "ambient": ("ambient", "0.2")}  # its name and colour
 MODE_HEADINGS = "Mode", "From", "Hz", "Damping, %", "Lowest", "Usually", "Below that in"
@@ -29,7 +32,8 @@ def page_of(day: Day) -> bytes:
     modes = baselines(day.readings, bands, day.from_s, PERIOD_S)
     with charts.styled(font_pt=8.5):
         drawn = [_chart(mode, day) for mode in modes if any(h.starts for h in mode.series.values())]
-    rows = [row for mode in modes for row in _mode_rows(mode)]
+    lowest = _lowest_told(day, modes)
+    rows = [row for mode in modes for row in _mode_rows(mode, lowest)]
     seen = {mode.name for mode in modes}
     rows += [(band.name, "no reading") for band in bands if band.name not in seen]
     events = [_event_row(event, names) for event in day.events]
@@ -53,13 +57,34 @@ def _name(mode: Baseline) -> str:
     return mode.name or f"{mode.frequency_hz:.2f} Hz"
 
 
-def _mode_rows(mode: Baseline) -> Iterator[tuple[str, ...]]:
+def _lowest_told(day: Day, modes: list[Baseline]) -> dict[tuple[float, Series], float]:
+    """The lowest certified damping of each mode and series in the day's events and alarms. A
+    period's median would hide one poor ringdown between two healthy ones."""
+    told: list[Event | Alarm] = [*day.events, *(each.alarm for each in day.alarms)]
+    lowest: dict[tuple[float, Series], float] = {}
+    for each in told:
+        hz, pct, at = each.frequency_hz, each.damping_pct, each.describes_until
+        if hz and pct is not None and at and day.from_s <= at <= day.to_s and modes:
+            edge_hz, mode = min(
+                ((min(max(hz, mode.from_hz), mode.to_hz), mode) for mode in modes),
+                key=lambda own: (abs(own[0] - hz), abs(own[1].frequency_hz - hz)),
+            )
+            if same_swing(edge_hz, hz):
+                key = mode.frequency_hz, each.series
+                lowest[key] = min(pct, lowest.get(key, pct))
+    return lowest
+
+
+def _mode_rows(
+    mode: Baseline, lowest: dict[tuple[float, Series], float]
+) -> Iterator[tuple[str, ...]]:
     for series, history in mode.series.items():
         pct, usual = np.array(history.damping_pct.least), history.damping_pct.usual
         figures = ["no reading"]
         if history.starts:
             figures = [f"{np.median(history.frequency_hz.median):.3f}"]
-            figures += f"{np.median(pct):.1f}", f"{pct.min():.1f}"
+            lowest_pct = min(pct.min(), lowest.get((mode.frequency_hz, series), np.inf))
+            figures += f"{np.median(pct):.1f}", f"{lowest_pct:.1f}"
         if history.starts and usual:
             figures.append(f"{usual[0]:.1f} to {usual[1]:.1f}")
             figures.append(f"{sum(pct < usual[0])} of {len(pct)} readings")

@@ -70,6 +70,12 @@ def test_a_sensor_that_its_area_did_not_need_keeps_no_alarm_up(grid):
     assert grid.swing(16, {}, unwatched_areas=areas) == ["cleared sustained emergency"]
 
 
+def test_a_sensor_that_fails_well_after_the_swing_keeps_no_alarm_up(grid):
+    grid.swing(10, each_of(range(4)))
+    grid.swing(12, {})
+    assert grid.swing(4, {}, unwatched_areas=[0]) == ["cleared sustained emergency"]
+
+
 @pytest.mark.parametrize("faint", [{1: 1.1}, {}])
 def test_ly2_liars_and_a_faint_witness_cannot_speak_for_a_silent_area(grid, faint):
     grid.swing(10, each_of([0, *LIARS]) | each_of([1, 2], 1.1))

@@ -44,3 +44,20 @@ async def test_rg1_an_alarm_that_gets_worse_in_an_outage_keeps_its_id(rig, told)
     await hear(rig, SWING)
     await until(lambda: told() and told()[-1]["alarm"]["level"] == "emergency")
     assert len({each["alarm"]["id"] for each in told()}) == 1
+
+
+@xfail_live(reason="BK9: an alarm that a restore loses is never ended at the webhook")
+async def test_bk9_an_alarm_of_the_lost_log_is_ended(rig, told):  # noqa: F811
+    rig.publish()
+    head, entries = rig.shared.head, list(rig.shared.entries)
+    rig.publish(SWING, count=8)
+    await rig.start(0)
+    await until(told)
+    await rig.stop(0)
+    rig.shared.head, rig.shared.entries, rig.shared.events = head, entries, []
+    rig.end = head.last_window_end
+    rig.publish(count=60)
+    rig.publish(notice("sustained", 1.5, 50), count=8)  # its post shows that all is judged
+    await rig.start(0)
+    await until(lambda: told()[-1]["alarm"]["frequency_hz"] == 1.5)
+    assert any(each["alarm"]["ended_at"] for each in told())

@@ -25,7 +25,6 @@ from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.events.sightings import DISPUTED_FACTOR, same_place
 from swingwatch.events.size import Size
 
-HOLD_WINDOWS = HOLD_S // STEP_S
 SETTLING_CYCLES = 3  # after a gap, before an area reads a slow swing at half its size again
 
 
@@ -146,15 +145,18 @@ def lost_witnesses(
     among: Collection[int] | None = None,
 ) -> dict[int, LastWord]:
     """The areas that watch less than when they last reported a swing. An area that has since gone
-    `HOLD_S` without the swing, or has seen it for so long with what it has left, is not lost."""
+    `WINDOW_S` without it, or has seen it for so long with what it has left, is not lost."""
+    enough = WINDOW_S // STEP_S + len(newest) - RECORDS_TO_CLEAR
     lost: dict[int, LastWord] = {}
     for degree, impaired in enumerate(zip(*(look.impaired for look in newest), strict=True)):
         pending = set[int]().union(*impaired) - lost.keys()
         pending = pending if among is None else pending.intersection(among)
-        calm, coping = (dict.fromkeys(pending, HOLD_WINDOWS + len(newest)) for _ in range(2))
+        calm, coping = (dict.fromkeys(pending, enough) for _ in range(2))
         for ago, look in enumerate(evidence.seeing()):
             if not pending or look.window.end <= raised_at - HOLD_S:
                 break
+            if look.claims.are_forgotten and pending <= look.impaired[degree]:
+                continue  # liars can make this walk half an hour long for each of their alarms
             sound, reporting = pending - look.impaired[degree], witnesses(look, pending)
             for area in sound | reporting:
                 left = calm if area in sound else coping

@@ -1,0 +1,15 @@
+# RG2, XS3: clients that caught up held up all others
+
+**Found by** the model that checked clients' requests against every promise. The model that read the code against its libraries found it as XS3.
+
+**How it showed.** When 1,000 clients resumed on one core, no connection was accepted for 11 s, and words came up to 9.5 s after their windows.
+
+**Cause.** Each turn of the event loop held a page of records for every such client, and accepted one connection.
+
+**Fix.** They take turns under one lock, for 1 ms each, and at most one is served in a turn of the loop. A turn accepts up to 32 connections.
+
+**What failed.** The turns alone passed XS3's case, but not RG2's. On a saturated core, accepting one connection in two turns kept the median client out for 30 s.
+
+**Test.** `test_rg2_…` in `tests/gateway/test_catching_up.py`.
+
+**Cost.** A crowd is caught up in turn, so its first clients finish later.

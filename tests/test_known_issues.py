@@ -4,7 +4,8 @@ import re
 from pathlib import Path
 
 ROOT = Path(__file__).parents[1]
-LISTED = set(re.findall(r"\*\*([A-Z]{2}\d+)\.?\*\*", (ROOT / "docs/known-issues.md").read_text()))
+_, _, ISSUES = (ROOT / "README.md").read_text().partition("## Known issues")
+LISTED = set(re.findall(r"\*\*([A-Z]{2}\d+)\.\*\*", ISSUES))
 UNTRIED = {"AD60"}
 
 

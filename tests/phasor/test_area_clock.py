@@ -16,6 +16,7 @@ NOW_S = 1_800_000_000
 def arrival_stamps_s(clock_readings_s, pause_s=0):
     area, stamps_s = AreaSamples.__new__(AreaSamples), []
     area._collected_at_s = area._fitted_until_s = 0.0
+    area._pause = None
     area.reader = SimpleNamespace(
         take=lambda at_s: stamps_s.append(at_s) or Taken([], [], [], [], [])
     )

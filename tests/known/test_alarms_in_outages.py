@@ -5,7 +5,7 @@ from support.known import xfail_live
 from support.records import notice
 
 from tests.gateway.test_alarm_restarts import impatient, lose_disk, receiver  # noqa: F401
-from tests.gateway.test_unrecorded_swings import SWING, cut_off, hear, swing_alarms, told  # noqa: F401
+from tests.gateway.test_unrecorded_swings import SWING, cut_off, heal, hear, swing_alarms, told  # noqa: F401
 
 
 @xfail_live(reason="AM1: an unrecorded alarm is lost with its gateway's disk")
@@ -61,3 +61,14 @@ async def test_bk9_an_alarm_of_the_lost_log_is_ended(rig, told):  # noqa: F811
     await rig.start(0)
     await until(lambda: told()[-1]["alarm"]["frequency_hz"] == 1.5)
     assert any(each["alarm"]["ended_at"] for each in told())
+
+
+@xfail_live(reason="WB10: after an outage, the log has a swing's alarm once for each gateway")
+async def test_wb10_the_log_has_one_alarm_for_a_swing_of_an_outage(rig, told):  # noqa: F811
+    await cut_off(rig, 0, 1)
+    await hear(rig, SWING)
+    rig.publish(count=10)
+    rig.publish(SWING, count=30)
+    await heal(rig, told)
+    history = rig.gateways[0].alarms.log.history
+    assert len({each.alarm.id for each in history if each.alarm.frequency_hz}) == 1

@@ -1,0 +1,11 @@
+# BK14: after an upgrade, a post is repeated with another body
+
+**Found by** the tester of upgrades, a model.
+
+**How it showed.** 0.6.0 posted a change and got no 2xx. After the upgrade, the same `Idempotency-Key` came with 1,133 bytes in place of 934.
+
+**Cause.** The webhook encodes the logged change again, with the fields that the new release has added.
+
+**Fix.** It is open, and none has been tried. It could post the logged bytes.
+
+**Test.** `test_bk14_*` in `tests/known/test_alarms_rules_and_log.py`.

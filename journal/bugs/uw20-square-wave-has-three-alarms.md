@@ -1,0 +1,11 @@
+# UW20: a square wave's harmonics get alarms of their own
+
+**Found by** a model that made trials as a reliability engineer would.
+
+**How it showed.** A governor that hunted at 0.4 Hz raised an emergency with no source, and alerts at 1.2 and 2.0 Hz.
+
+**Cause.** Only the second and third harmonics are known. They are also warned of before their swing, as their cycles are shorter. The lost source was not traced.
+
+**Fix.** It is open, and none has been tried. Add the fifth, and end a harmonic's alarm once its swing has one.
+
+**Test.** `test_uw20_*` in `tests/known/test_alarms_rules_and_log.py`.

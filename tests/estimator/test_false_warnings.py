@@ -1,8 +1,11 @@
-"""What one area sees beside a large swing is no second danger."""
+"""What one area sees beside a large swing, or in a loud and healthy mode, is no danger."""
 
+import numpy as np
 import pytest
 
+from bench.detection.signals import ambient_mhz, rung_by_noise_mhz, watch
 from swingwatch.estimator.area.monitor import Monitor
+from swingwatch.estimator.model import GROWING
 from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.world import World
 
@@ -21,3 +24,22 @@ def test_al44_it_is_named_but_is_no_warning(scenario, seed, area, hz, until_s):
         swings = monitor.observe(end, world.samples(*span), world.terminals(*span)).swings
         kinds += swings["kind"][abs(swings["hz"] - hz) < 0.025].tolist() * (end > until_s - 16)
     assert kinds and not any(kinds)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_je6_a_loud_healthy_mode_is_not_growing_but_a_swing_that_outgrows_it_is(seed):
+    rng, since_s = np.random.default_rng(seed), np.arange(-400 * 30, 60 * 30).clip(0) / 30
+    mhz = ambient_mhz(460, rng) + 12 * rung_by_noise_mhz(460, 0.25, 6, rng)
+    mhz += 10 * np.exp(0.06 * since_s) * np.sin(2 * np.pi * 0.25 * since_s)
+    ends = [end for end, fit in watch(mhz, Monitor(areas=12)) if GROWING in fit.swings["kind"]]
+    assert 400 < ends[0] <= 450
+
+
+@pytest.mark.parametrize(("off_hz", "warns"), [(0, False), (0.012, True)])
+def test_je10_a_swing_is_a_harmonic_only_if_it_keeps_step(off_hz, warns):
+    turn, mhz = 2 * np.pi * np.arange(80 * 30) / 30, ambient_mhz(80, np.random.default_rng(0))
+    mhz += 60 * np.sin(0.35 * turn) + 20 * np.sin((0.7 + off_hz) * turn)
+    kinds = [
+        fit.swings["kind"][abs(fit.swings["hz"] - 0.7) < 0.03] for _, fit in watch(mhz, Monitor())
+    ]
+    assert {bool(own.max()) for own in kinds[-15:]} == {warns}

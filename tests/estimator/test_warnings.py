@@ -26,9 +26,11 @@ def swing(mhz, trend=STEADY):
 
 
 def kinds(areas, swings, modes=None, state="ringdown"):
-    """Of one swing in consecutive windows."""
+    """Of one swing in consecutive windows, after some calm ones."""
     classifier, fit = Classifier(areas), LocalFit(state, np.array(modes or no_modes()))
-    found = (classifier.swings(2 * number, [each], fit) for number, each in enumerate(swings))
+    for end in range(2, 10, 2):
+        classifier.swings(end, [], LocalFit("quiet"))
+    found = (classifier.swings(2 * number, [each], fit) for number, each in enumerate(swings, 5))
     return [SWING_KINDS[own["kind"][0]] for own in found]
 
 

@@ -59,6 +59,7 @@ ONSET_CYCLES, WANDER_CYCLES = 3, 5
 WANDERS_UP_TO_HZ = 0.09
 WANDER_PRODUCT = 60  # of cycles and times ambient: a swing far larger than wander need not wait
 HARMONIC_HZ = 0.03
+SLIP_HZ = 0.005  # from the exact multiple. Two trends of unequal span can differ by less
 
 CLOCK_MARGIN = 1.3  # on the drift that the frames' arrivals show
 SPLIT_HZ = 0.015  # in both stretches; the simulator's largest trips reach 9 mHz

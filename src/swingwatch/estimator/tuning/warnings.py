@@ -6,6 +6,12 @@ SURE_ERRORS = 2.0  # standard errors, by which a damping is surely on one side o
 WARNING_MEMORY_S = 30  # a disturbance hides a trend for up to this long
 # That any area takes a mode at 5% for poorly damped in one window, if errors were normal.
 FALSE_WARNING_CHANCE = 1e-5
+# A swing that has come and gone by itself, within this share of its frequency, is a loud mode.
+HABIT_SHARE = 0.15
+HABIT_RMS = 0.8  # of such a mode's largest recent size
+MOST_DOUBT = 4.0  # a few cycles seldom understate a trend's error by more than this factor
+# For so long, an area doubts by this factor the trend of a swing that was there at its start.
+HABIT_S, FIRST_DOUBT = 120, 2.0
 # An island's frequency strays from the grid's changes this many times as far as other areas' do.
 ISLAND_OVER_USUAL = 2.0
 CLOCK_HZ = 0.04  # a time service slews a clock by 500 ppm at most, which is 30 mHz at 60 Hz

@@ -7,6 +7,7 @@ import numpy as np
 from scipy.special import ndtri
 
 from swingwatch.estimator.area.detection.envelope import SeenSwing
+from swingwatch.estimator.area.detection.habits import Habits
 from swingwatch.estimator.model import (
     DAMPING_PCT,
     ERROR_PCT,
@@ -23,12 +24,16 @@ from swingwatch.estimator.model import (
 from swingwatch.estimator.tuning.detection import (
     HARMONIC_HZ,
     ONSET_CYCLES,
+    SLIP_HZ,
     WANDER_CYCLES,
     WANDER_PRODUCT,
     WANDERS_UP_TO_HZ,
 )
 from swingwatch.estimator.tuning.warnings import (
     FALSE_WARNING_CHANCE,
+    FIRST_DOUBT,
+    HABIT_RMS,
+    MOST_DOUBT,
     STEADY_CHANGE,
     STEADY_PCT,
     SURE_ERRORS,
@@ -73,6 +78,7 @@ class Classifier:
     def __init__(self, areas: int) -> None:
         self._warning_errors = -float(ndtri(FALSE_WARNING_CHANCE / areas))
         self._warnings: list[_Warning] = []
+        self._habits = Habits()
 
     def swings(self, end: int, seen_swings: list[SeenSwing], fit: LocalFit) -> Swings:
         """The gravest first, and of those the clearest."""
@@ -97,6 +103,7 @@ class Classifier:
         if all(end >= warning.end for warning in self._warnings):  # and so is no revision
             self._warnings = standing
         swings = np.array(rows, SWING)
+        self._habits.learn(end, swings, fit.after_onset or fit.state == "disturbance_in_progress")
         return swings[np.lexsort((swings["over_ambient"], swings["kind"]))[::-1]]
 
     def _earlier(self, end: int, swing: SeenSwing) -> _Warning | None:
@@ -119,7 +126,8 @@ class Classifier:
         change = trend.growth_per_s * trend.span_s
         # A phasor that wanders loses its likeness to itself, just as a damped one does.
         wander_pct = trend.error_per_s**2 * trend.span_s * pct_a_rate
-        if self._is_poor(_Damping(seen.pct + wander_pct, seen.error_pct)):
+        doubted_pct = self._doubted(swing, seen.error_pct, fit)
+        if self._is_poor(_Damping(seen.pct + wander_pct, doubted_pct)):
             if seen.is_under(0) and change > STEADY_CHANGE:
                 return _Judgement(GROWING, seen.pct)
             decays = seen.is_over(0) and (seen.pct > STEADY_PCT or change < -STEADY_CHANGE)
@@ -128,6 +136,15 @@ class Classifier:
         if fitted and self._is_poor(fitted) and fitted.pct > -STEADY_PCT:
             return _Judgement(POORLY_DAMPED, fitted.pct)
         return _HEALTHY if seen.pct > POORLY_DAMPED_PCT and seen.is_over(STEADY_PCT) else None
+
+    def _doubted(self, swing: SeenSwing, error_pct: float, fit: LocalFit) -> float:
+        """A few cycles can be smooth by chance. The load noise that gives a well-damped mode its
+        usual size tilts their trend all the same."""
+        turned_rad = math.tau * max(swing.trend.span_s * swing.hz, 1)
+        by_chance_pct = 100 * math.sqrt(WELL_DAMPED_PCT / 100 / turned_rad)
+        by_chance_pct *= HABIT_RMS * self._habits.usual_share(swing)
+        least_pct = error_pct * (1 if fit.after_onset or self._habits.knows(swing) else FIRST_DOUBT)
+        return min(max(least_pct, by_chance_pct), MOST_DOUBT * error_pct)
 
     def _is_poor(self, damping: _Damping) -> bool:
         is_sure = damping.is_under(WELL_DAMPED_PCT, self._warning_errors)
@@ -151,7 +168,11 @@ def _is_harmonic(swing: SeenSwing, of: SeenSwing) -> bool:
     is_large = (
         2 * swing.mhz > of.mhz or 2 * swing.mw > of.mw or 2 * swing.voltage_pct > of.voltage_pct
     )
-    return is_at and swing.over_ambient < of.over_ambient and not is_large
+    # A harmonic's phase keeps step with the larger swing's.
+    slip_per_s = math.tau * abs(swing.trend.hz - number * of.trend.hz)
+    error_per_s = swing.trend.error_per_s + number * of.trend.error_per_s
+    slips = slip_per_s > max(2 * SURE_ERRORS * error_per_s, math.tau * SLIP_HZ)
+    return is_at and swing.over_ambient < of.over_ambient and not (is_large or slips)
 
 
 def _fitted(hz: float, fit: LocalFit) -> _Damping | None:

@@ -1,0 +1,31 @@
+# JE6: a loud, healthy mode raises false emergencies
+
+**Found by** a model that read the journal and the manual, and then tried it. It is **partly fixed**.
+
+**How it showed.** A mode of 6% and 12 mHz rms at 0.25 Hz gave two false `growing` emergencies and an alert in 10 minutes, on 2 of 2 grids.
+
+**Cause.** A trend's error comes from its own scatter, over as few as three cycles, and the smoothest stretch is chosen. Load noise often gives so smooth a rise. The ambient level cannot help, as it is never learnt near a swing.
+
+**Fix.** `detection/habits.py` remembers for 10 minutes how large each swing became before it died away by itself, with no disturbance and no warning.
+A mode of 5% with that usual size has a known load noise, which tilts a trend by 8.9 points over the root of its cycles, times its usual size over its present one. A warning must stand against that error too.
+The error is raised by a factor of four at most, so a clean tone still warns. A swing that was there when the area started has its error doubled for two minutes.
+
+**Measured** on one area's signals, with 60 runs of 10 minutes at 6 or 12 mHz rms and 0.23 to 0.77 Hz, and 16 runs of each danger. The rule was tuned on other seeds.
+
+| | Before | Now |
+|---|---|---|
+| Windows with a false warning | 856 | 69 |
+| Runs with two false `growing` windows within 30 s, of 60 | 33 | 3 |
+| Median time to warn of a steady, growing, noisy or wandering tone | 12 s | 12 s |
+| The same for a mode of 1 mHz rms that turns unstable (8 runs) | 38 s | 38 s |
+| The same for one of 4 mHz rms (8 runs) | 22 s | 36 s |
+| Windows that warn of a mode of 4 mHz rms in the 150 s after it falls to 1%, of 600 | 192 | 66 |
+
+**Cost.** The last two rows. On a grid that is already loud, those early warnings had no better grounds than the false ones. Such a swing is still listed as `oscillating`.
+
+**Tried,** on the tuning seeds, where 33 of 60 runs had such false growth. With the usual size at 0.4, 0.6, 0.8 and 1 of the largest, 19, 12, 8 and 7 were left. Nearly all of the rest were in an area's first minute.
+Doubting every swing in that minute would delay true warnings in short recordings.
+
+**Tests.** `test_je6_` in `tests/estimator/test_false_warnings.py`. What is left is shown by `test_je6_` in `tests/known/test_swings.py`.
+
+**What is left.** A new area has seen too little to know a mode's habits. An area's own fit can also still call such a mode `poorly_damped`, which can raise an alert.

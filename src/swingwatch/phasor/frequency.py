@@ -3,9 +3,10 @@
 from collections.abc import Iterator
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
-from swingwatch.arrays import RATE_HZ, Flags, Floats, Ints, bridged
+from swingwatch.arrays import RATE_HZ, Flags, Floats, Ints, bridged, hann
 from swingwatch.native import frames
 from swingwatch.pace import LEAST_RATE, LEVEL, MOST_MOVES, beats, made_up, runs_of
 from swingwatch.resampling import in_long_runs, resample
@@ -13,6 +14,8 @@ from swingwatch.resampling import in_long_runs, resample
 MIN_RATE = 10
 MAX_STREAM_RATE = 240
 PLAUSIBLE_HZ = 5.0  # from nominal. Dead PMUs report 0 or 65.536 Hz with a good status
+WILD_HZ, WILD_S = 0.1, 2  # a PMU that has lost its voltage has more noise than this, for so long
+REPEAT_OVER_NOISE = 8  # the turn that an angle missed, over its usual error
 COARSE_STEP_HZ = 0.001
 TWO_DECIMALS_HZ = 0.01
 HELD_S, FROZEN_S = 0.1, 1
@@ -35,7 +38,7 @@ def snap(times_s: Floats, rate: int) -> tuple[Ints, Flags]:
 def believable(
     deviation_hz: Singles, angle_rad: Singles | None, rate: int, nominal_hz: Floats
 ) -> Floats:
-    """[sensor, sample] deviations from nominal, NaN where they are implausible or held.
+    """[sensor, sample] deviations from nominal, NaN where they are implausible, wild or held.
 
     A sensor that reports in steps of 1 mHz or more is read from its angle, if the two agree.
     """
@@ -43,6 +46,7 @@ def believable(
     implausible = np.abs(deviation_hz) > PLAUSIBLE_HZ
     if np.count_nonzero(implausible):
         _clear_implausible(values, implausible, nominal_hz)
+    _clear_wild(values, rate)
     if angle_rad is None:
         return values
     if np.count_nonzero(still := angle_rad[:, 1:] == angle_rad[:, :-1]):
@@ -132,6 +136,25 @@ def _clear_implausible(values: Floats, implausible: Flags, nominal_hz: Floats) -
     values[rows[mend]] = np.where(small, as_sent, np.nan)[mend]
 
 
+def _clear_wild(values: Floats, rate: int) -> None:
+    """Most changes of such noise are large, unlike a fault's, and so is most of its spectrum,
+    unlike a swing's. The stretches beside it go too, as they hold its start and its end."""
+    ranges_hz = np.fmax.reduce(values, 1, initial=-np.inf) - np.fmin.reduce(
+        values, 1, initial=np.inf
+    )
+    length = WILD_S * rate
+    if values.shape[1] <= length or not len(rows := np.flatnonzero(ranges_hz > 4 * WILD_HZ)):
+        return
+    changes = np.diff(bridged(values[rows], np.isfinite(values[rows])), prepend=np.nan)
+    changes[:, 0] = 0
+    stretches = sliding_window_view(changes, length, axis=1)[:, ::rate]
+    at, seconds = (np.median(abs(stretches), axis=2) > WILD_HZ).nonzero()
+    powers = abs(np.fft.rfft(stretches[at, seconds] * hann(length))) ** 2
+    is_wild = np.median(powers, axis=1) > powers.mean(1) / 3
+    for row, second in zip(rows[at[is_wild]], seconds[is_wild], strict=True):
+        values[row, max(second * rate - length, 0) : second * rate + 2 * length] = np.nan
+
+
 def _coarse_rows(values: Floats) -> Ints:
     rows = np.flatnonzero(_in_whole_steps(values[:, ::32], COARSE_STEP_HZ))
     return rows[_in_whole_steps(values[rows], COARSE_STEP_HZ)] if len(rows) else rows
@@ -144,7 +167,8 @@ def _in_whole_steps(values: Floats, step_hz: float) -> Flags:
 
 def _finer(reported: Floats, angle_rad: Floats, rate: int) -> Floats:
     """An angle may be a placeholder, or taken against another bus. Then the report stands."""
-    derived = deviation_from_angle(np.where(np.isnan(reported), np.nan, angle_rad), rate)
+    is_lost = np.isnan(reported) | _repeated(reported, angle_rad, rate)
+    derived = deviation_from_angle(np.where(is_lost, np.nan, angle_rad), rate)
     derived[np.abs(derived) > PLAUSIBLE_HZ] = np.nan
     block = max(rate // 4, 1)  # averaging over it removes the derivative's noise
     frames.agreement(reported, derived, block, figures := np.empty((5, len(reported))))
@@ -161,6 +185,18 @@ def _finer(reported: Floats, angle_rad: Floats, rate: int) -> Floats:
     stands = ~(agrees & (turning > 0) & (covered >= 0.9))
     derived[stands] = reported[stands]
     return derived
+
+
+def _repeated(reported: Floats, angle_rad: Floats, rate: int) -> Flags:
+    """The angles that stand still where the frequency would clearly have turned them. In a slope,
+    even one is a stop and a jump."""
+    turns_rad = np.diff(angle_rad, prepend=np.nan)
+    still: Flags = turns_rad == 0
+    if len(rows := np.flatnonzero(still.any(1))):
+        due_rad = reported[rows] * (2 * np.pi / rate)
+        errors_rad = np.median(np.nan_to_num(abs(turns_rad[rows] - due_rad), nan=np.inf), axis=1)
+        still[rows] &= abs(due_rad) > REPEAT_OVER_NOISE * errors_rad[:, None]
+    return still
 
 
 def _lines(angle_rad: Floats, rate: int) -> Iterator[tuple[int, slice, slice]]:

@@ -1,8 +1,15 @@
+import numpy as np
 import pytest
 
+import swingwatch
 from bench.detection.band_trials import first_word, ordinary_day
+from bench.detection.bands import Day
+from bench.detection.signals import ambient_mhz, rung_by_noise_mhz, watch
+from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.certify.sources import find_source
 from swingwatch.estimator.flows import Flow
+from swingwatch.estimator.model import GROWING
+from swingwatch.phasor.frequency import in_absolute_hz
 
 
 @pytest.mark.xfail(reason="SG2: no PMU meters the line from the source", strict=True)
@@ -27,3 +34,45 @@ def test_sg3_a_slow_swing_of_five_times_ambient_is_never_quiet():
 def test_sg4_an_ordinary_day_has_no_warning():
     _, _, warnings = ordinary_day(31085)
     assert not warnings
+
+
+@pytest.mark.xfail(reason="JE6: a new area has not yet seen the mode come and go", strict=True)
+def test_je6_a_loud_healthy_mode_is_not_growing_in_an_areas_first_minute():
+    rng = np.random.default_rng(8)
+    mhz = ambient_mhz(200, rng) + 12 * rung_by_noise_mhz(200, 0.25, 6, rng)
+    fits = watch(mhz[:, : 60 * 30], Monitor(areas=12))
+    assert not any(GROWING in fit.swings["kind"] for _, fit in fits)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(reason="JE10: the alarms take the area's warning for a harmonic", strict=True)
+def test_je10_a_swing_just_beside_a_tones_double_has_an_alarm(tmp_path):
+    turn, rng = 2 * np.pi * np.arange(70 * 30) / 30, np.random.default_rng(0)
+    mhz = 60 * np.sin(0.35 * turn) + rng.normal(0, 0.5, (10, len(turn)))
+    mhz[0] += 22 * np.sin(0.712 * turn)
+    np.savez(path := tmp_path / "a.npz", freq_hz=60 + mhz / 1000, area_of_sensor=range(10), rate=30)
+    alarms = swingwatch.analyze(path).alarms
+    assert any((each.alarm.frequency_hz or 0) > 0.7 for each in alarms)
+
+
+@pytest.mark.xfail(reason="JE41: one exponential is fitted to a rise that levels off", strict=True)
+def test_je41_a_tone_that_has_all_but_reached_its_size_is_not_growing():
+    since_s = np.arange(-40 * 30, 30 * 30).clip(0) / 30
+    mhz = ambient_mhz(70, np.random.default_rng(0))
+    mhz += 12 * (1 - np.exp(-since_s / 6)) * np.sin(np.pi * since_s)
+    assert not any(GROWING in fit.swings["kind"] for end, fit in watch(mhz, Monitor()) if end > 54)
+
+
+@pytest.mark.xfail(reason="JE45: a brief burst is lost in a spectrum of 4 s", strict=True)
+def test_je45_a_fast_burst_of_five_cycles_is_reported():
+    day = Day.draw(40, 60, np.random.default_rng(0), switching=False)
+    day.signals["mhz"][:, 1920:1935] += 40 * np.sin(2 * np.pi * 19 * np.arange(15) / 60)
+    assert any(len(fit.swings) for _, fit in day.watch(first_end=30))
+
+
+@pytest.mark.xfail(reason="CT15: the angles of a thinned stream are unevenly timed", strict=True)
+def test_ct15_a_thinned_stream_gives_the_frequency_that_it_sends():
+    time_s = np.arange(500) * 60 // 25 / 60
+    angle_rad = 2 * np.pi * 0.04 * time_s + np.random.default_rng(0).normal(0, 2e-5, (1, 500))
+    hz = in_absolute_hz(np.full((1, 500), 60.04), angle_rad, 25)
+    assert np.nanmax(abs(hz - 60.04)) < 0.001

@@ -19,4 +19,4 @@ Without the limit of 5 kV, a PMU whose scale had been a thousand times too large
 
 **Open end.** A smooth induced voltage that an area has never seen live is watched as if it were live.
 
-**Cost.** The least and the greatest value of each voltage in each window, and a median for those that vary by over 4%.
+**Cost.** The least and the greatest value of each voltage in each window, and a closer look at those that vary by over 4%.

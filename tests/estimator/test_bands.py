@@ -53,6 +53,15 @@ def test_a_faint_swing_that_has_been_named_stays_named(seed):
     assert is_named and not is_quiet_at_times
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("hz", [0.025, 0.042])
+def test_je23_a_voltage_that_hunts_slowly_in_steps_is_a_swing(hz):
+    day = calm(30, seconds=260)
+    day.add("voltage_pct", 3, hz, 40, "square")
+    for own in [fit.swings for _, fit in day.watch()][-15:]:
+        assert own["voltage_pct"][abs(own["hz"] / hz - 1) < 0.1].max(initial=0) > 3
+
+
 def test_a_square_wave_in_voltage_is_no_switching():
     day = calm()
     day.add("voltage_pct", 2, 0.3, 20, "square")

@@ -7,6 +7,7 @@ import struct
 
 import numpy as np
 import pytest
+from scipy.signal import lfilter
 from support.pmu import ORIGIN_S, configuration, run_of
 
 from swingwatch.estimator.area.monitor import Monitor
@@ -153,3 +154,32 @@ def test_ct1_a_huge_swing_of_voltage_is_not_taken_for_a_dead_ones_noise(hz):
     fleet.values[..., fleet.rng.random(1800) < 0.05] = np.nan
     *_, fit = fleet.fits([28, 60])
     assert fit.swings["voltage_pct"].max() > 40
+
+
+@pytest.mark.parametrize(("rate", "hz"), [(30, 13), (60, 23)])
+def test_ct7_lost_frames_spread_a_fast_swing_into_no_slow_one(rate, hz):
+    fleet = Fleet(rate=rate, seconds=100)
+    fleet.values[:, OTHER_BUS] /= 3
+    fleet.swing(1, "voltage_pct", hz, 30)
+    fleet.swing(2, "mw", 0.7, 80, share=0.3)
+    fleet.values[..., fleet.rng.random(100 * rate) < 0.03] = np.nan
+    *fast_only, last = fleet.fits([*range(28, 81, 2), 100])
+    assert {round(own) for fit in fast_only for own in fit.swings["hz"]} == {hz}
+    assert sorted(last.swings["hz"]) == pytest.approx([0.7, hz], abs=0.05)
+
+
+def test_ct18_a_frequency_that_has_become_noise_gives_no_swing_and_adds_to_none():
+    fleet = Fleet(seconds=100)
+    fleet.values[1, HZ, 1000:2950] += lfilter([1], [1, -0.8], fleet.rng.normal(size=1950))
+    fleet.swing(0, "mhz", 0.7, 80, share=10 / 400)
+    *calm, last = fleet.fits([*range(28, 81, 2), 98])
+    assert not any(len(fit.swings) for fit in calm)
+    assert last.swings["mhz"].tolist() == pytest.approx([10], rel=0.1) and last.unwatched == 1
+
+
+def test_a_slow_swing_is_not_reported_once_its_samples_have_stopped():
+    fleet = Fleet(seconds=130)
+    fleet.swing(slice(None), "mhz", 0.12, 30, share=0.1)
+    fleet.values[..., 90 * 30 :] = np.nan
+    fits = dict(zip(ends := range(28, 131, 2), fleet.fits(ends), strict=True))
+    assert len(fits[90].swings) and not any(fits[end] for end in ends if end >= 104)

@@ -43,7 +43,7 @@ class LiveLevels:
                     old_kv = self.levels_kv.get(key := f"{name} {counts[name]}", 0.0)
                     is_usual = old_kv / NEW_LEVEL < low <= high < NEW_LEVEL * old_kv
                     levels_kv[key] = old_kv
-                    if high >= low and not (is_usual and high - low < 4 * MOST_NOISE * low):
+                    if high >= low and not (is_usual and _is_smooth(kv[row], low, high)):
                         kv = kv.copy() if kv is own.voltage_kv else kv
                         levels_kv[key] = _drop_dead(kv[row], old_kv)
                         moved += [name] * (is_new and 0 < old_kv != levels_kv[key])
@@ -53,6 +53,14 @@ class LiveLevels:
             kept = [*(levels_kv | self.levels_kv | levels_kv).items()]
             self.levels_kv = dict(kept[: len(levels_kv) + MAX_VOLTAGES])
         return found, moved
+
+
+def _is_smooth(kv: Floats, low: float, high: float) -> bool:
+    """A quick test, which most voltages pass even in a fault."""
+    if high - low < 4 * MOST_NOISE * low:
+        return True
+    changes, most_kv = abs(kv[1:] - kv[:-1]), MOST_NOISE * low
+    return bool(np.count_nonzero(changes < most_kv) > np.count_nonzero(changes >= most_kv))
 
 
 def _drop_dead(kv: Floats, level_kv: float) -> float:

@@ -94,6 +94,7 @@ class Detector:
         terminals: Terminals | None,
         is_disturbed: Callable[[], bool],
         voltages: Voltages | None = None,
+        spread: Floats | None = None,
     ) -> Sighting:
         """Only a new window teaches."""
         self.learn()
@@ -102,14 +103,14 @@ class Detector:
         if names != self._level.names:
             self._slow.keep(self._level.follow(names))
         signals = self._slow.signals(end, mended, terminals, voltages, is_new)
-        reading = BankReading(signals, self._level)
+        reading = BankReading(signals, self._level, spread)
         if is_new and reading.is_stirred[FAST] and is_disturbed():
             self._disturbed_end = end
         stirred = reading.grid_is_stirred
         is_fine = self._end is None or end % FINE_EVERY_S == 0
         search = _Search(reading, self._followed, abs(end - self._disturbed_end))
         found = search.swings(is_fine)
-        past = self._before_first(signals, found) if self._end is None else []
+        past = self._before_first(signals, found, spread) if self._end is None else []
         if is_new:
             self._end, self._stirred_end = end, end if stirred else self._stirred_end
             self._followed, self._untaught = found, reading
@@ -117,11 +118,13 @@ class Detector:
         lacking = signals.unwatched, signals.unexamined()
         return Sighting(found + past, stirred, search.is_unsure, *lacking, reading.watch())
 
-    def _before_first(self, signals: Signals, found: list[SeenSwing]) -> list[SeenSwing]:
+    def _before_first(
+        self, signals: Signals, found: list[SeenSwing], spread: Floats | None
+    ) -> list[SeenSwing]:
         """The swings that came and went in the first window, which no earlier one has told."""
         past: list[SeenSwing] = []
         for by_s in range(WINDOW_S - 2 * STEP_S, 0, -STEP_S):
-            reading = BankReading(signals.earlier(by_s), self._level)
+            reading = BankReading(signals.earlier(by_s), self._level, spread)
             for swing in _Search(reading, [], HISTORY_S).swings(is_fine=False):
                 if all(abs(swing.hz - own.hz) > swing.width_hz for own in found + past):
                     past.append(replace(swing, trend=UNKNOWN, kind=OSCILLATING))
@@ -156,7 +159,7 @@ class _Search:
             leads = self._reading.leads(view) + self._leads_from_before(view)
             if is_fine and view == FAST and self._reading.is_stirred[FAST]:
                 leads += self._reading.fine_leads()
-            for row, hz, reach_hz in leads:
+            for row, hz, reach_hz in (each for each in leads if self._reading.is_live(each.row)):
                 is_told = any(abs(hz - swing.hz) < reach_hz for swing in self._found)
                 if not (is_told or row in searched) and len(searched) < MAX_SWINGS:
                     searched.add(row)

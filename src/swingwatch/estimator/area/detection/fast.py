@@ -16,7 +16,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy import fft
 
-from swingwatch.arrays import LATE_S, Flags, Floats, Ints, Readings, Singles, bridged, hann
+from swingwatch.arrays import LATE_S, RATE_HZ, Flags, Floats, Ints, Readings, Singles, bridged, hann
 from swingwatch.estimator.area.detection.bank import gain
 from swingwatch.estimator.area.detection.envelope import SIZES, UNKNOWN, SeenSwing, lasting_kind
 from swingwatch.estimator.area.detection.sums import medians, spectra
@@ -47,6 +47,8 @@ FARTHEST_HZ = 5.0  # from its usual value. A dead sensor often reads 0
 class FastSighting(NamedTuple):
     swings: list[SeenSwing]
     watch: Watch  # of the area's median sensor
+    # [quantity]: the variance of the white noise at RATE_HZ into which lost frames spread them.
+    spread: Floats
 
 
 class _Peak(NamedTuple):
@@ -71,7 +73,8 @@ def look_fast(readings: Sequence[Readings], back_s: int = 0) -> FastSighting:
             found[at] = _joined(found[at], swing)
     counts = list(accumulate(len(stream.readings.stations) for stream in streams))
     usual = streams[bisect(counts, counts[-1] / 2)].watch() if streams else Watch()
-    return FastSighting(found, usual)
+    spreads = [np.zeros(len(LEAST_AMBIENT)), *(stream.spread for stream in streams)]
+    return FastSighting(found, usual, np.max(spreads, axis=0))
 
 
 def folded_hz(hz: float, rate: float) -> float:
@@ -113,6 +116,7 @@ class _Stream:
         self._rows = [slice(*ends) for ends in pairwise([0, *accumulate(counts)])]  # by quantity
         self._least = LEAST_AMBIENT.repeat(counts)
         self._values, is_covered = self._recent(SPAN_S)
+        self.spread = np.zeros(len(counts))  # of the swings that it has found
         self._changes = self._values[:, 1:] - self._values[:, :-1]
         self._changes[~is_covered] = 0
         self._is_seen = np.asarray(self._changes.any(1))
@@ -207,6 +211,13 @@ class _Stream:
     def _padded_powers(self) -> Singles:
         return _spectra(self._changes, self.rate, PADDING)[1]
 
+    @cached_property
+    def _lost(self) -> Floats:
+        """[row]: its gaps for each sample, lately or in all that it has, whichever is more."""
+        known = np.concatenate([np.isfinite(own) for own in _quantities(self.readings)])
+        ends = (known[:, 1:] & ~known[:, :-1])[:, : self._end]
+        return np.asarray(np.maximum(ends.mean(1), ends[:, -SPAN_S * self.rate :].mean(1)))
+
     def _swing(self, peak: _Peak, rate: float) -> SeenSwing:
         row, band, peak_hz, size, ambient = peak
         kind = lasting_kind(_envelope(self._trend_values[row], peak_hz, self.rate), 0.5, ambient)
@@ -218,6 +229,9 @@ class _Stream:
         mhz, voltage_pct, mw, mvar = (
             float(clear[own].max()) if self._is_seen[own].any() else math.nan for own in self._rows
         )
+        # A line across a lost frame misses a fast swing by this much.
+        spreads = (clear * (1 - math.cos(math.tau * peak_hz / self.rate))) ** 2 / 2 * self._lost
+        self.spread += [spreads[own].max(initial=0) * RATE_HZ / self.rate for own in self._rows]
         frequencies_hz = [peak_hz, rate - peak_hz]
         if self._is_image(peak_hz, rate, clear[self._rows[MHZ]]):
             frequencies_hz.reverse()

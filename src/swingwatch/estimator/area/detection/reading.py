@@ -64,7 +64,8 @@ class Lead(NamedTuple):
 class BankReading:
     """Its arrays are [view, row or channel, filter], and hold squares of amplitudes."""
 
-    def __init__(self, signals: Signals, level: AmbientLevel) -> None:
+    def __init__(self, signals: Signals, level: AmbientLevel, spread: Floats | None) -> None:
+        """`spread` is as in `FastSighting`."""
         self.signals, self._level, sensors = signals, level, signals.sensors
         shares = bank.coverage(signals.known, _COVERED)
         coverage = self._coverage = shares[..., :-2].copy()
@@ -79,6 +80,14 @@ class BankReading:
         channels = np.maximum(np.arange(1 - sensors, len(level.names)), 0)
         self._ambient = self._usual.take(channels, 1)
         self._ambient[:, :sensors] += self._own
+        if spread is not None and np.count_nonzero(spread):
+            lines, voltages = (
+                (signals.first_voltage - sensors) // 2,
+                len(channels) - signals.first_voltage,
+            )
+            mhz, voltage_pct, mw, mvar = spread
+            variances = np.repeat([mhz, mw, mvar, voltage_pct], [sensors, lines, lines, voltages])
+            self._ambient += variances[:, None] * _NOISE_POWERS
         powers = bank.powers(signals.changes)
         # The lines across a fast swing's gaps stray from its mean, which looks like a slow swing.
         strays = powers[FAST, :, _OCTAVE:].max(1) * (1 - coverage[FAST, :, 0]) ** 2
@@ -102,6 +111,10 @@ class BankReading:
         sensors = self.signals.sensors
         is_most = 2 * slow[:sensors].sum() >= max(self._seen[SLOW, :sensors].sum(), 1)
         return bool(fast.any() or is_most or slow[sensors:].any())
+
+    def is_live(self, row: int) -> bool:
+        """The slow view goes on showing a swing long after its samples have stopped."""
+        return bool(self._recent_coverage[row] > 0)
 
     def watch(self) -> Watch:
         """Of the median signal of each quantity."""
@@ -208,6 +221,8 @@ class BankReading:
         if shares[typical].sum() <= LEAST_COVERAGE * len(typical):
             return  # too few samples for a spectrum
         seen = shares[self.signals.sensors - 1 :] > LEAST_COVERAGE
+        # A slow square wave is quieter between its jumps, and would be learnt as the new level.
+        seen &= ~self._stirred[SLOW, self.signals.sensors - 1 :].any(1)
         seen[0] = True
         if len(channels := (seen & self._level.is_lifted)[:count].nonzero()[0]):
             floors = self._floors(FAST, channels, typical, _RECENT, FIRST_NOISE_FILTER)

@@ -27,7 +27,7 @@ from swingwatch.arrays import (
     hann,
 )
 from swingwatch.estimator.area.detection.sums import block_sums, medians, ranked, spectra
-from swingwatch.estimator.area.detection.voltage import Voltages, drop_switching
+from swingwatch.estimator.area.detection.voltage import JUMP, Voltages, drop_switching
 from swingwatch.estimator.area.mending import Mended
 from swingwatch.estimator.tuning.detection import (
     COARSEST_MHZ,
@@ -128,6 +128,7 @@ class SlowHistory:
         self._changes = np.zeros((2, channels, SAMPLES), np.float32)
         self._known = np.zeros((2, channels, SAMPLES), np.bool_)
         self._sensors, self._end = 1, 0
+        self._jumps = np.empty(0, JUMP)
 
     def signals(
         self,
@@ -146,6 +147,13 @@ class SlowHistory:
         known = self._known if is_new else self._known.copy()
         first_voltage = changes.shape[1] - len(voltages.names if voltages else ())
         _fill_fast_view(changes[FAST], known[FAST], mended, sensors, terminals, voltages)
+        counts = (
+            (first_voltage - sensors) // 2,
+            changes.shape[1] - first_voltage,
+        )  # Mvar and voltage
+        least = np.repeat([LEAST_AMBIENT_MW, LEAST_AMBIENT_VOLTAGE_PCT], counts)
+        jumps = drop_switching(changes[FAST, sensors + counts[0] :], least, end, self._jumps)
+        self._jumps = jumps if is_new else self._jumps
         # Swings bend a signal too little to pass for noise here.
         stretches_mhz = block_sums(mended.bends_hz[:sensors], STEP, 1000 / STEP / MEAN_BEND)
         noise_mhz = stretches_mhz.max(1)
@@ -176,7 +184,7 @@ class SlowHistory:
 
     def keep(self, places: list[int | None]) -> None:
         """Follows a change of channels: each new one's old place, if it had one."""
-        blank = self._changes.shape[1]
+        blank, self._jumps = self._changes.shape[1], self._jumps[:0]
         rows = [blank if place is None else self._sensors - 1 + place for place in places[1:]]
         rows = [*range(self._sensors), *rows]
         self._changes = np.pad(self._changes, ((0, 0), (0, 1), (0, 0))).take(rows, 1)
@@ -208,8 +216,6 @@ def _fill_fast_view(
         _fill(changes[mvar:kv], known[mvar:kv], terminals.mvar[:count])
     if voltages:
         _fill(changes[kv:], known[kv:], voltages.kv, 100, is_relative=True)
-    least = [LEAST_AMBIENT_MW] * count + [LEAST_AMBIENT_VOLTAGE_PCT] * (len(changes) - kv)
-    drop_switching(changes[mvar:], np.array(least))
     if not known.all():  # a line across a sample or two is as good as a measurement
         known[:, 1:-2] |= known[:, :-3] & known[:, 3:]
         known[:, 1:-1] |= known[:, :-2] & known[:, 2:]

@@ -4,9 +4,11 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 from scipy.ndimage import maximum_filter1d
 
-from swingwatch.arrays import RATE_HZ, Floats, Readings, Singles
+from swingwatch.arrays import RATE_HZ, Floats, Ints, Readings, Singles
+from swingwatch.estimator.model import SWING_BAND_HZ
 from swingwatch.estimator.tuning.detection import SWITCHING_STEPS
 from swingwatch.native import swings
 from swingwatch.resampling import resample
@@ -15,6 +17,9 @@ MAX_VOLTAGES = 1000  # in one area
 # Of a period, and of a jump. Four jumps that go up and down so evenly are a square wave.
 UNEVEN, UNEQUAL = 0.08, 0.25
 JUMP_ROWS = 5  # over which a PMU's filter and resampling spread one
+KEPT_ROWS = round(1.5 / SWING_BAND_HZ[0] * RATE_HZ)  # four jumps of the slowest swing span so many
+JUMP = np.dtype([("row", "i8"), ("at", "i8"), ("size", "f4")])  # `at` counts samples
+Jumps = NDArray[np.void]
 
 
 class Voltages(NamedTuple):
@@ -34,28 +39,38 @@ def voltages_of(readings: Sequence[Readings]) -> Voltages | None:
     return Voltages(tuple(names[:MAX_VOLTAGES]), np.concatenate(parts)[:MAX_VOLTAGES])
 
 
-def drop_switching(changes: Singles, least_ambient: Floats) -> None:
+def drop_switching(changes: Singles, least_ambient: Floats, end: int, earlier: Jumps) -> Jumps:
     """Taps, capacitors and faults make the voltage and Mvar jump, and a few jumps in a row would
     pass for a slow swing.
 
     Over three rows, a jump dwarfs the mean change, and the median one of each second around it.
+    It returns the `earlier` jumps of the next window, as a slow square wave has few in each.
     """
+    count = changes.shape[1]
+    start = end * RATE_HZ - count
+    # One at the window's start is cut short, so it is taken from the window before.
+    earlier = earlier[(earlier["at"] < start + JUMP_ROWS) & (earlier["at"] > start - KEPT_ROWS)]
     is_jump = np.empty(changes.shape, np.bool_)
     if not swings.outliers(changes, RATE_HZ, SWITCHING_STEPS, least_ambient / RATE_HZ, is_jump):
-        return
+        return np.asarray(earlier)
     rows = np.flatnonzero(is_jump.any(1))
     is_jump = maximum_filter1d(is_jump[rows], JUMP_ROWS)
     is_first = is_jump.copy()
     is_first[:, 1:] &= ~is_jump[:, :-1]
-    firsts = np.flatnonzero(is_first)
-    owners = firsts // changes.shape[1]
-    if (is_square := owners[3:] == owners[:-3]).any():
-        jumps = np.add.reduceat((changes[rows] * is_jump).ravel(), firsts)
-        turns, periods = (
-            abs(jumps[1:] + jumps[:-1]) < UNEQUAL * abs(jumps[:-1]),
-            firsts[2:] - firsts[:-2],
-        )
-        is_square &= turns[:-2] & turns[1:-1] & turns[2:]
-        is_square &= abs(np.diff(periods)) <= UNEVEN * periods[1:] + 1
-        is_jump[owners[3:][is_square]] = False
+    found = np.empty(len(firsts := np.flatnonzero(is_first)), JUMP)
+    found["row"], found["at"] = rows[firsts // count], start + firsts % count
+    found["size"] = np.add.reduceat((changes[rows] * is_jump).ravel(), firsts)
+    jumps = np.concatenate([earlier, found[found["at"] >= start + JUMP_ROWS]])
+    jumps = jumps[jumps["row"].argsort(kind="stable")]
+    is_jump[np.isin(rows, _square_rows(jumps, start))] = False
     changes[rows] *= ~is_jump
+    return jumps
+
+
+def _square_rows(jumps: Jumps, start: int) -> Ints:
+    """Those with four jumps that go evenly up and down, of which the last is in the window."""
+    rows, sizes, periods = jumps["row"], jumps["size"], jumps["at"][2:] - jumps["at"][:-2]
+    turns = abs(sizes[1:] + sizes[:-1]) < UNEQUAL * abs(sizes[:-1])
+    is_square = (rows[3:] == rows[:-3]) & turns[:-2] & turns[1:-1] & turns[2:]
+    is_square &= abs(periods[1:] - periods[:-1]) <= UNEVEN * periods[1:] + 1
+    return np.asarray(rows[3:][is_square & (jumps["at"][3:] > start - JUMP_ROWS)])

@@ -1,5 +1,6 @@
 import numpy as np
 import pytest
+from support.known import xfail_always
 
 import swingwatch
 from bench.detection.band_trials import first_word, ordinary_day
@@ -12,7 +13,7 @@ from swingwatch.estimator.model import GROWING
 from swingwatch.phasor.frequency import in_absolute_hz
 
 
-@pytest.mark.xfail(reason="SG2: no PMU meters the line from the source", strict=True)
+@xfail_always(reason="SG2: no PMU meters the line from the source")
 def test_sg2_an_area_that_is_fed_over_an_unmetered_line_is_not_named():
     """Area 4 feeds 3 and 2, and 2 passes that on. Nobody meters the line from 4 to 2."""
     readings = {0: {2: -0.9}, 1: {2: -0.8}, 2: {0: 0.9, 1: 0.8}, 3: {4: -1.0}, 4: {5: 0.0}}
@@ -24,19 +25,26 @@ def test_sg2_an_area_that_is_fed_over_an_unmetered_line_is_not_named():
     assert source is None or source.area == 4
 
 
-@pytest.mark.xfail(reason="SG3: it reads under four times the learnt level", strict=True)
+@xfail_always(reason="SG3: it reads under four times the learnt level")
 def test_sg3_a_slow_swing_of_five_times_ambient_is_never_quiet():
     _, _, is_quiet_at_times, _ = first_word("0.1 to 5 Hz", "mhz", 31053)
     assert not is_quiet_at_times
 
 
-@pytest.mark.xfail(reason="SG4: about 2 Mvar of noise and switching pass for a swing", strict=True)
+@xfail_always(reason="SG4: about 2 Mvar of noise and switching pass for a swing")
 def test_sg4_an_ordinary_day_has_no_warning():
     _, _, warnings = ordinary_day(31085)
     assert not warnings
 
 
-@pytest.mark.xfail(reason="JE6: a new area has not yet seen the mode come and go", strict=True)
+def alarms_of(folder, mhz):
+    """Each sensor is an area."""
+    path = folder / "a.npz"
+    np.savez(path, freq_hz=60 + mhz / 1000, area_of_sensor=range(len(mhz)), rate=30)
+    return [each.alarm for each in swingwatch.analyze(path).alarms]
+
+
+@xfail_always(reason="JE6: a new area has not yet seen the mode come and go")
 def test_je6_a_loud_healthy_mode_is_not_growing_in_an_areas_first_minute():
     rng = np.random.default_rng(8)
     mhz = ambient_mhz(200, rng) + 12 * rung_by_noise_mhz(200, 0.25, 6, rng)
@@ -45,17 +53,15 @@ def test_je6_a_loud_healthy_mode_is_not_growing_in_an_areas_first_minute():
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="JE10: the alarms take the area's warning for a harmonic", strict=True)
+@xfail_always(reason="JE10: the alarms take the area's warning for a harmonic")
 def test_je10_a_swing_just_beside_a_tones_double_has_an_alarm(tmp_path):
     turn, rng = 2 * np.pi * np.arange(70 * 30) / 30, np.random.default_rng(0)
     mhz = 60 * np.sin(0.35 * turn) + rng.normal(0, 0.5, (10, len(turn)))
     mhz[0] += 22 * np.sin(0.712 * turn)
-    np.savez(path := tmp_path / "a.npz", freq_hz=60 + mhz / 1000, area_of_sensor=range(10), rate=30)
-    alarms = swingwatch.analyze(path).alarms
-    assert any((each.alarm.frequency_hz or 0) > 0.7 for each in alarms)
+    assert any((alarm.frequency_hz or 0) > 0.7 for alarm in alarms_of(tmp_path, mhz))
 
 
-@pytest.mark.xfail(reason="JE41: one exponential is fitted to a rise that levels off", strict=True)
+@xfail_always(reason="JE41: one exponential is fitted to a rise that levels off")
 def test_je41_a_tone_that_has_all_but_reached_its_size_is_not_growing():
     since_s = np.arange(-40 * 30, 30 * 30).clip(0) / 30
     mhz = ambient_mhz(70, np.random.default_rng(0))
@@ -63,16 +69,41 @@ def test_je41_a_tone_that_has_all_but_reached_its_size_is_not_growing():
     assert not any(GROWING in fit.swings["kind"] for end, fit in watch(mhz, Monitor()) if end > 54)
 
 
-@pytest.mark.xfail(reason="JE45: a brief burst is lost in a spectrum of 4 s", strict=True)
+@xfail_always(reason="JE45: a brief burst is lost in a spectrum of 4 s")
 def test_je45_a_fast_burst_of_five_cycles_is_reported():
     day = Day.draw(40, 60, np.random.default_rng(0), switching=False)
     day.signals["mhz"][:, 1920:1935] += 40 * np.sin(2 * np.pi * 19 * np.arange(15) / 60)
     assert any(len(fit.swings) for _, fit in day.watch(first_end=30))
 
 
-@pytest.mark.xfail(reason="CT15: the angles of a thinned stream are unevenly timed", strict=True)
+@xfail_always(reason="CT15: the angles of a thinned stream are unevenly timed")
 def test_ct15_a_thinned_stream_gives_the_frequency_that_it_sends():
     time_s = np.arange(500) * 60 // 25 / 60
     angle_rad = 2 * np.pi * 0.04 * time_s + np.random.default_rng(0).normal(0, 2e-5, (1, 500))
     hz = in_absolute_hz(np.full((1, 500), 60.04), angle_rad, 25)
     assert np.nanmax(abs(hz - 60.04)) < 0.001
+
+
+@pytest.mark.slow
+@xfail_always(reason="JE15: with under ten areas, one witness confirms")
+def test_je15_one_faulty_pmu_among_nine_areas_raises_no_emergency(tmp_path):
+    mhz = np.random.default_rng(0).normal(0, 0.5, (9, 50 * 30))
+    mhz[0] += 30 * np.sin(2 * np.pi * 0.6 * np.arange(50 * 30) / 30)
+    assert not any(alarm.level == "emergency" for alarm in alarms_of(tmp_path, mhz))
+
+
+@xfail_always(reason="JE24: a warning stands, and takes the ringdown's size")
+def test_je24_a_ringdown_is_not_counted_into_a_tones_warning():
+    time_s = np.arange(70 * 30) / 30
+    mhz = ambient_mhz(70, np.random.default_rng(0)) + 12 * np.sin(2 * np.pi * 0.5 * time_s)
+    turn = 2 * np.pi * 0.49 * (time_s - 40).clip(0)
+    mhz += 100 * np.exp(-0.08 * turn) * np.sin(turn)
+    warnings = [own for _, fit in watch(mhz, Monitor()) for own in fit.swings if own["kind"]]
+    assert max(own["mhz"] for own in warnings) < 20
+
+
+@pytest.mark.slow
+@xfail_always(reason="JE29: a calm frequency in two decimals looks frozen")
+def test_je29_a_calm_grid_in_two_decimals_raises_no_alarm(tmp_path):
+    mhz = ambient_mhz(100, np.random.default_rng(0), loudness=0.3) + 1
+    assert not alarms_of(tmp_path, mhz.round(-1))

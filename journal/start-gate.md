@@ -97,7 +97,7 @@ about a hundred elections in a row that it won, and of which no entry reached an
 ### Founding
 
 A new cluster is founded only if all three keepers answer, and none knows of an earlier one. The signs are an entry past term 1, a
-half-finished rejoin, a folder set aside, the mark in `founded/`, and sealed records in a store. Term 1 holds only the initial membership, so a crash during
+half-finished rejoin, a folder set aside, the mark in `founded/`, and any sealed file in a store, where each keeper puts one once it has voted. Term 1 holds only the initial membership, so a crash during
 founding starts again cleanly. One disk with data beside two empty ones waits for an operator, unless every disk with data was restored from a backup.
 A disk that then starts alone is marked so until a second voter has joined it. Every committed entry is on it meanwhile, so after a stop it starts alone again.
 
@@ -140,9 +140,10 @@ Only disks of the latest generation that any disk shows are ranked, whichever le
 |---|---|---|
 | A quorum of logs, or a last voter | As above | If the earlier generation had gone on since, all of those disks would be old copies. |
 | A disk that is alone, beside at most one earlier disk of its ledger, which is not alone | It starts alone again | If the earlier one had gone on since, on two disks, then a second disk would still show it, unless two are bad. |
+| Two logs that are all the voters by the better one, which is past every rejoining member's point. All keepers are here, and the earlier disks are no quorum. | Those two start | Every entry and change of voters that they committed is on both, so one bad disk hides none. |
 | Anything else | None, until an operator names a disk in `ledger recover` | That marks the loss, and begins a generation after both. |
 
-If every disk of the latest generation is gone or moved away, nothing shows that it existed. A majority of earlier disks then starts with no mark.
+If every disk of the latest generation is gone or moved away, the marks in `founded/` still show that it existed.
 
 `tests/ledger/test_gate_model.py` runs the real `decide` in a seeded model of Raft with rejoins, starts alone, recoveries, and disks that are emptied, put back or mounted late.
 No record was dropped in 12,000 runs of 40 steps with three members, nor in as many with five. The model has no disk that etcd cannot start on, no witness and no `ledger lost`.

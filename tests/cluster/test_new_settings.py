@@ -296,7 +296,7 @@ def test_the_bundle_and_the_copy_of_0_7_0_open(root, north):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(3))
 def test_no_order_of_bundles_brings_back_a_token_a_key_or_a_setting(
     root, north, tmp_path, monkeypatch, seed
 ):

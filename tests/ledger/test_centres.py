@@ -27,7 +27,9 @@ from swingwatch.cluster.placement import check_change, check_placement, cost_of_
 from swingwatch.config import NodeContext, save_config
 from swingwatch.drill.centres import place
 from swingwatch.errors import UserError
+from swingwatch.ledger import replacement
 from swingwatch.ledger.chain import Unavailable
+from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.first_centre import may_go_unfenced
 from swingwatch.ledger.gate import Report
 from swingwatch.ledger.members import has_quorum
@@ -248,6 +250,45 @@ async def test_bk6_a_keeper_of_the_second_centre_refuses_an_unfenced_order(tmp_p
         order = Order(stay=stay, lost=" ".join(MAIN), promote=True, is_unfenced=True)
         await report_of(cluster, BACKUP[0], order)
         await complains(cluster, BACKUP[0], "--fenced")
+
+
+@pytest.mark.slow
+async def test_bk7_a_promoted_centre_has_a_power_cut_and_then_all_start(tmp_path):
+    async with two_centres(tmp_path, witness=False) as cluster, cluster.client() as ledger:
+        await append_refusals(ledger, 5)
+        await cluster.stop(*MAIN)
+        await operate(cluster, "promote", "backup", "--fenced")
+        head = await append_refusals(ledger, 5)
+        await cluster.voting(*BACKUP)
+        await archive.eventually(lambda: not list(tmp_path.glob("data/*/etcd/alone")))
+        await cluster.stop(*BACKUP)
+        cluster.start(*MAIN, *BACKUP)
+        await cluster.voting()
+        assert await ledger.verify_chain() == head
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_orderly", [True, False])
+async def test_lf3_a_member_that_cannot_rejoin_keeps_no_other_out(
+    tmp_path, monkeypatch, is_orderly
+):
+    def begin_join(disk, real=Disk.begin_join):
+        if disk.folder.name == BACKUP[1]:
+            raise OSError("the disk is dead")
+        real(disk)
+
+    monkeypatch.setattr(Disk, "begin_join", begin_join)
+    monkeypatch.setattr(replacement, "LAST_SPARE_S", 3600 if is_orderly else 1, raising=False)
+    async with two_centres(tmp_path, witness=False) as cluster, cluster.client() as ledger:
+        head = await append_refusals(ledger, 5)
+        await cluster.stop(BACKUP[1])
+        cluster.start(BACKUP[1])
+        await complains(cluster, BACKUP[1], "the disk is dead")
+        await cluster.stop(BACKUP[0])
+        if is_orderly:
+            await cluster.keepers[BACKUP[0]].leave_word()
+        cluster.start(BACKUP[0])
+        assert await ledger.head(timeout_s=60) == head
 
 
 @asynccontextmanager

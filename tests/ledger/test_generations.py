@@ -9,7 +9,7 @@ from swingwatch.ledger.backup import LedgerCopy, make_disk
 from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.gate import Report, decide
 from swingwatch.ledger.keeper import Keeper
-from swingwatch.ledger.wal import GENERATION_TERMS, LogEnd
+from swingwatch.ledger.wal import GENERATION_TERMS, LogEnd, Membership, Voters
 
 A, B, C = (f"ledger-{number}" for number in range(3))
 EMPTY = Report(phase="waiting", has_history=True)
@@ -62,6 +62,16 @@ def test_a_restored_disk_that_has_served_nothing_holds_up_no_majority():
     assert plan_of(OLD, OLD, cut_short) == ("restart", "ab")
     assert plan_of(NEW, NEW, disk(0, cluster=9, is_restored=True)) == ("restart", "ab")
     assert plan_of(EMPTY, disk(0, cluster=8, is_restored=True), cut_short) == ("recover", "c")
+
+
+def test_bk7_a_promoted_centre_restarts_if_it_had_all_the_votes():
+    def promoted(*voters):
+        return [disk(5, membership=Membership(n, 10, [Voters(frozenset(voters))])) for n in (1, 2)]
+
+    assert plan_of(OLD, OLD, *promoted(1, 2)) == ("restart", "cd")
+    assert plan_of(EMPTY, EMPTY, *promoted(1, 2)) == ("restart", "cd")
+    assert plan_of(EMPTY, EMPTY, *promoted(1, 2, 3, 4)) is None
+    assert plan_of(OLD, OLD, OLD, *promoted(1, 2)) is None
 
 
 async def record_alone_on_a(cluster, patch, *, is_restored=False):
@@ -130,3 +140,16 @@ async def test_a_majority_that_returns_goes_on_only_by_order_and_with_a_mark_of_
     async with cluster.client() as reader:
         head = await reader.head()
     assert head.follows_loss and head.hash == before.hash
+
+
+@pytest.mark.slow
+async def test_js29_earlier_disks_do_not_start_although_the_later_one_is_gone(cluster, monkeypatch):
+    with monkeypatch.context() as patch:
+        await record_alone_on_a(cluster, patch)
+    cluster.wipe(A)
+    start_with_volumes(cluster, B, C)
+    for name in cluster.names:
+        await complains(cluster, name, "from before a recovery or restore")
+    assert await operate(cluster, "recover", B, "--accept-loss") == 0
+    async with cluster.client() as reader:
+        assert (await reader.head(timeout_s=PATIENCE_S)).follows_loss

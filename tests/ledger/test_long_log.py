@@ -1,13 +1,18 @@
 """The log of a member that has run for a long time."""
 
+import asyncio
 import random
 import sys
 
 import google_crc32c
 import numpy as np
 import pytest
+from support.ledger import append_refusals, eventually, live_ledger
 
-from swingwatch.ledger import wal
+from swingwatch.config import NodeContext
+from swingwatch.ledger import scrub, wal
+from swingwatch.ledger.disk import Disk
+from swingwatch.ledger.etcd import put
 from swingwatch.ledger.wal import Log, LogEnd, protobuf
 from swingwatch.native import raft_log
 
@@ -76,3 +81,29 @@ def test_the_kernel_reads_what_plain_python_does_and_stays_within_a_damaged_file
         before = [row for row in whole if row[4] <= at]
         assert scan(content[:at]) == before
         assert scan(content[:at] + chance.randbytes(1) + content[at + 1 :])[: len(before)] == before
+
+
+def test_lf5_a_flipped_bit_in_an_older_file_is_found(tmp_path):
+    disk = Disk(NodeContext(tmp_path, None, "ledger-0"))
+    first, _ = wal.log_files(write_log(disk.etcd, 10))
+    assert not disk.log_damage(10)
+    first.write_bytes(first.read_bytes().replace(protobuf(0, TERM, 3), protobuf(0, TERM, 2)))
+    assert "is damaged" in disk.log_damage(10)
+
+
+@pytest.mark.slow
+async def test_lf5_a_lost_sector_of_the_log_is_mended_while_etcd_runs(
+    tmp_path, monkeypatch, caplog
+):
+    monkeypatch.setattr(scrub, "WHOLE_EVERY_S", 1)
+    async with live_ledger(tmp_path) as cluster, cluster.client() as ledger:
+        await ledger.etcd.transact([put(b"filler", b"L" * 4000)])
+        head = await append_refusals(ledger, 5)
+        disk = cluster.keepers["ledger-0"].disk
+        with wal.log_files(disk.etcd)[0].open("r+b") as file:
+            file.seek(file.read(1 << 20).index(b"L" * 99))
+            file.write(bytes(1024))
+        await eventually(lambda: asyncio.sleep(0, "ledger-0: rejoining" in caplog.text))
+        await eventually(lambda: asyncio.sleep(0, (disk.etcd / "proved").exists()))
+        await cluster.voting()
+        assert wal.read_log_end(disk.etcd) and await ledger.verify_chain() == head

@@ -189,13 +189,12 @@ async def test_the_advice_leads_back_to_the_true_disks_after_a_needless_recovery
     put_back(cluster, "true", B)
     put_back(cluster, "true", C)
     cluster.start(B, C)
-    await complains(cluster, B, f"move away the folder of {A}.")
-    await cluster.stop(A)
-    cluster.wipe(A)
-    cluster.start(A)
+    for name in cluster.names:
+        await complains(cluster, name, "Name the disk to go on from")
+    assert await operate(cluster, "recover", B, "--accept-loss") == 0
     await cluster.voting()
     async with cluster.client() as reader:
-        assert await reader.verify_chain() == head
+        assert await reader.verify_chain() == after_loss(head)
 
 
 @pytest.mark.parametrize("has_read_the_head", [False, True])
@@ -219,12 +218,12 @@ async def test_a_follower_notices_that_the_ledger_went_back_to_a_backup(
             await asyncio.wait_for(anext(entries), PATIENCE_S)
 
 
-async def test_no_ledger_is_founded_beside_sealed_records(tmp_path, monkeypatch):
+async def test_js28_no_ledger_is_founded_beside_stores_that_have_known_one(tmp_path, monkeypatch):
     monkeypatch.setattr(keeper, "STORES_S", 30)
     async with open_rig(tmp_path, monkeypatch) as rig:
         rig.start()
         async with live_ledger(tmp_path, rig.config) as cluster, cluster.client(A) as ledger:
-            await ledger.archive.put_sealed("ledger-000000000512-00", b"records")
+            await eventually(ledger.archive.sealed_names)
             await cluster.stop(A, B, C)
             put_away(cluster, "true")
             shutil.rmtree(tmp_path / "founded", ignore_errors=True)

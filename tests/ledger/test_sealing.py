@@ -3,8 +3,11 @@
 import asyncio
 import runpy
 from contextlib import aclosing, suppress
+from functools import partial
 
+import msgspec
 import pytest
+import zstandard
 from msgspec.structs import replace
 from support.archive import open_rig
 from support.ledger import (
@@ -20,9 +23,11 @@ from support.ledger import (
 
 from swingwatch.arrays import HEARD_FOR_S, STEP_S
 from swingwatch.config import save_config
-from swingwatch.ledger import keys, upkeep
+from swingwatch.gateway.alarms.log import SNAPSHOT_EVERY
+from swingwatch.ledger import events, keys, upkeep
 from swingwatch.ledger.chain import Fenced, Unavailable
 from swingwatch.ledger.members import status_of
+from swingwatch.ledger.sealed import Segment
 
 pytestmark = pytest.mark.slow
 
@@ -210,3 +215,37 @@ async def test_a_full_ledger_can_be_recovered(stores):
         assert await operate(cluster, "recover", last, "--accept-loss") == 0
         async with cluster.client() as ledger:
             assert await ledger.verify_chain() == after_loss(full)
+
+
+async def test_lf6_a_name_that_other_bytes_have_taken_does_not_stop_the_sealing(
+    stores, monkeypatch
+):
+    monkeypatch.setattr(upkeep, "ROUND_S", 3600)
+    async with live_ledger(stores.root, stores.config) as cluster, cluster.client() as ledger:
+        stores.start()
+        head = await append_refusals(ledger, 160, batch=20, areas=AREAS)
+        keeper = cluster.keepers["ledger-0"]
+        entries = await keeper._upkeep._oldest_segment(0)
+        with monkeypatch.context() as patch:
+            patch.setattr(zstandard, "ZstdCompressor", partial(zstandard.ZstdCompressor, -5))
+            earlier = Segment.pack(entries)
+        assert earlier != Segment.pack(entries)
+        await keeper._archive.put_sealed(earlier.summary().name, msgspec.msgpack.encode(earlier))
+        assert await keeper._upkeep.seal() and await keeper._upkeep.seal()
+        async with cluster.client("gateway-0") as reader:
+            assert await reader.verify_chain() == head
+
+
+@pytest.mark.parametrize("revisions", [1, 10**9], ids=["in time", "once it is full"])
+async def test_lf8_the_alarm_log_is_trimmed_to_leave_room_for_records(
+    stores, monkeypatch, revisions
+):
+    monkeypatch.setattr(upkeep, "COMPACT_AFTER_REVISIONS", revisions)
+    stores.config.ledger.quota_mib = 1
+    async with live_ledger(stores.root, stores.config) as cluster, cluster.client() as ledger:
+        for first in range(0, 3200, 50):
+            writes = (events.event_writes(f"a/{first + k}", bytes(200)) for k in range(50))
+            steps = {str(step): step for each in writes for step in each}.values()
+            await ledger.etcd.transact(list(steps), timeout_s=60)
+        assert (await append_refusals(ledger, 5)).sequence == 5
+        assert len(await ledger.events.after(timeout_s=60)) > SNAPSHOT_EVERY

@@ -1,13 +1,15 @@
-"""A loss of packets must not restart a member whose absence would not help."""
+"""A leader gives way for lost packets or a slow disk, but only where that helps."""
 
 import asyncio
 
 import pytest
+from support.ledger import eventually, live_ledger
 
 from swingwatch.cluster.local import create_local
 from swingwatch.config import NodeContext
-from swingwatch.ledger import leadership
-from swingwatch.ledger.etcd import Etcd
+from swingwatch.ledger import leadership, members
+from swingwatch.ledger.etcd import Etcd, put
+from swingwatch.ledger.sync_times import TOTALS
 
 
 @pytest.mark.parametrize(
@@ -25,3 +27,39 @@ async def test_a_leader_steps_aside_only_if_it_loses_packets_to_most_members(
         done, _ = await asyncio.wait([loss], timeout=20 if is_due else 0.2)
         loss.cancel()
         assert bool(done) == is_due
+
+
+@pytest.mark.slow
+async def test_lf4_a_leader_hands_over_only_if_its_disk_alone_is_slow(tmp_path, monkeypatch):
+    async def metrics(etcd, member, real=Etcd.metrics):
+        """etcd's own, with as much more time for each sync as `delays` says."""
+        found = dict(TOTALS.findall(await real(etcd, member)))
+        count, (before, total_s) = int(found[b"count"]), totals.get(member.name, (0, 0))
+        totals[member.name] = count, total_s + (count - before) * delays.get(member.name, 10)
+        line = b"etcd_disk_wal_fsync_duration_seconds_%s %f\n"
+        total_s = float(found[b"sum"]) + totals[member.name][1]
+        return line % (b"count", count) + line % (b"sum", total_s)
+
+    async def has_moved():
+        await ledger.etcd.transact([put(b"filler", b"")], timeout_s=60)
+        return moves
+
+    async def transfer_lead(*arguments, real=members.transfer_lead):
+        await real(*arguments)
+        moves.append(await cluster.leader())
+
+    delays, totals, moves = {}, {}, []
+    monkeypatch.setattr(Etcd, "metrics", metrics)
+    monkeypatch.setattr(members, "transfer_lead", transfer_lead)
+    monkeypatch.setattr(leadership, "SYNC_LOOK_S", 0.5)
+    async with live_ledger(tmp_path) as cluster, cluster.client() as ledger:
+        for _ in range(30):
+            assert not await has_moved()
+            await asyncio.sleep(0.1)
+
+        async def leads_slowly_no_more():
+            leader = await cluster.leader()
+            delays.update({name: 10 * (name == leader) for name in cluster.names})
+            return await has_moved()
+
+        await eventually(leads_slowly_no_more)

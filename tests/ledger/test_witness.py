@@ -2,10 +2,13 @@
 
 import asyncio
 import shutil
+import signal
 
 import pytest
 from support.ledger import append_refusals, complains, eventually
 
+from swingwatch.ledger import keeper as keepers
+from swingwatch.ledger import leadership
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.legacy import Legacy
 from swingwatch.ledger.reports import ask_keeper
@@ -32,6 +35,21 @@ async def test_two_members_go_on_after_each_has_been_restarted(cluster, ledger):
         assert await ledger.head(timeout_s=60) == head
     cluster.start(C)
     await cluster.voting()
+
+
+async def test_lf2_a_member_resumes_between_two_that_cannot_reach_each_other(
+    cluster, ledger, monkeypatch
+):
+    async def ask_keepers(context, nodes, real=keepers.ask_keepers):
+        return await real(context, [n for n in nodes if {context.name, n.name} != {A, C}])
+
+    monkeypatch.setattr(keepers, "ask_keepers", ask_keepers)
+    monkeypatch.setattr(leadership, "ask_keepers", lambda *_: asyncio.sleep(0.1, {}))
+    cluster.signal(C, signal.SIGSTOP)
+    head = await append_refusals(ledger, 5)
+    await stop_in_order(cluster, B)
+    cluster.start(B)
+    assert await ledger.head(timeout_s=60) == head
 
 
 async def test_a_node_that_is_told_to_stop_leaves_its_digest(cluster):

@@ -1,5 +1,6 @@
 """One member's folder."""
 
+import errno
 import hashlib
 import os
 import shutil
@@ -13,7 +14,7 @@ from swingwatch.archive.batch import checked, digest_of, with_checksum
 from swingwatch.config import NodeContext
 from swingwatch.files import read_at_most, sync_folder, write_durably
 from swingwatch.ledger.chain import Mark
-from swingwatch.ledger.wal import LogEnd, log_files, read_log_end, read_newest
+from swingwatch.ledger.wal import DamagedLog, Log, LogEnd, log_files, read_log_end, read_newest
 
 ROOM_BYTES = 160 << 20  # etcd allocates two log files of 64 MB as it starts
 FOUNDING_TERM = 1  # entries of this term are written at the first start, before any election
@@ -57,6 +58,17 @@ class Disk:
         if log is None:
             return None, self._set_aside.exists() or (self.etcd / "member" / "wal").exists()
         return log, log.term > FOUNDING_TERM
+
+    def log_damage(self, least_index: int) -> str:
+        """Of a running member's log, as it is on the disk. etcd reads that only at a start."""
+        try:
+            for path in log_files(self.etcd):
+                with path.open("rb") as file:
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            last = Log(self.etcd).end.index
+        except OSError as error:  # etcd may just have deleted an old file
+            return str(error) if isinstance(error, DamagedLog) or error.errno == errno.EIO else ""
+        return f"its log breaks off at entry {last}" if last < least_index else ""
 
     def is_mid_join(self) -> bool:
         return self._joining.exists() or (self._set_aside.exists() and not self.etcd.exists())
@@ -103,12 +115,15 @@ class Disk:
         content = with_checksum(msgspec.msgpack.encode(newest))
         write_durably((folder or self.etcd) / NEWEST_FILE, content)
 
-    def note_founded(self) -> None:
-        """From now on, this member founds no ledger unless an operator orders it."""
-        if not self.founded.exists():
+    def note_founded(self, generation: int | None = None) -> None:
+        """From now on, only an operator's order founds a ledger, or goes back a generation."""
+        if not self.founded.exists() or generation not in (None, self.generation()):
             self.founded.parent.mkdir(exist_ok=True)
-            write_durably(self.founded, b"")
+            write_durably(self.founded, with_checksum(b"%d" % (generation or 0)))
             sync_folder(self.founded.parent.parent)
+
+    def generation(self) -> int:
+        return int(checked(read_at_most(self.founded, NEWEST_BYTES)) or 0)
 
     def identity(self) -> int | None:
         """Changes when the log's folder is removed or replaced under a running etcd."""

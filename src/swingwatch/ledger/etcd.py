@@ -143,6 +143,9 @@ class Etcd:
         answer = await self._send(member, f"v3/{path}", msgspec.json.encode(body), timeout_s)
         return msgspec.json.decode(answer, type=reply, strict=False)
 
+    async def metrics(self, member: Node) -> bytes:
+        return await self._send(member, "metrics", b"", TIMEOUT_S)
+
     async def ask_any(
         self, path: str, body: Json, reply: type[Reply], timeout_s: float = TIMEOUT_S
     ) -> Reply:

@@ -27,6 +27,9 @@ from swingwatch.ledger.etcd import (
 from swingwatch.ledger.summed import read_summed, summed_delete, summed_put
 
 KEPT_EVENTS = 5000
+NEWER_SHARE = 1 / 4  # of the ledger's quota. Fewer events are kept if they would take more
+FEWEST_EVENTS = 300  # the alarm log needs its last snapshot, and takes one every 256 entries
+OVERHEAD_BYTES = 400  # that etcd takes for an event's keys and sum
 MAX_EVENT_BYTES = 512 << 10
 TRIMMED_AT_ONCE = 1000
 BULK_TIMEOUT_S = 60.0
@@ -66,6 +69,7 @@ class EventLog:
 
     def __init__(self, etcd: Etcd, quota_mib: int) -> None:
         self._etcd, self.bundle_bytes = etcd, BUNDLES_SHARE * (quota_mib << 20)
+        self._newer_bytes = NEWER_SHARE * (quota_mib << 20)
 
     async def add(self, key: str, value: bytes, *, timeout_s: float = TIMEOUT_S) -> LoggedEvent:
         """Returns the event that holds the key: this one, or an earlier one. Safe to repeat.
@@ -131,6 +135,17 @@ class EventLog:
             await self._etcd.transact(
                 [step for pair in excess[-TRIMMED_AT_ONCE:] for step in summed_delete(pair.key)]
             )
+
+    async def trim_to_size(self, *, is_full: bool) -> None:
+        """A full ledger takes no bundle, so it drops what the oldest bundles would hold."""
+        events = await self.after(timeout_s=BULK_TIMEOUT_S)
+        sizes = accumulate(len(event.value) + OVERHEAD_BYTES for event in reversed(events))
+        kept = max(FEWEST_EVENTS, sum(size <= self._newer_bytes for size in sizes))
+        if not is_full:
+            await self.trim(kept)
+        elif len(events) > kept + kept // 10:  # more than `trim` leaves
+            places = [keys.EVENTS + each.key.encode() for each in events[:-kept][:TRIMMED_AT_ONCE]]
+            await self._etcd.transact([step for place in places for step in summed_delete(place)])
 
     async def _bundle(self, events: list[LoggedEvent]) -> None:
         bundle = _bundled(events)

@@ -29,7 +29,7 @@ class Outlook(Struct, frozen=True):
     member_id: int
     misses_leader: bool
     is_damaged: bool
-    disk_wait_s: float = 0.0  # a keeper of 0.6.0 reads no report without it
+    disk_wait_s: float = 0.0  # for a sync of the log, or 0 if that is not known
 
 
 class Report(Struct, kw_only=True):
@@ -45,6 +45,7 @@ class Report(Struct, kw_only=True):
     # the copy may be sound, as on a full volume.
     is_failing: bool = False
     has_history: bool = False  # the disk, its mark or the stores show that there has been a ledger
+    generation: int = 0  # in which it last voted, by that mark
     is_empty: bool = False  # the disk itself does not
     is_restored: bool = False  # from a backup, by an operator who accepted the loss
     is_recovering: bool = False  # a recovery from it was cut short, and may have raised its term
@@ -96,7 +97,10 @@ def decide(
     latest = {name: reports[name] for name in stays if name not in earlier}
     logs = {name: r.log for name, r in latest.items() if r.log and name not in failing}
     quorum = size // 2 + 1
-    if starters := _most_advanced(logs, quorum):
+    starters = _most_advanced(logs, quorum)
+    if everyone_is_here and len(earlier) < quorum:  # or the earlier disks may have gone on together
+        starters = starters or _only_two_voters(logs, latest)
+    if starters:
         if ahead := _ahead_of(logs[starters[0]], latest):
             return (
                 f"etcd cannot start on {' and '.join(ahead)}, which may hold records that the "
@@ -114,14 +118,15 @@ def decide(
         return (
             f"{' and '.join(earlier)} may hold records from before a recovery or restore, and "
             f"{' and '.join(later)} from after it. Name the disk to go on from in `swingwatch "
-            f"ledger recover`. To undo that recovery, you can also move away the folder of "
-            f"{' and '.join(later)}."
+            "ledger recover`."
         )
     if failing:
         refused = sum(not reports[name].log for name in failing)
         return _advice_on(failing, others=list(logs) if refused >= quorum else [])
     too_few = f"fewer than {quorum} disks hold the ledger ({', '.join(holders) or 'none'})"
-    if len(holders) >= quorum:
+    if holders and set(holders) <= set(earlier):
+        too_few = f"the disks of {' and '.join(holders)} are from before a recovery or restore"
+    elif len(holders) >= quorum:
         too_few = f"{' and '.join(holders)} hold different ledgers, or have not finished a rejoin"
     if holders:
         return f"{too_few}: bring a disk back, or see `swingwatch ledger recover --help`"
@@ -147,9 +152,10 @@ def promotion(reports: Mapping[str, Report], *, accepts_loss: bool) -> StartPlan
 
 
 def superseded(reports: Mapping[str, Report]) -> list[str]:
-    """The disks from before a `recover` or `restore` that another disk shows."""
+    """The disks from before a `recover` or `restore` that another disk, or a mark, shows."""
     ends = {n: end for n, r in reports.items() if (end := r.log or r.left_at) and not r.is_restored}
-    latest = max((end.generation for end in ends.values()), default=0)
+    marked = (report.generation for report in reports.values())
+    latest = max((*marked, *(end.generation for end in ends.values())), default=0)
     return sorted(name for name, end in ends.items() if end.generation < latest)
 
 
@@ -253,6 +259,16 @@ def _most_advanced(logs: Mapping[str, LogEnd], quorum: int) -> list[str]:
     ours = [name for name, log in logs.items() if copies[log.cluster] >= quorum]
     ranked = sorted(ours, key=lambda name: logs[name], reverse=True)
     return ranked[:quorum] + [name for name in ranked[quorum:] if logs[name] == logs[ranked[0]]]
+
+
+def _only_two_voters(logs: Mapping[str, LogEnd], reports: Mapping[str, Report]) -> list[str]:
+    """As in a centre that was promoted. Each committed entry is on both their disks."""
+    if len(logs) != 2 or not (pair := _most_advanced(logs, 2)):
+        return []
+    first, second = (reports[name].membership for name in pair)
+    are_all = first and second and first.voters[-1].ids == {first.own_id, second.own_id}
+    points = (report.left_at for report in reports.values() if report.left_at)
+    return pair if are_all and all(point <= logs[pair[0]] for point in points) else []
 
 
 def lenders_to(own: Report, reports: Mapping[str, Report]) -> list[str]:

@@ -18,6 +18,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.config import Node, NodeContext
 from swingwatch.errors import UserError
 from swingwatch.ledger import members
@@ -46,19 +47,21 @@ from swingwatch.ledger.replacement import Replacement
 from swingwatch.ledger.reports import Order, ask_keeper, ask_keepers, first_keeper, serve_reports
 from swingwatch.ledger.scrub import Scrub
 from swingwatch.ledger.upkeep import Upkeep
-from swingwatch.ledger.wal import Log, LogEnd
+from swingwatch.ledger.wal import GENERATION_TERMS, Log, LogEnd
 from swingwatch.ledger.witness import Witness, leave_digest, may_resume, witness_of
 
 log = logging.getLogger(__name__)
 
+FOUNDED = "founded"  # a file in the stores, which shows that there has been a ledger
 POLL_S = 0.1
 PROBE_S = 0.5
 SETTLE_S = 0.3  # between etcd's exit and its restart; the log must not change meanwhile
 DEADLOCK_S = 60.0  # without a quorum, before giving way to a waiting keeper whoever else runs
 FAILED_STARTS = 3  # in a row, before a disk counts as damaged
 RETRY_S = 3.0  # with every keeper at the gate and no plan, before such a disk is tried again
-STORES_S = 1.0  # for the stores to say that they hold sealed records, before a ledger is founded
+STORES_S = 1.0  # for the stores to say that they hold any sealed file, before a ledger is founded
 ELECTING_S = 1.2  # without a leader, before anything is suspected
+REJOIN_S = 3.0  # for a rejoin or a plan to begin, before a disk that is as it was left goes on
 TURN_KEPT_S = 30.0  # once a rejoin is interrupted. One that always fails must not keep others out
 STEADY_S = 30.0  # an etcd that ran this long did not fail to start
 
@@ -75,7 +78,7 @@ class Keeper:
         self.disk, self._binary = Disk(context), binary
         self.process = EtcdProcess(context, binary, self.disk.etcd)
         self.report = Report()
-        self._archive, self._scrub = ledger.archive, Scrub(self.etcd, self.node)
+        self._archive, self._scrub = ledger.archive, Scrub(self.etcd, self.node, self.disk)
         self._replacement = Replacement(context, ledger, self.disk)
         self.leadership = Leadership(context, self.etcd)
         self._upkeep = Upkeep(context, ledger)
@@ -100,6 +103,8 @@ class Keeper:
                 tasks.create_task(self._upkeep.run())
                 tasks.create_task(self._sync_renames())
                 tasks.create_task(self._first_centre.seek_consent())
+                tasks.create_task(self._mark_the_stores())
+                tasks.create_task(self.leadership.keep_off_a_slow_disk(self._leads))
                 while True:
                     await self._admit_and_supervise()
         except* Exception as errors:
@@ -127,13 +132,21 @@ class Keeper:
             with suppress(OSError):  # etcd fails on such a disk too
                 await asyncio.to_thread(self.disk.sync_renames)
 
+    async def _mark_the_stores(self) -> None:
+        """No record is sealed for hours, and every member may be replaced before that."""
+        while True:
+            await asyncio.sleep(PROBE_S)
+            if self._has_voted:
+                with suppress(ArchiveUnavailable):
+                    return await self._archive.put_sealed(FOUNDED, b"1", is_urgent=True)
+
     def _own_report(self) -> Report:
         damage = self._scrub.damage and f"its copy is damaged: {self._scrub.damage}"
         problem = "; ".join(filter(None, [self.report.problem, damage, self._upkeep.problem]))
-        own = self._status
+        own, sync_s = self._status, self.leadership.syncs.mean_s
         return replace(
             self.report,
-            outlook=own and Outlook(own.header.member_id, not own.leader, bool(damage)),
+            outlook=own and Outlook(own.header.member_id, not own.leader, bool(damage), sync_s),
             problem=problem,
             settings_version=self.context.config.version,
             first_centre=choice_of(self.context.config),
@@ -175,6 +188,7 @@ class Keeper:
         self.report = await self._report_at_gate(holdings)
         self._seen_index, self._order = 0, Order()
         hopeful_at_s, asked = time.monotonic(), dict[str, str]()
+        resume_at_s = time.monotonic() + REJOIN_S
         while True:
             order, reports = self._order, await ask_keepers(self.context, self._expected())
             plan = await self._plan(reports)
@@ -184,12 +198,15 @@ class Keeper:
                 raise OSError(f"{self.disk.etcd} changed while etcd was stopped")
             if isinstance(plan, StartPlan) and self.node.name in plan.starters:
                 return await self._start_under(plan)
-            if sponsor := await self._sponsor():
-                if await self._may_join(sponsor, holdings, reports):
-                    return await self._join(sponsor)
-            elif self._needs_a_witness(reports) and (name := witness_of(self.node.name, reports)):
+            sponsor = await self._sponsor()
+            if sponsor and await self._may_join(sponsor, holdings, reports):
+                return await self._join(sponsor)
+            is_hopeless = not sponsor and len(reports) < len(self.others)
+            if (is_hopeless or time.monotonic() > resume_at_s) and (
+                name := self._witness_in(reports)
+            ):
                 return await self._resume(name, fingerprint)
-            elif isinstance(plan, str):
+            if not sponsor and isinstance(plan, str):
                 self._note_problem(plan)
                 for name in lenders_to(self.report, reports):
                     if asked.get(name) != reports[name].stay:
@@ -206,11 +223,17 @@ class Keeper:
         """Before this keeper has had a stay, so that no plan can have counted on it."""
         if (left := self._legacy.take()) is None:
             return False
-        reports, sponsor = await asyncio.gather(
-            ask_keepers(self.context, self.others), self._sponsor()
-        )
-        if sponsor or len(reports) == len(self.others):
-            return False
+        resume_at_s = time.monotonic() + REJOIN_S
+        while time.monotonic() < resume_at_s:
+            reports, sponsor = await asyncio.gather(
+                ask_keepers(self.context, self.others), self._sponsor()
+            )
+            if not sponsor and len(reports) < len(self.others):
+                break
+            # Members that all run may never come to the gate, if they cannot reach one another.
+            if sponsor or any(each.phase != "running" for each in reports.values()):
+                return False
+            await asyncio.sleep(POLL_S)
         (fingerprint, seen_index), (end, _) = left, await asyncio.to_thread(self.disk.inspect)
         self._seen_index = seen_index  # for a second crash before etcd has a leader
         return bool(end and end.index >= seen_index) and self.disk.fingerprint() == fingerprint
@@ -240,6 +263,7 @@ class Keeper:
             has_history=has_history
             or self.disk.founded.exists()
             or bool(await self._archive.sealed_names(STORES_S)),
+            generation=self.disk.generation(),
             is_empty=not has_history,
             is_restored=self.disk.restored.exists(),
             is_recovering=self.disk.recovering.exists(),
@@ -252,9 +276,9 @@ class Keeper:
             self.context, self._binary, self.disk.trial
         )
 
-    def _needs_a_witness(self, reports: Mapping[str, Report]) -> bool:
+    def _witness_in(self, reports: Mapping[str, Report]) -> str | None:
         can_start = self.report.log is not None and not self.report.is_failing
-        return can_start and len(reports) < len(self.others)
+        return witness_of(self.node.name, reports) if can_start else None
 
     async def _resume(self, witness: str, fingerprint: object) -> None:
         self.report = Report()  # no plan may count on its stay any more
@@ -345,6 +369,8 @@ class Keeper:
             return self.start_in_place()
         log.info("%s: no member holds a ledger; founding the ledger", self.node.name)
         self.disk.clear()
+        if self.disk.generation():
+            self._note_founded(0)
         token = hashlib.sha256("".join(sorted(plan.starters.values())).encode()).hexdigest()
         peers = {node.name: peer_url(node) for node in self.etcd.members}
         return self.process.start(joining_flags(peers, token=token))
@@ -356,12 +382,13 @@ class Keeper:
             raise Unavailable(f"{disk.lack_of_room()}: a start alone needs room for a second copy")
         has_lost = self._order.recover or disk.restored.exists() or disk.recovering.exists()
         try:
-            await make_only_voter(
+            generation = await make_only_voter(
                 self.context, self._binary, has_lost=has_lost, promotes=self._order.promote
             )
         except (Unavailable, OSError) as error:
             self._note_failed_start(str(error))
             raise
+        self._note_founded(generation)
 
     def start_in_place(self) -> None:
         # If the log vanishes just now, these flags make etcd fail: it has no peer to join.
@@ -470,7 +497,7 @@ class Keeper:
                 self._order, self._has_voted = replace(self._order, lost=""), True
                 self.report = Report(phase="running", stay=stay, plan=self.report.plan)
                 if status.raft_term > FOUNDING_TERM:
-                    self._note_founded()
+                    self._note_founded(status.raft_term // GENERATION_TERMS)
                 with suppress(Unavailable):
                     has_address = has_address or await members.announce(
                         self.etcd, self.node, status
@@ -488,9 +515,9 @@ class Keeper:
                 log.warning("%s: no quorum can form; stopping to compare disks", self.node.name)
                 return
 
-    def _note_founded(self) -> None:
+    def _note_founded(self, generation: int) -> None:
         try:
-            self.disk.note_founded()
+            self.disk.note_founded(generation)
         except OSError as error:
             self.report.problem = f"{self.disk.founded} cannot be written: {error.strerror}"
 
@@ -516,11 +543,11 @@ class Keeper:
         if len(reports) < len(expected) or "waiting" not in phases:
             return False
         is_stuck = is_stranded(self.report.plan, reports, self._size)
-        return (is_stuck and not self._is_starting_alone()) or leaderless_s > DEADLOCK_S
+        return (is_stuck and not self._is_starting_with_few()) or leaderless_s > DEADLOCK_S
 
-    def _is_starting_alone(self) -> bool:
+    def _is_starting_with_few(self) -> bool:
         plan = self.report.plan
-        return plan is not None and plan.kind == "recover" and not self._seen_index
+        return plan is not None and len(plan.starters) <= self._size // 2 and not self._seen_index
 
     def _hear(self, peer: str, order: Order) -> bool:
         return self.report.phase == "running" and self._witness.hear(peer, order)

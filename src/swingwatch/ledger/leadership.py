@@ -6,6 +6,7 @@
    member that stays without a quorum, although a quorum's keepers answer, needs new ones.
 3. A leader whose packets are being lost keeps its place by the heartbeats that get through, while
    records wait for seconds. Restarting it lets the others elect one of themselves.
+4. A leader whose disk alone is slow keeps its place too, and holds up every write. It hands over.
 """
 
 import asyncio
@@ -23,6 +24,7 @@ from swingwatch.ledger.etcd import Etcd
 from swingwatch.ledger.packet_loss import PacketLoss
 from swingwatch.ledger.process import election_ms
 from swingwatch.ledger.reports import ask_keepers, first_keeper
+from swingwatch.ledger.sync_times import SyncTimes
 
 log = logging.getLogger(__name__)
 
@@ -34,6 +36,9 @@ AT_A_START = 30  # doubled at each restart that brings none, as a large copy may
 LOSS_LOOK_S = 0.4
 ASIDE = 4  # timeouts for which a lossy leader stays down, or it would be the first to stand
 STEPS_ASIDE_EVERY_S = 60.0  # at most, as every link may be losing packets
+SYNC_LOOK_S = 3.0
+SLOW_SYNC_S = 0.25  # a write waits for two or three, and a read through the log gets 1 s
+FASTER = 4  # times, that other disks must be. So the lead stays where it is if all are slow
 
 
 class Leadership:
@@ -41,6 +46,7 @@ class Leadership:
         self._context, self._node, self._etcd = context, context.node, etcd
         self._others = [member for member in etcd.members if member != self._node]
         self._stalls = 0  # in a row
+        self.syncs = SyncTimes(etcd, self._node)
         self._stepped_aside_at_s = -inf
         self._timeout_s = election_ms(context.config.ledger) / 1000
 
@@ -74,6 +80,30 @@ class Leadership:
             await asyncio.sleep(LOSS_LOOK_S)
         log.warning("%s: the leader's packets are being lost", self._node.name)
         self._stepped_aside_at_s = time.monotonic()
+
+    async def keep_off_a_slow_disk(self, leads: Callable[[], bool]) -> None:
+        """It takes two looks in a row, since any disk is slow now and then."""
+        was_slow = False
+        while True:
+            await asyncio.sleep(SYNC_LOOK_S)
+            await self.syncs.look()
+            is_slow = leads() and self.syncs.mean_s > SLOW_SYNC_S
+            if is_slow and was_slow:
+                await self._hand_to_a_faster_disk(self.syncs.mean_s)
+            was_slow = is_slow
+
+    async def _hand_to_a_faster_disk(self, own_s: float) -> None:
+        faster = [
+            (each.outlook.disk_wait_s, name, each.outlook.member_id)
+            for name, each in (await ask_keepers(self._context, self._others)).items()
+            if each.votes and not each.is_damaged
+            if each.outlook and 0 < each.outlook.disk_wait_s < own_s / FASTER
+        ]
+        if len(faster) > len(self._etcd.members) // 2:  # or writes would still wait for this disk
+            _, name, member_id = min(faster)
+            log.warning("%s: a sync takes %.2f s, so %s is to lead", self._node.name, own_s, name)
+            with suppress(Unavailable):
+                await members.transfer_lead(self._etcd, self._node, member_id)
 
     async def wait_for_a_successor(self) -> None:
         await asyncio.sleep(self._stepped_aside_at_s + ASIDE * self._timeout_s - time.monotonic())

@@ -66,9 +66,12 @@ async def starts_when_empty(context: NodeContext, binary: Path, folder: Path) ->
 
 async def make_only_voter(
     context: NodeContext, binary: Path, *, has_lost: bool, promotes: bool = False
-) -> None:
+) -> int:
     """Every member must be stopped. It works on a copy, which takes the disk's place only once
-    etcd has started on it in the ordinary way. Raises Unavailable or OSError."""
+    etcd has started on it in the ordinary way. Gives its generation.
+
+    Raises Unavailable or OSError.
+    """
     disk, pause = Disk(context), asyncio.create_task(asyncio.sleep(PAUSE_S * has_lost))
     try:
         folder = await asyncio.to_thread(disk.begin_draft)
@@ -76,7 +79,8 @@ async def make_only_voter(
         # The time also orders it after recoveries that this disk has never heard of.
         generation = max(log.end.generation + 1, min(int(time.time()), LATEST_S))
         is_new = has_lost or promotes
-        log.commit_all(generation * GENERATION_TERMS if is_new else log.end.term + UNHEARD_TERMS)
+        term = generation * GENERATION_TERMS if is_new else log.end.term + UNHEARD_TERMS
+        log.commit_all(term)
         size_bytes = (folder / "member" / "snap" / "db").stat().st_size
         quota_bytes = max(size_bytes, hard_quota_bytes(context.config.ledger)) + SPARE_BYTES
         flags = {"quota-backend-bytes": quota_bytes}
@@ -93,6 +97,7 @@ async def make_only_voter(
         await asyncio.to_thread(disk.sync_draft)
         await pause
         disk.approve_draft()  # not in a thread, which could outlive a stop that drops the draft
+        return term // GENERATION_TERMS
     except BrokenChain as error:
         raise Unavailable(f"{disk.etcd} cannot be recovered from: {error}") from None
     finally:

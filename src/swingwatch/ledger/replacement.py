@@ -6,6 +6,7 @@ old one is known to have held, and shows no damage.
 
 import asyncio
 import logging
+import time
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 
@@ -21,6 +22,8 @@ from swingwatch.ledger.wal import LogEnd
 
 log = logging.getLogger(__name__)
 
+LAST_SPARE_S = 30.0  # that a member with no vote may go first. Its disk may be dead
+
 
 class Replacement:
     """Each method raises Unavailable, with what stands in the way."""
@@ -30,6 +33,7 @@ class Replacement:
         self._etcd = ledger.etcd
         self._others = [node for node in self._etcd.members if node != self._node]
         self._fatal_copies = 0  # in a row
+        self._yields_until_s = 0.0  # 0 unless it has waited for its turn since its last rejoin
 
     async def check_may_begin(self, sponsor: Node, old: Holdings) -> None:
         status = await self._status(sponsor)
@@ -57,10 +61,12 @@ class Replacement:
         voters = [member for member in listed if not member.is_learner]
         if not any(member.is_of(self._node) for member in voters):
             return
+        self._yields_until_s = self._yields_until_s or time.monotonic() + LAST_SPARE_S
         is_last_spare = len(voters) - 1 <= len(self._etcd.members) // 2
+        yields = is_last_spare and time.monotonic() < self._yields_until_s
         for node in (node for node in self._others if node.name in reports):
             has_vote = any(member.is_of(node) for member in voters)
-            goes_first = not has_vote and (is_last_spare or reports[node.name].keeps_turn)
+            goes_first = not has_vote and (yields or reports[node.name].keeps_turn)
             if reports[node.name].phase == "joining" or goes_first:
                 raise Unavailable(f"waiting for {node.name} to rejoin first")
 
@@ -103,7 +109,7 @@ class Replacement:
             if kept := await asyncio.to_thread(self._disk.keep_set_aside, str(error)):
                 log.error("%s: every member's copy is damaged; keeping %s", self._node.name, kept)
         self._disk.note_proved()
-        self._fatal_copies = 0
+        self._fatal_copies, self._yields_until_s = 0, 0.0
 
     async def note_fatal_copy(self) -> None:
         """Some damage ends any etcd that reads it, so the lead moves on with no look at the copy.

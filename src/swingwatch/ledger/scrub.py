@@ -8,7 +8,9 @@ from itertools import groupby
 from swingwatch.config import Node
 from swingwatch.ledger import keys, summed
 from swingwatch.ledger.chain import BrokenChain, Entry, Head, Unavailable
+from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.etcd import Etcd, Pair, Range, past
+from swingwatch.ledger.members import status_of
 from swingwatch.ledger.stored import HEAD_KEYS, head_in, vouched
 
 log = logging.getLogger(__name__)
@@ -17,6 +19,7 @@ PAGE_RECORDS = 128
 READ_TIMEOUT_S = 30.0
 HEAD_EVERY_S = 2.0
 WHOLE_EVERY_S = 600.0
+WRITE_S = 5.0  # for an entry that is committed to reach this member's log
 PAGE_PAUSE_S = 0.2  # so that a voter's appends do not wait for its scrub
 
 
@@ -115,16 +118,16 @@ class _Compacted(Unavailable):
 
 
 class Scrub:
-    """Checks a voter's head all the time, and its whole copy now and then."""
+    """Checks a voter's head all the time, and its whole copy and its log now and then."""
 
-    def __init__(self, etcd: Etcd, node: Node) -> None:
+    def __init__(self, etcd: Etcd, node: Node, disk: Disk) -> None:
         self._etcd, self._node, self._copy = etcd, node, Copy(etcd, node)
-        self._due = asyncio.Event()
-        self._in_head = self._in_whole = ""
+        self._disk, self._due = disk, asyncio.Event()
+        self._in_head = self._in_whole = self._in_log = ""
 
     @property
     def damage(self) -> str:
-        return self._in_head or self._in_whole
+        return self._in_head or self._in_whole or self._in_log
 
     def hurry(self) -> None:
         self._due.set()
@@ -135,8 +138,9 @@ class Scrub:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._watch_head())
                 tasks.create_task(self._watch_whole())
+                tasks.create_task(self._watch_log())
         finally:
-            self._in_head = self._in_whole = ""
+            self._in_head = self._in_whole = self._in_log = ""
 
     async def _watch_head(self) -> None:
         while True:
@@ -163,6 +167,20 @@ class Scrub:
             with suppress(TimeoutError):
                 async with asyncio.timeout(WHOLE_EVERY_S):
                     await self._due.wait()
+
+    async def _watch_log(self) -> None:
+        """A write that is under way can look like damage, so that must show twice."""
+        before = ""
+        while not self._in_log:
+            await asyncio.sleep(0 if before else WHOLE_EVERY_S)
+            status = await status_of(self._etcd, self._node)
+            await asyncio.sleep(WRITE_S)
+            found = await asyncio.to_thread(
+                self._disk.log_damage, status.raft_index if status else 0
+            )
+            if found and found == before:
+                self._in_log = self._note(BrokenChain(found))
+            before = found
 
     async def _check_keeps_up(self) -> None:
         """Each member judges a write's fences by its own copy, so a damaged one may skip writes."""

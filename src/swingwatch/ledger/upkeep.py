@@ -4,11 +4,14 @@ import asyncio
 import logging
 import time
 from contextlib import suppress
+from itertools import count
 
 import msgspec
 
+from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.arrays import HEARD_FOR_S
 from swingwatch.config import NodeContext
+from swingwatch.errors import UserError
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import Entry, Head, Slot, Unavailable, check_next
 from swingwatch.ledger.client import PAGE_RECORDS, Ledger
@@ -131,10 +134,18 @@ class Upkeep:
         self._is_tidying = True
         try:
             await self._compact(status.header.revision)
+            if status.db_size_in_use > self._quota_bytes * URGENT_ABOVE:
+                await self._shorten_alarm_log(status.is_full)
             if not status.is_full:
                 await self._ledger.events.trim()
         finally:
             self._is_tidying = False
+
+    async def _shorten_alarm_log(self, is_full: bool) -> None:
+        try:
+            await self._ledger.events.trim_to_size(is_full=is_full)
+        except Unavailable:  # sealing must go on. A ledger that has just filled up is tidied again
+            self._compacted_at = 0
 
     async def _seal_in_turn(self, is_urgent: bool) -> int:
         async with self._sealing:
@@ -145,17 +156,28 @@ class Upkeep:
     async def seal(self, *, is_urgent: bool = False) -> int:
         """Moves the oldest bodies to the stores, and gives their size. It puts no key, so it works
         on a full quota."""
-        entries = await self._oldest_segment(URGENT_REVISABLE_S if is_urgent else REVISABLE_S)
-        if not entries:
-            return 0
-        segment = await asyncio.to_thread(_checked_segment, entries)
-        await self._ledger.archive.put_sealed(
-            segment.summary().name, msgspec.msgpack.encode(segment), is_urgent=is_urgent
-        )
+        kept_s = URGENT_REVISABLE_S if is_urgent else REVISABLE_S
+        for more in count():
+            if not (entries := await self._oldest_segment(kept_s, more)):
+                return 0
+            if await self._put_segment(entries, is_urgent):
+                break
         span = {"key": keys.RECORDS, "range_end": keys.record(entries[-1].sequence + 1)}
         await self._etcd.ask_any("kv/deleterange", span, Json)
         log.info("sealed records %d to %d", entries[0].sequence, entries[-1].sequence)
         return sum(len(entry.body) for entry in entries)
+
+    async def _put_segment(self, entries: list[Entry], is_urgent: bool) -> bool:
+        """False if its name is taken, by an earlier try that was compressed or cut otherwise."""
+        segment = await asyncio.to_thread(_checked_segment, entries)
+        name, content = segment.summary().name, msgspec.msgpack.encode(segment)
+        try:
+            await self._ledger.archive.put_sealed(name, content, is_urgent=is_urgent)
+        except ArchiveUnavailable:
+            raise
+        except UserError:
+            return False
+        return True
 
     async def catalogue(self) -> None:
         """Lists the segments that were sealed, and drops their slots from etcd."""
@@ -171,8 +193,11 @@ class Upkeep:
             if not done.succeeded:
                 return
 
-    async def _oldest_segment(self, kept_s: int) -> list[Entry]:
-        """Empty unless there is a whole one, so that every keeper cuts at the same place."""
+    async def _oldest_segment(self, kept_s: int, more: int = 0) -> list[Entry]:
+        """Empty unless there is a whole one, so that every keeper cuts at the same place.
+
+        With `more` records than that, it gets another name.
+        """
         head = await self._ledger.peek_head()
         stop = head.sequence - UNSEALED_RECORDS
         room_bytes = min(SEGMENT_BYTES, self._quota_bytes * SEALED_ABOVE / 4)
@@ -185,7 +210,8 @@ class Upkeep:
                     return []
                 entries.append(entry)
                 room_bytes -= len(entry.body)
-                if room_bytes <= 0 or len(entries) == SEGMENT_RECORDS:
+                is_whole = room_bytes <= 0 or len(entries) >= SEGMENT_RECORDS
+                if is_whole and (more := more - 1) < 0:
                     age_s = (head.last_window_end or 0) - max(each.slot.end for each in entries)
                     return [] if 0 <= age_s <= kept_s else entries
         return []

@@ -1,0 +1,11 @@
+# RG3: `/v1/swings` says that it is current in an outage
+
+**Found by** the model that checked clients' requests against every promise.
+
+**How it showed.** From 14 s into an outage of the ledger, `/v1/swings` had `current: true` while `/healthz` was 503. It stayed so when the coordinators were lost too.
+
+**Cause.** `AlarmService.grid` in `gateway/alarms/service.py` builds the unrecorded `Grid` without `current`, whose default is true. Nothing ages that evidence either.
+
+**Fix.** It is open. Set `current`, and let the evidence lapse.
+
+**Test.** `test_rg3_*` in `tests/known/test_outputs_api.py`.

@@ -1,0 +1,11 @@
+# UW23: metering a source's unit takes its corroboration away
+
+**Found by** the model that put 0.7.0 into service as a reliability engineer would.
+
+**How it showed.** Both ends of a source's two ties agreed. With its unit metered too, it was corroborated in 0 of 34 windows, and without that in all 34.
+
+**Cause.** `_Balance.supply` in `estimator/certify/sources.py` counts the energy at the unit and again at the ties, so the far ends confirm just under half.
+
+**Fix.** It is open. Count what an area's own terminals send only as far as it exceeds what its ties carry away.
+
+**Test.** `test_uw23_*` in `tests/known/test_events_tracking.py`.

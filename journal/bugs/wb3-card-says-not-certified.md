@@ -1,0 +1,11 @@
+# WB3: a card calls a certified damping uncertified
+
+**Found by** the model that tested the console in a browser.
+
+**How it showed.** A card said "Now 7.6 to 9.4%, not certified" while that window certified 8.3%. At least 22 of 26 such lines were false.
+
+**Cause.** `calmCard` in the console's `cards.js` says so of any swing that has a range, and never looks at its `damping_pct`.
+
+**Fix.** It is open. Say so only if `damping_pct` is null.
+
+**Test.** `test_wb3_*` in `tests/known/test_outputs_screens.py`.

@@ -1,0 +1,11 @@
+# WB4: a finished event forgets that its source was corroborated
+
+**Found by** the model that tested the console in a browser.
+
+**How it showed.** Other areas backed a source in 29 of 33 windows. Its finished event and the reports said that only its own measurements showed it, and the live banner flipped between the two.
+
+**Cause.** `Totals._weigh` in `events/event.py` keeps the `Source` of the newest window that names the usual terminal.
+
+**Fix.** It is open. Call a source corroborated once enough of its windows were.
+
+**Test.** `test_wb4_*` in `tests/known/test_events_tracking.py`.

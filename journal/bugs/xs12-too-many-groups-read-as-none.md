@@ -1,0 +1,11 @@
+# XS12: a person in too many groups is told that they are in none
+
+**Found by** the model that read the code against the protocols and libraries that it uses.
+
+**How it showed.** A mock provider sent `_claim_names` in place of the groups, as Entra ID's manual describes. The refusal was false, and hid the remedy.
+
+**Cause.** `finish` in `gateway/api/sign_in.py` takes a missing claim for no groups.
+
+**Fix.** It is open. Say that the provider left the groups out, and what to change there.
+
+**Test.** `test_xs12_*` in `tests/known/test_access_sign_in.py`.

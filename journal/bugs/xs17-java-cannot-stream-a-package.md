@@ -1,0 +1,11 @@
+# XS17: Java's `ZipInputStream` cannot read a package
+
+**Found by** the model that read the code against the protocols and libraries that it uses.
+
+**How it showed.** `ZipInputStream` could read no member of a package.
+
+**Cause.** `_write` in `gateway/report/package.py` stores the areas' files uncompressed into a pipe, so their sizes follow their bytes. Java accepts that only for deflated members.
+
+**Fix.** It is open. Deflate them at level 0.
+
+**Test.** `test_xs17_*` in `tests/known/test_outputs_packages.py`.

@@ -1,0 +1,11 @@
+# XS7: an ID token with a private header parameter is refused
+
+**Found by** the model that read the code against the protocols and libraries that it uses.
+
+**How it showed.** A mock provider put `client_id` in the header, and every sign-in got 401.
+
+**Cause.** `_claims` in `gateway/api/sign_in.py` uses joserfc's default registry, which refuses unknown parameters even if they are not critical.
+
+**Fix.** It is open. Pass a registry with `strict_check_header=False`.
+
+**Test.** `test_xs7_*` in `tests/known/test_access_sign_in.py`.

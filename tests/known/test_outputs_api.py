@@ -1,0 +1,83 @@
+"""The API should say what it does not know, and refuse a bad request in words."""
+
+import asyncio
+from contextlib import suppress
+
+import aiohttp
+import pytest
+import uvloop
+from support.gateway import PATIENCE_S, gateway_rig
+from support.known import xfail_always
+
+from swingwatch.gateway.api import baselines, stream
+from swingwatch.gateway.history import survey
+from swingwatch.gateway.tokens import add_token
+from tests.gateway.test_access import use_tls
+from tests.gateway.test_alarm_restarts import impatient, receiver  # noqa: F401
+from tests.gateway.test_survey import surveyed  # noqa: F401
+from tests.gateway.test_unrecorded_swings import SWING, cut_off, hear, told  # noqa: F401
+
+FORM = "application/x-www-form-urlencoded"
+
+
+@xfail_always(reason="RG3: the swings of an outage are always marked as current")
+async def test_rg3_swings_are_not_current_without_the_ledger_and_the_coordinators(rig, told):  # noqa: F811
+    await cut_off(rig, 0)
+    await hear(rig, SWING)
+    rig.now_s += 20
+    assert (await rig.get("/v1/swings")).json["current"] is False
+
+
+@pytest.mark.slow
+@xfail_always(reason="UW31: the answer is read before the survey that the request waits for")
+async def test_uw31_the_first_request_for_flows_has_the_modes(surveyed, monkeypatch):  # noqa: F811
+    async def slowly(*arguments, done_aside=survey.done_aside):
+        await asyncio.sleep(2 * baselines.FRESHEN_S)
+        return await done_aside(*arguments)
+
+    monkeypatch.setattr(survey, "done_aside", slowly)
+    first = await surveyed.get("/v1/flows?path=Tie")
+    assert first.status == 503 or first.json["modes"]
+
+
+@xfail_always(reason="WA10: the errors of the form's parser and the static route give 500")
+@pytest.mark.parametrize(
+    ("method", "path", "content_type"),
+    [
+        ("POST", "/v1/sign-in/finish", FORM),
+        ("POST", "/v1/sign-in/finish", f"{FORM}; charset=unknown"),
+        ("POST", "/v1/sign-in/finish", "multipart/form-data"),
+        ("GET", "/console/" + "a" * 300, FORM),
+    ],
+    ids=["not UTF-8", "unknown charset", "no boundary", "long name"],
+)
+async def test_wa10_a_malformed_request_is_the_clients_error(rig, method, path, content_type):
+    await rig.start(0)
+    options = {"data": b"code=\xff", "headers": {"Content-Type": content_type}}
+    async with rig.session.request(method, rig.urls[0] + path, **options) as response:
+        assert 400 <= response.status < 500
+
+
+@xfail_always(reason="XS16: a stream sets the limits of a connection that has just closed")
+def test_xs16_a_tls_client_that_leaves_as_it_catches_up_logs_no_error(
+    tmp_path, monkeypatch, caplog
+):
+    async def catch_up_and_leave(feed, subscriber, entries, catch_up=stream._catch_up):
+        await catch_up(feed, subscriber, entries)
+        subscriber.transport.abort()
+        await asyncio.sleep(0)  # uvloop now knows, and aiohttp does not yet
+
+    async def resume():
+        async with gateway_rig(tmp_path) as rig:
+            use_tls(rig)
+            headers = {"Authorization": f"Bearer {add_token(rig.root, 'desk', 'viewer')}"}
+            rig.publish()
+            await rig.start(0)
+            await rig.settled()
+            with suppress(aiohttp.ClientError):
+                rig.urls[0] = rig.urls[0].replace("http", "https")
+                await rig.get("/v1/stream?after=0", headers=headers, ssl=False)
+
+    monkeypatch.setattr(stream, "_catch_up", catch_up_and_leave)
+    uvloop.run(asyncio.wait_for(resume(), PATIENCE_S))
+    assert "pause_writing() failed" not in caplog.text

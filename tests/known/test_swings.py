@@ -107,3 +107,20 @@ def test_je24_a_ringdown_is_not_counted_into_a_tones_warning():
 def test_je29_a_calm_grid_in_two_decimals_raises_no_alarm(tmp_path):
     mhz = ambient_mhz(100, np.random.default_rng(0), loudness=0.3) + 1
     assert not alarms_of(tmp_path, mhz.round(-1))
+
+
+@pytest.mark.slow
+@xfail_always(reason="JE22: within 40 mHz, a small island may be a clock that goes wrong")
+def test_je22_a_small_island_near_the_grids_frequency_is_confirmed_within_30_s(tmp_path):
+    time_s = np.arange(60 * 30) / 30
+    mhz = np.random.default_rng(0).normal(0, 0.5, (10, len(time_s))) + 3 * np.sin(time_s / 9)
+    mhz[:2] += (time_s > 30) * (30 + 3 * np.sin(time_s / 7) - 3 * np.sin(time_s / 9))
+    assert any(alarm.kind == "split" for alarm in alarms_of(tmp_path, mhz))
+
+
+@pytest.mark.slow
+@xfail_always(reason="WA11: islands are told by absolute frequency")
+def test_wa11_a_grid_of_50_hz_is_no_island_of_one_of_60_hz(tmp_path):
+    mhz = np.random.default_rng(0).normal(0, 0.5, (10, 44 * 30))
+    mhz[:3] -= 10_000
+    assert not any(alarm.kind == "split" for alarm in alarms_of(tmp_path, mhz))

@@ -91,7 +91,6 @@ Waiting for both centres raised the median time from an append to a gateway's st
 - With no ledger, nobody solves. The survivor has notices and their alarms, but no certified damping.
 - The second centre cannot know whether the first was promoted before it stopped. That rests on the operator's word, as fencing does.
 - A centre that is rebuilt at new addresses must be moved one machine at a time, and that has not been run. A ledger cannot shrink to one centre.
-- A centre whose stores answer but cannot write is not left out. Samples then wait on the areas' disks.
 - With three or more stores in a centre, two may catch up and go on alone while the third has not. A replay then names what is missing.
 
 ## The rules and the figures at release 0.7.0

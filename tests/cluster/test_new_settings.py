@@ -14,13 +14,14 @@ import pytest
 
 from swingwatch.cli.main import dispatch
 from swingwatch.cluster.bundles import bundle_of, key_files
+from swingwatch.cluster.certificates import revoke
 from swingwatch.cluster.changes import must_restart, restarted_roles
 from swingwatch.cluster.in_force import InForce
 from swingwatch.config import NodeContext, load_config
 from swingwatch.errors import UserError
 from swingwatch.gateway.api.access import Access
 from swingwatch.gateway.api.routes import GATEWAY
-from swingwatch.gateway.tokens import add_token, revoke_token
+from swingwatch.gateway.tokens import add_token, holder_of, revoke_token
 
 EXAMPLE = (Path(__file__).parents[2] / "deploy" / "example.toml").read_text()
 KEPT = "in-force/machine.bundle"
@@ -200,6 +201,13 @@ def test_bk1_a_refused_bundle_changes_no_token(root, north, tmp_path):
     install(bundle_of(other, "coast"), north)
     dispatch(["token", "revoke", "operator", f"--dir={north}"])
     assert not works(north, first_token(root))
+
+
+def test_ta5_the_next_init_finishes_a_rekey_that_was_cut_short(root):
+    leaked = first_token(root)
+    revoke(root, before := load_config(root), ["operator"])
+    assert "ledger-0" in must_restart(before, init(root))
+    assert holder_of(bundle_of(root, "north"), leaked) is None
 
 
 def test_dr6_a_change_of_tokens_raises_the_version_and_restarts_nothing(root):

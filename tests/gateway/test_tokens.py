@@ -29,6 +29,14 @@ def test_bk5_a_revoked_token_stays_so_when_its_file_returns_with_its_inode_and_d
     assert holder_of(tmp_path, token) is None
 
 
+def test_wa9_damaged_sessions_stop_no_revocation(tmp_path):
+    token = add_token(tmp_path, "day", "operator")
+    (sessions := tmp_path / "data/gateway-0").mkdir(parents=True)
+    (sessions / tokens.TOKENS_FILE).write_text("{")
+    revoke_token(tmp_path, "day")
+    assert holder_of(tmp_path, token) is None
+
+
 def _revoke_with_the_others(root, name, start):
     start.wait()
     revoke_token(root, name)

@@ -9,7 +9,7 @@ from typing import get_args
 
 import msgspec
 
-from swingwatch.cluster.certificates import OPERATOR, certify_all, revoke, trusts_of
+from swingwatch.cluster.certificates import OPERATOR, certify_all, half_revoked, revoke, trusts_of
 from swingwatch.cluster.description import API_CERTIFICATE, API_KEY
 from swingwatch.cluster.layout import BUNDLES, MACHINE_FILE, TOKEN_FILE, own_machine
 from swingwatch.cluster.placement import leaving
@@ -44,6 +44,7 @@ def deploy(
     """Returns the names whose keys were revoked: those in `rekey`, and nodes that left or moved."""
     (root / BUNDLES).mkdir(mode=0o700, parents=True, exist_ok=True)
     gone = [node.name for node in leaving(before, config)] if before else []
+    rekey = {*rekey, *(half_revoked(root, before) if before else ())}
     revoked = sorted({*gone, *rekey})
     config.revoked = sorted({*config.revoked, *revoke(root, config, revoked)})
     certify_all(root, config, renew=renew)

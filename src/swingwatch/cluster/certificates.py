@@ -124,6 +124,13 @@ def revoke(root: Path, config: ClusterConfig, names: Iterable[str]) -> set[str]:
     return set(_read(root / "authority" / "revoked").split())
 
 
+def half_revoked(root: Path, saved: ClusterConfig) -> set[str]:
+    """Those whose keys an `init` revoked, which was then cut short."""
+    unsaved = set(_read(root / "authority" / "revoked").split()) - set(saved.revoked)
+    lists = (root / "authority").glob("*.serials")
+    return {path.stem for path in lists if unsaved.intersection(_read(path).split())}
+
+
 def _is_for(path: Path, name: str, host: str | None, span: Span | None) -> bool:
     if not path.exists():
         return False

@@ -96,7 +96,10 @@ def revoke_token(root: Path, name: str, bundles: Sequence[Path] = ()) -> None:
 
     On a machine, `bundles` are those in force. One that waits in `root` is searched too.
     """
-    ended = [end_sessions(own, lambda h: h.name == name) for own in root.glob("data/gateway-*")]
+    ended = []
+    for own in root.glob("data/gateway-*"):
+        with suppress(UserError):  # no session in a damaged file is accepted
+            ended.append(end_sessions(own, lambda holder: holder.name == name))
     with _changing(root, *bundles) as holders:
         with suppress(UserError):
             holders += load_holders(root) if bundles else []

@@ -22,6 +22,11 @@ _TIME_WORD = re.compile(
     r"|^t_",
     re.IGNORECASE,
 )
+_TIME_UNIT = re.compile(
+    r"(?:[(\[]|(?<= in ))(?:(?:[mnuµ]|milli|micro|nano)?s(?:ec(?:ond)?s?)?|min(?:utes)?|h|hours)"
+    r"[)\]]?$",
+    re.IGNORECASE,
+)
 _PARTS = {
     "date": "date",
     "year": "year|yr|yyyy",
@@ -69,6 +74,11 @@ def is_arrival(heading: str) -> bool:
     return bool(_ARRIVAL.search(heading))
 
 
+def is_timed(heading: str) -> bool:
+    """Whether it ends in a unit of time."""
+    return bool(_TIME_UNIT.search(heading))
+
+
 def likeliest(named: dict[int, tuple[Cells, Cells]]) -> list[int]:
     """Of columns of numbers, by their headings and first cells. Latimer has a time in its name."""
     ranks = {}
@@ -79,7 +89,7 @@ def likeliest(named: dict[int, tuple[Cells, Cells]]) -> list[int]:
         runs = len(steps) < 3 or abs(np.sign(steps).sum()) > 0.8 * np.count_nonzero(steps)
         may_run = runs or not steps.any()  # many stations' rows may come before the next time
         is_frequency = values.any() and all(map(is_near, values[values != 0]))
-        is_measured = any(read_label(heading).quantity for heading in headings) or (
+        is_measured = any(read_label(own).quantity and not is_timed(own) for own in headings) or (
             is_frequency and not (runs and np.ptp(values) > 0.3)
         )
         if is_word or not is_measured:

@@ -65,6 +65,8 @@ def wire(name: str, station: str, columns: list[Column], hints: Hints) -> list[W
     for wiring in wirings:
         sender = senders.get(f"{wiring.main.label.station}:{SENDER}", "")
         wiring.sensor = replace(wiring.sensor, stream=sender)
+    for column in (column for column in columns if column.quantity == "current_angle"):
+        column.settle(quantity="angle")  # as a map has it, now that no sensor can be read from it
     set_flags(columns, hints)
     for column in (column for column in columns if column.quantity in ("unused", "flag")):
         column.settle(unit="", scale=column.said.scale)

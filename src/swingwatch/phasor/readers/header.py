@@ -12,6 +12,7 @@ from swingwatch.arrays import Floats
 from swingwatch.phasor.names import folded, shown
 from swingwatch.phasor.readers.clocks import (
     is_arrival,
+    is_timed,
     keeps_pace,
     likeliest,
     most_even,
@@ -122,7 +123,7 @@ def read_layout(sheet: Sheet, rate: float | None, told_time: str | None) -> Shee
     if step and not np.nansum(leading % 1) and leading[0] < 1e8:
         counts_rows = bool(rate)
         times = [[0]] * (counts_rows or abs(step) != 1)
-    elif step and (not rate or leading[0] >= 1e8 or abs(abs(step) * rate - 1) < 0.25):
+    elif step and (not rate or leading[0] >= 1e8 or _is_clock(above, abs(step) * rate)):
         times = [[0]]
     elif rate and not times and above and _COUNT_NAME.fullmatch(above[-1][0]):  # in any order
         counts_rows = len(set(leading[leading % 1 == 0])) == len(data)
@@ -162,6 +163,12 @@ def read_layout(sheet: Sheet, rate: float | None, told_time: str | None) -> Shee
     for column in labels:
         blocks[max(sum(own[0] < column for own in times) - 1 + follows, 0)].columns.append(column)
     return SheetLayout(labels, blocks, tags, units[0] if units and tags else None)
+
+
+def _is_clock(above: Rows, pace: float) -> bool:
+    """Of a first column that runs on by so much in a second. A drifting angle runs on too."""
+    has_pace = any(abs(pace * unit_s - 1) < 0.25 for unit_s in (1, 1e-3, 1e-6))
+    return has_pace or any(is_timed(row[0]) for row in above[-4:])
 
 
 def tagged(label: Label, tag: str, unit: str) -> Label:

@@ -158,8 +158,7 @@ def wire_station(station: str, columns: list[Column]) -> tuple[Pair, list[Termin
     places = *wiring.voltages, *wiring.unread, *(line.current for line in lines)
     kept = {column for at in places for column in every[at]}
     for column in (column for column in columns if column.quantity != "frequency"):
-        quantity = column.quantity.removeprefix("current_")
-        column.settle(quantity=quantity if column in kept else "unused")
+        column.settle(quantity=column.quantity if column in kept else "unused")
     for column in filter(None, (half for pair in unclear for half in pair)):
         column.settle(
             quantity=UNCLEAR, unit=column.said.unit, note="may be of a voltage or a current"
@@ -221,8 +220,11 @@ def _phasors(columns: list[Column]) -> tuple[list[Pair], list[Pair]]:
         for half in filter(None, pair):
             half.settle(name=pair.first.signal.name or "VI"[is_current])
     currents = [pair for pair in pairs if pair.first.quantity.startswith("current")]
-    for pair in (pair for pair in currents if not pair.angle):
-        pair.first.settle(note="lacks its angle")
+    for pair in currents:
+        if pair.angle:
+            pair.angle.settle(quantity="current_angle")
+        else:
+            pair.first.settle(note="lacks its angle")
     voltages = [pair for pair in pairs if pair not in currents]
     # VR without an angle is a real part.
     halves = [pair for pair in voltages if pair.angle or not re.search(r"\bV1?R$", pair.name)]

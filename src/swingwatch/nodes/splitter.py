@@ -26,6 +26,7 @@ from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.excerpt import Allotment, Excerpt
 from swingwatch.phasor.ports import relayed_streams
 from swingwatch.phasor.raw import RawRun, Ruling
+from swingwatch.phasor.stream_maps import StreamMaps
 from swingwatch.phasor.streams import Connections, StreamLink, StreamReader
 
 log = logging.getLogger(__name__)
@@ -224,7 +225,8 @@ class AreaStreams(StreamReader):
     """The area's side: its own connections, and its stations from its machine's splitter."""
 
     def __init__(self, context: NodeContext) -> None:
-        super().__init__([], locker=context.locker)
+        maps = StreamMaps(context.data_dir / "stations.json")
+        super().__init__([], locker=context.locker, maps=maps)
         self.on_dropped: Callable[[list[Span]], object] = len
         self.before_change: Callable[[], object] = lambda: None  # it must `take` at once
         self._context = context
@@ -236,7 +238,9 @@ class AreaStreams(StreamReader):
         splitters = [node for node in config.with_role("splitter") if node.machine == own.machine]
         relayed = relayed_streams(config.with_role("area", "standby")) if splitters else {}
         self.before_change()
-        self.follow(own.streams, {stream.name for stream in relayed.get(own.name, [])})
+        others = (area for area in config.with_role("area") if area.number != own.number)
+        shared_maps = {stream.map for area in others for stream in area.streams}
+        self.follow(own.streams, {stream.name for stream in relayed.get(own.name, [])}, shared_maps)
         self._splitters = splitters if self.shared else []
 
     async def run(self) -> None:

@@ -83,9 +83,20 @@ class SignalMap:
                 self._named[bool(row.channel), key].append(at)
 
     def says(self, channel: str, *aliases: str, station: str = "") -> Signal:
-        """Of a channel. A pattern fits an alias only if it spells out its part before the /."""
+        """Of a channel."""
         if not self.rows:
             return Signal(channel)
+        self._used.update(found := self.matching(channel, *aliases, station=station))
+        rows = ((self.rows[at], found[at]) for at in sorted(found))
+        said = merged(
+            (row if row.channel else Signal())._replace(area=row.area.replace("*", star))
+            for row, star in rows
+        )
+        return said._replace(channel=channel)
+
+    def matching(self, channel: str, *aliases: str, station: str = "") -> dict[int, str]:
+        """Each row's place, with what its first star stands for. A pattern fits an alias only if
+        it spells out its part before the /."""
         names = [*((True, name) for name in (channel, *aliases)), (False, station)]
         found = {
             at: "*" for kind, name in names for at in self._named.get((kind, folded(name)), ())
@@ -95,13 +106,7 @@ class SignalMap:
                 least = 0 if name == channel else name.find("/") + 1 or len(name)
                 found |= {at: s for at, s in self._matches(name, least) if self.rows[at].channel}
             found |= {at: star for at, star in self._matches(station) if not self.rows[at].channel}
-        self._used.update(found)
-        rows = ((self.rows[at], found[at]) for at in sorted(found))
-        said = merged(
-            (row if row.channel else Signal())._replace(area=row.area.replace("*", star))
-            for row, star in rows
-        )
-        return said._replace(channel=channel)
+        return found
 
     def _matches(self, name: str, least: int = 0) -> Iterator[tuple[int, str]]:
         """Each pattern that fits and spells out so much, with what its first star stands for."""

@@ -30,12 +30,12 @@ from swingwatch.phasor.codec.framing import (
     head_of,
     idcode_of,
 )
-from swingwatch.phasor.codec.mapped import with_map
 from swingwatch.phasor.decoder import StreamDecoder
 from swingwatch.phasor.delivery import Delivery, DeliveryMeter
 from swingwatch.phasor.drift import Drift
 from swingwatch.phasor.ports import listen_port
 from swingwatch.phasor.raw import UNCONFIRMED, UNREADABLE, RawRun, Ruling, joined
+from swingwatch.phasor.stream_maps import StreamMaps
 from swingwatch.phasor.transport import (
     Address,
     DatagramPort,
@@ -130,16 +130,26 @@ class StreamReader:
     """
 
     def __init__(
-        self, streams: list[Stream], relayed: Collection[str] = (), locker: Locker | None = None
+        self,
+        streams: list[Stream],
+        relayed: Collection[str] = (),
+        locker: Locker | None = None,
+        maps: StreamMaps | None = None,
     ) -> None:
         self.on_frames: Callable[[], object] = lambda: None  # some have come unasked, for `take`
         self._connections = Connections(locker, on_frames=lambda: self.on_frames())
         self._clock, self.left = ClockCheck(), self._connections.left
         self.shared: dict[str, Inbox] = {}
         self.meters: dict[str, DeliveryMeter] = {}
+        self._maps = maps or StreamMaps()
         self.follow(streams, relayed)
 
-    def follow(self, streams: list[Stream], relayed: Collection[str] = ()) -> None:
+    def follow(
+        self,
+        streams: list[Stream],
+        relayed: Collection[str] = (),
+        shared_maps: Collection[str] = (),
+    ) -> None:
         """Reads these from now on. Call `take` first, for the last frames of those that go."""
         shared = [s.name for s in streams if s.stations or s.name in relayed]
         self._streams = streams
@@ -149,7 +159,7 @@ class StreamReader:
         self._links = list(self._connections.links.values())
         self._inboxes = [*self._links, *self.shared.values()]
         self.meters = {s.name: self.meters.get(s.name) or DeliveryMeter(s.name) for s in streams}
-        self._maps = {s.name: s.signal_map for s in streams}
+        self._maps.follow(streams, shared_maps)
         self._clock.forget_all_but(self.meters)
 
     @property
@@ -187,7 +197,7 @@ class StreamReader:
     def take(self, now_s: float) -> Taken:
         """What has been read, as having arrived by that time."""
         taken, rulings = Taken([], [], [], [], []), dict[str, list[Ruling]]()
-        for run in (run for run in self.left if run.stream in self._maps):
+        for run in (run for run in self.left if run.stream in self.meters):
             is_stray = not all(-ABSURD_S < time_s - now_s < AGREEMENT_S for time_s in run.times_s)
             taken.left.append(
                 replace(self._mapped(run.stream, run), arrival_s=now_s, quarantined=is_stray)
@@ -214,8 +224,7 @@ class StreamReader:
 
     def _mapped(self, stream: str, entry: Entry) -> Entry:
         """The map is stored with each configuration, so that replays read as this area did."""
-        own = entry.configuration
-        return replace(entry, configuration=own and with_map(own, self._maps[stream]))
+        return replace(entry, configuration=self._maps.mapped(stream, entry.configuration))
 
     def awaits_confirmation(self, end_s: float) -> bool:
         """Whether a device is being asked for the layout of its last frames before that time.
@@ -233,7 +242,7 @@ class StreamReader:
 
     def problems(self) -> list[str]:
         found = [f"{inbox.name}: {text}" for inbox in self._inboxes for text in inbox.problems()]
-        return found + self._clock.problems()
+        return found + self._clock.problems() + self._maps.problems()
 
     def deliveries(self, now_s: float, redundant: Collection[str] = ()) -> list[Delivery]:
         """The worst first. `redundant` are those that were seen to carry the same PMUs."""

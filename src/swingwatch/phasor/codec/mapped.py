@@ -29,6 +29,7 @@ from swingwatch.phasor.signal_map import (
 
 FREQUENCY, STATUS = "FREQ", "STAT"  # as the standard names them
 MAX_STRAYS = 100
+Former = tuple[tuple[int, str], ...]  # the IDCODEs of renamed stations, and their names in a map
 _BITS = re.compile("0x[0-9a-f]{1,4}", re.IGNORECASE)
 
 
@@ -50,18 +51,21 @@ class MappedStation(NamedTuple):
         return self.frequency.quantity == "unused" and not self.wiring.lines
 
 
-def mapped_stations(configuration: Configuration, maps: list[SignalMap]) -> list[MappedStation]:
+def mapped_stations(
+    configuration: Configuration, maps: list[SignalMap], former: Former = ()
+) -> list[MappedStation]:
     """A channel is STATION/PHASOR, or #IDCODE/PHASOR, which tells namesakes apart."""
+    known_as = dict(former)
     counts, found = Counter(station.name for station in configuration.stations), []
     wirings: dict[object, Wiring] = {}  # a fleet has few kinds of station
     for station in configuration.stations:
         number, is_named = f"#{station.idcode}", station.name and counts[station.name] == 1
+        known = known_as.get(station.idcode, station.name)
         frequency, status, *said = (
             merged(
-                own.says(f"{station.name}/{name}", f"{number}/{name}", station=station.name)
-                for own in maps
+                own.says(f"{known}/{name}", f"{number}/{name}", station=known) for own in maps
             )._replace(channel=f"{station.name if is_named else number}/{name}")
-            for name in numbered([FREQUENCY, STATUS, *(phasor.name for phasor in station.phasors)])
+            for name in _channels(station)
         )
         area = next((row.area for row in (frequency, status, *said) if row.area), "")
         frequency = frequency._replace(area=area)
@@ -73,16 +77,27 @@ def mapped_stations(configuration: Configuration, maps: list[SignalMap]) -> list
     return found
 
 
+def _channels(station: Station) -> list[str]:
+    return numbered([FREQUENCY, STATUS, *(phasor.name for phasor in station.phasors)])
+
+
+def rows_for(signal_map: SignalMap, station: Station, name: str) -> set[int]:
+    """The places of the rows that would reach the station under that name."""
+    channels = ((f"{name}/{own}", f"#{station.idcode}/{own}") for own in _channels(station))
+    return {at for names in channels for at in signal_map.matching(*names)}
+
+
 @lru_cache(maxsize=64)
-def with_map(configuration: bytes, text: str) -> bytes:
+def with_map(configuration: bytes, text: str, former: Former = ()) -> bytes:
     """The configuration's frames, and then what the map says of each of its channels."""
-    return configuration + (_rows_of(decode_configuration(configuration), text) if text else b"")
+    rows = _rows_of(decode_configuration(configuration), text, former) if text else b""
+    return configuration + rows
 
 
 @lru_cache(maxsize=64)
-def _rows_of(configuration: Configuration, text: str) -> bytes:
+def _rows_of(configuration: Configuration, text: str, former: Former) -> bytes:
     """A few rows that name a station, but none of its channels, go too, so that they are told."""
-    stations = mapped_stations(configuration, [signal_map := parse_map(text)])
+    stations = mapped_stations(configuration, [signal_map := parse_map(text)], former)
     rows = [
         row for own in stations for row in (own.frequency, own.status, *own.said) if any(row[1:])
     ]

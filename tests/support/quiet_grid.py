@@ -31,15 +31,24 @@ def blow(at_s, size):
     return size * (np.arange(TICKS) == TIMES_S.searchsorted(at_s))
 
 
+def forcing(hz, size, from_s):
+    return size * np.sin(2 * np.pi * hz * TIMES_S) * (abs(TIMES_S - from_s - 45) < 45)
+
+
+def invented(records, true_hz):
+    listed = (mode.frequency_hz for each in records for mode in (*each.modes, *each.withheld))
+    return [hz for hz in listed if abs(np.subtract(true_hz, hz)).min() > 0.035]
+
+
 def records(traces, start_s, stop_s):
     histories = [History(3600) for _ in traces]
     for history, trace in zip(histories, traces, strict=True):
         for number in range(TICKS // PIECE_TICKS):
             history.add(number, trace[number * PIECE_TICKS :][:PIECE_TICKS])
-    pairs = partners(range(AREAS)).items()
+    pairs = partners(range(len(traces))).items()
     areas = [Follower(area, 3600, histories[area], histories[other]) for area, other in pairs]
     for end in range(start_s, stop_s, 8):
         for area in (area for area in areas if area.is_due(end)):
             area.refit(end)
         votes = {number: Participant(area.fit.local) for number, area in enumerate(areas)}
-        yield solve_in_process("ambient", range(AREAS), 1, votes).as_record(Window(0, end))
+        yield solve_in_process("ambient", list(votes), 1, votes).as_record(Window(0, end))

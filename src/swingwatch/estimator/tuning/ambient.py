@@ -90,6 +90,8 @@ NEWS_AFTER_S, NEWS_GAIN = 216, 11.0
 BREAK_GAIN, BREAK_GAIN_S = 28.0, 0.03
 # A jump of the frequencies: what it must gain to be followed, and to start the model again.
 SHIFT_GAINS, SHIFT_BY_DRIFT = (7.0, 13.0), 0.03  # and their drift, in rad/s
+SHIFT_PIECES = 3  # that it must last. Over fewer, two modes that beat seem to move together
+PULLED_HZ = 0.015  # a move for which a tone is looked for. This only saves work
 LONE_SHIFT_GAIN, LONE_SHIFT_S = 8.0, 900  # the most from one mode, which doubles in that time
 COMMON_SHIFT_GAIN = 2.0  # from the other modes, to take it that all have moved
 SWITCHED_SHIFT, SWITCHED_CHANCE = 0.3, 0.2  # its size in rad/s; that a damping jumps with it

@@ -65,13 +65,12 @@ def make_baseline(
     errors, weights = whitened(traces, whitening)
     if stretch.can_split(first := find_break(errors, calm)):
         return since(first)
-    # A burst that still sounds may be the start of a fall, so the tracker is left to hear it.
-    (bursts, over), unsure = np.zeros((2, *traces.shape)), []
+    bursts, sounding, unsure = np.zeros(traces.shape), [], []
     for burst in find_bursts(traces, calm, whitening):
         bursts += (tone := burst.fitted(stretch.signals - bursts, weights))
-        is_over = burst.ticks.stop < len(weights) - ticks(tuning.CURRENT_S)
-        over += tone * is_over
-        if is_over and burst.margin < 2 * tuning.BURST_MARGIN:
+        if burst.ticks.stop >= len(weights) - ticks(tuning.CURRENT_S):
+            sounding.append((burst, tone))
+        elif not burst.is_sure:
             unsure.append(Tone(burst.hz, np.sqrt(2 * np.mean(tone[0] ** 2))))
     levelling = stretch.levelling(weights)
     cleaned = replace(stretch, signals=(stretch.signals - bursts) * levelling)
@@ -83,7 +82,11 @@ def make_baseline(
     if not (rows := list(readings)):
         return None, tones
     predictor = Predictor.of((traces - bursts) * levelling, rest.weights > 0, model, rows)
-    pieces = predictor.evidence(traces - over, weights)[:-1]
+    # A burst that still sounds at a mode may be the start of its fall, so the tracker hears it.
+    modes_hz = np.array([each.hz for each in readings.values()])
+    heard = traces - bursts + sum(tone for its, tone in sounding if not its.is_stray(modes_hz))
+    errors, weights = whitened(heard, predictor.whitening)
+    pieces = predictor.evidence(heard, weights)[:-1]
     first, gain, _ = find_shift(turns := turns_of(pieces))
     if not before and gain > tuning.SHIFT_GAINS[1] and stretch.can_split(first * PIECE_TICKS):
         return since(first * PIECE_TICKS)

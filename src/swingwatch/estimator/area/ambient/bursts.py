@@ -25,6 +25,15 @@ class Burst(NamedTuple):
     gain: float  # its log likelihood
     margin: float  # over that of a narrow peak that has swelled
 
+    @property
+    def is_sure(self) -> bool:
+        return self.margin >= 2 * tuning.BURST_MARGIN
+
+    def is_stray(self, modes_hz: Floats) -> bool:
+        """Whether it is too far from the modes for a fall, and too steady for a move."""
+        is_apart = abs(modes_hz - self.hz).min() > tuning.TONE_REACH_HZ
+        return bool(is_apart and self.is_sure)
+
     def fitted(self, traces: Floats, weights: Floats) -> Floats:
         """[area, tick]: the tone in those traces, and 0 while it is silent."""
         tone, weights = np.zeros_like(traces), weights[self.ticks]
@@ -50,6 +59,13 @@ def find_bursts(traces: Floats, calm: Flags, whitening: Floats) -> list[Burst]:
             bursts.append(burst)
             errors = errors - burst.fitted(errors, weights)
     return bursts
+
+
+def without_strays(traces: Floats, errors: Floats, weights: Floats, modes_hz: Floats) -> Floats:
+    for burst in _suspects(errors, weights):
+        if burst.is_stray(modes_hz):
+            traces = traces - burst.fitted(traces, weights)
+    return traces
 
 
 def _suspects(errors: Floats, weights: Floats) -> list[Burst]:

@@ -11,6 +11,7 @@ import numpy as np
 from swingwatch.arrays import Floats
 from swingwatch.estimator.area.ambient.baseline import Baseline, make_baseline
 from swingwatch.estimator.area.ambient.breaks import find_shift, is_white, turns_of
+from swingwatch.estimator.area.ambient.bursts import without_strays
 from swingwatch.estimator.area.ambient.calm import Calm, Tone, find_calm
 from swingwatch.estimator.area.ambient.evidence import PCTS, struck_pieces, whitened
 from swingwatch.estimator.area.ambient.readings import Reading
@@ -33,6 +34,7 @@ from swingwatch.swing import WELL_DAMPED_PCT
 
 SHARES = (0.025, 0.25, 0.5, 0.75, 0.975)
 LEAD_TICKS = 4 * PIECE_TICKS  # over which the level of the load noise is found
+LEAST_TICKS = math.ceil(RECENT_TICKS / PIECE_TICKS) * PIECE_TICKS  # back to before a long forcing
 LATE_PIECES = 3  # a jump may begin so far before the pieces that are tracked again
 QUARTILES_APART = 1.35  # in standard errors
 
@@ -94,32 +96,44 @@ def _tracked(baseline: Baseline, traces: Floats, newest: int) -> AmbientFit | No
     count = (newest + 1 - baseline.first_open) * PIECE_TICKS
     if age_s < 0 or count > traces.shape[1] or len(traces) < predictor.areas:
         return None
-    recent = traces[: predictor.areas, -count - LEAD_TICKS :]
+    recent = traces[: predictor.areas, -max(count + LEAD_TICKS, LEAST_TICKS) :]
     errors, weights = whitened(recent, predictor.whitening)
     if 3 * np.mean((latest := weights[-ticks(tuning.CURRENT_S) :]) > 0) < 1:
         return None
-    belief, pieces = baseline.belief, predictor.evidence(recent, weights[-count:])
-    is_struck = struck_pieces(errors, weights)[-len(pieces) :]
-    wary = baseline.wary.through(pieces, predictor.decays, is_struck)
-    first, gain, moved = find_shift(np.concatenate([baseline.turns, turns_of(pieces)]))
-    if gain > tuning.SHIFT_GAINS[0] and first > len(baseline.turns) - LATE_PIECES:
-        earlier, pieces = np.split(pieces, [max(first - len(baseline.turns), 0)])
-        belief = belief.after(earlier, predictor.decays).switched(moved)
-    belief = belief.after(pieces, predictor.decays)
+    belief, wary, since_s = _beliefs(baseline, recent, errors, weights, count)
+    if belief.has_dropped.any() or abs(belief.shifts_hz).max() > tuning.PULLED_HZ:
+        # To the tracker, any tone is the modes on each side of it, moving there and falling.
+        modes_hz = np.array([each.hz for each in baseline.readings])
+        recent = without_strays(recent, errors, weights, modes_hz)
+        belief, wary, since_s = _beliefs(
+            baseline, recent, *whitened(recent, predictor.whitening), count
+        )
     # The span has grown much, a disturbance may have begun, or a new grid has had time to show.
     is_stale = age_s > (1 - tuning.MOST_SHARE) * baseline.known_s or latest.max() < 1 / tuning.LOUD
-    is_stale |= (
-        belief.has_switched and min(age_s, PIECE_S * len(pieces)) > tuning.LEAST_CALM_S + PIECE_S
-    )
-    longer = traces[: predictor.areas, -RECENT_TICKS:]
-    longer_errors = cache(lambda: whitened(longer, predictor.whitening))
-    heard = newest - int(np.argmax(weights[::-1] > 0)) // PIECE_TICKS  # a gap tells nothing new
-    local = _votes(
-        baseline, belief, wary, lambda *of: weigh(longer[0], *longer_errors(), *of), heard
-    )
+    is_stale |= belief.has_switched and min(age_s, since_s) > tuning.LEAST_CALM_S + PIECE_S
     if age_s >= tuning.NEWS_AFTER_S:
-        is_stale |= bool(baseline.tones) or not is_white(errors, weights)
+        news = slice(-count - LEAD_TICKS, None)
+        is_stale |= bool(baseline.tones) or not is_white(errors[:, news], weights[news])
+    cleaned = cache(lambda: whitened(recent, predictor.whitening))
+    heard = newest - int(np.argmax(weights[::-1] > 0)) // PIECE_TICKS  # a gap tells nothing new
+    local = _votes(baseline, belief, wary, lambda *of: weigh(recent[0], *cleaned(), *of), heard)
     return AmbientFit(local, traces.shape[1] / TICK_HZ, baseline, bool(is_stale))
+
+
+def _beliefs(
+    baseline: Baseline, traces: Floats, errors: Floats, weights: Floats, count: int
+) -> tuple[Belief, Belief, int]:
+    """The usual and the wary one after the last so many ticks, and their seconds since any jump."""
+    belief, predictor = baseline.belief, baseline.predictor
+    pieces = predictor.evidence(traces, weights[-count:])
+    is_struck = struck_pieces(errors, weights)[-len(pieces) :]
+    wary = baseline.wary.through(pieces, predictor.decays, is_struck)
+    first, gain, moved = find_shift(turns := np.concatenate([baseline.turns, turns_of(pieces)]))
+    if gain > tuning.SHIFT_GAINS[0] and first > len(baseline.turns) - LATE_PIECES:
+        earlier, pieces = np.split(pieces, [max(first - len(baseline.turns), 0)])
+        has_lasted = len(turns) - first >= tuning.SHIFT_PIECES
+        belief = belief.after(earlier, predictor.decays).switched(moved, has_lasted)
+    return belief.after(pieces, predictor.decays), wary, PIECE_S * len(pieces)
 
 
 def _votes(

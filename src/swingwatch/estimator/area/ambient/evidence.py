@@ -25,6 +25,7 @@ LOGS = np.log(PCTS)
 _EDGES_HZ = np.linspace(tuning.LOWEST_HZ / 2, tuning.HIGHEST_HZ + 0.1, 137)
 _HZ = (_EDGES_HZ[1:] + _EDGES_HZ[:-1]) / 2
 _TURNS = np.exp(2j * np.pi * np.outer(_HZ, np.arange(LAGS + 1)) / TICK_HZ)
+_DROWNED_SHARE = 1e-3  # of the usual say, since a part with none would be a gap
 _NUDGE, _RIDGE = 1e-4, 1e-5
 
 
@@ -78,6 +79,7 @@ def whitened(traces: Floats, whitening: Floats) -> tuple[Floats, Floats]:
     """The errors of prediction, [area, tick], and each tick's weight: one over their variance.
 
     A part that is far louder than those before it was struck, and counts for next to nothing.
+    However long a disturbance lasts, it does not become the level of the load noise.
     """
     is_measured = np.asarray(np.isfinite(traces).all(0))
     is_measured[1:] &= (traces[:, 1:] != traces[:, :-1]).all(0)
@@ -89,6 +91,9 @@ def whitened(traces: Floats, whitening: Floats) -> tuple[Floats, Floats]:
     powers = (np.vecdot(by_part, by_part).sum(0) / (len(traces) * counts))[parts].tolist()
     level = median([*powers[:8], 1])
     for part, power in zip(parts.tolist(), powers, strict=True):
+        if power > tuning.SUDDEN * max(level, 1):
+            weights[part] = _DROWNED_SHARE / power
+            continue
         level += tuning.LEVEL_PACE * (min(max(power, level / 3), 3 * level) - level)
         weights[part] = (level / max(power / tuning.STRUCK, level)) ** 3 / level
     return errors, weights.repeat(PART_TICKS) * usable

@@ -90,14 +90,17 @@ class Belief:
         zeros = np.zeros((modes, 2))
         return cls(chain, chances, 0 * chances, zeros, np.full(modes, tuning.FIRST_SHIFT**2))
 
-    def switched(self, modes: Flags) -> "Belief":
-        """Those modes' frequencies have jumped, and so their dampings may have."""
+    def switched(self, modes: Flags, has_lasted: bool) -> "Belief":
+        """Those modes' frequencies seem to have jumped, and so their dampings may have.
+
+        That ends their figures at once, but they are followed only once it has lasted.
+        """
         return replace(
             self,
             chances=self.chances
             + modes[:, None] * tuning.SWITCHED_CHANCE * (self.chain.leaps[0] - self.chances),
             ages=~modes[:, None] * self.ages,
-            shift_variances=self.shift_variances + modes * tuning.SWITCHED_SHIFT**2,
+            shift_variances=self.shift_variances + has_lasted * modes * tuning.SWITCHED_SHIFT**2,
             has_switched=bool(modes.all()),
         )
 

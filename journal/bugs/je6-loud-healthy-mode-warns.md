@@ -23,6 +23,9 @@ The error is raised by a factor of four at most, so a clean tone still warns. A 
 
 **Cost.** The last two rows. On a grid that is already loud, those early warnings had no better grounds than the false ones. Such a swing is still listed as `oscillating`.
 
+The two grids that first showed it now have no emergency. One still has a false alert, 66 s after its start, so that case still fails.
+On 28 traps with a new seed, every count is the same as in 0.7.0, and the ISO New England emergency still comes at 76 s.
+
 **Tried,** on the tuning seeds, where 33 of 60 runs had such false growth. With the usual size at 0.4, 0.6, 0.8 and 1 of the largest, 19, 12, 8 and 7 were left. Nearly all of the rest were in an area's first minute.
 Doubting every swing in that minute would delay true warnings in short recordings.
 

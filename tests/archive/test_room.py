@@ -158,9 +158,10 @@ async def test_js62_new_stores_whose_clocks_are_two_days_ahead_take_samples(rig)
     assert await rig.replayed(0, 2) == rig.frames(0, 2)
 
 
-async def test_js62_an_area_keeps_timely_samples_that_wrong_clocks_refuse(rig):
+@pytest.mark.parametrize("error_s", [365 * DAY_S, -3600], ids=["js62", "ra2"])
+async def test_an_area_keeps_timely_samples_that_wrong_clocks_refuse(rig, error_s):
     stores = [f"store-{number}" for number in range(4)]
-    rig.clock_errors_s = dict.fromkeys(stores, 365 * DAY_S)
+    rig.clock_errors_s = dict.fromkeys(stores, error_s)
     rig.start()
     rig.feed(0, 4)
     shipper = rig.shipper()
@@ -186,3 +187,14 @@ async def test_dr10_a_spool_records_a_gap_before_it_drops_the_batch(tmp_path, mo
     with pytest.raises(asyncio.CancelledError):
         await spool.save([new], [])
     assert BatchSpool(tmp_path / "spool", settings).read_gaps() == [(1, 2)]
+
+
+async def test_ra1_a_spool_whose_writes_fail_keeps_its_backlog(tmp_path, monkeypatch):
+    batches = [make_batch(0, at, at + 1, [], Contents([], [])) for at in range(30)]
+    spool = BatchSpool(tmp_path / "spool", ArchiveSettings())
+    await spool.save(batches[:20], [])
+    monkeypatch.setattr("swingwatch.archive.spool.room_bytes", lambda *_: 0)
+    spool._path(batches[20].name).mkdir()  # so that it cannot be written
+    for last in range(21, 30):
+        await spool.save(batches[20:last], [])
+    assert len(spool.sizes) == 19

@@ -8,6 +8,7 @@ import msgspec
 import pytest
 from support.archive import eventually, flip, open_rig
 from support.ledger import append_refusals, live_ledger, refusal
+from support.records import notice, record
 
 from swingwatch.archive.backup import ArchiveCopy
 from swingwatch.archive.batch import checked, with_checksum
@@ -20,7 +21,7 @@ from swingwatch.cluster.backup import back_up, restore
 from swingwatch.config import NodeContext, save_config
 from swingwatch.errors import UserError
 from swingwatch.ledger import keys, upkeep
-from swingwatch.ledger.chain import Entry
+from swingwatch.ledger.chain import Entry, Unavailable
 from swingwatch.ledger.disk import Disk
 
 pytestmark = pytest.mark.slow
@@ -405,3 +406,40 @@ async def test_a_backup_that_release_0_5_0_added_to_is_restored_whole(rig, is_da
     else:
         assert await restored_frames(rig) == rig.frames(0, 5)
         assert await rig.ranges() == [(0, 8)]
+
+
+async def test_bk11_held_only_has_a_swing_that_no_gateway_has_held_yet(rig):
+    await rig.store(0, 5, area=1)
+    entry = Entry(1, msgspec.json.encode(record(rig.origin_s + 10, notice())))
+    holds = backups._holds_to_come(backups.LedgerCopy(entries=[entry]), rig.config.gateway)
+    with pytest.MonkeyPatch.context() as swinging:  # the rig's own records are from another day
+        swinging.setattr(backups, "_holds_to_come", lambda *_: holds)
+        await back_up_all(rig, held_only=True)
+    assert await restored_frames(rig, area=1) == rig.frames(0, 5)
+
+
+async def test_bk12_a_backup_with_no_ledger_copies_the_samples(rig):
+    await back_up_all(rig)
+    await rig.store(0, 5, area=1)
+    await rig.cluster.stop("ledger-1", "ledger-2")
+    with pytest.raises(Unavailable):
+        await back_up_all(rig)
+    rig.cluster.start("ledger-1", "ledger-2")
+    assert await restored_frames(rig, area=1) == rig.frames(0, 5)
+
+
+async def test_bk12_a_backup_copies_the_samples_of_the_last_store(rig):
+    await rig.stop(*rig.homes()[1:], rig.spare())
+    with pytest.raises(ArchiveUnavailable, match="cannot all be listed"):
+        await back_up_all(rig)
+    with pytest.raises(UserError, match="was cut short"):
+        await restored_frames(rig)
+    assert batches_restored(rig) == 5
+
+
+async def test_bk13_a_list_of_revoked_keys_is_not_taken_for_a_members_records(rig):
+    await back_up_all(rig)
+    await lose_everything(rig)
+    (member := rig.context("ledger-0").data_dir).mkdir(0o700, parents=True)
+    (member / "revoked.crl").touch()
+    assert (await restore(rig.backup, rig.root)).sequence == 5

@@ -1,5 +1,6 @@
 """Copies the archive into one folder, in the stores' own format."""
 
+import asyncio
 import logging
 from collections import Counter
 from contextlib import suppress
@@ -7,7 +8,7 @@ from pathlib import Path
 
 from swingwatch.archive.batch import Batch, BatchName
 from swingwatch.archive.client import Archive, Inventory
-from swingwatch.archive.errors import MissingSpans
+from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans
 from swingwatch.archive.saved import WRITE_BYTES, Checklist, SavedArchive, Tally
 from swingwatch.archive.spans import (
     ALL_TIME,
@@ -23,6 +24,8 @@ from swingwatch.archive.store.slots import SlotDamaged
 
 log = logging.getLogger(__name__)
 
+AREAS_AT_ONCE = 16  # each listing may wait seconds for stores that are silent
+
 
 class ArchiveCopy(StoreFolder):
     def __init__(self, folder: Path, retention_s: int) -> None:
@@ -34,10 +37,28 @@ class ArchiveCopy(StoreFolder):
 
     async def update(self, archive: Archive, *, held_only: bool) -> tuple[Checklist, list[str]]:
         """Reads all that it has, and fetches what it lacks or has lost. Gives what it should now
-        contain, and what of that cannot be had. Raises ArchiveUnavailable."""
+        contain, and what of that cannot be had. If too few stores answer, it keeps what those
+        have, and then raises ArchiveUnavailable."""
+        with archive.noting_doubts() as doubts:
+            try:
+                checklist, losses = await self._update(archive, held_only)
+            except ArchiveUnavailable as error:
+                raise ArchiveUnavailable("; ".join([*doubts[:1], str(error)])) from None
+        if doubts:  # the checklist names no head, so a restore says that this run was cut short
+            checklist.copied_until = self.saved.checklist.copied_until
+            checklist.setup = self.saved.checklist.setup
+            checklist.save(self.saved.folder)
+            raise ArchiveUnavailable(f"{doubts[0]}. The backup has what the other stores gave")
+        return checklist, losses
+
+    async def _update(self, archive: Archive, held_only: bool) -> tuple[Checklist, list[str]]:
         before, tally = self.saved.checklist, self._tally
         self.holds.merge([*before.holds, *await archive.holds()])
-        inventories = {area: await archive.inventory(area) for area in await archive.areas()}
+        areas, inventories = await archive.areas(), dict[int, Inventory]()
+        for first in range(0, len(areas), AREAS_AT_ONCE):
+            some = areas[first : first + AREAS_AT_ONCE]
+            found = await asyncio.gather(*map(archive.inventory, some))
+            inventories.update(zip(some, found, strict=True))
         self.backlogs.merge(note for each in inventories.values() for note in each.backlogs)
         self.backlogs.save()
         listed = {slot for inventory in inventories.values() for slot in inventory.slots}

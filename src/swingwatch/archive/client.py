@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import AsyncGenerator, Callable, Iterable, Iterator, Mapping
-from contextlib import aclosing
+from contextlib import aclosing, contextmanager
 from dataclasses import dataclass
 from functools import reduce
 from typing import Self
@@ -84,6 +84,7 @@ class Archive:
         context.follow(lambda: self._take_settings(context.config))
         self._links = StoreLinks(context, unsent_bytes=1 << 20)
         self._prompt = set(self._links.stores)  # those that `batches` waits for
+        self._doubts: list[str] | None = None
 
     def _take_settings(self, config: ClusterConfig) -> None:
         self._config, self._areas = config, set(config.area_ids())
@@ -215,17 +216,31 @@ class Archive:
         if missing := unmet(expected, found, asked):
             raise MissingSpans(area, in_seconds(missing), doubt)
 
+    @contextmanager
+    def noting_doubts(self) -> Iterator[list[str]]:
+        """Within it, a listing that may be partial gives what it has, and its doubt goes here."""
+        self._doubts = []
+        try:
+            yield self._doubts
+        finally:
+            self._doubts = None
+
+    def _distrust(self, doubt: str) -> None:
+        if self._doubts is None:
+            raise ArchiveUnavailable(doubt)
+        self._doubts.append(doubt)
+
     async def areas(self) -> list[int]:
         """Those of this configuration and of the stores', and any others that have left samples."""
         descriptions = await self._descriptions(messages.Describe(0, (0, 0), with_areas=True))
         if doubt := self._doubt(descriptions):
-            raise ArchiveUnavailable(f"the stores' areas cannot all be listed: {doubt}")
+            self._distrust(f"the stores' areas cannot all be listed: {doubt}")
         return sorted(self._areas.union(*(reply.areas or [] for reply in descriptions.values())))
 
     async def inventory(self, area: int) -> Inventory:
         descriptions = await self._describe(area, ALL_TIME)
         if doubt := self._doubt(descriptions):
-            raise ArchiveUnavailable(f"area {area}'s samples cannot all be listed: {doubt}")
+            self._distrust(f"area {area}'s samples cannot all be listed: {doubt}")
         return _inventory(descriptions)
 
     async def batches(
@@ -242,8 +257,11 @@ class Archive:
             self._prompt = set(copies.heard)
             if not (doubt := self._silence(copies.heard)) and not copies.unfetched:
                 return
+            if doubt and self._doubts:  # waiting for the same stores again would take hours in all
+                break
         if doubt:
-            raise ArchiveUnavailable(f"area {area}'s samples cannot all be listed: {doubt}")
+            self._distrust(f"area {area}'s samples cannot all be listed: {doubt}")
+            return
         spans = merged((name.start_ms, name.end_ms) for name in copies.unfetched)
         raise MissingSpans(area, in_seconds(spans))
 
@@ -306,7 +324,7 @@ class Archive:
             messages.ListHolds(), messages.Held, lambda listings: not self._silence(listings)
         )
         if doubt := self._silence(listings):
-            raise ArchiveUnavailable(f"the holds cannot all be listed: {doubt}")
+            self._distrust(f"the holds cannot all be listed: {doubt}")
         return [hold for listing in listings.values() for hold in listing.holds]
 
     async def put_sealed(self, name: str, content: bytes, *, is_urgent: bool = False) -> None:

@@ -29,7 +29,7 @@ class BatchSpool:
     """
 
     def __init__(self, folder: Path, settings: ArchiveSettings) -> None:
-        self.problem = ""
+        self.problem, self._is_failing = "", False
         self._folder, self._settings = folder, settings
         self._gaps_path = folder.with_suffix(".gaps")
         self.sizes: dict[BatchName, int] = {}  # oldest first
@@ -67,6 +67,8 @@ class BatchSpool:
             excess = sum(sizes.values()) - await asyncio.to_thread(self._room_bytes)
             if excess > self._bytes:
                 raise OSError("the disk is down to its reserve")
+            if self._is_failing:  # the room that it last made has saved nothing
+                excess = 0
             excess = max(excess, self._bytes + sum(sizes.values()) - self._settings.spool_bytes)
             for name, size in itertools.chain(self.sizes.items(), sizes.items()):
                 if excess <= 0:
@@ -77,7 +79,9 @@ class BatchSpool:
             gaps = merged(gaps + [(name.start_ms, name.end_ms) for name in dropped])
             await asyncio.to_thread(self._write_gaps, gaps)  # first, so that no kill hides a drop
             await self.remove(dropped)
+            self._is_failing = True
             await asyncio.to_thread(self._write, [b for b in batches if b.name in sizes])
+            self._is_failing = False
         except OSError as error:
             self.problem = f"unacknowledged samples cannot be spooled: {error.strerror or error}"
         else:

@@ -10,6 +10,9 @@ import msgspec
 
 from swingwatch.archive.backup import ArchiveCopy
 from swingwatch.archive.batch import checked, digest_of, with_checksum
+from swingwatch.archive.client import Archive
+from swingwatch.archive.errors import ArchiveUnavailable
+from swingwatch.archive.messages import Hold
 from swingwatch.archive.restore import fill_stores
 from swingwatch.archive.saved import SavedArchive
 from swingwatch.cluster.bundles import gateway_files
@@ -17,13 +20,16 @@ from swingwatch.cluster.layout import BUNDLES, MACHINE_FILE, own_machine
 from swingwatch.cluster.local import move_aside
 from swingwatch.cluster.preflight import PRIVATE_FOLDERS, claim_folder, is_copy_running
 from swingwatch.cluster.presence import holder
-from swingwatch.config import CONFIG_FILE, NodeContext, load_config
+from swingwatch.config import CONFIG_FILE, GatewaySettings, NodeContext, load_config
 from swingwatch.errors import UserError
+from swingwatch.events.sightings import sightings_in
 from swingwatch.files import OWNER_ONLY, give_to_owner, make_private, write_durably
+from swingwatch.gateway.history.retention import PASS_EVERY_S, is_worth_holding
+from swingwatch.gateway.report.material import AFTER_S, BEFORE_S
 from swingwatch.gateway.tokens import TOKENS_FILE
 from swingwatch.ledger.backup import LedgerCopy, copy_ledger, expect_restore, make_disk
 from swingwatch.ledger.binary import find_etcd
-from swingwatch.ledger.chain import Head, Unavailable
+from swingwatch.ledger.chain import BrokenChain, Head, Unavailable
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.sealed import Summary
@@ -34,6 +40,7 @@ LEDGER_FILE, ARCHIVE_FOLDER, SETUP_FOLDER = "ledger-format-1", "archive", "setup
 SETUP = (CONFIG_FILE, TOKENS_FILE, "authority", "certificates", "simulation")  # of `up`
 UNSOUND_FILE = "restored-damaged"  # names the files of the setup that `restore` must copy again
 LOSSES_NAMED = 20
+UNHELD_S, UNHELD_RECORDS = 2 * round(PASS_EVERY_S), 200  # by then, a swing's samples are held
 
 
 async def back_up(context: NodeContext, folder: Path, *, held_only: bool) -> Head:
@@ -50,7 +57,13 @@ async def back_up(context: NodeContext, folder: Path, *, held_only: bool) -> Hea
         elif _is_last_run_older(before, copy.saved):
             copy.saved.allow_for_older_run()
         async with Ledger(context) as ledger:
-            records = await copy_ledger(ledger, before, copy.sealed)
+            try:
+                records = await copy_ledger(ledger, before, copy.sealed)
+            except (Unavailable, BrokenChain):
+                await _copy_only_samples(copy, ledger.archive, held_only)
+                raise
+            if held_only:
+                copy.holds.merge(_holds_to_come(records, context.config.gateway))
             setup = {}
             if not any((context.root / name).exists() for name in (BUNDLES, MACHINE_FILE)):
                 parts = [*map(Path, SETUP), *gateway_files(context.root, context.config)]
@@ -73,6 +86,31 @@ async def back_up(context: NodeContext, folder: Path, *, held_only: bool) -> Hea
     if losses:
         raise UserError(f"the backup is incomplete, and has all but this:{_listed(losses)}")
     return records.head
+
+
+async def _copy_only_samples(copy: ArchiveCopy, stores: Archive, held_only: bool) -> None:
+    """The backup's records stay as an earlier run left them."""
+    earlier = copy.saved.checklist
+    try:
+        checklist, losses = await copy.update(stores, held_only=held_only)
+    except ArchiveUnavailable as error:
+        log.warning("%s", error)
+        return
+    checklist.head_hash, checklist.setup = earlier.head_hash, earlier.setup
+    checklist.copied_until = earlier.copied_until
+    checklist.save(copy.saved.folder)
+    log.warning("the samples have been copied, but no new record%s", _listed(losses))
+
+
+def _holds_to_come(records: LedgerCopy, settings: GatewaySettings) -> Iterator[Hold]:
+    """For the swings of the newest records, which no gateway need have asked to hold yet."""
+    newest = [entry.record() for entry in records.entries[-UNHELD_RECORDS:]]
+    last_s = max((record.window.end for record in newest), default=0)
+    span = 1000 * max(0, last_s - 2 * UNHELD_S - BEFORE_S), 1000 * (last_s + AFTER_S)
+    for record in newest:
+        for seen in sightings_in(record) if record.window.end > last_s - UNHELD_S else ():
+            if is_worth_holding(seen, settings):
+                yield Hold(f"backup-{last_s}", *span, None if seen.confirmed else seen.areas, 0)
 
 
 async def restore(folder: Path, root: Path) -> Head:
@@ -185,7 +223,8 @@ def _check_is_free(context: NodeContext) -> None:
         raise UserError(f"{context.name} is running: stop this machine's nodes first")
     if context.node.role == "ledger" and Disk(context).is_only_restored():
         return
-    if context.node.role in ("ledger", "gateway") and any(context.data_dir.glob("[!.]*")):
+    data = (path for path in context.data_dir.glob("[!.]*") if path.suffix != ".crl")
+    if context.node.role in ("ledger", "gateway") and any(data):
         raise UserError(f"{context.data_dir} may be newer than the backup: move it away first")
 
 

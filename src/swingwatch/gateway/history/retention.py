@@ -11,7 +11,7 @@ from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.archive.messages import MAX_HOLD_MS, MAX_HOLDS
 from swingwatch.config import ClusterConfig, GatewaySettings
 from swingwatch.events import Event
-from swingwatch.events.sightings import Kind
+from swingwatch.events.sightings import Kind, Sighting
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.gateway.history.database import DiskTrouble
 from swingwatch.gateway.history.event_index import Behind, EventIndex, Query
@@ -34,7 +34,7 @@ class WantedHold(NamedTuple):
     rank: int
 
 
-def is_worth_holding(event: Event, settings: GatewaySettings) -> bool:
+def is_worth_holding(event: Event | Sighting, settings: GatewaySettings) -> bool:
     """Well-damped ringdowns and faint ambient peaks come every day, and their records will do."""
     if event.kind in DANGEROUS or event.damping_pct is None:
         return event.kind in DANGEROUS

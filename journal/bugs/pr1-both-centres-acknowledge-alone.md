@@ -11,3 +11,6 @@
 **Test.** `test_pr1_*` in `tests/archive/test_centres.py`.
 
 **Cost.** For as long as such a cut lasts, the marked centre cannot go on alone.
+
+**The first case now gives no verdict.** It waits for the backup to go on. The backup stays marked, so its `acknowledged` fails where it gave a short list, which is [JS24](js24-survivor-lost.md).
+A centre that is already alone still acknowledges after it has lost its ledger. Those samples are on two of its machines, and in no other centre.

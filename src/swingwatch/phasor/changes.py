@@ -10,6 +10,7 @@ from swingwatch.phasor.codec.framing import kind_of
 from swingwatch.phasor.raw import SCALE_IN_DOUBT, SURE, UNREADABLE
 
 ABSENT_STATION = 0xFFFF  # some concentrators set every STAT bit
+ABSENT_DATA = 0x8000  # as the standard marks what a concentrator has filled in
 COUNTS = 1 << 16  # then a station's change count starts over
 
 
@@ -22,7 +23,8 @@ def edges(layout: Layout, frames: bytes, before: bytes) -> dict[int, bytes]:
     first = np.frombuffer(before or bytes(len(status)), bool)
     bits = np.c_[first, status & STAT_CONFIGURATION_CHANGE != 0]
     # An absent station keeps the bit that it had.
-    heard = np.c_[np.zeros_like(first), status != ABSENT_STATION] * np.arange(bits.shape[1])
+    is_absent = (status == ABSENT_STATION) | ((status & ABSENT_DATA != 0) & ~bits[:, 1:])
+    heard = np.c_[np.zeros_like(first), ~is_absent] * np.arange(bits.shape[1])
     bits = np.take_along_axis(bits, np.maximum.accumulate(heard, axis=1), axis=1)
     turns = [0] * (not before) + np.flatnonzero(np.diff(bits).any(axis=0)).tolist()
     return {at: bits[:, at + 1].tobytes() for at in turns}

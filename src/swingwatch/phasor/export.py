@@ -17,7 +17,7 @@ from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import Layout, Measurements, layout_of
 from swingwatch.phasor.codec.framing import idcode_of
 from swingwatch.phasor.codec.voltages import with_spares
-from swingwatch.phasor.copies import STATION_SLACK, Copies, Rows, in_several, pmu_of
+from swingwatch.phasor.copies import POWER_SLACK, STATION_SLACK, Copies, Rows, in_several, pmu_of
 from swingwatch.phasor.doubts import labelled
 from swingwatch.phasor.names import numbered, spreadsheet_text
 from swingwatch.phasor.power import power_of
@@ -156,12 +156,12 @@ class _WideTable:
         return shown
 
     def _place_lines(self) -> list[str]:
-        """Returns their names. The copies of a PMU share their lines' columns."""
+        """Returns their names. The copies of a PMU share the columns of the lines that agree."""
         names = dict(zip(np.flatnonzero(self._shown).tolist(), self.stations, strict=True))
         firsts: dict[Hashable, str] = {}
         for column, pmu in (pair for own in self._pmus.values() for pair in own.items()):
             names.setdefault(column, firsts.setdefault(pmu, names.get(column, "")))
-        columns: dict[str, int] = {}
+        by_part = []
         for part, own in self._parts:
             lines = numbered(
                 [
@@ -170,9 +170,29 @@ class _WideTable:
                     for line in mapped.wiring.lines
                 ]
             )
-            self._line_columns.append([columns.setdefault(line, len(columns)) for line in lines])
+            by_part.append([(line, part.stream) for line in lines])
+        distinct = self._distinct_lines(self._give_columns(by_part))
+        by_part = [[(line, at * (line in distinct)) for line, at in own] for own in by_part]
+        keys, streams = self._give_columns(by_part), list(self._pmus)
+        return [f"{line} copy {streams.index(at) + 1}" if at else line for line, at in keys]
+
+    def _give_columns(self, by_part: list[list[tuple[str, str]]]) -> list[tuple[str, str]]:
+        """One for each pair of a line and a stream."""
+        columns: dict[tuple[str, str], int] = {}
+        self._line_columns = [[columns.setdefault(k, len(columns)) for k in own] for own in by_part]
         self._line_count = len(columns)
         return list(columns)
+
+    def _distinct_lines(self, keys: list[tuple[str, str]]) -> set[Hashable]:
+        """Those whose copies differ anywhere in the table, as an area compares them."""
+        distinct, places = set[Hashable](), {stream: dict[str, int]() for stream in self._pmus}
+        for column, (line, stream) in enumerate(keys):
+            places[stream][line] = column
+        for _, _, lines in self._as_sent() if in_several(places.items()) else ():
+            parts = [Rows(at, [*own], lines[2:, [*own.values()]]) for at, own in places.items()]
+            (copies := Copies()).merge(parts, POWER_SLACK)
+            distinct |= copies.distinct
+        return distinct
 
     def _merge(self, values: Floats) -> set[Hashable]:
         """Fills the first copies, and returns the PMUs whose copies differ."""

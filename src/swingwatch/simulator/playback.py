@@ -34,6 +34,7 @@ class _Names(msgspec.Struct):
     sensors: list[str]
     terminals: list[str]
     rate: int = RATE_HZ
+    unmetered: list[str] = []  # the sensors that have a voltage, but no terminal
 
 
 def first_frames(rate: int) -> list[int]:
@@ -47,11 +48,23 @@ def unpack(recording: "Recording", folder: Path) -> None:
     span_s = start_s, int(-(-recording.end_s // BLOCK_S) * BLOCK_S)
     for number, area in enumerate(recording.area_ids):
         rate = min(recording.rate(area), MAX_STREAM_RATE)
-        own = _Readings(recording, area, rate)
+        own = _Readings(recording, area, rate, unmetered := _unmetered(recording, area, *span_s))
         _write(folder / FREQUENCIES.format(number), own.frequencies, rate, *span_s)
         _write(folder / TERMINALS.format(number), own.phasors, rate, *span_s)
         names = _Names(recording.sensor_names(area), list(recording.terminal_names(area)), rate)
+        names.unmetered = [names.sensors[at] for at in unmetered]
         (folder / NAMES.format(number)).write_bytes(msgspec.json.encode(names))
+
+
+def _unmetered(recording: "Recording", area: int, start_s: int, end_s: int) -> list[int]:
+    """The sensors whose voltage no terminal carries, in an area that has terminals."""
+    metered, found = set(recording.sensor_of_terminals(area)), set[int]()
+    others = set(range(len(recording.sensor_names(area)))) - metered
+    for at_s in range(start_s, end_s, UNPACK_S):
+        if metered and found != others:
+            kv = recording.as_given(area, "voltage_kv", at_s, min(at_s + UNPACK_S, end_s), RATE_HZ)
+            found |= {at for at in others if np.isfinite(kv[at]).any()}
+    return sorted(found)
 
 
 class _Readings:
@@ -61,7 +74,8 @@ class _Readings:
     from the last true value, as steps to a fixed one would pass for a swing.
     """
 
-    def __init__(self, recording: "Recording", area: int, rate: int) -> None:
+    def __init__(self, recording: "Recording", area: int, rate: int, unmetered: list[int]) -> None:
+        self._unmetered = unmetered
         self._recording, self._area, self._rate = recording, area, rate
         self._last = np.full((3, len(recording.terminal_names(area)), 1), np.nan)
 
@@ -70,17 +84,18 @@ class _Readings:
         return self._with_fast_part(samples, self._given("hz", start_s, end_s))
 
     def phasors(self, start_s: int, end_s: int) -> Floats:
-        """[MW, Mvar, kV or rad, terminal, frame]. Without terminals, each station's voltage."""
+        """[MW, Mvar, kV or rad, row, frame]: the terminals, and then the other voltages."""
         kv = self._given("voltage_kv", start_s, end_s)
+        angle_rad = 0 * kv + STAND_IN_RAD * RATE_HZ / self._rate * np.arange(kv.shape[1])
+        rows = np.array([kv * np.nan, kv * np.nan, kv, angle_rad])
         if sensors := self._recording.sensor_of_terminals(self._area):
             *slow, angle_rad = self._terminals(start_s, end_s)
             given = *(self._given(name, start_s, end_s) for name in ("mw", "mvar")), kv[sensors]
             parts = list(map(self._with_fast_part, slow, given))
             angle_rad = resample(unwrapped(angle_rad), RATE_HZ, self._rate)
-        else:
-            parts = [kv * np.nan, kv * np.nan, kv]
-            angle_rad = 0 * kv + STAND_IN_RAD * RATE_HZ / self._rate * np.arange(kv.shape[1])
-        return np.array([*parts, (angle_rad + np.pi) % (2 * np.pi) - np.pi])
+            rows = np.concatenate([[*parts, angle_rad], rows[:, self._unmetered]], axis=1)
+        rows[3] = (rows[3] + np.pi) % (2 * np.pi) - np.pi
+        return rows
 
     def _given(self, quantity: str, start_s: int, end_s: int) -> Floats:
         return self._recording.as_given(self._area, quantity, start_s, end_s, self._rate)
@@ -144,10 +159,11 @@ class Playback:
         some = samples[:: len(samples) // 1000 + 1]
         nominal_hz = 50 if (np.abs(some - 50) < 5).sum() > (np.abs(some - 60) < 5).sum() else 60
         names, stations = self._names(area), []
+        voltages = names.terminals + names.unmetered
         for n in range(self._station_count(area)):
             currents = [Phasor(name, is_current=True) for name in names.terminals[n : n + 1]]
             is_one_device = n < len(names.sensors) and all(
-                current.name.startswith(names.sensors[n]) for current in currents
+                own.startswith(names.sensors[n]) for own in voltages[n : n + 1]
             )
             name = names.sensors[n] if is_one_device else f"REPLAY {area}.{n}"
             stations.append(Station(name, n + 1, nominal_hz, phasors=(Phasor(), *currents)))
@@ -176,7 +192,9 @@ class Playback:
         return Delivery(leaves_s, np.zeros(BLOCK, np.bool_))
 
     def _count_stations(self, area: int) -> int:
-        return int(max(self._load(FREQUENCIES, area).shape[1], len(self._names(area).terminals)))
+        return int(
+            max(self._load(FREQUENCIES, area).shape[1], self._load(TERMINALS, area).shape[1])
+        )
 
     def _for_each_station(self, area: int, rows: Floats) -> Floats:
         lacking = self._station_count(area) - len(rows)

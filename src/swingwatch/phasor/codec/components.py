@@ -34,6 +34,7 @@ _BETWEEN_PHASES = re.compile(
 )
 _TWO_LINES = re.compile(r"L?1 L?2|[2A-Z] [A-Z]")  # also how a station tells its circuits apart
 _CIRCUIT = re.compile(r"(?:^|(?:LINE|CKT|CIRCUIT|FDR|FEEDER|BAY|UNIT)[ _.-]*)$")
+_EQUIPMENT = re.compile(r"(?:CKT|CIRCUIT|FDR|FEEDER|BAY|UNIT)[ _.-]*$")  # LINE A may be a phase
 _PLAIN = re.compile(r"[12A-Z]|L\d")
 _COMPONENT_FOLLOWS = re.compile(r"(?<![A-Z\d])[VUI][012+ABC](?![A-Z\d])")
 _QUANTITY_LAST = re.compile(r"(?<![A-Z\d])[VUI][ _.-]*$")
@@ -184,8 +185,10 @@ def _kinds(phasors: tuple[Phasor, ...], of_lines: bool = False) -> tuple[_Kind, 
         for match in _MARK.finditer(name) if at not in between else ():
             start, end = match.span(match.lastindex or 0)
             families[phasor.is_current, name[:start], name[end:]][name[start:end]] = at
+    has_phases = any({*"ABC"} <= marks.keys() for key, marks in families.items() if not key[0])
     for (is_current, head, tail), marks in sorted(families.items(), key=lambda item: len(item[1])):
         are_lines = (is_current or of_lines) and _are_lines(head, set(marks))
+        are_lines |= is_current and not has_phases and _are_lettered(head, set(marks))
         if len(marks) > 1 and not (are_lines or _are_places(head, tail, set(marks))):
             for mark, at in marks.items():
                 kinds[at] = _Kind(_COMPONENTS[mark], (head, tail))
@@ -201,6 +204,10 @@ def _are_places(head: str, tail: str, marks: set[str]) -> bool:
         tail = tail.replace("U", "G")
     is_named = _COMPONENT_FOLLOWS.search(tail) and not re.search(r"PH[ _.-]*$", head)
     return marks == {"N", "S"} or bool(is_named and all(map(_PLAIN.fullmatch, marks)))
+
+
+def _are_lettered(head: str, marks: set[str]) -> bool:
+    return bool(_EQUIPMENT.search(head)) and all(map(_PLAIN.fullmatch, marks))
 
 
 def _are_lines(head: str, marks: set[str]) -> bool:

@@ -34,7 +34,7 @@ from swingwatch.phasor.codec.framing import (
     checksum,
 )
 from swingwatch.phasor.codec.mapped import mapped_stations, misfits
-from swingwatch.phasor.codec.voltages import Choice, LineVoltages
+from swingwatch.phasor.codec.voltages import Choice, LineVoltages, MainVoltages
 from swingwatch.phasor.names import some_of
 from swingwatch.phasor.signal_map import SignalMap, parse_map
 
@@ -107,6 +107,8 @@ class Layout:
             + [choice(n, [line.second]) for n, line in self._lines if line.second is not None]
         )
         self.unclear = self._voltages.unclear  # the terminals that may have any of several voltages
+        several = [choice(n, [at]) for n, at in mains if self.mapped[n].wiring.buses[1:]]
+        self._mains = MainVoltages(several) if several else None
         used = [n for n, own in enumerate(self.mapped) if own.frequency.quantity != "unused"]
         self._used = [self.channel(n, n, len(stations[n].phasors)) for n in used]
         channels = [self.channel(row, n, at) for (n, at), row in read.items() if at is not None]
@@ -151,6 +153,10 @@ class Layout:
     def decode(self, frames: bytes) -> "Measurements":
         """Missing values are NaN."""
         count, (size, angle) = len(self.nominal_hz), self._reader.read(frames)
+        voltages = self._voltages.read(size, angle)
+        lowest_v = self._voltages.lowest(size) if len(self.unclear) else size[:0]
+        if self._mains:  # only now, as a line keeps its own voltage
+            self._mains.mend(size, angle)
         return Measurements(
             self.heeded_status(frames),
             size[-count:],
@@ -158,8 +164,8 @@ class Layout:
             angle[:count],
             size[count + self._powered],
             angle[count + self._powered],
-            *self._voltages.read(size, angle),
-            self._voltages.lowest(size) if len(self.unclear) else size[:0],
+            *voltages,
+            lowest_v,
         )
 
     def unread(self, measured: "Measurements") -> Flags:

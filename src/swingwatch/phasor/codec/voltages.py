@@ -59,6 +59,27 @@ class LineVoltages:
         return np.where(is_dead, np.nan, lowest_v)
 
 
+class MainVoltages:
+    """While a station's first voltage is only what an open line has, its next live one serves."""
+
+    def __init__(self, choices: Sequence[Choice]) -> None:
+        self._own = np.array([choice.rows[0] for choice in choices], np.int64)
+        self._stations = _padded([choice.station for choice in choices])
+        self._live = LineVoltages(choices)
+
+    def mend(self, volts: Floats, angle_rad: Floats) -> None:
+        """In place. One of exactly 0 stays, as it says that the frequency is not measured."""
+        own_v = volts[self._own]
+        if not (own_v < INDUCED_V).any():
+            return
+        is_dead = np.isnan(self._live.read(volts, angle_rad)[0]) & (own_v > 0) & (own_v < INDUCED_V)
+        for rows in self._stations:
+            serves = is_dead & (DEAD_SHARE * volts[rows] >= own_v)
+            for values in volts, angle_rad:
+                values[self._own] = np.where(serves, values[rows], values[self._own])
+            is_dead &= ~serves
+
+
 def with_least_power(power: NDArray[Any], unclear: Ints, least_mva: NDArray[Any]) -> None:
     """A line whose voltage is unclear has no known power, but its current still shows a swing.
 

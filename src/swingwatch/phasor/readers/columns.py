@@ -15,18 +15,29 @@ from swingwatch.phasor.readers.labels import (
     MAINS,
     MIXED_BAND_HZ,
     Label,
+    as_named,
     as_place,
     is_near,
+    may_be_a_level,
     parent_of,
+    read_label,
 )
 from swingwatch.phasor.readers.phasors import Pair, Terminal, set_units, wire_station
-from swingwatch.phasor.readers.source import MAX_SENSORS, BadFile, Hints, NoRecording, Sensor
+from swingwatch.phasor.readers.source import (
+    MAX_SENSORS,
+    BadFile,
+    Hints,
+    NoRecording,
+    Sensor,
+    Unclear,
+)
 from swingwatch.phasor.readers.survey import Column
 from swingwatch.phasor.readers.thousands import MOST
 from swingwatch.phasor.signal_map import UNCLEAR, Signal
 from swingwatch.phasor.twins import SENDER
 
 MOVING_SHARE = 0.05  # of the rows. A value from SCADA changes every few seconds at most
+OFF_NOMINAL_HZ = 1  # a grid seldom stays further from 50 or 60
 _IN_A_MAP = {"speed": "frequency", "current_angle": "angle"}
 
 log = logging.getLogger(__name__)
@@ -46,7 +57,7 @@ def refusal(row: Signal) -> BadFile:
     """For a row that has a ?. It gives the whole map that would settle it."""
     heading, cell = row._fields[row.index(UNCLEAR)], printable(row.channel)[:200]
     cell = f'"{cell}"' if "," in cell else cell
-    return BadFile(
+    return Unclear(
         f"{shown(row.channel)} {row.note}. Fill in its {heading} in a --map, whose two lines may be"
         f" `channel,{heading}` and `{cell},...`; `swingwatch map` writes a whole one"
     )
@@ -56,6 +67,7 @@ def wire(name: str, station: str, columns: list[Column], hints: Hints) -> list[W
     """Settles each column's `signal`. `station` stands in where a heading names none."""
     if len(columns) > 30 * MAX_SENSORS:
         raise BadFile(f"it has more than {MAX_SENSORS} sensors")
+    _read_names(columns)
     _read_places(columns)
     _begin(station, columns, hints)
     frequencies = find_frequencies(columns, hints)
@@ -137,6 +149,20 @@ def no_phasor_data(labels: list[Label]) -> NoRecording:
     )
 
 
+def _read_names(columns: list[Column]) -> None:
+    """Brackets that tell columns apart hold names, and no units. Beside VM1, F1 is station 1's."""
+    brackets: dict[str, set[str]] = defaultdict(set)
+    for label in (column.label for column in columns if column.label.unit.startswith("(")):
+        brackets[label.stem].add(label.unit)
+    names = {name for own in brackets.values() if len(own) > 1 for name in own}
+    stations = {column.label.station for column in columns}
+    for column in columns:
+        if (label := column.label).unit in names:
+            column.label = as_named(label)
+        elif (own := re.sub(r"(?i)^f(?=\d+$)", "station ", label.station)) in stations:
+            column.label = replace(label, station=own) if label.station == label.stem else label
+
+
 def _read_places(columns: list[Column]) -> None:
     """A word in a place's name, as in Richmond VA, is no quantity if it has no other column."""
     owners = Counter(column.label.station for column in columns)
@@ -161,12 +187,16 @@ def _begin(station: str, columns: list[Column], hints: Hints) -> None:
         column.said = said = hints.signal_map.says(
             prefix + heading, heading, f"{station}/{heading}"
         )
+        if said.unit and not (label.quantity or said.quantity):
+            column.label = label = read_label(label.name, label.type, said.unit)
         quantity = label.quantity or "angle" * bool(hints.unit in ("deg", "rad") and label.name)
         if said.quantity not in ("", _IN_A_MAP.get(quantity)):
             quantity = said.quantity
         own = spellings.setdefault(folded(own := said.station or label.station), own)
         column.signal = said._replace(quantity=quantity, unit=said.unit or label.unit, station=own)
         column.scale = float(said.scale or 1)
+        if not said.quantity:
+            _doubt(column, hints)
         if column.marks and quantity in MOST and not said.scale:
             column.settle(scale=UNCLEAR, note=column.marks)
         if column.is_signed and quantity in ("voltage", "current") and not said.quantity:
@@ -176,6 +206,19 @@ def _begin(station: str, columns: list[Column], hints: Hints) -> None:
     dropped = {label.phasor for label in unused if label.quantity == "current"}
     for column in (c for c in columns if c.quantity == "angle" and c.label.phasor in dropped):
         column.settle(quantity="current_angle")
+
+
+def _doubt(column: Column, hints: Hints) -> None:
+    """Marks a heading that cannot be taken at its word."""
+    if column.label.note:
+        column.settle(note=column.label.note)
+    elif column.quantity in ("mw", "mvar") and column.signal.unit == "pu":
+        column.settle(quantity="unused", note="is per unit: a map can give a unit and a scale")
+    elif may_be_a_level(column.label) and is_near(column.typical, OFF_NOMINAL_HZ):
+        if (unit := (column.said.unit or hints.unit or "").lower()) == "hz":
+            column.settle(quantity="frequency", station=column.said.station or column.label.name)
+        elif unit != "kv":
+            column.settle(quantity=UNCLEAR, note="may be a voltage, or a frequency (--unit hz)")
 
 
 def _stations(

@@ -3,6 +3,7 @@
 import io
 import logging
 import re
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
 from datetime import tzinfo
@@ -19,7 +20,7 @@ from swingwatch.phasor.export import comtrade_row
 from swingwatch.phasor.frequency import MAX_STREAM_RATE
 from swingwatch.phasor.names import shown
 from swingwatch.phasor.readers.columns import no_phasor_data
-from swingwatch.phasor.readers.labels import MAINS, Label, read_label
+from swingwatch.phasor.readers.labels import MAINS, Label, parent_of, read_label
 from swingwatch.phasor.readers.scratch import Matrix, Scratch
 from swingwatch.phasor.readers.source import (
     BadFile,
@@ -64,7 +65,7 @@ def read_comtrade(path: Path, scratch: Scratch, hints: Hints) -> list[SensorSour
         text = _cfg_text(file).decode("utf-8-sig", "backslashreplace")
         text = _mended(re.sub(r"\r\n?", "\n", text).strip(PADDING.decode()))
         cfg = _parse_cfg(text)
-        labels = dict(enumerate(map(_label, cfg.analog_channels)))
+        labels = dict(enumerate(_labels(cfg.analog_channels)))
         is_slow = max(rate for rate, _ in cfg.sample_rates) <= MAX_STREAM_RATE  # so no waveforms
         wanted = {*MAINS, "mw", *["voltage"] * is_slow}
         if not (hints.signal_map.rows or any(own.quantity in wanted for own in labels.values())):
@@ -162,11 +163,34 @@ def _parse_cfg(text: str) -> Any:
     return cfg
 
 
+def _labels(channels: list[Any]) -> list[Label]:
+    """The circuit's field names the station wherever the channel's own name cannot."""
+    labels, circuits = list(map(_label, channels)), defaultdict[str, set[str]](set)
+    pairs = list(zip(channels, labels, strict=True))
+    for channel in channels:
+        circuits[channel.name].add(channel.ccbm)
+    frequencies = [(c, own) for c, own in pairs if own.quantity == "frequency"]
+    stations = {
+        c.ccbm
+        for c, own in frequencies or pairs
+        if own.station == c.ccbm or len(circuits[c.name]) > 1
+    } - {""}
+    named = stations | {own.station for c, own in frequencies if c.ccbm not in stations}
+    for at, (channel, own) in enumerate(pairs):
+        if channel.ccbm in stations and parent_of(own.station, named) not in named:
+            station = channel.ccbm + f" {own.station}" * (own.quantity != "frequency")
+            labels[at] = replace(own, station=station, phasor=f"{channel.ccbm} {own.phasor}")
+    return labels
+
+
 def _label(channel: Any) -> Label:
     name = channel.name
     if channel.ccbm and _BARE_PHASOR.fullmatch(name):
         name = f"{channel.ccbm}:{name}"
     label = read_label(name, unit_cell=channel.uu)
+    if re.fullmatch(r"[-+012PABC][ri]", channel.ph):
+        note = "is a real or imaginary part: export magnitudes and angles"
+        return replace(label, quantity="unused", by_name_only=False, note=note)
     is_noise = channel.ph.lower() in ("-m", "-a", "0m", "0a")  # a negative or zero sequence
     if is_noise or (label.quantity == "frequency" and channel.ph.lower() == "df"):
         return replace(label, quantity="unused", by_name_only=False)
@@ -177,13 +201,14 @@ def _label(channel: Any) -> Label:
 
 def _status_words(cfg: Any) -> tuple[list[str], list[tuple[int, int, int]]]:
     """The stations whose STAT bits are status channels, and each one's (channel, station, bit)."""
-    frequencies = (c for c in cfg.analog_channels if c.ccbm and _label(c).quantity == "frequency")
-    named = {channel.ccbm: _label(channel).station for channel in frequencies}
+    pairs = list(zip(cfg.analog_channels, _labels(cfg.analog_channels), strict=True))
+    named = {c.ccbm: own.station for c, own in pairs if c.ccbm and own.quantity == "frequency"}
+    known = {own.station for _, own in pairs if own.quantity != "unused"}
     stations: dict[str, int] = {}
     bits = []
     for number, channel in enumerate(cfg.status_channels):
         if match := _STAT_BIT.fullmatch(channel.name.strip()):
-            name = named.get(channel.ccbm) or match[1] or channel.ccbm
+            name = named.get(channel.ccbm) or parent_of(match[1] or channel.ccbm, known)
             station = stations.setdefault(name, len(stations))
             bits.append((number, station, STAT_BITS[match[2].upper()]))
     return list(stations), bits

@@ -18,7 +18,7 @@ from swingwatch.phasor.readers.comtrade_table import companion, read_comtrade
 from swingwatch.phasor.readers.csv_text import csv_sheets
 from swingwatch.phasor.readers.frames import frames_in_file, sources_of
 from swingwatch.phasor.readers.header import Sheet
-from swingwatch.phasor.readers.labels import MAINS, read_label
+from swingwatch.phasor.readers.labels import read_label
 from swingwatch.phasor.readers.npz import Npz
 from swingwatch.phasor.readers.scratch import Scratch
 from swingwatch.phasor.readers.senders import by_stream
@@ -30,6 +30,7 @@ from swingwatch.phasor.readers.source import (
     Hints,
     NoRecording,
     SensorSource,
+    Unclear,
     open_binary,
     plain_name,
 )
@@ -128,6 +129,8 @@ def _read_sheets(
                 raise NoRecording("by its title it holds no frequencies")
             sources += SheetReader(path.name, sheet, hints).sources(station, scratch)
         except BadFile as error:
+            if isinstance(error, Unclear) and len(sheets) > 1:
+                raise Unclear(f"in the sheet {shown(title)}, {error}") from None
             errors[title] = error
     if not (sources or hints.signal_map.draft):
         raise next(iter(errors.values()), NoRecording("no sheet has rows with a time and a value"))
@@ -137,11 +140,11 @@ def _read_sheets(
 
 
 def _is_of_powers(title: str, sheet: Sheet) -> bool:
-    """Or of voltages or currents, under headings that do not say otherwise."""
+    """Or of voltages or currents, under headings that name no quantity."""
     label = read_label(title)
     is_other = not label.station and label.quantity in ("mw", "mvar", "voltage", "current")
     cells = (cell for row in sheet.above for cell in row)
-    return is_other and not any(read_label(cell).quantity in MAINS for cell in cells)
+    return is_other and all(read_label(cell).quantity in ("", "unused", "flag") for cell in cells)
 
 
 def _members(path: Path) -> list[str]:

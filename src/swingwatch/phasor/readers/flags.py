@@ -46,6 +46,8 @@ def flag_values(cells: pd.Series, heading: str, good: str) -> Floats:
     def value_of(word: str) -> float:
         if _THOUSANDS.fullmatch(word) and (has_no_decimals or not word.endswith("000")):
             return int(word[:-4] + word[-3:])
+        if re.fullmatch("[01]{16}", word):
+            return IN_HEX + int(word, 2)
         if match := _HEX.fullmatch(word):
             return IN_HEX + int(match[1] or match[2], 16)
         if _NUMBER.fullmatch(word):

@@ -200,6 +200,7 @@ def _tag_columns(labels: dict[int, Label], data: Rows) -> list[int]:
         and are_bare
         and column not in named
         and all(cell[:1].isalpha() for cell in cells[column])
+        and not {cell.lower() for cell in cells[column]} <= {"true", "false", "yes", "no"}
     ]
     names_station = any(not is_type(cells[column][0]) for column in named)
     return sorted({*named, *texts[: not names_station]}, key=lambda c: (is_type(cells[c][0]), c))

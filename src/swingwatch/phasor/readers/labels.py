@@ -54,6 +54,8 @@ _NO_PLACE = re.compile(r"(?<![a-z])(?:mw|mvar|voltage|angle|magnitude)(?![a-z\d]
 _UNIT_IN_NAME = re.compile(
     r"\s*[(\[]([^()\[\]]*)[)\]]$| in (\S+)$|[ _](m?hz|deg|rad|pu|kv)$|(?-i:(?<=[a-z])(Pu))$", re.I
 )
+_LEVEL = re.compile(r"\d+(?:[.,]\d+)?[ _]kv$", re.IGNORECASE)
+_LETTER_D = re.compile(r"d[ _]f(?:req)?", re.IGNORECASE)  # as in PMU D Freq
 _PADDING = re.compile(r"^\[\d+\] *|^'|^\d+ - |(?<=\w)[ _.:-]+value$", re.I)  # point ids too
 _GPA_HALF = re.compile(r"-P[MA](?=\d)")  # as in ASH-PM1:V and ASH-PA1:VH
 _UNITS = {
@@ -61,7 +63,16 @@ _UNITS = {
     **{f"{unit}{gap}rms".lower(): unit for unit in ("V", "kV", "A", "kA") for gap in ("", " ")},
     **dict.fromkeys(["degree", "degrees", "°"], "deg"),
     **dict.fromkeys(["amp", "amps", "amperes"], "A"),
-    **{"hertz": "Hz", "radian": "rad", "radians": "rad", "volt": "V", "volts": "V"},
+    **{
+        "hertz": "Hz",
+        "radian": "rad",
+        "radians": "rad",
+        "rads": "rad",
+        "degs": "deg",
+        "per unit": "pu",
+        "volt": "V",
+        "volts": "V",
+    },
     **{unit: unit for unit in ("hz/s", "hz/sec", "%", "mva", "rpm", "s", "ms", "°c", "°f")},
 }
 _MEASURED_IN = {
@@ -83,6 +94,7 @@ class Label:
     phasor: str = ""  # the name that both halves have
     stem: str = ""  # the name without its unit
     type: str = ""  # from a row of types
+    note: str = ""  # why it is unused, if a user might expect otherwise
 
 
 def is_near(size_hz: float, band_hz: float = NOMINAL_BAND_HZ) -> bool:
@@ -111,8 +123,10 @@ def read_label(name: str, type_cell: str = "", unit_cell: str = "") -> Label:
     if match := _UNIT_IN_NAME.search(stem):
         written, rest = _bare(match[match.lastindex or 0]), stem[: match.start()]
         # A unit that is not known, such as Vpeak, stays as it is, and so is unclear.
-        if written in _UNITS or (match[1] and _from_name(name, rest, "").quantity):
-            stem, unit = rest, unit or _UNITS.get(written, f"({written})")
+        if written in _UNITS and not _ends_in_a_level(stem):
+            stem, unit = rest, unit or _UNITS[written]
+        elif match[1] and _from_name(name, rest, "").quantity:
+            stem, unit = rest, unit or f"({match[1].strip()})"
     label = _with_unit(_from_name(name, stem, unit or ""))
     if not type_cell:
         return label
@@ -127,6 +141,26 @@ def as_place(label: Label) -> Label:
     if first := _FREQUENCY_FIRST.match(label.stem):
         return Label(label.name, label.stem[first.end() :], "frequency", stem=label.stem)
     return Label(label.name, label.stem, "", stem=label.stem)
+
+
+def as_named(label: Label) -> Label:
+    """For a heading whose brackets hold a name, as in Frequency (Ash), and no unit."""
+    own = label.unit[1:-1]
+    station, phasor, stem = (
+        f"{x} {own}".strip() for x in (label.station, label.phasor, label.stem)
+    )
+    return replace(label, station=station, unit="", phasor=phasor, stem=stem)
+
+
+def may_be_a_level(label: Label) -> bool:
+    """Whether only a kV after a number makes it a voltage, as in Ash 230 kV."""
+    return label.unit == "kV" and label.station == label.stem and bool(_LEVEL.search(label.name))
+
+
+def _ends_in_a_level(stem: str) -> bool:
+    """In Frequency Ash 230 kV, the kV is part of the bus's name."""
+    rest = _LEVEL.sub("", stem).strip(_SEPARATORS)
+    return bool(_LEVEL.search(stem)) and _from_name(rest, rest, "").quantity not in ("", "voltage")
 
 
 def kind_named(phasor: str) -> str:
@@ -144,6 +178,8 @@ def _from_name(name: str, stem: str, unit: str) -> Label:
         patterns.append((by_unit, _POWER_FIRST if by_unit in ("mw", "mvar") else _PHASOR_LAST))
     for quantity, pattern in patterns:
         if not (match := pattern.search(text)):
+            continue
+        if by_unit == "frequency" and _LETTER_D.fullmatch(match[0]):  # a rate of change is in Hz/s
             continue
         station = (text[: match.start()] + text[match.end() :]).strip(_SEPARATORS)
         station = f"station {station}" if station.isdigit() and not match.start() else station
@@ -166,9 +202,9 @@ def _with_unit(label: Label) -> Label:
     if unit in ("Hz", "mHz", "pu") and re.search(r"(?i)(?<![a-z])df(?![a-z/])", label.stem):
         return replace(label, quantity="speed")  # a deviation, and not a rate of change
     if quantity in ("mw", "mvar") and not by_unit:
-        if unit or not re.search("(?i)mw|mvar", label.stem):  # it may be in watts, or per unit
-            return replace(label, quantity="unused")
-        return replace(label, unit=units_of(quantity)[0])
+        if unit == "pu" or not re.search("(?i)mw|mvar", label.stem):  # it may be in watts
+            return label
+        return replace(as_named(label) if unit else label, unit=units_of(quantity)[0])
     if by_unit == "angle" and quantity in ("current", "current_angle"):
         return replace(label, quantity="current_angle")
     if (

@@ -11,6 +11,7 @@ import numpy as np
 
 from swingwatch.phasor.codec.components import Line, place_of, wire
 from swingwatch.phasor.codec.configuration import Component, Phasor
+from swingwatch.phasor.codec.voltages import INDUCED_V, RATED_SHARE
 from swingwatch.phasor.readers.labels import kind_named, parent_of
 from swingwatch.phasor.readers.source import Hints
 from swingwatch.phasor.readers.survey import COMPARED_ROWS, Column
@@ -163,9 +164,18 @@ def wire_station(station: str, columns: list[Column]) -> tuple[Pair, list[Termin
         column.settle(
             quantity=UNCLEAR, unit=column.said.unit, note="may be of a voltage or a current"
         )
-    best = [every[at] for at in (wiring.main, *wiring.buses) if at is not None]
+    best = _live([every[at] for at in (wiring.main, *wiring.buses) if at is not None])
     halves = (next(filter(None, own), None) for own in zip(*best, strict=True))
     return Pair(*halves), list(terminals.values())
+
+
+def _live(buses: list[Pair]) -> list[Pair]:
+    """A field's voltage, or what is left on an open line, gives way to one of the grid's."""
+    sizes = (bus.magnitude for bus in buses if bus.magnitude)
+    volts = {own: 1000 * own.level for own in sizes if own.signal.unit in ("V", "kV")}
+    least_v = min(INDUCED_V, max(volts.values(), default=0) * RATED_SHARE)
+    low = [own for own in volts if volts[own] < least_v and not own.said.rated_kv]
+    return [bus for bus in buses if bus.magnitude not in low]
 
 
 def _unnamed(voltages: list[Pair]) -> list[Pair]:

@@ -41,6 +41,10 @@ class NoRecording(BadFile):
     """It is some other kind of file, such as a note or a list of stations."""
 
 
+class Unclear(BadFile):
+    """It is a recording, but can be read in two ways."""
+
+
 @dataclass(frozen=True, kw_only=True)
 class Hints:
     """What a file may leave unsaid. Each is an option of `analyze`."""

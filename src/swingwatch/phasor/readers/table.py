@@ -132,6 +132,7 @@ class Table(SensorSource):
         self._name, self._wirings, self._grid, self._has_fillers = name, wirings, grid, False
         self._nominal_hz, self._keeps_zeros = hints.nominal or 60, hints.zeros == "measured"
         self._quantity = wirings[0].main.quantity  # which all its sensors are read from
+        self._mains = {wiring.main.series for wiring in wirings}
         self._unwatched: set[str] = set()  # the currents that have been named as such
         self.sensors = [wiring.sensor for wiring in wirings]
 
@@ -266,6 +267,7 @@ class Table(SensorSource):
         for series, own in by_series.items():
             places = [column.place for _, column in own]
             times_s, values = series.between(places, start_s - MARGIN_S, end_s + MARGIN_S)
+            grid = self._grid if series in self._mains else self._grid.beside(times_s)
             for signal, (row, column) in zip(values, own, strict=True):
                 if row < len(columns):
                     self._clear_fillers(column, times_s, signal)

@@ -124,6 +124,14 @@ class TimeGrid:
         step_s = max(self.tick_s, 1 / self.rate)
         return int(ends[0]) / self.rate, int(ends[1]) / self.rate + step_s
 
+    def beside(self, times_s: Floats) -> "TimeGrid":
+        """For rows with times of their own. They are interpolated if they are slower, or off it."""
+        if self.kind != "even" or len(steps_s := np.diff(np.unique(times_s))) < 2:
+            return self
+        is_off = 1 - snap(times_s - self.shift_s, self.rate)[1].mean() > TOLERATED_SHARE
+        is_slower = usual_step(steps_s) * self.rate > 1.1
+        return TimeGrid(self.rate, "uneven") if is_off or is_slower else self
+
     def place(self, times_s: Floats, values: Floats, start_s: int, end_s: int) -> Floats:
         """[column, sample]. Where two rows give different values for one time, neither counts."""
         count = (end_s - start_s) * self.rate

@@ -1,0 +1,142 @@
+"""Open bugs in the ways by which samples come in."""
+
+import dpkt
+import numpy as np
+import pytest
+from support.forms import EPOCH, SOURCE, T, metered, pcapng
+from support.known import xfail_always
+from support.pmu import fed
+
+from swingwatch.config import Stream
+from swingwatch.offline.study import Options, Study
+from swingwatch.phasor.buffer import SampleBuffer
+from swingwatch.phasor.codec.components import wire
+from swingwatch.phasor.codec.configuration import (
+    Configuration,
+    Phasor,
+    Station,
+    encode_configuration,
+)
+from swingwatch.phasor.codec.data import Layout
+from swingwatch.phasor.decoder import StreamDecoder
+from swingwatch.phasor.power import believable_terminals
+from swingwatch.phasor.raw import RawRun
+from swingwatch.phasor.readers.capture import frames_in_capture
+from swingwatch.phasor.stream_maps import StreamMaps
+from swingwatch.phasor.waiting import settled_runs
+from swingwatch.simulator.playback import Playback, unpack
+
+ASH = metered(SOURCE)
+LINE = Phasor("V1"), Phasor("I1", True)
+
+
+def stream(phasors=LINE, name="ASH"):
+    return Configuration(1, (Station(name, 1, phasors=phasors),))
+
+
+def frames(own, status=0):
+    current = ASH["im"], np.radians(ASH["ia"])
+    values = ASH["f"], np.radians(ASH["va"]), ASH["vm"], status
+    data, size = Layout(own).encode(EPOCH + T, *values, currents=current), Layout(own).frame_bytes
+    return [data[at : at + size] for at in range(0, len(data), size)]
+
+
+def watched_mw(*streams):
+    """Each is a configuration and its frames."""
+    buffer = SampleBuffer(70)
+    for n, (own, data) in enumerate(streams):
+        buffer.add(RawRun(str(n), encode_configuration(own), EPOCH + 60, data, list(EPOCH + T)))
+    return buffer.terminals(EPOCH, EPOCH + 60).mw
+
+
+def read(columns, **options):
+    return Study([columns], Options(**options)).recording
+
+
+@xfail_always(reason="OU5: only the angles tell lettered lines from phases")
+def test_ou5_lettered_generators_that_are_in_step_are_three_lines():
+    own = stream((Phasor("V1"), *(Phasor(f"GEN {letter}", True) for letter in "ABC")))
+    assert len(watched_mw((own, b"".join(frames(own))))) == 3
+
+
+@xfail_always(reason="JS2: no node sees all the streams that share a map")
+def test_js2_a_misspelt_station_of_a_shared_map_is_named():
+    own = Stream(host="a", port=1, idcode=1, map="m.csv", signal_map="channel,scale\nAHS/I1,2")
+    (maps := StreamMaps()).follow([own], ["m.csv"])
+    maps.mapped(own.name, encode_configuration(stream()))
+    assert maps.problems()
+
+
+@xfail_always(reason="JS15: a copy is known by its name, IDCODE and rate together")
+def test_js15_a_renamed_copy_counts_once():
+    data = b"".join(frames(stream()))
+    assert len(watched_mw((stream(), data), (stream(name="B_ASH"), data))) == 1
+
+
+@xfail_always(reason="JS17: only the angles tell numbered phases from lines")
+def test_js17_numbered_phases_are_one_line():
+    own = stream(tuple(Phasor(f"{kind}{n}", kind == "I") for kind in "VI" for n in "123"))
+    writer = stream((Phasor("V"), *(Phasor(f"X{n} I", True) for n in range(5))))
+    assert len(wire(writer.stations[0].phasors).lines) == 5
+    angles = np.radians(ASH["va"] - 120 * np.c_[[0, 1, 2, 0, 1, 2]])
+    others = np.array([ASH["vm"]] * 2 + [ASH["im"]] * 3), angles[1:]
+    data = Layout(writer).encode(EPOCH + T, ASH["f"], angles[0], ASH["vm"], currents=others)
+    assert len(watched_mw((own, data))) == 1
+
+
+@xfail_always(reason="JS25: frames between two equal configurations are ruled sure")
+def test_js25_frames_of_a_hidden_layout_stay_in_doubt():
+    own = stream()
+    hidden = stream((LINE[1], LINE[0]))
+    sent = [*frames(own)[:30], *frames(hidden, 0x400)[30:60], *frames(own, 0x400)[60:90]]
+    arrivals = [("a", [encode_configuration(own), *sent, encode_configuration(own)])]
+    (run,) = (run for run in settled_runs(arrivals, {}, True) if EPOCH + 1.5 in run.times_s)
+    assert any(run.doubts)
+
+
+@xfail_always(reason="JS56: a gap may hide a change, and the device cannot be asked")
+def test_js56_a_stream_that_cannot_be_asked_is_read_after_a_short_gap():
+    decoder, sent = StreamDecoder(heeds_gaps=True, is_asked=False), frames(stream())
+    fed(decoder, encode_configuration(stream()), *sent[:30])
+    decoder.interrupt()
+    assert fed(decoder, *sent[240:270])
+
+
+@xfail_always(reason="WA5: CFG-3 is asked for only to settle names and components")
+def test_wa5_cfg3_is_asked_for_as_it_may_correct_a_current():
+    (decoder := StreamDecoder(heeds_gaps=True)).feed([encode_configuration(stream())])
+    assert decoder.needs_cfg3
+
+
+@xfail_always(reason="CT13: a measured zero is sent as a lost current is")
+def test_ct13_playback_keeps_measured_zeros(tmp_path):
+    columns = {"time": T, "F": ASH["f"], "MW": ASH["mw"] * (T % 2 < 1)}
+    unpack(read(columns, zeros="measured"), tmp_path)
+    volts, angle_rad, power = Playback(tmp_path).phasors(0, 1)
+    sent = np.array([power.real, power.imag, volts / 1000, angle_rad])
+    assert np.isfinite(believable_terminals(sent, 30)[0]).all()
+
+
+@xfail_always(reason="CT16: a table has one grid for all its stations")
+def test_ct16_a_slower_station_of_a_table_lacks_no_samples():
+    slow = np.c_[ASH["f"], np.nan * T].ravel()
+    columns = {"time": np.arange(3600) / 60, "Ash F": slow, "Elm F": np.tile(metered(0)["f"], 2)}
+    (own,) = read(columns).readings(0, 10, 20)
+    assert np.isfinite(own.hz).all()
+
+
+@pytest.mark.parametrize("order", [(2, 1, 0), (0, 0, 1, 1, 2, 2)])
+@xfail_always(reason="CT14: IP fragments are joined in their order of capture")
+def test_ct14_ip_fragments_are_joined_by_their_offsets(tmp_path, order):
+    frame = encode_configuration(stream())
+    datagram = bytes(dpkt.udp.UDP(sport=4713, dport=4713, ulen=len(frame) + 8, data=frame))
+    packets = [dpkt.ip.IP(id=1, p=17, data=datagram[40 * n :][:40]) for n in order]
+    for n, packet in zip(order, packets, strict=True):
+        packet.mf, packet.offset = n < 2, 5 * n
+    found = frames_in_capture(pcapng(tmp_path / "a.pcapng", [list(map(bytes, packets))]))
+    assert frame in [each for *_, own in found for each in own]
+
+
+@xfail_always(reason="OU13: a terminal is known by its MW")
+def test_ou13_mvar_is_watched_without_mw():
+    assert read({"time": T, "F": ASH["f"], "SVC (Mvar)": ASH["mw"]}).terminal_names(0)

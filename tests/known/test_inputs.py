@@ -18,10 +18,15 @@ from swingwatch.phasor.codec.configuration import (
     encode_configuration,
 )
 from swingwatch.phasor.codec.data import Layout
+from swingwatch.phasor.codec.mapped import with_map
 from swingwatch.phasor.decoder import StreamDecoder
+from swingwatch.phasor.export import as_csv
 from swingwatch.phasor.power import believable_terminals
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.readers.capture import frames_in_capture
+from swingwatch.phasor.readers.frames import FrameStore
+from swingwatch.phasor.readers.labels import read_label
+from swingwatch.phasor.readers.scratch import Scratch
 from swingwatch.phasor.stream_maps import StreamMaps
 from swingwatch.phasor.waiting import settled_runs
 from swingwatch.simulator.playback import Playback, unpack
@@ -140,3 +145,22 @@ def test_ct14_ip_fragments_are_joined_by_their_offsets(tmp_path, order):
 @xfail_always(reason="OU13: a terminal is known by its MW")
 def test_ou13_mvar_is_watched_without_mw():
     assert read({"time": T, "F": ASH["f"], "SVC (Mvar)": ASH["mw"]}).terminal_names(0)
+
+
+@xfail_always(reason="CT17: playback has at least 30 frames a second")
+def test_ct17_playback_keeps_a_rate_of_25(tmp_path):
+    unpack(read({"time": T * 1.2, "F": ASH["f"]}), tmp_path)
+    assert Playback(tmp_path).rate(0) == 25
+
+
+@xfail_always(reason="CT11: a table has the status word that the area went by")
+def test_ct11_a_table_has_the_status_as_sent():
+    configuration = with_map(encode_configuration(stream()), "channel,good\nASH/STAT,0x01C0")
+    (store := FrameStore(Scratch())).add("a", configuration, frames(stream(), 0x01C0)[0])
+    _, (_, row) = as_csv(store)
+    assert row.split(b",")[4] == b"448"
+
+
+@xfail_always(reason="OU12: these words count only with a unit")
+def test_ou12_a_simulators_word_for_power_is_known():
+    assert read_label("POWR 101 TO 999 CKT 1").quantity == "mw"

@@ -197,3 +197,15 @@ def test_wa8_an_unclear_sheet_is_refused(tmp_path):
     path = workbook(tmp_path, Ash={"F": ASH["f"], "Status": 1 * (T < 1)}, Elm={"F": BEECH["f"]})
     with pytest.raises(UserError, match="in the sheet 'Ash'"):
         read(path)
+
+
+def test_ct8_a_voltage_goes_on_from_one_file_into_the_next(tmp_path):
+    columns = {"time": T, "Ash F": ASH["f"], "Ash VM (V)": ASH["vm"]}
+    parts = ({name: own[n == T // 10] for name, own in columns.items()} for n in range(3))
+    paths = [write_csv(tmp_path / f"{n}.csv", part) for n, part in enumerate(parts)]
+    (found,) = Study(paths, Options()).recording.readings(0, 0, 30)
+    np.testing.assert_allclose(found.voltage_kv, [ASH["vm"][:900] / 1000])
+
+
+def test_ou14_a_table_of_power_alone_has_no_missing_station():
+    assert "missing" not in "".join(read(two_stations(mw="{} MW")).describe())

@@ -27,6 +27,11 @@ def layout(*phasors):
     return Layout(Configuration(1, (Station("ASH", 1, phasors=phasors),)))
 
 
+def replayed(store, folder):
+    (path := folder / "a.csv").write_bytes(b"".join(piece for _, piece in as_csv(store)))
+    return Study([path], Options()).recording
+
+
 LINE = layout(Phasor("V1"), Phasor("I1", True))
 
 
@@ -53,8 +58,7 @@ def test_ct3_a_table_has_each_copy_of_a_line_if_they_differ(tmp_path, shares):
             EPOCH + T, ASH["f"], np.radians(ASH["va"]), ASH["vm"], currents=current
         )
         store.add(stream, encode_configuration(LINE.configuration), frames)
-    (path := tmp_path / "a.csv").write_bytes(b"".join(piece for _, piece in as_csv(store)))
-    recording = Study([path], Options()).recording
+    recording = replayed(store, tmp_path)
     mw = recording.terminals(0, EPOCH, EPOCH + 60).mw
     assert (recording.sensor_count, len(mw)) == (1, len(set(shares)))
     np.testing.assert_allclose(mw[shares.index(1)], ASH["mw"], atol=0.5)
@@ -73,3 +77,25 @@ def test_ct4_playback_has_the_voltage_of_a_station_with_no_line(tmp_path, lines)
 def test_ct5_an_absent_sample_does_not_turn_the_change_bit():
     frames = LINE.encode(EPOCH + T[:5], 60, status=[0x400, 0x8000, 0x400, 0, 0x8400])
     assert edges(LINE, frames, b"\1") == {3: b"\0", 4: b"\1"}
+
+
+def test_ct6_a_table_of_power_alone_is_played(tmp_path):
+    unpack(Study([{"time": T, "Ash MW": ASH["mw"]}], Options()).recording, tmp_path)
+    assert np.isfinite(Playback(tmp_path).delivery(0, 1).leaves_s).all()
+
+
+def test_ct10_a_table_says_when_a_clock_has_failed(tmp_path):
+    frames = LINE.encode(EPOCH + T, ASH["f"], np.radians(ASH["va"]), time_quality=15 * (T >= 50))
+    (store := FrameStore(Scratch())).add("a", encode_configuration(LINE.configuration), frames)
+    assert (np.isnan(replayed(store, tmp_path).samples(0, EPOCH, EPOCH + 60)) == (T >= 50)).all()
+
+
+def test_ct19_namesakes_keep_their_columns_when_they_move(tmp_path):
+    store, own = FrameStore(Scratch()), (Station("ASH", 1), Station("ASH", 2))
+    for stations, times_s in (own, T[:900]), ((Station("OAK", 3), *own), T[900:]):
+        stream, volts = Configuration(1, stations), [[1e5 * one.idcode] for one in stations]
+        frames = Layout(stream).encode(EPOCH + times_s, ASH["f"][:900], magnitude_v=volts)
+        store.add("a", encode_configuration(stream), frames)
+    for area, kv in enumerate([100, 200]):
+        (found,) = replayed(store, tmp_path).readings(area, EPOCH, EPOCH + 60)
+        np.testing.assert_allclose(found.voltage_kv, kv)

@@ -433,8 +433,8 @@ def test_voltages_and_currents_give_each_terminals_power(tmp_path, head, columns
 
 
 def test_what_is_not_used_is_named_and_power_needs_its_unit(tmp_path):
-    head = "t,A:F,B:F,A:DFDT,A Real Power"
+    head = "t,A:F,B:F,A:DFDT,A Real Power (pu)"
     recording = read(tmp_path, table([head], TIMES_S, FREQUENCY_HZ[0], 0 * MW, MVAR, 1e6 * MW))
     assert recording.terminals(0, 0, 6) is None
     first, *_, last = recording.describe()
-    assert "not used (2): 'A:DFDT', 'A Real Power'" in first and last.endswith("(1): 'B'")
+    assert "not used (2): 'A:DFDT', 'A Real Power (pu)'" in first and last.endswith("(1): 'B'")

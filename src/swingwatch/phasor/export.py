@@ -14,7 +14,7 @@ import numpy as np
 
 from swingwatch.arrays import Floats, Ints
 from swingwatch.phasor.codec.configuration import Configuration
-from swingwatch.phasor.codec.data import Layout, Measurements, layout_of
+from swingwatch.phasor.codec.data import CLOCK_CODE, Layout, Measurements, layout_of
 from swingwatch.phasor.codec.framing import idcode_of
 from swingwatch.phasor.codec.voltages import with_spares
 from swingwatch.phasor.copies import POWER_SLACK, STATION_SLACK, Copies, Rows, in_several, pmu_of
@@ -22,10 +22,16 @@ from swingwatch.phasor.doubts import labelled
 from swingwatch.phasor.names import numbered, spreadsheet_text
 from swingwatch.phasor.power import power_of
 from swingwatch.phasor.raw import RawRun
-from swingwatch.phasor.readers.frames import FrameStore, station_names
+from swingwatch.phasor.readers.frames import FrameStore, StoredFrames, station_names
 from swingwatch.phasor.track import sensor_keys
 from swingwatch.phasor.twins import SENDER, twin_header, with_stream
-from swingwatch.phasor.validity import STAT_MODIFIED, SampleFault, faults, filled_in
+from swingwatch.phasor.validity import (
+    STAT_MODIFIED,
+    WORST_USABLE_CLOCK_CODE,
+    SampleFault,
+    faults,
+    filled_in,
+)
 
 SLICE_S = 10
 ROWS_AT_ONCE, VALUES_AT_ONCE = 600, 1 << 20
@@ -113,8 +119,8 @@ class _WideTable:
         self._parts = []
         # Of each stream's columns. The streams are in the same order as in a window.
         self._pmus = {stream: dict[int, Hashable]() for stream in sorted(p.stream for p in stored)}
-        for part in stored:
-            keys = [(part.stream, name) for name in station_names(part.layout.configuration)]
+        for part, stations in zip(stored, _lasting_names(stored), strict=True):
+            keys = [(part.stream, name) for name in stations]
             self._parts.append((part, own := [columns.setdefault(k, len(columns)) for k in keys]))
             for column, pmu in zip(own, map(pmu_of, sensor_keys(part.layout)), strict=True):
                 self._pmus[part.stream].setdefault(column, pmu)
@@ -137,6 +143,8 @@ class _WideTable:
         senders = {part.stream: part.layout.configuration.idcode for part in stored}
         self._senders = [senders[stream] for stream, _ in shown] * (len(set(idcodes)) > 1)
         self.channels += [(f"{s}:{SENDER}", "") for s in self.stations if self._senders]
+        self._has_clocks = any(map(_has_failed_clock, stored))
+        self.channels += [(f"{s}:TimeQuality", "") for s in self.stations if self._has_clocks]
         self.first_s, self.last_s = map(float, (every_s.min(), every_s.max()) if stored else (0, 0))
         rates = {part.layout.configuration.rate for part in stored}
         self.rate: int = max(rates.pop(), 0) if len(rates) == 1 else 0
@@ -209,14 +217,15 @@ class _WideTable:
                 self._merge(values)
             shown = values[-len(CHANNELS) :, self._shown].T.reshape(len(times_s), -1)
             senders = np.tile(self._senders, (len(times_s), 1))
-            yield times_s, np.hstack([shown, lines.T.reshape(len(times_s), -1), senders])
+            clocks = [values[len(STATION_SLACK), self._shown].T] * self._has_clocks
+            yield times_s, np.hstack([shown, lines.T.reshape(len(times_s), -1), senders, *clocks])
 
     def _as_sent(self) -> Iterator[tuple[Floats, Floats, Floats]]:
         """Times, and two of [quantity, column, time]. The stations' has what copies are compared
-        by, and then CHANNELS. The lines' has LINE_CHANNELS, once the lines have their places."""
+        by, the clock's code and CHANNELS. The lines' has LINE_CHANNELS, once they have places."""
         width = len(CHANNELS) * self._width + len(LINE_CHANNELS) * self._line_count
         step = max(1, min(ROWS_AT_ONCE, VALUES_AT_ONCE // (width + 1)))
-        quantities = len(STATION_SLACK) + len(CHANNELS)
+        quantities = len(STATION_SLACK) + 1 + len(CHANNELS)
         for number in self._slices:
             edges_s = [number * SLICE_S, (number + 1) * SLICE_S]
             places = [np.searchsorted(part.times_s, edges_s) for part, _ in self._parts]
@@ -243,6 +252,27 @@ class _WideTable:
                 yield shown_s, values, lines
 
 
+def _lasting_names(stored: list[StoredFrames]) -> Iterator[list[str]]:
+    """Each part's stations. A namesake keeps its first number when it moves to another position."""
+    given: dict[Hashable, str] = {}
+    uses = Counter[tuple[str, str]]()
+    for part in stored:
+        names = station_names(part.layout.configuration)
+        for at, ((idcode, name, _, _), repeat) in enumerate(sensor_keys(part.layout)):
+            if names[at] != name:
+                if (key := (part.stream, idcode, name, repeat)) not in given:
+                    uses[part.stream, names[at]] = count = uses[part.stream, names[at]] + 1
+                    given[key] = names[at] + f"#{count}" * (count > 1)
+                names[at] = given[key]
+        yield names
+
+
+def _has_failed_clock(part: StoredFrames) -> bool:
+    firsts = range(0, len(part.times_s), ROWS_AT_ONCE)
+    codes = (part.layout.time_quality(part.in_time_order(at, at + ROWS_AT_ONCE)) for at in firsts)
+    return any((own & CLOCK_CODE > WORST_USABLE_CLOCK_CODE).any() for own in codes)
+
+
 def _line_quantities(layout: Layout, frames: bytes, sent: Measurements) -> Floats:
     """Currents are as sent. No power is worked out from a sample that its own flags rule out."""
     power = power_of(sent.terminal_v, sent.terminal_rad, sent.current_a, sent.current_rad)
@@ -257,7 +287,8 @@ def _quantities(layout: Layout, frames: bytes, sent: Measurements) -> Floats:
     is_usable &= ~filled_in(sent.status & STAT_MODIFIED != 0, is_usable)
     deviation_hz = np.where(is_usable, sent.frequency_hz - layout.nominal_hz[:, None], np.nan)
     channels = sent.frequency_hz, sent.magnitude_v, np.degrees(sent.angle_rad), sent.status
-    return np.stack([deviation_hz, sent.angle_rad, sent.magnitude_v / 1000, *channels])
+    clock = np.broadcast_to(layout.time_quality(frames) & CLOCK_CODE, is_usable.shape)
+    return np.stack([deviation_hz, sent.angle_rad, sent.magnitude_v / 1000, clock, *channels])
 
 
 def _rows(parts: list[tuple[str, Floats]]) -> tuple[Floats, list[Ints]]:

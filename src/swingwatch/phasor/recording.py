@@ -172,9 +172,10 @@ class Recording:
         return merged
 
     def readings(self, area: int, start_s: float, end_s: float) -> list[Readings]:
-        """Of each of the area's sources that has samples in the span."""
-        found = []
-        for source, (_, rows) in self._parts[area].items():
+        """Of the area's sources that have samples in the span. Those that go on from one file into
+        the next are joined."""
+        found: dict[object, Readings] = {}
+        for source, (places, rows) in self._parts[area].items():
             is_there = _shared_s(_extent(source), (start_s, end_s)) > 0
             if is_there and (own := source.readings(rows, start_s, end_s)):
                 span = math.floor(start_s), math.ceil(end_s)
@@ -183,8 +184,12 @@ class Recording:
                     for name, values in vars(own).items()
                     if isinstance(values, np.ndarray)
                 }
-                found.append(replace(own, **bounded))  # type: ignore[arg-type]
-        return found
+                if earlier := found.get(key := (own.rate, own.terminals, *places, *bounded)):
+                    for name, values in bounded.items():
+                        before = getattr(earlier, name)
+                        bounded[name] = np.where(np.isnan(before), values, before)
+                found[key] = replace(own, **bounded)  # type: ignore[arg-type]
+        return list(found.values())
 
     def describe(self) -> list[str]:
         """What was understood, for a user to check."""
@@ -215,7 +220,7 @@ class Recording:
             for row, samples in zip(
                 self._rows[area], self.samples(area, midway_s - 2, midway_s + 2), strict=True
             )
-            if np.isnan(samples).all() and not row.sensor.is_extra
+            if np.isnan(samples).all() and _has_frequency(row)
         ]
         causes = "missing, flagged, frozen or implausible"
         return [f"{causes} around {moment(midway_s)} ({len(dead)}): {some_of(dead)}"] * bool(dead)
@@ -229,6 +234,12 @@ def open_recording(
 
     mapping = read_map(area_map) if area_map else None
     return Recording(read_files(paths, hints or Hints()), mapping)
+
+
+def _has_frequency(row: _Row) -> bool:
+    source, index = row.parts[0]
+    own = source.readings([index], at_s := math.floor(source.spans[0][0]), at_s + 1)
+    return own is None or own.hz is not None
 
 
 def _check_date_order(sources: Collection[SensorSource]) -> None:

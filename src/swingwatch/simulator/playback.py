@@ -187,6 +187,7 @@ class Playback:
         leaves_s = np.full(BLOCK, np.inf)
         if 0 <= block * BLOCK_S < self.duration_s:
             recorded = np.isfinite(self.reported_hz(area, block)).any(0)
+            recorded |= np.isfinite(self._block(TERMINALS, area, block)[:3]).any((0, 1))
             recorded = np.logical_or.reduceat(recorded, first_frames(self.rate(area))[:-1])
             leaves_s[recorded] = block_times_s(block)[recorded]
         return Delivery(leaves_s, np.zeros(BLOCK, np.bool_))

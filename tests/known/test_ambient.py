@@ -5,9 +5,12 @@ import pytest
 from support.days import day_warns
 from support.known import xfail_mostly
 from support.quiet_grid import MODES_HZ, forcing, invented, records, traces
-from support.traces import TIMES_S
+from support.scenes import alarms_of
+from support.traces import TIMES_S, changing_swing, trace_of
 
-from bench.days.script import WATCHED_S
+from bench.days import cluster
+from bench.days.score import entries, score
+from bench.days.script import WATCHED_S, make_day
 
 pytestmark = pytest.mark.slow
 
@@ -32,3 +35,39 @@ def test_uw2_a_moderate_forcing_lists_no_false_mode():
         for hz, size in ((0.67, 3), (0.67, 6), (0.38, 2), (0.38, 4)):
             found = records(traces(seed, force=forcing(hz, size, 620)), 600, 900)
             assert invented(found, MODES_HZ) == []
+
+
+@xfail_mostly(reason="JE48: the ambient warning comes and goes while a mode stays under 3%")
+def test_je48_a_warning_stays_while_the_mode_sinks():
+    for seed in range(8):
+        found = records(traces(seed, np.interp(TIMES_S, (500, 800), (10, 1.5))), 640, 1180)
+        warns = [any(entry.warns for entry in entries(record)) for record in found]
+        assert warns == sorted(warns)
+
+
+@xfail_mostly(reason="JE47: two close, poorly damped modes can raise no ambient alarm")
+def test_je47_two_close_modes_of_3_percent_raise_an_alarm():
+    for rng in map(np.random.default_rng, range(4)):
+        first, second = (changing_swing(rng, hz, 3.2) for hz in (0.45, 0.49))
+        mhz = [first + second * (1 if area else -1) for area in range(10)]
+        grid = [trace_of(np.cos(0.33 * area) * own, rng) for area, own in enumerate(mhz)]
+        assert alarms_of(records(grid, 800, 1180))
+
+
+@xfail_mostly(reason="JE5: on some grids, many certified ambient figures mislead")
+def test_je5_no_more_than_one_figure_in_200_misleads(monkeypatch):
+    day = make_day("ordinary", 9009, 20)
+    monkeypatch.setitem(WATCHED_S, "ordinary", (2160, 2480))
+    found = [cluster.solved(day, end, 3600, own) for end, own in cluster.fits(day, 3600, 16)]
+    counts = score(day, found).counts
+    assert counts["misleading"] <= counts["published"] / 200
+
+
+@xfail_mostly(reason="JE42: a sinking mode that stays small by chance can read as too safe")
+def test_je42_no_figure_of_a_sinking_mode_is_three_errors_too_safe():
+    pct = np.interp(TIMES_S, (550, 850), (10, 1.5))
+    for seed in range(24):
+        for record in records(traces(seed, pct), 640, 900):
+            for mode in (each for each in record.modes if abs(each.frequency_hz - 0.5) < 0.03):
+                true_pct = np.interp(mode.describes_until, TIMES_S, pct)
+                assert mode.damping_pct < true_pct + 3 * mode.standard_error_pct

@@ -1,0 +1,14 @@
+# JE42: a sinking mode is certified as safer than it is
+
+**Found by** the model that read the journal and the manual for flaws, and then tried them.
+
+**How it showed.** In a slide from 10% to 1.5% over ten minutes, 4 of 8 grids had figures that were too safe by over three errors. One was 10.1% for a true 3.9%.
+
+**Cause.** The tracker expects a slide once in 30,000 s, so that warnings are rare. Its median stays on the long mean, and the interval allowed only for slow drift.
+
+**Fix.** The interval's low end and the standard error now come from [a second, wary chain](../ambient-wary-figures.md) too. The first case passes. On 24 new grids, such figures fell from 106 to 13, and no interval lay over 5% after a minute under 3%.
+It stays open in part: two of those grids still had three or more.
+
+**Test.** `test_je42_*` in `tests/estimator/test_ambient_present.py`, and for the rest in `tests/known/test_ambient.py`.
+
+**Cost.** Intervals are wider, and 58% of the time has a figure, where 61% had. The design's page has what was tried.

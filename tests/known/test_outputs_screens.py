@@ -74,3 +74,18 @@ async def test_wb11_the_waveforms_cover_the_span_that_their_selector_shows(rig, 
         await page.goto(f"{rig.urls[0]}/#waveforms/0?until={rig.end - 10}&span=600&top=120")
     query = URL((await asked.value).url).query
     assert int(query["to"]) - int(query["from"]) == int(await page.input_value("#wave-span"))
+
+
+@xfail_always(reason="WB6: notices that stray after a fault begin a second swing of the same mode")
+async def test_wb6_a_swing_that_has_an_alarm_is_not_listed_again_without_one(rig):
+    """These are the readings of a fault that rings a growing mode of 0.446 Hz."""
+    await rig.start(0)
+    fit, disturbed = mode(0.4464, -1, 0.05, 50), {"reason": "disturbance_in_progress"}
+    rig.publish(notice("poorly_damped", 0.4246, 21), notice("oscillating", 0.44, 24), **disturbed)
+    rig.publish(notice("poorly_damped", 0.4261, 63), **disturbed)
+    rig.publish(notice("oscillating", 0.418, 94), notice("oscillating", 0.457, 76), **disturbed)
+    rig.publish(fit, notice("poorly_damped", 0.4515, 67))
+    rig.publish(fit, notice("sustained", 0.429, 101), notice("poorly_damped", 0.4506, 101))
+    rig.publish(fit, notice("sustained", 0.448, 105))
+    await rig.settled()
+    assert [each["level"] for each in (await rig.get("/v1/swings")).json["swings"]] == ["emergency"]

@@ -1,0 +1,11 @@
+# BK3, DR9: a moved area goes on running on a large machine
+
+**Found by** the models that tested changes, backup, restore and upgrade.
+
+**How it showed.** The moved area was restarted on its old machine, with no key, and spooled frames that nobody could store. A PMU that serves one client then gave the new machine nothing, until the old one's service was restarted. With 8 areas it was stopped.
+
+**Cause.** `serve_forks` in `cluster/supervisor.py` chooses its nodes by name alone, so a moved area counts as changed and not as removed.
+
+**Fix.** It is open. Choose by the machine too.
+
+**Test.** `test_bk3_*` in `tests/known/test_access_changes.py`.

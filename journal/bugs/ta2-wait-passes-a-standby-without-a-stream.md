@@ -1,0 +1,11 @@
+# TA2: `status --wait` passes while a standby lacks a stream
+
+**Found by** the model that tested the operator's tools.
+
+**How it showed.** A standby had had no frame of one of its two streams for 45 s, and the wait exited with 0. Once the first half's machine was stopped, all 360 frames of that stream were lost, inside an acknowledged range.
+
+**Cause.** `_unready` in `cluster/readiness.py` looks only at `absent_half`, and `Pair.closed` in `protocol/pairs.py` calls a half sound if it has any samples.
+
+**Fix.** It is open. Compare the halves' streams and usable sensors.
+
+**Test.** `test_ta2_*` in `tests/known/test_access_changes.py`.

@@ -1,0 +1,11 @@
+# TA8: a replacement at a new address stops a promoted centre
+
+**Found by** the model that tested the operator's tools.
+
+**How it showed.** One machine of a lost centre was replaced at a new address, and started first, as the manual says. The loop broke there, and 41 windows were missed until the survivors got their bundles. At the old address, records went on.
+
+**Cause.** Once the new member votes, `promote` in `ledger/members.py` ends the promotion. `BothCentres` in `ledger/centres.py` then wants an answer from that centre, and probes only the old addresses.
+
+**Fix.** It is open. Keep the promotion until all who publish know the new address.
+
+**Test.** `test_ta8_*` in `tests/known/test_records_members.py`.

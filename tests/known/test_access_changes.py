@@ -1,0 +1,110 @@
+"""The manual's loop should carry a sound change through, and stop where a machine is needed."""
+
+import subprocess
+import sys
+import time
+
+import pytest
+from support.known import xfail_live
+from support.site import within
+
+from swingwatch.cluster.presence import holder
+from swingwatch.cluster.supervisor import FEWEST_FOR_A_FORK_SERVER
+from tests.cluster.test_live_changes import utility  # noqa: F401
+
+pytestmark = pytest.mark.slow
+
+WITHOUT_THE_LEDGER = """
+from swingwatch.ledger.etcd import Etcd, Unavailable
+async def cut(*_):
+    raise Unavailable("cut off")
+Etcd._send = cut
+from swingwatch.cli.main import main
+main()
+"""
+
+
+def add_area_6(site, standby, *sources):
+    """It runs on machine a, and takes one PMU from each of those concentrators."""
+    streams = ", ".join(
+        f'{{ host = "{site.host(name)}", port = 23712, idcode = 7, stations = [{station}] }}'
+        for station, name in enumerate(sources, 13)
+    )
+    site.settings = (
+        f'[[areas]]\nid = 6\nmachine = "a"\nstandby = "{standby}"\nstreams = [{streams}]'
+    )
+
+
+@xfail_live(reason="BK2: `status --wait` does not ask whether the areas have samples")
+def test_bk2_the_wait_fails_while_a_mistake_blinds_a_machines_areas(utility):  # noqa: F811
+    utility.stations |= {0: [98], 3: [99]}  # the concentrator has no such PMUs
+    utility.init()
+    utility.install()
+    utility.start(*"abc")
+    assert utility.wait(60)
+
+
+@xfail_live(reason="BK3: a fork server keeps an area that has moved to another machine")
+def test_bk3_an_area_stops_on_the_large_machine_that_it_has_left(site):
+    def runs():
+        return holder(site.folder / "a", "area-100")
+
+    site.placed = dict.fromkeys(range(100, 100 + FEWEST_FOR_A_FORK_SERVER), "a")
+    site.init()
+    site.restart("a")
+    before = within(60, runs)
+    site.placed[100] = "b"
+    site.init()
+    site.install("a")
+    within(20, lambda: runs() != before)
+    assert before and not within(10, runs)
+
+
+@xfail_live(reason="BK4: a coordinator that has moved is silent until the others know its address")
+def test_bk4_the_loop_goes_on_from_the_machine_that_gets_a_coordinator(utility):  # noqa: F811
+    utility.launch()
+    utility.machines |= {"b": ("ledger", "store", "gateway"), "new": ("coordinator",)}
+    utility.init()
+    utility.install("operator")
+    utility.restart("new")
+    assert utility.wait(15, "--not-yet", *"bac") is None
+
+
+@xfail_live(reason="TA4: a moved standby and its old process evict each other's links")
+def test_ta4_the_loop_goes_on_from_the_machine_that_gets_a_standby(utility):  # noqa: F811
+    utility.machines |= {"old": ()}
+    add_area_6(utility, "old", "one")
+    utility.launch()
+    utility.machines["new"] = utility.machines.pop("old")
+    add_area_6(utility, "new", "one")
+    utility.init()
+    utility.install("operator")
+    utility.restart("new")
+    within(20, lambda: holder(utility.folder / "new", "standby-6"))
+    time.sleep(3)  # for it to dial, or the wait might see only the old process
+    assert utility.wait(30, "--not-yet", *"abc") is None
+
+
+@xfail_live(reason="TA2: a half counts as sound if it has any samples")
+def test_ta2_the_wait_fails_while_a_standby_lacks_one_of_its_streams(utility):  # noqa: F811
+    utility.machines |= {"west": ()}
+    add_area_6(utility, "west", "one", "two")
+    utility.init()
+    utility.install()
+    utility.start(*"abc")
+    within(60, lambda: utility.get("areas")["areas"][6].get("sensors") == 2)
+    utility.sources[1]._talk = lambda link, _: link.close()  # it takes no further client
+    utility.start("west")
+    assert utility.wait(45)
+
+
+@xfail_live(reason="TA3: `status --wait` does not ask whether a spare reaches the ledger")
+def test_ta3_the_wait_fails_while_the_only_spare_cannot_reach_the_ledger(utility):  # noqa: F811
+    utility.machines |= dict.fromkeys("bc", ("ledger", "store", "gateway"))
+    utility.machines |= {"spare": ("coordinator",)}
+    utility.init()
+    utility.install()
+    utility.start(*"abc")
+    words = [sys.executable, "-c", WITHOUT_THE_LEDGER, "node", "--dir", utility.folder / "spare"]
+    utility.running["spare"] = subprocess.Popen(words)
+    assert utility.wait(60)

@@ -12,4 +12,4 @@
 
 **Test.** `test_rg2_…` in `tests/gateway/test_catching_up.py`.
 
-**Cost.** A crowd is caught up in turn, so its first clients finish later.
+**Cost.** A crowd is caught up in turn, so its first clients finish later. On one core, the case's whole cluster was starved on both releases, so it gave no verdict on the fix. On two cores it passes on both: the last client's first byte came after 1.1 s in place of 4.2 s, while a steady client's worst word took 1.6 s in place of 0.7 s.

@@ -6,8 +6,10 @@
 
 **Cause.** A notice has the present size, and a fit has that of its span's start. When the notices ended, the fit's size took over.
 
-**Fix.** An event's peak comes from its notices, and from fits only if it never had one. A dying swing's present size is at most that of its last notice within a window's length.
+**Fix.** Once a swing has had a notice, later fits do not add to its peak. A dying swing's present size is at most that of its last notice within a window's length.
 
 **Test.** `test_uw4_…` in `tests/events/test_ringdowns.py`.
 
-**Cost.** A brief ringdown's peak is what the areas measured over its first cycles, which is less than its first crest.
+**What failed.** Leaving out the fits that come before the first notice too gave a ringdown's peak as 12 mHz, far under its true size.
+
+**Cost.** None was measured. A ringdown's peak is still nearer to its first crest if a fit comes before its first notice.

@@ -265,8 +265,9 @@ def _peak_of(seen: Sighting) -> Peak:
 def _joined(one: Peak | None, other: Peak | None) -> Peak | None:
     if one is None or other is None:
         return one or other
-    if not one.sighting.is_sized_as(other.sighting):  # a fit's size is of an earlier time
-        return max(one, other, key=lambda peak: present_size(peak.sighting))
+    earlier, later = sorted((one, other), key=lambda peak: peak.at)
+    if earlier.sighting.listed_as == "notice" and later.sighting.listed_as != "notice":
+        return earlier  # a fit reckons back to its span's start, which that notice has measured
     # Of equals, the earlier stands, in whichever order revisions bring them.
     top = max(one, other, key=lambda peak: (peak.at_scale, -peak.at))
     sighting = max(one.sighting, other.sighting, key=lambda s: (*present_size(s), -s.end))

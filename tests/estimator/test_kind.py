@@ -193,6 +193,13 @@ def test_a_hum_that_liars_joined_withholds_no_ringdown_after_it_has_stopped(hone
     assert told(*before, *FAULT, *[rung(2, mhz=20)] * 4) == "natural"
 
 
+@pytest.mark.parametrize(("honest", "kind"), [(1, "natural"), (HOSTILE + 1, "near_forced_tone")])
+def test_a_hum_that_comes_and_goes_withholds_a_ringdown_only_if_a_quorum_hears_it(honest, kind):
+    heard = np.array([(HZ, 0.05, 10, np.nan, np.nan, 5, 0, 0, SUSTAINED, np.nan, np.nan)], SWING)
+    hum = QUIET | {area: replace(QUIET[area], swings=heard) for area in range(HOSTILE + honest)}
+    assert told(*[hum] * 10, *[QUIET] * 4, *[hum] * 10, *FAULT, *[rung(2, mhz=15)] * 2) == kind
+
+
 def test_a_ringdown_that_dies_away_below_the_tone_shows_that_it_has_stopped():
     assert told(swing(0), *FAULT, *[rung(4)] * 3) == "natural"
 

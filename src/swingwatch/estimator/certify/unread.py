@@ -22,8 +22,11 @@ PLACES_HZ = np.arange(*BAND_HZ, RESOLUTION_HZ / 4)
 def with_unread_tones(
     history: SwingHistory, estimates: LocalEstimates, hostile: int
 ) -> SwingHistory:
-    """After a window with no disturbance in it."""
-    sizes_mhz, tones = _sizes_mhz(estimates, hostile), []
+    """After a window with no disturbance in it.
+
+    A tone takes a quorum, so that the liars and one honest area's hum cannot withhold a mode.
+    """
+    sizes_mhz, tones = _sizes_mhz(estimates, 2 * hostile), []
     for track in history.tracks:
         if any(reading.error_pct < TOLERANCE_PCT / 2 for reading in track.readings):
             sizes_mhz[_around(track.frequency_hz)] = 0
@@ -42,14 +45,14 @@ def with_unread_tones(
     return structs.replace(history, tones=tones[:MAX_TRACKS])
 
 
-def _sizes_mhz(estimates: LocalEstimates, hostile: int) -> Floats:
-    """At each place, what more than `hostile` areas see."""
+def _sizes_mhz(estimates: LocalEstimates, too_few: int) -> Floats:
+    """At each place, what more than `too_few` areas see."""
     swings = estimates.swings[estimates.swings["hz"].any(1)]
     every_hz, sizes_mhz = np.sort(swings["hz"], None), np.zeros(len(PLACES_HZ))
     below, up_to = (every_hz.searchsorted(PLACES_HZ + side * RESOLUTION_HZ) for side in (-1, 1))
-    is_busy = up_to - below > hostile  # few places are, and the others are not worth ranking
+    is_busy = up_to - below > too_few  # few places are, and the others are not worth ranking
     is_there = abs(swings["hz"][..., None] - PLACES_HZ[is_busy]) < RESOLUTION_HZ / 2
-    sizes_mhz[is_busy] = backed((is_there * swings["mhz"][..., None]).max(1), hostile)
+    sizes_mhz[is_busy] = backed((is_there * swings["mhz"][..., None]).max(1), too_few)
     return np.nan_to_num(sizes_mhz)
 
 

@@ -28,6 +28,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [The witness rule](witness-rule.md)
 - [The standard error, the gates and the range](witness-gates.md)
 - [One table of withholding rules](withholding-rules.md)
+- [Errors that all areas share](shared-errors.md)
 - [Honest intervals, and which withheld modes are listed](intervals-and-listing.md)
 - [What an area knows before the fault](known-tones-and-modes.md)
 - [Why large grids answered less, and what the misses are](large-grids.md)

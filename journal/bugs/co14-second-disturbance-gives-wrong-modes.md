@@ -35,3 +35,8 @@ Roughness replaces the rules for sidebands and stirs, and a vote's error takes i
 
 That wider error [delayed alarms](es91-later-alarm-after-a-fall.md), and was taken out. The error now takes in [the votes' scatter in frequency](../intervals-and-listing.md#the-error).
 What remains is 13 wrong readings of about 1,900 on those recordings, and 20 on 50 others. Most follow a burst: they are its own reading, for which no fix is possible, or its sidebands.
+
+## After release 0.7.0
+
+A reading that sinks under earlier ones of its ringdown now gets a larger error. On 132 new recordings, the wrong readings fell from 53 to 41 of about 4,990. No answer was lost, and 8 of 95 alarms after true falls came 2 to 4 s later.
+`test_a_reading_that_sinks_*` in `tests/estimator/test_kind.py` shows it. **The rest is open.** [A rival fit with a restart](../shared-errors.md#rival-fits-in-each-area) left only 14, but lost true alarms.

@@ -20,3 +20,7 @@ With an error over 1.5 points as well, it marked 92, with 3 wrong. Votes that li
 The remaining case on our simulator passes, and is an ordinary test: see [the table of rules](../withholding-rules.md#roughness). On the outside grids a few readings in 100 are still wrong, and the open test is a blend after two faults.
 
 Two modes that were read apart no longer blur into a third as they fade, since a fading track now reaches 0.1 Hz. Modes that were never read apart still can. [The areas' ambient modes](../known-tones-and-modes.md#its-own-ambient-modes) were built as a prior to part them, and failed: they overlap there too.
+
+## After release 0.7.0
+
+It is still open. [Rival fits in each area](../shared-errors.md#rival-fits-in-each-area) were tried. One more pole and a later start withheld 31 of the outside cases' 37 window readings. Only one of the 37 is wrong, so the next attempt first needs many more outside cases.

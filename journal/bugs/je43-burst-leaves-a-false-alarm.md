@@ -1,0 +1,11 @@
+# JE43: a burst in a healthy ringdown leaves a false alarm up
+
+**Found by** the model that tested the answers of release 0.7.0.
+
+**How it showed.** On 2 of 20 grids whose modes all had 5.8% or more, an alarm of low damping was still up two minutes after a plant's burst.
+
+**Cause.** The burst gives [CO14](co14-second-disturbance-gives-wrong-modes.md)'s low reading. The alarm then waits for three better ones, which a calm grid never gives.
+
+**Fix.** It is open. [A wider interval](../shared-errors.md#earlier-windows-as-the-rival) left both alarms up, since a large swing is judged nearer its figure than its interval's top.
+
+**Test.** `test_je43_*` in `tests/known/test_damping.py` is expected to fail.

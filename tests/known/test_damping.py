@@ -1,0 +1,119 @@
+"""Open bugs of a ringdown's figure and kind, and of the alarms that rest on them."""
+
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+import pytest
+from support import modal_grid
+from support.estimates import MODES, fit_of, honest_fits, verdicts_of
+from support.known import xfail_always, xfail_mostly
+from support.stories import analyzed, near, recorded, two_disturbances
+from support.tracks import HOSTILE, swing
+
+import swingwatch
+from bench.commands import falls
+from swingwatch.cluster.description import OneServer
+from swingwatch.cluster.local import lay_out_server
+from swingwatch.errors import UserError
+from swingwatch.simulator.scenario import GridSettings, Scenario, ShortCircuit
+from swingwatch.simulator.world import World
+
+
+def three_modes(seed, seconds, areas=12):
+    return modal_grid.World(np.random.default_rng(seed), areas, seconds)
+
+
+def simulated(folder, world, seconds):
+    rows = [world.samples(area, 0, seconds) for area in range(world.areas)]
+    return analyzed(folder / "case.npz", rows)
+
+
+def low_damping_left_up(path):
+    last = {change.alarm.id: change for change in swingwatch.analyze(path).alarms}.values()
+    return [c.alarm.text for c in last if c.event != "cleared" and c.alarm.kind == "low_damping"]
+
+
+@pytest.mark.slow
+@xfail_mostly(reason="JE1: a safe figure is still published after the damping has fallen")
+def test_je1_the_old_damping_is_gone_4_s_after_a_fall():
+    assert not [w.age_s for w in falls.drawn_fall(104) if w.is_stale and w.age_s >= falls.SOON_S]
+
+
+@xfail_always(reason="JE7: an undamped mode whose phases travel is called forced")
+def test_je7_phases_that_a_real_grids_mode_can_have_do_not_make_a_swing_forced():
+    verdicts = verdicts_of([swing(0, lag_rad=0.6)] * 3, HOSTILE)
+    assert "forced" not in [mode.kind for verdict in verdicts for mode in verdict.modes]
+
+
+@pytest.mark.slow
+@xfail_mostly(reason="JE11: a ringdown over an unknown tone has a wrong damping")
+def test_je11_a_tone_that_sounded_before_the_recording_does_not_bend_its_mode(tmp_path):
+    world = three_modes(9, 50)
+    world.force(world.main.mean_hz + world.draw(-0.015, 0.015), mhz := world.draw(3, 8))
+    world.blow(5, mhz * world.draw(6, 12))
+    modes = [m for each in recorded(tmp_path, world) for m in near(each.modes, world.main.mean_hz)]
+    for mode in (mode for mode in modes if mode.kind == "natural"):
+        assert abs(mode.damping_pct - world.main.damping_pct) <= max(1, 3 * mode.standard_error_pct)
+
+
+@pytest.mark.slow
+@xfail_mostly(reason="JE12: honest areas that blur two modes pass for a second camp")
+def test_je12_a_window_with_no_liar_is_not_refused_as_having_too_many(tmp_path):
+    grid = GridSettings(sensors_per_area=3, family="close")
+    world = World(Scenario(grid=grid, events=[ShortCircuit(at_s=14, size_mhz=80)]), 19, 8)
+    assert "second_camp" not in [record.reason for record in simulated(tmp_path, world, 40)]
+
+
+@pytest.mark.slow
+@xfail_mostly(reason="JE14: a slow source's image of a fast swing is certified")
+def test_je14_five_values_a_second_certify_nothing_at_a_fast_swings_image(tmp_path):
+    world = three_modes(0, 70)
+    world.main.hz = 0.38
+    world.force(4.5, 25, world.ramp(0, 1, 30, 2), shape=np.exp(1j * np.linspace(0, 2, 12)))
+    records = recorded(tmp_path, world, lambda hz: np.where(np.arange(hz.shape[1]) % 6, np.nan, hz))
+    assert not [mode for record in records for mode in near(record.modes, 0.5)]
+
+
+@pytest.mark.slow
+@xfail_mostly(reason="JE43: a burst in a healthy ringdown leaves a false alarm up")
+def test_je43_no_alarm_of_low_damping_stands_two_minutes_after_a_burst(tmp_path):
+    grid = GridSettings(sensors_per_area=3, least_damping_pct=5.8, ambient_mhz=0.5)
+    events = two_disturbances("burst", np.random.default_rng([10, 7]))
+    world = World(Scenario(grid=grid, events=events), 10, 10)
+    hz = np.vstack([world.samples(area, 0, 180) for area in range(10)])
+    np.savez(tmp_path / "case.npz", freq_hz=hz, area_of_sensor=np.repeat(range(10), 3), rate=30)
+    assert not low_damping_left_up(tmp_path / "case.npz")
+
+
+@pytest.mark.slow
+@xfail_mostly(reason="JE44: a tone that fades after a fault leaves a false emergency up")
+def test_je44_no_alarm_of_low_damping_stands_two_minutes_after_a_tone_has_faded(tmp_path):
+    world = three_modes(0, 200, areas=20)
+    at_s = world.blow(world.draw(24, 28), world.draw(15, 60)).at_s
+    level = world.ramp(0, 1, at_s) * world.ramp(1, 0, at_s, world.draw(20, 50))
+    world.force((world.main.mean_hz + world.fast.mean_hz) / 2, world.draw(15, 40), level)
+    world.record(tmp_path / "case.npz")
+    assert not low_damping_left_up(tmp_path / "case.npz")
+
+
+@xfail_always(reason="JS16: one PMU under two names of its host counts as two witnesses")
+def test_js16_two_areas_cannot_list_one_device_under_two_names():
+    areas = [
+        {"id": area, "streams": [{"host": host, "port": 4712, "idcode": 7}]}
+        for area, host in enumerate(["127.0.0.1", "localhost"])
+    ]
+    refusal = None
+    try:
+        lay_out_server(msgspec.convert({"areas": areas}, OneServer), None, None)
+    except UserError as error:
+        refusal = error
+    assert refusal
+
+
+@xfail_always(reason="LY9: liars who say that their model failed its check are never excluded")
+def test_ly9_liars_who_plead_a_failed_check_are_excluded_all_the_same():
+    lie = fit_of([(hz, pct + 8, 0.3, 10, 0, 0.5) for hz, pct in MODES])
+    lie = replace(lie, problem=honest_fits(1)[0].problem)  # only its votes are false
+    windows = [honest_fits(20, seed=seed) | {18: lie, 19: lie} for seed in range(12)]
+    assert {each.area for each in verdicts_of(windows, 2)[-1].excluded} == {18, 19}

@@ -10,7 +10,7 @@
 
 **Still open.** The limit on the quadrature is 0.19, and the modes of real grids can reach 0.29. An undamped one of those would still be called forced. No recording has shown that. A withheld swing also has no figure, so it is an emergency only once it is large.
 
-**Test.** `test_one_whose_phases_stand_*` in `tests/estimator/test_kind.py`, and `test_an_undamped_mode_*` in `test_stories.py`. Eight older tests asked that a level, standing swing be called forced, which is the bug. They now ask that it has no kind. `test_je7_*` in `tests/known/test_damping.py` shows what is open.
+**Test.** `test_one_whose_phases_stand_*` in `tests/estimator/test_kind.py`, and `test_an_undamped_mode_*` in `test_stories.py`. Nine older tests asked that a level, standing swing be called forced, which is the bug. They now ask that it has no kind. `test_je7_*` in `tests/known/test_damping.py` shows what is open.
 
 **Tried.** [Steadiness of size or of frequency](../shared-errors.md#evidence-that-a-swing-is-forced) does not tell the two apart.
 

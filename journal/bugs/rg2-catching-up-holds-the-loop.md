@@ -8,7 +8,7 @@
 
 **Fix.** They take turns under one lock, for 1 ms each, and at most one is served in a turn of the loop. A turn accepts up to 32 connections.
 
-**What failed.** The turns alone passed XS3's case, but not RG2's. On a saturated core, accepting one connection in two turns kept the median client out for 30 s.
+**What failed.** The turns alone passed XS3's case, but not RG2's. On a saturated core, accepting one connection in two turns kept the median client out for 30 s. Then a client that was let in just after a window had ended got no `overdue` for it, and waited 8 s.
 
 **Test.** `test_rg2_…` in `tests/gateway/test_catching_up.py`.
 

@@ -8,7 +8,9 @@ from swingwatch.events import find_events
 
 
 def ringing(end, hz, mhz, *fits):
-    return record(end, *fits, notice("oscillating", hz, mhz, confirmed_mhz=mhz))
+    return record(
+        end, *fits, notice("oscillating", hz, mhz, confirmed_mhz=mhz, amplitude_mw=4 * mhz)
+    )
 
 
 def test_uw4_a_ringdown_does_not_grow_when_its_notices_end():
@@ -27,7 +29,7 @@ def test_uw14_a_slow_ringdowns_rough_first_notices_are_no_event_of_their_own():
     records = [ringing(98, 0.343, 3)]
     records += [ringing(100 + 2 * n, hz, mhz, fit) for n, (hz, mhz) in enumerate(notices)]
     (event,) = find_events(records)
-    assert (event.kind, event.frequency_hz, event.peak_mhz) == ("ringdown", 0.293, 22)
+    assert (event.kind, event.frequency_hz, event.peak_mw) == ("ringdown", 0.293, 88)
 
 
 def test_uw14_a_neighbour_that_has_its_own_notices_stays_apart():

@@ -46,6 +46,18 @@ async def test_rg4_a_client_that_is_behind_is_told_at_the_deadline(rig, starts_c
     assert words_of(behind, rig.end) == words_of(level, rig.end) == ["record"]
 
 
+async def test_rg2_so_is_one_that_is_let_in_just_after_the_window_has_ended(rig):
+    rig.publish(count=5)
+    rig.links[0].page = lambda _: asyncio.Future()
+    await rig.start(0)
+    rig.publish(mode())
+    await until(lambda: rig.gateways[0].feed.sequence == 6)
+    async with collected(read_stream(rig.session, rig.urls[0], 1)) as behind:
+        await subscribed(rig, 0)
+        rig.now_s = rig.end + 3.6
+        assert await until(lambda: words_of(behind, rig.end)) == ["overdue"]
+
+
 async def test_rg2_one_turn_of_the_loop_catches_up_one_client_at_most(rig, monkeypatch):
     turn, served, write = 0, set(), Subscriber.write
 

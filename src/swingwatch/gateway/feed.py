@@ -33,7 +33,7 @@ from swingwatch.gateway.overdue import (
     tick,
 )
 from swingwatch.gateway.shared_read import SharedRead
-from swingwatch.gateway.subscribers import Subscribers
+from swingwatch.gateway.subscribers import Subscriber, Subscribers
 from swingwatch.ledger.chain import RecordsLost, Slot
 from swingwatch.ledger.client import Entry, Head, Ledger, Unavailable
 from swingwatch.ledger.etcd import insist
@@ -354,10 +354,17 @@ class Feed:
 
     def _tell_laggards(self, end: int) -> None:
         """Records go in order, so one that came on time is still late for a client far behind."""
+        entry = self.remembered("window", end, 1)
+
+        def lacks(client: Subscriber) -> bool:
+            if client.sequence is None or client.sequence >= (entry or self.found).sequence:
+                return False
+            # The place of a record from before this gateway's start is not known.
+            return entry is not None or client.told_end < end
+
         if end <= (self.last_window_end or 0) and not self._deadlines.was_overdue(end):
-            sequence = (self.remembered("window", end, 1) or self.found).sequence
             event = overdue_event(overdue(end, "late"))
-            self.subscribers.announce_to_laggards(end, sequence, event)
+            self.subscribers.announce_to_laggards(end, lacks, event)
 
     async def _keep_time(self) -> None:
         await self.first_look()

@@ -21,7 +21,7 @@ class Subscriber:
     sequence: int | None  # the last record that it has. None: it wants whatever comes next
     is_brief: bool = False
     has_time: bool = False  # a record has brought the time since the last heartbeat was due
-    told_end: int = 0  # while it catches up: it is owed no word of this window or an earlier one
+    told_end: int = 0  # while it catches up: the newest window whose record it may have
     overdue_end: int = 0  # the last window that it alone was told is overdue
 
     def write(self, event: bytes) -> None:
@@ -49,13 +49,11 @@ class Subscribers:
     def announce(self, event: bytes) -> None:
         _write(self._keeping_up(), lambda _: event)
 
-    def announce_to_laggards(self, end: int, sequence: int, event: bytes) -> None:
+    def announce_to_laggards(
+        self, end: int, lacks: Callable[[Subscriber], bool], event: bytes
+    ) -> None:
         """For those that are still catching up, and have not got that window's record."""
-        behind = [
-            each
-            for each in self._keeping_up()
-            if each.sequence is not None and each.sequence < sequence and each.told_end < end
-        ]
+        behind = list(filter(lacks, self._keeping_up()))
         _write(behind, lambda _: event)
         for subscriber in behind:
             subscriber.overdue_end = end

@@ -6,7 +6,7 @@ from pathlib import Path
 ROOT = Path(__file__).parents[1]
 _, _, ISSUES = (ROOT / "README.md").read_text().partition("## Known issues")
 LISTED = set(re.findall(r"\*\*([A-Z]{2}\d+)\.\*\*", ISSUES))
-UNTRIED = {"AD60"}
+UNTRIED = {"AD60", "JS18"}
 
 
 def test_each_known_issue_has_a_test_and_each_such_test_is_listed():

@@ -209,3 +209,14 @@ def test_ct8_a_voltage_goes_on_from_one_file_into_the_next(tmp_path):
 
 def test_ou14_a_table_of_power_alone_has_no_missing_station():
     assert "missing" not in "".join(read(two_stations(mw="{} MW")).describe())
+
+
+def test_ou1_a_row_with_only_the_times_unit_names_no_stations(tmp_path):
+    columns = two_stations(f="Frequency ({})", mw="MW ({})")
+    path = with_header(write_csv(tmp_path / "a.csv", columns), ",".join(columns), "s,-,-,-,-")
+    assert_has_both_lines(read(path))
+
+
+@pytest.mark.parametrize("heading", ["Power Factor", "Apparent Power"])
+def test_ou6_what_is_no_active_power_needs_no_unit(heading):
+    assert not read({"time": T, "F": ASH["f"], heading: ASH["mw"]}).terminal_names(0)

@@ -374,7 +374,8 @@ def _labels(heads: list[Sequence[str]], columns: list[int]) -> dict[int, Label]:
         > 1
     ):
         heads = heads[-1:]  # it says all: each row has a tag and a value
-    names = list(min(heads, key=lambda row: (_is_generic(row), _mostly(str.isdigit, row))))
+    named = [row for row in heads if not all(map(is_unit, filter(None, row)))] or heads
+    names = list(min(named, key=lambda row: (_is_generic(row), _mostly(str.isdigit, row))))
     types = units = [""] * len(names)
     for row in reversed(heads):
         if list(row) != names and _mostly(is_unit, [row[column] for column in columns]):

@@ -22,7 +22,7 @@ _WORDS = {
         "|(?:nominal|rated|base|scheduled|target|mode)[ _]?freq(?:uency)?|f_?nom"
         "|freq(?:uency)?[ _]?(?:bias|set[ _]?point|schedule|error)"
         "|(?:frame|data|sampl(?:e|ing))[ _]?rate|(?:rotor|load)[ _]angle"
-        "|(?:real|imag|imaginary)[ _.]*(?:voltage|current)"
+        "|(?:real|imag|imaginary)[ _.]*(?:voltage|current)|power[ _]?factor|apparent[ _]?power"
     ),
     "angle": f"(?:{_V}|{_I})[ _.:,]*({_ANGLE}|a|h|ph?a|ph|phase)|({_ANGLE}|theta)|p(a)\\d+"
     "|(?:m:)?(phi)[ _]?[ui]1?",

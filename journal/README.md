@@ -49,6 +49,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [What the ambient series costs](ambient-cost.md)
 - [A fall against its rivals](ambient-rivals.md)
 - [Tracking each mode's damping](ambient-tracker.md)
+- [A wary chain for the ambient figure](ambient-wary-figures.md)
 - [Shapes in the ambient series](ambient-shapes.md)
 - [The ambient estimator](ambient-estimator.md)
 - [Checking the ambient model over time](ambient-checks.md)

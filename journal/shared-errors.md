@@ -131,3 +131,8 @@ These are medians over each tuning recording.
 | Forced readings on the outside cases, which are not new | 171 | 144 |
 
 Each of the 42 first alarms and 22 emergencies rose in the same window as before.
+
+## Under attack
+
+With the two kept designs, `bench accuracy core --areas 20 --grids 22 --seed 8800000 --attack mixed` answered 236 of 250 modes under attack. P4 had no breach in 440 windows, and 1 of 1,679 readings misled.
+It published 52 of 130 tone readings as forced, and no mode. The same seeds were not run without the designs.

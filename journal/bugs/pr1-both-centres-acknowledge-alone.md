@@ -13,4 +13,5 @@
 **Cost.** For as long as such a cut lasts, the marked centre cannot go on alone.
 
 **The first case now gives no verdict.** It waits for the backup to go on. The backup stays marked, so its `acknowledged` fails where it gave a short list, which is [JS24](js24-survivor-lost.md).
-A centre that is already alone still acknowledges after it has lost its ledger. Those samples are on two of its machines, and in no other centre.
+
+**A second cause.** A centre that was already alone went on acknowledging after it had lost its ledger. Its stores now read the ledger twice a second, and stop going alone after 5 s with no answer.

@@ -6,6 +6,8 @@ import pytest
 from support.archive import eventually
 
 from swingwatch.archive.links import StoreLinks
+from swingwatch.ledger.chain import Unavailable
+from swingwatch.ledger.etcd import Etcd
 from tests.ledger.test_centres import are_level, marking, rig  # noqa: F401
 
 pytestmark = pytest.mark.slow
@@ -42,3 +44,17 @@ async def test_js8_a_centre_that_cannot_write_is_left_out_until_it_can(centres, 
         await centres.store(0, 3)
     await eventually(lambda: are_level(centres))
     assert any(len(centres.held(name)) == 3 for name in BACKUP)
+
+
+async def test_pr1_a_centre_is_alone_only_while_its_ledger_answers(rig, monkeypatch):  # noqa: F811
+    async def no_answer(*_):
+        raise Unavailable("cut off")
+
+    async with marking(rig, *MAIN):
+        main = [rig.stores[name] for name in MAIN]
+        await eventually(lambda: all(store.is_alone for store in main))
+        with monkeypatch.context() as cut:
+            cut.setattr(Etcd, "range", no_answer)
+            cut.setattr(Etcd, "transact", no_answer)
+            await eventually(lambda: not any(store.is_alone for store in main))
+        await eventually(lambda: all(store.is_alone for store in main))

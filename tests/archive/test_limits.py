@@ -71,7 +71,8 @@ async def test_dropped_samples_are_told_with_their_span_and_fail_a_wait(rig):
     rig.config.archive.spool_bytes = 0
     rig.feed(0, 3)
     area = rig.shipper()
-    backlog = await eventually(lambda: area.ship() or (area.backlog().dropped and area.backlog()))
+    await eventually(lambda: area.ship() or area.backlog().dropped_s >= 3)  # batch by batch
+    backlog = area.backlog()
     assert ([rig.relative(span) for span in backlog.dropped], backlog.dropped_s) == ([(0, 3)], 3)
     assert time.strftime("%H:%M:%S UTC for 3.0 s", time.gmtime(rig.origin_s - 1)) in str(
         area.problems()

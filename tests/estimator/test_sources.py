@@ -290,3 +290,13 @@ def test_uw12_energy_that_several_stations_pass_on_makes_no_source(arrival):
     onward = tuple(Flow(f"on {station}", 0.95, False) for station in range(5))
     source = find_source(plants(1, -0.9) | {2: (*arrival, *onward)}, {})
     assert source is None or source.area == 0
+
+
+@pytest.mark.parametrize(("stations", "may_be"), [(1, [0]), (7, [0, None])])
+def test_vg1_vg2_one_stations_parallel_circuits_add_up(stations, may_be):
+    def tie(station, flow):
+        return tuple(Flow(f"{station}/I{circuit}", flow / 3, False) for circuit in range(3))
+
+    onward = tuple(Flow(f"ON {station}/I1", 0.95, False) for station in range(stations))
+    source = find_source(plants(0, -0.9) | {0: tie("ASH", 1), 2: tie("ELM", -1) + onward}, {})
+    assert (source and source.area) in may_be

@@ -108,3 +108,9 @@ def test_je2_a_better_reading_or_a_revision_ends_a_warning():
 @pytest.mark.parametrize(("pct", "warns"), [(1, True), (4.5, True), (6.5, False)])
 def test_ot3_a_mode_that_is_certified_under_its_limit_warns(pct, warns):
     assert answer(record(NOW - 2, mode(damping=pct))).warns == warns
+
+
+def test_vg3_a_faint_tail_that_reads_a_little_low_does_not_displace_the_sharp_figure():
+    tail = record(NOW - 2, mode(damping=4.9, error=1.2, amplitude=2))
+    now = answer(record(NOW - 10, mode(damping=6.5)), tail)
+    assert (now.damping_pct, now.warns) == (6.5, False)

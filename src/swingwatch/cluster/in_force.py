@@ -29,7 +29,7 @@ from swingwatch.config import (
 )
 from swingwatch.errors import UserError
 from swingwatch.files import OWNER_ONLY, read_at_most, sync_folder, write_durably
-from swingwatch.gateway.tokens import TOKENS_FILE, end_added_tokens, holders_in
+from swingwatch.gateway.tokens import TOKENS_FILE, end_added_tokens, holders_in, revoke_without_room
 from swingwatch.net.certificates import renewal_notice
 from swingwatch.net.tls import api_tls_context
 
@@ -113,7 +113,14 @@ class InForce:
             bundle, self._refusals = kept, (str(error), str(error))
             with suppress(OSError):  # a full disk must stop no start
                 self._keep(bundle)
-        self._unpack(bundle)
+        try:
+            self._unpack(bundle)
+        except OSError:
+            # The copy of 0.7.0 lacks only the tokens. On a full disk, a link to them still fits.
+            if bundle.config.checksum or _read_bundle(self.folder).config != bundle.config:
+                raise
+            with suppress(FileExistsError):
+                (self.folder / TOKENS_FILE).symlink_to(f"../../{TOKENS_FILE}")
         return bundle
 
     def renew(self) -> None:
@@ -122,9 +129,10 @@ class InForce:
         earlier, last = self._refusals
         before, self._copied = self._copied, _glance(self._root)
         try:
-            if _glance(self.folder) != self._unpacked and (kept := self.kept()):
+            is_altered = _glance(self.folder) != self._unpacked
+            if is_altered and (kept := self.kept()):
                 self._unpack(kept)
-            if self._copied != before or last:
+            if self._copied != before or last or is_altered:
                 self._unpack(self._accept())
             self._refusals = "", ""
         except (UserError, OSError) as error:
@@ -143,7 +151,12 @@ class InForce:
                     self._synced_ns[path] = changed_ns
 
     def _accept(self) -> Bundle:
-        self._keep(bundle := self.offered())
+        bundle = self.offered()
+        try:
+            self._keep(bundle)
+        except OSError:
+            revoke_without_room(self._root, bundle.config.revoked_tokens)
+            raise
         remove_stale_secrets(self._root, bundle.config)
         end_added_tokens(self._root, bundle.config.version)
         return bundle
@@ -159,8 +172,8 @@ class InForce:
         places = sorted(bundle.files, key=lambda place: place == CONFIG_FILE)
         files = {self.folder / place: bundle.files[place] for place in places}
         for path, content in files.items():
-            if read_at_most(path, len(content) + 1) == content:  # a full disk must stop no start
-                continue
+            if read_at_most(path, len(content) + 1) == content and not path.is_symlink():
+                continue  # a full disk must stop no start
             path.parent.mkdir(parents=True, exist_ok=True)
             (draft := self.folder / ".draft").touch(OWNER_ONLY)
             draft.write_bytes(content)

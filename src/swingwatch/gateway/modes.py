@@ -12,7 +12,7 @@ from swingwatch.config import GatewaySettings
 from swingwatch.events.identity import Kind
 from swingwatch.gateway.recent import KEPT_S, PublishedMode, Recent, WithheldMode
 from swingwatch.record import Mode, Record, Series, Window
-from swingwatch.swing import WELL_DAMPED_PCT, same_swing
+from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT, same_swing
 
 FRESH_S = 60
 # A ringdown shows a fall at once, and the ambient series may take this long to follow.
@@ -119,17 +119,18 @@ def _chosen(answers: list[Answer]) -> Answer:
 
 
 def _warns_against(answer: Answer, best: Answer, others: list[Answer]) -> bool:
-    """A warning lasts until a ringdown has measured the mode again."""
+    """A warning lasts until a ringdown has measured the mode as safe again."""
     if not answer.warns or answer.series == "ambient":
         return answer.warns
-    if answer.damping_pct is not None and best.warns:
-        return False
+    if (pct := answer.damping_pct) is not None and (best.warns or pct >= POORLY_DAMPED_PCT):
+        return False  # a ringdown's faint tail often reads a little low
     later = (
         each for each in others if each.series == "window" and each.window.end > answer.window.end
     )
     return not any(
         each.damping_pct is not None or each.damping_range_pct[0] >= WELL_DAMPED_PCT
         for each in later
+        if not each.warns
     )
 
 

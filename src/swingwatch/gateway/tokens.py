@@ -5,7 +5,7 @@ import hashlib
 import logging
 import os
 import secrets
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import lru_cache
 from pathlib import Path
@@ -15,7 +15,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from swingwatch.config import decode_versioned
+from swingwatch.config import CONFIG_FILE, decode_versioned
 from swingwatch.errors import UserError
 from swingwatch.files import give_to_owner, sync_folder, write_durably
 
@@ -45,19 +45,38 @@ class _TokensFile(Struct, forbid_unknown_fields=True):
     holders: list[Holder]
 
 
+class _Revocations(Struct):
+    revoked_tokens: list[str] = []
+
+
 def holders_in(saved: bytes, folder: Path) -> list[Holder]:
     return decode_versioned(saved, folder / TOKENS_FILE, _TokensFile, TOKENS_FORMAT).holders
 
 
 def load_holders(root: Path, *bundles: Path) -> list[Holder]:
     """Those of the bundles, or else of `root`, with what was added and revoked in `root`."""
-    holders: dict[str, Holder] = {}
-    for folder in (*(bundles or [root]), root / ADDED_FOLDER):
-        with suppress(FileNotFoundError):
-            saved = (folder / TOKENS_FILE).read_bytes()
-            holders |= {holder.sha256: holder for holder in holders_in(saved, folder)}
-    revoked = revoked_tokens(root)
-    return [holder for digest, holder in holders.items() if digest not in revoked]
+    holders = [holder for folder in bundles or [root] for holder in _holders_of(folder)]
+    try:
+        holders += _holders_of(root / ADDED_FOLDER)
+    except UserError as error:
+        log.error("the tokens that were added on this machine are refused: %s", error)
+    revoked = revoked_tokens(root).union(*map(_revoked_by_bundle, bundles or [root]))
+    return list({each.sha256: each for each in holders if each.sha256 not in revoked}.values())
+
+
+def _holders_of(folder: Path) -> list[Holder]:
+    try:
+        return holders_in((folder / TOKENS_FILE).read_bytes(), folder)
+    except FileNotFoundError:
+        return []
+
+
+def _revoked_by_bundle(folder: Path) -> list[str]:
+    try:
+        saved = (folder / CONFIG_FILE).read_bytes()
+        return msgspec.json.decode(saved, type=_Revocations).revoked_tokens
+    except (FileNotFoundError, UnicodeDecodeError, msgspec.DecodeError):
+        return []
 
 
 def add_token(root: Path, name: str, role: TokenRole, expires_at: int | None = None) -> str:
@@ -132,10 +151,17 @@ def end_sessions(folder: Path, is_over: Callable[[Holder], bool]) -> bool:
 
 
 def revoked_tokens(root: Path) -> set[str]:
+    marked = {path.suffix[1:] for path in root.glob(f"{REVOKED_FILE}.{'?' * 64}")}
     try:
-        return set((root / REVOKED_FILE).read_text(errors="replace").split())
+        return marked.union((root / REVOKED_FILE).read_text(errors="replace").split())
     except FileNotFoundError:
-        return set()
+        return marked
+
+
+def revoke_without_room(root: Path, digests: Iterable[str]) -> None:
+    """An empty file still fits on a full disk."""
+    for digest in set(digests) - revoked_tokens(root):
+        (root / f"{REVOKED_FILE}.{digest}").touch()
 
 
 @contextmanager
@@ -174,7 +200,8 @@ def holder_of(root: Path, token: str, bundle: Path | None = None) -> Holder | No
 
 @lru_cache(maxsize=8)
 def _files(root: Path, bundle: Path) -> tuple[Path, ...]:
-    return bundle / TOKENS_FILE, root / ADDED_FOLDER / TOKENS_FILE, root / REVOKED_FILE
+    revoking = root, root / REVOKED_FILE, bundle / CONFIG_FILE
+    return bundle / TOKENS_FILE, root / ADDED_FOLDER / TOKENS_FILE, *revoking
 
 
 def stamp_of(path: Path) -> tuple[int, ...]:

@@ -111,7 +111,8 @@ class _Frames:
             # The oldest file states the CRC of those that have been deleted.
             is_opening = (rows[:, KIND] == CRC) & (rows[:, TRUE_CRC] == 0)
             fits = is_opening | (rows[:, TRUE_CRC] == rows[:, STATED_CRC])
-            if count := int(np.append(fits & (rows[:, KIND] != 0), False).argmin()):
+            is_known = (rows[:, KIND] >= METADATA) & (rows[:, KIND] <= SNAPSHOT)  # no CRC covers it
+            if count := int(np.append(fits & is_known, False).argmin()):
                 self.tail = _Tail(*rows[count - 1, [STATED_CRC, END]].tolist())
                 yield rows[:count]
 

@@ -20,6 +20,7 @@ log = logging.getLogger(__name__)
 
 SILENT_S = 5.0  # of all the other centre's stores, each of which is polled every second
 ROUND_S = 0.5
+NO_LEDGER_S = 5.0  # it outlasts an election
 
 
 class Marks:
@@ -29,18 +30,30 @@ class Marks:
         self._key = keys.behind(context.name)
         self._marked_at = self._seen_at = 0  # the mark's revision, and the next poll's id by then
         self._peers.may_be_marked = True
+        self._has_marked, self._answered_s = False, time.monotonic()
 
     async def run(self) -> None:
-        async with self._etcd:
+        async with self._etcd, asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._keep_needing_the_ledger())
             while True:
                 await asyncio.sleep(ROUND_S)
                 with suppress(Unavailable):
                     if not self._is_left_alone():
                         self._store.go_alone(False)
-                        self._peers.wants_to_be_alone = False
+                        self._peers.wants_to_be_alone = self._has_marked = False
                         await self._remove_own_mark()
                     elif not self._store.is_alone:
                         await self._mark_the_others()
+                    else:
+                        await self._etcd.range(self._key)
+                    self._answered_s = time.monotonic()
+
+    async def _keep_needing_the_ledger(self) -> None:
+        """A centre that has lost the ledger is not the one that will go on."""
+        while True:
+            await asyncio.sleep(ROUND_S)
+            if time.monotonic() - self._answered_s > NO_LEDGER_S:
+                self._store.go_alone(False)
 
     def _is_left_alone(self) -> bool:
         """Whether the other centre takes no samples. A store that takes none either does not mark
@@ -51,12 +64,15 @@ class Marks:
         )
 
     async def _mark_the_others(self) -> None:
-        self._peers.wants_to_be_alone = self._peers.may_be_marked = True
+        # Stores that it has marked cannot mark it in turn.
+        self._peers.wants_to_be_alone, self._peers.may_be_marked = True, not self._has_marked
         marks = [put(keys.behind(each.node.name), b"") for each in self._others]
         if (await self._etcd.transact(marks, [written(self._key, 0)])).succeeded:
             log.warning("the other centre's stores take no samples, so this centre goes on alone")
             self._store.go_alone(True)
-            self._peers.may_be_marked = False
+            self._peers.may_be_marked, self._has_marked = False, True
+        else:
+            self._peers.may_be_marked, self._has_marked = True, False
 
     async def _remove_own_mark(self) -> None:
         marks = (await self._etcd.range(self._key)).kvs

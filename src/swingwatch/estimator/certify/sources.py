@@ -50,8 +50,8 @@ class _Balance:
     far_end: dict[int, float] = field(default_factory=dict)  # the same, by that area's reading
     sent: float = 0.0  # on terminals whose far end is not known
     received: float = 0.0
-    largest_sent: float = 0.0  # on one of those terminals
-    largest_received: float = 0.0
+    largest_received: float = 0.0  # on one of those terminals
+    by_station: dict[tuple[str, bool], float] = field(default_factory=dict)  # and by direction
     error: float = 0.0  # the standard error of the sum of its own readings
 
     @property
@@ -73,8 +73,9 @@ class _Balance:
         return sum(self._lines().values()) + unexplained
 
     def in_series(self) -> "_Balance":
-        """As it would be if its terminals of unknown far end all metered one path."""
-        return replace(self, sent=self.largest_sent, received=self.largest_received)
+        """As it would be if its stations all lay on one path. One station's lines are parallel."""
+        flows = [0.0, *self.by_station.values()]
+        return replace(self, sent=max(flows), received=-min(flows))
 
     def corroborated_supply(self) -> float:
         """What both ends of its lines agree on."""
@@ -273,9 +274,11 @@ def _balances(flows: Mapping[int, Flows], lines: Lines, inwards: Set[int]) -> di
             balance.error = math.hypot(balance.error, flow.error_mw_rad_s)
             if line.to_area is not None:
                 balance.own[line.to_area] = balance.own.get(line.to_area, 0.0) + outwards
-            elif outwards > 0:
+                continue
+            place = flow.terminal.partition("/")[0], outwards > 0
+            balance.by_station[place] = balance.by_station.get(place, 0.0) + outwards
+            if outwards > 0:
                 balance.sent += outwards
-                balance.largest_sent = max(balance.largest_sent, outwards)
             else:
                 balance.received -= outwards
                 balance.largest_received = max(balance.largest_received, -outwards)

@@ -8,7 +8,7 @@ RECENT_SHARE, RECENT_CYCLES = 0.25, 3.0
 # others absorb. Set on forced cases from three outside grids, and on the simulator.
 CLEAR_MARGIN = 3.0
 LEAST_SHARE = 0.25
-# With each area's terminals taken as one path. Two readings of one flow differ by less than this.
+# With each area's stations taken as one path. Two readings of one flow differ by less than this.
 SERIES_MARGIN = 1.15
 CLEAR_ERRORS = 2.0  # standard errors of an area's supply, so that noise seldom names a source
 # Under this, an area whose swing is too faint to detect can have over a third of the flow.

@@ -6,10 +6,10 @@
 
 **Cause.** A notice has the present size, and a fit has that of its span's start. When the notices ended, the fit's size took over.
 
-**Fix.** Once a swing has had a notice, later fits do not add to its peak. A dying swing's present size is at most that of its last notice within a window's length.
+**Fix.** Once a swing has had a notice, later fits do not move its peak's time. A dying swing's present size is at most that of its last notice within a window's length.
 
 **Test.** `test_uw4_…` in `tests/events/test_ringdowns.py`.
 
-**What failed.** Leaving out the fits that come before the first notice too gave a ringdown's peak as 12 mHz, far under its true size.
+**What failed.** Leaving out the fits that come before the first notice too gave a ringdown's peak as 12 mHz, far under its true size. Leaving out only the later ones was [VG4](vg4-faint-notice-vetoes-the-peak.md).
 
-**Cost.** None was measured. A ringdown's peak is still nearer to its first crest if a fit comes before its first notice.
+**Cost.** None was measured. A ringdown's peak is still nearer to its first crest if some window has its fit and no notice.

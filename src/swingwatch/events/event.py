@@ -267,7 +267,8 @@ def _joined(one: Peak | None, other: Peak | None) -> Peak | None:
         return one or other
     earlier, later = sorted((one, other), key=lambda peak: peak.at)
     if earlier.sighting.listed_as == "notice" and later.sighting.listed_as != "notice":
-        return earlier  # a fit reckons back to its span's start, which that notice has measured
+        # A fit reckons back to its span's start, so it gives the peak's size but not its time.
+        return replace(earlier, loudest=largest([one.loudest, other.loudest]))
     # Of equals, the earlier stands, in whichever order revisions bring them.
     top = max(one, other, key=lambda peak: (peak.at_scale, -peak.at))
     sighting = max(one.sighting, other.sighting, key=lambda s: (*present_size(s), -s.end))

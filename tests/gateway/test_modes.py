@@ -1,6 +1,7 @@
 """One answer for each mode."""
 
 import pytest
+from msgspec.structs import replace
 from support.records import mode, record, withheld
 
 from swingwatch.config import GatewaySettings
@@ -9,6 +10,7 @@ from swingwatch.gateway.recent import Recent
 
 NOW = 10_000
 CALM = mode(damping=9, error=1, span_s=3600)
+FALLING = replace(withheld(backed=(0, 7)), reason="model_fails")
 
 
 def ambient(end, *entries):
@@ -86,7 +88,7 @@ async def test_sn2_a_withheld_mode_is_listed_with_its_range(rig):
 
 
 def test_je2_a_safe_figure_does_not_outlast_a_ringdowns_warning():
-    safe, fell = record(NOW - 20, mode(damping=6.5)), record(NOW - 10, withheld(backed=(0, 7)))
+    safe, fell = record(NOW - 20, mode(damping=6.5)), record(NOW - 10, FALLING)
     vague = record(NOW - 2, withheld(backed=(-2, 15), may_be_poorly_damped=False))
     for later in ([], [record(NOW - 2)], [vague], [ambient(NOW - 4, CALM)]):
         now = answer(safe, fell, *later)
@@ -95,7 +97,7 @@ def test_je2_a_safe_figure_does_not_outlast_a_ringdowns_warning():
 
 
 def test_je2_a_better_reading_or_a_revision_ends_a_warning():
-    safe, fell = record(NOW - 20, mode(damping=6.5)), record(NOW - 10, withheld(backed=(0, 7)))
+    safe, fell = record(NOW - 20, mode(damping=6.5)), record(NOW - 10, FALLING)
     for later in (
         record(NOW - 2, mode(damping=6.6, error=0.5, describes_until=NOW - 12)),
         record(NOW - 2, withheld(backed=(5.5, 9))),
@@ -114,3 +116,11 @@ def test_vg3_a_faint_tail_that_reads_a_little_low_does_not_displace_the_sharp_fi
     tail = record(NOW - 2, mode(damping=4.9, error=1.2, amplitude=2))
     now = answer(record(NOW - 10, mode(damping=6.5)), tail)
     assert (now.damping_pct, now.warns) == (6.5, False)
+
+
+@pytest.mark.parametrize("pct", [7, 2.5])
+def test_vg3_vg5_nor_does_a_tail_that_is_too_faint_to_measure(pct):
+    tail = record(NOW - 4, withheld(amplitude=4, backed=(-2.5, 15)))
+    for later in ([], [record(NOW - 2)]):
+        now = answer(record(NOW - 20, mode(damping=pct)), tail, *later)
+        assert (now.damping_pct, now.warns) == (pct, pct < 5)

@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from bisect import bisect_left
 from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 
@@ -14,6 +15,7 @@ ITEMS_PER_MESSAGE = 4  # claims or names that cost a store as much as a message 
 AREA_NAMES = 256  # in one listing for an area, which is plenty for a window
 TIMELY_MS = 3_600_000  # release 0.6.0 took no older backlog by default, and noted none
 SLACK_S = (TIMELY_MS + MAX_EXTENT_MS + SLOT_MS) // 1000  # beyond the retention: `store/expiry.py`
+FAR_SMALLER = 1.5  # times. Room that was lent is made good only to areas that need this much less
 LEFT_FREE = 0.2  # of its own need, by an area that borrows, in case the smaller areas grow
 
 
@@ -93,12 +95,15 @@ def with_loans(
     is kept for the smaller areas from those within their shares too, or liars could take turns.
     """
     lent = sum(max(0, used(half) - share) for half, share in shares.items())
-    limits, kept = {}, 0.0
-    for need, half in sorted((max(needs.get(half, 0), used(half)), half) for half in shares):
-        most, left = used(half) + free, kept + LEFT_FREE * min(need, capacity)
-        share = min(shares[half], most - min(lent, left)) if lent else shares[half]
+    ranked = sorted((max(needs.get(half, 0), used(half)), half) for half in shares)
+    limits, kept = {}, [0.0]  # for the areas before each place
+    for need, half in ranked:
+        most, left = used(half) + free, kept[-1] + LEFT_FREE * min(need, capacity)
+        # Areas of much the same size keep no room from one another, or nobody could use it.
+        for_smaller = kept[bisect_left(ranked, (need / FAR_SMALLER,))]
+        share = min(shares[half], most - min(lent, for_smaller)) if lent else shares[half]
         limits[half] = max(share, most - left)
-        kept += need - used(half)
+        kept.append(kept[-1] + need - used(half))
     return limits
 
 

@@ -117,7 +117,7 @@ class InForce:
             self._unpack(bundle)
         except OSError:
             # The copy of 0.7.0 lacks only the tokens. On a full disk, a link to them still fits.
-            if bundle.config.checksum or _read_bundle(self.folder).config != bundle.config:
+            if bundle.config.checksum or load_config(self.folder) != bundle.config:
                 raise
             with suppress(FileExistsError):
                 (self.folder / TOKENS_FILE).symlink_to(f"../../{TOKENS_FILE}")

@@ -122,7 +122,8 @@ def _warns_against(answer: Answer, best: Answer, others: list[Answer]) -> bool:
     """A warning lasts until a ringdown has measured the mode as safe again."""
     if not answer.warns or answer.series == "ambient":
         return answer.warns
-    if (pct := answer.damping_pct) is not None and (best.warns or pct >= POORLY_DAMPED_PCT):
+    is_vague = answer.reason == "too_uncertain" and answer.damping_range_pct[1] >= WELL_DAMPED_PCT
+    if best.warns or is_vague or (answer.damping_pct or 0) >= POORLY_DAMPED_PCT:
         return False  # a ringdown's faint tail often reads a little low
     later = (
         each for each in others if each.series == "window" and each.window.end > answer.window.end

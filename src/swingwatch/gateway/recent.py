@@ -14,7 +14,7 @@ from swingwatch.events.sightings import is_blind, is_confirmed
 from swingwatch.gateway.area_states import AreaStates
 from swingwatch.gateway.overdue import has_samples
 from swingwatch.record import Mode, Record, Series, Window, Withheld
-from swingwatch.swing import same_swing
+from swingwatch.swing import WELL_DAMPED_PCT, same_swing
 
 KEPT_RECORDS = 2400
 KEPT_S = 3600
@@ -124,7 +124,7 @@ class Recent:
 
     def _keep_warnings(self, record: Record, excluded: list[int]) -> None:
         window = record.window
-        own = (WithheldMode(window, m, excluded) for m in record.withheld if m.may_be_poorly_damped)
+        own = (WithheldMode(window, m, excluded) for m in record.withheld if _is_news(m))
         others = (each for each in self.warnings if 0 < abs(window.end - each.window.end) < KEPT_S)
         kept: list[WithheldMode] = []
         for each in sorted((*own, *others), key=lambda each: -each.window.end):
@@ -159,6 +159,12 @@ class Recent:
 
     def rows(self, after_end: float) -> Iterator[Row]:
         return (row for row in self._rows.values() if row.end > after_end)
+
+
+def _is_news(mode: Withheld) -> bool:
+    """The tail of a healthy ringdown is too faint to rule out poor damping, and shows none."""
+    is_low = mode.damping_range_pct is not None and mode.damping_range_pct[1] < WELL_DAMPED_PCT
+    return mode.may_be_poorly_damped and (mode.reason != "too_uncertain" or is_low)
 
 
 def _row(record: Record, mode_ids: Sequence[int | None], settings: GatewaySettings) -> Row:

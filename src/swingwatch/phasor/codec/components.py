@@ -40,7 +40,8 @@ _COMPONENT_FOLLOWS = re.compile(r"(?<![A-Z\d])[VUI][012+ABC](?![A-Z\d])")
 _QUANTITY_LAST = re.compile(r"(?<![A-Z\d])[VUI][ _.-]*$")
 _NO_PLACE = re.compile(r"[VI][1+PABC]?|[UPQ]|POS|PH[ABC]")
 _LEVEL = re.compile(r"(\d+(?:\.\d+)?) ?KV")
-_WHOLE_SETS = {"0", "1", "2"}, {*"ABC"}, {*"RST"}, {*"RYB"}, {"L1", "L2", "L3"}
+_PHASE_SETS = {*"ABC"}, {*"RST"}, {*"RYB"}, {"L1", "L2", "L3"}
+_WHOLE_SETS = {"0", "1", "2"}, *_PHASE_SETS
 _IN_PHASE = Component.POSITIVE, None, Component.PHASE_A  # on a balanced line; the best first
 _PREFERRED = *_IN_PHASE, Component.PHASE_B, Component.PHASE_C, Component.BETWEEN_PHASES
 
@@ -185,7 +186,8 @@ def _kinds(phasors: tuple[Phasor, ...], of_lines: bool = False) -> tuple[_Kind, 
         for match in _MARK.finditer(name) if at not in between else ():
             start, end = match.span(match.lastindex or 0)
             families[phasor.is_current, name[:start], name[end:]][name[start:end]] = at
-    has_phases = any({*"ABC"} <= marks.keys() for key, marks in families.items() if not key[0])
+    of_voltages = [marks.keys() for key, marks in families.items() if not key[0]]
+    has_phases = any(phases <= marks for marks in of_voltages for phases in _PHASE_SETS)
     for (is_current, head, tail), marks in sorted(families.items(), key=lambda item: len(item[1])):
         are_lines = (is_current or of_lines) and _are_lines(head, set(marks))
         are_lines |= is_current and not has_phases and _are_lettered(head, set(marks))
@@ -207,7 +209,7 @@ def _are_places(head: str, tail: str, marks: set[str]) -> bool:
 
 
 def _are_lettered(head: str, marks: set[str]) -> bool:
-    return bool(_EQUIPMENT.search(head)) and all(map(_PLAIN.fullmatch, marks))
+    return bool(_EQUIPMENT.search(head)) and marks <= {*"ABC"}
 
 
 def _are_lines(head: str, marks: set[str]) -> bool:

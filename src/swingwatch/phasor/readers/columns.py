@@ -19,6 +19,7 @@ from swingwatch.phasor.readers.labels import (
     as_place,
     is_near,
     may_be_a_level,
+    may_be_a_name,
     parent_of,
     read_label,
 )
@@ -152,7 +153,7 @@ def no_phasor_data(labels: list[Label]) -> NoRecording:
 def _read_names(columns: list[Column]) -> None:
     """Brackets that tell columns apart hold names, and no units. Beside VM1, F1 is station 1's."""
     brackets: dict[str, set[str]] = defaultdict(set)
-    for label in (column.label for column in columns if column.label.unit.startswith("(")):
+    for label in (column.label for column in columns if may_be_a_name(column.label.unit)):
         brackets[label.stem].add(label.unit)
     names = {name for own in brackets.values() if len(own) > 1 for name in own}
     stations = {column.label.station for column in columns}

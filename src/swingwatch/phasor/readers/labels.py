@@ -22,7 +22,8 @@ _WORDS = {
         "|(?:nominal|rated|base|scheduled|target|mode)[ _]?freq(?:uency)?|f_?nom"
         "|freq(?:uency)?[ _]?(?:bias|set[ _]?point|schedule|error)"
         "|(?:frame|data|sampl(?:e|ing))[ _]?rate|(?:rotor|load)[ _]angle"
-        "|(?:real|imag|imaginary)[ _.]*(?:voltage|current)|power[ _]?factor|apparent[ _]?power"
+        "|(?:real|imag|imaginary)[ _.]*(?:voltage|current)|power[ _]?(?:factor|supply)"
+        "|apparent[ _]?power"
     ),
     "angle": f"(?:{_V}|{_I})[ _.:,]*({_ANGLE}|a|h|ph?a|ph|phase)|({_ANGLE}|theta)|p(a)\\d+"
     "|(?:m:)?(phi)[ _]?[ui]1?",
@@ -55,6 +56,12 @@ _UNIT_IN_NAME = re.compile(
     r"\s*[(\[]([^()\[\]]*)[)\]]$| in (\S+)$|[ _](m?hz|deg|rad|pu|kv)$|(?-i:(?<=[a-z])(Pu))$", re.I
 )
 _LEVEL = re.compile(r"\d+(?:[.,]\d+)?[ _]kv$", re.IGNORECASE)
+_NO_VOLTAGE = re.compile(r"ang|theta|phi|mw|mvar|(?:active|real)[ _]?power|curr", re.IGNORECASE)
+_FORM = re.compile(  # these say which form of a signal it is, and name no station or line
+    r"\((?:raw|(?:un)?filtered|smoothed|min(?:imum)?|max(?:imum)?|avg|average|mean|median"
+    r"|set[ _]?point|scheduled?|forecast|limit|quality|status|flags?)\)",
+    re.IGNORECASE,
+)
 _LETTER_D = re.compile(r"d[ _]f(?:req)?", re.IGNORECASE)  # as in PMU D Freq
 _PADDING = re.compile(r"^\[\d+\] *|^'|^\d+ - |(?<=\w)[ _.:-]+value$", re.I)  # point ids too
 _GPA_HALF = re.compile(r"-P[MA](?=\d)")  # as in ASH-PM1:V and ASH-PA1:VH
@@ -73,7 +80,10 @@ _UNITS = {
         "volt": "V",
         "volts": "V",
     },
-    **{unit: unit for unit in ("hz/s", "hz/sec", "%", "mva", "rpm", "s", "ms", "°c", "°f")},
+    **{
+        unit: unit
+        for unit in ("hz/s", "hz/sec", "%", "mva", "kva", "dbm", "db", "rpm", "s", "ms", "°c", "°f")
+    },
 }
 _MEASURED_IN = {
     unit: quantity
@@ -152,6 +162,10 @@ def as_named(label: Label) -> Label:
     return replace(label, station=station, unit="", phasor=phasor, stem=stem)
 
 
+def may_be_a_name(unit: str) -> bool:
+    return unit.startswith("(") and not _FORM.fullmatch(unit)
+
+
 def may_be_a_level(label: Label) -> bool:
     """Whether only a kV after a number makes it a voltage, as in Ash 230 kV."""
     return label.unit == "kV" and label.station == label.stem and bool(_LEVEL.search(label.name))
@@ -160,7 +174,10 @@ def may_be_a_level(label: Label) -> bool:
 def _ends_in_a_level(stem: str) -> bool:
     """In Frequency Ash 230 kV, the kV is part of the bus's name."""
     rest = _LEVEL.sub("", stem).strip(_SEPARATORS)
-    return bool(_LEVEL.search(stem)) and _from_name(rest, rest, "").quantity not in ("", "voltage")
+    quantity = _from_name(rest, rest, "").quantity
+    # Va, Vph and Power Plant are no such words.
+    is_spelt_out = quantity in ("frequency", "speed", "flag", "unused") or _NO_VOLTAGE.search(rest)
+    return bool(_LEVEL.search(stem) and is_spelt_out) and quantity not in ("", "voltage")
 
 
 def kind_named(phasor: str) -> str:
@@ -204,6 +221,8 @@ def _with_unit(label: Label) -> Label:
     if quantity in ("mw", "mvar") and not by_unit:
         if unit == "pu" or not re.search("(?i)mw|mvar", label.stem):  # it may be in watts
             return label
+        if unit and not may_be_a_name(unit):
+            return replace(label, quantity="unused")
         return replace(as_named(label) if unit else label, unit=units_of(quantity)[0])
     if by_unit == "angle" and quantity in ("current", "current_angle"):
         return replace(label, quantity="current_angle")

@@ -117,7 +117,7 @@ These are medians over each tuning recording.
 
 | Sign | Undamped modes | Tones | Outcome |
 |---|---|---|---|
-| The quadrature of its phases | 0.02 to 0.08, and 0.11 in the traps | 0.06 to 0.78 | **Kept,** at 0.19, which was already the most for a usual mode |
+| The quadrature of its phases | 0.02 to 0.08, and 0.11 in the traps | 0.06 to 0.78 | Built at 0.19, and then [undone](bugs/vd1-tone-turns-poorly-damped.md). The figures below, and those under attack, were measured with it. |
 | The scatter of its damping, over its error from noise | 0.7 and up | 0.3 to 1.7 | They overlap, and a limit cycle is as steady as a tone. |
 | The same for its frequency | 0.4 to 1.9 | 0.4 to 1.1 | They overlap. |
 | A named source | | | Not tried: [an unstable mode can get one](bugs/so61-unstable-mode-gets-a-source.md). |

@@ -4,14 +4,12 @@
 
 **How it showed.** A mode that slid to about 0%, or that already rang when a recording opened, was published as `forced`. The runbook then says that more damping will not stop it.
 
-**Cause.** `_kind` called any sharp, level swing forced for want of other evidence.
+**Cause.** `_kind` calls any sharp, level swing forced for want of other evidence.
 
-**Fix.** Such a swing is still remembered as a tone, but is published as forced only if its phases travel. Otherwise it is withheld as `forced_or_undamped`. On new seeds, none of 22 undamped modes was called forced, for 10.
+**Fix.** It is open.
 
-**Still open.** The limit on the quadrature is 0.19, and the modes of real grids can reach 0.29. An undamped one of those would still be called forced. No recording has shown that. A withheld swing also has no figure, so it is an emergency only once it is large.
+**Tried, and undone.** Commit d05d5fea published such a swing as forced only if its phases travelled. On new seeds, none of 22 undamped modes was then called forced, for 10, but only 11 of 22 tones were, for 19.
+That caused [VD1](vd1-tone-turns-poorly-damped.md), which is worse, as tones are far commoner. Before it is tried again, events and alarms must treat a swing that is withheld as `forced_or_undamped` as they treat a tone.
+[Steadiness of size or of frequency](../shared-errors.md#evidence-that-a-swing-is-forced) does not tell the two apart.
 
-**Test.** `test_one_whose_phases_stand_*` in `tests/estimator/test_kind.py`, and `test_an_undamped_mode_*` in `test_stories.py`. Nine older tests asked that a level, standing swing be called forced, which is the bug. They now ask that it has no kind. `test_je7_*` in `tests/known/test_damping.py` shows what is open.
-
-**Tried.** [Steadiness of size or of frequency](../shared-errors.md#evidence-that-a-swing-is-forced) does not tell the two apart.
-
-**Cost.** Of 22 simulated tones, 11 are called forced, for 19. The others alarm just as soon.
+**Test.** `test_je7_*` in `tests/known/test_damping.py`.

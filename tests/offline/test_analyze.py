@@ -81,8 +81,7 @@ def test_the_frequency_is_the_damped_one_even_at_high_damping(analyze, tmp_path)
 def test_amplitude_is_physical(analyze, tmp_path, amplitude_mhz):
     sent = ringdown(0.5, 0, amplitude_mhz / 1000, seconds=20, onset_s=0)
     path = as_npz(tmp_path / "a.npz", sent)
-    [swing] = analyze(path)[0]["withheld"]  # with no damping, it may as well be forced
-    assert swing["amplitude_mhz"] == pytest.approx(amplitude_mhz, rel=0.1)
+    assert analyze(path)[0]["modes"][0]["amplitude_mhz"] == pytest.approx(amplitude_mhz, rel=0.1)
 
 
 def test_windows_end_on_even_seconds_of_the_files_own_time(analyze, tmp_path):

@@ -1,6 +1,7 @@
 """Ordinary names that a rule for rarer ones must leave alone."""
 
 import numpy as np
+import pandas as pd
 import pytest
 from support.forms import SOURCE, T, metered
 
@@ -46,3 +47,12 @@ def test_vi7_a_power_in_another_unit_does_not_refuse_the_file(heading):
     except UserError:
         lines = ()
     assert len(lines) == 1
+
+
+def test_vi10_a_sheet_of_currents_gives_no_voltage(tmp_path):
+    sheets = {"Frequency": {"Ash Frequency": ASH["f"]}, "Current": {"Ash Magnitude": ASH["im"]}}
+    with pd.ExcelWriter(path := tmp_path / "a.xlsx") as book:
+        for title, columns in sheets.items():
+            pd.DataFrame({"time": T} | columns).to_excel(book, sheet_name=title, index=False)
+    found = Study([path], Options()).recording.readings(0, 0, 20)
+    assert all(own.voltage_kv is None for own in found)

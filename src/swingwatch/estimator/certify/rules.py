@@ -99,10 +99,6 @@ def _error_without_a_kind(it: Evidence) -> float:
     return (is_open and last.damping_pct > 0) * last.error_pct
 
 
-def _has_no_kind(it: Evidence) -> bool:
-    return it.kind is None or (it.kind == "forced" and not it.track.travels)
-
-
 RULES = {
     "rough": Rule("too_uncertain", _roughness, tuning.ROUGHEST),
     "faint": Rule("too_uncertain", _least_error_if_faint, tuning.MAX_ERROR_PCT / 2),
@@ -113,7 +109,7 @@ RULES = {
     "beside a tone": Rule("near_forced_tone", _error_beside_a_tone, TOLERANCE_PCT),
     "fading tone": Rule("forced_or_undamped", _may_be_a_fading_tone, no_damping="warned of"),
     "too rough for a kind": Rule("too_uncertain", _error_without_a_kind, tuning.SHARP_ERROR_PCT),
-    "no kind": Rule("forced_or_undamped", _has_no_kind),
+    "no kind": Rule("forced_or_undamped", lambda it: it.kind is None),
 }
 
 

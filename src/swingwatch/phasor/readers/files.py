@@ -18,7 +18,7 @@ from swingwatch.phasor.readers.comtrade_table import companion, read_comtrade
 from swingwatch.phasor.readers.csv_text import csv_sheets
 from swingwatch.phasor.readers.frames import frames_in_file, sources_of
 from swingwatch.phasor.readers.header import Sheet
-from swingwatch.phasor.readers.labels import read_label
+from swingwatch.phasor.readers.labels import kind_named, read_label
 from swingwatch.phasor.readers.npz import Npz
 from swingwatch.phasor.readers.scratch import Scratch
 from swingwatch.phasor.readers.senders import by_stream
@@ -144,7 +144,14 @@ def _is_of_powers(title: str, sheet: Sheet) -> bool:
     label = read_label(title)
     is_other = not label.station and label.quantity in ("mw", "mvar", "voltage", "current")
     cells = (cell for row in sheet.above for cell in row)
-    return is_other and all(read_label(cell).quantity in ("", "unused", "flag") for cell in cells)
+    # A bare Magnitude passes for a voltage, but not against a title that says current.
+    own = (read_label(cell) for cell in cells)
+    told = (
+        e
+        for e in own
+        if label.quantity != "current" or e.quantity != "voltage" or e.unit or kind_named(e.name)
+    )
+    return is_other and all(each.quantity in ("", "unused", "flag") for each in told)
 
 
 def _members(path: Path) -> list[str]:

@@ -75,6 +75,7 @@ _UNITS = {
         "radian": "rad",
         "radians": "rad",
         "rads": "rad",
+        "mvars": "Mvar",
         "degs": "deg",
         "per unit": "pu",
         "volt": "V",

@@ -1,0 +1,13 @@
+# VD1: a forced swing's emergency turned into "Poorly damped", and lost its source
+
+**Found by** the model that tested the fixes of damping.
+
+**How it showed.** On 5 of 10 grids with a forcing plant, the alarm gave the advice for low damping, its source went, and its event split in two.
+
+**Cause.** A fix of JE7 withheld half of all tones, and the tracker knows a tone only by a certified `forced` mode.
+
+**Fix.** That fix was undone, so JE7 is open again.
+
+**Test.** `test_the_onset_of_a_forced_swing_is_no_ringdown` in `tests/estimator/test_stories.py` again requires such a tone to be published as forced.
+
+**Cost.** That of JE7.

@@ -19,3 +19,26 @@ A lead is a flaw that the code or the journal suggests. It becomes a known issue
 
 - A gateway's loop once stood still for a second while it made an event's package, on busy cores. Starting the process that packs it may be the cause.
 - [The open ends of 0.7.0](cases-of-0.7.0.md#open-ends) that are not among the known issues.
+
+## After the fixes to 0.7.0
+
+The models that tested those fixes left these leads, each of which suggests a loss or a wrong answer.
+
+Seen once, or only in a test:
+
+- A gateway that restarted just as the ledger returned posted a live swing's alarm as `lapsed`, which 0.7.0 did not. It did not show on a live cluster.
+- After an area's pause of 76 s, a swing of 0.05 Hz lacked the pause's first 16 s, as `Pause` starts with an empty buffer.
+- A swing of 150 mHz at 0.1 Hz between areas raised false `split` emergencies, as in 0.7.0. Groups at -10, 0 and +10 mHz now raise one too.
+- The abrupt ends of two bursts gave a confirmed notice at 0.35 Hz, where nothing swung.
+- With faults every 30 to 90 s, a steady poor mode's ambient alarm came 32 to 96 s later than in 0.7.0, in 4 of 12 runs. In one more it never came, and the mode recovered.
+- On two of VM4's seeds, the first alarm called a forcing poorly damped, where 0.7.0 called it sustained.
+- Under overload, `status --wait` exited with 0 while it printed "not healthy".
+
+Only read in the code:
+
+- `ledger promote` ignores the generation in `founded/`, so on two earlier disks it may mark no loss. The scrub reads no `.snap` file.
+- A restored folder of `init` can reach the machines' version with other content, and `--not-yet` would then pass a bundle that they refused.
+- A spool notes a gap before it frees any room. On a disk with no free block it may never make room, so new samples stay in memory.
+- With no ledger, `backup` copies samples before it checks whose folder it has, so they could enter another cluster's backup.
+- `StoreDisk._lend` leaves backlogs out of the areas' needs, so a borrower or a liar could take their room.
+- A few held ambient events, of up to half an hour each, could release older forced events.

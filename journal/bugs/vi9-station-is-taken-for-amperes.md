@@ -1,0 +1,11 @@
+# VI9: a station is taken for amperes
+
+**Found by** the model that tested the fixes to the inputs.
+
+**How it showed.** Of the columns `Frequency (A)` to `(D)` and `MW (A)` to `(D)`, station A was left out with a warning, and its swing was `quiet`. It is another form of OU1.
+
+**Cause.** `(A)` is read as a unit before `_read_names` sees it.
+
+**Fix.** It is open.
+
+**Test.** `test_vi9_*` in `tests/known/test_inputs_powers.py` is expected to fail.

@@ -1,0 +1,39 @@
+"""Open bugs in when a swing's alarm is raised and ended."""
+
+import msgspec
+import numpy as np
+import pytest
+from support.alarms import Shift
+from support.known import xfail_always, xfail_mostly
+from support.records import notice
+
+import swingwatch
+from swingwatch.simulator.scenario import Scenario
+from swingwatch.simulator.world import World
+
+
+@xfail_always(reason="VA1: one dark area holds an ended swing's emergency")
+def test_va1_an_emergency_ends_when_all_but_one_of_its_areas_see_a_quiet_grid():
+    shift = Shift()
+    swing = notice("sustained", 0.4, 80, areas=[0, 1, 2, 3])
+    assert shift.windows(10, swing, hostile_budget=0) == ["raised sustained emergency"]
+    shift.windows(5, notice("sustained", 0.4, 80, areas=[0, 1, 2]), silent=[3], hostile_budget=0)
+    shift.windows(60, silent=[3], hostile_budget=0)
+    assert not [each for each in shift.book.active() if each.level == "emergency"]
+
+
+@pytest.mark.slow
+@xfail_mostly(reason="VA2: a healthy ringdown that the model cannot fit raises an alert")
+def test_va2_a_second_disturbance_of_a_healthy_grid_raises_no_confirmed_alarm(tmp_path):
+    grid = {"family": "close", "least_damping_pct": 7.006, "ambient_mhz": 1, "sensors_per_area": 3}
+    events = [
+        {"kind": "short_circuit", "at_s": 22, "size_mhz": 57.04},
+        {"kind": "trip", "at_s": 28.473, "size_mhz": 7.10},
+        {"kind": "short_circuit", "at_s": 58, "size_mhz": 45.45},
+    ]
+    world = World(msgspec.convert({"grid": grid, "events": events}, Scenario), 12, 9)
+    rows = [world.samples(area, 0, 90) for area in range(12)]
+    areas = np.repeat(range(12), [len(own) for own in rows])
+    np.savez(path := tmp_path / "case.npz", freq_hz=np.vstack(rows), area_of_sensor=areas, rate=30)
+    alarms = [change.alarm for change in swingwatch.analyze(path).alarms]
+    assert [each.text for each in alarms if each.kind != "unconfirmed" and each.frequency_hz] == []

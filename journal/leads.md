@@ -32,6 +32,10 @@ Seen once, or only in a test:
 - The abrupt ends of two bursts gave a confirmed notice at 0.35 Hz, where nothing swung.
 - With faults every 30 to 90 s, a steady poor mode's ambient alarm came 32 to 96 s later than in 0.7.0, in 4 of 12 runs. In one more it never came, and the mode recovered.
 - On two of VM4's seeds, the first alarm called a forcing poorly damped, where 0.7.0 called it sustained.
+- A forced event's `peak_mhz` took in a fault, with 118 mHz for a tone of 12, as in 0.7.0.
+- In a file, a station's first voltage of exactly 0 hid a swing of 3% in its second, as in 0.7.0.
+- `Ash Voltage (angle)` before `(magnitude)` was read as kV, with no warning. `Voltage Ash 230 kV` did not join `Frequency Ash 230 kV`, so its line had no power. A sheet `MW` with `ASH P (MW)` made an area `ASH P` beside `ASH`.
+- Nodes of 0.7.0 refused a `cluster.json` that the new `up` had written, which may matter for a rollback.
 - Under overload, `status --wait` exited with 0 while it printed "not healthy".
 
 Only read in the code:
@@ -42,3 +46,7 @@ Only read in the code:
 - With no ledger, `backup` copies samples before it checks whose folder it has, so they could enter another cluster's backup.
 - `StoreDisk._lend` leaves backlogs out of the areas' needs, so a borrower or a liar could take their room.
 - A few held ambient events, of up to half an hour each, could release older forced events.
+- `Survey._while_running` drops the looks of `missed_deadline` windows, so an outage of the ledger loses flows and availability whose samples are stored.
+- `in_request` gives each database call 3 s, which baselines and reports of a long history may exceed.
+- The alarm of a tone that is never certified as forced may turn to `poorly_damped` after a fault, as in VD1.
+- A new station that takes over an old one's IDCODE may get its rows of the map.

@@ -2,9 +2,9 @@
 
 **Found by** the model that tested the fixes to the gateway.
 
-**How it showed.** The seventh short circuit of `up --areas 10` gave three events for its one mode at 0.57 Hz. It is another form of UW14.
+**How it showed.** The seventh short circuit of `up --areas 10` gave three events for its one mode at 0.57 Hz. It is another form of UW14, and 0.7.0 has it too. On the overloaded machine, both releases also doubled ringdowns in the control, which was not traced.
 
-**Cause.** It was not traced in the code. In the test, the first notices lie to either side of the mode, at 0.598 and 0.558 Hz, and two events remain after the fit has placed it.
+**Cause.** The first notice is at 0.598 Hz. The next, at 0.558 Hz, begins a second swing, while the fit joins the first. `is_rough_start_of` covers only a swing of notices that began first.
 
 **Fix.** It is open.
 

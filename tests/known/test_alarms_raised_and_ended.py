@@ -10,6 +10,7 @@ from support.records import notice
 import swingwatch
 from swingwatch.simulator.scenario import Scenario
 from swingwatch.simulator.world import World
+from tests.offline.test_tones_after_faults import alarms_by_80_s, tone_and_fault
 
 
 @xfail_always(reason="VA1: one dark area holds an ended swing's emergency")
@@ -37,3 +38,10 @@ def test_va2_a_second_disturbance_of_a_healthy_grid_raises_no_confirmed_alarm(tm
     np.savez(path := tmp_path / "case.npz", freq_hz=np.vstack(rows), area_of_sensor=areas, rate=30)
     alarms = [change.alarm for change in swingwatch.analyze(path).alarms]
     assert [each.text for each in alarms if each.kind != "unconfirmed" and each.frequency_hz] == []
+
+
+@pytest.mark.slow
+@xfail_mostly(reason="VA2: the tail of one healthy ringdown raises an alert")
+def test_va2_a_single_healthy_ringdown_raises_no_confirmed_alarm(tmp_path):
+    (world := tone_and_fault(3)).tones.clear()
+    assert not alarms_by_80_s(tmp_path, world)

@@ -134,5 +134,5 @@ Each of the 42 first alarms and 22 emergencies rose in the same window as before
 
 ## Under attack
 
-With the two kept designs, `bench accuracy core --areas 20 --grids 22 --seed 8800000 --attack mixed` answered 236 of 250 modes under attack. P4 had no breach in 440 windows, and 1 of 1,679 readings misled.
+Both designs were later undone, for [VD1](bugs/vd1-tone-turns-poorly-damped.md) and [VD3](bugs/vd3-wider-error-loses-an-emergency.md). With them, `bench accuracy core --areas 20 --grids 22 --seed 8800000 --attack mixed` answered 236 of 250 modes under attack. P4 had no breach in 440 windows, and 1 of 1,679 readings misled.
 It published 52 of 130 tone readings as forced, and no mode. The same seeds were not run without the designs.

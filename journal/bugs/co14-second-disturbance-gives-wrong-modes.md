@@ -38,5 +38,5 @@ What remains is 13 wrong readings of about 1,900 on those recordings, and 20 on 
 
 ## After release 0.7.0
 
-A reading that sinks under earlier ones of its ringdown now gets a larger error. On 132 new recordings, the wrong readings fell from 53 to 41 of about 4,990. No answer was lost, and 8 of 95 alarms after true falls came 2 to 4 s later.
-`test_a_reading_that_sinks_*` in `tests/estimator/test_kind.py` shows it. **The rest is open.** [A rival fit with a restart](../shared-errors.md#rival-fits-in-each-area) left only 14, but lost true alarms.
+A reading that sinks under earlier ones of its ringdown was given a larger error. On 132 new recordings, the wrong readings fell from 53 to 41 of about 4,990. No answer was lost, and 8 of 95 alarms after true falls came 2 to 4 s later.
+It also [lost a true emergency](vd3-wider-error-loses-an-emergency.md), so it was undone. **The bug is open.** [A rival fit with a restart](../shared-errors.md#rival-fits-in-each-area) left only 14, but lost true alarms.

@@ -6,8 +6,8 @@
 
 **Cause.** A fix of JE7 withheld half of all tones, and the tracker knows a tone only by a certified `forced` mode.
 
-**Fix.** That fix was undone, so JE7 is open again.
+**Fix.** That fix was undone, so JE7 is open again. That also ended VD4, a tone's alarm that cleared while it sounded, and VD5, a tone's event with a certified damping.
 
-**Test.** `test_the_onset_of_a_forced_swing_is_no_ringdown` in `tests/estimator/test_stories.py` again requires such a tone to be published as forced.
+**Test.** `test_vd1_…` in `tests/estimator/test_alarms_of_recordings.py`.
 
 **Cost.** That of JE7.

@@ -242,6 +242,26 @@ async def test_a_lying_half_uses_up_only_its_own_room(rig, monkeypatch, liar):
     assert await rig.replayed(0, 2, side=SIDES[~liar]) == rig.frames(0, 2)
 
 
+@pytest.mark.parametrize("liar", [FIRST, STANDBY])
+async def test_nor_does_it_borrow_the_room_that_its_partner_needs(rig, monkeypatch, liar):
+    def room_bytes(folder, _):
+        return 1e5 - sum(rig.stores[folder.name].disk.samples.usage.values())
+
+    monkeypatch.setattr("swingwatch.archive.store.disk.shares_bytes", lambda *_: {0: 2e4, 1: 2e4})
+    monkeypatch.setattr("swingwatch.archive.store.disk.room_bytes", room_bytes)
+    async with rig.links_of("standby-0" if liar else "area-0") as links:
+        for second in range(0, 200, 2):
+            for store in rig.stores.values():
+                store.disk.measure()
+            junk = Contents([forged(rig.run_of(second, second + 2))], [])
+            put = messages.Put(batch_of(rig, liar, junk, second, second + 2).blob)
+            refusals = await links.ask_all(put, messages.Refused)
+    assert [each.reason for each in refusals.values()] == ["over_share"] * 4
+    await ship(rig, ~liar, rig.run_of(0, 2))
+    await has_ranges(rig, [(0, 2)])
+    assert await rig.replayed(0, 2, side=SIDES[~liar]) == rig.frames(0, 2)
+
+
 async def test_a_half_that_fragments_the_ranges_does_not_keep_the_others_out(rig):
     for store in rig.stores.values():
         store.disk.promises._most_rows = 5

@@ -239,16 +239,6 @@ def test_a_mode_that_loses_its_damping_is_published_at_once():
     assert told(*FAULT, *[rung(10, error=0.2)] * 6, rung(1.5, error=0.4)) == "natural"
 
 
-def test_a_reading_that_sinks_in_mid_swing_has_an_interval_that_reaches_back():
-    (mode,) = listed(*FAULT, *[rung(7.2, error=0.3)] * 3, rung(4, error=0.45))
-    assert mode.damping_interval_pct[1] > 7.2
-
-
-def test_but_only_until_the_seconds_that_read_higher_have_left_the_window():
-    (mode,) = listed(*FAULT, *[rung(7.2, error=0.3)] * 3, *[rung(4, error=0.45)] * 8)
-    assert mode.damping_interval_pct[1] < 5
-
-
 def test_liars_cannot_plant_a_tone_in_the_history():
     planted = QUIET | {area: swing(0)[area] for area in range(2 * HOSTILE)}
     assert told(*[planted] * 5, *FAULT, rung(2, mhz=40)) == "natural"

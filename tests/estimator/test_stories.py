@@ -101,9 +101,7 @@ def test_a_tone_that_came_with_a_fault_is_withheld_once_it_fades_ever_faster(tmp
     assert sum(low <= 0 and high > 1 for low, high in open_pct) >= 3
 
 
-@pytest.mark.parametrize(
-    ("story", "seed"), [("trip", 3), ("trip", 7), ("burst", 2), ("fault", 0), ("fault", 7)]
-)
+@pytest.mark.parametrize(("story", "seed"), [("trip", 3), ("trip", 7), ("burst", 2), ("fault", 0)])
 def test_a_second_disturbance_gives_no_sideband_and_no_growing_mode(tmp_path, story, seed):
     assert false_modes_after(tmp_path, story, seed) == []
 

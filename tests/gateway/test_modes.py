@@ -119,8 +119,9 @@ def test_vg3_a_faint_tail_that_reads_a_little_low_does_not_displace_the_sharp_fi
 
 
 @pytest.mark.parametrize("pct", [7, 2.5])
-def test_vg3_vg5_nor_does_a_tail_that_is_too_faint_to_measure(pct):
-    tail = record(NOW - 4, withheld(amplitude=4, backed=(-2.5, 15)))
+@pytest.mark.parametrize("reason", ["too_uncertain", "too_few_witnesses"])
+def test_vg3_vg5_nor_does_a_tail_that_is_too_faint_to_measure(pct, reason):
+    tail = record(NOW - 4, replace(withheld(amplitude=4, backed=(-2.5, 15)), reason=reason))
     for later in ([], [record(NOW - 2)]):
         now = answer(record(NOW - 20, mode(damping=pct)), tail, *later)
         assert (now.damping_pct, now.warns) == (pct, pct < 5)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from swingwatch.alarms.rules import level_by_damping, settings_at
 from swingwatch.config import GatewaySettings
 from swingwatch.events.identity import Kind
-from swingwatch.gateway.recent import KEPT_S, PublishedMode, Recent, WithheldMode
+from swingwatch.gateway.recent import KEPT_S, PublishedMode, Recent, WithheldMode, is_vague
 from swingwatch.record import Mode, Record, Series, Window
 from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT, same_swing
 
@@ -122,8 +122,8 @@ def _warns_against(answer: Answer, best: Answer, others: list[Answer]) -> bool:
     """A warning lasts until a ringdown has measured the mode as safe again."""
     if not answer.warns or answer.series == "ambient":
         return answer.warns
-    is_vague = answer.reason == "too_uncertain" and answer.damping_range_pct[1] >= WELL_DAMPED_PCT
-    if best.warns or is_vague or (answer.damping_pct or 0) >= POORLY_DAMPED_PCT:
+    is_tail = is_vague(answer.reason, answer.damping_range_pct)
+    if best.warns or is_tail or (answer.damping_pct or 0) >= POORLY_DAMPED_PCT:
         return False  # a ringdown's faint tail often reads a little low
     later = (
         each for each in others if each.series == "window" and each.window.end > answer.window.end

@@ -161,10 +161,14 @@ class Recent:
         return (row for row in self._rows.values() if row.end > after_end)
 
 
-def _is_news(mode: Withheld) -> bool:
+def is_vague(reason: str | None, range_pct: tuple[float, float] | None) -> bool:
     """The tail of a healthy ringdown is too faint to rule out poor damping, and shows none."""
-    is_low = mode.damping_range_pct is not None and mode.damping_range_pct[1] < WELL_DAMPED_PCT
-    return mode.may_be_poorly_damped and (mode.reason != "too_uncertain" or is_low)
+    is_low = range_pct is not None and range_pct[1] < WELL_DAMPED_PCT
+    return reason in ("too_uncertain", "too_few_witnesses") and not is_low
+
+
+def _is_news(mode: Withheld) -> bool:
+    return mode.may_be_poorly_damped and not is_vague(mode.reason, mode.damping_range_pct)
 
 
 def _row(record: Record, mode_ids: Sequence[int | None], settings: GatewaySettings) -> Row:

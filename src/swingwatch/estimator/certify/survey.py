@@ -30,7 +30,6 @@ from swingwatch.estimator.certify.tracks import (
     faded_error_pct,
     has_died_away,
     interrupted,
-    sunk_error_pct,
     track_of,
     unwatched,
 )
@@ -111,8 +110,7 @@ def _follow(
     """Weighs a candidate against its swing's history, and returns its track if it adds to one."""
     peak = candidate.peak
     track = track_of(history, candidate, [other.peak.hz for other in measured])
-    error_pct = max(faded_error_pct(track, candidate), sunk_error_pct(track, candidate, history))
-    is_gone = has_died_away(track, candidate)
+    error_pct, is_gone = faded_error_pct(track, candidate), has_died_away(track, candidate)
     is_read = candidate.objection not in UNMEASURED
     read = extended(track, candidate, history, hostile) if is_read else track
     is_over = is_read and is_over_a_tone(read, history, estimates.tones_hz, hostile)

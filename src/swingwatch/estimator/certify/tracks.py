@@ -24,10 +24,8 @@ from swingwatch.estimator.certify.witness import TOLERANCE_PCT
 from swingwatch.estimator.consensus.memory import Reading, SwingHistory, SwingTrack
 from swingwatch.estimator.model import MARKED_S
 from swingwatch.estimator.tuning.certify import (
-    BLEND_ERRORS,
     FAINT_MHZ,
     MAX_ERROR_PCT,
-    SAME_START_S,
     STEADY_PCT,
 )
 from swingwatch.swing import same_swing
@@ -169,18 +167,6 @@ def strayed_pct(track: SwingTrack, candidate: Candidate) -> float:
 def faded_error_pct(track: SwingTrack, candidate: Candidate) -> float:
     """It has strayed in damping and in frequency together, and the error is in either."""
     return math.hypot(candidate.error_pct, strayed_pct(track, candidate) / math.sqrt(2))
-
-
-def sunk_error_pct(track: SwingTrack, candidate: Candidate, history: SwingHistory) -> float:
-    """Its error, given how far it lies under earlier readings of the same loud seconds.
-
-    Those would agree with it if one decay held. A burst or an unseen fault has fed the mode since,
-    or its damping has fallen, and all areas blend the two parts alike. A blend is never sharp.
-    """
-    since_s = history.free_s - history.span_s - SAME_START_S
-    lows_pct = [r.damping_pct - r.error_pct for r in track.readings if r.start_s >= since_s]
-    sunk_pct = max([0.0] + [low - candidate.peak.median_pct for low in lows_pct])
-    return math.hypot(candidate.error_pct, min(sunk_pct / 2, BLEND_ERRORS * candidate.error_pct))
 
 
 def has_died_away(track: SwingTrack, candidate: Candidate) -> bool:

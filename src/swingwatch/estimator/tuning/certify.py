@@ -14,9 +14,6 @@ UNSEEN_FACTOR = 0.8  # added to the error of a mode that hardly any area sees, a
 BROAD_ERROR_PCT = 0.2  # at a damping of 10%, and growing with its square
 INTERVAL_ERRORS = 1.4  # to each side of a sharp reading, for 95%: the errors allow for rare blends
 ROUGH_SHARE = 2 / 3  # of its interval: the range of a mode that is too rough to publish
-# A reading that has sunk. Set so that no alarm is over 4 s later: journal/shared-errors.md.
-SAME_START_S = 4  # spans that begin this close together weigh the same seconds most
-BLEND_ERRORS = 3.0  # times its own error: the most that is added
 
 # The limits of the rules, and of listing. Set on `bench replay`: journal/withholding-rules.md.
 MAX_ERROR_PCT = 3.0

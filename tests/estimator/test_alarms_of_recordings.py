@@ -1,6 +1,5 @@
 """A tone and a true fall keep their alarms, from the samples on."""
 
-
 import numpy as np
 import pytest
 

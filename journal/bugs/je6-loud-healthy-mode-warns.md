@@ -21,7 +21,7 @@ The error is raised by a factor of four at most, so a clean tone still warns. A 
 | The same for one of 4 mHz rms (8 runs) | 22 s | 36 s |
 | Windows that warn of a mode of 4 mHz rms in the 150 s after it falls to 1%, of 600 | 192 | 66 |
 
-**Cost.** The last two rows. On a grid that is already loud, those early warnings had no better grounds than the false ones. Such a swing is still listed as `oscillating`.
+**Cost.** The last two rows. On a grid that is already loud, those early warnings had no better grounds than the false ones. Such a swing is still listed as `oscillating`. A tester later measured longer delays, which [VS2](vs2-loud-mode-warns-late.md) weighs against this bug.
 
 The two grids that first showed it now have no emergency. One still has a false alert, 66 s after its start, so that case still fails.
 On 28 traps with a new seed, every count is the same as in 0.7.0, and the ISO New England emergency still comes at 76 s.
@@ -30,5 +30,6 @@ On 28 traps with a new seed, every count is the same as in 0.7.0, and the ISO Ne
 Doubting every swing in that minute would delay true warnings in short recordings.
 
 **Tests.** `test_je6_` in `tests/estimator/test_false_warnings.py`. What is left is shown by `test_je6_` in `tests/known/test_swings.py`.
+The test of a rough trend in `tests/estimator/test_warnings.py` now begins with four calm windows, because at an area's start such a trend waits for up to two minutes. The test after it holds that bound.
 
 **What is left.** A new area has seen too little to know a mode's habits. An area's own fit can also still call such a mode `poorly_damped`, which can raise an alert.

@@ -2,10 +2,11 @@
 
 import numpy as np
 import pytest
+from support.loud_grid import kinds_by_age
 
 from bench.detection.signals import ambient_mhz, rung_by_noise_mhz, watch
 from swingwatch.estimator.area.monitor import Monitor
-from swingwatch.estimator.model import GROWING
+from swingwatch.estimator.model import GROWING, POORLY_DAMPED, SUSTAINED
 from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.world import World
 
@@ -43,3 +44,13 @@ def test_je10_a_swing_is_a_harmonic_only_if_it_keeps_step(off_hz, warns):
         fit.swings["kind"][abs(fit.swings["hz"] - 0.7) < 0.03] for _, fit in watch(mhz, Monitor())
     ]
     assert {bool(own.max()) for own in kinds[-15:]} == {warns}
+
+
+def test_vs1_a_steady_tone_on_a_loud_mode_is_sustained_and_not_poorly_damped():
+    kinds = list(kinds_by_age(180, 0.7, 4, lambda _: 25).values())
+    assert kinds.count(SUSTAINED) > 4 * kinds.count(POORLY_DAMPED)
+
+
+def test_vs2_a_loud_mode_that_turns_unstable_warns_by_twice_the_large_size():
+    kinds = kinds_by_age(76, 0.25, 6, lambda age_s: 4 * np.exp(0.03 * age_s))  # up to 40 mHz
+    assert max(kinds.values()) >= SUSTAINED

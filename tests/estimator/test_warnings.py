@@ -25,12 +25,12 @@ def swing(mhz, trend=STEADY):
     return SeenSwing(hz=1.2, width_hz=0.05, voltage_pct=math.nan, trend=trend, **sizes)
 
 
-def kinds(areas, swings, modes=None, state="ringdown"):
-    """Of one swing in consecutive windows, after some calm ones."""
+def kinds(areas, swings, modes=None, state="ringdown", calm=0):
+    """Of one swing in consecutive windows, after so many calm ones."""
     classifier, fit = Classifier(areas), LocalFit(state, np.array(modes or no_modes()))
-    for end in range(2, 10, 2):
-        classifier.swings(end, [], LocalFit("quiet"))
-    found = (classifier.swings(2 * number, [each], fit) for number, each in enumerate(swings, 5))
+    for at in range(1, calm + 1):
+        classifier.swings(2 * at, [], LocalFit("quiet"))
+    found = (classifier.swings(2 * at, [each], fit) for at, each in enumerate(swings, calm + 1))
     return [SWING_KINDS[own["kind"][0]] for own in found]
 
 
@@ -42,12 +42,17 @@ def warnings(mhz, areas):
 
 def test_a_rough_trend_is_a_warning_among_few_areas_but_not_among_many():
     rough = swing(30, EnvelopeTrend(0.0, 0.07, 8.0))
-    assert kinds(4, [rough]) + kinds(1000, [rough]) == ["sustained", "oscillating"]
+    assert kinds(4, [rough], calm=4) + kinds(1000, [rough], calm=4) == ["sustained", "oscillating"]
+
+
+def test_at_an_areas_start_a_clean_trend_warns_at_once_and_a_rough_one_within_two_minutes():
+    assert kinds(4, [swing(30)]) == ["sustained"]
+    assert kinds(4, [swing(30, EnvelopeTrend(0.0, 0.07, 8.0))] * 61)[-1] == "sustained"
 
 
 def test_a_chance_warning_is_not_handed_on_to_the_ringdown_that_follows():
     rough = swing(5, EnvelopeTrend(0.0, 0.07, 8.0))
-    assert set(kinds(400, [rough, *[swing(300, UNKNOWN)] * 5])) == {"oscillating"}
+    assert set(kinds(400, [rough, *[swing(300, UNKNOWN)] * 5], calm=4)) == {"oscillating"}
 
 
 @pytest.mark.parametrize("hz", [1.2, 2.3])

@@ -126,9 +126,13 @@ class Classifier:
         change = trend.growth_per_s * trend.span_s
         # A phasor that wanders loses its likeness to itself, just as a damped one does.
         wander_pct = trend.error_per_s**2 * trend.span_s * pct_a_rate
-        doubted_pct = self._doubted(swing, seen.error_pct, fit)
+        grows = seen.is_under(0) and change > STEADY_CHANGE
+        # The fit allows for load noise, so a trend that it bears out is not doubted for that.
+        # Growth still is, as a rise by chance misleads the fit too.
+        fit_agrees = fitted and self._is_poor(fitted) and not grows
+        doubted_pct = seen.error_pct if fit_agrees else self._doubted(swing, seen.error_pct, fit)
         if self._is_poor(_Damping(seen.pct + wander_pct, doubted_pct)):
-            if seen.is_under(0) and change > STEADY_CHANGE:
+            if grows:
                 return _Judgement(GROWING, seen.pct)
             decays = seen.is_over(0) and (seen.pct > STEADY_PCT or change < -STEADY_CHANGE)
             return _Judgement(POORLY_DAMPED if decays else SUSTAINED, seen.pct)

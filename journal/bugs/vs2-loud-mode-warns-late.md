@@ -1,0 +1,27 @@
+# VS2: a loud mode that turns unstable gets its emergency late
+
+**Found by** the tester of the fixes of detection, a model. The fix of [JE6](je6-loud-healthy-mode-warns.md) caused it. It is **open**, though an area now warns sooner.
+
+**How it showed.** A mode of 6 mHz rms at 0.25 Hz got a swing at -1.9% from 200 s. On four grids, the emergency came at 248, 262, 244 and 268 s, where 0.7.0 gives 232, 220, 244 and 232 s. One area alone warned 74 s later.
+
+**Cause.** A trend's error is raised by up to four times while a swing is near its mode's usual size, and the fit alone may not warn of growth.
+
+**Tried.** Each rule was run on one area's signals at 0.25 to 0.7 Hz, on seeds that took no part in the choice. There were 64 healthy runs of 10 minutes at 6 or 12 mHz rms, and 64 at 6 mHz rms with a swing of 4 mHz that grows by 3% a second.
+A run has false growth if two windows within 30 s say `growing`. The figures in brackets are from the seeds that chose the rule.
+
+| The doubt is lifted | False windows | Runs with false growth | Median time to a warning | To `growing` |
+|---|---|---|---|---|
+| Always, which undoes JE6's fix | 866 (1,145) | 30 (37) | 53 s | 60 s |
+| Never, as in JE6's fix | 94 (84) | 3 (2) | 76 s | 88 s |
+| If the fit is surely poor | 99 (151) | 3 (9) | 63 s | 75 s |
+| **The same, unless the trend grows** | 99 (107) | 3 (2) | 67 s | 88 s |
+
+The third rule brought back false growth in JE6's own test. So did lifting the doubt of growth only where the fit surely grows.
+On the first seeds, a doubt of at most two gained 12 s for 11 runs with false growth. Lifting it at 1.5 times the mode's largest past size gained 2 s for 7 such runs.
+
+**Decision.** JE6's fix stays, with the last rule of the table, because the old bug was worse. Without the fix, half of the loud, healthy runs show false growth within 10 minutes, and 0.7.0 raised false emergencies on three of the tester's four grids before the danger began.
+An operator could not tell the true emergency from those. With the fix, the true one comes late, but it came on every grid.
+
+**What is left.** The four emergencies come at 248, 262, 244 and 266 s, so the case still fails. Until its growth is sure, such a swing may be called `sustained`.
+
+**Tests.** `test_vs2_` in `tests/estimator/test_false_warnings.py` shows the earlier warning, and that in `tests/known/test_swings.py` what is left.

@@ -8,7 +8,7 @@
 
 **Fix.** An angle counts as missing if it stands still where the sent frequency would have turned it by eight times its usual error. If a tenth are missing, the sent frequency is used, as before.
 
-**Test.** `tests/phasor/test_repeated_frames.py`.
+**Test.** `tests/phasor/test_repeated_frames.py`. Its first form passed on 0.7.0, which fell back on the sent frequency for that pattern of repeats. With the present pattern, 0.7.0 is off by 40 mHz.
 
 **Rejected.** Dropping every repeated value. Coarse angles near the nominal frequency repeat by themselves.
 

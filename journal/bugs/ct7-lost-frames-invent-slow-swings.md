@@ -10,7 +10,7 @@
 
 **Test.** `test_ct7_` in `tests/estimator/test_every_signal.py`.
 
-**Cost.** While an area has both a fast swing and lost frames, it needs a larger slow swing in that quantity. `watched` says so.
+**Cost.** While a signal has both a fast swing and lost frames, a slow swing in it must be larger to be seen. At first that held for the whole area, which was [VS3](vs3-hum-hides-another-sensors-swing.md).
 
 **The same mistake elsewhere.** After all samples had stopped, a swing under 0.15 Hz was still reported from the slow history, at times as `growing`. The model that fixed the alarms found that.
 A signal is now searched only if it has a sample in the last 10 s. The test is in the same file.

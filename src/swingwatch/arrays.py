@@ -53,6 +53,9 @@ class Readings:
     mvar: Floats
     owners: tuple[str, ...] = ()  # each terminal's station, if the source says
     lacking: tuple[str, ...] = ()  # the stations that offer a signal which these arrays do not hold
+    # Each station's row in the area's samples, and each terminal's in its `Terminals`. None if
+    # they are the rows here.
+    places: tuple[Sequence[int], Sequence[int]] | None = None
 
     def of(self, stations: Sequence[int], terminals: Sequence[int]) -> "Readings":
         hz, angle_rad, voltage_kv = (

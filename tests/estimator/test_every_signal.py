@@ -183,3 +183,30 @@ def test_a_slow_swing_is_not_reported_once_its_samples_have_stopped():
     fleet.values[..., 90 * 30 :] = np.nan
     fits = dict(zip(ends := range(28, 131, 2), fleet.fits(ends), strict=True))
     assert len(fits[90].swings) and not any(fits[end] for end in ends if end >= 104)
+
+
+@pytest.mark.parametrize(("signal", "share"), [("mhz", 9 / 400), ("voltage_pct", 0.1), ("mw", 0.1)])
+def test_vs3_one_sensors_hum_and_lost_frames_hide_no_swing_of_another(signal, share):
+    fleet = Fleet(seconds=100)
+    fleet.values[:, OTHER_BUS] /= 3
+    fleet.swing(1, signal, 13, 30)
+    fleet.swing(0, signal, 0.7, 80, share)
+    fleet.values[1, :, fleet.rng.random(3000) < 0.03] = np.nan
+    *fast_only, last = fleet.fits([*range(28, 81, 2), 100])
+    assert {round(own) for fit in fast_only for own in fit.swings["hz"]} == {13}
+    assert sorted(last.swings["hz"]) == pytest.approx([0.7, 13], abs=0.05)
+
+
+def test_vs3_each_streams_readings_say_which_of_the_areas_rows_they_are():
+    fleet, buffer, span = Fleet(5), SampleBuffer(44), (ORIGIN_S + 10, ORIGIN_S + 38)
+    fleet.values[:, OTHER_BUS] /= 3
+    fleet.values[:, LINE] *= np.c_[1:6]
+    fleet.values[:, HZ] += np.c_[:5] / 100
+    buffer.add(fleet.run(fleet.values[:2], "a"))
+    buffer.add(fleet.run(fleet.values[2:], "b"))
+    samples, terminals = buffer.samples(*span), buffer.terminals(*span)
+    first, second = buffer.readings(*span)
+    for own in first, second:
+        sensors, lines = own.places
+        np.testing.assert_allclose(samples[sensors], 60 + own.hz, atol=1e-4)
+        np.testing.assert_allclose(terminals.mw[lines], own.mw, rtol=1e-4)

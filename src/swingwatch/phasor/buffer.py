@@ -4,7 +4,7 @@ import math
 from bisect import bisect
 from collections import deque
 from collections.abc import Callable, Container, Hashable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import accumulate, groupby
 from statistics import median
 from typing import Any, TypeVar
@@ -169,7 +169,16 @@ class SampleBuffer:
 
     def readings(self, start_s: float, end_s: float) -> list[Readings]:
         """Of each stream and configuration that has a frame in the span."""
-        return [track.readings(start_s, end_s) for _, track in self._stations_in(start_s, end_s)]
+        sensors: dict[object, int] = {}
+        terminals: dict[object, int] = {}
+        found = []
+        for stream, keys, track in self._keyed_tracks(start_s, end_s):
+            places = (
+                [sensors.setdefault((stream, key), len(sensors)) for key in keys],
+                [terminals.setdefault((stream, k), len(terminals)) for k in track.terminal_keys],
+            )
+            found.append(replace(track.readings(start_s, end_s), places=places))
+        return found
 
     def traces(self, start_s: int, end_s: int, rate: int) -> tuple[Floats, Floats]:
         """For pictures, at any rate: [Hz or kV, sensor, sample], and [MW or Mvar, terminal,

@@ -175,6 +175,7 @@ class Recording:
         """Of the area's sources that have samples in the span. Those that go on from one file into
         the next are joined."""
         found: dict[object, Readings] = {}
+        line_ends = self._line_ends(area, start_s, end_s)
         for source, (places, rows) in self._parts[area].items():
             is_there = _shared_s(_extent(source), (start_s, end_s)) > 0
             if is_there and (own := source.readings(rows, start_s, end_s)):
@@ -188,7 +189,7 @@ class Recording:
                     for name, values in bounded.items():
                         before = getattr(earlier, name)
                         bounded[name] = np.where(np.isnan(before), values, before)
-                found[key] = replace(own, **bounded)  # type: ignore[arg-type]
+                found[key] = replace(own, places=(places, line_ends[source][1]), **bounded)  # type: ignore[arg-type]
         return list(found.values())
 
     def describe(self) -> list[str]:

@@ -112,14 +112,14 @@ class Monitor:
         mended = mend(samples)
         window = _Fitting(mended, fit)
         readings = self.detector.without_dead(end, offered := readings)
-        fast_swings, fast_watch, spread = look_fast(readings)
+        fast_swings, fast_watch, spreads = look_fast(readings)
         slow_swings, stirred, is_unsure, unwatched, unexamined, slow_watch = self.detector.look(
             end,
             mended,
             terminals,
             lambda: window.fitted.state == "disturbance_in_progress",
             voltages_of(readings),
-            spread,
+            spreads,
         )
         if self._is_first and readings:  # no earlier window has told what came and went in this one
             for by_s in range(STEP_S, WINDOW_S, STEP_S):

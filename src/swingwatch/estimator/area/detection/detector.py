@@ -22,6 +22,7 @@ from swingwatch.estimator.area.detection.envelope import (
     amplitudes_beside,
     is_alone,
 )
+from swingwatch.estimator.area.detection.fast import Spread
 from swingwatch.estimator.area.detection.peaks import MAIN_LOBE, SpectralPeak, find_peaks
 from swingwatch.estimator.area.detection.reading import BANDS_HZ, BankReading, Lead
 from swingwatch.estimator.area.detection.signals import (
@@ -94,7 +95,7 @@ class Detector:
         terminals: Terminals | None,
         is_disturbed: Callable[[], bool],
         voltages: Voltages | None = None,
-        spread: Floats | None = None,
+        spreads: Sequence[Spread] = (),
     ) -> Sighting:
         """Only a new window teaches."""
         self.learn()
@@ -103,14 +104,14 @@ class Detector:
         if names != self._level.names:
             self._slow.keep(self._level.follow(names))
         signals = self._slow.signals(end, mended, terminals, voltages, is_new)
-        reading = BankReading(signals, self._level, spread)
+        reading = BankReading(signals, self._level, spreads)
         if is_new and reading.is_stirred[FAST] and is_disturbed():
             self._disturbed_end = end
         stirred = reading.grid_is_stirred
         is_fine = self._end is None or end % FINE_EVERY_S == 0
         search = _Search(reading, self._followed, abs(end - self._disturbed_end))
         found = search.swings(is_fine)
-        past = self._before_first(signals, found, spread) if self._end is None else []
+        past = self._before_first(signals, found, spreads) if self._end is None else []
         if is_new:
             self._end, self._stirred_end = end, end if stirred else self._stirred_end
             self._followed, self._untaught = found, reading
@@ -119,12 +120,12 @@ class Detector:
         return Sighting(found + past, stirred, search.is_unsure, *lacking, reading.watch())
 
     def _before_first(
-        self, signals: Signals, found: list[SeenSwing], spread: Floats | None
+        self, signals: Signals, found: list[SeenSwing], spreads: Sequence[Spread]
     ) -> list[SeenSwing]:
         """The swings that came and went in the first window, which no earlier one has told."""
         past: list[SeenSwing] = []
         for by_s in range(WINDOW_S - 2 * STEP_S, 0, -STEP_S):
-            reading = BankReading(signals.earlier(by_s), self._level, spread)
+            reading = BankReading(signals.earlier(by_s), self._level, spreads)
             for swing in _Search(reading, [], HISTORY_S).swings(is_fine=False):
                 if all(abs(swing.hz - own.hz) > swing.width_hz for own in found + past):
                     past.append(replace(swing, trend=UNKNOWN, kind=OSCILLATING))

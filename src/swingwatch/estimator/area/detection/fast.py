@@ -44,11 +44,18 @@ LEAST_AMBIENT = np.array(
 FARTHEST_HZ = 5.0  # from its usual value. A dead sensor often reads 0
 
 
+class Spread(NamedTuple):
+    """The white noise into which lost frames spread one signal's fast swings."""
+
+    quantity: int
+    place: int  # among the area's sensors, voltages or terminals
+    variance: float  # at RATE_HZ
+
+
 class FastSighting(NamedTuple):
     swings: list[SeenSwing]
     watch: Watch  # of the area's median sensor
-    # [quantity]: the variance of the white noise at RATE_HZ into which lost frames spread them.
-    spread: Floats
+    spreads: list[Spread]
 
 
 class _Peak(NamedTuple):
@@ -61,7 +68,12 @@ class _Peak(NamedTuple):
 
 def look_fast(readings: Sequence[Readings], back_s: int = 0) -> FastSighting:
     """At the newest samples, or at those of so many seconds before."""
-    streams = [_Stream(own, end) for own in readings if (end := _end_of(own, back_s))]
+    first_voltages = accumulate((len(_quantities(own)[VOLTAGE]) for own in readings), initial=0)
+    streams = [
+        _Stream(own, end, first_voltage)
+        for own, first_voltage in zip(readings, first_voltages, strict=False)
+        if (end := _end_of(own, back_s))
+    ]
     # A faster stream goes first, as it can tell which swing a slower one shows the image of.
     streams.sort(key=lambda stream: -stream.rate)
     found: list[SeenSwing] = []
@@ -73,8 +85,7 @@ def look_fast(readings: Sequence[Readings], back_s: int = 0) -> FastSighting:
             found[at] = _joined(found[at], swing)
     counts = list(accumulate(len(stream.readings.stations) for stream in streams))
     usual = streams[bisect(counts, counts[-1] / 2)].watch() if streams else Watch()
-    spreads = [np.zeros(len(LEAST_AMBIENT)), *(stream.spread for stream in streams)]
-    return FastSighting(found, usual, np.max(spreads, axis=0))
+    return FastSighting(found, usual, [each for stream in streams for each in stream.spreads()])
 
 
 def folded_hz(hz: float, rate: float) -> float:
@@ -110,13 +121,14 @@ def _end_of(own: Readings, back_s: int) -> int:
 class _Stream:
     """Its rows are each station's frequency, then each voltage, MW and Mvar."""
 
-    def __init__(self, readings: Readings, end: int) -> None:
+    def __init__(self, readings: Readings, end: int, first_voltage: int) -> None:
         self.readings, self.rate, self._end = readings, readings.rate, end
+        self._first_voltage = first_voltage  # its place among the area's
         counts = list(map(len, _quantities(readings)))
         self._rows = [slice(*ends) for ends in pairwise([0, *accumulate(counts)])]  # by quantity
         self._least = LEAST_AMBIENT.repeat(counts)
         self._values, is_covered = self._recent(SPAN_S)
-        self.spread = np.zeros(len(counts))  # of the swings that it has found
+        self._spread = np.zeros(sum(counts))  # [row]: of the swings that it has found
         self._changes = self._values[:, 1:] - self._values[:, :-1]
         self._changes[~is_covered] = 0
         self._is_seen = np.asarray(self._changes.any(1))
@@ -155,6 +167,19 @@ class _Stream:
         rate = float(self._rates_of(self._values[[row]])[0]) if self._is_seen[row] else self.rate
         top_hz = min(TOP_SHARE * rate, FASTEST_SWING_HZ)
         return Watch(up_to_hz=top_hz, mhz=mhz, mw=mw, voltage_pct=voltage_pct)
+
+    def spreads(self) -> list[Spread]:
+        if not self._spread.any():
+            return []
+        own = self.readings
+        sensors, terminals = own.places or (range(len(own.stations)), range(len(own.mw)))
+        voltages = range(self._first_voltage, self._first_voltage + len(own.stations))
+        return [
+            Spread(quantity, places[at], variance)
+            for quantity, places in enumerate([sensors, voltages, terminals, terminals])
+            for at, variance in enumerate(self._spread[self._rows[quantity]].tolist())
+            if variance
+        ]
 
     def _rates_of(self, values: Singles) -> Floats:
         """Its rows may be filled from a slower source."""
@@ -230,8 +255,8 @@ class _Stream:
             float(clear[own].max()) if self._is_seen[own].any() else math.nan for own in self._rows
         )
         # A line across a lost frame misses a fast swing by this much.
-        spreads = (clear * (1 - math.cos(math.tau * peak_hz / self.rate))) ** 2 / 2 * self._lost
-        self.spread += [spreads[own].max(initial=0) * RATE_HZ / self.rate for own in self._rows]
+        misses = sizes * (1 - math.cos(math.tau * peak_hz / self.rate))
+        self._spread += misses**2 / 2 * self._lost * (RATE_HZ / self.rate)
         frequencies_hz = [peak_hz, rate - peak_hz]
         if self._is_image(peak_hz, rate, clear[self._rows[MHZ]]):
             frequencies_hz.reverse()

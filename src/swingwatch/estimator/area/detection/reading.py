@@ -1,6 +1,7 @@
 """The bank's reading of one window against the ambient level, and where it says to search."""
 
 import math
+from collections.abc import Sequence
 from statistics import median_high
 from typing import NamedTuple
 
@@ -13,6 +14,7 @@ from swingwatch.estimator.area.detection.ambient_level import (
     FIRST_NOISE_FILTER,
     AmbientLevel,
 )
+from swingwatch.estimator.area.detection.fast import MHZ, MVAR, MW, VOLTAGE, Spread
 from swingwatch.estimator.area.detection.signals import (
     FAST,
     SAMPLES,
@@ -64,8 +66,7 @@ class Lead(NamedTuple):
 class BankReading:
     """Its arrays are [view, row or channel, filter], and hold squares of amplitudes."""
 
-    def __init__(self, signals: Signals, level: AmbientLevel, spread: Floats | None) -> None:
-        """`spread` is as in `FastSighting`."""
+    def __init__(self, signals: Signals, level: AmbientLevel, spreads: Sequence[Spread]) -> None:
         self.signals, self._level, sensors = signals, level, signals.sensors
         shares = bank.coverage(signals.known, _COVERED)
         coverage = self._coverage = shares[..., :-2].copy()
@@ -80,14 +81,8 @@ class BankReading:
         channels = np.maximum(np.arange(1 - sensors, len(level.names)), 0)
         self._ambient = self._usual.take(channels, 1)
         self._ambient[:, :sensors] += self._own
-        if spread is not None and np.count_nonzero(spread):
-            lines, voltages = (
-                (signals.first_voltage - sensors) // 2,
-                len(channels) - signals.first_voltage,
-            )
-            mhz, voltage_pct, mw, mvar = spread
-            variances = np.repeat([mhz, mw, mvar, voltage_pct], [sensors, lines, lines, voltages])
-            self._ambient += variances[:, None] * _NOISE_POWERS
+        if spreads:
+            self._ambient += _variances(signals, spreads)[:, None] * _NOISE_POWERS
         powers = bank.powers(signals.changes)
         # The lines across a fast swing's gaps stray from its mean, which looks like a slow swing.
         strays = powers[FAST, :, _OCTAVE:].max(1) * (1 - coverage[FAST, :, 0]) ** 2
@@ -265,6 +260,18 @@ class BankReading:
                     floors[is_young] = self._without_onsets(rows, floors[is_young])
                 noise = bank.noise_powers(signals.changes[view, typical])
                 self._level.learn_floor(view, channels, floors, noise)
+
+
+def _variances(signals: Signals, spreads: Sequence[Spread]) -> Floats:
+    """[row]. One signal's noise must hide nothing in another."""
+    variances = np.zeros(signals.changes.shape[1])
+    mhz, power, voltage = np.split(variances, [signals.sensors, signals.first_voltage])
+    mw, mvar = np.split(power, 2)
+    parts = {MHZ: mhz, VOLTAGE: voltage, MW: mw, MVAR: mvar}
+    for quantity, place, variance in spreads:
+        if place < len(part := parts[quantity]):  # an area can have more than it watches
+            part[place] = max(part[place], variance)
+    return variances
 
 
 def _peaks(ratios: Floats | Singles) -> list[tuple[int, int]]:

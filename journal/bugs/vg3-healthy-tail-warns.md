@@ -6,7 +6,9 @@
 
 **Cause.** Any newer figure under the alert limit counted as a warning against a narrower one.
 
-**Fix.** A wider certified figure displaces a narrower one only if it is under 3%, or wholly lower. A range that is only `too_uncertain` does so only if it is wholly lower, or wholly under 5%.
+**Fix.** A reading under 5 mHz, or one that is too rough or has too few witnesses, displaces a narrower one only if it is wholly lower, or wholly under 5%.
+
+**What failed.** Going by the reason alone left warnings in 35 of 430 healthy looks (VX6). Passing over every certified figure above 3% hid a new, loud ringdown (VX4).
 
 **Test.** `test_vg3_…` in `tests/gateway/test_modes.py`.
 

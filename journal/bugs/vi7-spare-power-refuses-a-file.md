@@ -4,7 +4,7 @@
 
 **Cause.** OU6's fix refuses a power whose unit is not known.
 
-**Fix.** kVA, dB and dBm are known as units of other quantities, and a power supply is no power.
+**Fix.** kVA and dBm are known as units of other quantities, and a power supply is no power.
 
 **Test.** `test_vi7_…` in `tests/offline/test_ordinary_headings.py`.
 

@@ -125,3 +125,23 @@ def test_vg3_vg5_nor_does_a_tail_that_is_too_faint_to_measure(pct, reason):
     for later in ([], [record(NOW - 2)]):
         now = answer(record(NOW - 20, mode(damping=pct)), tail, *later)
         assert (now.damping_pct, now.warns) == (pct, pct < 5)
+
+
+@pytest.mark.parametrize("series", ["window", "ambient"])
+def test_vx4_a_new_ringdown_that_is_certified_under_its_limit_warns(series):
+    recent, span = Recent(GatewaySettings()), {"span_s": 3600} if series == "ambient" else {}
+    recent.add(record(9980, mode(damping=5.9, error=0.3, **span), series=series), [1])
+    recent.add(record(9998, mode(damping=3.5, error=1, amplitude=200)), [1])
+    (known,) = known_modes(recent, 10_000, recent.newest.get)
+    assert known.answer.warns
+
+
+def test_vx6_a_faint_tail_whose_model_fails_leaves_no_warning():
+    recent = Recent(GatewaySettings())
+    recent.add(record(9994, mode(damping=6.1, amplitude=40)), [1])
+    recent.add(
+        record(9996, replace(withheld(amplitude=2, backed=(0, 10.7)), reason="model_fails")), []
+    )
+    recent.add(record(9998), [])
+    (known,) = known_modes(recent, 10_000, recent.newest.get)
+    assert not known.answer.warns

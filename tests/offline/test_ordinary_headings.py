@@ -56,3 +56,8 @@ def test_vi10_a_sheet_of_currents_gives_no_voltage(tmp_path):
             pd.DataFrame({"time": T} | columns).to_excel(book, sheet_name=title, index=False)
     found = Study([path], Options()).recording.readings(0, 0, 20)
     assert all(own.voltage_kv is None for own in found)
+
+
+@pytest.mark.parametrize("heading", ["Orange_VA1_kV", "Philadelphia_VA1_kV", "Va_Shanghai1_kV"])
+def test_vx1_a_places_name_makes_no_angle_of_a_voltage(heading):
+    assert read_label(heading).quantity == "voltage"

@@ -12,7 +12,7 @@ from swingwatch.config import GatewaySettings
 from swingwatch.events.identity import Kind
 from swingwatch.gateway.recent import KEPT_S, PublishedMode, Recent, WithheldMode, is_vague
 from swingwatch.record import Mode, Record, Series, Window
-from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT, same_swing
+from swingwatch.swing import WELL_DAMPED_PCT, same_swing
 
 FRESH_S = 60
 # A ringdown shows a fall at once, and the ambient series may take this long to follow.
@@ -122,9 +122,9 @@ def _warns_against(answer: Answer, best: Answer, others: list[Answer]) -> bool:
     """A warning lasts until a ringdown has measured the mode as safe again."""
     if not answer.warns or answer.series == "ambient":
         return answer.warns
-    is_tail = is_vague(answer.reason, answer.damping_range_pct)
-    if best.warns or is_tail or (answer.damping_pct or 0) >= POORLY_DAMPED_PCT:
-        return False  # a ringdown's faint tail often reads a little low
+    is_tail = is_vague(answer.reason, answer.damping_range_pct, answer.amplitude_mhz)
+    if best.warns or is_tail:
+        return False
     later = (
         each for each in others if each.series == "window" and each.window.end > answer.window.end
     )

@@ -18,6 +18,7 @@ from swingwatch.swing import WELL_DAMPED_PCT, same_swing
 
 KEPT_RECORDS = 2400
 KEPT_S = 3600
+TAIL_MHZ = 5.0  # under this, load noise often makes a healthy ringdown read low
 
 
 class Point(Struct):
@@ -161,14 +162,17 @@ class Recent:
         return (row for row in self._rows.values() if row.end > after_end)
 
 
-def is_vague(reason: str | None, range_pct: tuple[float, float] | None) -> bool:
+def is_vague(reason: str | None, range_pct: tuple[float, float] | None, mhz: float | None) -> bool:
     """The tail of a healthy ringdown is too faint to rule out poor damping, and shows none."""
     is_low = range_pct is not None and range_pct[1] < WELL_DAMPED_PCT
-    return reason in ("too_uncertain", "too_few_witnesses") and not is_low
+    is_faint = mhz is not None and mhz < TAIL_MHZ
+    return (is_faint or reason in ("too_uncertain", "too_few_witnesses")) and not is_low
 
 
 def _is_news(mode: Withheld) -> bool:
-    return mode.may_be_poorly_damped and not is_vague(mode.reason, mode.damping_range_pct)
+    return mode.may_be_poorly_damped and not is_vague(
+        mode.reason, mode.damping_range_pct, mode.amplitude_mhz
+    )
 
 
 def _row(record: Record, mode_ids: Sequence[int | None], settings: GatewaySettings) -> Row:

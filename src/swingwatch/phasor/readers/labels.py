@@ -56,7 +56,11 @@ _UNIT_IN_NAME = re.compile(
     r"\s*[(\[]([^()\[\]]*)[)\]]$| in (\S+)$|[ _](m?hz|deg|rad|pu|kv)$|(?-i:(?<=[a-z])(Pu))$", re.I
 )
 _LEVEL = re.compile(r"\d+(?:[.,]\d+)?[ _]kv$", re.IGNORECASE)
-_NO_VOLTAGE = re.compile(r"ang|theta|phi|mw|mvar|(?:active|real)[ _]?power|curr", re.IGNORECASE)
+_NO_VOLTAGE = re.compile(
+    r"(?<![a-z])(?:[vi]?angl?e?|theta|phi|mw|mvar|(?:(?:re)?active|real)[ _]?power|curr(?:ent)?)"
+    r"(?![a-z])",
+    re.IGNORECASE,
+)
 _FORM = re.compile(  # these say which form of a signal it is, and name no station or line
     r"\((?:raw|(?:un)?filtered|smoothed|min(?:imum)?|max(?:imum)?|avg|average|mean|median"
     r"|set[ _]?point|scheduled?|forecast|limit|quality|status|flags?)\)",
@@ -83,7 +87,7 @@ _UNITS = {
     },
     **{
         unit: unit
-        for unit in ("hz/s", "hz/sec", "%", "mva", "kva", "dbm", "db", "rpm", "s", "ms", "°c", "°f")
+        for unit in ("hz/s", "hz/sec", "%", "mva", "kva", "dbm", "rpm", "s", "ms", "°c", "°f")
     },
 }
 _MEASURED_IN = {

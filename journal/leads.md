@@ -50,3 +50,12 @@ Only read in the code:
 - `in_request` gives each database call 3 s, which baselines and reports of a long history may exceed.
 - The alarm of a tone that is never certified as forced may turn to `poorly_damped` after a fault, as in VD1.
 - A new station that takes over an old one's IDCODE may get its rows of the map.
+
+## From the promise rig, after the fixes
+
+The plans `witness`, `storm`, `no-witness` and `chores` ran at 40 areas, with the seeds 9201 to 9204. The rules of P1 to P7 held. Beside those of known issues, these rules fired, and were not traced.
+
+- `c37-swing` and `ems-differs` expect the notice of the gravest kind, so [OT1's order](bugs/ot1-harmless-tone-in-the-swing-points.md) is the likely cause.
+- After steps of the leader's clock, an estimate that was 1.7 s old came as `late`.
+- In `no-witness`, one gateway broke the rule for `no_records` in four looks, a tone was published as a mode of 0.15% in one window, and a promotion took 20.5 s.
+- `ems-time` fired three times, and `ems-flags` twice.

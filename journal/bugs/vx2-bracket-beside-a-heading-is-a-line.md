@@ -6,6 +6,6 @@
 
 **Cause.** OU1's fix takes any bracket after MW for a name, except a closed list of words.
 
-**Fix.** It is open. That fix stays, as the bug that it ended needs only plain use.
+**Fix.** It is open. That fix stays, as the bug that it ended was worse.
 
 **Test.** `test_vx2_…` in `tests/known/test_rarer_forms.py`.

@@ -1,4 +1,4 @@
-# VX3: circuits with a pmu each
+# VX3: circuits with a PMU each
 
 **Found by** the model that tested the second fixes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** UW12's fix adds up only one PMU's terminals.
 
-**Fix.** It is open. That fix stays, as the bug that it ended needs only plain use.
+**Fix.** It is open. That fix stays, as the bug that it ended was worse.
 
 **Test.** `test_vx3_…` in `tests/known/test_rarer_forms.py`.

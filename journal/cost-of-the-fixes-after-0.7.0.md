@@ -1,0 +1,13 @@
+# What the fixes after 0.7.0 cost
+
+`./run bench delay --areas 400 --duration 60 --seed 9301` ran on an idle machine of 32 cores, alternately on b456e832 and on 20b2e549.
+
+| In the order of the runs | 0.7.0 | With the fixes |
+|---|---|---|
+| Cores | 5.13, 4.70, 4.68 | 4.93, 5.06, 4.92 |
+| Of those, the ledger's keepers | 0.09, 0.08, 0.08 | 0.33, 0.34, 0.34 |
+| p99 delay of 23 answered windows, s | 0.32, 0.22, 0.28 | 0.23, 0.28, 0.21 |
+| Answerable modes answered | all of 52, 46, 46 | all of 46, 46, 46 |
+
+Only the keepers' cost stands out from chance. It was not traced, but they now read etcd's metrics every 3 s.
+An area makes 725 arrays in a quiet window, where the test allowed 680. Each bug's own file has its other costs.

@@ -6,7 +6,7 @@
 
 **Cause.** A notice has the present size, and a fit has that of its span's start. When the notices ended, the fit's size took over.
 
-**Fix.** Once a swing has had a notice, later fits do not move its peak's time. A dying swing's present size is at most that of its last notice within a window's length.
+**Fix.** Once a swing has had a notice, later fits move its peak only if they are over four times as large. A dying swing's present size is at most that of its last notice within a window's length.
 
 **Test.** `test_uw4_…` in `tests/events/test_ringdowns.py`.
 

@@ -6,7 +6,9 @@
 
 **Cause.** Any earlier notice kept later fits out of the peak, although a quick decay is over before a notice can size it.
 
-**Fix.** Those fits give the peak's size again, but not its time.
+**Fix.** A fit counts again if it is over four times the notices' size.
+
+**What failed.** Taking every fit's size but not its time left a peak that its own record did not hold.
 
 **Test.** `test_vg4_…` in `tests/events/test_ringdowns.py`.
 

@@ -18,7 +18,7 @@ def test_uw4_a_ringdown_does_not_grow_when_its_notices_end():
     records = [ringing(100 + 2 * n, 0.86, 32 * 0.65**n, fit) for n in range(6)]
     records += [record(end, fit) for end in range(112, 122, 2)]
     (event,) = find_events(records)
-    assert (event.peak_mhz, event.peak_at) == (51, 100)
+    assert (event.peak_mhz, event.peak_at) == (32, 100)
     sizes = [each.alarm.amplitude_mhz for each in alarm_events(records, GatewaySettings(), {})]
     assert sizes[0] == max(sizes) < 32
 
@@ -26,7 +26,7 @@ def test_uw4_a_ringdown_does_not_grow_when_its_notices_end():
 def test_vg4_a_faint_first_notice_does_not_stand_for_a_large_ringdown():
     fit = mode(0.86, 15, amplitude=53)
     (event,) = find_events([ringing(100, 0.86, 0.9), record(102, fit), record(104, fit)])
-    assert (event.peak_mhz, event.peak_at) == (53, 100)
+    assert (event.peak_mhz, event.peak_at) == (53, 102)
 
 
 def test_uw14_a_slow_ringdowns_rough_first_notices_are_no_event_of_their_own():

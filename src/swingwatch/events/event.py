@@ -266,9 +266,10 @@ def _joined(one: Peak | None, other: Peak | None) -> Peak | None:
     if one is None or other is None:
         return one or other
     earlier, later = sorted((one, other), key=lambda peak: peak.at)
-    if earlier.sighting.listed_as == "notice" and later.sighting.listed_as != "notice":
-        # A fit reckons back to its span's start, so it gives the peak's size but not its time.
-        return replace(earlier, loudest=largest([one.loudest, other.loudest]))
+    is_late_fit = earlier.sighting.listed_as == "notice" and later.sighting.listed_as != "notice"
+    # A fit reckons back to its span's start. It is news only if the notices missed the swing.
+    if is_late_fit and later.at_scale <= DISPUTED_FACTOR * earlier.at_scale:
+        return earlier
     # Of equals, the earlier stands, in whichever order revisions bring them.
     top = max(one, other, key=lambda peak: (peak.at_scale, -peak.at))
     sighting = max(one.sighting, other.sighting, key=lambda s: (*present_size(s), -s.end))

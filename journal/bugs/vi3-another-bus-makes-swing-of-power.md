@@ -6,6 +6,10 @@
 
 **Cause.** `LineVoltages.lowest` enters the line's least power sample by sample.
 
-**Fix.** It is open. One level for the whole span should do. It came with the fix of JS1, which stays because the old bug hid a real danger: such a line was not watched at all.
+**Fix.** The line's power is worked out with each voltage that it may have. Each span takes the steadiest, scaled to the lowest level. The true voltage is among them, so a calm line stays calm. The bug came with the fix of JS1.
 
-**Test.** `test_vi3_*` in `tests/known/test_inputs_powers.py` is expected to fail.
+**Rejected.** One level for the whole span would end this bug, but not [VI4](vi4-currents-size-is-taken-for-power.md). One fixed voltage's angle would bring in that bus's swings of angle.
+
+**Test.** `test_vi3_vi4_` in `tests/phasor/test_open_lines.py`.
+
+**Cost.** Such a line keeps three numbers a sample for each possible voltage, where it kept one in all.

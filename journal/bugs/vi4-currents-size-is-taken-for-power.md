@@ -6,6 +6,8 @@
 
 **Cause.** `with_least_power` takes the size of the current for active power, and the line then counts as watched.
 
-**Fix.** It is open. In part it came with the fix of JS1, which stays because the old bug hid a real danger: such a line was not watched at all.
+**Fix.** The line now has signed MW and Mvar, by [VI3's fix](vi3-another-bus-makes-swing-of-power.md). Its swing keeps its frequency at any flow.
 
-**Test.** `test_vi4_*` in `tests/known/test_inputs_powers.py` is expected to fail.
+**Test.** `test_vi3_vi4_` in `tests/phasor/test_open_lines.py`. The two tests there that JS1's fix had changed to expect apparent power now expect the true MW, times the ratio of the levels.
+
+**Cost.** Until a map names the voltage, the size is still a lower limit, and the station still counts as unwatched.

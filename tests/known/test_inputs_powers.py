@@ -1,15 +1,12 @@
 """Open bugs in how powers and their stations are read."""
 
 import numpy as np
-from support.forms import EPOCH, SOURCE, T, metered
+from support.forms import SOURCE, T, metered
 from support.known import xfail_always
 
 from swingwatch.offline.study import Options, Study
-from swingwatch.phasor.codec.configuration import Configuration, Phasor, Station
-from swingwatch.phasor.codec.data import Layout
-from swingwatch.phasor.track import Track
 
-ASH, WAVE = metered(SOURCE), np.sin(2 * np.pi * 0.7 * T[:600])
+ASH = metered(SOURCE)
 
 
 def read(columns):
@@ -19,29 +16,6 @@ def read(columns):
 def size_at(values, hz):
     values = np.nan_to_num(values)
     return 2 * abs(np.mean(values * np.exp(2j * np.pi * hz * T[: len(values)])))
-
-
-def unclear_mw(other_v, amperes):
-    def layout(is_current):
-        phasors = Phasor("NORTH V1"), Phasor("SOUTH V1", is_current), Phasor("TIE I1", True)
-        return Layout(Configuration(1, (Station("ASH", 1, phasors=phasors),)))
-
-    both = np.array([other_v + 0 * WAVE, amperes + 0 * WAVE])
-    frames = layout(True).encode(
-        EPOCH + T[:600], ASH["f"][:600], magnitude_v=133e3, currents=(abs(both), np.angle(both))
-    )
-    (track := Track(layout(False), 60)).add(frames)
-    return track.power(EPOCH, EPOCH + 20)[0, 0]
-
-
-@xfail_always(reason="VI3: another bus's voltage makes a swing of an unclear line's power")
-def test_vi3_another_buss_voltage_makes_no_swing_of_power():
-    assert size_at(unclear_mw(66e3 * (1 + 0.02 * WAVE), 1500), 0.7) < 1
-
-
-@xfail_always(reason="VI4: an unclear line's reversing flow swings at twice its frequency")
-def test_vi4_a_flow_that_reverses_keeps_its_frequency():
-    assert size_at(unclear_mw(66e3, 200 * WAVE + 12j), 1.4) < 1
 
 
 @xfail_always(reason="VI8: a power at a slower rate gains a false fast swing")

@@ -131,8 +131,9 @@ def test_cl54_in97_a_current_that_may_have_either_voltage_needs_the_map(
         with pytest.raises(UserError, match=r"North IM.*East V, West V.*`channel,voltage`"):
             last_mw_and_hz(path)
     else:
-        least_mva = 3e-6 * min(share, 1) * abs(volts * amperes)
-        expected = least_mva if share > 0.04 else np.nan
+        found = Study([path], Options()).recording.terminals(0, EPOCH, EPOCH + 60)
+        assert np.isnan([found.voltage_kv, found.angle_rad]).all()  # so it names no source
+        expected = min(share, 1) * ASH["mw"] if share > 0.04 else np.nan
         np.testing.assert_allclose(last_mw_and_hz(path)[0], expected, atol=0.5)
         assert "no map says which is theirs: 'Ash/North I', 'Ash/South I'" in caplog.text
     assert_last_line_is_read(path, "channel,voltage", "*th I*,West V")
@@ -144,7 +145,7 @@ def test_voltages_that_agree_leave_nothing_to_choose(tmp_path, form):
     phasors = volts, volts * np.where(T < 45, 1.005, 1.1), NO_CURRENT, amperes
     mw, _ = last_mw_and_hz(written(tmp_path, form, ["East", "West", "North", "South"], phasors))
     in_table = np.where(T < 45, ASH["mw"], np.nan)
-    expected = in_table if form == "table" else 3e-6 * abs(volts * amperes)
+    expected = in_table if form == "table" else ASH["mw"]
     np.testing.assert_allclose(mw, expected, atol=0.5)
 
 
@@ -204,3 +205,21 @@ def test_cl54_the_swing_and_its_source_are_named(tmp_path):
         return columns(name, values, names, first_line_open(values, "noise"))
 
     assert_forced(analyze(write_csv(tmp_path / "a.csv", {"time": T, **by_station(columns_of)})))
+
+
+WAVE = np.sin(2 * np.pi * 0.7 * T)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("mva", [600 + 30j + 0 * T, 5j + 80 * WAVE, 150j + 15 * WAVE, 15j * WAVE])
+@pytest.mark.parametrize("other", [1, 1 + 0.02 * WAVE, np.exp(0.02j * WAVE), np.exp(9j * T)])
+def test_vi3_vi4_an_unclear_line_has_its_own_swing_at_the_lower_level(tmp_path, order, mva, other):
+    volts = [132e3 + 0 * T, 66e3 * other + 0 * T][::order]
+    phasors = *volts, NO_CURRENT, np.conj(mva) / 3e-6 / 132e3
+    path = written(tmp_path, "frames", ["East", "West", "North", "South"], phasors)
+    (found,) = Study([path], Options()).recording.readings(0, EPOCH, EPOCH + 60)
+    found_mva = found.mw[-1] + 1j * found.mvar[-1]
+    swing, true_swing = found_mva - found_mva.mean(), (mva - mva.mean()) / 2
+    assert swing.std() < true_swing.std() + 0.01
+    assert (swing - true_swing).std() < 0.25 * true_swing.std() + 0.01
+    assert "Ash" in found.lacking

@@ -75,11 +75,11 @@ class Stations(ABC):
         names = tuple([name for (_, name, _, _), _ in self.keys])
         terminals = tuple([name for name, _ in self.terminal_keys])
         hz, angle_rad, kv = self.values(start_s, end_s)
-        mw, mvar, *_ = self.power(start_s, end_s)
+        mw, mvar, line_kv, _ = self.power(start_s, end_s)
         stations = zip(names, self.wirings, np.isnan(kv).all(1).tolist(), strict=True)
         lacking = (
             *(name for name, own, is_lost in stations if own.unread or (own.voltages and is_lost)),
-            *compress(self.owners, np.isnan(mvar).all(1).tolist()),
+            *compress(self.owners, np.isnan(mvar + line_kv).all(1).tolist()),
         )
         arrays = hz, angle_rad, kv, mw, mvar
         return Readings(self.rate, names, terminals, *arrays, self.owners, lacking)
@@ -111,7 +111,7 @@ class Track(Stations):
         self._modified = np.zeros((len(self.keys), self._slots), np.bool_)
         self._values = np.zeros((3, len(self.keys), self._slots), np.float32)  # Hz, rad and kV
         self._power = np.zeros((4, len(layout.power_stations), self._slots), np.float32)
-        self._least_mva = np.zeros((len(layout.unclear), self._slots), np.float32)
+        self._possible = np.zeros((3, len(layout.unclear), self._slots), np.float32)
         self._unread_at_s = np.full(len(layout.terminal_names), -math.inf)
 
     def add(self, frames: bytes) -> None:
@@ -134,6 +134,8 @@ class Track(Stations):
         self._values[:, np.flatnonzero(frequency)[:, None], slots] = np.nan
         terminals = np.flatnonzero(power[self.layout.power_stations])
         self._power[:, terminals[:, None], slots] = np.nan
+        unclear = np.flatnonzero(np.isin(self.layout.unclear, terminals))
+        self._possible[:, unclear[:, None], slots] = np.nan
 
     def newest_faults(self) -> NDArray[np.uint8]:
         layout, frame = self.layout, self._newest_frame
@@ -164,8 +166,8 @@ class Track(Stations):
             read["power"] = with_spares(power, self.layout.spared)
             if len(unclear := self.layout.unclear):
                 stations = self.layout.terminal_stations[unclear]
-                least_mva = self._held(self._least_mva, start_s, end_s, stations)
-                with_least_power(read["power"], unclear, least_mva)
+                possible = self._held(self._possible, start_s, end_s, stations)
+                with_least_power(read["power"], unclear, possible)
         return read["power"]
 
     def unread_since(self, time_s: float) -> Flags:
@@ -242,7 +244,7 @@ class Track(Stations):
         if np.count_nonzero(found := faults(measured, layout.time_quality(frames))):
             deviation_hz[found != 0] = kv[found != 0] = np.nan
             measured.terminal_v[found[layout.power_stations] > SampleFault.NO_VOLTAGE] = np.nan
-            measured.lowest_v[found[layout.terminal_stations[layout.unclear]] != 0] = np.nan
+            measured.possible_v[found[layout.terminal_stations[layout.unclear]] != 0] = np.nan
         angle_rad[np.isinf(angle_rad)] = np.nan
         for ring, own in zip(self._values, (deviation_hz, angle_rad, kv), strict=True):
             ring[:, slots] = own
@@ -255,9 +257,9 @@ class Track(Stations):
                 measured.terminal_v, measured.terminal_rad, measured.current_a, measured.current_rad
             )
         if len(layout.unclear):
-            amperes = measured.current_a[layout.unclear]
-            in_phase = np.zeros_like(amperes)
-            self._least_mva[:, slots] = power_of(measured.lowest_v, in_phase, amperes, in_phase)[0]
+            current = measured.current_a[layout.unclear], measured.current_rad[layout.unclear]
+            possible = power_of(measured.possible_v, measured.possible_rad, *current)
+            self._possible[:, :, slots] = possible[:3]
         self._undecoded.clear()
 
 

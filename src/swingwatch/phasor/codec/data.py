@@ -106,7 +106,8 @@ class Layout:
             [choice(n, line.voltages) for n, line in self._lines]
             + [choice(n, [line.second]) for n, line in self._lines if line.second is not None]
         )
-        self.unclear = self._voltages.unclear  # the terminals that may have any of several voltages
+        # The terminals that may have any of several voltages, once for each of those.
+        self.unclear = self._voltages.possible_lines
         several = [choice(n, [at]) for n, at in mains if self.mapped[n].wiring.buses[1:]]
         self._mains = MainVoltages(several) if several else None
         used = [n for n, own in enumerate(self.mapped) if own.frequency.quantity != "unused"]
@@ -154,7 +155,7 @@ class Layout:
         """Missing values are NaN."""
         count, (size, angle) = len(self.nominal_hz), self._reader.read(frames)
         voltages = self._voltages.read(size, angle)
-        lowest_v = self._voltages.lowest(size) if len(self.unclear) else size[:0]
+        possible = self._voltages.possible(size, angle)
         if self._mains:  # only now, as a line keeps its own voltage
             self._mains.mend(size, angle)
         return Measurements(
@@ -165,7 +166,7 @@ class Layout:
             size[count + self._powered],
             angle[count + self._powered],
             *voltages,
-            lowest_v,
+            *possible,
         )
 
     def unread(self, measured: "Measurements") -> Flags:
@@ -273,7 +274,8 @@ class Measurements:
     current_rad: Floats
     terminal_v: Floats
     terminal_rad: Floats
-    lowest_v: Floats  # [unclear terminal, frame]
+    possible_v: Floats  # a row for each of the layout's `unclear`
+    possible_rad: Floats
 
 
 def _stored_map(text: str) -> SignalMap:

@@ -1,5 +1,6 @@
 """When a line's voltage may be used: while it is live, and while its identity does not matter."""
 
+import warnings
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
@@ -13,6 +14,7 @@ DEAD_SHARE, INDUCED_V = 0.04, 5000  # the share is of the station's highest
 RATED_SHARE = 1 / 3  # the limit in their place, where the map gives the rated voltage
 AGREEMENT = 0.02  # two transformers on one bus differ by less, and the power is then within 2%
 CLEAR_SHARE = 0.95  # of a span, in which they must agree. A fault parts them only briefly
+SWING_LAGS = 1, 8  # samples. Changes over these show fast and slow swings, and little of a drift
 
 
 class Choice(NamedTuple):
@@ -30,6 +32,9 @@ class LineVoltages:
         self._own = np.array([choice.rows[0] for choice in choices], np.int64)
         self.unclear = np.flatnonzero([len(choice.rows) > 1 for choice in choices])
         self._others = _padded([choices[at].rows[1:] for at in self.unclear.tolist()])
+        # Each unclear line with each voltage that it may have.
+        pairs = [(at, row) for at in self.unclear.tolist() for row in choices[at].rows]
+        self.possible_lines, self._possible_rows = np.array(pairs, np.int64).reshape(-1, 2).T
         self._stations = _padded([[choice.rows[0], *choice.station] for choice in choices])
         rated_v = np.array([float(c.rated_kv or "nan") * 1000 / 3**0.5 for c in choices])[:, None]
         self._is_rated = np.isfinite(rated_v)
@@ -50,13 +55,16 @@ class LineVoltages:
                 own_v[self.unclear] = np.where(apart <= AGREEMENT**2, own_v[self.unclear], np.nan)
         return own_v, own_rad
 
-    def lowest(self, volts: Floats) -> Floats:
-        """[unclear line, sample]: the lowest voltage that may be its own. NaN if any is dead, as a
-        blown fuse may hide a lower one."""
+    def possible(self, volts: Floats, angle_rad: Floats) -> tuple[Floats, Floats]:
+        """A row for each of `possible_lines`. All of a line's are NaN while any is dead, as a blown
+        fuse may hide its own."""
+        if not len(self.unclear):
+            return volts[:0], angle_rad[:0]
         own_v = volts[np.vstack([self._own[self.unclear], self._others])]
         lowest_v = own_v.min(0)
-        is_dead = (lowest_v < INDUCED_V) & (lowest_v <= DEAD_SHARE * own_v.max(0))
-        return np.where(is_dead, np.nan, lowest_v)
+        is_live = (lowest_v >= INDUCED_V) | (lowest_v > DEAD_SHARE * own_v.max(0))
+        is_live = is_live[np.searchsorted(self.unclear, self.possible_lines)]
+        return np.where(is_live, volts[self._possible_rows], np.nan), angle_rad[self._possible_rows]
 
 
 class MainVoltages:
@@ -80,16 +88,27 @@ class MainVoltages:
             is_dead &= ~serves
 
 
-def with_least_power(power: NDArray[Any], unclear: Ints, least_mva: NDArray[Any]) -> None:
-    """A line whose voltage is unclear has no known power, but its current still shows a swing.
+def with_least_power(power: NDArray[Any], lines: Ints, possible: NDArray[Any]) -> None:
+    """A line whose voltage is unclear has no known power, but its swing has a least size.
 
-    The least apparent power that it can have then stands for its MW, over the whole span, as a
-    change would pass for a step. It has no Mvar, and no voltage by which to name a source.
+    `possible` is [MW or Mvar or kV, row, sample], for each of the `lines` with one of its voltages.
+    The least swing stands for the line's over the whole span, as a change would pass for a step.
+    It has no voltage by which to name a source.
     """
-    given = np.isfinite(power[0, unclear]).sum(axis=1)
-    is_better = given < CLEAR_SHARE * np.isfinite(least_mva).sum(axis=1)
-    power[:, unclear[is_better]] = np.nan
-    power[0, unclear[is_better]] = least_mva[is_better]
+    given = np.isfinite(power[0, lines]).sum(axis=1)
+    for line in np.unique(lines[given < CLEAR_SHARE * np.isfinite(possible[0]).sum(axis=1)]):
+        power[:2, line], power[2:, line] = _least_swing(possible[:, lines == line]), np.nan
+
+
+def _least_swing(possible: NDArray[Any]) -> NDArray[Any]:
+    """MW and Mvar with the voltage that leaves them steadiest, since another bus would add its own
+    swings. They are scaled to the lowest level, so that another choice gives a like size."""
+    with np.errstate(all="ignore"), warnings.catch_warnings(action="ignore"):  # a row may be NaN
+        levels_kv = np.nanmedian(possible[2], axis=1, keepdims=True)
+        power = possible[:2] * (np.nanmin(levels_kv) / levels_kv)
+        changes = np.concatenate([power[..., n:] - power[..., :-n] for n in SWING_LAGS], axis=2)
+        swings = np.nan_to_num(np.nanmean(np.hypot(*changes), axis=1), nan=np.inf)
+    return np.asarray(power[:, swings.argmin()])
 
 
 def with_spares(power: NDArray[Any], spared: Sequence[int]) -> NDArray[Any]:

@@ -6,8 +6,14 @@
 
 **Cause.** Any whole set of letters counted as phases.
 
-**Fix.** It is partly fixed. Letters after `UNIT`, `BAY`, `FEEDER` or `CIRCUIT` name lines, unless the station's voltages have phases too. After any other word, as in `GEN A` or `LINE A`, they are still phases, until a map gives each its quantity. Only the angles can tell, and a stream's terminals are fixed by its configuration. The area could judge the first frames, and store its verdict as rows of the map. That would end JS17 too.
+**Fix.** The angles decide (`phasor/codec/trios.py`). An area looks at one frame of each take, and stores its verdict as rows of the map that goes with the frames. Replays and audits so read as it did. A file of frames, and `swingwatch map`, go by most of up to 500 frames.
 
-**Tests.** `test_ou5_` in `tests/phasor/test_every_phasor.py`, and for the open part in `tests/known/test_inputs.py`.
+Currents are lines if two live ones are neither 120° apart, nor of like size and 60° apart, as a reversed transformer leaves phases. The first verdict acts at once. A change needs five looks in a row, so that a fault makes none.
 
-**Cost.** Three true phases that are named `FEEDER A` to `FEEDER C`, beside one voltage, count as three lines until a map drops two.
+**Tried first.** A list of words, such as `UNIT` and `FEEDER`, missed `GEN A`, and made lines of true phases. It now serves only while no current flows.
+
+**Rejected.** A verdict for each window would change the list of terminals within a recording.
+
+**Tests.** `tests/phasor/test_trios.py`.
+
+**Cost.** When a verdict changes the terminals, that station's earlier power and voltage leave the window, as after any change of its map. Currents under 10 A give no verdict. A node of 0.7.0 that replays such frames gives no true power for the second and third line.

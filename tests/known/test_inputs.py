@@ -7,10 +7,8 @@ from support.forms import EPOCH, SOURCE, T, metered, pcapng
 from support.known import xfail_always
 from support.pmu import fed
 
-from swingwatch.config import Stream
 from swingwatch.offline.study import Options, Study
 from swingwatch.phasor.buffer import SampleBuffer
-from swingwatch.phasor.codec.components import wire
 from swingwatch.phasor.codec.configuration import (
     Configuration,
     Phasor,
@@ -27,7 +25,6 @@ from swingwatch.phasor.readers.capture import frames_in_capture
 from swingwatch.phasor.readers.frames import FrameStore
 from swingwatch.phasor.readers.labels import read_label
 from swingwatch.phasor.readers.scratch import Scratch
-from swingwatch.phasor.stream_maps import StreamMaps
 from swingwatch.phasor.waiting import settled_runs
 from swingwatch.simulator.playback import Playback, unpack
 
@@ -58,35 +55,10 @@ def read(columns, **options):
     return Study([columns], Options(**options)).recording
 
 
-@xfail_always(reason="OU5: only the angles tell lettered lines from phases")
-def test_ou5_lettered_generators_that_are_in_step_are_three_lines():
-    own = stream((Phasor("V1"), *(Phasor(f"GEN {letter}", True) for letter in "ABC")))
-    assert len(watched_mw((own, b"".join(frames(own))))) == 3
-
-
-@xfail_always(reason="JS2: no node sees all the streams that share a map")
-def test_js2_a_misspelt_station_of_a_shared_map_is_named():
-    own = Stream(host="a", port=1, idcode=1, map="m.csv", signal_map="channel,scale\nAHS/I1,2")
-    (maps := StreamMaps()).follow([own], ["m.csv"])
-    maps.mapped(own.name, encode_configuration(stream()))
-    assert maps.problems()
-
-
 @xfail_always(reason="JS15: a copy is known by its name, IDCODE and rate together")
 def test_js15_a_renamed_copy_counts_once():
     data = b"".join(frames(stream()))
     assert len(watched_mw((stream(), data), (stream(name="B_ASH"), data))) == 1
-
-
-@xfail_always(reason="JS17: only the angles tell numbered phases from lines")
-def test_js17_numbered_phases_are_one_line():
-    own = stream(tuple(Phasor(f"{kind}{n}", kind == "I") for kind in "VI" for n in "123"))
-    writer = stream((Phasor("V"), *(Phasor(f"X{n} I", True) for n in range(5))))
-    assert len(wire(writer.stations[0].phasors).lines) == 5
-    angles = np.radians(ASH["va"] - 120 * np.c_[[0, 1, 2, 0, 1, 2]])
-    others = np.array([ASH["vm"]] * 2 + [ASH["im"]] * 3), angles[1:]
-    data = Layout(writer).encode(EPOCH + T, ASH["f"], angles[0], ASH["vm"], currents=others)
-    assert len(watched_mw((own, data))) == 1
 
 
 @xfail_always(reason="JS25: frames between two equal configurations are ruled sure")

@@ -14,8 +14,11 @@ from swingwatch.phasor.codec.configuration import (
 )
 from swingwatch.phasor.codec.data import Layout, layout_of
 from swingwatch.phasor.raw import RawRun
+from swingwatch.phasor.shared_maps import SharedMaps
 from swingwatch.phasor.stream_maps import StreamMaps
 from swingwatch.phasor.streams import StreamReader
+from swingwatch.protocol.messages import Health
+from swingwatch.protocol.roster import Roster
 
 NOW_S = 1_700_000_000.0
 
@@ -86,3 +89,21 @@ def test_js2_init_names_the_rows_that_no_area_gets(tmp_path, caplog):
     ]
     attach_maps(SimpleNamespace(nodes=[SimpleNamespace(streams=streams)]), tmp_path)
     assert caplog.text.strip().endswith("1 rows name no station that an area lists: 'EML/I'")
+
+
+@pytest.mark.parametrize("stray", ["AHS/I", "#7/I", "*/TIE", None])
+def test_js2_the_coordinator_names_a_row_that_no_area_of_a_shared_map_uses(stray):
+    rows = [f"{channel},2" for channel in ("ASH/V", "#2/I", "E*/V", stray) if channel]
+    text = "\n".join(["channel,scale", *rows])
+    streams = [Stream(host="a", port=1, idcode=1, map="map.csv", signal_map=text)]
+    roster, found = Roster([0, 1], 0, None), []
+    roster.maps = SharedMaps({0: streams, 1: streams})
+    for area, stations in (0, {"ASH": 1}), (1, {}), (1, {"ELM": 2}):
+        reader = reader_of(*rows, shared=["map.csv"])
+        if stations:
+            scales(reader, **stations)
+        roster.link_up(area, NOW_S)
+        roster.linked[area].health = Health(map_marks=reader.map_marks())
+        found.append([text for own in roster.statuses({}, 0, NOW_S) for text in own.problems])
+    named = [f"map.csv: 1 rows match no channel of any area: '{stray}'"] * bool(stray)
+    assert found == [[], [], named]

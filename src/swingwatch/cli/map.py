@@ -12,6 +12,7 @@ from swingwatch.cli.hints import add_hints, hints_of
 from swingwatch.errors import UserError
 from swingwatch.phasor.codec.data import Layout, layout_of
 from swingwatch.phasor.codec.proposal import stream_signals
+from swingwatch.phasor.codec.trios import settled_by
 from swingwatch.phasor.names import folded, printable, some_of
 from swingwatch.phasor.probe import probe
 from swingwatch.phasor.readers.source import Hints
@@ -46,6 +47,7 @@ def run(options: argparse.Namespace) -> None:
             raise UserError(f"{source}: a port and an IDCODE are at most 65535")
         configuration, frames = probe(host, port, idcode)
         layout = Layout(layout_of(configuration).configuration, hints.signal_map)
+        layout = Layout(settled_by(layout, [frames]), hints.signal_map)
         streams[host, port, layout.configuration.idcode] = layout
         rows += stream_signals(layout, frames)
     if options.areas is not None and (files or not options.map):

@@ -8,6 +8,7 @@ from pathlib import Path
 from swingwatch.config import ClusterConfig, Stream
 from swingwatch.errors import UserError
 from swingwatch.phasor.names import folded, some_of
+from swingwatch.phasor.shared_maps import are_listed_by_name
 from swingwatch.phasor.signal_map import SignalMap, load_map
 
 log = logging.getLogger(__name__)
@@ -31,10 +32,9 @@ def attach_maps(config: ClusterConfig, folder: Path) -> None:
 
 def _unlisted(signal_map: SignalMap, streams: list[Stream]) -> list[str]:
     """No area gets these rows, so none can name them. Only a device knows its IDCODEs' names."""
-    listed = [station for stream in streams for station in stream.stations or [0]]
-    if not all(isinstance(station, str) for station in listed):
+    if not are_listed_by_name(streams):
         return []
-    names = {folded(str(station)) for station in listed}
+    names = {folded(str(station)) for stream in streams for station in stream.stations}
     return [
         channel
         for channel in (row.channel for row in signal_map.rows)

@@ -319,6 +319,7 @@ class AreaSamples:
             [problem[:MAX_PROBLEM_CHARS] for problem in problems[:MAX_PROBLEMS]],
             [(name[:MAX_NAME_CHARS], state) for name, state in ailing[:MAX_AILING]],
             streams=self.reader.deliveries(self._collected_at_s, redundant)[:MAX_STREAMS],
+            map_marks=self.reader.map_marks(),
         )
 
     def _note_late(self, times_s: list[float]) -> None:

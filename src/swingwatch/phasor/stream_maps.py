@@ -13,6 +13,7 @@ from swingwatch.files import read_at_most, write_durably
 from swingwatch.phasor.codec.configuration import Station, decode_configuration
 from swingwatch.phasor.codec.mapped import rows_for, with_map
 from swingwatch.phasor.names import folded, shown, some_of
+from swingwatch.phasor.shared_maps import marks_of
 from swingwatch.phasor.signal_map import parse_map
 
 MAX_FILE_BYTES = 64 << 20
@@ -58,6 +59,7 @@ class StreamMaps:
         self._path, self._names = path, Names()
         self._maps: dict[str, _StreamMap] = {}
         self._whole: set[str] = set()
+        self._marked: tuple[object, bytes | None] = None, None
         with suppress(msgspec.DecodeError, UnicodeDecodeError):
             content = read_at_most(path, MAX_FILE_BYTES) if path else b""
             self._names = msgspec.json.decode(content, type=Names)
@@ -72,6 +74,7 @@ class StreamMaps:
 
         self._maps = {stream.name: map_of(stream) for stream in streams if stream.signal_map}
         self._whole = {s.signal_map for s in streams if not s.stations and s.map not in shared}
+        self._marked = None, None
 
     def mapped(self, stream: str, configuration: bytes) -> bytes:
         """The configuration's frames, and then the map's."""
@@ -84,6 +87,20 @@ class StreamMaps:
             except OSError as error:
                 log.warning("cannot keep the stations' names: %s", error)
         return with_map(configuration, own.text, own.former)
+
+    @property
+    def marks(self) -> bytes | None:
+        """Of the rows that this area uses, or names itself. None until it hears each stream."""
+        stations = [own.stations for own in self._maps.values()]
+        if all(stations) and stations != self._marked[0]:
+            channels = (
+                row.channel
+                for own in self._maps.values()
+                for at, row in enumerate(own.map.rows)
+                if at in own.used or own.text in self._whole
+            )
+            self._marked = stations, marks_of(channels)
+        return self._marked[1]
 
     def problems(self) -> list[str]:
         found, by_text = [], dict[str, dict[str, _StreamMap]]()

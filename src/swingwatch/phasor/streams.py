@@ -36,6 +36,7 @@ from swingwatch.phasor.drift import Drift
 from swingwatch.phasor.ports import listen_port
 from swingwatch.phasor.raw import UNCONFIRMED, UNREADABLE, RawRun, Ruling, joined
 from swingwatch.phasor.stream_maps import StreamMaps
+from swingwatch.phasor.stream_trios import StreamTrios
 from swingwatch.phasor.transport import (
     Address,
     DatagramPort,
@@ -142,6 +143,7 @@ class StreamReader:
         self.shared: dict[str, Inbox] = {}
         self.meters: dict[str, DeliveryMeter] = {}
         self._maps = maps or StreamMaps()
+        self._trios: dict[str, StreamTrios] = {}
         self.follow(streams, relayed)
 
     def follow(
@@ -160,6 +162,7 @@ class StreamReader:
         self._inboxes = [*self._links, *self.shared.values()]
         self.meters = {s.name: self.meters.get(s.name) or DeliveryMeter(s.name) for s in streams}
         self._maps.follow(streams, shared_maps)
+        self._trios = {s.name: self._trios.get(s.name) or StreamTrios() for s in streams}
         self._clock.forget_all_but(self.meters)
 
     @property
@@ -224,7 +227,10 @@ class StreamReader:
 
     def _mapped(self, stream: str, entry: Entry) -> Entry:
         """The map is stored with each configuration, so that replays read as this area did."""
-        return replace(entry, configuration=self._maps.mapped(stream, entry.configuration))
+        entry = replace(entry, configuration=self._maps.mapped(stream, entry.configuration))
+        if isinstance(entry, RawRun):
+            self._trios[stream].look(entry)
+        return replace(entry, configuration=self._trios[stream].settled(entry.configuration))
 
     def awaits_confirmation(self, end_s: float) -> bool:
         """Whether a device is being asked for the layout of its last frames before that time.
@@ -243,6 +249,9 @@ class StreamReader:
     def problems(self) -> list[str]:
         found = [f"{inbox.name}: {text}" for inbox in self._inboxes for text in inbox.problems()]
         return found + self._clock.problems() + self._maps.problems()
+
+    def map_marks(self) -> bytes | None:
+        return self._maps.marks
 
     def deliveries(self, now_s: float, redundant: Collection[str] = ()) -> list[Delivery]:
         """The worst first. `redundant` are those that were seen to carry the same PMUs."""

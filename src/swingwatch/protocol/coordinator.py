@@ -45,6 +45,7 @@ from swingwatch.estimator.report import has_swing
 from swingwatch.estimator.solve import after_missed
 from swingwatch.halves import area_of, half_of, is_standby
 from swingwatch.ledger.chain import MAX_APPEND, Head
+from swingwatch.phasor.shared_maps import SharedMaps
 from swingwatch.protocol.attempt import Attempt
 from swingwatch.protocol.background import Background
 from swingwatch.protocol.clock import AreaClocks, VotedClock
@@ -497,6 +498,7 @@ class Coordinator:
 
     def take_settings(self, config: ClusterConfig) -> None:
         self._roster.lines = {node.number: node.lines for node in config.with_role("area")}
+        self._roster.maps = SharedMaps({n.number: n.streams for n in config.with_role("area")})
         self._roster.sizes = {node.number: node.pmus for node in config.with_role("area")}
 
     def recall_time(self, offset_s: float) -> None:

@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 
 from swingwatch.archive.backlog import Backlog
 from swingwatch.phasor.delivery import Delivery
+from swingwatch.phasor.shared_maps import MARK_BYTES, MAX_MARKS
 from swingwatch.record import NoticeKind, Series
 
 Count = Annotated[int, Meta(ge=0, le=10**6)]
@@ -48,6 +49,7 @@ class Health(Struct, array_like=True):
     streams: Annotated[list[Delivery], Meta(max_length=MAX_STREAMS)] = []  # the worst first
     backlog: Backlog = Backlog()
     settings_version: Count = 0
+    map_marks: Annotated[bytes, Meta(max_length=MARK_BYTES * MAX_MARKS)] | None = None
 
 
 class OldSwing(Struct, array_like=True, frozen=True):

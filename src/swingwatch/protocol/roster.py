@@ -9,6 +9,7 @@ from statistics import median_low
 from swingwatch.arrays import DEADLINE_S, STEP_S, WINDOW_S
 from swingwatch.estimator.certify.sources import Lines
 from swingwatch.halves import area_of, name_of
+from swingwatch.phasor.shared_maps import SharedMaps
 from swingwatch.protocol import timing
 from swingwatch.protocol.clock import MAX_LINK_DELAY_S, AreaClocks, Ratchet
 from swingwatch.protocol.heard import Heard
@@ -93,6 +94,7 @@ class Roster:
     ) -> None:
         self.ids, self.hostile_budget, self._pace = ids, hostile_budget, pace
         self.lines: Lines = {}
+        self.maps = SharedMaps({})
         self.halves: dict[int, LinkedArea] = {}  # every process that is linked
         self.linked: dict[int, LinkedArea] = {}  # by area, so a pair has only its speaker here
         self._pairs = {area: Pair(area) for area in paired}
@@ -360,6 +362,7 @@ class Roster:
         self, weights: dict[int, float], steady_s: float, now_s: float
     ) -> list[AreaStatus]:
         statuses = [AreaStatus(area, weight=weights.get(area, 0.0)) for area in self.ids]
+        strays = self.maps.problems({a: own.health.map_marks for a, own in self.linked.items()})
         for status in statuses:
             presence = self.linked.get(status.area)
             if presence and (hung_s := steady_s - presence.spoke_at_s) > HUNG_AFTER_S:
@@ -375,6 +378,7 @@ class Roster:
                     status.clock_offset_s = round(steady_s + offset_s - now_s, 3)
             if pair := self._pairs.get(status.area):
                 self._add_other_half(status, pair, now_s)
+            status.problems = status.problems + strays.get(status.area, [])
         return statuses
 
     def _add_other_half(self, status: AreaStatus, pair: Pair, now_s: float) -> None:

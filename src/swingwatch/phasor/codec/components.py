@@ -74,7 +74,7 @@ def leaves_a_choice(phasors: tuple[Phasor, ...]) -> bool:
 
 def place_of(name: str) -> list[str]:
     """The words that say where it is measured."""
-    return [w for w in re.findall(r"[^\W_]+\+?", _plain(name)) if not _NO_PLACE.fullmatch(w)]
+    return [w for w in re.findall(r"[^\W_]+\+?", plain(name)) if not _NO_PLACE.fullmatch(w)]
 
 
 def wire(phasors: tuple[Phasor, ...], said: tuple[Signal, ...] = ()) -> Wiring:
@@ -139,7 +139,7 @@ def _voltages(
     buses: tuple[_Kind, ...],
 ) -> list[int]:
     """Those that the names and components leave, with one for each bus."""
-    names = {at: _plain(phasors[at].name) for at in (current, *ranked)}
+    names = {at: plain(phasors[at].name) for at in (current, *ranked)}
     name, component = names[current], kinds[current].component
     twins = [at for at in ranked if _are_twins(names[at], name)]
     fitting = [at for at in ranked if _in_step(buses[at].component, component)]
@@ -166,7 +166,7 @@ def _are_twins(voltage: str, current: str) -> bool:
     return any(f"{voltage[:at]}I{voltage[at + 1 :]}" == current for at in places)
 
 
-def _plain(name: str) -> str:
+def plain(name: str) -> str:
     name = re.sub("CURR(?:ENT)?|AMPS", "I", re.sub("VOLT(?:AGE|S)?", "V", name.upper()))
     return " ".join(_SPELLED.sub(r" \1\2\3 ", name).split())
 
@@ -177,7 +177,7 @@ def _kinds(phasors: tuple[Phasor, ...], of_lines: bool = False) -> tuple[_Kind, 
     families: dict[tuple[bool, str, str], dict[str, int]] = defaultdict(dict)
     kinds, between = [], set()
     for at, phasor in enumerate(phasors):
-        sure = _SURE.search(name := _plain(phasor.name))
+        sure = _SURE.search(name := plain(phasor.name))
         kinds.append(
             _Kind(_COMPONENTS["".join(sure.groups(""))], (name, "")) if sure else _Kind(None)
         )

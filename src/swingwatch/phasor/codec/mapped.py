@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from swingwatch.phasor.codec.components import Wiring, wire
 from swingwatch.phasor.codec.configuration import (
+    Component,
     Configuration,
     Phasor,
     Station,
@@ -29,6 +30,7 @@ from swingwatch.phasor.signal_map import (
 
 FREQUENCY, STATUS = "FREQ", "STAT"  # as the standard names them
 MAX_STRAYS = 100
+OWN_LINE = "a line of its own"  # as the `name` of a current that seems to be a phase
 Former = tuple[tuple[int, str], ...]  # the IDCODEs of renamed stations, and their names in a map
 _BITS = re.compile("0x[0-9a-f]{1,4}", re.IGNORECASE)
 
@@ -127,10 +129,12 @@ def _corrected(phasor: Phasor, row: Signal) -> Phasor:
     if not (row.quantity or row.scale or row.unit):
         return phasor
     is_current = {"voltage": False, "current": True}.get(row.quantity, phasor.is_current)
+    is_line = row.quantity == "current" and row.name == OWN_LINE
     factor = float(row.scale or 1) * (_unit_size(row, is_current) or math.nan)
     return replace(
         phasor,
         is_current=is_current,
+        component=Component.POSITIVE if is_line else phasor.component,
         scale=phasor.scale * abs(factor),
         float_scale=phasor.float_scale * abs(factor),
         angle_offset_rad=phasor.angle_offset_rad + math.pi * (factor < 0),

@@ -15,6 +15,7 @@ from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import Layout, layout_of
 from swingwatch.phasor.codec.framing import UNREAD_VERSION, FrameSplitter, idcode_of
 from swingwatch.phasor.codec.proposal import DRAFTED_FRAMES, stream_signals
+from swingwatch.phasor.codec.trios import settled_by
 from swingwatch.phasor.decoder import StreamDecoder
 from swingwatch.phasor.doubts import blanked
 from swingwatch.phasor.frequency import MAX_STREAM_RATE, MIN_RATE
@@ -27,7 +28,7 @@ from swingwatch.phasor.readers.source import (
     open_binary,
 )
 from swingwatch.phasor.readers.spans import SpanReader
-from swingwatch.phasor.readers.timeline import stretches
+from swingwatch.phasor.readers.timeline import SURVEYED_ROWS, stretches
 from swingwatch.phasor.signal_map import SignalMap
 from swingwatch.phasor.track import SensorKey, renames, sensor_keys
 from swingwatch.phasor.twins import twin_named
@@ -140,6 +141,10 @@ def sources_of(
     for part in usable:
         if signal_map.rows:
             part.layout = Layout(part.layout.configuration, signal_map)
+        places = range(0, len(part.times_s), len(part.times_s) // SURVEYED_ROWS + 1)
+        settled = settled_by(part.layout, (part.in_time_order(at, at + 1) for at in places))
+        if settled != part.layout.configuration:
+            part.layout = Layout(settled, signal_map)
         if signal_map.draft is not None:
             signal_map.draft += stream_signals(part.layout, part.in_time_order(0, DRAFTED_FRAMES))
         layouts[part.stream].append(sensor_keys(part.layout))

@@ -11,6 +11,7 @@ import numpy as np
 
 from swingwatch.phasor.codec.components import Line, place_of, wire
 from swingwatch.phasor.codec.configuration import Component, Phasor
+from swingwatch.phasor.codec.trios import UNBALANCE
 from swingwatch.phasor.codec.voltages import INDUCED_V, RATED_SHARE
 from swingwatch.phasor.readers.labels import kind_named, parent_of
 from swingwatch.phasor.readers.source import Hints
@@ -22,7 +23,6 @@ MOST_AMPERES = 30_000
 LOW_VOLTS = 100, 110, 120, 230, 240, 277, 347, 400, 480  # 277 may be a 500 kV line's kV too
 MOST_KV, LEAST_V = 550, 1200  # to neutral on any grid, and more than any has between phases
 STEADY_SHARE = 0.02  # of a live voltage, from one surveyed row to the next
-UNBALANCE = 1.3  # the largest of three phases' currents, over the least
 SLOPE_COLUMNS, SLOPE_SPAN = 5, 4
 ANGLES = "angle", "current_angle"
 _PHASES = Component.PHASE_A, Component.PHASE_B, Component.PHASE_C

@@ -1,0 +1,154 @@
+"""Three currents such as GEN A to GEN C, or I1 to I3, may be three lines or one line's phases.
+
+Only their angles can tell. What they show becomes rows of the map that is stored with the frames,
+so that every later reader finds the same terminals.
+"""
+
+import re
+from collections import defaultdict
+from collections.abc import Iterable
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from swingwatch.arrays import Complexes, Floats, Ints
+from swingwatch.phasor.codec.channels import ChannelReader
+from swingwatch.phasor.codec.components import plain
+from swingwatch.phasor.codec.configuration import Configuration, Phasor
+from swingwatch.phasor.codec.data import STAT_INVALID, Layout
+from swingwatch.phasor.codec.mapped import OWN_LINE
+from swingwatch.phasor.signal_map import Signal, as_text, parse_map
+
+UNKNOWN, LINES, PHASES = range(3)
+LIVE_A = 10  # the angle of a smaller current may be noise, or what other lines induce
+UNBALANCE = 1.3  # the largest of three phases' currents, over the least
+SLACK_DEG = 35  # of the 120 degrees between two phases
+
+_SETS = "ABC", "RST", "RYB", "123", "456", "789", ("10", "11", "12")
+_MARK = re.compile(r"\b[ABCRSTY]\b|(?:\b[IVU]?L|\b[IVU]) ?(\d+)\b")
+_SAYS_COMPONENT = re.compile(r"\b(?:[IVU][012+PABC]|POS|NEG|ZERO|PH(?:ASE|[ABC])?)\b")
+_SAYS_PHASE = re.compile(r"\bI [ABCRSTY]$")
+
+
+class Trio(NamedTuple):
+    station: int
+    currents: tuple[int, ...]  # places among its phasors
+    voltages: tuple[int, ...]  # three with the same numbers, if it has them
+    is_numbered: bool
+
+
+class Trios:
+    """Those of a layout, unless CFG-3 or a map has settled them."""
+
+    def __init__(self, layout: Layout) -> None:
+        self.layout = layout
+        self._trios = [
+            Trio(n, *trio)
+            for n, own in enumerate(layout.mapped)
+            for trio in _trios_of(own.station.phasors)
+            if not all(own.said[at].quantity for at in trio[0][1:])
+        ]
+        self.names = [layout.mapped[t.station].said[t.currents[0]].channel for t in self._trios]
+        channels = [
+            layout.channel(7 * n + row, trio.station, at)
+            for n, trio in enumerate(self._trios)
+            for row, at in enumerate(
+                [*trio.currents, layout.mapped[trio.station].wiring.main, *trio.voltages]
+            )
+            if at is not None
+        ]
+        self._reader = ChannelReader(channels, 7 * len(self._trios), layout.frame_bytes)
+
+    def verdicts(self, frames: bytes) -> Ints:
+        """[trio, frame]"""
+        sizes, angles_rad = self._reader.read(frames)
+        is_numbered = np.array([[trio.is_numbered] for trio in self._trios])
+        with np.errstate(all="ignore"):
+            phasors = (sizes * np.exp(1j * angles_rad)).reshape(len(self._trios), 7, -1)
+            currents, main, voltages = np.split(phasors.swapaxes(0, 1), [3, 4])
+            live = np.where(abs(currents) > LIVE_A, currents, np.nan)
+            ratios = live / np.roll(live, 1, axis=0)
+            apart, is_even = _degrees(ratios), abs(np.log(abs(ratios))) < np.log(UNBALANCE)
+            buses_apart = _degrees(voltages / np.roll(voltages, 1, axis=0))
+            is_in_step = abs(_degrees(live / main) - 90) > 90 - SLACK_DEG
+        are_turned = abs(apart - 120) < SLACK_DEG
+        are_reversed = is_even & (abs(apart - 60) < SLACK_DEG / 2)  # by one phase's wiring
+        are_lines = (np.isfinite(apart) & ~are_turned & ~are_reversed).any(0)
+        are_lines |= (np.isfinite(live).sum(0) == 1) & is_in_step[1:].any(0)
+        are_lines |= (buses_apart < SLACK_DEG).all(0)
+        # Three lines' currents add up to nothing too, so numbers need one more sign.
+        is_sure = ~is_numbered | is_even.all(0) | (abs(buses_apart - 120) < SLACK_DEG).all(0)
+        status = self.layout.heeded_status(frames)[[trio.station for trio in self._trios]]
+        return np.select(
+            [status & STAT_INVALID != 0, are_lines, are_turned.all(0) & is_sure],
+            [UNKNOWN, LINES, PHASES],
+            UNKNOWN,
+        )
+
+    def settled(self, verdicts: Iterable[int]) -> Configuration:
+        """With a row of the map for each current that its name alone would have misread."""
+        rows, configuration = [], self.layout.configuration
+        turned, needed = list[str](), set[str]()  # the voltages of second and third phases
+        for trio, verdict in zip(self._trios, verdicts, strict=True):
+            own = self.layout.mapped[trio.station]
+            read = {line.current: line.voltages for line in own.wiring.lines}
+            first, others, voltages = (
+                [own.said[at].channel for at in places if not own.said[at].quantity]
+                for places in (trio.currents[:1], trio.currents[1:], trio.voltages[1:])
+            )
+            if verdict == LINES and not read.keys() >= {*trio.currents}:
+                rows += [Signal(name, quantity="current", name=OWN_LINE) for name in first + others]
+            elif verdict == PHASES and (read.keys() | own.wiring.unread) & {*trio.currents[1:]}:
+                rows += [Signal(name, quantity="unused") for name in others]
+                turned += voltages
+            if verdict != PHASES or any(row.voltage for row in own.said):
+                needed.update(voltages)
+        rows += [Signal(name, quantity="unused") for name in turned if name not in needed]
+        if not rows:
+            return configuration
+        said = parse_map(text).rows if (text := configuration.signal_map) else []
+        return replace(configuration, signal_map=as_text([*said, *rows]))
+
+
+def settled_by(layout: Layout, frames: Iterable[bytes]) -> Configuration:
+    """A recording's configuration, by what most of these frames show."""
+    if not (trios := Trios(layout)).names:
+        return layout.configuration
+    verdicts = trios.verdicts(b"".join(frames))
+    counts = [np.count_nonzero(verdicts == own, axis=1) * bool(own) for own in range(3)]
+    return trios.settled(np.argmax(counts, axis=0).tolist())
+
+
+def _degrees(ratios: Complexes | Floats) -> Floats:
+    return np.asarray(abs(np.angle(ratios, deg=True)))
+
+
+@lru_cache(maxsize=1024)
+def _trios_of(phasors: tuple[Phasor, ...]) -> list[tuple[tuple[int, ...], tuple[int, ...], bool]]:
+    alike: dict[tuple[bool, str, str], dict[str, int]] = defaultdict(dict)
+    for at, phasor in enumerate(phasors):
+        name = plain(phasor.name.replace("_", " "))
+        if phasor.component is None and not _SAYS_PHASE.search(name):
+            for mark in _MARK.finditer(name):
+                if not _SAYS_COMPONENT.search(f"{name[: mark.start()]} {name[mark.end() :]}"):
+                    start, end = mark.span(mark.lastindex or 0)
+                    alike[phasor.is_current, name[:start], name[end:]][name[start:end]] = at
+    found = [
+        (is_current, marks[0].isdigit(), head.endswith("L"), tuple(own[mark] for mark in marks))
+        for (is_current, head, _), own in alike.items()
+        for marks in _SETS
+        if own.keys() >= {*marks} and "0" not in own  # with a 0, they are sequences
+    ]
+    # V1 to V3 go with I1 to I3, but may be three buses beside IL1 to IL3.
+    buses = {
+        has_l: own
+        for is_current, is_numbered, has_l, own in found[::-1]
+        if is_numbered and not is_current
+    }
+    return [
+        (places, buses.get(has_l, ()) if is_numbered else (), is_numbered)
+        for is_current, is_numbered, has_l, places in found
+        if is_current
+    ]

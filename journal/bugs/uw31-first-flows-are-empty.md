@@ -6,6 +6,6 @@
 
 **Cause.** `flows` in `gateway/api/baselines.py` reads its answer after 0.3 s. It then waits for the survey, but does not read again.
 
-**Fix.** It is open. Read again after that wait.
+**Fix.** The answer names in `lacking` each period that has not been surveyed yet, and an answer with no modes is read again after the wait. The same cause gave a cloud that silently lacked its newest periods whenever older ones were stored. That made `test_a_flow_needs_all_its_terminals_and_is_kept_for_years` fail by chance in CI. That test now asks until nothing is lacking, and asserts what it did before. The fix costs two small queries for each request.
 
-**Test.** `test_uw31_*` in `tests/known/test_outputs_api.py`.
+**Test.** `test_uw31_*` in `tests/gateway/test_survey.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Only `EventIndex.lacking` adds `tracker.unrecorded`.
 
-**Fix.** It is open. `Digest.lacking` and `_unread` should add it too.
+**Fix.** `Gateway.with_unrecorded` adds those spans for all three routes. Adding them in `Digest.lacking` would have made the CSV answer 503 for a month, and stopped the survey of the periods at their edges. It costs nothing measurable.
 
-**Test.** `test_vg6_*` in `tests/known/test_gateway_answers.py` is expected to fail.
+**Test.** `test_vg6_*` in `tests/gateway/test_not_known.py`.

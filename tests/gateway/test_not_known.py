@@ -175,3 +175,16 @@ async def test_ot5_a_gateway_that_is_reading_again_does_not_say_that_there_is_no
     rig.gateways[0].alarms.recent = Recent(rig.config.gateway)  # as after a change of settings
     assert (await rig.get("/v1/modes")).status == 503
     assert (await rig.get("/v1/trend")).status == 503
+
+
+@pytest.mark.parametrize("path", ["/v1/baselines", "/v1/trend", "/v1/areas/0/exclusions"])
+async def test_vg6_every_history_names_the_span_that_a_restore_lost(rig, path):
+    await rig.start(0)
+    rig.publish(mode(), count=3)
+    lost_from = rig.end
+    rig.end += 58
+    rig.publish(mode(), gap_after=lost_from)
+    await rig.settled()
+    await until(lambda: rig.gateways[0].events.lacking(0, rig.end))
+    lacking = (await rig.get(path)).json["lacking"]
+    assert any(start <= lost_from + 30 <= end for start, end in lacking)

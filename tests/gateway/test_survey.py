@@ -63,11 +63,37 @@ async def test_a_flow_needs_all_its_terminals_and_is_kept_for_years(surveyed):
     old = np.array([(start := NOON - 1000 * DAY_S, 0, 0.25, 4, 1)], READING)
     row = start, 1, old.tobytes(), msgspec.msgpack.encode({"Tie": 900.0})
     await surveyed.gateways[0].database.run(insert, "flows", [row])
-    found = (await surveyed.get("/v1/flows?path=Tie&days=3653")).json
+    while (found := (await surveyed.get("/v1/flows?path=Tie&days=3653")).json)["lacking"]:
+        pass
     cloud = [[start, 900, 4], [NOON, -600, 7]]
     assert [mode["series"] for mode in found["modes"]] == [{"window": cloud}]
     assert found["unread"] == "pmu 0/i1 in area 1"
     assert (await surveyed.get("/v1/flows?path=Other")).status == 404
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("has_older", [False, True])
+async def test_uw31_flows_have_each_period_or_name_it_as_lacking(surveyed, monkeypatch, has_older):
+    gateway, was_read = surveyed.gateways[0], asyncio.Event()
+
+    async def after_the_read(*arguments, done_aside=survey.done_aside):
+        await was_read.wait()
+        return await done_aside(*arguments)
+
+    async def read(*arguments, flows=gateway.survey.flows):
+        found = await flows(*arguments)
+        was_read.set()
+        return found
+
+    monkeypatch.setattr(survey, "done_aside", after_the_read)
+    monkeypatch.setattr(gateway.survey, "flows", read)
+    old = np.array([(NOON - DAY_S, 0, 0.25, 4, 1)], READING)
+    row = NOON - DAY_S, 1, old.tobytes(), msgspec.msgpack.encode({"Tie": 900.0})
+    await gateway.database.run(insert, "flows", [row] * has_older)
+    first = (await surveyed.get("/v1/flows?path=Tie")).json
+    shown = [start for start, *_ in first["modes"][0]["series"]["window"]]
+    assert [NOON, NOON + PERIOD_S] in first["lacking"] if has_older else shown == [NOON]
+    await gateway.survey.catch_up()
 
 
 @pytest.mark.slow

@@ -6,18 +6,6 @@ from support.records import mode, notice, record
 from swingwatch.events import find_events
 
 
-@xfail_always(reason="VG6: baselines do not name the span that a restore lost")
-async def test_vg6_the_baselines_name_the_span_that_a_restore_lost(rig):
-    await rig.start(0)
-    rig.publish(mode(), count=3)
-    lost_from = rig.end
-    rig.end += 58
-    rig.publish(mode(), gap_after=lost_from)
-    await rig.settled()
-    lacking = (await rig.get("/v1/baselines")).json["lacking"]
-    assert any(start <= lost_from + 30 <= end for start, end in lacking)
-
-
 @xfail_always(reason="VG7: first notices to either side of a ringdown make two events")
 def test_vg7_first_notices_to_either_side_of_a_ringdown_make_one_event():
     def ringing(end, hz, mhz, *fits):

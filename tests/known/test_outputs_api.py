@@ -9,8 +9,7 @@ import uvloop
 from support.gateway import PATIENCE_S, gateway_rig
 from support.known import xfail_always
 
-from swingwatch.gateway.api import baselines, stream
-from swingwatch.gateway.history import survey
+from swingwatch.gateway.api import stream
 from swingwatch.gateway.tokens import add_token
 from tests.gateway.test_access import use_tls
 from tests.gateway.test_alarm_restarts import impatient, receiver  # noqa: F401
@@ -26,18 +25,6 @@ async def test_rg3_swings_are_not_current_without_the_ledger_and_the_coordinator
     await hear(rig, SWING)
     rig.now_s += 20
     assert (await rig.get("/v1/swings")).json["current"] is False
-
-
-@pytest.mark.slow
-@xfail_always(reason="UW31: the answer is read before the survey that the request waits for")
-async def test_uw31_the_first_request_for_flows_has_the_modes(surveyed, monkeypatch):  # noqa: F811
-    async def slowly(*arguments, done_aside=survey.done_aside):
-        await asyncio.sleep(2 * baselines.FRESHEN_S)
-        return await done_aside(*arguments)
-
-    monkeypatch.setattr(survey, "done_aside", slowly)
-    first = await surveyed.get("/v1/flows?path=Tie")
-    assert first.status == 503 or first.json["modes"]
 
 
 @xfail_always(reason="WA10: the errors of the form's parser and the static route give 500")

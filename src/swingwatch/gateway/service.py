@@ -151,6 +151,11 @@ class Gateway:
 
         await self.context.rerun(run, basis)
 
+    def with_unrecorded(self, unread: list[tuple[int, int]], last_s: int) -> list[tuple[int, int]]:
+        """Adds the spans of lost records and of long stops in those last seconds."""
+        now_s = self.clock.now_s()
+        return sorted(unread + self.events.lacking(now_s - last_s, now_s))
+
     async def _run_events(self) -> None:
         async def retain() -> None:
             await keep_retaining(self.events, self.archive, self.clock, self.context.config)

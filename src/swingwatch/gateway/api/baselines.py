@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import AsyncGenerator, Iterator, Sequence
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from swingwatch.gateway.api.downloads import download
 from swingwatch.gateway.api.routes import Problem, Routes, Whole
@@ -15,6 +16,7 @@ from swingwatch.gateway.service import Gateway
 routes = Routes()
 
 FRESHEN_S = 0.3  # that a request for flows waits for the newest. They are worked out all the same
+FLOWS = {"modes": [AgainstFlow], "unread": str | None, "lacking": [[int]]}
 PARTS = ("", "least_", "most_", "usual_low_", "usual_high_")
 COLUMNS = (
     *("start_utc", "start", "step_s", "mode_name", "mode_hz", "series"),
@@ -25,7 +27,8 @@ COLUMNS = (
 @routes.add("/v1/baselines", Baselines)
 async def as_json(gateway: Gateway, days: Days = 1) -> object:
     """Each mode's damping, frequency and amplitude over the last days, with its usual band."""
-    return await gateway.baselines[days]()
+    read = await gateway.baselines[days]()
+    return replace(read, lacking=gateway.with_unrecorded(read.lacking, days * DAY_S))
 
 
 @routes.add("/v1/baselines.csv", "text/csv", at_once=None)
@@ -44,18 +47,27 @@ async def as_csv(gateway: Gateway, request: web.Request, days: Days = 1) -> obje
     return await download(request, f"baselines-{read.start}-{read.end}.csv", "text/csv", chunks())
 
 
-@routes.add("/v1/flows", {"modes": [AgainstFlow], "unread": str | None}, at_once=1)
+@routes.add("/v1/flows", FLOWS, at_once=1)
 async def flows(gateway: Gateway, path: str, days: Whole = 30) -> object:
     """Each mode's damping against a path's MW, for each ten minutes. The flows are the areas' own
-    word, and are not certified. `unread` names a terminal that has no power just now."""
+    word, and are not certified. `unread` names a terminal that has no power just now, and
+    `lacking` the spans that this gateway has yet to work out."""
     if path not in (own.name for own in gateway.settings.paths):
         raise Problem(404, "there is no such path")
     await asyncio.wait([fresh := asyncio.create_task(gateway.survey.catch_up())], timeout=FRESHEN_S)
-    found = await gateway.survey.flows(path, int(gateway.clock.now_s()) - days * DAY_S)
-    modes = await asyncio.to_thread(against_flow, *found, gateway.settings.modes)
-    if not modes and (await fresh or gateway.feed.doubt() or await gateway.digest.lacking()):
+
+    async def read() -> tuple[list[tuple[int, int]], list[AgainstFlow]]:
+        lacking = await gateway.survey.lacking()  # first, so that no span is missing from both
+        found = await gateway.survey.flows(path, int(gateway.clock.now_s()) - days * DAY_S)
+        return lacking, await asyncio.to_thread(against_flow, *found, gateway.settings.modes)
+
+    lacking, modes = await read()
+    if not modes:
+        await fresh
+        lacking, modes = await read()
+    if not modes and (lacking or gateway.feed.doubt()):
         raise Problem(503, "this gateway has not read all the flows and modes yet")
-    return {"modes": modes, "unread": gateway.survey.unread.get(path)}
+    return {"modes": modes, "unread": gateway.survey.unread.get(path), "lacking": lacking}
 
 
 def _rows(read: Baselines) -> Iterator[Sequence[object]]:

@@ -70,9 +70,9 @@ async def modes(gateway: Gateway) -> object:
 
 @routes.add("/v1/trend", {"rows": [Row], "late": [int], "lacking": [[int]]})
 async def trend(gateway: Gateway, seconds: Annotated[int, Meta(ge=1, le=KEPT_S)] = 600) -> object:
-    """The recent windows in brief, with each mode's number, and the span that this gateway has
-    not read."""
-    lacking = await _unread(gateway)
+    """The recent windows in brief, with each mode's number, and the spans that this gateway has
+    not read, or that have no records."""
+    lacking = gateway.with_unrecorded(await _unread(gateway), seconds)
     after_end = gateway.clock.now_s() - seconds
     rows, age_of = list(gateway.recent.rows(after_end)), gateway.feed.late_arrivals.age_s
     windows = (row for row in rows if row.series == "window")

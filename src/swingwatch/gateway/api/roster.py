@@ -8,6 +8,7 @@ from msgspec.structs import asdict
 from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.gateway.api.routes import Problem, Routes, Whole
 from swingwatch.gateway.area_states import EXCLUSIONS
+from swingwatch.gateway.history.digest import KEPT_S
 from swingwatch.gateway.service import Gateway
 from swingwatch.phasor.quality import STATE_WORDS
 from swingwatch.record import Window
@@ -57,8 +58,8 @@ async def sensors(gateway: Gateway, area: Whole) -> object:
 @routes.add("/v1/areas/{area}/exclusions", {"exclusions": [dict], "lacking": [[int]]})
 async def exclusions(gateway: Gateway, area: Whole) -> object:
     """The newest 200 spells in which an area was excluded in the last 30 days, and the spans that
-    this gateway has yet to read."""
+    this gateway has yet to read, or that have no records."""
     lacking = await gateway.digest.lacking()  # first, so that no span is missing from both
     spells = (await gateway.digest.exclusions(area))[:MOST_SPELLS]
     rows = [asdict(spell) | {"why": EXCLUSIONS.get(spell.reason)} for spell in spells]
-    return {"exclusions": rows, "lacking": lacking}
+    return {"exclusions": rows, "lacking": gateway.with_unrecorded(lacking, KEPT_S)}

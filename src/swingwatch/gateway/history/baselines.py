@@ -68,7 +68,9 @@ class Baselines(Struct):
     end: int
     step_s: int
     modes: list[Baseline]
-    lacking: list[tuple[int, int]]  # spans of the month that this gateway has yet to read
+    lacking: list[
+        tuple[int, int]
+    ]  # spans that this gateway has yet to read, or that have no records
 
 
 class AgainstFlow(Struct):

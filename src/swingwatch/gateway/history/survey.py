@@ -49,11 +49,18 @@ class Survey:
     async def catch_up(self) -> bool:
         """Surveys the newest few periods that are due, and returns whether there are more."""
         async with self._turn:
-            settled_s = start_of(int(self._feed.clock.now_s()) - REVISED_WITHIN_S)
-            due = list((await self._due(settled_s)).items())
+            due = list((await self._due(settled_s := self._settled_s())).items())
             if due:
                 await self._survey(dict(due[-PERIODS_AT_ONCE:]), settled_s)
             return len(due) > PERIODS_AT_ONCE
+
+    async def lacking(self) -> list[tuple[int, int]]:
+        """The spans that it has yet to read or to survey."""
+        unread, due = await self._digest.lacking(), await self._due(self._settled_s())
+        return sorted(unread + [(at, at + PERIOD_S) for at in due.keys() - self._drafts.keys()])
+
+    def _settled_s(self) -> int:
+        return start_of(int(self._feed.clock.now_s()) - REVISED_WITHIN_S)
 
     async def _due(self, settled_s: int) -> dict[int, list[int]]:
         """A period that has not settled is only a draft, and is done again when it has grown."""

@@ -53,7 +53,7 @@ function exclusionTable({ exclusions: spells, lacking }) {
   const none = lacking.length ? "No exclusion has been found so far." : "It has not been excluded in the last 30 days.";
   return [
     rows.length ? table(["Excluded (UTC)", "For", "Windows", "Why"], rows) : el("p", { class: "dim" }, none),
-    lacking.length > 0 && el("p", { class: "dim" }, `This gateway is still reading the ledger before ${dateTime(lacking.at(-1)[1])}.`),
+    lacking.length > 0 && el("p", { class: "dim" }, `This gateway lacks some records from before ${dateTime(lacking.at(-1)[1])}.`),
   ];
 }
 

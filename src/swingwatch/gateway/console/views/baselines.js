@@ -52,7 +52,7 @@ function showCourses(host, mode, quantity, { start, end, step_s: stepS }, band) 
 function lackOf({ lacking }) {
   if (!lacking.length) return "";
   const lackingS = lacking.reduce((sum, [from, to]) => sum + to - from, 0);
-  return `This gateway is still reading the ledger. It lacks ${age(lackingS)} of the time before ${dateTime(lacking.at(-1)[1])}, so the usual bands may change.`;
+  return `This gateway lacks the records of ${age(lackingS)} of the time before ${dateTime(lacking.at(-1)[1])}, so the usual bands may change.`;
 }
 
 export function showBaselinesView({ overview, options }) {

@@ -1,4 +1,5 @@
 // Each mode's damping against the flow on a path.
+import { get } from "../api.js";
 import { byId, el, empty, hasChanged, patch, setText } from "../dom.js";
 import { paintLimits, showChart, themed } from "../panels/chart.js";
 import { Remote } from "../remote.js";
@@ -7,7 +8,10 @@ import { SERIES_NAMES, UNITS, bandAt, hertz, modeName } from "../words.js";
 
 const READ_EVERY_S = 300;
 export const COLOURS = { ambient: "text", window: "accent" };
-const flows = new Remote();
+const flows = new Remote(async (path) => {
+  const read = await get(path);
+  return { ...read, isPartial: read.lacking.length > 0 };
+});
 
 function padded(values) {
   const [least, most] = [Math.min(...values), Math.max(...values)];
@@ -46,7 +50,7 @@ export function showFlows({ overview, options }) {
   const query = new URLSearchParams({ path: chosenIn(byId("flow-path"), options), days: chosenIn(byId("flow-days"), options) });
   const { value, error } = flows.at(`v1/flows?${query}`, Math.floor(overview.time / READ_EVERY_S));
   if (!hasChanged(byId("flows"), [value, error])) return;
-  setText("flow-lack", value?.unread ? `This path's flow is not known just now, as there is no power from ${value.unread}.` : "");
+  setText("flow-lack", value?.unread ? `This path's flow is not known just now, as there is no power from ${value.unread}.` : value?.isPartial ? "Some of the time has not been worked out yet." : "");
   patch(byId("flows"), flows.shown(({ modes }) => (modes.length ? modes.map((mode) => modePanel(mode, () => "")) : empty("No mode was certified while this flow was known."))));
   byId("flows").querySelectorAll(".chart").forEach((host, at) => showCloud(host, value.modes[at], bandAt(value.modes[at].frequency_hz, overview)));
 }

@@ -3,6 +3,7 @@
 import asyncio
 import signal
 from contextlib import aclosing, asynccontextmanager, nullcontext
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -234,10 +235,22 @@ async def test_bk6_the_keepers_say_which_centre_is_first(tmp_path, changed, cent
 
 def test_bk6_a_keeper_that_missed_a_change_and_its_undoing_does_not_speak_for_its_centre():
     stale = Report(first_centre=("main", 0), settings_version=1, is_first=True)
-    assert not may_go_unfenced({"a": stale, "b": Report(first_centre=("main", 3))})
-    assert may_go_unfenced({"a": stale, "b": Report(first_centre=("main", 0), settings_version=3)})
-    assert may_go_unfenced({"a": stale, "of 0.7.0": Report(settings_version=1)})
-    assert not may_go_unfenced({"a": stale, "of 0.7.0": Report(settings_version=2)})
+    assert not main_may_go({"a": stale, "b": Report(first_centre=("main", 3))})
+    assert main_may_go({"a": stale, "b": Report(first_centre=("main", 0), settings_version=3)})
+    assert main_may_go({"a": stale, "of 0.7.0": Report(settings_version=1)})
+    assert not main_may_go({"a": stale, "of 0.7.0": Report(settings_version=2)})
+
+
+def test_tb1_an_older_keepers_word_counts_only_in_the_first_centre():
+    older = {"of 0.7.0": Report(is_first=True, settings_version=1), "b": Report(settings_version=1)}
+    assert main_may_go(older)
+    assert not main_may_go(older, first_centre="backup")
+    assert not main_may_go(older, version=2)
+
+
+def main_may_go(reports, first_centre="main", version=1):
+    config = SimpleNamespace(first_centre=first_centre, version=version)
+    return may_go_unfenced(config, "main", reports)
 
 
 @pytest.mark.slow

@@ -250,7 +250,7 @@ async def _promote(context: NodeContext, centre: str, is_fenced: bool, accept_lo
     reports = await ask_keepers(context, members)
     if absent := [node.name for node in own if node.name not in reports]:
         raise UserError(f"first start the keeper of {' and '.join(absent)}, even on an empty disk")
-    if not may_go_unfenced({node.name: reports[node.name] for node in own}):
+    if not may_go_unfenced(config, centre, {node.name: reports[node.name] for node in own}):
         if alive := others & reports.keys():
             raise UserError(f"the other centre is not fenced: {min(alive)} answers")
         if not is_fenced:

@@ -38,12 +38,17 @@ class FirstCentre:
             await asyncio.sleep(ASK_EVERY_S)
 
 
-def may_go_unfenced(reports: Mapping[str, Report]) -> bool:
-    """From the reports of all the keepers of one centre."""
+def may_go_unfenced(config: ClusterConfig, centre: str, reports: Mapping[str, Report]) -> bool:
+    """From the reports of all the keepers of that centre.
+
+    A keeper of 0.7.0 says only that it has had a leader, whichever its centre is. So its word
+    counts only if it has these very settings, and they make its centre the first.
+    """
+    naming_version = config.version if config.first_centre == centre else None
     return any(
         all(_agrees(each, own.first_centre, own.settings_version) for each in reports.values())
         for own in reports.values()
-        if own.is_first
+        if own.is_first and (own.first_centre or own.settings_version == naming_version)
     )
 
 

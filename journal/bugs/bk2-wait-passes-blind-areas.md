@@ -6,6 +6,6 @@
 
 **Cause.** `_unready` in `cluster/readiness.py` does not ask whether an area has samples. The count of blind areas is printed after the wait, and does not change the exit status.
 
-**Fix.** It is open. Let the wait fail for a blind area, unless the operator excuses it by name.
+**Fix.** The wait fails for an area that has no usable sensor, or that gets nothing from a third of its streams, which is the share that raises `stream_lost`. No program can tell a mistyped port from a concentrator that is out, so the operator excuses an area by name, with `--without`. The cost is that a loop now stops at such an area until they do.
 
-**Test.** `test_bk2_*` in `tests/known/test_access_changes.py`.
+**Test.** `test_bk2_*` in `tests/cluster/test_readiness.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `serve_forks` in `cluster/supervisor.py` chooses its nodes by name alone, so a moved area counts as changed and not as removed.
 
-**Fix.** It is open. Choose by the machine too.
+**Fix.** A fork server keeps only those of its areas that are still on its machine. It costs nothing.
 
-**Test.** `test_bk3_*` in `tests/known/test_access_changes.py`.
+**Test.** `test_bk3_*` in `tests/cluster/test_readiness.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** A coordinator sends no status until it knows the time, and all who could tell it still dial its old address. It keeps its name, so `_known_to_all` in `cluster/readiness.py` does not excuse it as new.
 
-**Fix.** It is open. Count a moved node as added in that version.
+**Fix.** `init` notes the version that moved each node, and the wait excuses a moved coordinator until all machines have that version. That alone was not enough: the old process may still lead, at an address that the operator's bundle no longer has. So the wait then goes by the gateways' current records, and any coordinator gives an operator its list of areas.
 
-**Test.** `test_bk4_*` in `tests/known/test_access_changes.py`.
+**Test.** `test_bk4_*` in `tests/cluster/test_readiness.py`. It moves the leader.

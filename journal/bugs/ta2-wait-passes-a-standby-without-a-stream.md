@@ -6,6 +6,6 @@
 
 **Cause.** `_unready` in `cluster/readiness.py` looks only at `absent_half`, and `Pair.closed` in `protocol/pairs.py` calls a half sound if it has any samples.
 
-**Fix.** It is open. Compare the halves' streams and usable sensors.
+**Fix.** A coordinator names in `short_half` the half that has the whole window of fewer sensors, and the wait fails while there is one. Counting it as `absent_half` would have raised `half_lost` for 20 s after each new connection of a stream. The cost is that a wait lasts a window longer after a break in one half's stream.
 
-**Test.** `test_ta2_*` in `tests/known/test_access_changes.py`.
+**Test.** `test_ta2_*` in `tests/cluster/test_readiness.py`.

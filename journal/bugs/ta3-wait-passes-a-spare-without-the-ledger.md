@@ -6,6 +6,6 @@
 
 **Cause.** `_coordinators` in `cluster/readiness.py` asks only whether each answers and hears the areas.
 
-**Fix.** It is open. Let `CoordinatorStatus` say whether it reaches the ledger.
+**Fix.** Each coordinator's status says whether its last read of the ledger was answered, and the wait asks that of all. Followers read it every 3 s already, so it costs nothing.
 
-**Test.** `test_ta3_*` in `tests/known/test_access_changes.py`.
+**Test.** `test_ta3_*` in `tests/cluster/test_readiness.py`.

@@ -238,6 +238,7 @@ class ClusterConfig(Settings, kw_only=True):
     archive: ArchiveSettings = msgspec.field(default_factory=ArchiveSettings)
     gateway: GatewaySettings = msgspec.field(default_factory=GatewaySettings)
     added_in: dict[str, int] = {}  # the version that brought each node, unless the first did
+    moved_in: dict[str, int] = {}  # the version that last moved each node, if any did
     checksums: dict[str, str] = {}  # of the keys in each machine's bundle
     tokens_checksum: str = ""  # of the tokens in the gateways' bundles, if there are any
     revoked_tokens: list[str] = []  # their hashes

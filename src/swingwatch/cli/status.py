@@ -56,6 +56,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="MACHINE",
         help="with --wait: all machines but these must have the new bundle in force",
     )
+    parser.add_argument(
+        "--without",
+        nargs="+",
+        type=int,
+        default=[],
+        metavar="AREA",
+        help="with --wait: these areas' PMUs are known to be out",
+    )
 
 
 def run(options: argparse.Namespace) -> None:
@@ -67,7 +75,7 @@ def run(options: argparse.Namespace) -> None:
         raise UserError(f"the cluster has no machine named {min(unknown)!r}")
     if options.wait is not None:
         require_operator(context)
-        waiting = wait_until_restartable(context, options.wait, options.not_yet)
+        waiting = wait_until_restartable(context, options.wait, options.not_yet, options.without)
         if problems := asyncio.run(waiting):
             raise UserError(f"the cluster is not healthy: {problems}")
     nodes = asyncio.run(survey(context))

@@ -80,6 +80,8 @@ def _number(
     if before:
         known = dict.fromkeys((node.name for node in before.nodes), 0) | before.added_in
         config.added_in = {n.name: v for n in config.nodes if (v := known.get(n.name, last + 1))}
+        moves = before.moved_in | {node.name: last + 1 for node in leaving(before, config)}
+        config.moved_in = {n.name: moves[n.name] for n in config.nodes if n.name in moves}
         is_same = config.first_centre == before.first_centre
         config.first_centre_since = before.first_centre_since if is_same else last + 1
     if (tokens := root / TOKENS_FILE).exists():

@@ -15,7 +15,7 @@ EVERY_ROLE = " ".join(get_args(Role))
 # The first row that names a setting applies. `nodes.ROLE` is which nodes have that role, and
 # `nodes.ROLE.KEY` is a key of any of them. A node also restarts when its own address changes.
 RESTARTS = {
-    "format version added_in *checksum* revoked*": "",
+    "format version added_in moved_in *checksum* revoked*": "",
     "gateway.tls_* gateway.webhook_* nodes.gateway*": "gateway",
     "gateway.*": "",
     # A leader has one roster and one f for its whole term, so no record mixes two of them.

@@ -14,11 +14,14 @@ from swingwatch.cluster.layout import TOKEN_FILE
 from swingwatch.cluster.survey import area_statuses, coordinator_statuses, settings_versions
 from swingwatch.config import ClusterConfig, Node, NodeContext
 from swingwatch.errors import UserError
+from swingwatch.gateway.alarms.statuses import LOST_SHARE
 from swingwatch.gateway.follow import open_session
 from swingwatch.ledger.etcd import Etcd
 from swingwatch.ledger.members import has_quorum, status_of
 from swingwatch.ledger.reports import ask_keeper
 from swingwatch.net.addresses import is_loopback
+from swingwatch.phasor.names import printable
+from swingwatch.protocol.messages import MAX_STREAMS
 from swingwatch.protocol.status import AreaStatus
 
 PATIENCE_S = 90.0
@@ -71,11 +74,15 @@ async def wait_until_healthy(
 
 
 async def wait_until_restartable(
-    context: NodeContext, patience_s: float, not_yet: Collection[str] | None
+    context: NodeContext,
+    patience_s: float,
+    not_yet: Collection[str] | None,
+    without: Collection[int] = (),
 ) -> str | None:
     """As `wait_until_healthy`, and until every area can vote and its samples are being kept.
 
     If `not_yet` is given, all other machines must also have our version of the settings.
+    The areas in `without` may lack their PMUs' frames.
     """
     give_up_s = time.monotonic() + patience_s
     while True:
@@ -84,7 +91,7 @@ async def wait_until_restartable(
         problems = (
             _outdated(context.config, versions, not_yet or ())
             or await wait_until_healthy(known, 0, not_yet=not_yet or ())
-            or _unready(await _own_areas(known))
+            or _unready(await _own_areas(known), without)
         )
         if not problems or time.monotonic() > give_up_s:
             return problems
@@ -99,7 +106,9 @@ def falling_behind(areas: list[AreaStatus]) -> str:
 
 def _outdated(config: ClusterConfig, versions: dict[str, int], not_yet: Collection[str]) -> str:
     for node in config.nodes:
-        if node.machine not in not_yet and versions.get(node.name) not in (None, config.version):
+        version = versions.get(node.name, config.version)
+        is_before_its_move = bool(not_yet) and version < config.moved_in.get(node.name, 0)
+        if node.machine not in not_yet and version != config.version and not is_before_its_move:
             return (
                 f"{node.name} lacks version {config.version}: `status` on {node.machine} says why"
             )
@@ -107,9 +116,11 @@ def _outdated(config: ClusterConfig, versions: dict[str, int], not_yet: Collecti
 
 
 def _known_to_all(context: NodeContext, oldest_version: int) -> NodeContext:
-    """A new node cannot work fully until every machine knows of it, unless etcd introduces it."""
+    """A new node cannot work fully until every machine knows of it, unless etcd introduces it.
+    Nor can a coordinator that has moved, as it gets the time from those who dial it."""
     config = context.config
-    new = {name for name, version in config.added_in.items() if version > oldest_version}
+    moves = [(n.name, config.moved_in.get(n.name, 0)) for n in config.with_role("coordinator")]
+    new = {name for name, version in (*config.added_in.items(), *moves) if version > oldest_version}
     nodes = [node for node in config.nodes if node.role == "ledger" or node.name not in new]
     return NodeContext(context.root, replace(config, nodes=nodes), context.name)
 
@@ -118,27 +129,50 @@ async def _own_areas(context: NodeContext) -> list[AreaStatus]:
     """The leader may have a roster with more areas and standbys."""
     names = {node.name for node in context.config.nodes}
     return [
-        area if area.absent_half in names else replace(area, absent_half="")
+        area if f"standby-{area.area}" in names else replace(area, absent_half="", short_half="")
         for area in await area_statuses(context)
         if f"area-{area.area}" in names
     ]
 
 
-def _unready(areas: list[AreaStatus]) -> str | None:
+def _unready(areas: list[AreaStatus], without: Collection[int] = ()) -> str | None:
     if not areas:
         return "no coordinator lists the areas"
     if behind := falling_behind(areas):
         return behind
     if absent := [area.absent_half for area in areas if area.absent_half]:
         return f"{len(absent)} areas run on one machine of their two, as {absent[0]} is not ready"
-    count = sum(area.is_starting or not area.connected for area in areas)
-    return f"{count} areas have only just started, and cannot vote yet" if count else None
+    if count := sum(area.is_starting or not area.connected for area in areas):
+        return f"{count} areas have only just started, and cannot vote yet"
+    lacks = {a.area: lack for a in areas if a.area not in without and (lack := _frames_lacked(a))}
+    if not lacks:
+        return None
+    return (
+        f"{lacks[min(lacks)]}. If the PMUs of these areas are known to be out, "
+        f"go on with `--without {' '.join(map(str, lacks))}`"
+    )
+
+
+def _frames_lacked(area: AreaStatus) -> str:
+    if not area.usable_sensors:
+        return f"no usable samples reach area {area.area}"
+    dead = [each.name for each in area.streams if each.latency_ms is None and not each.is_redundant]
+    # A full list has only the worst streams.
+    due = len(area.streams) if len(area.streams) < MAX_STREAMS else len(dead) + area.usable_sensors
+    if dead and len(dead) >= LOST_SHARE * due:
+        return f"area {area.area} gets nothing from {printable(dead[0])}"
+    return area.short_half and f"{area.short_half} lacks frames that its partner gets"
 
 
 async def _coordinators(context: NodeContext, unaware: set[str]) -> list[str]:
     statuses = {status.name: status for status in await coordinator_statuses(context)}
     leaders, areas = sum(s.leading for s in statuses.values()), len(context.config.area_ids())
-    problems = [] if leaders == 1 else [f"{leaders} coordinators lead"]
+    # One that is being moved may lead from its old address. The gateways' records show if it does.
+    asked = {node.name for node in context.config.nodes}
+    is_moving = any(
+        name.startswith("coordinator") for name in context.config.moved_in.keys() - asked
+    )
+    problems = [] if (leaders or is_moving) == 1 else [f"{leaders} coordinators lead"]
     aware_areas = sum(node.name not in unaware for node in context.config.with_role("area"))
     for node in context.config.with_role("coordinator"):
         if node.name not in statuses:
@@ -148,6 +182,8 @@ async def _coordinators(context: NodeContext, unaware: set[str]) -> list[str]:
         due = areas if status.leading or node.name in unaware else aware_areas
         if (heard := status.areas_connected) < due:
             problems.append(f"{node.name} hears {heard} of {areas} areas")
+        elif not status.reaches_ledger:
+            problems.append(f"{node.name} does not reach the ledger")
     return problems
 
 

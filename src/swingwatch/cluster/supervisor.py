@@ -315,7 +315,12 @@ class Supervisor:
 def serve_forks(root: Path, orders: Orders, runners: Mapping[str, Runner] | None = None) -> None:
     linux.name_process(orders.name)
     areas, bundle = named(orders.areas), Path(orders.bundle)
-    Supervisor(root, orders.config, areas, runners, bundle, delegates=False).run()
+    machines = {node.machine for node in areas(orders.config)}
+
+    def still_here(config: ClusterConfig) -> list[Node]:
+        return [node for node in areas(config) if node.machine in machines]
+
+    Supervisor(root, orders.config, still_here, runners, bundle, delegates=False).run()
 
 
 def _share_out(nodes: Sequence[Node], replaced: Container[str]) -> dict[str, set[str]]:

@@ -143,10 +143,11 @@ async def coordinator_statuses(context: NodeContext) -> list[CoordinatorStatus]:
 
 
 async def area_statuses(context: NodeContext) -> list[AreaStatus]:
-    """Empty if no coordinator leads."""
-    if (leader := await leading_coordinator(context)) is None:
+    """The leader's, if it answers, or else another coordinator's. Empty if none does."""
+    if not (statuses := await coordinator_statuses(context)):
         return []
-    status = await _ask(context, context.config.named(leader), with_areas=True)
+    best = max(statuses, key=lambda each: (each.leading, each.epoch, each.areas_connected))
+    status = await _ask(context, context.config.named(best.name), with_areas=True)
     return (status and status.areas) or []
 
 

@@ -88,6 +88,10 @@ class Gate:
             return None
         if link.role == "area":  # one link each, or an area could multiply its allowance
             if older := self.links.get(link.peer):
+                # An area that is being moved runs twice, with two keys. The one that speaks stays.
+                is_heard = time.monotonic() - older.heard_at_s < DEAD_PEER_MS / 1000
+                if older.is_open and is_heard and older.serial != link.serial:
+                    return None
                 link.spent_bytes, link.charged_at_s = older.spent_bytes, older.charged_at_s
                 older.close()
             self.links[link.peer] = link

@@ -6,6 +6,7 @@ import logging
 import time
 from collections.abc import Iterable
 from contextlib import suppress
+from functools import cache, partial
 from math import inf
 
 import msgspec
@@ -225,11 +226,11 @@ class CoordinatorNode:
             log.warning("cannot save %s: %r", path, error)
 
     def _send_status(self, links: Iterable[Link]) -> None:
-        if status := self._coordinator.status(steady_s := time.monotonic()):
-            status.started_at = self._started_at_s
-            offset_s = status.cluster_time_s - steady_s
-            for link in links:
-                lead_s = self._watchers[link].offset_s
+        status_for = cache(partial(self._coordinator.status, steady_s := time.monotonic()))
+        for link in links:
+            if status := status_for(link.role == "operator"):
+                status.started_at = self._started_at_s
+                offset_s, lead_s = status.cluster_time_s - steady_s, self._watchers[link].offset_s
                 status.most_offset_s = inf if lead_s is None else offset_s - lead_s
                 own = {self._context.name: self._context.config.version}
                 status.settings_versions = self._versions | own if link.role == "operator" else {}

@@ -586,7 +586,7 @@ class Coordinator:
     def confirmed_offset_s(self) -> float | None:
         return self._clock.now(0.0) if self._clock.is_confirmed else None
 
-    def status(self, steady_s: float) -> CoordinatorStatus | None:
+    def status(self, steady_s: float, for_operator: bool = False) -> CoordinatorStatus | None:
         if (now_s := self._clock.now(steady_s)) is None:
             return None
         leading = self._term is not None
@@ -595,10 +595,11 @@ class Coordinator:
         status.is_time_confirmed = self._clock.is_confirmed
         status.samples_ahead_s = self._clock.samples_ahead_s
         status.may_be_behind = self._clock.may_be_behind
+        status.reaches_ledger = self._ledger.reachable
         is_lull = 1.0 <= now_s % STEP_S < 1.6  # the long form waits for one
         is_overdue = now_s - (self._peers.last_window_end or 0) > DEADLINE_S + STEP_S
         is_unrecorded = is_overdue or not self._clock.is_confirmed  # then perhaps nobody leads
-        if is_lull and (self._term or is_unrecorded):
+        if is_lull and (self._term or is_unrecorded or for_operator):
             weights = self._term.weights if self._term else {}
             status.areas = self._roster.statuses(weights, steady_s, now_s)
             status.unrecorded_window = self._missed.newest(now_s) if is_unrecorded else None

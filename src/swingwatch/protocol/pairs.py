@@ -74,16 +74,20 @@ class Pair:
         else:
             own.first_end, own.last_end = inf, -inf
 
-    def choose(self, now_s: float | None) -> None:
-        # One half reports later than the other, so they are compared in a window that both have.
+    def _whole_sensors(self) -> dict[int, int]:
+        """One half reports later than the other, so they are counted in a window that both have."""
         first, standby = (self._linked.get(half, _Half()) for half in (self._area, ~self._area))
         end = max(first.whole_sensors.keys() & standby.whole_sensors.keys(), default=-1)
+        return {half: own.whole_sensors.get(end, 0) for half, own in self._linked.items()}
+
+    def choose(self, now_s: float | None) -> None:
+        whole = self._whole_sensors()
 
         def rank(half: int) -> tuple[float, int, int, int]:
             own = self._linked[half]
             if now_s is None or own.said is None or now_s - own.said.end > FRESH_S:
                 return -inf, -1, -1, half
-            sensors = own.whole_sensors.get(end, 0), own.said.health.usable_sensors
+            sensors = whole[half], own.said.health.usable_sensors
             return self._run_s(half, now_s), *sensors, half
 
         self.speaker = max(self._linked, key=rank, default=self._area)
@@ -129,6 +133,11 @@ class Pair:
     def is_filling(self, now_s: float) -> bool:
         """Whether a half has samples, but not yet a whole window of them."""
         return any(now_s - WHOLE_S < own.first_end < inf for own in self._linked.values())
+
+    def short(self) -> str:
+        """The name of the half that has the whole window of fewer sensors."""
+        whole = self._whole_sensors()
+        return next((name_of(half) for half in whole if whole[half] < whole.get(~half, 0)), "")
 
     def absent(self, now_s: float) -> str:
         """The name of the half that the area goes on without."""

@@ -382,7 +382,7 @@ class Roster:
         return statuses
 
     def _add_other_half(self, status: AreaStatus, pair: Pair, now_s: float) -> None:
-        status.absent_half = pair.absent(now_s)
+        status.absent_half, status.short_half = pair.absent(now_s), pair.short()
         if other := self.halves.get(~pair.speaker):
             status.is_starting |= other.starting_windows > 0 or pair.is_filling(now_s)
             own = (each for each in other.health.problems if each not in status.problems)

@@ -25,6 +25,7 @@ class AreaStatus(Struct, array_like=True):
     backlog: Backlog = Backlog()  # its own word too
     absent_half: str = ""  # of an area with a standby: the node that it goes on without
     halves_differ: bool = False  # a gateway fills this in, from the stores' word
+    short_half: str = ""  # the node that lacks the frames of some sensors which its partner has
 
     @property
     def is_reporting(self) -> bool:
@@ -50,6 +51,7 @@ class CoordinatorStatus(Struct):
     most_offset_s: float = inf
     # For operators: its own, and that of each area that it hears.
     settings_versions: dict[str, int] = {}
+    reaches_ledger: bool = True  # at its last read
 
 
 class GatewayAnswer(Struct):

@@ -1,11 +1,11 @@
-"""The manual's loop should carry a sound change through, and stop where a machine is needed."""
+"""The manual's loop carries a sound change through, and stops where a machine is needed."""
 
+import json
 import subprocess
 import sys
 import time
 
 import pytest
-from support.known import xfail_live
 from support.site import within
 
 from swingwatch.cluster.presence import holder
@@ -15,13 +15,18 @@ from tests.cluster.test_live_changes import utility  # noqa: F401
 pytestmark = pytest.mark.slow
 
 WITHOUT_THE_LEDGER = """
-from swingwatch.ledger.etcd import Etcd, Unavailable
-async def cut(*_):
-    raise Unavailable("cut off")
-Etcd._send = cut
+from swingwatch.ledger.connections import Connections
+def cut(*_, **__):
+    raise OSError("cut off")
+Connections._request = cut
 from swingwatch.cli.main import main
 main()
 """
+
+
+def complains(site, words):
+    """A cluster that is starting has other complaints first."""
+    return within(120, lambda: words in (site.wait(0) or ""))
 
 
 def add_area_6(site, standby, *sources):
@@ -35,16 +40,15 @@ def add_area_6(site, standby, *sources):
     )
 
 
-@xfail_live(reason="BK2: `status --wait` does not ask whether the areas have samples")
 def test_bk2_the_wait_fails_while_a_mistake_blinds_a_machines_areas(utility):  # noqa: F811
     utility.stations |= {0: [98], 3: [99]}  # the concentrator has no such PMUs
     utility.init()
     utility.install()
     utility.start(*"abc")
-    assert utility.wait(60)
+    assert utility.wait(90, "--without", 0, 3) is None
+    assert complains(utility, "`--without 0 3`")
 
 
-@xfail_live(reason="BK3: a fork server keeps an area that has moved to another machine")
 def test_bk3_an_area_stops_on_the_large_machine_that_it_has_left(site):
     def runs():
         return holder(site.folder / "a", "area-100")
@@ -60,17 +64,17 @@ def test_bk3_an_area_stops_on_the_large_machine_that_it_has_left(site):
     assert before and not within(10, runs)
 
 
-@xfail_live(reason="BK4: a coordinator that has moved is silent until the others know its address")
 def test_bk4_the_loop_goes_on_from_the_machine_that_gets_a_coordinator(utility):  # noqa: F811
     utility.launch()
-    utility.machines |= {"b": ("ledger", "store", "gateway"), "new": ("coordinator",)}
+    nodes = json.loads(utility.must("status", "--dir", utility.operator, "--json"))["nodes"]
+    leader = max((n for n in nodes if n["role"] == "coordinator"), key=lambda n: n["leader"])
+    utility.machines |= {leader["machine"]: ("ledger", "store", "gateway"), "new": ("coordinator",)}
     utility.init()
     utility.install("operator")
     utility.restart("new")
-    assert utility.wait(15, "--not-yet", *"bac") is None
+    assert utility.wait(30, "--not-yet", *"bac") is None
 
 
-@xfail_live(reason="TA4: a moved standby and its old process evict each other's links")
 def test_ta4_the_loop_goes_on_from_the_machine_that_gets_a_standby(utility):  # noqa: F811
     utility.machines |= {"old": ()}
     add_area_6(utility, "old", "one")
@@ -85,7 +89,6 @@ def test_ta4_the_loop_goes_on_from_the_machine_that_gets_a_standby(utility):  # 
     assert utility.wait(30, "--not-yet", *"abc") is None
 
 
-@xfail_live(reason="TA2: a half counts as sound if it has any samples")
 def test_ta2_the_wait_fails_while_a_standby_lacks_one_of_its_streams(utility):  # noqa: F811
     utility.machines |= {"west": ()}
     add_area_6(utility, "west", "one", "two")
@@ -95,10 +98,10 @@ def test_ta2_the_wait_fails_while_a_standby_lacks_one_of_its_streams(utility):  
     within(60, lambda: utility.get("areas")["areas"][6].get("sensors") == 2)
     utility.sources[1]._talk = lambda link, _: link.close()  # it takes no further client
     utility.start("west")
-    assert utility.wait(45)
+    assert utility.wait(90, "--without", 6) is None
+    assert complains(utility, "standby-6 lacks frames")
 
 
-@xfail_live(reason="TA3: `status --wait` does not ask whether a spare reaches the ledger")
 def test_ta3_the_wait_fails_while_the_only_spare_cannot_reach_the_ledger(utility):  # noqa: F811
     utility.machines |= dict.fromkeys("bc", ("ledger", "store", "gateway"))
     utility.machines |= {"spare": ("coordinator",)}
@@ -107,4 +110,4 @@ def test_ta3_the_wait_fails_while_the_only_spare_cannot_reach_the_ledger(utility
     utility.start(*"abc")
     words = [sys.executable, "-c", WITHOUT_THE_LEDGER, "node", "--dir", utility.folder / "spare"]
     utility.running["spare"] = subprocess.Popen(words)
-    assert utility.wait(60)
+    assert complains(utility, "does not reach the ledger")

@@ -6,6 +6,6 @@
 
 **Cause.** `end_sessions` in `gateway/tokens.py` ends a session only by writing its file.
 
-**Fix.** It is open. End it in memory first, and write that once the disk allows.
+**Fix.** The session ends in memory first, and the end is written as soon as the disk allows. The answer is 503 meanwhile, since a restart before that would bring the session back.
 
-**Test.** `test_dr12_*` in `tests/known/test_access_sign_in.py`.
+**Test.** `test_dr12_*` in `tests/gateway/test_providers.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `allows` in `gateway/outputs/c37.py` always adds loopback. None of the three outputs, the inputs or syslog has TLS.
 
-**Fix.** It is open. Serve loopback only if `allow` is empty or lists it, which is what the test covers. The rest needs TLS.
+**Fix.** Loopback is served only if `allow` is empty or lists it. So each output, whose protocol has no authentication, serves only the addresses that the operator gave. The cost is an upgrade step for a local reader. TLS under those protocols would be a new feature, and was not built.
 
-**Test.** `test_js37_*` in `tests/known/test_access_keys.py`.
+**Test.** `test_js37_*` in `tests/gateway/test_c37_output.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `handle` in `gateway/api/routes.py` lets a form override the query, and `note` in `gateway/api/access.py` logs only the URL.
 
-**Fix.** It is open. Log the parameters that the handler is given.
+**Fix.** The handlers give the log the parameters that they act on.
 
-**Test.** `test_ot6_*` in `tests/known/test_access_security_log.py`.
+**Test.** `test_ot6_*` in `tests/gateway/test_security_log.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `_to_file` in `gateway/security_log.py` ignores the count from an unbuffered write.
 
-**Fix.** It is open. Take a short write back, and raise an error so that the entry is tried again.
+**Fix.** A short write is taken back and raises an error, so the entry waits and the Cluster view says so.
 
-**Test.** `test_ot8_*` in `tests/known/test_access_security_log.py`.
+**Test.** `test_ot8_*` in `tests/gateway/test_security_log.py`.

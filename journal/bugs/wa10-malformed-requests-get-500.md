@@ -6,6 +6,6 @@
 
 **Cause.** `_explain` in `gateway/api/app.py` has no answer for the errors of the form's parser or of the static route.
 
-**Fix.** It is open. Answer 400 for the forms, and 404 for the name.
+**Fix.** A form that cannot be read gets 400. Each of the console's files has its own route, so no name from a request reaches the disk.
 
-**Test.** `test_wa10_*` in `tests/known/test_outputs_api.py`.
+**Test.** `test_wa10_*` in `tests/gateway/test_access.py`.

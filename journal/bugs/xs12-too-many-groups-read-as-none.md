@@ -6,6 +6,6 @@
 
 **Cause.** `finish` in `gateway/api/sign_in.py` takes a missing claim for no groups.
 
-**Fix.** It is open. Say that the provider left the groups out, and what to change there.
+**Fix.** A missing claim has a refusal of its own, which says that the provider must send the groups.
 
-**Test.** `test_xs12_*` in `tests/known/test_access_sign_in.py`.
+**Test.** `test_xs12_*` in `tests/gateway/test_providers.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `_claims` in `gateway/api/sign_in.py` lets the `OSError` out, and the probe of the provider never reads the file.
 
-**Fix.** It is open. Read it in `_provider`, and answer 503.
+**Fix.** A secret that cannot be read gives 503 with the reason, and the regular probe names it in the Cluster view.
 
-**Test.** `test_xs13_*` in `tests/known/test_access_sign_in.py`.
+**Test.** `test_xs13_*` in `tests/gateway/test_providers.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `_provider` in `gateway/api/sign_in.py` lets the `ValueError` of `urlsplit` out. That ends `keep_ending_expired`, and with it `serve`. By the code, a deeply nested answer's `RecursionError` does the same.
 
-**Fix.** It is open. Turn both into the problem that nobody can sign in.
+**Fix.** The addresses are checked as the description is decoded, so any fault in it is the one problem that nobody can sign in. So is an answer that is nested too deeply.
 
-**Test.** `test_xs2_*` in `tests/known/test_access_sign_in.py`.
+**Test.** `test_xs2_*` in `tests/gateway/test_providers.py`.

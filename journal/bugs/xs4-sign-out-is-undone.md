@@ -6,6 +6,6 @@
 
 **Cause.** `sign_out` and `begin` in `gateway/api/sign_in.py` use neither the provider's `end_session_endpoint` nor `prompt` or `max_age`.
 
-**Fix.** It is open. Ask for `prompt=login`.
+**Fix.** Every sign-in asks for `prompt=login`. Ending the provider's own session instead would sign the person out of other programs, and not every provider can. The cost is that a person who is signed in elsewhere must give their password again.
 
-**Test.** `test_xs4_*` in `tests/known/test_access_sign_in.py`.
+**Test.** `test_xs4_*` in `tests/gateway/test_providers.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `_claims` in `gateway/api/sign_in.py` drops the access token.
 
-**Fix.** It is open. Ask the UserInfo endpoint when the ID token lacks the claim.
+**Fix.** If the ID token lacks the groups, the UserInfo endpoint is asked, and its answer must be of the same person. That costs one more request for such a sign-in.
 
-**Test.** `test_xs6_*` in `tests/known/test_access_sign_in.py`.
+**Test.** `test_xs6_*` in `tests/gateway/test_providers.py`.

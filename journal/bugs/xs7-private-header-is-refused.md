@@ -6,6 +6,6 @@
 
 **Cause.** `_claims` in `gateway/api/sign_in.py` uses joserfc's default registry, which refuses unknown parameters even if they are not critical.
 
-**Fix.** It is open. Pass a registry with `strict_check_header=False`.
+**Fix.** Unknown parameters are ignored unless they are marked critical. The list of algorithms is unchanged.
 
-**Test.** `test_xs7_*` in `tests/known/test_access_sign_in.py`.
+**Test.** `test_xs7_*` in `tests/gateway/test_providers.py`.

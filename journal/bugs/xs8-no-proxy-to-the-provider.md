@@ -6,6 +6,6 @@
 
 **Cause.** `_ask` in `gateway/api/sign_in.py` makes a `ClientSession` without `trust_env`.
 
-**Fix.** It is open. Heed the variables, which the test assumes, or add a setting.
+**Fix.** The requests to the provider heed the usual proxy variables. The webhook still does not: no document says that it does, and a stray variable would then divert the alarms of a cluster that works today.
 
-**Test.** `test_xs8_*` in `tests/known/test_access_sign_in.py`.
+**Test.** `test_xs8_*` in `tests/gateway/test_providers.py`.

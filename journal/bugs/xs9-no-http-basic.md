@@ -6,6 +6,6 @@
 
 **Cause.** `_claims` in `gateway/api/sign_in.py` always puts the secret in the form.
 
-**Fix.** It is open. Go by the provider's `token_endpoint_auth_methods_supported`.
+**Fix.** The secret goes by HTTP Basic if the provider lists its methods without the form's.
 
-**Test.** `test_xs9_*` in `tests/known/test_access_sign_in.py`.
+**Test.** `test_xs9_*` in `tests/gateway/test_providers.py`.

@@ -158,3 +158,23 @@ async def test_ss6_a_gateway_warns_of_a_certificate_that_expires_soon(rig, monke
     await rig.start(0)
     assert "init --renew" in str((await rig.get("/v1/cluster")).json["problems"])
     assert b"swingwatch_certificate_expiry_seconds " in (await rig.get("/metrics")).body
+
+
+FORM = "application/x-www-form-urlencoded"
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "content_type"),
+    [
+        ("POST", "/v1/sign-in/finish", FORM),
+        ("POST", "/v1/sign-in/finish", f"{FORM}; charset=unknown"),
+        ("POST", "/v1/sign-in/finish", "multipart/form-data"),
+        ("GET", "/console/" + "a" * 300, FORM),
+    ],
+    ids=["not UTF-8", "unknown charset", "no boundary", "long name"],
+)
+async def test_wa10_a_malformed_request_is_the_clients_error(rig, method, path, content_type):
+    await rig.start(0)
+    options = {"data": b"code=\xff", "headers": {"Content-Type": content_type}}
+    async with rig.session.request(method, rig.urls[0] + path, **options) as response:
+        assert 400 <= response.status < 500

@@ -226,3 +226,8 @@ async def test_pc57_an_alarm_level_is_never_dated_by_a_window_that_is_not_judged
             rig.now_s += 0.05
             alarms = (await historian.reading(rig))["ALARMS"]
         assert alarms is None or alarms["ALARM_LEVEL"] > 0 or alarms["AGE_S"] > 2
+
+
+def test_js37_the_c37_output_serves_only_the_addresses_that_it_lists():
+    server = ResultServer(C37Output(port=4800, allow=["198.51.100.30"]), [], None, None)
+    assert not server.allows("127.0.0.1")

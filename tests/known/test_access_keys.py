@@ -9,10 +9,8 @@ from support.ledger import append_refusals, live_ledger
 
 from swingwatch.cluster.backup import back_up, restore
 from swingwatch.cluster.certificates import certify_all, revoke
-from swingwatch.config import C37Output
 from swingwatch.errors import UserError
 from swingwatch.gateway.follow import Published, follow
-from swingwatch.gateway.outputs.c37 import ResultServer
 from swingwatch.gateway.tokens import add_token, holder_of, revoke_token
 from tests.cluster.test_init import init, keys_in, root  # noqa: F401
 from tests.gateway.test_access import use_tls
@@ -62,9 +60,3 @@ async def test_js36_a_client_that_has_met_a_gateways_new_key_refuses_its_old_one
         pytest.fail("the new key is refused")
     settings.tls_certificate, settings.tls_key = "old/gateway-0.pem", "old/gateway-0.key"
     assert not await is_accepted()
-
-
-@xfail_always(reason="JS37: the C37.118 output serves loopback, whatever `allow` lists")
-def test_js37_the_c37_output_serves_only_the_addresses_that_it_lists():
-    server = ResultServer(C37Output(port=4800, allow=["198.51.100.30"]), [], None, None)
-    assert not server.allows("127.0.0.1")

@@ -4,7 +4,6 @@ import asyncio
 from contextlib import suppress
 
 import aiohttp
-import pytest
 import uvloop
 from support.gateway import PATIENCE_S, gateway_rig
 from support.known import xfail_always
@@ -16,8 +15,6 @@ from tests.gateway.test_alarm_restarts import impatient, receiver  # noqa: F401
 from tests.gateway.test_survey import surveyed  # noqa: F401
 from tests.gateway.test_unrecorded_swings import SWING, cut_off, hear, told  # noqa: F401
 
-FORM = "application/x-www-form-urlencoded"
-
 
 @xfail_always(reason="RG3: the swings of an outage are always marked as current")
 async def test_rg3_swings_are_not_current_without_the_ledger_and_the_coordinators(rig, told):  # noqa: F811
@@ -25,24 +22,6 @@ async def test_rg3_swings_are_not_current_without_the_ledger_and_the_coordinator
     await hear(rig, SWING)
     rig.now_s += 20
     assert (await rig.get("/v1/swings")).json["current"] is False
-
-
-@xfail_always(reason="WA10: the errors of the form's parser and the static route give 500")
-@pytest.mark.parametrize(
-    ("method", "path", "content_type"),
-    [
-        ("POST", "/v1/sign-in/finish", FORM),
-        ("POST", "/v1/sign-in/finish", f"{FORM}; charset=unknown"),
-        ("POST", "/v1/sign-in/finish", "multipart/form-data"),
-        ("GET", "/console/" + "a" * 300, FORM),
-    ],
-    ids=["not UTF-8", "unknown charset", "no boundary", "long name"],
-)
-async def test_wa10_a_malformed_request_is_the_clients_error(rig, method, path, content_type):
-    await rig.start(0)
-    options = {"data": b"code=\xff", "headers": {"Content-Type": content_type}}
-    async with rig.session.request(method, rig.urls[0] + path, **options) as response:
-        assert 400 <= response.status < 500
 
 
 @xfail_always(reason="XS16: a stream sets the limits of a connection that has just closed")

@@ -18,6 +18,10 @@ class DiskTrouble(Exception):
     pass
 
 
+class FailingDisk(DiskTrouble):
+    pass
+
+
 class SlowDisk(DiskTrouble):
     def __init__(self) -> None:
         super().__init__("this gateway's disk is slow or busy, and has not answered in time")
@@ -33,5 +37,8 @@ async def in_time(work: Awaitable[Result], within_s: float) -> Result:
 
 
 async def on_disk(work: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result:
-    """Does a request's work on files in a thread. Raises SlowDisk."""
-    return await in_time(asyncio.to_thread(work, *arguments), WRITE_WITHIN_S)
+    """Does a request's work on files in a thread. Raises DiskTrouble."""
+    try:
+        return await in_time(asyncio.to_thread(work, *arguments), WRITE_WITHIN_S)
+    except OSError as error:
+        raise FailingDisk(f"this gateway's disk fails: {error.strerror}") from None

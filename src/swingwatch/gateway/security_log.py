@@ -26,6 +26,8 @@ MOST_A_MINUTE, MOST_FROM_STRANGERS = 1200, 60  # of one person's action. The res
 MOST_WAITING, LONGEST_DETAIL = 10_000, 300
 SYSLOG_HEAD = "<86>swingwatch: "  # the facility authpriv, and the severity info
 SYSLOG_S = RETRY_S = 2.0
+REFUSED_WITHIN_S = 0.05
+TLS_ALERT = b"\x15"
 
 
 def _line(node: str, action: str, person: str | None, **details: object) -> str:
@@ -43,7 +45,9 @@ def _to_file(context: NodeContext, line: str) -> None:
         for old in sorted(folder.glob(f"{context.name}.*"))[:-KEPT_FILES]:
             old.unlink()
     with open(path, "ab", buffering=0, opener=open_private) as file:
-        file.write(f"{line}\n".encode())
+        if (written := file.write(entry := f"{line}\n".encode())) < len(entry):
+            file.truncate(file.tell() - written)
+            raise OSError("there is no room for a whole entry")
         os.fsync(file)
 
 
@@ -58,6 +62,11 @@ def _to_syslog(context: NodeContext, line: str) -> None:
         connection.settimeout(SYSLOG_S)
         connection.connect(found[-1] if found else target)
         connection.sendall(f"{SYSLOG_HEAD}{line}\n".encode())
+        # Only a read tells of a refusal. Syslog itself never answers.
+        connection.settimeout(REFUSED_WITHIN_S)
+        with suppress(TimeoutError):
+            if found and connection.recv(1) == TLS_ALERT:
+                raise OSError("that port wants TLS")
 
 
 WRITERS = {"its file": _to_file, "syslog": _to_syslog}

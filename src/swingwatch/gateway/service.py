@@ -57,6 +57,7 @@ class Gateway:
         self.health = ClusterHealth(context, self.feed, archive, self.coordinators)
         self.alarms = AlarmService(context, self.feed, self.coordinators)
         self.events = EventIndex(self.feed, self.database, archive)
+        self.signed_out: set[str] = set()  # the sessions whose end is not on the disk yet
         self.digest = Digest(self.feed, self.database)
         self.survey = Survey(context, self.feed, self.digest, self.database)
         self.waveforms = WaveformReader(archive)

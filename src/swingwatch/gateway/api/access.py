@@ -5,6 +5,7 @@ import logging
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from typing import Any
 from urllib.parse import urlsplit
 
 from aiohttp import web
@@ -97,12 +98,19 @@ class Access:
         is_open = request.path in OPEN_PATHS or request.path.startswith(CONSOLE_PREFIX)
         return self.tls is not None and not is_open
 
-    def operator(self, request: web.Request) -> str:
-        """Returns the operator's name. It is logged first, as the client may not stay to hear."""
+    @contextmanager
+    def operator(self, request: web.Request, **parameters: object) -> Iterator[str]:
+        """Gives the operator's name. The action is logged first, in case this gateway stops."""
         if (holder := self._holder(request)).role != "operator":
             raise Problem(403, "this needs an operator's token")
-        note(request, request.rel_url.name)
-        return holder.name
+        given: dict[str, Any] = {k: value for k, value in parameters.items() if value is not None}
+        note(request, action := request.rel_url.name, **given)
+        try:
+            yield holder.name
+        except BaseException as error:
+            outcome = "not done" if isinstance(error, Problem) else "perhaps not done"
+            note(request, outcome, of=action, why=str(error) or "it was cut short", **given)
+            raise
 
     def signed_in(self, request: web.Request) -> Holder | None:
         """A session that has expired may still read, until the provider is seen to be up."""
@@ -110,7 +118,9 @@ class Access:
         if holder := holder_of(context.root, token := _token_in(request), context.bundle):
             return None if holder.has_expired(now_s) else holder
         holder = holder_of(context.data_dir, token)
-        return replace(holder, role="viewer") if holder and holder.has_expired(now_s) else holder
+        if not holder or holder.sha256 in request.app[GATEWAY].signed_out:
+            return None
+        return replace(holder, role="viewer") if holder.has_expired(now_s) else holder
 
     def _note_first_use(self, request: web.Request) -> None:
         """A token signs in by its first use of the day from an address."""

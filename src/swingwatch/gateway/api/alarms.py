@@ -53,13 +53,13 @@ async def acknowledge(
 ) -> object:
     """Acknowledges an alarm, and is safe to repeat. `escalations` is their count as the operator
     saw it, and the answer is 409 if it has risen."""
-    operator = request.app[ACCESS].operator(request)
-    try:
-        alarm = await gateway.alarms.acknowledge(id, operator, escalations)
-    except HasEscalated:
-        raise Problem(409, "it has escalated since you saw it, so read it again") from None
-    if alarm is None:
-        raise Problem(404, "there is no such alarm")
+    with request.app[ACCESS].operator(request, escalations=escalations) as operator:
+        try:
+            alarm = await gateway.alarms.acknowledge(id, operator, escalations)
+        except HasEscalated:
+            raise Problem(409, "it has escalated since you saw it, so read it again") from None
+        if alarm is None:
+            raise Problem(404, "there is no such alarm")
     return alarm
 
 
@@ -74,15 +74,16 @@ async def shelve(
 ) -> object:
     """Stops these areas' unconfirmed notices, or all but large swings in a band, from raising
     alarms for a time. 0 seconds puts them back in service."""
-    operator, now_s = request.app[ACCESS].operator(request), round(gateway.clock.now_s())
-    until = now_s + seconds
+    until = (now_s := round(gateway.clock.now_s())) + seconds
+    asked = {"areas": areas and areas.split(","), "from_hz": from_hz, "to_hz": to_hz}
     change: Shelving | ShelvedBand
-    if areas and from_hz is None and to_hz is None:
-        numbers = known_areas(gateway, areas.split(","))
-        change = Shelving(areas=numbers, at=now_s, until=until, by=operator)
-    elif not areas and from_hz is not None and to_hz is not None and from_hz < to_hz:
-        change = ShelvedBand(from_hz=from_hz, to_hz=to_hz, at=now_s, until=until, by=operator)
-    else:
-        raise Problem(400, "give either areas, or a from_hz that is below to_hz")
-    await gateway.alarms.shelve(change)
+    with request.app[ACCESS].operator(request, **asked, seconds=seconds) as operator:
+        if areas and from_hz is None and to_hz is None:
+            numbers = known_areas(gateway, areas.split(","))
+            change = Shelving(areas=numbers, at=now_s, until=until, by=operator)
+        elif not areas and from_hz is not None and to_hz is not None and from_hz < to_hz:
+            change = ShelvedBand(from_hz=from_hz, to_hz=to_hz, at=now_s, until=until, by=operator)
+        else:
+            raise Problem(400, "give either areas, or a from_hz that is below to_hz")
+        await gateway.alarms.shelve(change)
     return gateway.alarms.shelved()

@@ -67,8 +67,9 @@ def make_app(gateway: Gateway, access: Access) -> web.Application:
     app.router.add_get(
         "/openapi.json", partial(_description, msgspec.json.encode(describe(ROUTES)))
     )
-    app.router.add_get("/", _console)
-    app.router.add_static(CONSOLE_PREFIX, CONSOLE)
+    app.router.add_get("/", partial(_console, CONSOLE / "index.html"))
+    for path in filter(Path.is_file, CONSOLE.rglob("*")):
+        app.router.add_get(f"{CONSOLE_PREFIX}{path.relative_to(CONSOLE)}", partial(_console, path))
     app.on_response_prepare.append(_add_headers)
     return app
 
@@ -105,8 +106,8 @@ async def _description(description: bytes, request: web.Request) -> web.Response
     return answer(description)
 
 
-async def _console(request: web.Request) -> web.FileResponse:
-    return web.FileResponse(CONSOLE / "index.html")
+async def _console(path: Path, request: web.Request) -> web.FileResponse:
+    return web.FileResponse(path)
 
 
 async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:

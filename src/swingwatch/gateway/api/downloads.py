@@ -15,7 +15,7 @@ from aiohttp import HttpVersion11, web
 from swingwatch.errors import UserError
 from swingwatch.gateway.api.routes import Problem
 from swingwatch.gateway.delivery import STALLED_S
-from swingwatch.gateway.disk import DiskTrouble, on_disk
+from swingwatch.gateway.disk import DiskTrouble, FailingDisk, on_disk
 from swingwatch.ledger.client import BrokenChain, Unavailable
 from swingwatch.linux import TCP_NOTSENT_LOWAT
 from swingwatch.phasor.readers.scratch import Scratch
@@ -180,7 +180,7 @@ async def _of_known_length(
                     raise Problem(505, NEEDS_HTTP_1_1)
                 try:
                     await on_disk(write, chunk)
-                except OSError:
+                except FailingDisk:
                     raise Problem(507, NEEDS_ROOM_OR_HTTP_1_1) from None
         response.content_length = spool.tell()
         await on_disk(spool.seek, 0)

@@ -91,9 +91,11 @@ class Turns:
 async def handle(route: Route, turns: Turns | None, request: web.Request) -> web.StreamResponse:
     gateway = request.app[GATEWAY]
     in_request.set(True)
-    given = asdict(
-        parsed({**request.query, **await request.post(), **request.match_info}, route.parameters)
-    )
+    try:
+        form = await request.post()
+    except (ValueError, LookupError) as error:
+        raise Problem(400, f"the form cannot be read: {error}") from None
+    given = asdict(parsed({**request.query, **form, **request.match_info}, route.parameters))
     if "area" in given:
         known_areas(gateway, [given["area"]])
     if "request" in route.handler.__annotations__:

@@ -7,6 +7,7 @@ import secrets
 import ssl
 from functools import partial
 from typing import Any
+from urllib.parse import quote_plus
 
 import aiohttp
 import msgspec
@@ -36,6 +37,15 @@ class Endpoints(msgspec.Struct):
     authorization_endpoint: str
     token_endpoint: str
     jwks_uri: str
+    userinfo_endpoint: str | None = None
+    token_endpoint_auth_methods_supported: list[str] | None = None
+
+    def __post_init__(self) -> None:
+        for url in self.authorization_endpoint, self.token_endpoint, self.jwks_uri:
+            if not is_safe_url(url):
+                raise ValueError(f"it must use https, but it has {url}")
+        if not is_safe_url(self.userinfo_endpoint or ""):
+            self.userinfo_endpoint = None
 
 
 @routes.add(SIGN_IN, {"url": str, "state": str, "verifier": str})
@@ -47,6 +57,7 @@ async def begin(gateway: Gateway, redirect_uri: str) -> object:
         "client_id": settings.client_id,
         "redirect_uri": redirect_uri,
         "scope": settings.scope,
+        "prompt": "login",  # or the provider's own session would sign the desk's last person in
         "state": _hashed(f"state {verifier}"),
         "nonce": _hashed(f"nonce {verifier}"),
         "code_challenge": _hashed(verifier),
@@ -65,6 +76,9 @@ async def finish(
     name = printable(str(claims.get(settings.name_claim) or claims["sub"]))[:LONGEST_NAME]
     groups = own if isinstance(own := claims.get(settings.groups_claim), list) else [own]
     is_operator = any(group in groups for group in settings.operators)
+    if own is None:
+        why = "it must send them, and may leave them out if they are many"
+        raise Problem(403, f"the provider gave no `{settings.groups_claim}` of {name}: {why}", name)
     if not (is_operator or any(group in groups for group in settings.viewers)):
         raise Problem(403, f"{name} is in none of the groups that may use swingwatch", name)
     role: TokenRole = "operator" if is_operator else "viewer"
@@ -78,19 +92,26 @@ async def finish(
 async def sign_out(gateway: Gateway, request: web.Request) -> object:
     """Ends this session. A token from `swingwatch token` stays valid."""
     if holder := request.app[ACCESS].signed_in(request):
-        await on_disk(
-            end_sessions, gateway.context.data_dir, lambda own: own.sha256 == holder.sha256
-        )
+        gateway.signed_out.add(holder.sha256)
         gateway.security.note("sign-out", holder.name, address=request.remote)
+        await on_disk(_store_sign_outs, gateway)
     return {}
+
+
+def _store_sign_outs(gateway: Gateway) -> None:
+    if ended := set(gateway.signed_out):
+        end_sessions(gateway.context.data_dir, lambda own: own.sha256 in ended)
+        gateway.signed_out -= ended
 
 
 async def keep_ending_expired(gateway: Gateway) -> None:
     """Only while the provider answers, since nobody could sign a blank wall screen in again."""
     while True:
         try:
+            await asyncio.to_thread(_store_sign_outs, gateway)
             if gateway.settings.oidc:
                 await _provider(gateway)
+                _secret(gateway)
             if not gateway.feed.doubt():  # the end of a session cannot be undone
                 is_over = partial(Holder.has_expired, now_s=gateway.clock.now_s())
                 await asyncio.to_thread(end_sessions, gateway.context.data_dir, is_over)
@@ -111,21 +132,33 @@ def _settings(gateway: Gateway) -> OpenId:
 async def _provider(gateway: Gateway) -> tuple[OpenId, Endpoints]:
     issuer = (settings := _settings(gateway)).issuer
     found = await _ask(gateway, f"{issuer.rstrip('/')}/.well-known/openid-configuration", Endpoints)
-    if found.issuer != issuer or not all(map(is_safe_url, msgspec.structs.astuple(found))):
-        raise Problem(503, f"the provider must be {issuer} and use https, but it has {found}")
+    if found.issuer != issuer:
+        raise Problem(503, f"the provider must be {issuer}, but it is {found.issuer}")
     return settings, found
+
+
+def _secret(gateway: Gateway) -> str | None:
+    name = _settings(gateway).client_secret_file
+    try:
+        return name and (gateway.context.bundle / name).read_text("utf-8-sig").strip()
+    except (OSError, ValueError) as error:
+        raise Problem(503, f"`client_secret_file` cannot be read: {error}") from None
 
 
 async def _claims(gateway: Gateway, code: str, verifier: str, redirect_uri: str) -> dict[str, Any]:
     """What the provider says of the person who was given that code."""
-    from joserfc import errors, jwk, jwt  # an optional extra
+    from joserfc import errors, jwk, jws, jwt  # an optional extra
 
     settings, endpoints = await _provider(gateway)
     form = {"grant_type": "authorization_code", "code": code, "code_verifier": verifier}
     form |= {"redirect_uri": redirect_uri, "client_id": settings.client_id}
-    if secret := settings.client_secret_file:
-        form["client_secret"] = (gateway.context.bundle / secret).read_text().strip()
-    given = await _ask(gateway, endpoints.token_endpoint, dict, form)
+    ways, proof = endpoints.token_endpoint_auth_methods_supported or (), ""
+    if (secret := _secret(gateway)) and ways and "client_secret_post" not in ways:
+        pair = f"{quote_plus(form.pop('client_id'))}:{quote_plus(secret)}"
+        proof = f"Basic {base64.b64encode(pair.encode()).decode()}"
+    elif secret:
+        form["client_secret"] = secret
+    given = await _ask(gateway, endpoints.token_endpoint, dict, form, proof)
     if not isinstance(token := given.get("id_token"), str):
         raise Problem(401, f"the provider refused the sign-in: {given.get('error')}")
     keys = await _ask(gateway, endpoints.jwks_uri, dict)
@@ -140,18 +173,30 @@ async def _claims(gateway: Gateway, code: str, verifier: str, redirect_uri: str)
         sub={"essential": True},
     )
     try:
-        claims = jwt.decode(token, jwk.KeySet.import_key_set(keys), ALGORITHMS).claims
+        rules = jws.JWSRegistry(algorithms=ALGORITHMS, strict_check_header=False)
+        claims = jwt.decode(token, jwk.KeySet.import_key_set(keys), registry=rules).claims
         required.validate(claims)
     except (errors.JoseError, ValueError, KeyError) as error:
         raise Problem(401, f"the provider's token is not valid: {error}") from None
+    if settings.groups_claim not in claims and endpoints.userinfo_endpoint:
+        proof = f"Bearer {given.get('access_token')}"
+        more: dict[str, Any] = await _ask(gateway, endpoints.userinfo_endpoint, dict, None, proof)
+        if more.get("sub") != claims["sub"]:
+            raise Problem(401, "the provider's UserInfo is of another person")
+        return more | claims
     return claims
 
 
-async def _ask(gateway: Gateway, url: str, shape: Any, form: dict[str, str] | None = None) -> Any:
+async def _ask(
+    gateway: Gateway, url: str, shape: Any, form: dict[str, str] | None = None, proof: str = ""
+) -> Any:
     authority, body = _settings(gateway).authority_file, b""
+    headers, timeout = {"Authorization": proof} if proof else {}, aiohttp.ClientTimeout(ANSWER_S)
     try:
         trust = authority and ssl.create_default_context(cafile=gateway.context.bundle / authority)
-        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(ANSWER_S)) as session:
+        async with aiohttp.ClientSession(
+            headers=headers, timeout=timeout, trust_env=True
+        ) as session:
             ask = session.post if form else session.get
             async with ask(url, data=form, ssl=trust or True, allow_redirects=False) as response:
                 if not (form and response.status < 500):  # that is a refusal, and says why
@@ -159,7 +204,7 @@ async def _ask(gateway: Gateway, url: str, shape: Any, form: dict[str, str] | No
                 while len(body) < MOST_BYTES and (more := await response.content.readany()):
                     body += more
         return msgspec.json.decode(body, type=shape)
-    except (aiohttp.ClientError, ValueError, msgspec.DecodeError, OSError) as error:
+    except (aiohttp.ClientError, ValueError, msgspec.DecodeError, RecursionError, OSError) as error:
         why = str(error) or "it did not answer in time"
         raise Problem(503, f"the OpenID provider cannot be used: {why}") from None
 

@@ -118,7 +118,7 @@ class ResultServer:
         self.clients[client] = None
 
     def allows(self, address: str) -> bool:
-        return is_among(address, [*LOOPBACK, *self._output.allow])
+        return is_among(address, self._output.allow or LOOPBACK)
 
     def listening_hosts(self, own_host: str) -> list[str]:
         """C37.118 has no authentication, so it stays on this machine unless others are allowed."""

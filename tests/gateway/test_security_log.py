@@ -1,4 +1,4 @@
-"""The security log should say what was done, and lose nothing unnoticed."""
+"""The security log says what was done, and loses nothing unnoticed."""
 
 import json
 import os
@@ -8,7 +8,6 @@ from contextlib import suppress
 
 import pytest
 from support.gateway import until
-from support.known import xfail_always
 
 from swingwatch.config import NodeContext
 from swingwatch.gateway import security_log
@@ -35,13 +34,11 @@ async def serving(rig):
     return rig
 
 
-@xfail_always(reason="OT6: only the URL is logged, although a form overrides it")
 async def test_ot6_a_shelving_that_is_sent_as_a_form_is_logged_with_its_band(serving):
     _, entries = await entries_of_shelving(serving, "day", from_hz="0.125", to_hz="0.875")
     assert "0.875" in str(entries)
 
 
-@xfail_always(reason="OT7: an action is logged before it is tried, and its outcome never")
 async def test_ot7_a_refused_shelving_is_not_logged_like_one_that_was_done(serving):
     done = await entries_of_shelving(serving, "day", "?areas=1")
     serving.links[0].cut = True
@@ -51,7 +48,6 @@ async def test_ot7_a_refused_shelving_is_not_logged_like_one_that_was_done(servi
     assert done[1] != refused[1]
 
 
-@xfail_always(reason="OT8: a short write is taken for a whole one")
 async def test_ot8_a_disk_that_is_full_for_a_moment_tears_no_entry(rig):
     def write(line):
         security_log.WRITERS["its file"](NodeContext(rig.root, rig.config, "gateway-0"), line)
@@ -77,7 +73,6 @@ async def test_ot8_a_disk_that_is_full_for_a_moment_tears_no_entry(rig):
         assert file.read().splitlines()[-2:] == [second, third]
 
 
-@xfail_always(reason="XS11: each entry has a new socket, which never hears of a refusal")
 async def test_xs11_a_syslog_port_where_nothing_listens_is_named(rig, caplog):
     with socket.socket(type=socket.SOCK_DGRAM) as deaf:
         deaf.bind(("127.0.0.1", 0))

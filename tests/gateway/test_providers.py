@@ -1,0 +1,155 @@
+"""Signing in and out works with the providers that control rooms have."""
+
+import asyncio
+import base64
+import errno
+import socket
+from types import SimpleNamespace
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+from joserfc import jws, jwt
+from support.gateway import gateway_rig, until
+from yarl import URL
+
+from swingwatch.control_room import OpenId
+from swingwatch.gateway import tokens
+from swingwatch.gateway.api import sign_in
+from tests.gateway.test_sign_in import KEY, role_of
+
+PERSON = {"sub": "7", "preferred_username": "day"}
+
+
+@pytest.fixture
+async def rig(tmp_path):
+    """Its provider gives `said`. If `basic` is set, it takes the client's secret only that way."""
+
+    async def answer(request):
+        if request.path == "/token" and provider.basic not in (
+            None,
+            request.headers.get("Authorization"),
+        ):
+            return web.json_response({"error": "invalid_client"}, status=401)
+        if request.path in ("/token", "/userinfo") and provider.is_disabled:
+            return web.json_response({"error": "invalid_grant"}, status=400)
+        return web.json_response(provider.user if request.path == "/userinfo" else provider.said)
+
+    (app := web.Application()).router.add_route("*", "/{path:.*}", answer)
+    async with TestServer(app) as server:
+        issuer = str(server.make_url("/"))
+        said = {
+            f"{name}_endpoint": issuer + name for name in ("authorization", "token", "userinfo")
+        }
+        said |= {"issuer": issuer, "jwks_uri": issuer, "keys": [KEY.as_dict(private=False)]}
+        said |= {"access_token": "a", "refresh_token": "r", "token_type": "Bearer"}
+        provider = SimpleNamespace(said=said, user=PERSON, basic=None, is_disabled=False)
+        settings = OpenId(issuer=issuer, client_id="us", viewers=["staff"], operators=["desk"])
+        async with gateway_rig(tmp_path, oidc=settings) as rig:
+            rig.provider, provider.server = provider, server
+            rig.publish()
+            await rig.start(0)
+            await until(lambda: "sign-in" in rig.gateways[0].security.problems)
+            yield rig
+
+
+async def post(rig, path, token="", **form):
+    headers = {"Authorization": f"Bearer {token}"}
+    async with rig.session.post(rig.urls[0] + path, data=form, headers=headers) as response:
+        is_json = response.content_type == "application/json"
+        return {"status": response.status} | (await response.json() if is_json else {})
+
+
+async def begin(rig):
+    return await rig.get("/v1/sign-in?redirect_uri=here")
+
+
+async def signing_in(rig, header=(), **claims):
+    begun = (await begin(rig)).json
+    claims |= PERSON | {"iss": rig.config.gateway.oidc.issuer, "aud": "us"}
+    claims |= {"exp": int(rig.now_s) + 300, "nonce": URL(begun["url"]).query["nonce"]}
+    lenient = jws.JWSRegistry(strict_check_header=False)
+    rig.provider.said["id_token"] = jwt.encode(
+        dict(header, alg="ES256"), claims, KEY, registry=lenient
+    )
+    form = {"code": "1", "verifier": begun["verifier"], "redirect_uri": "here"}
+    return await post(rig, "/v1/sign-in/finish", **form)
+
+
+async def probe_the_provider(rig):
+    """Runs the gateway's own job for one pass, and gives the error that ended it, if any."""
+    del (problems := rig.gateways[0].security.problems)["sign-in"]
+    job = asyncio.create_task(sign_in.keep_ending_expired(rig.gateways[0]))
+    await until(lambda: job.done() or "sign-in" in problems)
+    return None if job.cancel() else job.exception()
+
+
+async def test_xs2_a_malformed_address_in_the_description_is_only_a_problem(rig):
+    rig.provider.said["jwks_uri"] = "https://[idp-host]/keys"
+    assert await probe_the_provider(rig) is None
+    assert "Nobody can sign in" in str(rig.gateways[0].problems())
+
+
+async def test_xs4_signing_in_after_a_sign_out_asks_who_is_there(rig):
+    """This provider has no `end_session_endpoint`, so only the request can make it ask."""
+    await post(rig, "/v1/sign-out", (await signing_in(rig, groups=["desk"]))["token"])
+    query = URL((await begin(rig)).json["url"]).query
+    assert query.get("prompt") == "login" or query.get("max_age") == "0"
+
+
+async def test_xs6_groups_from_the_userinfo_endpoint_count(rig):
+    rig.provider.user = PERSON | {"groups": ["desk"]}
+    assert "token" in await signing_in(rig)
+    rig.provider.user |= {"sub": "another"}
+    assert (await signing_in(rig))["status"] == 401
+
+
+async def test_xs7_an_unknown_parameter_that_is_not_critical_is_ignored(rig):
+    assert "token" in await signing_in(rig, {"client_id": "us"}, groups=["desk"])
+
+
+async def test_xs8_a_provider_is_reached_through_the_proxy(rig, monkeypatch):
+    settings = rig.config.gateway.oidc
+    for name in ("no_proxy", "NO_PROXY"):
+        monkeypatch.delenv(name, raising=False)
+    monkeypatch.setenv("http_proxy", settings.issuer)  # the mock answers for any host
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        settings.issuer = rig.provider.said["issuer"] = "http://{}:{}/".format(
+            *closed.getsockname()
+        )
+        assert "url" in (await begin(rig)).json
+
+
+async def test_xs9_a_provider_that_takes_only_http_basic_signs_people_in(rig):
+    (secret := rig.root / "secret").write_text("word")
+    rig.config.gateway.oidc.client_secret_file = str(secret)
+    rig.provider.said["token_endpoint_auth_methods_supported"] = ["client_secret_basic"]
+    rig.provider.basic = f"Basic {base64.b64encode(b'us:word').decode()}"
+    assert "token" in await signing_in(rig, groups=["desk"])
+
+
+async def test_xs12_a_person_in_too_many_groups_is_not_said_to_be_in_none(rig):
+    sources = {"src1": {"endpoint": rig.provider.said["userinfo_endpoint"]}}
+    answer = await signing_in(rig, _claim_names={"groups": "src1"}, _claim_sources=sources)
+    assert "gave no `groups`" in answer["error"]
+
+
+async def test_xs13_a_missing_secret_is_named(rig):
+    rig.config.gateway.oidc.client_secret_file = str(rig.root / "missing")
+    assert (await signing_in(rig, groups=["desk"]))["status"] == 503
+    await probe_the_provider(rig)
+    assert "Nobody can sign in" in str(rig.gateways[0].problems())
+
+
+async def test_dr12_signing_out_works_on_a_disk_that_takes_no_writes(rig, monkeypatch):
+    def refuse(*_):
+        raise OSError(errno.EROFS, "Read-only file system")
+
+    token = (await signing_in(rig, groups=["desk"]))["token"]
+    monkeypatch.setattr(tokens, "write_durably", refuse)
+    await post(rig, "/v1/sign-out", token)
+    assert await role_of(rig, token) is None
+    monkeypatch.undo()
+    await probe_the_provider(rig)
+    assert tokens.holder_of(rig.gateways[0].context.data_dir, token) is None

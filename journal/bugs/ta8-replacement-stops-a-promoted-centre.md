@@ -6,6 +6,6 @@
 
 **Cause.** Once the new member votes, `promote` in `ledger/members.py` ends the promotion. `BothCentres` in `ledger/centres.py` then wants an answer from that centre, and probes only the old addresses.
 
-**Fix.** It is open. Keep the promotion until all who publish know the new address.
+**Fix.** When a member of two centres with no witness does not answer, a client asks etcd where its members are, and probes there. The member must still prove its name. Keeping the promotion until all know the address would have needed every coordinator's and gateway's word. While a member is down, it costs each client two small requests a second.
 
-**Test.** `test_ta8_*` in `tests/known/test_records_members.py`.
+**Test.** `test_ta8_*` in `tests/ledger/test_centres.py`.

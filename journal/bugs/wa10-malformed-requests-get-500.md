@@ -6,6 +6,6 @@
 
 **Cause.** `_explain` in `gateway/api/app.py` has no answer for the errors of the form's parser or of the static route.
 
-**Fix.** A form that cannot be read gets 400. Each of the console's files has its own route, so no name from a request reaches the disk.
+**Fix.** A form that cannot be read gets 400. The console serves only the names that it listed at its start, so no other name from a request reaches the disk.
 
 **Test.** `test_wa10_*` in `tests/gateway/test_access.py`.

@@ -210,6 +210,20 @@ def test_ta5_the_next_init_finishes_a_rekey_that_was_cut_short(root):
     assert holder_of(bundle_of(root, "north"), leaked) is None
 
 
+def test_tb3_it_finishes_that_for_every_name(root, monkeypatch):
+    def interrupt(*_, **__):
+        raise KeyboardInterrupt
+
+    leaked = first_token(root)
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(
+            "pathlib.Path.unlink", lambda path, **_: path.suffix == ".pem" and interrupt()
+        )
+        revoke(root, load_config(root), ["coordinator-0", "operator"])
+    init(root)
+    assert holder_of(bundle_of(root, "north"), leaked) is None
+
+
 def test_dr6_a_change_of_tokens_raises_the_version_and_restarts_nothing(root):
     before = load_config(root)
     for version, action in enumerate(["add", "revoke"], 2):

@@ -165,7 +165,11 @@ async def test_the_description_lists_every_route(rig):
     gateway = rig.gateways[0]
     routes = make_app(gateway, Access(gateway.context)).router.resources()
     described = set((await rig.get("/openapi.json")).json["paths"])
-    assert {route.canonical for route in routes} == described | {"/", "/console", "/openapi.json"}
+    assert {route.canonical for route in routes} == described | {
+        "/",
+        "/console/{name}",
+        "/openapi.json",
+    }
 
 
 async def test_the_example_alert_rules_use_only_metrics_that_exist(rig):

@@ -269,7 +269,7 @@ def errors_behind_a_lag_s(monkeypatch, root, lags_s, from_s, error_s):
     for module, own in (clock, machine), (coordinators, machine), (coordinator, other):
         monkeypatch.setattr(module, "time", own)
     node = coordinator.CoordinatorNode(NodeContext(root, CONFIG, "coordinator-0"))
-    node._coordinator.status = lambda _: CoordinatorStatus("", True, 1, 1e6 + machine.uptime_s, 4)
+    node._coordinator.status = lambda *_: CoordinatorStatus("", True, 1, 1e6 + machine.uptime_s, 4)
     gateway = coordinators.Coordinators(None, cluster := clock.ClusterClock())
     inward, outward = Wire(machine), Wire(machine)
     for step in range(80):

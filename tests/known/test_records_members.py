@@ -3,13 +3,11 @@
 import asyncio
 import signal
 from contextlib import closing, suppress
-from copy import deepcopy
 
 import pytest
 from support.known import xfail_live
-from support.ledger import append_refusals, eventually, flip, live_ledger, operate, saved
+from support.ledger import append_refusals, eventually, flip, live_ledger, saved
 
-from swingwatch.cluster.certificates import certify_all
 from swingwatch.ledger import keys, scrub
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.members import has_quorum
@@ -54,28 +52,3 @@ async def test_js38_a_connection_that_never_begins_tls_is_closed(tmp_path):
             with suppress(TimeoutError):
                 await asyncio.wait_for(reader.read(), 15)
             assert reader.at_eof()
-
-
-@xfail_live(reason="TA8: a new member ends the promotion before the survivors know its address")
-async def test_ta8_a_replacement_at_a_new_address_does_not_stop_a_promoted_centre(tmp_path):
-    async with two_centres(tmp_path, witness=False) as cluster, cluster.client() as ledger:
-        await append_refusals(ledger, 5)
-        await cluster.stop(*BACKUP)
-        await operate(cluster, "promote", "main")
-        head, found = await append_refusals(ledger, 5), None
-        cluster.wipe(name := BACKUP[1])
-        cluster.config = config = deepcopy(cluster.config)  # those that run keep the old one
-        config.named(name).host = config.named(name).host.rpartition(".")[0] + ".99"
-        certify_all(tmp_path, config)
-        cluster.start(name)
-        await cluster.voting(name)
-        async with cluster.client("operator") as informed:
-
-            async def promotion_has_ended():
-                return not (await informed.etcd.range(keys.PROMOTED)).kvs
-
-            with suppress(TimeoutError):
-                await asyncio.wait_for(eventually(promotion_has_ended), 10)
-        with suppress(Unavailable):
-            found = await ledger.head(timeout_s=5)
-        assert found == head

@@ -2,7 +2,8 @@
 
 import asyncio
 import signal
-from contextlib import aclosing, asynccontextmanager, nullcontext
+from contextlib import aclosing, asynccontextmanager, nullcontext, suppress
+from copy import deepcopy
 from types import SimpleNamespace
 
 import pytest
@@ -28,7 +29,7 @@ from swingwatch.cluster.placement import check_change, check_placement, cost_of_
 from swingwatch.config import NodeContext, save_config
 from swingwatch.drill.centres import place
 from swingwatch.errors import UserError
-from swingwatch.ledger import replacement
+from swingwatch.ledger import keys, replacement
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.first_centre import may_go_unfenced
@@ -378,3 +379,54 @@ async def test_a_centre_with_no_quorum_does_not_go_on_alone(rig):
             await archive.eventually(lambda: are_level(rig))
             await rig.ledger.stop(*BACKUP, "ledger-4")
         assert await acknowledges_nothing(rig, 0)
+
+
+@pytest.mark.slow
+async def test_ta8_a_replacement_at_a_new_address_does_not_stop_a_promoted_centre(tmp_path):
+    async with two_centres(tmp_path, witness=False) as cluster, cluster.client() as ledger:
+        await append_refusals(ledger, 5)
+        await cluster.stop(*BACKUP)
+        await operate(cluster, "promote", "main")
+        head, found = await append_refusals(ledger, 5), None
+        cluster.wipe(name := BACKUP[1])
+        cluster.config = config = deepcopy(cluster.config)  # those that run keep the old one
+        config.named(name).host = config.named(name).host.rpartition(".")[0] + ".99"
+        certify_all(tmp_path, config)
+        cluster.start(name)
+        await cluster.voting(name)
+        async with cluster.client("operator") as informed:
+
+            async def promotion_has_ended():
+                return not (await informed.etcd.range(keys.PROMOTED)).kvs
+
+            with suppress(TimeoutError):
+                await asyncio.wait_for(eventually(promotion_has_ended), 10)
+        with suppress(Unavailable):
+            found = await ledger.head(timeout_s=5)
+        assert found == head
+
+
+@pytest.mark.slow
+async def test_tb6_a_witness_joins_only_once_the_first_centre_knows_of_it(tmp_path):
+    after = configure(described("lose-main"), None)
+    after.first_centre_since, witness = 2, after.with_role("ledger")[-1]
+    nodes = [node for node in after.nodes if node != witness]
+    before = replace(after, nodes=nodes, first_centre="main", first_centre_since=0)
+    certify_all(tmp_path, after)
+    async with live_ledger(tmp_path, before) as cluster:
+
+        async def take_the_change(name):
+            await cluster.stop(name)
+            cluster.start(name)
+            await cluster.voting(name)
+
+        async def waits_or_joins():
+            report = await ask_keeper(cluster.context("operator"), witness)
+            return report and ("in main" in report.problem or report.phase == "running") and report
+
+        cluster.config = after
+        await take_the_change(BACKUP[0])
+        cluster.start(witness.name)
+        assert (await eventually(waits_or_joins)).phase == "waiting"
+        await take_the_change(MAIN[0])
+        await cluster.voting(witness.name)

@@ -114,13 +114,16 @@ def certify_all(
 
 def revoke(root: Path, config: ClusterConfig, names: Iterable[str]) -> set[str]:
     """Destroys their keys. Returns the serial numbers of all that was ever revoked here."""
-    for name in names:
-        for trust in trusts_of(OPERATOR):
-            files = NodeContext(root, config, name).credentials(trust)
-            _remember_serial(root, name, files.certificate)
-            _append_line(root / "authority" / "revoked", _read(_superseded(root, name)))
-            files.certificate.unlink(missing_ok=True)
-            files.key.unlink(missing_ok=True)
+    contexts = [NodeContext(root, config, name) for name in names]
+    held = [(own.name, own.credentials(trust)) for own in contexts for trust in trusts_of(OPERATOR)]
+    for name, files in held:
+        _remember_serial(root, name, files.certificate)
+    if contexts:  # in one write, so that the next `init` finishes all of them or none
+        serials = "".join(_read(_superseded(root, own.name)) for own in contexts)
+        _append_line(root / "authority" / "revoked", serials)
+    for _, files in held:
+        files.certificate.unlink(missing_ok=True)
+        files.key.unlink(missing_ok=True)
     return set(_read(root / "authority" / "revoked").split())
 
 

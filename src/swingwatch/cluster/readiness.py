@@ -17,6 +17,7 @@ from swingwatch.errors import UserError
 from swingwatch.gateway.alarms.statuses import LOST_SHARE
 from swingwatch.gateway.follow import open_session
 from swingwatch.ledger.etcd import Etcd
+from swingwatch.ledger.first_centre import is_added_witness
 from swingwatch.ledger.members import has_quorum, status_of
 from swingwatch.ledger.reports import ask_keeper
 from swingwatch.net.addresses import is_loopback
@@ -121,7 +122,8 @@ def _known_to_all(context: NodeContext, oldest_version: int) -> NodeContext:
     config = context.config
     moves = [(n.name, config.moved_in.get(n.name, 0)) for n in config.with_role("coordinator")]
     new = {name for name, version in (*config.added_in.items(), *moves) if version > oldest_version}
-    nodes = [node for node in config.nodes if node.role == "ledger" or node.name not in new]
+    new -= {node.name for node in config.with_role("ledger") if not is_added_witness(config, node)}
+    nodes = [node for node in config.nodes if node.name not in new]
     return NodeContext(context.root, replace(config, nodes=nodes), context.name)
 
 

@@ -17,7 +17,7 @@ import aiohttp
 from swingwatch.config import Node, NodeContext
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.net.addresses import https_url
-from swingwatch.net.tls import tls_context
+from swingwatch.net.tls import refusing, tls_context
 
 LINGER_S = 12.0  # etcd gives up on a request after 5 s and twice its own election timer
 MAX_ABANDONED = 48
@@ -59,6 +59,7 @@ class Attempt:
 class Connections:
     def __init__(self, context: NodeContext) -> None:
         tls = tls_context(context.credentials("ledger"), server=False)
+        tls.sslobject_class = refusing(lambda: context.config.revoked)
         progress = aiohttp.TraceConfig()
         progress.on_request_headers_sent.append(self._note_connected)
         self._session = aiohttp.ClientSession(

@@ -8,10 +8,12 @@ from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
 from math import inf
 from typing import Any, Self, TypeVar
+from urllib.parse import urlsplit
 
 import aiohttp
 import msgspec
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import Node, NodeContext
@@ -19,9 +21,11 @@ from swingwatch.ledger.centres import BothCentres, Header
 from swingwatch.ledger.chain import BrokenChain, RecordsLost, Unavailable
 from swingwatch.ledger.connections import Attempt, Connections
 from swingwatch.ledger.keys import ALONE, NOTHING, PROMOTED
+from swingwatch.net.addresses import https_url
 
 log = logging.getLogger(__name__)
 
+LOOK_UP_EVERY_S = 0.5
 MAX_STEPS = 4096  # in one transaction
 TIMEOUT_S: float = DEADLINE_S  # a shorter wait would give up on an answer that is still of use
 HEDGE_S = 0.1
@@ -118,6 +122,22 @@ def holds(key: bytes, value: bytes) -> Json:
     return {"key": key, "target": "VALUE", "result": "EQUAL", "value": value}
 
 
+class Member(Struct):
+    id: int = field(name="ID")
+    name: str = ""  # empty until its first start
+    peer_urls: list[str] = field(name="peerURLs", default_factory=list)
+    is_learner: bool = field(name="isLearner", default=False)
+    client_urls: list[str] = field(name="clientURLs", default_factory=list)
+
+    def is_of(self, node: Node) -> bool:
+        return self.name == node.name or https_url(node.host, node.peer_port) in self.peer_urls
+
+
+class Members(Struct):
+    members: list[Member] = []
+    member: Member | None = None
+
+
 class Etcd:
     """Every call raises Unavailable if it gets no good answer, or part of one, in time."""
 
@@ -126,6 +146,7 @@ class Etcd:
         self._context = context
         self._is_keeper = any(node.name == context.name for node in self.members)
         self._both = BothCentres(context, self._probe)
+        self._listed, self._look_up_at_s = dict[str, Node](), 0.0
         self._preferred = self._logged_revision = 0
         self._took_s: dict[str, deque[float]] = defaultdict(lambda: deque([0.0], TIMES_KEPT))
 
@@ -159,9 +180,27 @@ class Etcd:
     async def _probe(self, member: Node) -> None:
         """It needs no quorum. It is a transaction, so that a learner refuses it."""
         body = {"success": [read(PROMOTED, serializable=True)]}
-        answer = await self.ask(member, "kv/txn", body, Outcome)
+        try:
+            answer = await self.ask(self._listed.get(member.name, member), "kv/txn", body, Outcome)
+        except Unavailable:
+            await self._look_up_addresses()
+            raise
         is_promoted = any(pair.value == member.site.encode() for pair in answer.all_pairs())
         self._both.hear(member.site, answer.header, is_promoted=is_promoted)
+
+    async def _look_up_addresses(self) -> None:
+        """A centre can return at an address that this machine's settings do not have yet."""
+        if self._context.config.first_centre and time.monotonic() >= self._look_up_at_s:
+            self._look_up_at_s = time.monotonic() + LOOK_UP_EVERY_S
+            listing = await self.ask_any("cluster/member/list", {}, Members)
+            urls = {
+                each.name: urlsplit(url) for each in listing.members for url in each.client_urls
+            }
+            self._listed = {
+                node.name: replace(node, host=url.hostname, port=url.port)
+                for node in self.members
+                if (url := urls.get(node.name))
+            }
 
     async def range(
         self, key: bytes, range_end: bytes = b"", timeout_s: float = TIMEOUT_S, **options: object

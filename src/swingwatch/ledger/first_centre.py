@@ -7,7 +7,9 @@ name that centre. It is therefore first only once the other centre has agreed.
 import asyncio
 from collections.abc import Mapping
 
-from swingwatch.config import ClusterConfig, NodeContext
+from swingwatch.archive.placement import centres
+from swingwatch.config import ClusterConfig, Node, NodeContext
+from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.gate import Report
 from swingwatch.ledger.reports import ask_keepers
 
@@ -50,6 +52,22 @@ def may_go_unfenced(config: ClusterConfig, centre: str, reports: Mapping[str, Re
         for own in reports.values()
         if own.is_first and (own.first_centre or own.settings_version == naming_version)
     )
+
+
+def is_added_witness(config: ClusterConfig, node: Node) -> bool:
+    """Whether it is the witness of two centres that have had a first one."""
+    sites = centres(config) if config.first_centre_since else []
+    return node.role == "ledger" and bool(sites) and node.site not in sites
+
+
+def check_none_is_first(context: NodeContext, reports: Mapping[str, Report]) -> None:
+    """Raises Unavailable. A witness lets either centre go on, so neither may still be first."""
+    if is_added_witness(config := context.config, context.node):
+        sites = {name: config.named(name).site for name in reports}
+        firsts = {name: each.first_centre[0] for name, each in reports.items() if each.first_centre}
+        agreed = {site for name, site in sites.items() if firsts.get(name) != site}
+        if unaware := set(centres(config)) - agreed:
+            raise Unavailable(f"waiting until a keeper in {min(unaware)} knows of the witness")
 
 
 def _agrees(report: Report, choice: tuple[str, int] | None, version: int) -> bool:

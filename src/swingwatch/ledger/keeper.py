@@ -25,7 +25,12 @@ from swingwatch.ledger import members
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.disk import FOUNDING_TERM, Disk, Holdings
-from swingwatch.ledger.first_centre import FirstCentre, choice_of, may_go_unfenced
+from swingwatch.ledger.first_centre import (
+    FirstCentre,
+    check_none_is_first,
+    choice_of,
+    may_go_unfenced,
+)
 from swingwatch.ledger.gate import (
     SIZES,
     Outlook,
@@ -314,6 +319,7 @@ class Keeper:
 
     async def _may_join(self, sponsor: Node, old: Holdings, reports: Mapping[str, Report]) -> bool:
         try:
+            check_none_is_first(self.context, reports)
             await self._replacement.check_may_begin(sponsor, old)
             await self._replacement.check_turn(sponsor, reports)
         except Unavailable as error:

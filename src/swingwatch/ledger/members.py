@@ -11,7 +11,7 @@ from swingwatch.config import Node, NodeContext
 from swingwatch.ledger import keys
 from swingwatch.ledger.centres import Header
 from swingwatch.ledger.chain import Unavailable
-from swingwatch.ledger.etcd import Etcd, Json, delete, holds
+from swingwatch.ledger.etcd import Etcd, Json, Member, Members, delete, holds
 from swingwatch.ledger.process import peer_url
 
 PROBE_TIMEOUT_S = 2.0  # a read can wait for four syncs
@@ -37,21 +37,6 @@ class Status(Struct, rename="camel"):
     @property
     def is_full(self) -> bool:
         return any("NOSPACE" in error for error in self.errors)
-
-
-class Member(Struct):
-    id: int = field(name="ID")
-    name: str = ""  # empty until its first start
-    peer_urls: list[str] = field(name="peerURLs", default_factory=list)
-    is_learner: bool = field(name="isLearner", default=False)
-
-    def is_of(self, node: Node) -> bool:
-        return self.name == node.name or peer_url(node) in self.peer_urls
-
-
-class _Members(Struct):
-    members: list[Member] = []
-    member: Member | None = None
 
 
 class _Alarm(Struct):
@@ -115,7 +100,7 @@ async def leading_member(context: NodeContext) -> str | None:
 
 
 async def list_members(etcd: Etcd, sponsor: Node) -> list[Member]:
-    return (await etcd.ask(sponsor, "cluster/member/list", {}, _Members)).members
+    return (await etcd.ask(sponsor, "cluster/member/list", {}, Members)).members
 
 
 async def announce(etcd: Etcd, node: Node, own: Status) -> bool:
@@ -123,7 +108,7 @@ async def announce(etcd: Etcd, node: Node, own: Status) -> bool:
     for member in await list_members(etcd, node):
         if member.id == own.header.member_id and member.peer_urls != [peer_url(node)]:
             request = {"ID": str(member.id), "peerURLs": [peer_url(node)]}
-            await etcd.ask(node, "cluster/member/update", request, _Members)
+            await etcd.ask(node, "cluster/member/update", request, Members)
             return False
     return True
 
@@ -149,13 +134,13 @@ async def remove_identities(etcd: Etcd, sponsor: Node, node: Node, alive: Iterab
     for member in await list_members(etcd, sponsor):
         is_orphan = member.is_learner and expected.isdisjoint(member.peer_urls)
         if member.is_of(node) or is_orphan:
-            await etcd.ask(sponsor, "cluster/member/remove", {"ID": str(member.id)}, _Members)
+            await etcd.ask(sponsor, "cluster/member/remove", {"ID": str(member.id)}, Members)
 
 
 async def add_learner(etcd: Etcd, sponsor: Node, node: Node) -> tuple[int, dict[str, str]]:
     """The new member's id, and every member's peer address."""
     request = {"peerURLs": [peer_url(node)], "isLearner": True}
-    added = await etcd.ask(sponsor, "cluster/member/add", request, _Members)
+    added = await etcd.ask(sponsor, "cluster/member/add", request, Members)
     assert added.member is not None
     own_id = added.member.id
     return own_id, {
@@ -167,7 +152,7 @@ async def add_learner(etcd: Etcd, sponsor: Node, node: Node) -> tuple[int, dict[
 async def promote(etcd: Etcd, sponsor: Node, node: Node, member_id: int) -> None:
     """Returns once `node` has the whole log, and a quorum of disks show that it votes."""
     if not any(m.id == member_id and not m.is_learner for m in await list_members(etcd, sponsor)):
-        await etcd.ask(sponsor, "cluster/member/promote", {"ID": str(member_id)}, _Members)
+        await etcd.ask(sponsor, "cluster/member/promote", {"ID": str(member_id)}, Members)
     # etcd saves the fact that an entry is committed only along with a later one. From this one on,
     # the other centre no longer publishes without this one.
     steps = [delete(keys.ALONE), delete(keys.PROMOTED)]

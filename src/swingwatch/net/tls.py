@@ -1,6 +1,7 @@
 """TLS in which both ends prove a name."""
 
 import ssl
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import astuple
 from itertools import chain
@@ -19,6 +20,27 @@ def tls_context(credentials: Credentials, *, server: bool) -> ssl.SSLContext:
     if (key := (credentials, server)) not in _contexts:
         _contexts[key] = new_tls_context(credentials, server=server)
     return _contexts[key]
+
+
+def refusing(revoked: Callable[[], list[str]]) -> type[ssl.SSLObject]:
+    """For a client's `sslobject_class`. It also ends the connections that were open before."""
+
+    class Checked(ssl.SSLObject):
+        def do_handshake(self) -> None:
+            super().do_handshake()
+            peer: Any = self.getpeercert()
+            self._serial = f"{int(peer['serialNumber'], 16):x}"
+            self._check()
+
+        def read(self, *arguments: Any) -> Any:
+            self._check()
+            return super().read(*arguments)
+
+        def _check(self) -> None:
+            if self._serial in revoked():
+                raise ssl.SSLCertVerificationError("its key has been revoked")
+
+    return Checked
 
 
 def reload_certificates() -> None:

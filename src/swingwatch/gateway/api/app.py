@@ -67,9 +67,9 @@ def make_app(gateway: Gateway, access: Access) -> web.Application:
     app.router.add_get(
         "/openapi.json", partial(_description, msgspec.json.encode(describe(ROUTES)))
     )
-    app.router.add_get("/", partial(_console, CONSOLE / "index.html"))
-    for path in filter(Path.is_file, CONSOLE.rglob("*")):
-        app.router.add_get(f"{CONSOLE_PREFIX}{path.relative_to(CONSOLE)}", partial(_console, path))
+    names = {str(path.relative_to(CONSOLE)) for path in CONSOLE.rglob("*") if path.is_file()}
+    for path in "/", CONSOLE_PREFIX + "{name:.*}":
+        app.router.add_get(path, partial(_console, names))
     app.on_response_prepare.append(_add_headers)
     return app
 
@@ -106,8 +106,10 @@ async def _description(description: bytes, request: web.Request) -> web.Response
     return answer(description)
 
 
-async def _console(path: Path, request: web.Request) -> web.FileResponse:
-    return web.FileResponse(path)
+async def _console(names: set[str], request: web.Request) -> web.FileResponse:
+    if (name := request.match_info.get("name", "index.html")) not in names:
+        raise web.HTTPNotFound
+    return web.FileResponse(CONSOLE / name)
 
 
 async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:

@@ -6,6 +6,6 @@
 
 **Cause.** The oldest samples look timely to the slow clocks, so `StoreDisk.note_acknowledging` notes no backlog. The rest of the backlog then counts as if it had been taken after they were acknowledged.
 
-**Fix.** It is open. With no new samples, the stores would need another witness of the time, such as the areas' own clocks.
+**Fix.** The areas' own clocks now date a backlog too, as [VT2](vt2-refused-samples-do-not-date-backlog.md) describes.
 
-**Test.** `test_js40_*` in `tests/known/test_samples_expiry.py` is expected to fail.
+**Test.** `test_js40_*` in `tests/archive/test_dating.py`. Its area now tells its clock, as a real one does.

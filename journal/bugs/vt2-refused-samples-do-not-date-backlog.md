@@ -6,6 +6,12 @@
 
 **Cause.** The stores refuse the new samples as `out_of_time`, so those never correct `StoreClock.now_s`. The oldest samples look timely and get no note, and the rest of the backlog ages them.
 
-**Fix.** It is open. The times that more than f areas offer could count in `_timely_slot` even when they are refused, which can only keep samples longer.
+**Fix.** The stores' clocks are no longer the only witness of when a batch is acknowledged. Each `Put` carries the area's wall clock, and a store also notes the newest sample that each area offers, even if it refuses that.
+An acknowledgement is dated by the latest of the stores' clocks, the time that more than f areas show, and the area's own word. So a liar can keep only its own samples longer, within its share.
+Stores also take new samples up to the time that more than f areas' clocks show. Expiry still counts samples only up to the stores' own clocks, so the areas cannot hurry it.
 
-**Test.** `test_vt2_*` in `tests/known/test_samples_expiry.py` is expected to fail.
+**Considered.** Dating past acknowledgements again when a clock jumps ahead would not outlast the restart that often puts a clock right. The refused samples alone do not cover [JS40](js40-backlog-ages-itself.md).
+
+**Test.** `test_vt2_*` in `tests/archive/test_dating.py` and, through the real messages, in `test_expiry.py`. The last test of the former has a lying pair.
+
+**Cost.** Nine bytes in each `Put`, which a store of 0.7.0 ignores. An area of 0.7.0 counts only by its samples.

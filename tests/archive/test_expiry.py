@@ -263,3 +263,14 @@ async def test_ls1_a_store_counts_a_backlog_in_the_disk_that_it_needs(rig):
     before = await eventually(lambda: status().needed_bytes)
     await store_a_second(rig, hours_ago=11)
     assert 1.35 < status().needed_bytes / before < 1.5
+
+
+@pytest.mark.slow
+async def test_vt2_stores_that_start_hours_behind_go_by_the_areas_clocks(rig):
+    set_clocks(rig, -20)
+    await stop_for(rig, 0)
+    span = await store_a_second(rig, hours_ago=20)
+    await store_a_second(rig, area=1)
+    acknowledge(rig, OTHERS, -20, 0)
+    set_clocks(rig, 0)
+    assert await lasts(rig, span, slack_hours=2.5)

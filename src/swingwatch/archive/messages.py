@@ -43,8 +43,12 @@ class Alone(StoreMessage):
     is_alone: bool
 
 
-class Put(StoreMessage):
+class _PutAsReleased(StoreMessage):
     blob: bytes
+
+
+class Put(_PutAsReleased, kw_only=True):
+    clock_ms: Millisecond | None = None  # the area's wall clock, as it sends this
 
 
 class Promise(StoreMessage):

@@ -345,7 +345,7 @@ class Shipper:
     def _send(self) -> None:
         """New samples first, and on each link only as fast as it carries them."""
         now_s, busy, spooled = time.monotonic(), set[str](), self._spool.sizes
-        due = self._shipments.items()
+        due, clock_ms = self._shipments.items(), round(1000 * time.time())
         for number, shipment in sorted(due, key=lambda entry: entry[1].batch.name in spooled):
             if self._is_uncompared(shipment):
                 if not self._comparing or self._comparing.done():
@@ -360,7 +360,7 @@ class Shipper:
                 ):
                     busy.add(store)
                     continue
-                payload = payload or encode(Put(blob, id=number))
+                payload = payload or encode(Put(blob, id=number, clock_ms=clock_ms))
                 if self._links.tell(store, payload):
                     shipment.sent_s[store] = now_s
                     self._work[store].spend(1, is_owed=True)

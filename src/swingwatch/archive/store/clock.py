@@ -5,7 +5,9 @@ No sample expires by this time: `expiry.py` counts samples. A wrong one can only
 
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Iterable
+
+from swingwatch.halves import area_of
 
 HEARD_FOR_S = 30.0
 UNCHECKED_ERROR_S = 2 * 86_400  # by which the clocks may be ahead while no sample bears them out
@@ -27,10 +29,38 @@ class StoreClock:
         self._sampled_s: float | None = None
         self._rose_at_s = -math.inf
         self._heard: dict[str, tuple[float, float]] = {}  # when, and its wall clock
+        self._told_s: dict[int, float] = {}  # by half: the offset of its wall clock
+        self._offered: dict[int, tuple[float, float]] = {}  # by half: when, and its newest sample
+        self._least_offset_s, self._most_offset_s = -math.inf, math.inf  # by the areas' word
 
     def hear(self, machine: str, wall_s: float) -> None:
         if machine != self._machine:
             self._heard[machine] = self._uptime(), wall_s
+
+    def hear_area(self, half: int, sample_s: float, wall_s: float | None) -> None:
+        """It offers samples up to that time, whether or not they are taken."""
+        uptime_s = self._uptime()
+        if wall_s is not None:
+            self._told_s[half] = wall_s - uptime_s
+        at_s, newest_s = self._offered.get(half, (-math.inf, 0.0))
+        if sample_s >= newest_s or uptime_s - at_s > HEARD_FOR_S:
+            self._offered[half] = uptime_s, sample_s
+
+    def weigh_areas(self, areas: Collection[int], hostile_budget: int) -> None:
+        """Each bound has more than f areas behind it, and so an honest one."""
+        latest = _by_area(((half, self._word_s(half)) for half in self._offered), areas)
+        told = _by_area(self._told_s.items(), areas)
+        enough = hostile_budget + 1
+        self._least_offset_s = latest[-enough] if len(latest) >= enough else -math.inf
+        self._most_offset_s = math.inf
+        if len(told) >= enough:
+            self._most_offset_s = told[enough - 1]
+            self._highest_offset_s = max(self._highest_offset_s, told[-enough])
+
+    def _word_s(self, half: int) -> float:
+        """The offset that its clock or its samples show, whichever is later."""
+        at_s, newest_s = self._offered.get(half, (math.inf, 0.0))
+        return max(self._told_s.get(half, -math.inf), newest_s - at_s)
 
     def sampled(self, newest_s: float | None) -> None:
         """The samples of more than f areas have reached that time. A jump of the clocks ahead
@@ -48,10 +78,14 @@ class StoreClock:
     def has_new_samples(self) -> bool:
         return self._uptime() - self._rose_at_s < HEARD_FOR_S
 
-    def now_s(self) -> float:
-        """By the clocks or by the samples, whichever is later."""
-        sampled_s = self._sampled_s if self.has_new_samples else None
-        return max(self._uptime() + self._offset_s, sampled_s or 0.0)
+    def now_s(self, half: int | None = None) -> float:
+        """The latest that the stores' clocks, the areas or the samples show. A half's own word
+        counts for its own samples. It takes new samples too to overrule clocks that are ahead."""
+        offset_s, sampled_s = self._offset_s, 0.0
+        if self.has_new_samples:
+            offset_s, sampled_s = min(offset_s, self._most_offset_s), self._sampled_s or 0.0
+        own_s = -math.inf if half is None else self._word_s(half)
+        return max(self._uptime() + max(offset_s, self._least_offset_s, own_s), sampled_s)
 
     def consensus_s(self) -> float:
         """The median wall clock, or its own if there are too few to outvote it."""
@@ -67,3 +101,9 @@ class StoreClock:
     def _walls_s(self) -> list[float]:
         ages_s = ((self._uptime() - at_s, wall_s) for at_s, wall_s in self._heard.values())
         return [self.wall(), *(wall_s + age_s for age_s, wall_s in ages_s if age_s < HEARD_FOR_S)]
+
+
+def _by_area(offsets_s: Iterable[tuple[int, float]], areas: Collection[int]) -> list[float]:
+    """In rising order. A pair counts once, with the later of its two."""
+    rising = sorted(offsets_s, key=lambda each: each[1])
+    return sorted({area_of(h): offset_s for h, offset_s in rising if area_of(h) in areas}.values())

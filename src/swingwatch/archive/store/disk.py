@@ -115,6 +115,7 @@ class StoreDisk(StoreFolder):
             newest |= Counter(self.turned_away.newest_ms())
             ends_ms = sorted((newest[area] for area in self.areas & newest.keys()), reverse=True)
             self._newest_ms = ends_ms[: self._hostile_budget + 1][-1] if ends_ms else None
+        self.clock.weigh_areas(self.areas, self._hostile_budget)
         self.clock.sampled(self._newest_ms and self._newest_ms / 1000)
         first_ms, last_ms = (round(time_s * 1000) for time_s in self.clock.possible_s())
         earliest_ms = max(first_ms - backlog_ms(self.settings), self.expired_before_ms)
@@ -162,13 +163,16 @@ class StoreDisk(StoreFolder):
             self._peaks = set(states), {half: size * slots_kept for half, size in fullest.items()}
         return self._peaks[1]
 
+    def note_offer(self, name: BatchName, clock_ms: int | None) -> None:
+        self.clock.hear_area(name.half, name.end_ms / 1000, clock_ms and clock_ms / 1000)
+
     def note_acknowledging(self, half: int, start_ms: int) -> None:
         """The note must be saved before the answer. It takes in the slot that reaches there."""
-        if (slot := start_ms // SLOT_MS) < (due := self._timely_slot()):
+        if (slot := start_ms // SLOT_MS) < (due := self._timely_slot(half)):
             self.backlogs.merge([(half, due, slot - 1)])
 
-    def _timely_slot(self) -> int:
-        return slot_acknowledged_at(self.settings, round(1000 * self.clock.now_s()))
+    def _timely_slot(self, half: int | None = None) -> int:
+        return slot_acknowledged_at(self.settings, round(1000 * self.clock.now_s(half)))
 
     def check_in_place(self) -> None:
         """Files that are deleted or swapped while open go on taking writes, and lose them."""

@@ -230,6 +230,7 @@ class Store:
         if batch.name.half != self._half_of[link.peer]:
             raise DamagedBatch("the batch is another area's")
         self.intake.take_turns(link, batch.name.half, len(batch.blob))
+        self.disk.note_offer(batch.name, request.clock_ms)
         if reason := self.disk.refusal(batch.name):
             if reason != "out_of_time":
                 self.disk.turned_away.note(batch)

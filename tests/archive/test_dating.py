@@ -1,0 +1,98 @@
+"""Which time one store gives its acknowledgements, when clocks are wrong and areas lie."""
+
+import pytest
+from support.archive import Rig
+
+from swingwatch.archive.batch import SLOT_MS, Contents, make_batch
+from swingwatch.archive.spans import AREA_LANE
+from swingwatch.archive.store.clock import StoreClock
+from swingwatch.archive.store.disk import StoreDisk
+from swingwatch.phasor.raw import RawRun
+
+HOUR_S, SLOT_S = 3600, SLOT_MS // 1000
+FIRST_S = 3_000_000 * SLOT_S
+
+
+def name_at(at_s):
+    contents = Contents([RawRun("a", b"", 0.0, b"frames", [0.0])], [])
+    return make_batch(0, 1000 * at_s, 1000 * at_s + 1, [], contents).name
+
+
+class OneStore:
+    """It has been away for the 20 hours since FIRST_S, and keeps samples for a day."""
+
+    def __init__(self, root):
+        rig = Rig(root)
+        rig.config.archive.backlog_s = rig.config.archive.retention_s = 24 * HOUR_S
+        self.context, self.now_s, self.error_s = rig.context("store-0"), FIRST_S + 20 * HOUR_S, 0
+        self.backlog_s, self.area_error_s = range(FIRST_S, self.now_s, SLOT_S), 0
+
+    def start(self, error_s=0):
+        self.error_s = error_s
+        clock = StoreClock("machine", lambda: self.now_s + self.error_s, lambda: self.now_s)
+        self.disk = StoreDisk(self.context, clock)
+
+    def offer(self, at_s):
+        """Whether it takes the area's ten minutes from then, as the server would."""
+        self.disk.note_offer(name_at(at_s), 1000 * (self.now_s + self.area_error_s))
+        self.disk.measure()
+        if self.disk.refusal(name_at(at_s)):
+            return False
+        self.disk.note_acknowledging(0, 1000 * at_s)
+        self.disk.promises.add([(0, AREA_LANE, 1000 * at_s, 1000 * (at_s + SLOT_S))])
+        return True
+
+    async def run_for(self, hours):
+        for _ in range(hours * HOUR_S // SLOT_S):
+            self.now_s += SLOT_S
+            self.offer(self.now_s - SLOT_S)
+            await self.disk.expire()
+
+    def has_expired(self, at_s):
+        return self.disk.has_expired(name_at(at_s))
+
+
+@pytest.fixture
+def store(tmp_path):
+    yield (store := OneStore(tmp_path))
+    store.disk.close()
+
+
+async def test_js22_samples_expire_although_the_stores_clock_is_ahead(store):
+    store.start(error_s=24 * HOUR_S)
+    started_s = store.now_s
+    await store.run_for(hours=36)
+    assert store.has_expired(started_s)
+
+
+async def test_js40_a_backlog_with_no_new_samples_lasts_from_its_acknowledgement(store):
+    store.start(error_s=-20 * HOUR_S)
+    waiting = [at_s for at_s in store.backlog_s if not store.offer(at_s)]
+    store.error_s = 0
+    assert all(map(store.offer, waiting))
+    await store.run_for(hours=6)
+    assert not store.has_expired(FIRST_S)
+
+
+@pytest.mark.parametrize("area_hours", [0, -20])
+async def test_vt2_a_backlog_beside_new_samples_lasts_from_its_acknowledgement(store, area_hours):
+    store.area_error_s = area_hours * HOUR_S
+    store.start(error_s=-20 * HOUR_S)
+    waiting = [at_s for at_s in (store.now_s - SLOT_S, *store.backlog_s) if not store.offer(at_s)]
+    store.error_s = 0
+    assert all(map(store.offer, waiting))
+    await store.run_for(hours=6)
+    assert not store.has_expired(FIRST_S)
+
+
+@pytest.mark.parametrize("honest", [[], [1], [1, 2, 3]])
+@pytest.mark.parametrize("error_s", [-9 * HOUR_S, 9 * HOUR_S])
+def test_a_lying_pair_moves_no_other_areas_time(honest, error_s):
+    clock = StoreClock("machine", lambda: FIRST_S, lambda: 0)
+    for half, wall_s in (dict.fromkeys(honest, 0) | {0: error_s, ~0: error_s}).items():
+        clock.hear_area(half, FIRST_S + wall_s, FIRST_S + wall_s)
+    clock.weigh_areas(range(10), hostile_budget=1)
+    for hours in (11, 10):  # a backlog is coming in
+        clock.sampled(FIRST_S - hours * HOUR_S)
+    assert clock.has_new_samples
+    assert clock.now_s() == clock.now_s(1) == clock.possible_s()[1] == FIRST_S

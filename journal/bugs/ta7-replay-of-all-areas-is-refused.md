@@ -6,6 +6,6 @@
 
 **Cause.** `_all_areas` in `cli/replay.py` ends the command when `Archive.areas` cannot rule out that the absent stores have other areas.
 
-**Fix.** It is open. It should replay the areas that it knows, and then state the doubt.
+**Fix.** It replays every area that its configuration or an answering store knows. It then says that the other stores may have more, and exits with 1.
 
-**Test.** `test_ta7_*` in `tests/known/test_samples_replay.py` is expected to fail.
+**Test.** `test_ta7_*` in `tests/archive/test_centres.py`.

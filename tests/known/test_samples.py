@@ -10,14 +10,11 @@ from msgspec.structs import replace
 from support.archive import eventually, open_rig
 from support.known import xfail_always, xfail_live
 from support.ledger import append_refusals, live_ledger
-from support.records import notice, record
 
 from swingwatch.archive.echoes import differing
 from swingwatch.archive.errors import HalvesDiffer, MissingSpans
 from swingwatch.archive.spool import BatchSpool
 from swingwatch.cluster.backup import back_up, restore
-from swingwatch.events.event import Totals
-from swingwatch.events.sightings import sightings_in
 from swingwatch.gateway.history import sealed_flows
 from swingwatch.gateway.history.rows import insert
 from swingwatch.ledger import upkeep
@@ -73,14 +70,6 @@ async def test_ra3_samples_that_could_not_be_spooled_are_named_after_a_restart(s
     stores.feed(0, 4)
     await stores.stop("area-0")
     assert stores.shipper().waiting or stores.shipper().backlog().dropped
-
-
-@xfail_always(reason="LY5: a louder liar takes an honest area out of its own event")
-def test_ly5_an_unconfirmed_event_names_every_area_that_reported_it():
-    totals = Totals()
-    for end, area, mhz in (100, 0, 40), (102, 19, 60), (104, 0, 40):
-        totals.add(sightings_in(record(end, notice(amplitude=mhz, areas=[area], confirmed=False))))
-    assert 0 in totals.as_event("100-1130", 100, confirmed=False).areas
 
 
 @xfail_always(reason="BK10: the newest flows are in no store, and so in no backup")

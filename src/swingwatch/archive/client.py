@@ -58,6 +58,7 @@ from swingwatch.phasor.raw import RawRun
 HEALTH_S = 2.5  # a store that is down costs all of it
 PAGE_MS = 60_000
 DOUBTED_NAMED = 10
+NO_STORE = "no store answers: is the cluster running?"
 
 
 class ArchiveHealth(Struct):
@@ -233,6 +234,8 @@ class Archive:
     async def areas(self) -> list[int]:
         """Those of this configuration and of the stores', and any others that have left samples."""
         descriptions = await self._descriptions(messages.Describe(0, (0, 0), with_areas=True))
+        if not descriptions:
+            raise ArchiveUnavailable(NO_STORE)
         if doubt := self._doubt(descriptions):
             self._distrust(f"the stores' areas cannot all be listed: {doubt}")
         return sorted(self._areas.union(*(reply.areas or [] for reply in descriptions.values())))
@@ -396,7 +399,7 @@ class Archive:
                 raise ArchiveUnavailable(f"{unknown}, but may have had one: {doubt}")
             raise UnknownArea(unknown)
         if not descriptions:
-            raise ArchiveUnavailable("no store answers: is the cluster running?")
+            raise ArchiveUnavailable(NO_STORE)
         return descriptions
 
     async def _descriptions(self, request: messages.Describe) -> dict[str, Described]:

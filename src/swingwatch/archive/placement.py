@@ -20,6 +20,15 @@ def areas_at(store: str, areas: Iterable[int], stores: list[Node]) -> set[int]:
     return {area for area in areas if any(node.name == store for node in homes(area, stores))}
 
 
+def areas_taken_over(
+    store: str, areas: Iterable[int], stores: list[Node], behind: set[str]
+) -> set[int]:
+    """Those for which it comes first in its site, if the stores that are `behind` are left out."""
+    sites = {node.site for node in stores if node.name in behind}
+    rest = [node for node in stores if node.site in sites and node.name not in behind]
+    return {area for area in areas if rest and homes(area, rest)[0].name == store}
+
+
 def failure_domains(config: ClusterConfig) -> dict[str, str]:
     """What each store may be lost with: its site if two others are left, or else its machine."""
     stores = config.with_role("store")

@@ -83,12 +83,19 @@ def run(options: argparse.Namespace) -> None:
             raise error
         print(f"{frames} frames written to {options.out}", file=sys.stderr)
     else:
-        _replay_many(context, options, options.area or asyncio.run(_all_areas(context)))
+        areas, doubts = (options.area, []) if options.area else asyncio.run(_all_areas(context))
+        for doubt in doubts:
+            log.warning("%s", doubt)
+        _replay_many(context, options, areas)
+        if doubts:
+            raise UserError("other stores may have areas that this folder's configuration lacks")
 
 
-async def _all_areas(context: NodeContext) -> list[int]:
+async def _all_areas(context: NodeContext) -> tuple[list[int], list[str]]:
+    """Also gives any reason why there may be more."""
     async with Archive(context) as archive:
-        return await archive.areas()
+        with archive.noting_doubts() as doubts:
+            return await archive.areas(), doubts
 
 
 async def _replay_alone(context: NodeContext, options: argparse.Namespace) -> Outcome:

@@ -7,6 +7,7 @@ the others have stopped going alone and it has copied what they took.
 
 import asyncio
 import logging
+import math
 import time
 from contextlib import suppress
 
@@ -26,11 +27,12 @@ NO_LEDGER_S = 5.0  # it outlasts an election
 class Marks:
     def __init__(self, context: NodeContext, store: Store) -> None:
         self._etcd, self._store, self._peers = Etcd(context), store, store.peers
-        self._others = [each for each in store.peers.all if each.node.site != context.node.site]
+        self._others = store.peers.in_other_site
+        self._neighbours = [each for each in store.peers.all if each.node.site == context.node.site]
         self._key = keys.behind(context.name)
         self._marked_at = self._seen_at = 0  # the mark's revision, and the next poll's id by then
-        self._peers.may_be_marked = True
-        self._has_marked, self._answered_s = False, time.monotonic()
+        self._peers.silent_s, self._peers.unmarked_at_s = SILENT_S, -math.inf
+        self._answered_s = time.monotonic()
 
     async def run(self) -> None:
         async with self._etcd, asyncio.TaskGroup() as tasks:
@@ -40,7 +42,7 @@ class Marks:
                 with suppress(Unavailable):
                     if not self._is_left_alone():
                         self._store.go_alone(False)
-                        self._peers.wants_to_be_alone = self._has_marked = False
+                        self._peers.wants_to_be_alone = False
                         await self._remove_own_mark()
                     elif not self._store.is_alone:
                         await self._mark_the_others()
@@ -64,20 +66,21 @@ class Marks:
         )
 
     async def _mark_the_others(self) -> None:
-        # Stores that it has marked cannot mark it in turn.
-        self._peers.wants_to_be_alone, self._peers.may_be_marked = True, not self._has_marked
+        self._peers.wants_to_be_alone = True
         marks = [put(keys.behind(each.node.name), b"") for each in self._others]
         if (await self._etcd.transact(marks, [written(self._key, 0)])).succeeded:
             log.warning("the other centre's stores take no samples, so this centre goes on alone")
             self._store.go_alone(True)
-            self._peers.may_be_marked, self._has_marked = False, True
+            self._peers.unmarked_at_s = math.inf  # stores that it has marked cannot mark it in turn
         else:
-            self._peers.may_be_marked, self._has_marked = True, False
+            self._peers.unmarked_at_s = -math.inf
 
     async def _remove_own_mark(self) -> None:
+        asked_s = time.monotonic()
+        self._peers.unmarked_at_s = min(self._peers.unmarked_at_s, asked_s)
         marks = (await self._etcd.range(self._key)).kvs
-        self._peers.may_be_marked = bool(marks)
-        if not marks:
+        self._peers.unmarked_at_s = -math.inf if marks else asked_s
+        if not await self._stand_in_for_neighbours() or not marks:
             return
         if self._marked_at != marks[0].mod_revision:
             self._marked_at, self._seen_at = marks[0].mod_revision, next(self._peers.links.ids)
@@ -85,3 +88,18 @@ class Marks:
         if not self._peers.links.rule.may_hide(lacking):
             unchanged = {"key": self._key, "target": "MOD", "mod_revision": self._marked_at}
             await self._etcd.transact([delete(self._key)], [unchanged | {"result": "EQUAL"}])
+
+    async def _stand_in_for_neighbours(self) -> bool:
+        """Two stores can go on without their centre's third, so they copy what that has missed.
+        False while one that is behind is neither at work nor silent for long enough."""
+        since_s, behind = time.monotonic() - SILENT_S, []
+        for each in self._neighbours:
+            is_at_work = each.settled and each.latest and not each.latest.cannot_write
+            if not is_at_work and (await self._etcd.range(keys.behind(each.node.name))).kvs:
+                behind.append(each)
+        silent = {each.node.name for each in behind if each.writing_s < since_s}
+        if silent != self._peers.left_behind:
+            self._peers.left_behind = silent
+            for each in self._others:
+                each.copied = None
+        return len(silent) == len(behind)

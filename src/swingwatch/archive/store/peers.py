@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections import Counter
 from dataclasses import dataclass, field
@@ -24,6 +25,8 @@ class Peer:
     node: Node
     heard_s: float = field(default_factory=time.monotonic)
     writing_s: float = field(default_factory=time.monotonic)  # when it last could take samples
+    told_s: float = -math.inf  # when it was last told that this store can take samples
+    lapsed_s: float = -math.inf  # and the last time that this came too late to keep it waiting
     latest: Polled | None = None
     # Its tips as of the poll before last: anything newer may be on its way from the area anyway.
     settled: Polled | None = None
@@ -45,7 +48,10 @@ class StorePeers:
         self.links = StoreLinks(context, unsent_bytes=1 << 20)
         self.all = [Peer(node) for node in self.links.stores.values() if node.name != context.name]
         self._disk, self._legacy = disk, legacy
-        self.wants_to_be_alone = self.may_be_marked = False  # as in `nodes/store_marks.py`
+        self.in_other_site = [peer for peer in self.all if peer.node.site != context.node.site]
+        # With two centres, `nodes/store_marks.py` sets these.
+        self.wants_to_be_alone, self.left_behind = False, set[str]()
+        self.silent_s = self.unmarked_at_s = math.inf
         if legacy:
             disk.promises.inherit(legacy)
 
@@ -63,6 +69,27 @@ class StorePeers:
         is_backed = promises.were_vouched_for or are_independent(vouching)
         has_heard = not unheard or (is_backed and not are_independent(unheard))
         return has_heard and not promises.awaits_salvage
+
+    @property
+    def may_be_marked(self) -> bool:
+        """A reading of the ledger holds only while the other centre has no cause to go on alone."""
+        if math.isinf(self.unmarked_at_s):
+            return self.unmarked_at_s < 0
+        since_s = time.monotonic() - self.silent_s
+        return self.links.rule.may_hide(
+            peer.node.name
+            for peer in self.in_other_site
+            if peer.told_s < since_s
+            or peer.lapsed_s > self.unmarked_at_s
+            or (peer.latest and peer.latest.wants_to_be_alone)
+        )
+
+    def note_told(self, name: str) -> None:
+        now_s = time.monotonic()
+        for peer in (peer for peer in self.in_other_site if peer.node.name == name):
+            if now_s - peer.told_s > self.silent_s:
+                peer.lapsed_s = now_s
+            peer.told_s = now_s
 
     def absent(self) -> set[str]:
         """Not one whose answer is still on its way, behind samples on a slow link."""

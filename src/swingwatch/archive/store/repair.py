@@ -17,7 +17,7 @@ from swingwatch.archive import messages
 from swingwatch.archive.batch import Batch, BatchName, digest_of
 from swingwatch.archive.copies import fetch
 from swingwatch.archive.links import R
-from swingwatch.archive.placement import areas_at
+from swingwatch.archive.placement import areas_at, areas_taken_over
 from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.peers import POLL_S, Peer, StorePeers
 from swingwatch.config import NodeContext
@@ -83,13 +83,15 @@ class Repairer:
         told = [peer.latest and peer.latest.sampled_areas for peer in self._peers.all]
         if (known := (told, self._disk.areas, set(self._disk.samples.usage))) != self._known:
             self._known, self._all_areas = known, self._disk.areas | self._peers.sampled_areas()
-        areas = self._all_areas
-        if (absent, retiring, areas) != self._placed_by:
-            self._placed_by, self.retiring = (absent, retiring, areas), retiring
+        areas, behind = self._all_areas, self._peers.left_behind
+        if (absent, retiring, areas, behind) != self._placed_by:
+            self._placed_by, self.retiring = (absent, retiring, areas, behind), retiring
             staying = [node for node in self._stores if node.name not in retiring]
             self.own_areas = areas_at(self._name, areas, self._stores)
             self.future_areas = areas_at(self._name, areas, staying)
-            self._areas = areas_at(self._name, areas, [n for n in staying if n.name not in absent])
+            present = [node for node in staying if node.name not in absent]
+            self._areas = areas_at(self._name, areas, present)
+            self._areas |= areas_taken_over(self._name, areas, present, behind)
             # A cursor holds only for the set of areas that was copied under it.
             self._placement = b"%08x" % zlib.crc32(repr(sorted(self._areas)).encode())
             self.caught_up_with.clear()

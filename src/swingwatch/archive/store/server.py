@@ -183,6 +183,8 @@ class Store:
             case messages.Fetch():
                 return self._fetch(link, request)
             case messages.PeerPoll():
+                if not self.cannot_write:
+                    self.peers.note_told(link.peer)
                 return self._poll(request)
             case messages.Tail():
                 return self._tail(request)

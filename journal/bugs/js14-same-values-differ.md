@@ -6,6 +6,8 @@
 
 **Cause.** `_disagree` compares whole frames.
 
-**Fix.** It is open. It should compare the values, and a replay should then give only one of the two frames.
+**Fix.** Frames are compared without the time quality's code, if that says 10 ms or better and the checksum is right. A replay gives the one that arrived first, and `--half` still gives each. A worse code or another leap-second flag changes how the samples are used, so those still differ.
 
-**Test.** `test_js14_*` in `tests/known/test_samples.py` is expected to fail.
+**Test.** `test_js14_*` in `tests/archive/test_pairs.py`. The earlier test left the changed frames with wrong checksums, which must still count as different.
+
+**Cost.** Such a pair still stores its frames twice.

@@ -11,13 +11,15 @@ from support.archive import SENSORS, eventually, open_rig
 from swingwatch.archive import messages
 from swingwatch.archive.backup import ArchiveCopy
 from swingwatch.archive.batch import Contents, Echo, make_batch
+from swingwatch.archive.echoes import differing
 from swingwatch.archive.errors import HalvesDiffer, MissingSpans
 from swingwatch.archive.limits import with_standbys
 from swingwatch.archive.restore import fill_stores
 from swingwatch.archive.saved import SavedArchive
+from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.phasor.codec.configuration import encode_configuration
 from swingwatch.phasor.codec.excerpt import Excerpt
-from swingwatch.phasor.codec.framing import Kind
+from swingwatch.phasor.codec.framing import Kind, checksum
 from swingwatch.phasor.codec.mapped import with_map
 from swingwatch.phasor.raw import UNCONFIRMED, UNREADABLE, Ruling
 
@@ -226,40 +228,37 @@ async def test_echoes_cannot_multiply_into_more_than_a_reader_holds(rig):
 
 
 @pytest.mark.parametrize("liar", [FIRST, STANDBY])
+@pytest.mark.slow
 async def test_a_lying_half_uses_up_only_its_own_room(rig, monkeypatch, liar):
-    monkeypatch.setattr("swingwatch.archive.store.disk.shares_bytes", lambda *_: {0: 2e4, 1: 2e4})
-    monkeypatch.setattr("swingwatch.archive.store.disk.room_bytes", lambda *_: 2e4)  # none to lend
-    for store in rig.stores.values():
-        store.disk.measure()
+    """It borrows all that it may. Its partner then still stores nearly its whole share."""
+    disk_bytes = 3e5
+
+    def room_bytes(folder, _):
+        return disk_bytes - rig.stores[folder.name].disk.samples.usage.total()
+
+    def measure():
+        for store in rig.stores.values():
+            store.disk.measure()
+
+    shares = {0: 0.4 * disk_bytes, 1: 0.1 * disk_bytes}
+    monkeypatch.setattr("swingwatch.archive.store.disk.shares_bytes", lambda *_: shares)
+    monkeypatch.setattr("swingwatch.archive.store.disk.room_bytes", room_bytes)
+    # The partner has shown next to no need, as when it has stored only echoes.
+    monkeypatch.setattr(StoreDisk, "_rates", lambda _: {liar: 1e3, ~liar: 0.01, 1: 0.01})
     async with rig.links_of("standby-0" if liar else "area-0") as links:
-        for second in range(0, 200, 5):
+        for second in range(0, 750, 5):
+            measure()
             junk = Contents([forged(rig.run_of(second, second + 5))], [])
             put = messages.Put(batch_of(rig, liar, junk, second, second + 5).blob)
             refusals = await links.ask_all(put, messages.Refused)
     assert [each.reason for each in refusals.values()] == ["over_share"] * 4
-    await ship(rig, ~liar, rig.run_of(0, 2))
-    await has_ranges(rig, [(0, 2)])
-    assert await rig.replayed(0, 2, side=SIDES[~liar]) == rig.frames(0, 2)
-
-
-@pytest.mark.parametrize("liar", [FIRST, STANDBY])
-async def test_nor_does_it_borrow_the_room_that_its_partner_needs(rig, monkeypatch, liar):
-    def room_bytes(folder, _):
-        return 1e5 - sum(rig.stores[folder.name].disk.samples.usage.values())
-
-    monkeypatch.setattr("swingwatch.archive.store.disk.shares_bytes", lambda *_: {0: 2e4, 1: 2e4})
-    monkeypatch.setattr("swingwatch.archive.store.disk.room_bytes", room_bytes)
-    async with rig.links_of("standby-0" if liar else "area-0") as links:
-        for second in range(0, 200, 2):
-            for store in rig.stores.values():
-                store.disk.measure()
-            junk = Contents([forged(rig.run_of(second, second + 2))], [])
-            put = messages.Put(batch_of(rig, liar, junk, second, second + 2).blob)
-            refusals = await links.ask_all(put, messages.Refused)
-    assert [each.reason for each in refusals.values()] == ["over_share"] * 4
-    await ship(rig, ~liar, rig.run_of(0, 2))
-    await has_ranges(rig, [(0, 2)])
-    assert await rig.replayed(0, 2, side=SIDES[~liar]) == rig.frames(0, 2)
+    share, until_s = with_standbys(shares, [0, 1], disk_bytes, 0)[~liar], 0
+    assert share < used(rig, liar) <= disk_bytes - share + 2 * len(put.blob)
+    while used(rig, ~liar) < 0.9 * share:
+        await ship(rig, ~liar, rig.run_of(until_s, until_s := until_s + 5))
+        measure()
+    await has_ranges(rig, [(0, until_s)])
+    assert await rig.replayed(0, until_s, side=SIDES[~liar]) == rig.frames(0, until_s)
 
 
 async def test_a_half_that_fragments_the_ranges_does_not_keep_the_others_out(rig):
@@ -278,3 +277,42 @@ def test_the_disk_holds_every_share_and_a_second_for_each_pair_that_may_lie():
     shares = with_standbys({0: 500.0, 1: 300.0, 2: 200.0}, [1, 2], 1000.0, hostile_budget=1)
     assert shares[1] == shares[~1] and ~0 not in shares
     assert shares[0] + 2 * shares[1] + shares[2] == pytest.approx(1000)
+
+
+def with_time_quality(run, code, checksum_error=0):
+    frames, size = [], len(run.frames) // len(run.times_s)
+    for at in range(0, len(run.frames), size):
+        frame = run.frames[at : at + 10] + bytes([code]) + run.frames[at + 11 : at + size - 2]
+        frames += frame, (checksum(frame) ^ checksum_error).to_bytes(2)
+    return replace(run, frames=b"".join(frames), arrival_s=run.arrival_s + 1)
+
+
+async def test_js14_the_same_values_with_another_time_quality_are_given_once(rig):
+    await ship(rig, FIRST, run := rig.run_of(0, 2))
+    await ship(rig, STANDBY, graded := with_time_quality(run, 4))
+    assert await rig.replayed(0, 2) == run.frames
+    assert await rig.replayed(0, 2, side="standby") == graded.frames
+    assert not any(store.status().differing_areas for store in rig.stores.values())
+    unusable, leap, broken = (with_time_quality(run, *lie) for lie in ([9], [0x20], [4, 1]))
+    for other in (unusable, leap, broken, with_time_quality(forged(run), 4)):
+        assert differing([run, replace(other, by_standby=True)])
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("standby_s", [0, 1])
+async def test_ta6_what_a_half_has_given_up_is_not_missing(rig, tmp_path, standby_s):
+    """The standby had none of the event, or little enough to keep it."""
+    await rig.store_three_copies(0, 10)
+    rig.feed(0, standby_s, STANDBY)
+    await rig.deliver(STANDBY)
+    await eventually(lambda: all(len(rig.held(home)) == 10 + standby_s for home in rig.homes()))
+    await rig.stop("area-0", "standby-0")
+    await rig.hold("event", 0, 10)
+    rig.config.archive.held_bytes = used(rig, FIRST) // 2
+    await rig.let_expire()
+    await eventually(lambda: not any(s.disk.samples.usage[FIRST] for s in rig.stores.values()))
+    assert await rig.replayed(0, 10) == (rig.frames(0, 1) if standby_s else b"")
+    (backup := tmp_path / "backup").mkdir()
+    with closing(ArchiveCopy(backup, rig.config.archive.retention_s)) as copy:
+        checklist, losses = await copy.update(rig.archive, held_only=True)
+    assert not losses and any(checklist.batches.values()) == bool(standby_s)

@@ -6,7 +6,7 @@ echo takes their place. A batch never changes, so a liar can do nothing to frame
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Set
 from functools import lru_cache
 
 from swingwatch.archive.batch import (
@@ -24,10 +24,11 @@ from swingwatch.archive.batch import (
     unpack,
 )
 from swingwatch.archive.spans import Span, claims_within, merged, without
-from swingwatch.phasor.codec.data import layout_of
+from swingwatch.phasor.codec.data import CLOCK_CODE, TIME_QUALITY_AT, layout_of
 from swingwatch.phasor.codec.excerpt import Excerpt
-from swingwatch.phasor.codec.framing import kind_of
+from swingwatch.phasor.codec.framing import CHECKSUM_BYTES, checksum, kind_of
 from swingwatch.phasor.raw import RawRun
+from swingwatch.phasor.validity import WORST_USABLE_CLOCK_CODE
 
 SOURCE_BYTES = 64 << 20  # read for one comparison, which bounds what a lying half can cost
 
@@ -162,10 +163,25 @@ def _disagree(frames: dict[bytes, RawRun], others: dict[bytes, RawRun]) -> bool:
     run, other = (next(iter(each.values())) for each in (frames, others))
     excerpts, is_rescaled = _common_stations(run.configuration, other.configuration)
     if run.doubts or other.doubts or not excerpts:
-        return frames.keys() != others.keys() or (is_rescaled and not run.doubts + other.doubts)
-    return is_rescaled or set(map(excerpts[0].frames, frames)) != set(
-        map(excerpts[1].frames, others)
+        return _are_unlike(frames.keys(), others.keys()) or (
+            is_rescaled and not run.doubts + other.doubts
+        )
+    return is_rescaled or _are_unlike(
+        set(map(excerpts[0].frames, frames)), set(map(excerpts[1].frames, others))
     )
+
+
+def _are_unlike(frames: Set[bytes], others: Set[bytes]) -> bool:
+    return frames != others and set(map(gist, frames)) != set(map(gist, others))
+
+
+def gist(frame: bytes) -> bytes:
+    """The frame without the grade of a usable clock, which each concentrator gives for its own."""
+    at = TIME_QUALITY_AT
+    if len(frame) <= at or frame[at] & CLOCK_CODE > WORST_USABLE_CLOCK_CODE or checksum(frame):
+        return frame
+    content = frame[:at] + bytes([frame[at] & ~CLOCK_CODE]) + frame[at + 1 : -CHECKSUM_BYTES]
+    return content + checksum(content).to_bytes(CHECKSUM_BYTES)
 
 
 @lru_cache(maxsize=1024)

@@ -93,6 +93,7 @@ def with_loans(
 
     A liar can so get ahead of an area only by taking less than it. As much room as has been lent
     is kept for the smaller areas from those within their shares too, or liars could take turns.
+    A half leaves its partner's whole share, which that needs as soon as this one lies.
     """
     lent = sum(max(0, used(half) - share) for half, share in shares.items())
     ranked = sorted((max(needs.get(half, 0), used(half)), half) for half in shares)
@@ -102,7 +103,8 @@ def with_loans(
         # Areas of much the same size keep no room from one another, or nobody could use it.
         for_smaller = kept[bisect_left(ranked, (need / FAR_SMALLER,))]
         share = min(shares[half], most - min(lent, for_smaller)) if lent else shares[half]
-        limits[half] = max(share, most - left)
+        for_partner = max(0, shares.get(~half, 0) - max(needs.get(~half, 0), used(~half)))
+        limits[half] = max(share, most - left - for_partner)
         kept.append(kept[-1] + need - used(half))
     return limits
 

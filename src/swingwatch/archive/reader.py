@@ -18,7 +18,7 @@ from swingwatch.archive.batch import (
     unpack,
 )
 from swingwatch.archive.copies import Copies
-from swingwatch.archive.echoes import Sources, differing, span_of
+from swingwatch.archive.echoes import Sources, differing, gist, span_of
 from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.messages import Found
 from swingwatch.archive.spans import ALL_TIME, Claim, Span, claims_within, joined, merged, without
@@ -227,6 +227,11 @@ def _untangled(runs: list[RawRun]) -> list[RawRun]:
         size = len(run.frames) // len(run.times_s)
         for place, time_s in enumerate(run.times_s):
             source_of.setdefault(run.frames[place * size : (place + 1) * size], (time_s, index))
+    if len(source_of) > len({time_s for time_s, _ in source_of.values()}):
+        side_of: dict[bytes, bool] = {}  # of two halves' frames with the same values, one is given
+        for frame, (_, index) in list(source_of.items()):
+            if side_of.setdefault(gist(frame), side := runs[index].by_standby) != side:
+                del source_of[frame]
     result = []
     frames_by_time = sorted(source_of, key=lambda frame: source_of[frame][0])
     for index, group in itertools.groupby(frames_by_time, lambda frame: source_of[frame][1]):

@@ -42,7 +42,10 @@ class HoldList:
         return (hold for hold in near if hold.from_ms < name.end_ms and name.start_ms < hold.to_ms)
 
     def spans(self, area: int) -> list[Span]:
-        return merged((hold.from_ms, hold.to_ms) for hold in self.all if applies(hold, area))
+        """Those that are kept whole. A half that has given a hold up may have had the only frames
+        of some of its time, so what the other keeps is no longer owed in full."""
+        whole = (h for h in self.all if applies_to_half(h, area) and applies_to_half(h, ~area))
+        return merged((hold.from_ms, hold.to_ms) for hold in whole)
 
     def digest_at(self, slot: int) -> bytes:
         """Changes whenever what is to be kept of that slot may have."""

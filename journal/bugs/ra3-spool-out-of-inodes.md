@@ -6,6 +6,9 @@
 
 **Cause.** Its room is counted only in bytes, and what the last write failed to save is not recorded.
 
-**Fix.** It is open. Count free inodes as room too, and record that gap.
+**Fix.** Free inodes count as room. A spool leaves a tenth of them, or 100,000, and drops its oldest batches beyond that, with the usual alarm.
+Batches that it fails to write are noted in the name of an empty file, `spool.unsaved-FROM-TO`. The file is made at the start, so renaming it needs no inode and no data block. The next process reports that span as dropped, and does not acknowledge it.
 
-**Test.** `test_ra3_*` in `tests/known/test_samples.py` is expected to fail.
+**Test.** `tests/archive/test_spool_files.py`.
+
+**Cost.** One empty file for each area. A disk that is read-only takes no note either, so there only the running area's problem tells of the danger.

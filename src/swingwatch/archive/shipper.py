@@ -105,7 +105,8 @@ class Shipper:
         self._packer = Packer(self._half, len(context.node.streams))
         context.follow(lambda: self._take_settings(context))
         self._spool = BatchSpool(context.data_dir / "spool", settings)
-        self._ranges = Ranges(self._spool.sizes, self._spool.read_gaps())
+        unsaved = self._spool.read_unsaved()
+        self._ranges = Ranges(self._spool.sizes, merged(self._spool.read_gaps() + unsaved))
         rate = 0.9 * settings.area_bytes_per_s  # a store drops the link of an area that exceeds it
         self._allowances = {node.name: Allowance(rate, 2 * rate) for node in self._stores}
         self._work = {name: Allowance(MESSAGES_PER_S, MESSAGES_PER_S) for name in self._allowances}
@@ -131,6 +132,7 @@ class Shipper:
         self._dropped_ms, self._dropped_at_s = 0, -math.inf
         if oldest := next(iter(self._spool.sizes), None):  # the last process may have told nobody
             self.tell_dropped([s for s in self._ranges.lost if s[1] > oldest.start_ms - SLOT_MS])
+        self.tell_dropped(unsaved)
         self._struggling = self._stopping = False
         self._shipped_at_s = -math.inf
         self._comparing: asyncio.Task[None] | None = None
@@ -483,7 +485,7 @@ class Shipper:
 
     def _finish(self, number: int) -> None:
         name = self._shipments.pop(number).batch.name
-        if self._spool.sizes or self._struggling:
+        if self._spool.sizes or self._struggling or self._spool.problem:
             self._finished.append(name)
             self._spool_work.set()
 
@@ -527,6 +529,7 @@ class Shipper:
 
     async def _tend_spool(self) -> None:
         spool, stopping = self._spool, False
+        await spool.note_unsaved([])
         while not stopping:
             await self._spool_work.wait()
             self._spool_work.clear()
@@ -542,6 +545,10 @@ class Shipper:
                     for number, shipment in self._shipments.items()
                     if shipment.batch.name not in dropped
                 }
+            kept = {shipment.batch.name for shipment in self._shipments.values()}
+            await spool.note_unsaved(
+                [b.name for b in unsaved if b.name in kept and b.name not in spool.sizes]
+            )
             await self._take_up_backlog()
 
     async def _take_up_backlog(self) -> None:

@@ -4,6 +4,8 @@ import asyncio
 import itertools
 import logging
 import math
+import os
+import re
 import time
 from collections.abc import Collection
 from contextlib import suppress
@@ -20,6 +22,8 @@ from swingwatch.files import OWNER_ONLY, make_private, open_private, write_durab
 log = logging.getLogger(__name__)
 
 UNREADABLE_S = 60.0  # a batch is given up once every read of it has failed for this long
+RESERVED_FILES = 100_000  # inodes that it leaves, or a tenth of a smaller disk's
+UNSAVED = ".unsaved"  # an empty file. Its name has the span, as even a full disk takes a new name
 
 
 class BatchSpool:
@@ -31,12 +35,14 @@ class BatchSpool:
     def __init__(self, folder: Path, settings: ArchiveSettings) -> None:
         self.problem, self._is_failing = "", False
         self._folder, self._settings = folder, settings
-        self._gaps_path = folder.with_suffix(".gaps")
+        self._gaps_path, self._marker = folder.with_suffix(".gaps"), folder.with_suffix(UNSAVED)
         self.sizes: dict[BatchName, int] = {}  # oldest first
         self._bytes, self._written_gaps = 0, list[Span]()
         self._give_up_s: dict[BatchName, float] = {}
         with suppress(OSError):  # an area can do without a disk
             make_private(folder.parent)
+            self._marker = next(folder.parent.glob(f"{self._marker.name}*"), self._marker)
+            self._marker.touch(OWNER_ONLY)
         for path in sorted(folder.glob("*.batch")) if folder.exists() else []:
             try:
                 start, end, area, digest = path.stem.split("-")
@@ -57,6 +63,18 @@ class BatchSpool:
         except (OSError, msgspec.DecodeError):
             return [(name.start_ms, name.end_ms) for name in self.sizes]
 
+    def read_unsaved(self) -> list[Span]:
+        """The span of the last `note_unsaved`, which may be an earlier process's."""
+        return [(int(a), int(b)) for a, b in re.findall(r"-(\d+)-(\d+)$", self._marker.name)]
+
+    async def note_unsaved(self, names: Collection[BatchName]) -> None:
+        """These are only in memory, so the next process must tell of their loss."""
+        ends = (min(n.start_ms for n in names), max(n.end_ms for n in names)) if names else ()
+        marker = self._folder.with_suffix("-".join([UNSAVED, *map(str, ends)]))
+        if marker != self._marker:
+            with suppress(OSError):  # `problem` says what is wrong with the disk
+                self._marker = await asyncio.to_thread(self._marker.rename, marker)
+
     async def save(self, batches: list[Batch], gaps: list[Span]) -> set[BatchName]:
         """Makes room first, by dropping the oldest. Returns what it dropped.
 
@@ -64,14 +82,15 @@ class BatchSpool:
         """
         sizes, dropped = {batch.name: len(batch.blob) for batch in batches}, set[BatchName]()
         try:
-            excess = sum(sizes.values()) - await asyncio.to_thread(self._room_bytes)
-            if excess > self._bytes:
+            free_bytes, free_files = await asyncio.to_thread(self._room)
+            excess, excess_files = sum(sizes.values()) - free_bytes, len(sizes) - free_files
+            if excess > self._bytes or excess_files > len(self.sizes):
                 raise OSError("the disk is down to its reserve")
             if self._is_failing:  # the room that it last made has saved nothing
-                excess = 0
+                excess = excess_files = 0
             excess = max(excess, self._bytes + sum(sizes.values()) - self._settings.spool_bytes)
             for name, size in itertools.chain(self.sizes.items(), sizes.items()):
-                if excess <= 0:
+                if excess <= 0 and len(dropped) >= excess_files:
                     break
                 dropped.add(name)
                 excess -= size
@@ -108,10 +127,14 @@ class BatchSpool:
         stem = f"{name.start_ms:015}-{name.end_ms}-{name.area}-{name.digest.hex()}"
         return self._folder / f"{stem}.batch"
 
-    def _room_bytes(self) -> int:
-        """It leaves the reserve twice, so that a store on this disk can still take its backlog."""
+    def _room(self) -> tuple[int, float]:
+        """In bytes and in files. It leaves the reserve twice, so that a store on this disk can
+        still take its backlog."""
         self._folder.mkdir(0o700, parents=True, exist_ok=True)
-        return max(0, room_bytes(self._folder, self._settings, 2))
+        disk = os.statvfs(self._folder)  # one with no fixed number of inodes counts none
+        files = disk.f_favail - min(RESERVED_FILES, disk.f_files // 10)
+        free_files = max(0, files) if disk.f_files else math.inf
+        return max(0, room_bytes(self._folder, self._settings, 2)), free_files
 
     def _write_gaps(self, gaps: list[Span]) -> None:
         if not gaps:

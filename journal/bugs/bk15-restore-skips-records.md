@@ -6,6 +6,11 @@
 
 **Cause.** The backup has them unsealed, and gives those only to a member's disk.
 
-**Fix.** It is open. A restore could pack them into the segments that the surviving ledger names. It must check them against its chain, since they may be of an abandoned history.
+**Fix.** A restore cuts the backup's unsealed records into segments by the keepers' own rule, and gives them to the stores. A segment's name has the hash of its last record, so a ledger with another history never asks for it.
 
-**Test.** `test_bk15_*` in `tests/known/test_samples.py` is expected to fail.
+**What it cannot do.** The ledger's segment in which the backup ends also had later records, which are lost. Its records from before the backup, up to 511, cannot be linked to the chain any more, so the surviving ledger names them as lost.
+The same goes for segments that were cut at other places, after a change of `quota_mib`. A restore into a new folder gives all of them.
+
+**Test.** `tests/cluster/test_restored_stores.py`.
+
+**Cost.** Restored stores have those segments a little before the ledger would have sealed them.

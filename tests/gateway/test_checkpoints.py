@@ -221,5 +221,5 @@ async def test_flows_come_back_whichever_gateway_had_more_of_them(rig, read):
         await sealed_flows.exchange(database, rig.stores, set(rig.stores.sealed))
     await start_empty(rig, read)
     async with asyncio.timeout(PATIENCE_S):
-        while [row[:-1] for row in await table(rig, "flows")] != flows[:-1]:
+        while [row[:-1] for row in await table(rig, "flows")] != flows:
             await asyncio.sleep(0.01)

@@ -2,8 +2,9 @@
 
 import time
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing
+from itertools import chain
 
 from swingwatch.archive.batch import Batch
 from swingwatch.archive.limits import room_bytes
@@ -19,7 +20,11 @@ from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 
 
-def fill_stores(saved: SavedArchive, stores: Sequence[NodeContext]) -> list[str]:
+def fill_stores(
+    saved: SavedArchive,
+    stores: Sequence[NodeContext],
+    more_sealed: Iterable[tuple[str, bytes]] = (),
+) -> list[str]:
     """Adds to what they hold, so it can be repeated. Gives what the backup should have and lacks.
 
     Like any store, each vouches for its ranges only once it has heard the others.
@@ -31,7 +36,7 @@ def fill_stores(saved: SavedArchive, stores: Sequence[NodeContext]) -> list[str]
             )
             for store in stores
         }
-        return _Filling(saved, stores[0], disks).run() if stores else []
+        return _Filling(saved, stores[0], disks).run(more_sealed) if stores else []
 
 
 class _Filling:
@@ -51,7 +56,7 @@ class _Filling:
         self._slots = sorted(kept, reverse=True)
         self._homes: dict[int, list[str]] = {}
 
-    def run(self) -> list[str]:
+    def run(self, more_sealed: Iterable[tuple[str, bytes]]) -> list[str]:
         self._check_room()
         saved, tally, held = self._saved, Tally(), Counter[str]()
         for disk in self._disks.values():  # first, so that a store that is left short knows it
@@ -63,8 +68,9 @@ class _Filling:
                 for area, claims in saved.checklist.promised.items()
                 for claim in claims_within(claims, self._kept_spans(area))
             )
-        for name in saved.sealed_names():
-            if (content := saved.sealed(name)) is not None:
+        copied = ((name, saved.sealed(name)) for name in saved.sealed_names())
+        for name, content in chain(copied, more_sealed):
+            if content is not None:
                 for disk in self._disks.values():
                     disk.sealed.put(name, content)
         for slot in self._slots:

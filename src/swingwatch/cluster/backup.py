@@ -202,7 +202,7 @@ async def _restore_nodes(root: Path, records: LedgerCopy, saved: SavedArchive) -
     expect_restore(here)
     if stores := [context for context in here if context.node.role == "store"]:
         log.info("restoring %s", ", ".join(store.name for store in stores))
-    losses = fill_stores(saved, stores)
+    losses = fill_stores(saved, stores, records.segments_to_come(config.ledger.quota_mib << 20))
     # Last, so that a restore that is cut short starts no ledger. Any other member here copies it.
     if member := next((context for context in here if context.node.role == "ledger"), None):
         log.info("restoring %s", member.name)

@@ -22,8 +22,9 @@ from swingwatch.ledger.etcd import Json, put
 from swingwatch.ledger.events import LoggedEvent, event_writes, with_dropped
 from swingwatch.ledger.process import joining_flags, peer_url
 from swingwatch.ledger.recovery import PATIENCE_S, run_apart
-from swingwatch.ledger.sealed import Summary, catalogue_writes, segment_name
+from swingwatch.ledger.sealed import Segment, Summary, catalogue_writes, segment_name
 from swingwatch.ledger.stored import head_writes, leader_mark, record_writes
+from swingwatch.ledger.upkeep import fill_a_segment
 
 RECORDS_A_WRITE = 64
 HOLDS_MORE = "that backup holds records that this ledger lacks: name a new folder"
@@ -40,6 +41,18 @@ class LedgerCopy(Struct, kw_only=True):
     @property
     def sealed_until(self) -> int:
         return self.segments[-1].last_sequence if self.segments else 0
+
+    def segments_to_come(self, quota_bytes: int) -> Iterator[tuple[str, bytes]]:
+        """Cut as the keepers cut them, for a ledger that has outlived its stores. A name has its
+        last record's hash, so no ledger with another history asks for it."""
+        first = size_bytes = 0
+        for stop, entry in enumerate(self.entries, 1):
+            if fill_a_segment(
+                stop - first, size_bytes := size_bytes + len(entry.body), quota_bytes
+            ):
+                segment = Segment.pack(self.entries[first:stop])
+                yield segment.summary().name, msgspec.msgpack.encode(segment)
+                first, size_bytes = stop, 0
 
 
 async def copy_ledger(ledger: Ledger, before: LedgerCopy, sealed: SealedFiles) -> LedgerCopy:

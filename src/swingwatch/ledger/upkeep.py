@@ -200,17 +200,16 @@ class Upkeep:
         """
         head = await self._ledger.peek_head()
         stop = head.sequence - UNSEALED_RECORDS
-        room_bytes = min(SEGMENT_BYTES, self._quota_bytes * SEALED_ABOVE / 4)
         entries: list[Entry] = []
-        wanted = 0
+        wanted = size_bytes = 0
         while page := await self._ledger.unsealed(wanted, PAGE_RECORDS):
             wanted = page[-1].sequence + 1
             for entry in page:
                 if entry.sequence >= stop:
                     return []
                 entries.append(entry)
-                room_bytes -= len(entry.body)
-                is_whole = room_bytes <= 0 or len(entries) >= SEGMENT_RECORDS
+                size_bytes += len(entry.body)
+                is_whole = fill_a_segment(len(entries), size_bytes, self._quota_bytes)
                 if is_whole and (more := more - 1) < 0:
                     age_s = (head.last_window_end or 0) - max(each.slot.end for each in entries)
                     return [] if 0 <= age_s <= kept_s else entries
@@ -256,6 +255,11 @@ class Upkeep:
         await allow_writes(self._etcd, self._node)
         log.info("etcd has room and a second voter, and takes writes again")
         return True
+
+
+def fill_a_segment(records: int, size_bytes: int, quota_bytes: int) -> bool:
+    most_bytes = min(SEGMENT_BYTES, quota_bytes * SEALED_ABOVE / 4)
+    return size_bytes >= most_bytes or records >= SEGMENT_RECORDS
 
 
 def _checked_segment(entries: list[Entry]) -> Segment:

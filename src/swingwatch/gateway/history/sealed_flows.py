@@ -19,8 +19,8 @@ from swingwatch.gateway.history.rows import checked, insert
 log = logging.getLogger(__name__)
 
 PREFIX = f"{CHECKPOINT_PREFIX}flows-"  # then a span's start, a dot, and its count of periods
-SPAN_S = 6 * 3600  # newer flows can still be had from the samples
-EXCHANGE_EVERY_S = 3600.0
+SPAN_S = 6 * 3600
+EXCHANGE_EVERY_S = 3600.0  # newer flows can still be had from the samples
 
 
 async def keep_exchanging(database: Database, archive: Archive) -> None:
@@ -42,7 +42,7 @@ async def exchange(database: Database, archive: Archive, names: set[str]) -> Non
         if sealed.get(start, 0) > own.get(start, 0):
             content = await archive.get_sealed(f"{PREFIX}{start}.{sealed[start]}")
             await database.run(insert, "flows", msgspec.msgpack.decode(content), "REPLACE")
-        elif own[start] > sealed.get(start, 0) and start < max(own):  # the newest is still growing
+        elif own[start] > sealed.get(start, 0):
             content = await database.run(_packed, start)
             await share(archive, f"{PREFIX}{start}.{own[start]}", content)
 

@@ -6,12 +6,13 @@ from contextlib import AsyncExitStack, suppress
 
 import pytest
 from msgspec.structs import replace
-from support.archive import eventually, open_rig
+from support.archive import be_impatient, eventually, open_rig
 from support.ledger import live_ledger
 
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans
-from swingwatch.archive.links import StoreLinks
+from swingwatch.archive.links import ANSWER_S, StoreLinks
+from swingwatch.archive.store.repair import Repairer
 from swingwatch.cli import replay
 from swingwatch.cluster.certificates import certify_all
 from swingwatch.cluster.description import configure
@@ -20,6 +21,7 @@ from swingwatch.errors import UserError
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.etcd import Etcd
+from swingwatch.nodes.store_marks import SILENT_S, Marks
 from tests.ledger.test_centres import are_level, described, marking, rig  # noqa: F401
 
 pytestmark = pytest.mark.slow
@@ -27,7 +29,10 @@ MAIN, BACKUP = ("store-0", "store-2"), ("store-1", "store-3")
 
 
 @pytest.fixture
-async def centres(rig):  # noqa: F811
+async def centres(rig, monkeypatch):  # noqa: F811
+    """With the real waits, since a busy machine passes for a lost centre under shorter ones."""
+    monkeypatch.setattr("swingwatch.archive.links.ANSWER_S", ANSWER_S)
+    monkeypatch.setattr("swingwatch.nodes.store_marks.SILENT_S", SILENT_S)
     async with marking(rig, *MAIN, *BACKUP):
         await eventually(lambda: are_level(rig))
         yield rig
@@ -79,10 +84,8 @@ async def test_pr1_a_centre_is_alone_only_while_its_ledger_answers(rig, monkeypa
 @pytest.fixture
 async def lay_out(tmp_path, monkeypatch):
     """Gives a site with the stores of a description, none of which runs yet."""
-    monkeypatch.setattr("swingwatch.archive.links.ANSWER_S", 0.5)
-    monkeypatch.setattr("swingwatch.nodes.store_marks.SILENT_S", 1)
-    monkeypatch.setattr("swingwatch.nodes.store_marks.ROUND_S", 0.05)
     async with open_rig(tmp_path, monkeypatch) as site, AsyncExitStack() as stack:
+        be_impatient(site, monkeypatch)
 
         async def lay_out(description):
             site.config = configure(description, None)
@@ -158,3 +161,33 @@ async def test_a_store_that_has_not_read_its_mark_yet_does_not_say_that_it_is_le
     assert not any(centres.stores[name].status().current for name in BACKUP)
     await eventually(lambda: not any(centres.stores[name].is_alone for name in MAIN))
     assert not any(centres.stores[name].status().current for name in BACKUP)
+
+
+async def test_js24_a_centre_that_knows_what_it_lacks_goes_on_and_names_that(lay_out, monkeypatch):
+    async def copy_nothing(*_):
+        return False
+
+    async def note_informed(marks, remove_own_mark=Marks._remove_own_mark):
+        await remove_own_mark(marks)
+        informed[marks] = marks._informed_at
+
+    site, informed = await lay_out(described("lose-main")), {}
+    async with live_ledger(site.root, site.config), AsyncExitStack() as returned:
+        with monkeypatch.context() as slow:
+            slow.setattr(Repairer, "_copy_samples", copy_nothing)
+            slow.setattr(Marks, "_remove_own_mark", note_informed)
+            async with marking(site, *MAIN):
+                site.start(*BACKUP)
+                await site.settled()
+                await site.stop(*BACKUP)
+                await site.store(0, 3)
+                await returned.enter_async_context(marking(site, *BACKUP))
+                await eventually(lambda: sum(map(bool, informed.values())) == 2)
+        await site.store(3, 4)
+        assert await site.ranges() == [(0, 4)]
+        with pytest.raises(MissingSpans) as missing:
+            await site.replayed(0, 4)
+        assert list(map(site.relative, missing.value.spans)) == [(0, 3)]
+        async with marking(site, *MAIN):
+            await eventually(lambda: all(len(site.held(home)) == 4 for home in site.homes()))
+            assert await site.replayed(0, 4) == site.frames(0, 4)

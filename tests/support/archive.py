@@ -257,3 +257,15 @@ async def open_rig(root, monkeypatch, areas=2, standbys=False):
             yield rig
         finally:
             await rig.stop()
+
+
+def be_impatient(rig, monkeypatch):
+    """A stopped store's answer times out early. A running one has the usual time to answer."""
+    ask = StoreLinks.ask
+
+    def ask_impatiently(links, store, request, timeout_s=None):
+        return ask(
+            links, store, request, timeout_s if store in rig.stores else min(timeout_s or 0.5, 0.5)
+        )
+
+    monkeypatch.setattr(StoreLinks, "ask", ask_impatiently)

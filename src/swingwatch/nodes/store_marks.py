@@ -2,15 +2,19 @@
 
 Before a store goes on alone, it marks the other centre's stores as behind, in the ledger. A store
 that is marked cannot do that, so only one centre is ever alone. A store removes its own mark, once
-the others have stopped going alone and it has copied what they took.
+the others have stopped going alone and it has copied what they took. If they are lost before that,
+it is enough to have their ranges and holds, since a replay then names what is missing.
 """
 
 import asyncio
 import logging
 import math
 import time
+from collections.abc import Callable
 from contextlib import suppress
 
+from swingwatch.archive.messages import Polled
+from swingwatch.archive.store.peers import Peer
 from swingwatch.archive.store.server import Store
 from swingwatch.config import NodeContext
 from swingwatch.ledger import keys
@@ -32,6 +36,7 @@ class Marks:
         self._key = keys.behind(context.name)
         self._marked_at = self._seen_at = 0  # the mark's revision, and the next poll's id by then
         self._peers.silent_s, self._peers.unmarked_at_s = SILENT_S, -math.inf
+        self._informed_at = 0  # the revision of the last mark after which it got those
         self._answered_s = time.monotonic()
 
     async def run(self) -> None:
@@ -67,6 +72,8 @@ class Marks:
 
     async def _mark_the_others(self) -> None:
         self._peers.wants_to_be_alone = True
+        if self._informed_at:
+            await self._remove_mark(self._informed_at)
         marks = [put(keys.behind(each.node.name), b"") for each in self._others]
         if (await self._etcd.transact(marks, [written(self._key, 0)])).succeeded:
             log.warning("the other centre's stores take no samples, so this centre goes on alone")
@@ -80,14 +87,35 @@ class Marks:
         self._peers.unmarked_at_s = min(self._peers.unmarked_at_s, asked_s)
         marks = (await self._etcd.range(self._key)).kvs
         self._peers.unmarked_at_s = -math.inf if marks else asked_s
-        if not await self._stand_in_for_neighbours() or not marks:
+        is_placed = await self._stand_in_for_neighbours()
+        if not marks:
             return
         if self._marked_at != marks[0].mod_revision:
             self._marked_at, self._seen_at = marks[0].mod_revision, next(self._peers.links.ids)
-        lacking = [each.node.name for each in self._others if not each.is_copied(self._seen_at)]
-        if not self._peers.links.rule.may_hide(lacking):
-            unchanged = {"key": self._key, "target": "MOD", "mod_revision": self._marked_at}
-            await self._etcd.transact([delete(self._key)], [unchanged | {"result": "EQUAL"}])
+        if self._are_final(lambda peer: peer.copied) and is_placed:
+            await self._remove_mark(self._marked_at)
+        elif self._are_final(self._with_the_same_holds):
+            self._informed_at = self._marked_at
+
+    def _with_the_same_holds(self, peer: Peer) -> Polled | None:
+        is_same = peer.latest and peer.latest.holds_digest == self._store.disk.holds.digest
+        return peer.latest if is_same and self._peers.current else None
+
+    def _are_final(self, poll_of: Callable[[Peer], Polled | None]) -> bool:
+        """Whether enough of those came after the mark, from stores that took no more alone."""
+        polls = ((each.node.name, poll_of(each)) for each in self._others)
+        return not self._peers.links.rule.may_hide(
+            name
+            for name, poll in polls
+            if not (poll and poll.id >= self._seen_at and poll.current)
+            or poll.wants_to_be_alone
+            or poll.more_promises
+        )
+
+    async def _remove_mark(self, revision: int) -> None:
+        unchanged = {"key": self._key, "target": "MOD", "mod_revision": revision}
+        await self._etcd.transact([delete(self._key)], [unchanged | {"result": "EQUAL"}])
+        self._informed_at = 0
 
     async def _stand_in_for_neighbours(self) -> bool:
         """Two stores can go on without their centre's third, so they copy what that has missed.

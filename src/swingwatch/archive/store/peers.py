@@ -36,12 +36,6 @@ class Peer:
     is_unsaved: bool = False  # its last promises could not be written, so `latest` is out of date
     copied: Polled | None = None  # the last poll of which all was copied that belongs here
 
-    def is_copied(self, after_id: int) -> bool:
-        """As of a later poll than that one, at which it took nothing alone any more."""
-        if (poll := self.copied) is None or poll.id < after_id:
-            return False
-        return poll.current and not (poll.wants_to_be_alone or poll.more_promises)
-
 
 class StorePeers:
     def __init__(self, context: NodeContext, disk: StoreDisk, legacy: Legacy | None = None) -> None:

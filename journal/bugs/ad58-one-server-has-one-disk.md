@@ -8,4 +8,6 @@
 
 **Open.** No fix is possible with one disk: whatever is written only to it is gone with it. Refusing to acknowledge there would end replays' guarantees against crashes and damaged files, and save nothing. With several disks, each `data/store-N` can be a symbolic link to one of its own, and the loss of one disk then loses nothing. The manual now says both.
 
+**Fix, in part.** `acknowledged` gives `machines`, the fewest that hold each sample, which is 1 if all stores are on loopback addresses. `test_ad58_*` in `tests/archive/test_sites.py` has that.
+
 **Test.** `test_stores_whose_folders_link_to_other_disks_survive_the_loss_of_one` in `tests/archive/test_faults.py`. `test_ad58_*` in `tests/known/test_admitted_storage.py` is expected to fail.

@@ -6,6 +6,12 @@
 
 **Cause.** To bound the number of ranges, `archive/packer.py` bridges a gap that ends within `GAP_SPACING_MS` of another, even one that is much longer than the first.
 
-**Fix.** It is open.
+**Fix, in part.** Only gaps of under 1 s are bridged now.
 
-**Test.** `test_js43_*` in `tests/known/test_samples_replay.py` is expected to fail.
+**Still open** for those. Showing each lost frame would take up to a range for every second frame, and every store keeps and exchanges all ranges.
+
+**Tried.** Allowing a burst of twelve gaps gave a lossy stream 16 ranges in 20 s in place of 5, and still hid gaps after the burst.
+
+**Test.** `test_js43_*` in `tests/archive/test_shipping.py`. The one in `tests/known/test_samples_replay.py` shows what is open.
+
+**Cost.** A stream that keeps stopping for a second has up to five times as many ranges.

@@ -222,3 +222,15 @@ async def test_a_large_area_keeps_its_samples_while_the_stores_are_away(rig, mon
     await rig.settled()
     await rig.deliver()
     assert await rig.frames_found(0, 6) == 5 * 6 * 60, shipper.problems()
+
+
+async def test_js43_an_outage_soon_after_a_lost_frame_is_in_no_range(rig):
+    rig.start()
+    for span_s in ((0, 1), (1.1, 2)):
+        rig.shipper().add(rig.run_of(*span_s))
+    await rig.store(5, 7)
+
+    async def shows_both_gaps():
+        return await rig.ranges() == [(0, 1), (1.1, 2), (5, 7)]
+
+    await eventually(shows_both_gaps)

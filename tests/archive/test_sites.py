@@ -5,7 +5,7 @@ from support.archive import eventually, open_rig
 
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import UncertainRanges
-from swingwatch.archive.placement import failure_domains, homes
+from swingwatch.archive.placement import failure_domains, fewest_machines, homes
 from swingwatch.cluster.certificates import certify_all
 from swingwatch.cluster.description import Simulated, configure
 from swingwatch.cluster.local import describe_local, private_loopback_subnet
@@ -69,3 +69,10 @@ async def test_a_site_that_is_alone_acknowledges_nothing_until_another_is_back(r
     assert not (await rig.archive.health()).acknowledging
     rig.start("store-2")
     await rig.deliver()
+
+
+def test_ad58_stores_on_one_server_count_as_one_machine():
+    assert fewest_machines(config := in_sites(SITES)) == 1
+    for node in config.with_role("store"):
+        node.host = f"198.51.100.{node.number}"
+    assert fewest_machines(config) == 2

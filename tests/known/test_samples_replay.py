@@ -3,9 +3,9 @@
 from support.known import xfail_always
 
 
-@xfail_always(reason="JS43: a gap that ends within 5 s of another is shown as acknowledged")
-async def test_js43_an_outage_soon_after_a_lost_frame_is_in_no_range(stores):
-    for span_s in ((0, 1), (1.1, 2)):
-        stores.shipper().add(stores.run_of(*span_s))
-    await stores.store(5, 7)
-    assert not any(start_s < 3 < end_s for start_s, end_s in await stores.ranges())
+@xfail_always(reason="JS43: a gap of under 1 s soon after another is shown as acknowledged")
+async def test_js43_every_gap_of_a_lossy_stream_is_shown(stores):
+    for second in range(30):
+        stores.shipper().add(stores.run_of(second, second + 0.5))
+    await stores.store(30, 31)
+    assert len(await stores.ranges()) == 31

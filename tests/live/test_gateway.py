@@ -14,8 +14,9 @@ def fetch(url):
 
 
 def longest_range(area):
-    ranges = json.loads(fetch(f"{area}/acknowledged"))["ranges"]
-    return max(ranges, key=lambda span: span[1] - span[0])
+    answer = json.loads(fetch(f"{area}/acknowledged"))
+    assert answer["machines"] == 1
+    return max(answer["ranges"], key=lambda span: span[1] - span[0])
 
 
 def test_both_gateways_serve_the_same_bytes_and_identities(cluster, published):

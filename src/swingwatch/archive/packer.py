@@ -29,7 +29,8 @@ STRAGGLER_MS = 400  # a batch waits for a stream that is at most this far behind
 HELD_S = 2 * STRAGGLER_MS / 1000  # the spread of streams that are that close to the rest
 SILENT_S = 7.0  # a stream is connected afresh after 5 s, and is packed up to 2 s later
 LATEST_MS = 60_000  # a stream that is further behind enters no window, and is not waited for
-GAP_SPACING_MS = 5000  # a gap this soon after another is bridged, which bounds the ranges
+GAP_SPACING_MS = 5000  # a short gap this soon after another is bridged, which bounds the ranges
+SHORT_GAP_MS = 1000
 GROUP_S = 200  # frames further apart than this go in different batches
 CONTENT_BYTES = 1 << 20
 SPANS_KEPT = 64
@@ -172,7 +173,7 @@ class Packer:
             gap_ms = start_ms - stream.end_ms
             crowded = gap_ms > 0 and 0 <= start_ms - stream.gap_ms < GAP_SPACING_MS
             if abs(gap_ms) <= max(period_s * 500, stream.slack_ms) or (
-                crowded and gap_ms < GAP_SPACING_MS
+                crowded and gap_ms < SHORT_GAP_MS
             ):
                 start_ms = stream.end_ms
             elif gap_ms > 0 and stream.end_ms:

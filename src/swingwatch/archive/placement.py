@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from typing import Final
 
 from swingwatch.config import ClusterConfig, Node
+from swingwatch.net.addresses import is_loopback
 
 COPIES: Final = 3
 COPIES_TO_ACKNOWLEDGE: Final = 2
@@ -46,6 +47,12 @@ def centres(config: ClusterConfig) -> list[str]:
     can_go_on = all(writable[site] >= COPIES_TO_ACKNOWLEDGE and votes[site] for site in sites)
     is_even = all(site and 2 * count <= len(members) for site, count in votes.items())
     return sites if len(sites) == 2 and can_go_on and is_even else []
+
+
+def fewest_machines(config: ClusterConfig) -> int:
+    """That hold an acknowledged sample. `up` only pretends that its stores have one each."""
+    hosts = {"" if is_loopback(node.host) else node.host for node in config.with_role("store")}
+    return min(COPIES_TO_ACKNOWLEDGE, len(hosts))
 
 
 def has_witness(config: ClusterConfig) -> bool:

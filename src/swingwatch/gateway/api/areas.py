@@ -11,6 +11,7 @@ from aiohttp import web
 from msgspec import Meta
 
 from swingwatch.archive.export import Format, area_files, stream_export, zipped
+from swingwatch.archive.placement import fewest_machines
 from swingwatch.arrays import RATE_HZ, Floats
 from swingwatch.gateway.api.downloads import DOWNLOADS, download
 from swingwatch.gateway.api.routes import (
@@ -51,10 +52,12 @@ WAVEFORMS = {
 Traces = Annotated[int, Meta(ge=0, le=MOST_TRACES)]
 
 
-@routes.add("/v1/areas/{area}/acknowledged", {"ranges": [[float]]})
+@routes.add("/v1/areas/{area}/acknowledged", {"ranges": [[float]], "machines": int})
 async def acknowledged(gateway: Gateway, area: Whole) -> object:
-    """The half-open spans of raw samples that are promised for 24 h."""
-    return {"ranges": await gateway.archive.acknowledged(area)}
+    """The half-open spans of raw samples that are promised for 24 h. At least `machines` machines
+    hold each. If that is 1, they may not survive the loss of its disk."""
+    ranges = await gateway.archive.acknowledged(area)
+    return {"ranges": ranges, "machines": fewest_machines(gateway.context.config)}
 
 
 @routes.add("/v1/areas/{area}/samples", "application/octet-stream", at_once=None)

@@ -21,7 +21,7 @@ from swingwatch.errors import UserError
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.etcd import Etcd
-from swingwatch.nodes.store_marks import SILENT_S, Marks
+from swingwatch.nodes.store_marks import ROUND_S, SILENT_S, Marks
 from tests.ledger.test_centres import are_level, described, marking, rig  # noqa: F401
 
 pytestmark = pytest.mark.slow
@@ -33,6 +33,7 @@ async def centres(rig, monkeypatch):  # noqa: F811
     """With the real waits, since a busy machine passes for a lost centre under shorter ones."""
     monkeypatch.setattr("swingwatch.archive.links.ANSWER_S", ANSWER_S)
     monkeypatch.setattr("swingwatch.nodes.store_marks.SILENT_S", SILENT_S)
+    monkeypatch.setattr("swingwatch.nodes.store_marks.ROUND_S", ROUND_S)
     async with marking(rig, *MAIN, *BACKUP):
         await eventually(lambda: are_level(rig))
         yield rig

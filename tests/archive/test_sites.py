@@ -72,7 +72,8 @@ async def test_a_site_that_is_alone_acknowledges_nothing_until_another_is_back(r
 
 
 def test_ad58_stores_on_one_server_count_as_one_machine():
-    assert fewest_machines(config := in_sites(SITES)) == 1
+    config = in_sites(SITES)
+    assert fewest_machines(config) == 1
     for node in config.with_role("store"):
         node.host = f"198.51.100.{node.number}"
     assert fewest_machines(config) == 2

@@ -6,6 +6,8 @@
 
 **Cause.** Such a sample is sent as 0 A, which an area takes for lost.
 
-**Fix.** It is open. A faint current could stand in for it.
+**Fix.** A measured zero is played as 1 W.
 
-**Tests.** `test_ct13_` in `tests/known/test_inputs.py`.
+**Tests.** `test_ct13_` in `tests/phasor/test_round_trip.py`.
+
+**Cost.** None was measured.

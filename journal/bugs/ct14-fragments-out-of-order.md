@@ -6,6 +6,8 @@
 
 **Cause.** Fragments are joined in their order of capture.
 
-**Fix.** It is open. They could be joined by their offsets.
+**Fix.** Each IPv4 datagram's fragments wait until all have come, and are then read once, by their offsets.
 
-**Tests.** `test_ct14_` in `tests/known/test_inputs.py`.
+**Tests.** `tests/phasor/test_fragments.py`.
+
+**Cost.** A datagram that lacks a fragment is dropped whole, as its receiver would have done. IPv6 fragments are still read in their order of capture.

@@ -9,3 +9,5 @@
 **Fix.** It is open. Hosts could be compared by their addresses, or areas could report which devices they read.
 
 **Test.** `test_js16_*` in `tests/known/test_damping.py` is expected to fail.
+
+**Considered.** Looking the names up in `init` would not end it. The operator's machine may not know them, and one private address can be two devices in two substations' networks.

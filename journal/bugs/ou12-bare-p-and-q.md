@@ -6,6 +6,8 @@
 
 **Cause.** Those words count only with a unit.
 
-**Fix.** It is open. They could be refused as powers whose unit is unclear.
+**Fix.** The warning says that the column may be a power, and that a map can give its quantity and unit. It cannot be read without that, as it may be in MW, in watts or per unit.
 
-**Tests.** `test_ou12_` in `tests/known/test_inputs.py`.
+**Rejected.** A refusal would stop files whose frequencies 0.7.0 read.
+
+**Tests.** `test_ou12_` in `tests/phasor/test_brackets.py`.

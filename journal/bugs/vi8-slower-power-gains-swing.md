@@ -6,6 +6,10 @@
 
 **Cause.** `TimeGrid.beside` interpolates, and the search for fast swings takes those values for measured ones.
 
-**Fix.** It is open. It came with the fix of CT12, which stays because the old bug hid a real danger: a power with times of its own was not watched.
+**Fix.** A table gives each signal to that search on the even grid of its own times (`Table.at_own_rates`), as streams of several rates do. Slow swings still use the interpolated values, which are in step with the station's angle. The bug came with the fix of CT12.
 
-**Test.** `test_vi8_*` in `tests/known/test_inputs_powers.py` is expected to fail.
+**Rejected.** A better interpolation would leave a smaller image, and a claim to watch frequencies that the signal cannot hold.
+
+**Test.** `test_vi8_` in `tests/phasor/test_round_trip.py`, for MW and voltage at five rates.
+
+**Cost.** Each span's leading columns are read once more. A signal whose own times are uneven is still interpolated.

@@ -6,6 +6,8 @@
 
 **Cause.** `(A)` is read as a unit before `_read_names` sees it.
 
-**Fix.** It is open.
+**Fix.** A letter that could be a unit is a name if the same heading of a frequency or of MW also comes with a letter that is no unit. That covers `(S)` and `(W)` beside `(N)` too.
 
-**Test.** `test_vi9_*` in `tests/known/test_inputs_powers.py` is expected to fail.
+**Test.** `test_vi9_` in `tests/phasor/test_brackets.py`.
+
+**Cost.** None was measured.

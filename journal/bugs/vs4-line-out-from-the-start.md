@@ -6,6 +6,10 @@
 
 **Cause.** With no live level known, `_drop_dead` in `detection/dead_voltages.py` takes a voltage for dead only if its noise is nearly white. The induced voltage so becomes that station's live level.
 
-**Fix.** It is open. A voltage could count towards a swing's size only if it stands out from its own ambient level.
+**Fix.** A voltage whose ambient level is over 0.15% counts towards another signal's swing only if it stands out from that level, as a swing of its own would have to.
 
-**Test.** `test_vs4_` in `tests/known/test_swings.py`.
+**Rejected.** A looser test of the noise's spectrum would still pass a fainter or smoother noise.
+
+**Test.** `test_vs4_` in `tests/estimator/test_every_signal.py`.
+
+**Cost.** On so noisy a live bus, a swing under four times its ambient level has no size in voltage.

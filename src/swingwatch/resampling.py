@@ -13,12 +13,15 @@ KAISER_BETA = 8.0
 BRIDGED_S = 0.07  # a gap this short spoils only the samples in it
 
 
-def resample(values: Floats, rate: int, to: int = RATE_HZ, angles: int = 0) -> Floats:
+def resample(
+    values: Floats, rate: int, to: int = RATE_HZ, angles: int = 0, sharpness: int = 1
+) -> Floats:
     """[sensor, sample] over whole seconds. The filter is symmetric, so phases are kept.
 
     Past the ends of the data it sees the data's point reflection, which continues value and
     slope. That stands in for frames that have not come yet, so a window need not wait for them.
-    The last so many rows are wrapped `angles`. Single precision stays single.
+    The last so many rows are wrapped `angles`. Single precision stays single. `sharpness` makes
+    the filter so many times as long.
     """
     if rate == to:
         return values
@@ -27,7 +30,7 @@ def resample(values: Floats, rate: int, to: int = RATE_HZ, angles: int = 0) -> F
     result = np.empty((len(values), values.shape[1] // rate * to), values.dtype)
     period, has_gaps = rate // gcd(rate, to), np.empty(len(values), np.bool_)
     kernel = resample_singles if is_single else resample_doubles
-    kernel(values, _taps(rate, to), period, len(values) - angles, result, has_gaps)
+    kernel(values, _taps(rate, to, sharpness), period, len(values) - angles, result, has_gaps)
     if len(rows := has_gaps.nonzero()[0]):
         spoiled = _spoiled(np.isnan(values[rows]), rate, to, result.shape[1])
         result[rows] = np.where(spoiled, np.nan, result[rows])
@@ -51,12 +54,13 @@ def _reach(rate: int, to: int) -> int:
 
 
 @lru_cache(maxsize=16)
-def _taps(rate: int, to: int) -> Floats:
+def _taps(rate: int, to: int, sharpness: int = 1) -> Floats:
     """[output, input], up to the next instant that both rates have."""
-    slower, reach, shared = min(rate, to), _reach(rate, to), gcd(rate, to)
+    slower, reach, shared = min(rate, to), sharpness * _reach(rate, to), gcd(rate, to)
     inputs, outputs = np.arange(-reach, rate // shared + reach), np.arange(to // shared)[:, None]
     offsets = inputs - outputs * rate / to
-    taps = low_pass_taps(offsets, slower / rate / 2, ZERO_CROSSINGS * rate / slower, KAISER_BETA)
+    width = sharpness * ZERO_CROSSINGS * rate / slower
+    taps = low_pass_taps(offsets, slower / rate / 2, width, KAISER_BETA)
     return np.where(abs(taps) < 1e-15, 0, taps)  # the sinc's zeros, which the kernel skips
 
 

@@ -210,3 +210,13 @@ def test_vs3_each_streams_readings_say_which_of_the_areas_rows_they_are():
         sensors, lines = own.places
         np.testing.assert_allclose(samples[sensors], 60 + own.hz, atol=1e-4)
         np.testing.assert_allclose(terminals.mw[lines], own.mw, rtol=1e-4)
+
+
+@pytest.mark.parametrize(("noise_v", "memory"), [(30, 0.8), (10, 0.8), (10, 0.95)])
+def test_vs4_a_line_that_was_out_from_the_start_adds_no_voltage_to_a_swing(noise_v, memory):
+    fleet = Fleet(seconds=110)
+    fleet.values[1, :LINE] = 500 + noise_v * lfilter([0.6], [1, -memory], fleet.noise(2))
+    fleet.values[1, LINE:HZ] = 0
+    fleet.swing(0, "mw", 0.7, 90, share=0.2)
+    fits = fleet.fits(range(28, 111, 2))[-6:]
+    assert max(fit.swings["voltage_pct"].max() for fit in fits) < 0.25

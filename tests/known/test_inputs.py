@@ -1,9 +1,7 @@
 """Open bugs in the ways by which samples come in."""
 
-import dpkt
 import numpy as np
-import pytest
-from support.forms import EPOCH, SOURCE, T, metered, pcapng
+from support.forms import EPOCH, SOURCE, T, metered
 from support.known import xfail_always
 from support.pmu import fed
 
@@ -19,14 +17,11 @@ from swingwatch.phasor.codec.data import Layout
 from swingwatch.phasor.codec.mapped import with_map
 from swingwatch.phasor.decoder import StreamDecoder
 from swingwatch.phasor.export import as_csv
-from swingwatch.phasor.power import believable_terminals
 from swingwatch.phasor.raw import RawRun
-from swingwatch.phasor.readers.capture import frames_in_capture
 from swingwatch.phasor.readers.frames import FrameStore
 from swingwatch.phasor.readers.labels import read_label
 from swingwatch.phasor.readers.scratch import Scratch
 from swingwatch.phasor.waiting import settled_runs
-from swingwatch.simulator.playback import Playback, unpack
 
 ASH = metered(SOURCE)
 LINE = Phasor("V1"), Phasor("I1", True)
@@ -79,50 +74,9 @@ def test_js56_a_stream_that_cannot_be_asked_is_read_after_a_short_gap():
     assert fed(decoder, *sent[240:270])
 
 
-@xfail_always(reason="WA5: CFG-3 is asked for only to settle names and components")
-def test_wa5_cfg3_is_asked_for_as_it_may_correct_a_current():
-    (decoder := StreamDecoder(heeds_gaps=True)).feed([encode_configuration(stream())])
-    assert decoder.needs_cfg3
-
-
-@xfail_always(reason="CT13: a measured zero is sent as a lost current is")
-def test_ct13_playback_keeps_measured_zeros(tmp_path):
-    columns = {"time": T, "F": ASH["f"], "MW": ASH["mw"] * (T % 2 < 1)}
-    unpack(read(columns, zeros="measured"), tmp_path)
-    volts, angle_rad, power = Playback(tmp_path).phasors(0, 1)
-    sent = np.array([power.real, power.imag, volts / 1000, angle_rad])
-    assert np.isfinite(believable_terminals(sent, 30)[0]).all()
-
-
-@xfail_always(reason="CT16: a table has one grid for all its stations")
-def test_ct16_a_slower_station_of_a_table_lacks_no_samples():
-    slow = np.c_[ASH["f"], np.nan * T].ravel()
-    columns = {"time": np.arange(3600) / 60, "Ash F": slow, "Elm F": np.tile(metered(0)["f"], 2)}
-    (own,) = read(columns).readings(0, 10, 20)
-    assert np.isfinite(own.hz).all()
-
-
-@pytest.mark.parametrize("order", [(2, 1, 0), (0, 0, 1, 1, 2, 2)])
-@xfail_always(reason="CT14: IP fragments are joined in their order of capture")
-def test_ct14_ip_fragments_are_joined_by_their_offsets(tmp_path, order):
-    frame = encode_configuration(stream())
-    datagram = bytes(dpkt.udp.UDP(sport=4713, dport=4713, ulen=len(frame) + 8, data=frame))
-    packets = [dpkt.ip.IP(id=1, p=17, data=datagram[40 * n :][:40]) for n in order]
-    for n, packet in zip(order, packets, strict=True):
-        packet.mf, packet.offset = n < 2, 5 * n
-    found = frames_in_capture(pcapng(tmp_path / "a.pcapng", [list(map(bytes, packets))]))
-    assert frame in [each for *_, own in found for each in own]
-
-
 @xfail_always(reason="OU13: a terminal is known by its MW")
 def test_ou13_mvar_is_watched_without_mw():
     assert read({"time": T, "F": ASH["f"], "SVC (Mvar)": ASH["mw"]}).terminal_names(0)
-
-
-@xfail_always(reason="CT17: playback has at least 30 frames a second")
-def test_ct17_playback_keeps_a_rate_of_25(tmp_path):
-    unpack(read({"time": T * 1.2, "F": ASH["f"]}), tmp_path)
-    assert Playback(tmp_path).rate(0) == 25
 
 
 @xfail_always(reason="CT11: a table has the status word that the area went by")

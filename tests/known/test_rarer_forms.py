@@ -4,8 +4,6 @@ import errno
 import shutil
 from pathlib import Path
 
-import pytest
-from support.forms import SOURCE, T, metered
 from support.known import xfail_always
 
 import swingwatch
@@ -15,15 +13,6 @@ from swingwatch.cluster.in_force import InForce
 from swingwatch.estimator.certify.sources import find_source
 from swingwatch.estimator.flows import Flow
 from swingwatch.gateway.tokens import add_token, holder_of
-from swingwatch.offline.study import Options, Study
-
-
-@xfail_always(reason="VX2: bracket beside a heading is a line")
-@pytest.mark.parametrize("form", ["target", "AGC setpoint", "high limit", "quality code"])
-def test_vx2_a_bracket_beside_the_bare_heading_is_no_line(form):
-    ash = metered(SOURCE)
-    columns = {"time": T, "Ash F": ash["f"], "Ash MW": ash["mw"], f"Ash MW ({form})": 300 + T // 4}
-    assert len(Study([columns], Options()).recording.terminal_names(0)) == 1
 
 
 @xfail_always(reason="VX3: circuits with a pmu each")

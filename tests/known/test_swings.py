@@ -1,6 +1,5 @@
 import numpy as np
 import pytest
-from scipy.signal import lfilter
 from support.known import xfail_always
 from support.loud_grid import kinds_by_age
 
@@ -8,7 +7,6 @@ import swingwatch
 from bench.detection.band_trials import first_word, ordinary_day
 from bench.detection.bands import Day
 from bench.detection.signals import ambient_mhz, rung_by_noise_mhz, watch
-from swingwatch.arrays import Readings
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.certify.sources import find_source
 from swingwatch.estimator.flows import Flow
@@ -134,17 +132,3 @@ def test_wa11_a_grid_of_50_hz_is_no_island_of_one_of_60_hz(tmp_path):
 def test_vs2_a_loud_mode_that_turns_unstable_is_growing_by_twice_the_large_size():
     kinds = kinds_by_age(76, 0.25, 6, lambda age_s: 4 * np.exp(0.03 * age_s))  # up to 40 mHz
     assert GROWING in kinds.values()
-
-
-@xfail_always(reason="VS4: filtered noise is taken for a live voltage if no level is known")
-def test_vs4_a_line_that_was_out_from_the_start_adds_no_voltage_to_a_swing():
-    rng, time_s = np.random.default_rng(0), np.arange(110 * 30) / 30
-    hz, kv = rng.normal(60, 3e-4, (3, len(time_s))), rng.normal(230, 0.01, (3, len(time_s)))
-    hz[0] += 0.009 * (time_s > 90) * np.sin(2 * np.pi * 0.7 * time_s)
-    kv[1] = 0.87 + 0.05 * lfilter([0.6], [1, -0.8], rng.normal(size=len(time_s)))
-    monitor = Monitor()
-    for end in range(28, 111, 2):
-        own_hz, own_kv = (each[:, (end - 28) * 30 : end * 30].copy() for each in (hz, kv))
-        readings = Readings(30, ("A", "B", "C"), (), own_hz, None, own_kv, own_kv[:0], own_kv[:0])
-        fit = monitor.observe(end, own_hz, None, readings=[readings])
-    assert fit.swings["voltage_pct"].max() < 0.25

@@ -14,6 +14,8 @@ from swingwatch.phasor.codec.configuration import (
     encode_configuration,
 )
 from swingwatch.phasor.codec.data import Layout
+from swingwatch.phasor.codec.framing import Kind
+from swingwatch.phasor.decoder import StreamDecoder
 from swingwatch.phasor.export import as_csv
 from swingwatch.phasor.readers.frames import FrameStore
 from swingwatch.phasor.readers.scratch import Scratch
@@ -99,3 +101,13 @@ def test_ct19_namesakes_keep_their_columns_when_they_move(tmp_path):
     for area, kv in enumerate([100, 200]):
         (found,) = replayed(store, tmp_path).readings(area, EPOCH, EPOCH + 60)
         np.testing.assert_allclose(found.voltage_kv, kv)
+
+
+@pytest.mark.parametrize("correction", [{"float_scale": 5}, {"angle_offset_rad": 1}, {}])
+def test_wa5_cfg3_is_asked_for_and_used_if_it_corrects_a_current(correction):
+    decoder = StreamDecoder(heeds_gaps=True)
+    decoder.feed([encode_configuration(LINE.configuration)])
+    assert decoder.needs_cfg3
+    corrected = layout(Phasor("V1"), Phasor("I1", True, **correction)).configuration
+    decoder.feed([encode_configuration(corrected, Kind.CFG3)])
+    assert (decoder.needs_cfg3, decoder.has_cfg3) == (False, bool(correction))

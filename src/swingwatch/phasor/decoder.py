@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from swingwatch.phasor.changes import edges, outline
 from swingwatch.phasor.codec.components import leaves_a_choice
-from swingwatch.phasor.codec.configuration import Configuration, is_map
+from swingwatch.phasor.codec.configuration import Configuration, has_currents, is_corrected, is_map
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import (
     FIRST_FRAGMENT,
@@ -55,7 +55,7 @@ class StreamDecoder:
         self._heeds_change_bit, self._heeds_gaps = heeds_change_bit, heeds_gaps
         self.configuration = self._map = b""
         self.wants_configuration = True  # until it comes, frames are given out as unreadable
-        self.needs_cfg3 = False  # to settle which phasors to read, or whose a station is
+        self.needs_cfg3 = False  # to settle how to read its phasors, or whose a station is
         self.error = ""  # what was wrong with the last configuration frame
         self.requests = Requests()
         self.frames_seen = self.stale_answers = self._passed_over = 0
@@ -261,9 +261,15 @@ class StreamDecoder:
         self._is_interrupted, old = False, self.configuration
         if not is_same:
             self._rule_on_change(is_cut_off=True)
-        if not is_same or (kind_of(configuration) == Kind.CFG3 and not self.has_cfg3):
+        is_first_cfg3 = kind_of(configuration) == Kind.CFG3 and not self.has_cfg3
+        if is_same and is_first_cfg3 and self.needs_cfg3 and not self._adds_to(old, configuration):
+            self.needs_cfg3 = False  # its longer names would not match the user's settings
+        elif not is_same or is_first_cfg3:
             self.configuration = configuration  # CFG-2 says less than CFG-3
-            self.needs_cfg3 = self._says_too_little(configuration)
+            own = layout_of(configuration).configuration
+            self.needs_cfg3 = self._says_too_little(configuration) or (
+                not self.has_cfg3 and has_currents(own)
+            )
         self._frame_bytes, self._bits = layout_of(configuration).frame_bytes, bits
         if not is_same and self._heeds_change_bit:
             self._change = old, asked
@@ -335,12 +341,18 @@ class StreamDecoder:
             any(leaves_a_choice(s.phasors) for s in stations) or self._lacks_names(configuration)
         )
 
+    def _adds_to(self, cfg2: bytes, cfg3: bytes) -> bool:
+        forms = layout_of(cfg2).configuration, layout_of(cfg3).configuration
+        return self._says_too_little(cfg2) or is_corrected(*forms)
+
     def _is_step_down(self, configuration: bytes) -> bool:
         """Whether it is a CFG-2 from a live device whose CFG-3 is worth waiting for."""
         if not (self._heeds_gaps and self.has_cfg3) or self._passed_over == MAX_PASSED_OVER:
             return False
         is_cfg2 = kind_of(configuration) == Kind.CFG2
-        return is_cfg2 if self._is_asked else self._says_too_little(configuration)
+        earlier, own = self._forms.get(Kind.CFG2), layout_of(self.configuration).configuration
+        is_needed = self._says_too_little(configuration) or (earlier and is_corrected(earlier, own))
+        return is_cfg2 and bool(self._is_asked or is_needed)
 
     def _is_same(self, configuration: bytes) -> bool:
         """Whether it describes the layout in use. Some devices send both CFG-2 and CFG-3."""

@@ -7,6 +7,7 @@ from contextlib import suppress
 
 from swingwatch.errors import UserError
 from swingwatch.phasor.codec.components import leaves_a_choice
+from swingwatch.phasor.codec.configuration import has_currents, is_corrected
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import (
     LAST_FRAGMENT,
@@ -62,11 +63,14 @@ def _visit(host: str, port: int, idcode: int, may_ask_cfg3: bool) -> tuple[bytes
     with socket.create_connection((host, port), ANSWER_S) as link:
         configuration = b"".join(ask(Command.SEND_CFG2, Kind.CFG2, is_whole, ANSWER_S / 2)[:1])
         idcode = idcode_of(configuration) if configuration else idcode
-        stations = layout_of(configuration).configuration.stations if configuration else ()
-        if may_ask_cfg3 and (not stations or any(leaves_a_choice(s.phasors) for s in stations)):
-            wait_s = CFG3_ANSWER_S if stations else ANSWER_S
-            parts = ask(Command.SEND_CFG3, Kind.CFG3, is_whole, wait_s)
-            configuration = b"".join(parts) if parts and is_whole(parts) else configuration
+        cfg2 = layout_of(configuration).configuration if configuration else None
+        is_plain = cfg2 and not any(leaves_a_choice(own.phasors) for own in cfg2.stations)
+        if may_ask_cfg3 and not (cfg2 and is_plain and not has_currents(cfg2)):
+            parts = ask(Command.SEND_CFG3, Kind.CFG3, is_whole, CFG3_ANSWER_S if cfg2 else ANSWER_S)
+            if parts and is_whole(parts):
+                cfg3 = layout_of(b"".join(parts)).configuration
+                if not (cfg2 and is_plain) or is_corrected(cfg2, cfg3):
+                    configuration = b"".join(parts)
         if not configuration:
             raise FrameError(f"it sent no configuration for IDCODE {idcode}: give HOST:PORT/IDCODE")
         frames = ask(Command.START, Kind.DATA, lambda own: len(own) >= DRAFTED_FRAMES, ANSWER_S)

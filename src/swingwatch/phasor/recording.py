@@ -5,13 +5,13 @@ import logging
 import math
 import re
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, Floats, Readings, Terminals
+from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats, Readings, Terminals
 from swingwatch.errors import UserError
 from swingwatch.phasor.area_notes import noted_areas
 from swingwatch.phasor.names import folded, shown, some_of
@@ -153,44 +153,62 @@ class Recording:
         return [at for at, row in enumerate(self._rows[area]) for _ in row.line_ends.names]
 
     def rate(self, area: int) -> int:
-        """Of its fastest source, and RATE_HZ at least."""
+        """Of its fastest source."""
         spans = ((s, rows, math.floor(s.spans[0][0])) for s, (_, rows) in self._parts[area].items())
-        firsts = (source.readings(rows, at_s, at_s + 1) for source, rows, at_s in spans)
-        return max([RATE_HZ, *(own.rate for own in firsts if own)])
+        firsts = (
+            own
+            for source, rows, at_s in spans
+            for own in (
+                source.readings(rows, at_s, at_s + 1),
+                *source.at_own_rates(rows, at_s, at_s + WINDOW_S),
+            )
+        )
+        return max((own.rate for own in firsts if own), default=RATE_HZ)
 
     def as_given(self, area: int, quantity: str, start_s: int, end_s: int, rate: int) -> Floats:
         """That field of `Readings` at any rate, with the rows of `samples` or `terminals`."""
-        count, parts = len(self._rows[area]), {s: (r, p) for s, (p, r) in self._parts[area].items()}
-        if quantity in ("mw", "mvar"):
-            count, parts = len(self.terminal_names(area)), self._line_ends(area, start_s, end_s)
+        is_power = quantity in ("mw", "mvar")
+        count = len(self.terminal_names(area) if is_power else self._rows[area])
         merged = np.full((count, (end_s - start_s) * rate), np.nan)
-        for source, (rows, places) in parts.items():
-            is_there = _shared_s(_extent(source), (start_s, end_s)) > 0
-            own = source.readings(rows, start_s, end_s) if is_there else None
-            if own and (values := getattr(own, quantity)) is not None:
-                merged[places] = np.fmax(merged[places], resample(values, own.rate, rate))
+        for places, values, own_rate in self.given_parts(area, quantity, start_s, end_s):
+            merged[places] = np.fmax(merged[places], resample(values, own_rate, rate))
         return merged
+
+    def given_parts(
+        self, area: int, quantity: str, start_s: int, end_s: int
+    ) -> Iterator[tuple[list[int], Floats, int]]:
+        """Those rows, their values and their own rate. A row may be in several parts."""
+        for own in self._placed(area, start_s, end_s):
+            places = own.places and own.places[quantity in ("mw", "mvar")]
+            if places and (values := getattr(own, quantity)) is not None:
+                yield list(places), values, own.rate
 
     def readings(self, area: int, start_s: float, end_s: float) -> list[Readings]:
         """Of the area's sources that have samples in the span. Those that go on from one file into
         the next are joined."""
         found: dict[object, Readings] = {}
-        line_ends = self._line_ends(area, start_s, end_s)
-        for source, (places, rows) in self._parts[area].items():
-            is_there = _shared_s(_extent(source), (start_s, end_s)) > 0
-            if is_there and (own := source.readings(rows, start_s, end_s)):
-                span = math.floor(start_s), math.ceil(end_s)
-                bounded = {
-                    name: self._bounded(values, *span, own.rate)
-                    for name, values in vars(own).items()
-                    if isinstance(values, np.ndarray)
-                }
-                if earlier := found.get(key := (own.rate, own.terminals, *places, *bounded)):
-                    for name, values in bounded.items():
-                        before = getattr(earlier, name)
-                        bounded[name] = np.where(np.isnan(before), values, before)
-                found[key] = replace(own, places=(places, line_ends[source][1]), **bounded)  # type: ignore[arg-type]
+        for own in self._placed(area, start_s, end_s):
+            bounded = {
+                name: self._bounded(values, math.floor(start_s), math.ceil(end_s), own.rate)
+                for name, values in vars(own).items()
+                if isinstance(values, np.ndarray)
+            }
+            sensors = own.places[0] if own.places else ()
+            if earlier := found.get(key := (own.rate, own.terminals, *sensors, *bounded)):
+                for name, values in bounded.items():
+                    before = getattr(earlier, name)
+                    bounded[name] = np.where(np.isnan(before), values, before)
+            found[key] = replace(own, **bounded)  # type: ignore[arg-type]
         return list(found.values())
+
+    def _placed(self, area: int, start_s: float, end_s: float) -> Iterator[Readings]:
+        line_ends = self._line_ends(area, start_s, end_s)
+        for source, (sensors, rows) in self._parts[area].items():
+            is_there, lines = _shared_s(_extent(source), (start_s, end_s)) > 0, line_ends[source][1]
+            for own in source.at_own_rates(rows, start_s, end_s) if is_there else ():
+                of_sensors, of_lines = own.places or (range(len(sensors)), range(len(lines)))
+                places = [sensors[at] for at in of_sensors], [lines[at] for at in of_lines]
+                yield replace(own, places=places)
 
     def describe(self) -> list[str]:
         """What was understood, for a user to check."""

@@ -484,7 +484,9 @@ class StreamLink(Inbox):
             self._cfg3_tries -= 1
             self._send(Command.SEND_CFG3)
             await self._wait_while(lambda: self._decoder.needs_cfg3, ANSWER_S)
-            if self._connection and self._decoder.needs_cfg3:  # it has held, so nothing was lost
+            if not self._decoder.needs_cfg3:
+                self._cfg3_tries += 1  # it has answered
+            elif self._connection:  # it has held, so nothing was lost
                 self._cfg3_tries = 0
 
     async def _wait_while(self, holds: Callable[[], bool], longest_s: float) -> None:

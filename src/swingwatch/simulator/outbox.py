@@ -26,7 +26,7 @@ class Outbox:
     def prepare_block(self) -> None:
         delivery = self._simulation.sender.delivery(self._stream, self._block)
         ticks = np.ceil(delivery.leaves_s * RATE_HZ - 1e-4)
-        ticks += self._simulation.rate(self._stream) > RATE_HZ  # no later frame may leave early
+        ticks += self._simulation.rate(self._stream) != RATE_HZ  # no later frame may leave early
         wanted = np.flatnonzero(np.isfinite(ticks) & (ticks >= self.next_tick))
         if len(wanted):
             frames = self._simulation.block_frames(self._stream, self._block)

@@ -1,6 +1,6 @@
 """A recording, unpacked so that the sensors nodes can stream it in constant memory."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import cache
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -22,7 +22,8 @@ if TYPE_CHECKING:  # its readers are slow to import
     from swingwatch.phasor.recording import Recording
 
 UNPACK_S = 600
-STAND_IN_KV = 100
+SHARPNESS = 5  # so that a slower signal's fast swing leaves no image at its area's rate
+STAND_IN_KV, FAINT_MW = 100, 1e-6
 # In each frame, and whole turns in a second. No grid turns at even half that pace, so such an angle
 # gives neither a frequency nor a flow of energy.
 STAND_IN_RAD = 0.8 * np.pi
@@ -81,31 +82,40 @@ class _Readings:
 
     def frequencies(self, start_s: int, end_s: int) -> Floats:
         samples = self._recording.samples(self._area, start_s, end_s)
-        return self._with_fast_part(samples, self._given("hz", start_s, end_s))
+        return self._with_fast_part(samples, "hz", range(len(samples)), start_s, end_s)
 
     def phasors(self, start_s: int, end_s: int) -> Floats:
         """[MW, Mvar, kV or rad, row, frame]: the terminals, and then the other voltages."""
-        kv = self._given("voltage_kv", start_s, end_s)
+        span = start_s, end_s
+        kv = self._recording.as_given(self._area, "voltage_kv", *span, RATE_HZ)
+        kv = self._with_fast_part(kv, "voltage_kv", range(len(kv)), *span)
         angle_rad = 0 * kv + STAND_IN_RAD * RATE_HZ / self._rate * np.arange(kv.shape[1])
         rows = np.array([kv * np.nan, kv * np.nan, kv, angle_rad])
         if sensors := self._recording.sensor_of_terminals(self._area):
             *slow, angle_rad = self._terminals(start_s, end_s)
-            given = *(self._given(name, start_s, end_s) for name in ("mw", "mvar")), kv[sensors]
-            parts = list(map(self._with_fast_part, slow, given))
+            lines = range(len(sensors))
+            given = zip(slow, ("mw", "mvar", "voltage_kv"), (lines, lines, sensors), strict=True)
+            parts = [self._with_fast_part(*own, *span) for own in given]
             angle_rad = resample(unwrapped(angle_rad), RATE_HZ, self._rate)
+            parts[0][abs(parts[0]) < FAINT_MW] = FAINT_MW  # an area takes 0 for a lost current
             rows = np.concatenate([[*parts, angle_rad], rows[:, self._unmetered]], axis=1)
         rows[3] = (rows[3] + np.pi) % (2 * np.pi) - np.pi
         return rows
 
-    def _given(self, quantity: str, start_s: int, end_s: int) -> Floats:
-        return self._recording.as_given(self._area, quantity, start_s, end_s, self._rate)
-
-    def _with_fast_part(self, believed: Floats, given: Floats) -> Floats:
-        """What the readers believe, and the swings that are too fast for their RATE_HZ."""
-        slow = resample(believed, RATE_HZ, self._rate)
-        given = np.where(np.isnan(slow), np.nan, given)
-        fast = given - resample(resample(given, self._rate), RATE_HZ, self._rate)
-        return np.asarray(slow + np.nan_to_num(fast))
+    def _with_fast_part(
+        self, believed: Floats, quantity: str, rows: Sequence[int], start_s: int, end_s: int
+    ) -> Floats:
+        """What the readers believe of those rows, and the swings that their RATE_HZ has blurred."""
+        found = np.full((len(rows), (end_s - start_s) * self._rate), np.nan)
+        for places, values, rate in self._recording.given_parts(
+            self._area, quantity, start_s, end_s
+        ):
+            own, at = np.equal.outer(rows, places).nonzero()
+            slow = resample(believed[own], RATE_HZ, rate)
+            given = np.where(np.isnan(slow), np.nan, values[at])
+            whole = slow + (given - resample(resample(given, rate), RATE_HZ, rate))
+            found[own] = np.fmax(found[own], resample(whole, rate, self._rate, sharpness=SHARPNESS))
+        return np.where(np.isnan(found), resample(believed, RATE_HZ, self._rate), found)
 
     def _terminals(self, start_s: int, end_s: int) -> Floats:
         read = self._recording.terminals(self._area, start_s, end_s)
@@ -188,6 +198,7 @@ class Playback:
         if 0 <= block * BLOCK_S < self.duration_s:
             recorded = np.isfinite(self.reported_hz(area, block)).any(0)
             recorded |= np.isfinite(self._block(TERMINALS, area, block)[:3]).any((0, 1))
+            recorded = np.r_[recorded, False]  # under RATE_HZ, the last samples may have no frame
             recorded = np.logical_or.reduceat(recorded, first_frames(self.rate(area))[:-1])
             leaves_s[recorded] = block_times_s(block)[recorded]
         return Delivery(leaves_s, np.zeros(BLOCK, np.bool_))

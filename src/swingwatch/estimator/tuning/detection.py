@@ -10,6 +10,7 @@ KEPT_OVER_AMBIENT = 2.5
 # Ambient is never taken for less: real PMUs hum and round at a few tenths of a mHz and a MW.
 LEAST_AMBIENT_MHZ, LEAST_AMBIENT_MW = 0.2, 0.5
 LEAST_AMBIENT_VOLTAGE_PCT = 0.03  # loads move a real bus by a few hundredths of a percent
+NOISY_VOLTAGE_PCT = 0.15  # one with a higher ambient level adds to a swing only if it stands out
 # Above 5 Hz a PMU shows the images of harmonics, for which its standard allows an error of 5 mHz.
 LEAST_FAST_AMBIENT_MHZ = 1.0
 WANDER_HZ = 0.3  # below it those rise with the period, as load wanders in every real recording

@@ -19,6 +19,7 @@ CAPTURE_MAGICS = {
 }
 MAX_FLOWS = 4096
 MAX_EARLY_SEGMENTS = 64  # after so many, the one they wait for was not captured
+FRAGMENTS_WITHIN = 4096  # packets, from the first of a datagram to its last
 MAX_BLOCK_BYTES = 64 << 20
 SEQUENCE_SPAN = 1 << 32
 VLAN, HSR = b"\x81\x00", b"\x89\x2f"  # Ethernet types
@@ -62,7 +63,7 @@ def frames_in_capture(path: Path) -> Iterator[tuple[str, list[bytes]]]:
     udp_ports: dict[tuple[Any, ...], int] = {}
     flows: dict[tuple[Any, ...], _Flow] = {}
     with open_binary(path) as file:
-        for ip in _ip_packets(path.name, file):
+        for ip in _fragments_in_order(_ip_packets(path.name, file)):
             segment = ip.data
             is_tcp = isinstance(segment, dpkt.tcp.TCP)
             if is_tcp:
@@ -118,6 +119,27 @@ class _Flow:
             frames += self.splitter.feed(payload[max(self._expected - start, 0) :])
             self._expected = max(self._expected, start + len(payload))
         return frames
+
+
+def _fragments_in_order(packets: Iterator[Any]) -> Iterator[Any]:
+    """Holds back each IPv4 datagram's fragments until all have come, and gives each once."""
+    waiting: dict[tuple[Any, ...], tuple[int, dict[int, Any]]] = {}
+    for count, ip in enumerate(packets):
+        # One that lacks a fragment is dropped, as its id will be used again.
+        while waiting and waiting[oldest := next(iter(waiting))][0] < count - FRAGMENTS_WITHIN:
+            del waiting[oldest]
+        if not isinstance(ip, dpkt.ip.IP) or not (ip.mf or ip.offset):
+            yield ip
+            continue
+        _, parts = waiting.setdefault(key := (ip.src, ip.dst, ip.p, ip.id), (count, {}))
+        parts[8 * ip.offset] = ip
+        chain, at = [], 0
+        while (part := parts.get(at)) is not None and len(part.data):
+            chain.append(part)
+            at += len(part.data)
+        if chain and not chain[-1].mf:
+            del waiting[key]
+            yield from chain
 
 
 def _ip_packets(name: str, file: IO[bytes]) -> Iterator[Any]:

@@ -17,11 +17,15 @@ from swingwatch.phasor.readers.labels import (
     Label,
     as_named,
     as_place,
+    bracketed,
     is_near,
+    is_unit,
     may_be_a_level,
     may_be_a_name,
+    names_a_line,
     parent_of,
     read_label,
+    with_no_unit,
 )
 from swingwatch.phasor.readers.phasors import Pair, Terminal, set_units, wire_station
 from swingwatch.phasor.readers.source import (
@@ -68,7 +72,9 @@ def wire(name: str, station: str, columns: list[Column], hints: Hints) -> list[W
     """Settles each column's `signal`. `station` stands in where a heading names none."""
     if len(columns) > 30 * MAX_SENSORS:
         raise BadFile(f"it has more than {MAX_SENSORS} sensors")
+    _read_letters(columns)
     _read_names(columns)
+    _read_forms(columns)
     _read_places(columns)
     _begin(station, columns, hints)
     frequencies = find_frequencies(columns, hints)
@@ -148,6 +154,36 @@ def no_phasor_data(labels: list[Label]) -> NoRecording:
         "it holds no phasor data: no channel is a frequency in Hz, a voltage, its angle or a power"
         f" (its channels: {names}){advice}"
     )
+
+
+def _read_letters(columns: list[Column]) -> None:
+    """No frequency or MW is in amperes, so beside Frequency (B), (A) is a name."""
+    letters: dict[str, set[str]] = defaultdict(set)
+    for head, own in (bracketed(column.label) for column in columns if not column.label.type):
+        letters[head].update([own] * (len(own) == 1 and own.isalpha()))
+    heads = [head for head, own in letters.items() if not all(map(is_unit, own))]
+    names = {
+        letter
+        for head in heads
+        if read_label(head).quantity in ("frequency", "mw")
+        for letter in letters[head]
+    }
+    for column in columns if names else ():
+        head, own = bracketed(column.label)
+        if head in heads and own in names and is_unit(own):
+            column.label = with_no_unit(column.label)
+
+
+def _read_forms(columns: list[Column]) -> None:
+    """Beside Ash MW, Ash MW (target) is another form of that power, unless it names a line."""
+    powers = [(c, *bracketed(c.label)) for c in columns if c.label.quantity in ("mw", "mvar")]
+    plain = {folded(head) for _, head, own in powers if not own or is_unit(own)}
+    places = {folded(c.label.station) for c in columns if c.label.quantity in MAINS}
+    for column, head, own in powers:
+        is_read = not own or is_unit(own) or names_a_line(own) or folded(own) in places
+        if folded(head) in plain and not is_read:
+            note = "may be no measured power: if it is one, give its quantity in a --map"
+            column.label = replace(column.label, quantity="unused", note=note)
 
 
 def _read_names(columns: list[Column]) -> None:

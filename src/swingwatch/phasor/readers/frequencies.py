@@ -14,6 +14,7 @@ APART_HZ = 0.5  # an island seldom stays further from the rest
 ROUGH_HZ = 0.1  # between surveyed rows
 _LETTERED = re.compile(r"(.+)[ _.:/-]([A-Za-z]|\d+)")
 _SYMBOLS = "PQSUVI"  # of other quantities, as in Ash_P
+_MAY_BE_POWER = re.compile(r"(?<![a-z])(?:[pq](?:e|g|gen)?|powr|vars)(?![a-z])", re.IGNORECASE)
 
 
 def find_frequencies(columns: list[Column], hints: Hints) -> list[Column]:
@@ -28,6 +29,8 @@ def find_frequencies(columns: list[Column], hints: Hints) -> list[Column]:
     found = set(_beside(live, bare) if live else _among_themselves(bare, hints))
     for column in (column for column in columns if not column.quantity):
         note = "is no frequency by its heading or its values" * bool(column.label.name)
+        if _MAY_BE_POWER.search(column.label.name):
+            note = "may be a power: if it is one, give its quantity and unit in a --map"
         column.settle(quantity="frequency" if column in found else "unused")
         column.settle(note=note * (column not in found))
     frequencies = [column for column in columns if column.quantity == "frequency"]

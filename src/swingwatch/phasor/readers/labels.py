@@ -66,6 +66,7 @@ _FORM = re.compile(  # these say which form of a signal it is, and name no stati
     r"|set[ _]?point|scheduled?|forecast|limit|quality|status|flags?)\)",
     re.IGNORECASE,
 )
+_LINE = re.compile(r"^(?:to|from)\b|\b(?:line|tie|feeder)\b|(?:\d|\b[a-z])$", re.IGNORECASE)
 _LETTER_D = re.compile(r"d[ _]f(?:req)?", re.IGNORECASE)  # as in PMU D Freq
 _PADDING = re.compile(r"^\[\d+\] *|^'|^\d+ - |(?<=\w)[ _.:-]+value$", re.I)  # point ids too
 _GPA_HALF = re.compile(r"-P[MA](?=\d)")  # as in ASH-PM1:V and ASH-PA1:VH
@@ -165,6 +166,23 @@ def as_named(label: Label) -> Label:
         f"{x} {own}".strip() for x in (label.station, label.phasor, label.stem)
     )
     return replace(label, station=station, unit="", phasor=phasor, stem=stem)
+
+
+def bracketed(label: Label) -> tuple[str, str]:
+    """A heading's text before its last brackets, and in them. The second may be empty."""
+    heading = _PADDING.sub("", unicodedata.normalize("NFKC", label.name))
+    match = _UNIT_IN_NAME.search(heading)
+    return (heading[: match.start()], match[1].strip()) if match and match[1] else (heading, "")
+
+
+def with_no_unit(label: Label) -> Label:
+    """For a heading whose brackets only seem to hold a unit, as in Frequency (A)."""
+    head, own = bracketed(label)
+    return _with_unit(_from_name(label.name, head, f"({own})"))
+
+
+def names_a_line(text: str) -> bool:
+    return bool(_LINE.search(text))
 
 
 def may_be_a_name(unit: str) -> bool:

@@ -53,6 +53,11 @@ class Terminal:
     mw: Column | None = None
     mvar: Column | None = None
 
+    @property
+    def lead(self) -> Column:
+        """The one whose times are the terminal's."""
+        return self.mw or self.current.first
+
     def columns(self) -> list[Column]:
         halves = (half for bus in (*self.voltages, self.second or (), self.current) for half in bus)
         return list(filter(None, [*halves, self.mw, self.mvar]))

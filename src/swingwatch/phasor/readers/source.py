@@ -145,6 +145,10 @@ class SensorSource:
         """The same stations and terminals at the source's own rate, if it has them so."""
         return None
 
+    def at_own_rates(self, rows: Sequence[int], start_s: float, end_s: float) -> list[Readings]:
+        """The same in parts, if its signals have different times. `places` are in the whole."""
+        return [own] if (own := self.readings(rows, start_s, end_s)) else []
+
 
 def zone_named(text: str) -> tzinfo | None:
     """UTC-05:00 is five hours behind UTC, as everywhere but in POSIX."""

@@ -1,9 +1,11 @@
 """Labelled columns of numbers, from a sheet or COMTRADE, as sources."""
 
+import copy
 import logging
 import math
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from datetime import tzinfo
 from itertools import groupby
 
@@ -11,7 +13,7 @@ import numpy as np
 
 from swingwatch.arrays import UNIX_TIMES_S, Floats, Readings
 from swingwatch.phasor.codec.voltages import Choice, LineVoltages, with_spares
-from swingwatch.phasor.frequency import deviation_from_angle_alone, in_absolute_hz
+from swingwatch.phasor.frequency import MIN_RATE, deviation_from_angle_alone, in_absolute_hz
 from swingwatch.phasor.names import shown, some_of
 from swingwatch.phasor.power import believable_terminals, power_of, unwrapped
 from swingwatch.phasor.readers.columns import Wiring, refusal, summary, wire
@@ -137,6 +139,12 @@ class Table(SensorSource):
         self.sensors = [wiring.sensor for wiring in wirings]
 
     def samples(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
+        found = self._samples(rows, start_s, end_s)
+        for table, own in self._sparse([self._wirings[row].main for row in rows], start_s, end_s):
+            found[own] = table._samples([rows[at] for at in own], start_s, end_s)
+        return found
+
+    def _samples(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
         hz, angle_rad = self._frequencies(rows, start_s, end_s)
         if hz is None:
             hz = self._read([None] * len(rows), start_s, end_s)
@@ -148,6 +156,12 @@ class Table(SensorSource):
 
     def terminals(self, rows: Sequence[int], start_s: float, end_s: float) -> Floats:
         terminals = [terminal for row in rows for terminal in self._wirings[row].terminals]
+        found = self._terminals(terminals, start_s, end_s)
+        for table, own in self._sparse([terminal.lead for terminal in terminals], start_s, end_s):
+            found[:, own] = table._terminals([terminals[at] for at in own], start_s, end_s)
+        return found
+
+    def _terminals(self, terminals: list[Terminal], start_s: float, end_s: float) -> Floats:
         metered = np.array([terminal.mw is not None for terminal in terminals])
         power = self._power(terminals, start_s, end_s)
         believable = believable_terminals(power, self._grid.rate, self._keeps_zeros, metered)
@@ -165,6 +179,60 @@ class Table(SensorSource):
             self._read(voltages, start_s, end_s) if any(voltages) else None,
             *self._power(terminals, start_s, end_s)[:2],
         )
+
+    def at_own_rates(self, rows: Sequence[int], start_s: float, end_s: float) -> list[Readings]:
+        """On another's grid, a signal's fast swings would be lost in gaps, or gain false ones."""
+        wirings = [self._wirings[row] for row in rows]
+        terminals = [terminal for wiring in wirings for terminal in wiring.terminals]
+        leads = (
+            [wiring.main for wiring in wirings],
+            [wiring.bus.magnitude or wiring.main for wiring in wirings],
+            [terminal.lead for terminal in terminals],
+        )
+        grids = self._own_grids({column for own in leads for column in own}, start_s, end_s)
+        if set(grids.values()) == {self._grid}:
+            return [self.readings(rows, start_s, end_s)]
+        parts = []
+        for grid in dict.fromkeys(grids[column] for own in leads for column in own):
+            whole = self._on(grid, grids).readings(rows, start_s, end_s)
+            hz, kv, lines = ([n for n, c in enumerate(own) if grids[c] == grid] for own in leads)
+            part = replace(whole.of(hz, lines), places=(hz, lines))
+            if hz or lines:
+                parts.append(part if kv == hz else replace(part, voltage_kv=None))
+            if kv and kv != hz:
+                parts.append(replace(whole.of(kv, []), hz=None, angle_rad=None, places=(kv, [])))
+        return parts
+
+    def _sparse(
+        self, columns: list[Column], start_s: float, end_s: float
+    ) -> Iterator[tuple["Table", list[int]]]:
+        """The places of those that are slower than their rows, with a table on their grid."""
+        grids = self._own_grids({c for c in columns if c.series in self._mains}, start_s, end_s)
+        for grid in {grid for grid in grids.values() if MIN_RATE <= grid.rate < self._grid.rate}:
+            if self._grid.kind == "even" or not grid.shift_s:  # interpolation keeps a shift
+                places = [at for at, column in enumerate(columns) if grids.get(column) == grid]
+                yield self._on(grid, grids), places
+
+    def _on(self, grid: TimeGrid, grids: dict[Column, TimeGrid]) -> "Table":
+        if grid == self._grid:
+            return self
+        table = copy.copy(self)
+        table._grid, table._has_fillers = grid, True  # this one warns of them
+        table._mains = {column.series for column, own in grids.items() if own == grid}
+        return table
+
+    def _own_grids(
+        self, columns: set[Column], start_s: float, end_s: float
+    ) -> dict[Column, TimeGrid]:
+        grids = {}
+        for series in {column.series for column in columns}:
+            own = [column for column in columns if column.series is series]
+            places = [column.place for column in own]
+            times_s, values = series.between(places, math.floor(start_s), math.ceil(end_s))
+            for column, is_given in zip(own, np.isfinite(values), strict=True):
+                is_whole = series in self._mains and (~is_given).sum() <= LOST_SHARE * len(times_s)
+                grids[column] = self._grid if is_whole else self._grid.own(times_s[is_given])
+        return grids
 
     def _frequencies(
         self, rows: Sequence[int], start_s: float, end_s: float

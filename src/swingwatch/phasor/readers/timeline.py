@@ -128,9 +128,22 @@ class TimeGrid:
         """For rows with times of their own. They are interpolated if they are slower, or off it."""
         if self.kind != "even" or len(steps_s := np.diff(np.unique(times_s))) < 2:
             return self
-        is_off = 1 - snap(times_s - self.shift_s, self.rate)[1].mean() > TOLERATED_SHARE
         is_slower = usual_step(steps_s) * self.rate > 1.1
-        return TimeGrid(self.rate, "uneven") if is_off or is_slower else self
+        return TimeGrid(self.rate, "uneven") if is_slower or not self.holds(times_s) else self
+
+    def own(self, times_s: Floats) -> "TimeGrid":
+        """The even grid of a signal that has values at these times, if that is another one."""
+        if self.kind == "rounded" or len(steps_s := np.diff(np.unique(times_s))) < TOLERATED_ROWS:
+            return self
+        if not 1 / MAX_FILE_RATE <= (step_s := usual_step(steps_s)) < LONGEST_STEP_S:
+            return self
+        rate = round(1 / step_s)
+        grids = [self] * ((self.rate, self.kind) == (rate, "even"))
+        grids.append(TimeGrid(rate, shift_s=_shift_s(times_s, rate)))
+        return next((grid for grid in grids if grid.holds(times_s)), self)
+
+    def holds(self, times_s: Floats) -> bool:
+        return bool(1 - snap(times_s - self.shift_s, self.rate)[1].mean() <= TOLERATED_SHARE)
 
     def place(self, times_s: Floats, values: Floats, start_s: int, end_s: int) -> Floats:
         """[column, sample]. Where two rows give different values for one time, neither counts."""
@@ -275,13 +288,17 @@ def find_grid(series: Series, spans: list[Span], told_rate: float | None) -> Tim
         )
     is_usual = (steps_s > usual_s / 2) & (steps_s < 1.6 * usual_s)
     rate = checked_rate(1 / usual_step(steps_s))
-    turns = np.angle(np.exp(2j * np.pi * (distinct_s % 1) * rate).mean()) / (2 * np.pi)
-    shift_s = round(turns * 100) / 100 / rate  # so that tags on one grid compare equal
+    even = TimeGrid(rate, shift_s=_shift_s(distinct_s, rate))
     is_sparse = steps_s[is_usual].sum() < steps_s[steps_s < LONGEST_STEP_S].sum() / 4
-    if is_sparse or 1 - snap(distinct_s - shift_s, rate)[1].mean() > TOLERATED_SHARE:
+    if is_sparse or not even.holds(distinct_s):
         # At least as fine as the rows, so that `resample` filters all that they hold.
         return TimeGrid(RATE_HZ * max(math.ceil(rate / RATE_HZ), 2), "uneven")
-    return TimeGrid(rate, shift_s=shift_s)
+    return even
+
+
+def _shift_s(times_s: Floats, rate: int) -> float:
+    turns = np.angle(np.exp(2j * np.pi * (times_s % 1) * rate).mean()) / (2 * np.pi)
+    return round(float(turns) * 100) / 100 / rate  # so that tags on one grid compare equal
 
 
 def _interpolated(times_s: Floats, values: Floats, grid_s: Floats) -> Floats:

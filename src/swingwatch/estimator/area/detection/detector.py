@@ -42,6 +42,7 @@ from swingwatch.estimator.tuning.detection import (
     BLENDED_S,
     FLICKER_STEPS,
     MODE_MHZ_A_PCT,
+    NOISY_VOLTAGE_PCT,
     STIRRED_OVER_AMBIENT,
     SWING_OVER_AMBIENT,
     VOLTAGE_FROM_HZ,
@@ -271,6 +272,12 @@ class _Search:
         clear = sizes[:sensors] >= SWING_OVER_AMBIENT * self._reading.noise_at(view, hz)
         clear[row : row + 1] = True
         others = np.where(self._reading.whole_coverage[view], sizes, np.nan)
+        # The noise of an open line's voltage is a large share of it, at every frequency.
+        large = np.flatnonzero(others[first_voltage:] > NOISY_VOLTAGE_PCT)
+        for at in (first_voltage + large).tolist():
+            usual = self._reading.usual_at(view, at, hz)
+            if at != row and usual > NOISY_VOLTAGE_PCT and others[at] < SWING_OVER_AMBIENT * usual:
+                others[at] = np.nan
         first_mvar = (sensors + first_voltage) // 2
         parts = others[sensors:first_mvar], others[first_mvar:first_voltage], others[first_voltage:]
         mw, mvar, voltage_pct = (float(np.fmax.reduce(own, initial=np.nan)) for own in parts)

@@ -11,7 +11,6 @@ from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.certify.sources import find_source
 from swingwatch.estimator.flows import Flow
 from swingwatch.estimator.model import GROWING
-from swingwatch.phasor.frequency import in_absolute_hz
 
 
 @xfail_always(reason="SG2: no PMU meters the line from the source")
@@ -75,14 +74,6 @@ def test_je45_a_fast_burst_of_five_cycles_is_reported():
     day = Day.draw(40, 60, np.random.default_rng(0), switching=False)
     day.signals["mhz"][:, 1920:1935] += 40 * np.sin(2 * np.pi * 19 * np.arange(15) / 60)
     assert any(len(fit.swings) for _, fit in day.watch(first_end=30))
-
-
-@xfail_always(reason="CT15: the angles of a thinned stream are unevenly timed")
-def test_ct15_a_thinned_stream_gives_the_frequency_that_it_sends():
-    time_s = np.arange(500) * 60 // 25 / 60
-    angle_rad = 2 * np.pi * 0.04 * time_s + np.random.default_rng(0).normal(0, 2e-5, (1, 500))
-    hz = in_absolute_hz(np.full((1, 500), 60.04), angle_rad, 25)
-    assert np.nanmax(abs(hz - 60.04)) < 0.001
 
 
 @pytest.mark.slow

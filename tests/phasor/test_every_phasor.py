@@ -17,6 +17,7 @@ from swingwatch.phasor.codec.data import Layout
 from swingwatch.phasor.codec.framing import Kind
 from swingwatch.phasor.decoder import StreamDecoder
 from swingwatch.phasor.export import as_csv
+from swingwatch.phasor.frequency import in_absolute_hz
 from swingwatch.phasor.readers.frames import FrameStore
 from swingwatch.phasor.readers.scratch import Scratch
 from swingwatch.phasor.signal_map import parse_map
@@ -111,3 +112,11 @@ def test_wa5_cfg3_is_asked_for_and_used_if_it_corrects_a_current(correction):
     corrected = layout(Phasor("V1"), Phasor("I1", True, **correction)).configuration
     decoder.feed([encode_configuration(corrected, Kind.CFG3)])
     assert (decoder.needs_cfg3, decoder.has_cfg3) == (False, bool(correction))
+
+
+@pytest.mark.parametrize(("measured", "rate"), [(60, 25), (25, 10), (30, 25), (50, 30)])
+def test_ct15_a_thinned_stream_gives_the_frequency_that_it_sends(measured, rate):
+    time_s = np.arange(20 * rate)[None] * measured // rate / measured
+    angle_rad = 2 * np.pi * 0.04 * time_s + np.random.default_rng(0).normal(0, 1e-5, time_s.shape)
+    hz = in_absolute_hz(np.full(time_s.shape, 60.04), angle_rad, rate)
+    assert abs(hz - 60.04).max() < 0.001

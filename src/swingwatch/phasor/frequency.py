@@ -23,6 +23,8 @@ SELDOM_STILL = 1 / 3  # of a phasor's samples
 SINGLE_SHARE = 3e-7  # of the largest angle: the most that single precision bends a line
 FINE_ANGLE_RAD = np.radians(0.01)
 LINE_REACHES = 2  # for which an angle must be straight, to a reach on each side
+THINNING_HZ = 5  # the usual rates are all multiples of this, so their frames meet so often
+THINNING_SHARE = 0.2  # of the variance between a slope and its report. Chance explains far less
 SNAP_TOLERANCE = 0.25  # of the time between samples
 
 Singles = NDArray[np.float32]
@@ -168,7 +170,9 @@ def _in_whole_steps(values: Floats, step_hz: float) -> Flags:
 def _finer(reported: Floats, angle_rad: Floats, rate: int) -> Floats:
     """An angle may be a placeholder, or taken against another bus. Then the report stands."""
     is_lost = np.isnan(reported) | _repeated(reported, angle_rad, rate)
-    derived = deviation_from_angle(np.where(is_lost, np.nan, angle_rad), rate)
+    derived = deviation_from_angle(
+        _retimed(np.where(is_lost, np.nan, angle_rad), reported, rate), rate
+    )
     derived[np.abs(derived) > PLAUSIBLE_HZ] = np.nan
     block = max(rate // 4, 1)  # averaging over it removes the derivative's noise
     frames.agreement(reported, derived, block, figures := np.empty((5, len(reported))))
@@ -185,6 +189,29 @@ def _finer(reported: Floats, angle_rad: Floats, rate: int) -> Floats:
     stands = ~(agrees & (turning > 0) & (covered >= 0.9))
     derived[stands] = reported[stands]
     return derived
+
+
+def _retimed(angle_rad: Floats, reported: Floats, rate: int) -> Floats:
+    """A concentrator that makes 25 frames of 60 stamps uneven samples evenly. Their turns are then
+    off by shares that repeat. This moves such angles to their stamps, in place."""
+    if rate % THINNING_HZ or (count := angle_rad.shape[1]) % rate or count < 4 * rate:
+        return angle_rad
+    shape = len(angle_rad), -1, rate // THINNING_HZ
+    due = reported / rate  # in turns, like the errors
+    with np.errstate(invalid="ignore"):
+        errors = np.diff(angle_rad, prepend=np.nan) / (2 * np.pi) - (due + np.roll(due, 1, 1)) / 2
+        errors -= np.rint(errors)
+    known, errors = (np.where(np.isnan(errors), 0, own).reshape(shape) for own in (due, errors))
+    squares = np.einsum("rcs,rcs->rs", known, known) + 1e-18
+    shares = np.einsum("rcs,rcs->rs", errors, known) / squares
+    shares -= shares.mean(1, keepdims=True)
+    repeats = (shares**2 * squares).sum(1) > THINNING_SHARE * np.einsum(
+        "rcs,rcs->r", errors, errors
+    )
+    for row in np.flatnonzero(repeats & (abs(shares).max(1) < 1)):
+        lags = shares[row].cumsum()
+        angle_rad[row] -= 2 * np.pi * due[row] * np.resize(lags - lags.mean(), count)
+    return angle_rad
 
 
 def _repeated(reported: Floats, angle_rad: Floats, rate: int) -> Flags:

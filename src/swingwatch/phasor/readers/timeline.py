@@ -16,6 +16,7 @@ from swingwatch.phasor.readers.source import MAX_FILE_RATE, MAX_SPAN_S, BadFile,
 
 GAP_S = 60  # a longer pause ends a stretch
 TOLERATED_SHARE = 0.02  # of rows that are off the grid, or that repeat a time with other values
+GAPPY_SHARE = 0.25  # of its steps. With more gaps, a signal gains nothing from a grid of its own
 TOLERATED_ROWS = 10  # such as a footer
 SURVEYED_ROWS = 500  # enough to see what its values are like
 LONGEST_STEP_S = 0.26  # between uneven rows; a longer one is a gap
@@ -136,6 +137,8 @@ class TimeGrid:
         if self.kind == "rounded" or len(steps_s := np.diff(np.unique(times_s))) < TOLERATED_ROWS:
             return self
         if not 1 / MAX_FILE_RATE <= (step_s := usual_step(steps_s)) < LONGEST_STEP_S:
+            return self
+        if np.mean(steps_s > 1.6 * step_s) > GAPPY_SHARE:
             return self
         rate = round(1 / step_s)
         grids = [self] * ((self.rate, self.kind) == (rate, "even"))

@@ -6,8 +6,8 @@
 
 **Cause.** Those words count only with a unit.
 
-**Fix.** The warning says that the column may be a power, and that a map can give its quantity and unit. It cannot be read without that, as it may be in MW, in watts or per unit.
+**Fix.** It is partly fixed: the column is still unwatched, so the first case still fails. The warning says that the column may be a power, and that a map can give its quantity and unit. It cannot be read without that, as it may be in MW, in watts or per unit.
 
 **Rejected.** A refusal would stop files whose frequencies 0.7.0 read.
 
-**Tests.** `test_ou12_` in `tests/phasor/test_brackets.py`.
+**Tests.** `test_ou12_` in `tests/phasor/test_brackets.py`, and for the open part in `tests/known/test_inputs.py`.

@@ -170,9 +170,8 @@ def _in_whole_steps(values: Floats, step_hz: float) -> Flags:
 def _finer(reported: Floats, angle_rad: Floats, rate: int) -> Floats:
     """An angle may be a placeholder, or taken against another bus. Then the report stands."""
     is_lost = np.isnan(reported) | _repeated(reported, angle_rad, rate)
-    derived = deviation_from_angle(
-        _retimed(np.where(is_lost, np.nan, angle_rad), reported, rate), rate
-    )
+    timed_rad = _retimed(np.where(is_lost, np.nan, angle_rad), reported, rate)
+    derived = deviation_from_angle(timed_rad, rate)
     derived[np.abs(derived) > PLAUSIBLE_HZ] = np.nan
     block = max(rate // 4, 1)  # averaging over it removes the derivative's noise
     frames.agreement(reported, derived, block, figures := np.empty((5, len(reported))))

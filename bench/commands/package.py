@@ -64,7 +64,7 @@ async def _run_live(url: str, repeats: int) -> None:
     await asyncio.sleep(SPAN_S - 20)
     tell("before")
     async with open_session() as session:
-        events = await (await session.get(f"{url}/v1/events?kinds=forced")).json()
+        events = await (await session.get(f"{url}/v1/events?kinds=forced,sustained")).json()
         to_s, path = int(time.time()) - 5, f"{url}/v1/events/{events['events'][0]['id']}/package"
         for _ in range(repeats):
             began_s, span = time.monotonic(), {"from": to_s - SPAN_S, "to": to_s}

@@ -6,10 +6,20 @@
 
 **Cause.** `_kind` calls any sharp, level swing forced for want of other evidence.
 
-**Fix.** It is open.
+**Fix.** A level swing is published as forced only if its phases travel further than a real grid's mode's do (a quadrature of 0.29). Otherwise it is withheld as `forced_or_undamped`, with the new field `steady`.
+The search for a source, the tracker and the alarms treat that as they treat a tone, but say `sustained`, whose runbook entry allows for both causes.
 
-**Tried, and undone.** Commit d05d5fea published such a swing as forced only if its phases travelled. On new seeds, none of 22 undamped modes was then called forced, for 10, but only 11 of 22 tones were, for 19.
-That caused [VD1](vd1-tone-turns-poorly-damped.md), which is worse, as tones are far commoner. Before it is tried again, events and alarms must treat a swing that is withheld as `forced_or_undamped` as they treat a tone.
-[Steadiness of size or of frequency](../shared-errors.md#evidence-that-a-swing-is-forced) does not tell the two apart.
+**Tried.** Commit d05d5fea had only the first half, with a limit of 0.19. Tones then lost their alarms' kind and source in a fault ([VD1](vd1-tone-turns-poorly-damped.md)), so it was undone.
+[Steadiness of size or of frequency](../shared-errors.md#evidence-that-a-swing-is-forced) does not tell the two apart. These are the grids with any forced reading. Each tone meets a fault.
 
-**Test.** `test_je7_*` in `tests/known/test_damping.py`.
+| Forced if | Undamped modes, of 16 | The simulator's tones, of 16 | The traps' tones, of 16 |
+|---|---|---|---|
+| it is level (0.7.0) | 8 | 14 | 16 |
+| its quadrature is over 0.19 | 0 | 7 | 16 |
+| **its quadrature is over 0.29** | 0 | 3 | 14 |
+
+The simulated modes would allow 0.19, but those of real grids reach 0.29 (`FAR_TRAVEL`). Neither limit was tuned on these grids.
+
+**Cost.** About half of the tones are called `sustained`, and most of the simulator's. On all 32, the tone's alarm rose, changed level and cleared in the same windows as before.
+
+**Tests.** `test_je7_*` in `tests/estimator/test_kind.py` and `tests/offline/test_tones_after_faults.py`, the undamped mode in `tests/estimator/test_stories.py`, and the tests of VD1, VD4 and VD5.

@@ -6,7 +6,7 @@
 
 **Cause.** A fix of JE7 withheld half of all tones, and the tracker knows a tone only by a certified `forced` mode.
 
-**Fix.** That fix was undone, so JE7 is open again. That also ended VD4, a tone's alarm that cleared while it sounded, and VD5, a tone's event with a certified damping.
+**Fix.** That fix was undone, until the tracker could follow a tone that has no kind ([JE7](je7-undamped-mode-called-forced.md)). That also ended VD4, a tone's alarm that cleared while it sounded, and VD5, a tone's event with a certified damping.
 
 **Test.** `test_vd1_…` in `tests/estimator/test_alarms_of_recordings.py`.
 

@@ -67,6 +67,7 @@ class Withheld(Struct, kw_only=True):
     amplitude_mhz: float | None = None
     damping_range_pct: tuple[float, float] | None = None
     falling_from_pct: float | None = None  # if only a fall withholds it: the figure, now too safe
+    steady: bool = False  # only its kind withholds it: it is a tone, or a mode with no damping
     span_s: int | None = None
     source_areas: list[int] = []
     source: Source | None = None

@@ -18,6 +18,7 @@ from support.tracks import (
     swing,
 )
 
+from swingwatch.estimator.consensus.memory import decode_memory
 from swingwatch.estimator.model import SUSTAINED, SWING
 
 
@@ -34,10 +35,29 @@ def told(*windows):
     return kind
 
 
-@pytest.mark.parametrize("lag_rad", [STANDING, TRAVELLING])
-def test_a_steady_swing_is_forced_and_its_shape_names_no_source(lag_rad):
-    (mode,) = last_verdict([swing(0, lag_rad=lag_rad)]).modes
+def is_an_unproven_tone(*windows):
+    """It has no kind, but the history treats it as a tone."""
+    tracks = decode_memory(last_verdict(windows).reputation).history.tracks
+    origins = [track.origin for track in tracks if abs(track.frequency_hz - HZ) < 0.02]
+    return (told(*windows), origins) == ("forced_or_undamped", ["driven"])
+
+
+def test_a_steady_swing_that_travels_is_forced_and_its_shape_names_no_source():
+    (mode,) = last_verdict([swing(0, lag_rad=TRAVELLING)]).modes
     assert (mode.kind, mode.source_areas) == ("forced", [])
+
+
+@pytest.mark.parametrize("lag_rad", [STANDING, 0.35, 0.6])
+def test_je7_one_whose_phases_stand_may_be_a_mode_with_no_damping(lag_rad):
+    verdict = last_verdict([swing(0, lag_rad=lag_rad)] * 14)
+    assert not verdict.modes
+    (withheld,) = verdict.withheld
+    assert (withheld.reason, withheld.may_be_poorly_damped) == ("forced_or_undamped", True)
+
+
+def test_a_tone_stays_forced_while_its_phases_waver_but_not_once_they_stand():
+    assert told(swing(0), *[swing(0, lag_rad=0.6)] * 12) == "forced"
+    assert told(swing(0), *[swing(0, lag_rad=STANDING)] * 3) == "forced_or_undamped"
 
 
 @pytest.mark.parametrize("pct", [-2, -0.5, -0.1, 0.1, 0.2, 0.4, 0.7, 1.5])
@@ -70,9 +90,9 @@ def test_a_tone_that_switches_on_and_rings_the_modes_is_told_by_its_phases():
     assert told(QUIET, *FAULT, *[rung(0.08, lag_rad=TRAVELLING)] * 3) == "forced"
 
 
-def test_or_by_never_dying_away():
+def test_a_standing_one_is_suspected_since_it_never_dies_away():
     wobble = [rung(0.03), rung(-0.03)]
-    assert told(QUIET, *FAULT, *wobble * 6, rung(0.08)) == "forced"
+    assert is_an_unproven_tone(QUIET, *FAULT, *wobble * 6, rung(0.08))
 
 
 def kinds_over(windows, before=(QUIET,)):
@@ -80,8 +100,9 @@ def kinds_over(windows, before=(QUIET,)):
 
 
 def test_a_tone_that_builds_up_a_resonance_is_never_a_growing_mode():
-    kinds = kinds_over([swing(-3 * 0.6**step, lag_rad=STANDING) for step in range(12)])
-    assert set(kinds) == {"forced_or_undamped", "forced"}
+    windows = [swing(-3 * 0.6**step, lag_rad=STANDING) for step in range(12)]
+    assert set(kinds_over(windows)) == {"forced_or_undamped"}
+    assert is_an_unproven_tone(QUIET, *windows)
 
 
 def test_nor_is_one_that_builds_up_for_a_minute():
@@ -261,7 +282,7 @@ def test_a_tone_that_starts_just_before_a_fault_is_never_a_mode():
     blurred = [rung(2.6, error=1.2, lag_rad=3), rung(0.6, error=0.7)]
     steady = [rung(0.0, error=0.09, lag_rad=0.4)] * 8
     kinds = [told(*FAULT, *(blurred + steady)[:count]) for count in range(1, 11)]
-    assert "natural" not in kinds and kinds[-1] == "forced"
+    assert "natural" not in kinds and is_an_unproven_tone(*FAULT, *blurred, *steady)
 
 
 def test_a_crowd_of_rough_peaks_does_not_oust_a_tone_from_the_history():
@@ -293,7 +314,8 @@ def kinds_after(before, windows):
 def test_a_standing_tone_that_starts_seconds_after_a_fault_is_not_a_mode_that_it_rang():
     readings = [(-1.7, 4.5, 2.7), (-0.7, 5.2, 2.7), (-0.1, 6.1, 1.2)]
     readings += [(-0.2, 9.4, 0.58), (-0.12, 10.3, 0.34), (-0.06, 10.7, 0.19)]
-    assert kinds_after(FAULT, [rung(*reading) for reading in readings]) == ["forced"]
+    windows = [rung(*reading) for reading in readings]
+    assert not kinds_after(FAULT, windows) and is_an_unproven_tone(*FAULT, *windows)
 
 
 def test_a_travelling_swing_that_fades_slowly_after_a_fault_is_not_a_mode():
@@ -384,7 +406,7 @@ def test_one_areas_phasor_is_no_evidence_of_a_standing_wave():
 
 
 def test_a_standing_tone_that_a_recording_opens_on_was_not_rung_by_the_mode_beside_it():
-    assert kinds_after([], [rung(0.07, error=0.17)] * 3) == ["forced"] * 3
+    assert all(is_an_unproven_tone(*[rung(0.07, error=0.17)] * count) for count in (1, 2, 3))
 
 
 def test_a_large_slow_tone_is_remembered_though_it_was_read_roughly():

@@ -5,6 +5,7 @@ import pytest
 from support.forms import NAMES, T, forced, wide
 from support.modal_grid import RATE
 from support.stories import (
+    analyzed,
     crowded_modes,
     false_modes_after,
     false_modes_after_a_forcing,
@@ -22,6 +23,8 @@ from support.stories import (
 )
 
 import swingwatch
+from swingwatch.simulator.scenario import DampingChange, GridSettings, Scenario, ShortCircuit
+from swingwatch.simulator.world import World
 
 pytestmark = pytest.mark.slow
 
@@ -111,7 +114,19 @@ def test_the_onset_of_a_forced_swing_is_no_ringdown(tmp_path, areas, seed):
     hz = 60 + forced(T, areas, seed=seed)[0]
     analysis = swingwatch.analyze(wide(tmp_path / "case.csv", NAMES[:areas], hz=hz))
     assert not [event for event in analysis.events if event["kind"] == "ringdown"]
-    assert {mode.kind for record in analysis.records for mode in record.modes} == {"forced"}
+    # All its areas swing in phase, as they could in a mode with no damping.
+    assert not [mode for record in analysis.records for mode in record.modes]
+    assert {each.reason for each in analysis.records[-1].withheld} == {"forced_or_undamped"}
+
+
+@pytest.mark.parametrize("seed", [1, 3])
+def test_an_undamped_mode_that_a_recording_opens_on_is_not_called_forced(tmp_path, seed):
+    grid = GridSettings(least_damping_pct=5.8, ambient_mhz=0.5, sensors_per_area=3)
+    events = [ShortCircuit(at_s=30, size_mhz=12), DampingChange(at_s=30, for_s=100, damping_pct=0)]
+    world = World(Scenario(grid=grid, events=events), 12, seed)
+    records = analyzed(tmp_path / "case.npz", [world.samples(area, 55, 100) for area in range(12)])
+    assert "forced" not in {mode.kind for record in records for mode in record.modes}
+    assert "forced_or_undamped" in {each.reason for record in records for each in record.withheld}
 
 
 @pytest.mark.parametrize("seed", [0, 2])

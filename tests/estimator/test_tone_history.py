@@ -215,5 +215,5 @@ def test_a_swing_that_came_with_a_fault_and_has_stayed_level_is_a_tone_at_the_ne
         level = [rung(-0.5, 20, 0.4), *[rung(level_pct, 20)] * 7]
         return told(QUIET, *FAULT, *level, *FAULT, *[rung(0.25, 20, 0.5)] * 2)
 
-    assert after(0) == "forced"
+    assert after(0) == "forced_or_undamped"
     assert after(0.3) == "natural"

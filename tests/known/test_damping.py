@@ -9,7 +9,6 @@ from support import modal_grid
 from support.estimates import MODES, fit_of, honest_fits, verdicts_of
 from support.known import xfail_always, xfail_mostly
 from support.stories import analyzed, near, recorded, two_disturbances
-from support.tracks import HOSTILE, swing
 
 import swingwatch
 from bench.commands import falls
@@ -38,13 +37,6 @@ def low_damping_left_up(path):
 @xfail_mostly(reason="JE1: a safe figure is still published after the damping has fallen")
 def test_je1_the_old_damping_is_gone_4_s_after_a_fall():
     assert not [w.age_s for w in falls.drawn_fall(104) if w.is_stale and w.age_s >= falls.SOON_S]
-
-
-@xfail_always(reason="JE7: an undamped mode is called forced")
-@pytest.mark.parametrize("lag_rad", [0, 0.6])
-def test_je7_phases_that_a_real_grids_mode_can_have_do_not_make_a_swing_forced(lag_rad):
-    verdicts = verdicts_of([swing(0, lag_rad=lag_rad)] * 3, HOSTILE)
-    assert "forced" not in [mode.kind for verdict in verdicts for mode in verdict.modes]
 
 
 @pytest.mark.slow

@@ -49,3 +49,15 @@ def test_vd5_a_tones_event_has_no_certified_damping(tmp_path):
     tone = Forced(at_s=30, for_s=80, size_mhz=np.random.default_rng([3, 5]).uniform(4, 25))
     events = simulated(tmp_path, [tone, ShortCircuit(at_s=75, size_mhz=50)], 3, 110).events
     assert [e.get("damping_pct") for e in events if abs(e["frequency_hz"] - 0.64) < 0.02] == [None]
+
+
+def test_je7_a_tone_that_has_no_kind_keeps_one_alarm_and_its_size_through_a_fault(tmp_path):
+    tone = Forced(at_s=30, for_s=80, size_mhz=np.random.default_rng([3, 5]).uniform(4, 25))
+    found = simulated(tmp_path, [tone, ShortCircuit(at_s=75, size_mhz=50)], 3, 110)
+    assert any(mode.steady for record in found.records for mode in record.withheld)
+    alarms = [each.alarm for each in found.alarms if each.alarm.kind != "unconfirmed"]
+    assert len({each.id for each in alarms}) == 1
+    assert {each.kind for each in alarms} == {"sustained"}
+    (event,) = (each for each in found.events if abs(each["frequency_hz"] - 0.64) < 0.02)
+    assert (event["kind"], event.get("damping_range_pct")) == ("sustained", None)
+    assert event["peak_mhz"] < 16

@@ -121,8 +121,9 @@ def _is_stray_of(alarm: Alarm, ground: Ground, evidence: Evidence) -> bool:
 def _is_placed_by(tone: Ground, alarm: Alarm, own: Sequence[Ground], evidence: Evidence) -> bool:
     """Whether rough notices raised it, which have stopped since a tone beside it is certified.
     Silent areas have not said that theirs has stopped."""
-    is_certified = tone.said.kind == "forced" and tone.rough_witnesses is None
-    if not (is_certified and alarm.kind in UNRESOLVED and tone.raises >= alarm.rank):
+    is_certified = tone.rough_witnesses is None and evidence.is_of_tone(tone.said)
+    is_rough = alarm.kind in UNRESOLVED and not evidence.is_of_tone(alarm)
+    if not (is_certified and is_rough and tone.raises >= alarm.rank):
         return False
     since, witnesses = _since_last_seen(alarm, evidence)
     is_heard = all(

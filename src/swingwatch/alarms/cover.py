@@ -1,6 +1,7 @@
 """When a confirmed alarm stands for an area's own claim, which then raises no alarm itself."""
 
 from collections.abc import Sequence
+from functools import cached_property
 
 from msgspec.structs import replace
 
@@ -26,6 +27,10 @@ class Cover:
         self._tells_growth = said.kind == "growing" or not is_seen
         self._sizes: dict[int, Size] = {}
 
+    @cached_property
+    def _is_tone(self) -> bool:
+        return self._evidence.is_of_tone(self._said)
+
     def tells(
         self, area: int, hz: float | None, size: Size, is_growing: bool, end: int | None = None
     ) -> bool:
@@ -36,7 +41,7 @@ class Cover:
         if said.earlier_ends or not is_beside(said, hz) or (is_growing and not self._tells_growth):
             return False
         # A reading beside it is a rough one of its swing, if a model or this area has placed that.
-        is_placed = said.kind in ("low_damping", "forced")
+        is_placed = said.kind == "low_damping" or self._is_tone
         if not (is_placed or same_swing(self.hz, hz) or self._has_reported(area)):
             return False
         # A faint echo of a swing, which liars can help to confirm, does not tell it.
@@ -67,7 +72,7 @@ class Cover:
             looks = self._evidence.windows(HOLD_S, end)
             own = largest(s for look in looks for hz, s in look.sizes if same_swing(self.hz, hz))
             # A tone's notices stray, but what is confirmed beside it may be another swing.
-            near = self._largest_beside(looks) if self._said.kind == "forced" else own
+            near = self._largest_beside(looks) if self._is_tone else own
             # A mode's figures have only mHz. What nothing confirms counts as none.
             parts = zip(self._said.size.parts, own.parts, near.parts, strict=True)
             size = Size(*((o or 0) if said is None else min(said, n or 0) for said, o, n in parts))
@@ -77,7 +82,7 @@ class Cover:
     def _is_a_moment(self, area: int, size: Size, end: int) -> bool:
         """A tone's figures leave out a fault's moment, and that is no swing of one area. How long
         it lasts goes by the area's own claims, so that nobody else can prolong it."""
-        if self._said.kind != "forced" or not self._has_reported(area):
+        if not self._is_tone or not self._has_reported(area):
             return False
         usual, then = self._size_at(end), self._largest_beside(self._evidence.windows(STEP_S, end))
         own = (f for look in self._evidence.windows(WINDOW_S, end) for f in look.claims.of(area))

@@ -149,6 +149,13 @@ class Evidence:
                 since = max(since, look.window.end - HOLD_S)
                 yield from own
 
+    def is_of_tone(self, said: Statement) -> bool:
+        """Whether a model has placed its swing and found it steady, be it forced or not."""
+        if said.kind != "sustained":
+            return said.kind == "forced"
+        looks = self.windows(2 * HOLD_S)
+        return any(each.account.tone for look in looks for each in look.backing(said))
+
     def news(self) -> list[Finding]:
         """The findings of the last record that its window's earlier version lacked."""
         known = [each.sighting for each in self.replaced.findings] if self.replaced else []

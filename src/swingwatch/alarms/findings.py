@@ -36,8 +36,9 @@ class Account(NamedTuple):
     harmonics: Iterable[int] = ()
     is_driven: bool = False
     loudest: Size | None = None  # in that window
-    tone: Sighting | None = None  # its size as a forced swing, if it is one
+    tone: Sighting | None = None  # its size as a steady tone, if it is one
     tone_hz: float | None = None
+    is_forced: bool = False
 
     @classmethod
     def of(cls, swing: Swing, end: int) -> "Account":
@@ -45,8 +46,8 @@ class Account(NamedTuple):
         source = totals.source if swing.series == "window" else None
         now = swing.sized_at(end)
         tone = totals.as_tone() if totals.is_tone(end) else None
-        sizes = now.loudest if now else None, tone, totals.tone_hz(end)
-        return cls(event, swing.place_hz, source, totals.harmonics, totals.is_driven(end), *sizes)
+        own = now.loudest if now else None, tone, totals.tone_hz(end), totals.is_forced()
+        return cls(event, swing.place_hz, source, totals.harmonics, totals.is_driven(end), *own)
 
 
 class Finding(NamedTuple):

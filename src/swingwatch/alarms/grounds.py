@@ -149,7 +149,9 @@ def _of_swing(
     driven = next((each.account for each in found if each.account.tone), account)
     if driven.tone and kind != "growing":
         seen = replace(driven.tone, end=end, frequency_hz=driven.tone_hz or seen.frequency_hz)
-        said = wording.of_present("forced", seen, driven, evidence)
+        said = wording.of_present(
+            "forced" if driven.is_forced else "sustained", seen, driven, evidence
+        )
         is_rough = all(each.sighting.listed_as != "mode" for each in windows[0])
     else:
         if kind == "growing":  # few areas may see it grow, while many find it steady
@@ -210,7 +212,7 @@ def holds_zero(range_pct: tuple[float, float] | None) -> bool:
 
 
 def _readings(hz: float, evidence: Evidence) -> Iterator[Reading]:
-    """A mode's dampings, the newest first. What was read of a swing that proved forced is none."""
+    """A mode's dampings, the newest first. What was read of a swing that proved steady is none."""
     driven: set[str | None] = set()
     for look in evidence.newest_first():
         for each in (f for f in look.findings if same_swing(f.sighting.frequency_hz, hz)):

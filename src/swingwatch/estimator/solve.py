@@ -207,7 +207,7 @@ class Solve:
         )
         withheld = findings.list_withheld(survey, roots, swinging)
         notices = self._list_notices() if self._notices is None else self._notices
-        if driven_swings(modes, notices):
+        if driven_swings(modes, withheld, notices):
             valid = {area: self._reports[area] for area in self._areas(estimates.valid)}
             silent = self._areas(~estimates.valid)
             _add_sources(modes, withheld, notices, valid, silent, lines or {})

@@ -75,6 +75,7 @@ class Tally(Struct, array_like=True):
     frequency_hz: float
     kinds: list[Kind]
     stands_out: bool
+    is_tone: bool = False
 
     @classmethod
     def of(cls, sightings: Sequence[Sighting]) -> Self:
@@ -84,19 +85,22 @@ class Tally(Struct, array_like=True):
             sightings[0].frequency_hz,
             list(dict.fromkeys(each.kind for each in own)) or ["oscillating"],
             any(each.stands_out for each in own),
+            any(each.is_tone for each in own),
         )
 
     def joined(self, other: "Tally") -> "Tally":
         kinds = list(dict.fromkeys(self.kinds + other.kinds))
-        return Tally(self.frequency_hz, kinds, self.stands_out or other.stands_out)
+        stands_out = self.stands_out or other.stands_out
+        return Tally(self.frequency_hz, kinds, stands_out, self.is_tone or other.is_tone)
 
 
 class Totals(Struct):
     windows: int = 0
     kinds: dict[Kind, int] = {}  # in how many windows each applied
     windows_standing_out: int = 0
+    windows_as_tone: int = 0
     steady_at: int = 0  # the last window in which it was not dying away
-    tones: list[Sighting] = []  # the last two that were certified as forced
+    tones: list[Sighting] = []  # the last two that a model found steady
     lately: list[Sighting] = []  # the largest of each of the last windows that knew more of it
     peak: Peak | None = None
     forced_peak: Peak | None = None  # of `as_tone`, so without the faults that rang beside it
@@ -111,7 +115,7 @@ class Totals(Struct):
         end, kinds = sightings[0].end, {each.kind for each in sightings}
         if max(map(GRAVITY.__getitem__, kinds)) >= GRAVITY["sustained"]:
             self.steady_at = end
-        self.tones = (self.tones + [s for s in sightings if s.kind == "forced"][:1])[-2:]
+        self.tones = (self.tones + [s for s in sightings if s.is_tone][:1])[-2:]
         now = max(sightings, key=present_size)
         now = replace(now, loudest=largest(s.loudest for s in sightings if s.is_sized_as(now)))
         self.peak = _joined(self.peak, _peak_of(now))
@@ -135,12 +139,14 @@ class Totals(Struct):
     def count(self, tally: Tally, times: int = 1) -> None:
         self.windows += times
         self.windows_standing_out += times * tally.stands_out
+        self.windows_as_tone += times * tally.is_tone
         self.kinds = self.kinds | {kind: self.kinds.get(kind, 0) + times for kind in tally.kinds}
 
     def absorb(self, other: "Totals") -> None:
         """Adds the totals of another part of the same swing, earlier or later."""
         self.windows += other.windows
         self.windows_standing_out += other.windows_standing_out
+        self.windows_as_tone += other.windows_as_tone
         self.kinds = dict(Counter(self.kinds) + Counter(other.kinds))
         self.steady_at = max(self.steady_at, other.steady_at)
         self.tones = sorted(self.tones + other.tones, key=lambda each: each.end)[-2:]
@@ -186,11 +192,22 @@ class Totals(Struct):
         return replace(usual, size=size, loudest=each_of(median_low, (s.loudest for s in own)))
 
     def kind(self) -> Kind:
-        """It is the most serious kind that lasted. A forced swing grows too while it builds up."""
+        """It is the most serious kind that lasted. A tone grows too while it builds up."""
         kind = gravest(self.kinds, WINDOWS_TO_COUNT, list(GRAVITY))
-        if kind == "growing" and self.kinds.get("forced", 0) > self.kinds[kind]:
-            return "forced"
+        tones = max(self.windows_as_tone, self.kinds.get("forced", 0))
+        if kind == "growing" and tones > self.kinds[kind]:
+            return "forced" if self.is_forced() else "sustained"
         return "ringdown" if kind == "oscillating" and self.is_certified() else kind
+
+    def is_forced(self) -> bool:
+        """A tone that has been certified as forced stays so while a fault blurs its phases."""
+        has_lasted = self.kinds.get("forced", 0) >= WINDOWS_TO_COUNT
+        return has_lasted or any(each.kind == "forced" for each in self.tones)
+
+    def is_told_as_tone(self) -> bool:
+        kind = self.kind()
+        is_steady = kind == "sustained" and self.windows_as_tone >= WINDOWS_TO_COUNT
+        return kind == "forced" or is_steady
 
     def is_driven(self, end: int) -> bool:
         """Then what a fit reads as it starts or stops is no mode's damping."""
@@ -213,12 +230,12 @@ class Totals(Struct):
 
     def as_event(self, event_id: str, start: int, confirmed: bool) -> Event:
         """The event has no end yet. A tone has no damping, whatever was read as it began."""
-        kind = self.kind()
-        peak = (self.forced_peak if kind == "forced" else None) or self.peak
+        kind, is_tone = self.kind(), self.is_told_as_tone()
+        peak = (self.forced_peak if is_tone else None) or self.peak
         assert peak is not None, "a swing is seen before it is told"
-        sharpest = None if kind == "forced" else self.sharpest
+        sharpest = None if is_tone else self.sharpest
         certified = sharpest if self.is_certified() else None
-        placed = self.tones[-1] if kind == "forced" else certified or peak.sighting
+        placed = self.tones[-1] if is_tone else certified or peak.sighting
         return Event(
             id=event_id,
             start=start,

@@ -34,7 +34,7 @@ Listed = list[tuple[Notice, list[Claim]]]
 
 
 class Sighting(Struct, kw_only=True, omit_defaults=True):
-    listed_as: Literal["mode", "withheld", "notice"]
+    listed_as: Literal["mode", "withheld", "notice"]  # one that lacks only a kind counts as a mode
     end: int
     kind: Kind
     frequency_hz: float
@@ -61,6 +61,11 @@ class Sighting(Struct, kw_only=True, omit_defaults=True):
     @property
     def place_hz(self) -> float | None:
         return None if self.kind == "split" else self.frequency_hz
+
+    @property
+    def is_tone(self) -> bool:
+        """A model finds it steady, whether or not it is known to be forced."""
+        return self.listed_as == "mode" and self.kind in ("forced", "sustained")
 
     def is_sized_as(self, other: "Sighting") -> bool:
         """A notice has the size of the last seconds, and a fit reckons back to its span's start."""
@@ -195,13 +200,14 @@ def _is_shown(mode: Withheld, record: Record) -> bool:
 
 def _of_withheld(mode: Withheld, record: Record) -> Sighting:
     """Beside certified modes, a withheld one is a detail. Alone, its range is all that is known."""
-    backed = mode.damping_range_pct
+    backed = None if mode.steady else mode.damping_range_pct
+    kind = _kind_below(backed[1], "oscillating") if backed else "oscillating"
     decays = backed is not None and (backed[0] > 0 or not mode.may_be_poorly_damped)
     return Sighting(
-        listed_as="withheld",
+        listed_as="mode" if mode.steady else "withheld",
         end=record.window.end,
-        stands_out=decays and not record.modes,
-        kind=_kind_below(backed[1], "oscillating") if backed else "oscillating",
+        stands_out=mode.steady or (decays and not record.modes),
+        kind="sustained" if mode.steady else kind,
         frequency_hz=mode.frequency_hz,
         size=Size(mode.amplitude_mhz or 0.0),
         loudest=Size(mode.amplitude_mhz or 0.0),

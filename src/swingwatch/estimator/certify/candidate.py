@@ -27,6 +27,7 @@ class Candidate:
     may_be_poorly_damped: bool
     is_open_below: bool = False  # there are signs that it has no damping, whatever the votes say
     forced: bool = False
+    is_steady: bool = False  # it would be published as forced, if its phases travelled
     falling_from_pct: float | None = None  # its certified damping, if only a fall withholds it
     is_listed: bool = True  # when withheld: false if the votes do not show that there is a mode
     may_warn: bool = True  # false if only a rough reading is low, since those run low

@@ -30,11 +30,11 @@ def describe_mode(root: Root, roster_size: int, hostile: int) -> Mode:
 
 def list_withheld(survey: Survey, roots: list[Root], swinging: bool) -> list[Withheld]:
     """Load noise that happens to swell fits as poor damping, so that needs a swing somewhere. A
-    mode that only its fall keeps from being published is listed all the same."""
+    mode that only its fall or its kind keeps from being published is listed all the same."""
     withheld: list[Withheld] = []
     told_hz = [root.hz for root in roots]
     for candidate in (each for each in survey.candidates if each.is_listed):
-        is_backed = swinging or candidate.falling_from_pct is not None
+        is_backed = swinging or candidate.is_steady or candidate.falling_from_pct is not None
         is_credible = is_backed or not candidate.may_be_poorly_damped
         if is_credible and _is_new(candidate.peak.hz, told_hz):
             told_hz.append(candidate.peak.hz)
@@ -47,6 +47,7 @@ def list_withheld(survey: Survey, roots: list[Root], swinging: bool) -> list[Wit
                     may_be_poorly_damped=warns and candidate.may_warn,
                     damping_range_pct=survey.damping_range_pct(candidate),
                     falling_from_pct=candidate.falling_from_pct,
+                    steady=candidate.is_steady and candidate.objection == "forced_or_undamped",
                     span_s=candidate.span_s,
                     **candidate.ambient_fields,
                 )

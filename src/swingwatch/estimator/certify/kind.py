@@ -15,6 +15,9 @@ One window shows only how fast a swing decays, so its track keeps an origin:
 An unstable swing is natural, even once it has levelled off. A rung one is natural while its
 damping and its phases together rule out a tone. A swelling one may be a limit cycle or a tone that
 is turned up slowly, so it is never given a kind.
+
+A driven swing is treated as a tone, but a mode with no damping is just as steady. So it is
+published as forced only if its phases travel.
 """
 
 from statistics import fmean, median
@@ -73,7 +76,7 @@ def classify(
     if kind == "forced" and is_new and track.readings[-1].error_pct > SHARP_ERROR_PCT / 2:
         kind = None
     if kind == "forced":
-        track = structs.replace(track, origin="driven")
+        track = structs.replace(track, origin="driven", travels=_travels(track))
     # A ringdown that is withheld over a tone must not become the next disturbance's tone.
     if not is_over_a_tone:
         track = with_suspicion(track, struck, _another_rings(track, others))
@@ -108,6 +111,14 @@ def _kind(track: SwingTrack) -> Kind:
     if may_be_a_mode and _travel(best) < FAR_TRAVEL and steady_windows < STEADY_WINDOWS:
         return None
     return "forced" if is_level and not is_rough else None
+
+
+def _travels(track: SwingTrack) -> bool:
+    """Further than a real grid's mode does, by its sharp readings. Once it has, less will do, so
+    that its kind does not come and go."""
+    sharp = (each for each in track.readings if each.error_pct <= SHARP_ERROR_PCT)
+    travels = [0 if each.quadrature is None else _travel(each) for each in sharp]
+    return median(travels) > (1 if track.travels else FAR_TRAVEL)
 
 
 def _steady_windows(track: SwingTrack) -> int:

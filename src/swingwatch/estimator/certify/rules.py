@@ -99,6 +99,10 @@ def _error_without_a_kind(it: Evidence) -> float:
     return (is_open and last.damping_pct > 0) * last.error_pct
 
 
+def _has_no_kind(it: Evidence) -> bool:
+    return it.kind is None or (it.kind == "forced" and not it.track.travels)
+
+
 RULES = {
     "rough": Rule("too_uncertain", _roughness, tuning.ROUGHEST),
     "faint": Rule("too_uncertain", _least_error_if_faint, tuning.MAX_ERROR_PCT / 2),
@@ -109,7 +113,7 @@ RULES = {
     "beside a tone": Rule("near_forced_tone", _error_beside_a_tone, TOLERANCE_PCT),
     "fading tone": Rule("forced_or_undamped", _may_be_a_fading_tone, no_damping="warned of"),
     "too rough for a kind": Rule("too_uncertain", _error_without_a_kind, tuning.SHARP_ERROR_PCT),
-    "no kind": Rule("forced_or_undamped", lambda it: it.kind is None),
+    "no kind": Rule("forced_or_undamped", _has_no_kind),
 }
 
 
@@ -123,6 +127,8 @@ def ruled(evidence: Evidence) -> Candidate:
     if certificate and not objection and all(rule.statistic is _doubt for rule in broken.values()):
         certified_pct = float(np.clip(candidate.peak.median_pct, *certificate.box.pct))
         candidate = replace(candidate, falling_from_pct=round(certified_pct, 3))
+    if candidate.forced and not objection and broken.keys() == {"no kind"}:
+        candidate = replace(candidate, is_steady=True, is_listed=True, may_warn=True)
     is_noise = objection == "witnesses_disagree" and candidate.error_pct > tuning.MAX_ERROR_PCT
     if not objection or is_noise or (objection == "too_few_areas" and "imprecise" in broken):
         candidate = replace(candidate, objection=next(iter(broken.values())).reason)

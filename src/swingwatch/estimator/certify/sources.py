@@ -93,9 +93,12 @@ class _Balance:
         return {far: min(flow, self.far_end.get(far, flow)) for far, flow in own.items()}
 
 
-def driven_swings(modes: list[Mode], notices: list[Notice]) -> list[Mode | Notice]:
+def driven_swings(
+    modes: list[Mode], withheld: list[Withheld], notices: list[Notice]
+) -> list[Mode | Withheld | Notice]:
     forced = (mode for mode in modes if mode.kind == "forced" or mode.damping_pct < 0)
-    return [*forced, *(notice for notice in notices if notice.kind in ("growing", "sustained"))]
+    warnings = (notice for notice in notices if notice.kind in ("growing", "sustained"))
+    return [*forced, *(mode for mode in withheld if mode.steady), *warnings]
 
 
 def name_sources(
@@ -111,7 +114,7 @@ def name_sources(
 
     `sizes_at` gives the size of a swing in each area.
     """
-    if not (driven := driven_swings(modes, notices)):
+    if not (driven := driven_swings(modes, withheld, notices)):
         return
     swings = {area: decode_flows(content)[:MAX_SWINGS] for area, content in reported.items()}
     found: dict[float, Source | None] = {}

@@ -34,6 +34,7 @@ class SwingTrack(Struct, array_like=True, frozen=True):
     windows_unseen: int = 0
     suspect_s: int = 0  # for so much longer it may be a tone, however it reads
     rang: bool = False  # it is what a ringdown left, although it has strayed from that
+    travels: bool = False  # its phases have lain further from one line than a mode's do
 
 
 class Tone(Struct, array_like=True, frozen=True):

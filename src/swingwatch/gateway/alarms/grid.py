@@ -140,7 +140,8 @@ def _of_alarm(alarm: Alarm) -> LiveSwing:
 def _of_swing(swing: Swing) -> LiveSwing:
     said, kind = swing.recent[swing.last], swing.totals.kind()
     largest, sharpest = swing.sized_at(swing.last) or said[0], min(said, key=uncertainty)
-    largest = swing.totals.as_tone() if kind == "forced" else largest
+    is_tone = swing.totals.is_told_as_tone()
+    largest = swing.totals.as_tone() if is_tone else largest
     return LiveSwing(
         id=swing.id,
         event=swing.id,
@@ -149,8 +150,8 @@ def _of_swing(swing: Swing) -> LiveSwing:
         frequency_hz=swing.frequency_hz,
         image_hz=largest.image_hz,
         **largest.size.fields(),
-        damping_pct=None if kind == "forced" else sharpest.damping_pct,
-        damping_range_pct=None if kind == "forced" else sharpest.damping_range_pct,
+        damping_pct=None if is_tone else sharpest.damping_pct,
+        damping_range_pct=None if is_tone else sharpest.damping_range_pct,
         describes_until=sharpest.describes_until,
         start=swing.start,
         end=swing.last,

@@ -6,6 +6,8 @@
 
 **Cause.** `Absence.unheard` in `alarms/absence.py` gives no verdict once more than f witnesses are lost, however many like ones are heard.
 
-**Fix.** It is open. It came with the fix of LY2, which stays because the old bug hid a real danger: an alarm could end while its swing went on unheard.
+**Fix.** The witnesses that saw the swing at a like size, and then saw it stop, speak for the lost ones if they outnumber them by more than 2f. So most of the honest witnesses must have seen it stop, and LY2 stays fixed.
 
-**Test.** `test_va1_*` in `tests/known/test_alarms_raised_and_ended.py` is expected to fail.
+**Tests.** `test_va1_*` in `tests/gateway/test_alarm_evidence.py`.
+
+**Cost.** A swing that goes on only in a dark minority of its witnesses loses its alarm, as it already did in up to f of them. The `unseen` alert names those areas.

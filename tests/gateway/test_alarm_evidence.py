@@ -205,3 +205,18 @@ def test_one_swing_keeps_one_alarm_whatever_is_taken_away(grid, seed):
         grid.swing(chance.choice([1, 8]), truth)
     grid.swing(65, {})
     assert not grid.up()
+
+
+def test_va1_an_emergency_ends_when_all_but_one_of_its_areas_see_a_quiet_grid():
+    shift = Shift()
+    swing = notice("sustained", 0.4, 80, areas=[0, 1, 2, 3])
+    assert shift.windows(10, swing, hostile_budget=0) == ["raised sustained emergency"]
+    shift.windows(5, notice("sustained", 0.4, 80, areas=[0, 1, 2]), silent=[3], hostile_budget=0)
+    shift.windows(60, silent=[3], hostile_budget=0)
+    assert not [each for each in shift.book.active() if each.frequency_hz]
+
+
+@pytest.mark.parametrize(("honest", "said"), [(8, []), (9, ["cleared sustained emergency"])])
+def test_va1_it_takes_a_clear_majority_to_speak_for_more_than_f_areas(grid, honest, said):
+    grid.swing(10, each_of([*range(honest), *LIARS]))
+    assert grid.swing(100, {}, silent=[0, 1, 2]) == said

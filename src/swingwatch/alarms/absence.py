@@ -65,10 +65,11 @@ class Absence:
         hostile, lost = self._newest[0].hostile_budget, self._lost
         looks = {look.window.end: look for look in lost.values()}
         others = {area for look in looks.values() for area in self._witnesses(look)}
-        if len({*lost, *filter(self._still_reports, others)}) > hostile:
-            return None
+        reporting = set(filter(self._still_reports, others))
+        if len({*lost, *reporting}) > hostile:
+            return [] if len(reporting) <= hostile and self._are_outvoted(reporting) else None
         # Without the liars, so few would each have had an alarm of their own.
-        is_few = {end: self._count_alike(look) <= 2 * hostile for end, look in looks.items()}
+        is_few = {end: len(self._alike(look)) <= 2 * hostile for end, look in looks.items()}
         return sorted(area for area, look in lost.items() if is_few[look.window.end])
 
     def _witnesses(self, look: Look, among: Set[int] | None = None) -> set[int]:
@@ -85,13 +86,23 @@ class Absence:
         kind, settings = self._alarm.kind, self._evidence.settings
         return level_held(kind == "growing", self.hz or 0.0, size, settings) >= self._level
 
-    def _count_alike(self, look: Look) -> int:
+    def _are_outvoted(self, reporting: Set[int]) -> bool:
+        """Whether most of the honest areas that saw it at a like size have seen it stop."""
+        doubting = {*self._lost, *reporting}
+        least = len(doubting) + 2 * self._newest[0].hostile_budget
+        looks = {look.window.end: look for look in self._lost.values()}
+        return all(
+            not look.claims.are_forgotten and len(self._alike(look) - doubting) > least
+            for look in looks.values()
+        )
+
+    def _alike(self, look: Look) -> set[int]:
         """An area that saw the swing faintly can lose sight of it while it goes on."""
         notices = (each.size for each in look.backing(self._alarm) if each.sighting.areas)
         sure = max(notices, key=lambda size: size.scale)
         figures = DISPUTED_FACTOR, self._evidence.settings
-        sizes = (self._sizes(look, area) or [sure] for area in self._witnesses(look))
-        return sum(not all(exceeds(sure, each, *figures) for each in own) for own in sizes)
+        sizes = {area: self._sizes(look, area) or [sure] for area in self._witnesses(look)}
+        return {a for a, own in sizes.items() if not all(exceeds(sure, s, *figures) for s in own)}
 
     def _still_reports(self, area: int) -> bool:
         newest = self._newest[:RECORDS_TO_CLEAR]

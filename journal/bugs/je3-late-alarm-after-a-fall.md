@@ -20,6 +20,8 @@
 The second row was chosen on seeds 0 to 46. The last was preferred after seeing this table, since healthy ringdowns should raise nothing, so its count of false alarms is not an independent one. The two that all rows share are certified readings of 5.0%, of other modes.
 Three windows at any noticeable size gave 5 false alerts on the first 141 grids. With the second row's rule, `bench alarms --scenario default --minutes 5 --areas 10` raised nothing on seeds 5000 to 5017.
 
+[VA2](va2-healthy-ringdown-is-taken-for-fall.md) later changed which size counts, and has the present figures.
+
 **What remains.** Four of the 140 are still late, and two of those get no confirmed alarm. A fall in a swing that is no longer noticeable mostly raises nothing, since load noise looks the same. Liars can delay this alert, as they can any that rests on a damping (JE8).
 
 **Tests.** `test_je3_*` in `tests/gateway/test_alarm_falling.py`. A test there required no alarm when all areas see a fall from 5.2%, which is this bug. It now requires none when only the liars claim one.

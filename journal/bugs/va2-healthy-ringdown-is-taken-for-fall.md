@@ -4,8 +4,26 @@
 
 **How it showed.** Steady modes of 7.2% and 6.5% were disturbed three times. On 2 of 61 simulated grids, `analyze` raised the alert "Low damping, not certified", which 0.7.0 did not. One of them needs no liar. In another simulator, a single ringdown of 60 to 150 mHz did the same on 2 of 60 seeds, and on none with 0.7.0.
 
-**Cause.** By the code, `with_fall` in `alarms/findings.py` takes four `model_fails` windows for a fall of damping. A healthy tail, a second disturbance or a close pair of modes gives those too.
+**Cause.** `with_fall` in `alarms/findings.py` took four `model_fails` windows for a fall of damping. A healthy ringdown also stops decaying, as it sinks into the load noise.
+The rule asked for a noticeable size, but went by the fit's, which reckons back to the span's start: 25 mHz, where 2 were left.
 
-**Fix.** It is open. It came with the fix of JE3, which stays because the old bug hid a real danger: many true falls of damping raised no alarm in their first 20 s.
+**Fix.** The rule goes by the confirmed size of the swing's notice in the same window. It is **partly fixed**.
 
-**Test.** `test_va2_*` in `tests/known/test_alarms_raised_and_ended.py` is expected to fail.
+**Measured** on 10 or 12 areas. Falls are drawn as in [JE3](je3-late-alarm-after-a-fall.md), and count if the mode has 5 mHz 10 s later. Half of the healthy runs have one ringdown, and half have three disturbances.
+The first figure is from the seeds that chose the rule (0 to 199), and the second from new ones (1000 to 1129).
+
+| Rule | Healthy runs with an alarm, of 400; 260 | Falls with none in 20 s, of 129; 90 | Median delay, in s | Fainter falls alarmed, of 71; 40 |
+|---|---|---|---|---|
+| None | 0; 0 | 53; 35 | 19.3; 18.4 | 2; 3 |
+| The fit's size | 10; 2 | 4; 1 | 11.2; 11.5 | 27; 13 |
+| Any confirmed notice | 2; 2 | 4; 3 | 11.2; 11.7 | 16; 9 |
+| **A noticeable notice** | 0; 1 | 4; 5 | 11.5; 11.8 | 6; 3 |
+| The same, in three windows | 3; 2 | 3; 4 | 8.0; 8.4 | 7; 3 |
+| The same in four, and 10 times the ambient level | 0; 0 | 27; 16 | 13.6; 13.8 | 2; 3 |
+
+**Cost.** Of 219 falls, 9 are late, for 5. A fall in a swing that is no longer noticeable seldom alarms, as in 0.7.0.
+
+**What is left.** The one false alert came from a trip that hid under a ringdown five times its size. For those four windows, the records cannot tell it from a true fall: both swings shrink as if by 5%.
+
+**Tests.** `test_va2_*` in `tests/offline/test_healthy_ringdowns.py` and `tests/gateway/test_alarm_falling.py`. The latter again requires no alarm for the records that 0.7.0's test had, which JE3's fix had dropped.
+What is left is in `tests/known/test_alarms_raised_and_ended.py`.

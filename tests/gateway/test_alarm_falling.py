@@ -8,8 +8,13 @@ from support.tracks import AREAS, FAULT, HOSTILE, HZ, QUIET, STANDING, rung, swi
 from swingwatch.estimator.model import MODEL_HOLDS
 
 
-def ringing(pct, mhz, error, mark=None, marking=AREAS):
+def ringing(pct, mhz, error, mark=None, marking=AREAS, left_mhz=0, seeing=AREAS):
+    """The first `seeing` areas report that the swing still has `left_mhz`."""
     windows = [rung(pct, mhz, error) for _ in range(8)]
+    for fits in windows if left_mhz else ():
+        fits |= swinging({area: fits[area] for area in range(seeing)})
+        for area in range(seeing):
+            fits[area].swings["mhz"] = left_mhz
     for fits in windows if mark else ():
         for area in range(marking):
             modes = fits[area].modes
@@ -34,12 +39,23 @@ def test_a_fall_neither_delays_nor_lowers_an_alarm(pct, mhz, error, level):
 
 
 def test_a_fall_that_only_liars_claim_raises_no_alarm():
-    assert levels(ringing(5.2, 30, 0.1, FALLING, marking=HOSTILE)) == []
+    assert levels(ringing(5.2, 30, 0.1, FALLING, marking=HOSTILE, left_mhz=30)) == []
+
+
+@pytest.mark.parametrize(
+    ("left_mhz", "seeing"),
+    [(0, AREAS), (3, AREAS), (30, HOSTILE)],
+    ids=["it has gone", "it is faint by now", "only liars still see it"],
+)
+def test_va2_a_claimed_fall_of_a_swing_that_has_died_away_raises_no_alarm(left_mhz, seeing):
+    records = ringing(5.2, 30, 0.1, FALLING, left_mhz=left_mhz, seeing=seeing)
+    assert [mode.reason for mode in records[-1].withheld] == ["model_fails"]
+    assert levels(records) == []
 
 
 @pytest.mark.parametrize(("mhz", "alerts"), [(30, 1), (3, 0)])
 def test_je3_a_fall_that_honest_areas_see_is_an_alert_before_it_is_measured(mhz, alerts):
-    records = ringing(5.2, mhz, 0.1, FALLING)
+    records = ringing(5.2, mhz, 0.1, FALLING, left_mhz=mhz)
     ends = [r.window.end for r in records if [m.reason for m in r.withheld] == ["model_fails"]]
     assert levels(records) == [(ends[3], "alert")] * alerts
 

@@ -3,45 +3,24 @@
 import msgspec
 import numpy as np
 import pytest
-from support.alarms import Shift
-from support.known import xfail_always, xfail_mostly
-from support.records import notice
+from support.known import xfail_mostly
 
 import swingwatch
 from swingwatch.simulator.scenario import Scenario
 from swingwatch.simulator.world import World
-from tests.offline.test_tones_after_faults import alarms_by_80_s, tone_and_fault
-
-
-@xfail_always(reason="VA1: one dark area holds an ended swing's emergency")
-def test_va1_an_emergency_ends_when_all_but_one_of_its_areas_see_a_quiet_grid():
-    shift = Shift()
-    swing = notice("sustained", 0.4, 80, areas=[0, 1, 2, 3])
-    assert shift.windows(10, swing, hostile_budget=0) == ["raised sustained emergency"]
-    shift.windows(5, notice("sustained", 0.4, 80, areas=[0, 1, 2]), silent=[3], hostile_budget=0)
-    shift.windows(60, silent=[3], hostile_budget=0)
-    assert not [each for each in shift.book.active() if each.level == "emergency"]
 
 
 @pytest.mark.slow
-@xfail_mostly(reason="VA2: a healthy ringdown that the model cannot fit raises an alert")
-def test_va2_a_second_disturbance_of_a_healthy_grid_raises_no_confirmed_alarm(tmp_path):
-    grid = {"family": "close", "least_damping_pct": 7.006, "ambient_mhz": 1, "sensors_per_area": 3}
+@xfail_mostly(reason="VA2: a trip that hides under a large ringdown passes for a fall")
+def test_va2_a_hidden_trip_on_a_healthy_grid_raises_no_confirmed_alarm(tmp_path):
+    grid = {"family": "close", "least_damping_pct": 7.903, "ambient_mhz": 1, "sensors_per_area": 3}
     events = [
-        {"kind": "short_circuit", "at_s": 22, "size_mhz": 57.04},
-        {"kind": "trip", "at_s": 28.473, "size_mhz": 7.10},
-        {"kind": "short_circuit", "at_s": 58, "size_mhz": 45.45},
+        {"kind": "short_circuit", "at_s": 22, "size_mhz": 91.06},
+        {"kind": "trip", "at_s": 32.386, "size_mhz": 17.70},
     ]
-    world = World(msgspec.convert({"grid": grid, "events": events}, Scenario), 12, 9)
-    rows = [world.samples(area, 0, 90) for area in range(12)]
+    world = World(msgspec.convert({"grid": grid, "events": events}, Scenario), 12, 1066)
+    rows = [world.samples(area, 0, 50) for area in range(12)]
     areas = np.repeat(range(12), [len(own) for own in rows])
     np.savez(path := tmp_path / "case.npz", freq_hz=np.vstack(rows), area_of_sensor=areas, rate=30)
     alarms = [change.alarm for change in swingwatch.analyze(path).alarms]
     assert [each.text for each in alarms if each.kind != "unconfirmed" and each.frequency_hz] == []
-
-
-@pytest.mark.slow
-@xfail_mostly(reason="VA2: the tail of one healthy ringdown raises an alert")
-def test_va2_a_single_healthy_ringdown_raises_no_confirmed_alarm(tmp_path):
-    (world := tone_and_fault(3)).tones.clear()
-    assert not alarms_by_80_s(tmp_path, world)

@@ -15,10 +15,12 @@ from swingwatch.events.sightings import (
     Sighting,
     claims_in,
     of_claim,
+    same_place,
+    sightings_in,
     witness_reach_hz,
     witnesses_among,
 )
-from swingwatch.events.size import Size
+from swingwatch.events.size import Size, largest
 from swingwatch.events.tracker import Swing
 from swingwatch.record import Claim, Notice, Record
 from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT
@@ -190,21 +192,29 @@ def in_window(seen: Sighting, settings: GatewaySettings) -> Finding | None:
 
 def with_fall(found: Finding, record: Record, settings: GatewaySettings) -> Finding:
     """A window that holds a fall in damping fits no one figure, so its range is too wide to alarm
-    until the fall has left it. The fall itself, which an honest area must see, is an alert."""
-    hz, size = found.sighting.frequency_hz, found.size
+    until the fall has left it. The fall itself, which an honest area must see, is an alert.
+
+    A healthy ringdown also stops decaying, as it sinks into the load noise. So this goes by the
+    size that the swing still has, and not by the fit's, which reckons back to its span's start."""
+    hz = found.sighting.frequency_hz
     own = (each for each in record.withheld if each.frequency_hz == hz and found.kind == "withheld")
     if not any(each.reason == "model_fails" and each.may_be_poorly_damped for each in own):
         return found
     settings = settings_at(hz, settings)
-    is_sizeable = rules.is_noticeable(size, settings) and rules.is_worth_an_alarm(
-        hz, size, settings
-    )
+    notices = (each for each in sightings_in(record) if each.listed_as == "notice")
+    size = largest(s.size for s in notices if s.confirmed and same_place(s.place_hz, hz))
+
+    def level(factor: float = 1) -> Level:
+        is_sizeable = rules.is_noticeable(size, settings, factor)
+        return (
+            ALERT if is_sizeable and rules.is_worth_an_alarm(hz, size, settings, factor) else NONE
+        )
+
     # Areas weigh a fall against the usual limit, so it says nothing of a lower one.
-    if found.raises or not is_sizeable or settings.alert_below_pct < WELL_DAMPED_PCT:
+    if found.raises or settings.alert_below_pct < WELL_DAMPED_PCT:
         return found
-    return found._replace(
-        raises=ALERT, holds=max(found.holds, ALERT), windows=rules.FALLING_WINDOWS
-    )
+    holds = max(found.holds, level(rules.MARGIN_FACTOR))
+    return found._replace(raises=level(), holds=holds, windows=rules.FALLING_WINDOWS)
 
 
 def in_ambient(seen: Sighting, settings: GatewaySettings) -> Finding | None:

@@ -105,7 +105,7 @@ class Shipper:
         self._packer = Packer(self._half, len(context.node.streams))
         context.follow(lambda: self._take_settings(context))
         self._spool = BatchSpool(context.data_dir / "spool", settings)
-        unsaved = self._spool.read_unsaved()
+        unsaved = self._spool.unsaved.read()
         self._ranges = Ranges(self._spool.sizes, merged(self._spool.read_gaps() + unsaved))
         rate = 0.9 * settings.area_bytes_per_s  # a store drops the link of an area that exceeds it
         self._allowances = {node.name: Allowance(rate, 2 * rate) for node in self._stores}

@@ -1,6 +1,7 @@
 """Batches that wait on the area's disk for the stores to come back."""
 
 import asyncio
+import errno
 import itertools
 import logging
 import math
@@ -23,7 +24,26 @@ log = logging.getLogger(__name__)
 
 UNREADABLE_S = 60.0  # a batch is given up once every read of it has failed for this long
 RESERVED_FILES = 100_000  # inodes that it leaves, or a tenth of a smaller disk's
-UNSAVED = ".unsaved"  # an empty file. Its name has the span, as even a full disk takes a new name
+SPARE_FILES = 2  # dropped besides, to make room for the list of gaps and its next version
+
+
+class SpanMarker:
+    """An empty file whose name has a span, since even a full disk takes a new name."""
+
+    def __init__(self, stem: Path) -> None:
+        self._stem = self._path = stem
+        with suppress(OSError):
+            self._path = next(stem.parent.glob(f"{stem.name}*"), stem)
+            self._path.touch(OWNER_ONLY)
+
+    def read(self) -> list[Span]:
+        return [(int(a), int(b)) for a, b in re.findall(r"-(\d+)-(\d+)$", self._path.name)]
+
+    async def write(self, spans: list[Span]) -> None:
+        """It keeps one span around them all."""
+        ends = f"-{min(a for a, _ in spans)}-{max(b for _, b in spans)}" if spans else ""
+        if (path := self._stem.with_name(self._stem.name + ends)) != self._path:
+            self._path = await asyncio.to_thread(self._path.rename, path)
 
 
 class BatchSpool:
@@ -35,14 +55,14 @@ class BatchSpool:
     def __init__(self, folder: Path, settings: ArchiveSettings) -> None:
         self.problem, self._is_failing = "", False
         self._folder, self._settings = folder, settings
-        self._gaps_path, self._marker = folder.with_suffix(".gaps"), folder.with_suffix(UNSAVED)
+        self._gaps_path = folder.with_suffix(".gaps")
         self.sizes: dict[BatchName, int] = {}  # oldest first
         self._bytes, self._written_gaps = 0, list[Span]()
         self._give_up_s: dict[BatchName, float] = {}
         with suppress(OSError):  # an area can do without a disk
             make_private(folder.parent)
-            self._marker = next(folder.parent.glob(f"{self._marker.name}*"), self._marker)
-            self._marker.touch(OWNER_ONLY)
+        self.unsaved = SpanMarker(folder.with_suffix(".unsaved"))
+        self._unlisted = SpanMarker(folder.with_suffix(".dropped"))  # and not among the gaps yet
         for path in sorted(folder.glob("*.batch")) if folder.exists() else []:
             try:
                 start, end, area, digest = path.stem.split("-")
@@ -57,23 +77,17 @@ class BatchSpool:
         if not self.sizes:
             return []
         try:
-            return msgspec.msgpack.decode(self._gaps_path.read_bytes(), type=list[Span])
+            gaps = msgspec.msgpack.decode(self._gaps_path.read_bytes(), type=list[Span])
         except FileNotFoundError:
-            return []
+            gaps = []
         except (OSError, msgspec.DecodeError):
-            return [(name.start_ms, name.end_ms) for name in self.sizes]
-
-    def read_unsaved(self) -> list[Span]:
-        """The span of the last `note_unsaved`, which may be an earlier process's."""
-        return [(int(a), int(b)) for a, b in re.findall(r"-(\d+)-(\d+)$", self._marker.name)]
+            gaps = _spans(self.sizes)
+        return gaps + self._unlisted.read()
 
     async def note_unsaved(self, names: Collection[BatchName]) -> None:
         """These are only in memory, so the next process must tell of their loss."""
-        ends = (min(n.start_ms for n in names), max(n.end_ms for n in names)) if names else ()
-        marker = self._folder.with_suffix("-".join([UNSAVED, *map(str, ends)]))
-        if marker != self._marker:
-            with suppress(OSError):  # `problem` says what is wrong with the disk
-                self._marker = await asyncio.to_thread(self._marker.rename, marker)
+        with suppress(OSError):  # `problem` says what is wrong with the disk
+            await self.unsaved.write(_spans(names))
 
     async def save(self, batches: list[Batch], gaps: list[Span]) -> set[BatchName]:
         """Makes room first, by dropping the oldest. Returns what it dropped.
@@ -95,9 +109,7 @@ class BatchSpool:
                 dropped.add(name)
                 excess -= size
             sizes = {name: size for name, size in sizes.items() if name not in dropped}
-            gaps = merged(gaps + [(name.start_ms, name.end_ms) for name in dropped])
-            await asyncio.to_thread(self._write_gaps, gaps)  # first, so that no kill hides a drop
-            await self.remove(dropped)
+            await self._drop(dropped, gaps)
             self._is_failing = True
             await asyncio.to_thread(self._write, [b for b in batches if b.name in sizes])
             self._is_failing = False
@@ -108,6 +120,21 @@ class BatchSpool:
             self.sizes |= sizes
             self._bytes += sum(sizes.values())
         return {name for name in dropped if name not in self.sizes}
+
+    async def _drop(self, dropped: set[BatchName], gaps: list[Span]) -> None:
+        """Notes them first, so that no kill hides a drop. It adds to them if that needs room."""
+        try:
+            await asyncio.to_thread(self._write_gaps, merged(gaps + _spans(dropped)))
+        except OSError as error:
+            if not dropped or error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                raise
+            dropped.update(itertools.islice(self.sizes, len(dropped) + SPARE_FILES))
+            await self._unlisted.write(self._unlisted.read() + _spans(dropped))
+            await self.remove(dropped)
+            self._is_failing = True
+            await asyncio.to_thread(self._write_gaps, merged(gaps + _spans(dropped)))
+        await self._unlisted.write([])
+        await self.remove(dropped)
 
     async def load(self, names: list[BatchName]) -> list[Batch]:
         """Those that are still readable."""
@@ -160,6 +187,10 @@ class BatchSpool:
                 may_pass = not isinstance(error, DamagedBatch | FileNotFoundError)
                 self._give_up_s.setdefault(name, time.monotonic() + UNREADABLE_S * may_pass)
         return batches
+
+
+def _spans(names: Collection[BatchName]) -> list[Span]:
+    return [(name.start_ms, name.end_ms) for name in names]
 
 
 def _unlink(paths: list[Path]) -> None:

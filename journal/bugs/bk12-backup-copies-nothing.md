@@ -10,4 +10,4 @@
 
 **Test.** `test_bk12_*` in `tests/cluster/test_backup_faults.py`.
 
-**What is left.** A first backup with no ledger has no records, so `restore` takes it only once a later run has added them.
+**Since then.** This fix led to TB4, TB5, TB7 and TB8, which are fixed too.

@@ -41,7 +41,7 @@ class ArchiveCopy(StoreFolder):
         have, and then raises ArchiveUnavailable."""
         with archive.noting_doubts() as doubts:
             try:
-                checklist, losses = await self._update(archive, held_only)
+                checklist, losses = await self._update(archive, held_only, doubts)
             except ArchiveUnavailable as error:
                 raise ArchiveUnavailable("; ".join([*doubts[:1], str(error)])) from None
         if doubts:  # the checklist names no head, so a restore says that this run was cut short
@@ -51,7 +51,9 @@ class ArchiveCopy(StoreFolder):
             raise ArchiveUnavailable(f"{doubts[0]}. The backup has what the other stores gave")
         return checklist, losses
 
-    async def _update(self, archive: Archive, held_only: bool) -> tuple[Checklist, list[str]]:
+    async def _update(
+        self, archive: Archive, held_only: bool, doubts: list[str]
+    ) -> tuple[Checklist, list[str]]:
         before, tally = self.saved.checklist, self._tally
         self.holds.merge([*before.holds, *await archive.holds()])
         areas, inventories = await archive.areas(), dict[int, Inventory]()
@@ -66,9 +68,14 @@ class ArchiveCopy(StoreFolder):
             listed &= self.holds.by_slot.keys()
         for slot in sorted(self.saved.slots | listed):
             await self._update_slot(archive, slot, inventories if slot in listed else {}, held_only)
-        checklist = Checklist(promised=dict(before.promised), holds=self.holds.all)
+        checklist = Checklist(
+            promised=dict(before.promised), holds=self.holds.all, authority=before.authority
+        )
         for area, inventory in inventories.items():
             promised = await self._owed(archive, area, inventory, held_only)
+            if doubts:  # what this run has passed over may expire before the next
+                lacking = unmet(promised, tally.claims[area], ALL_TIME)
+                promised = claims_within(promised, without([ALL_TIME], lacking))
             checklist.promised[area] = joined(promised + before.promised.get(area, []))
         for slot in tally.counts.keys() | before.batches.keys():
             checklist.batches[slot] = tally.counts[slot] | Counter(before.batches.get(slot, {}))

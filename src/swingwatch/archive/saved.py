@@ -52,6 +52,7 @@ class Checklist(Struct, kw_only=True):
     promised: dict[int, list[Claim]] = {}  # by area
     holds: list[Hold] = []
     setup: dict[str, bytes] = {}  # the digest of each file of the configuration and the keys
+    authority: bytes = b""  # the digest of the cluster's, as of the last run
 
     def save(self, folder: Path) -> None:
         content = with_checksum(msgspec.msgpack.encode(self))

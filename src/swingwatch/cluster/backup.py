@@ -14,7 +14,7 @@ from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.archive.messages import Hold
 from swingwatch.archive.restore import fill_stores
-from swingwatch.archive.saved import SavedArchive
+from swingwatch.archive.saved import CHECKLIST_FILE, SavedArchive
 from swingwatch.cluster.bundles import gateway_files
 from swingwatch.cluster.layout import BUNDLES, MACHINE_FILE, own_machine
 from swingwatch.cluster.local import move_aside
@@ -56,11 +56,24 @@ async def back_up(context: NodeContext, folder: Path, *, held_only: bool) -> Hea
             copy.saved.checklist.save(archive)
         elif _is_last_run_older(before, copy.saved):
             copy.saved.allow_for_older_run()
+        # The records show whose backup it is, even after a new authority. Without them, this does.
+        authority = digest_of(context.credentials().authority.read_bytes())
+        has_records, earlier = (folder / LEDGER_FILE).exists(), copy.saved.checklist.authority
+        is_own = earlier == authority or not (earlier or has_records)
+        if not (is_own or has_records):
+            raise UserError(f"{folder} has another cluster's samples: name a new folder")
+        copy.saved.checklist.authority = authority
         async with Ledger(context) as ledger:
             try:
                 records = await copy_ledger(ledger, before, copy.sealed)
             except (Unavailable, BrokenChain):
-                await _copy_only_samples(copy, ledger.archive, held_only)
+                if is_own:
+                    await _copy_only_samples(copy, ledger.archive, held_only)
+                else:
+                    log.warning(
+                        "%s may be another cluster's. To copy the samples, name a new folder",
+                        folder,
+                    )
                 raise
             if held_only:
                 copy.holds.merge(_holds_to_come(records, context.config.gateway))
@@ -119,6 +132,8 @@ async def restore(folder: Path, root: Path) -> Head:
     It only reads `folder`, and can be repeated. If the backup lacks anything, it restores the
     rest and then raises UserError.
     """
+    if not (folder / LEDGER_FILE).exists() and (folder / ARCHIVE_FOLDER / CHECKLIST_FILE).exists():
+        _restore_only_samples(SavedArchive(folder / ARCHIVE_FOLDER), root)
     records, saved = _read_ledger(folder), SavedArchive(folder / ARCHIVE_FOLDER)
     kept = (each.name for each in records.segments if each not in records.lost)
     if lost := [name for name in kept if saved.sealed(name) is None]:
@@ -168,6 +183,21 @@ async def restore(folder: Path, root: Path) -> Head:
     return records.head
 
 
+def _restore_only_samples(saved: SavedArchive, root: Path) -> None:
+    """From a backup that never met a ledger, into a folder that has a configuration."""
+    if saved.checklist.copied_until or not saved.logs or not (root / CONFIG_FILE).exists():
+        return
+    try:
+        claim_folder(root)
+        stores = [context for context in _nodes_here(root) if context.node.role == "store"]
+        for store in stores:
+            _check_is_free(store)
+        losses = fill_stores(saved, stores)
+    finally:
+        give_to_owner(root, (root / name for name in PRIVATE_FOLDERS))
+    raise UserError(f"only the samples are restored, as the backup has no records{_listed(losses)}")
+
+
 def _is_last_run_older(records: LedgerCopy, saved: SavedArchive) -> bool:
     """Whether 0.5.0 wrote the records, after a later release had finished a run."""
     return saved.checklist.head_hash is not None and not records.has_checklist
@@ -187,12 +217,16 @@ def _restore_setup(setup: Path, root: Path, names: list[str], unsound: list[str]
         note.unlink(missing_ok=True)
 
 
-async def _restore_nodes(root: Path, records: LedgerCopy, saved: SavedArchive) -> list[str]:
+def _nodes_here(root: Path) -> list[NodeContext]:
     config = load_config(root)
     if (root / BUNDLES).exists():
         raise UserError(f"{root} was written by `init`: restore each machine in its own bundle")
     machine = own_machine(root) if (root / MACHINE_FILE).exists() else None
-    here = [NodeContext(root, config, n.name) for n in config.nodes if machine in (None, n.machine)]
+    return [NodeContext(root, config, n.name) for n in config.nodes if machine in (None, n.machine)]
+
+
+async def _restore_nodes(root: Path, records: LedgerCopy, saved: SavedArchive) -> list[str]:
+    config, here = load_config(root), _nodes_here(root)
     for context in here:
         _check_is_free(context)
     if is_copy_running(root, config):

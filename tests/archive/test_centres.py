@@ -192,3 +192,11 @@ async def test_js24_a_centre_that_knows_what_it_lacks_goes_on_and_names_that(lay
         async with marking(site, *MAIN):
             await eventually(lambda: all(len(site.held(home)) == 4 for home in site.homes()))
             assert await site.replayed(0, 4) == site.frames(0, 4)
+
+
+async def test_rb2_a_centre_whose_shares_are_used_up_is_left_out(centres, monkeypatch):
+    assert not centres.config.hostile_budget
+    for name in BACKUP:
+        monkeypatch.setattr(centres.stores[name].disk, "share_bytes", lambda _: 0)
+    await centres.store(0, 3)
+    assert [len(centres.held(name)) for name in (*MAIN, *BACKUP)] == [3, 3, 0, 0]

@@ -257,6 +257,8 @@ class Archive:
             while copies.pending:
                 if batch := await copies.take():
                     yield batch
+            if not copies.heard:
+                raise ArchiveUnavailable(f"area {area}'s samples cannot all be listed: {NO_STORE}")
             self._prompt = set(copies.heard)
             if not (doubt := self._silence(copies.heard)) and not copies.unfetched:
                 return
@@ -275,7 +277,7 @@ class Archive:
         told = set(self._config.archive.retiring).union(*(store.retiring for store in stores))
         retiring = told & self._links.stores.keys()
         writable = self._links.stores.keys() - retiring
-        roomy = [store.name for store in stores if store.name in writable and store.room_bytes > 0]
+        roomy = {s.name for s in stores if s.room_bytes > 0 and not s.cannot_write} & writable
         acknowledging = self._links.are_independent(roomy)
         problems = []
         if not acknowledging:

@@ -137,6 +137,7 @@ class Polled(_PolledAsReleased, kw_only=True):
     wants_to_be_alone: bool = False  # or is: it may have samples that the other centre has not
     cannot_write: bool = False  # its disk is full, or fails
     held_usage: dict[int, int] = {}  # bytes by half, once it has counted them for these holds
+    lacks_shares: bool = False  # it refuses more than f areas, as their shares are used up
 
 
 class Tail(StoreMessage):
@@ -224,6 +225,7 @@ class StoreStatus(_StatusAsReleased, kw_only=True):
     needed_bytes: int = 0  # for a whole retention at the samples' present rate, once it knows that
     settings_version: int = 0
     differing_areas: list[int] = []  # their two halves have lately stored different frames
+    cannot_write: bool = False  # as in `Polled`
 
 
 Request = (

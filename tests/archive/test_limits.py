@@ -78,7 +78,7 @@ async def test_dropped_samples_are_told_with_their_span_and_fail_a_wait(rig):
         area.problems()
     )
     assert "lack samples of area 4" in _unready([AreaStatus(4, True, backlog=backlog)])
-    assert _unready([AreaStatus(4, True)]) is None
+    assert _unready([AreaStatus(4, True, sensors=1, usable_sensors=1)]) is None
 
 
 @pytest.mark.parametrize("unsized", [0, 10, 37])

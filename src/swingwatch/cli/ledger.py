@@ -251,7 +251,9 @@ async def _promote(context: NodeContext, centre: str, is_fenced: bool, accept_lo
     if absent := [node.name for node in own if node.name not in reports]:
         raise UserError(f"first start the keeper of {' and '.join(absent)}, even on an empty disk")
     if not may_go_unfenced(config, centre, {node.name: reports[node.name] for node in own}):
-        if alive := others & reports.keys():
+        # Those that an earlier promotion has left behind at the gate cannot publish.
+        idle = {name for name, r in reports.items() if r.phase == "waiting" and not r.is_first}
+        if alive := (others & reports.keys()) - idle.intersection(superseded(reports)):
             raise UserError(f"the other centre is not fenced: {min(alive)} answers")
         if not is_fenced:
             raise UserError(f"both centres could publish. Add --fenced once you know that {FENCED}")

@@ -98,7 +98,7 @@ def decide(
     logs = {name: r.log for name, r in latest.items() if r.log and name not in failing}
     quorum = size // 2 + 1
     starters = _most_advanced(logs, quorum)
-    if everyone_is_here and len(earlier) < quorum:  # or the earlier disks may have gone on together
+    if size - len(latest) < quorum:  # or the earlier and lost disks may have gone on together
         starters = starters or _only_two_voters(logs, latest)
     if starters:
         if ahead := _ahead_of(logs[starters[0]], latest):
@@ -144,6 +144,8 @@ def promotion(reports: Mapping[str, Report], *, accepts_loss: bool) -> StartPlan
     if not (sound := [(log, name) for log, name in logs if not reports[name].is_failing]):
         return "none of its disks holds the ledger"
     best, name = max(sound)
+    if name in superseded(reports) and not accepts_loss:
+        return f"the disk of {name} is from before a promotion or recovery; add --accept-loss"
     for other, report in sorted(reports.items()):
         end = report.log or report.left_at
         if not (accepts_loss or (end and end.cluster == best.cluster and end <= best)):

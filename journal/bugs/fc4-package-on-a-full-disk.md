@@ -6,6 +6,6 @@
 
 **Cause.** `_pack` in `gateway/report/package.py` refuses when there is too little room. But closing its zip file then writes too, and that `OSError` replaces the refusal.
 
-**Likely fix.** Turn `ENOSPC` into the same refusal, around the whole of `_write`. It was found after the release's source was fixed, so that is untried.
+**Fix.** Any error of the disk while an area is packed becomes a refusal in words.
 
-**Test.** `tests/known/test_package_without_room.py`.
+**Test.** `test_fc4_*` in `tests/archive/test_package_forms.py`.

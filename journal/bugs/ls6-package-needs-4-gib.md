@@ -6,6 +6,6 @@
 
 **Cause.** `_pack` in `gateway/report/package.py` compares with `reserve_bytes` itself, while the stores leave at most a twentieth of a disk.
 
-**Fix.** It is open. Use `room_bytes` of `archive/limits.py`.
+**Fix.** It leaves the same reserve as the stores, by `room_bytes`.
 
-**Test.** `test_ls6_*` in `tests/known/test_outputs_packages.py`.
+**Test.** `test_ls6_*` in `tests/gateway/test_package_room.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `_pack` in `gateway/report/package.py` uses a plain `Scratch`, and checks the room only on the data folder's disk.
 
-**Fix.** It is open. Bound it as `Downloads.spool` does, across the processes that pack.
+**Fix.** A package no longer uses the temporary folder. Its scratch files lie beside its other files, under the same check of the room. A bound in each process would not have held across them. The cost is that room on the data disk. An area that does not fit after others have been sent still breaks the download, so that a part never looks whole.
 
-**Test.** `test_sx5_*` in `tests/known/test_outputs_packages.py`.
+**Test.** `test_sx5_*` in `tests/gateway/test_package_room.py`.

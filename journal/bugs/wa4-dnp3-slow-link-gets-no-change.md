@@ -6,6 +6,6 @@
 
 **Cause.** `CONFIRM_S` in `gateway/outputs/dnp3.py` is 1 s. After a later confirmation, py1815 keeps the events and drops the rest of the answer. A connection begins with an event for every point, so those that never change fill the first fragment for ever.
 
-**Fix.** It is open. Begin with no events, and let a late confirmation release those that it confirms.
+**Fix.** As each fragment is now current (XS1), a late confirmation is no danger, and the limit on it is gone. Beginning with no events was not taken: a master that polls only events after a new connection would keep its old values.
 
-**Test.** `test_wa4_*` in `tests/known/test_outputs_dnp3.py`.
+**Test.** `test_wa4_*` in `tests/gateway/test_dnp3_masters.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `gateway/outputs/dnp3.py` refreshes the points before every input, even a confirmation. py1815 encodes the static data once, but picks events afresh for each fragment, so the old value follows the new one.
 
-**Fix.** It is open. Record no events while an answer is under way.
+**Fix.** The static blocks that wait are encoded again before each fragment, so every fragment has the values of its own moment. That overrides one private method of py1815, whose release is pinned. Holding the events back instead would still have sent an old value as valid.
 
-**Test.** `test_xs1_*` in `tests/known/test_outputs_dnp3.py`.
+**Test.** `test_xs1_*` in `tests/gateway/test_dnp3_masters.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `converse` in `gateway/outputs/iec104.py` lets the decoding errors of hat-drivers out. That library's messages for the other three have no `is_negative_confirm`.
 
-**Fix.** It is open. Mirror each such request with a negative cause 44, below the library's decoder.
+**Fix.** A request is mirrored from its own bytes with the negative cause, and is never decoded.
 
-**Test.** `test_xs10_*` in `tests/known/test_outputs_iec104.py`.
+**Test.** `test_xs10_*` in `tests/gateway/test_iec104_masters.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `gateway/outputs/dnp3.py` records events only when a request comes.
 
-**Fix.** It is open. Look at the points at every tick, as the IEC 104 output does.
+**Fix.** The points are looked at on every tick. That costs as much for each master as the IEC 104 output does.
 
-**Test.** `test_xs14_*` in `tests/known/test_outputs_dnp3.py`.
+**Test.** `test_xs14_*` in `tests/gateway/test_dnp3_masters.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `admitted` in `gateway/outputs/ems.py` closes the oldest connection. Nothing is sent unasked and there is no keep-alive, so a dead one is never noticed.
 
-**Fix.** It is open. Close the idlest, and set a keep-alive.
+**Fix.** The connection that was heard longest ago gives way.
 
-**Test.** `test_xs15_*` in `tests/known/test_outputs_dnp3.py`.
+**Test.** `test_xs15_*` in `tests/gateway/test_dnp3_masters.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `_write` in `gateway/report/package.py` stores the areas' files uncompressed into a pipe, so their sizes follow their bytes. Java accepts that only for deflated members.
 
-**Fix.** It is open. Deflate them at level 0.
+**Fix.** The areas' files are deflated at level 0, which does not compress them.
 
-**Test.** `test_xs17_*` in `tests/known/test_outputs_packages.py`.
+**Test.** `test_xs17_*` in `tests/archive/test_package_forms.py`.

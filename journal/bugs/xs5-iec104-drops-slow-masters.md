@@ -6,6 +6,6 @@
 
 **Cause.** `converse` in `gateway/outputs/iec104.py` allows 3 s for a batch that has every point twice. hat-drivers sends one point in each frame, and waits after 12 that are not acknowledged.
 
-**Fix.** It is open. Put many points in a frame, or read each value only as it can be sent.
+**Fix.** Sixteen points go in each frame. A master whose w is above our k of 12 is set against the standard, and still stalls, so the manual now gives k.
 
-**Test.** `test_xs5_*` in `tests/known/test_outputs_iec104.py`.
+**Test.** `test_xs5_*` in `tests/gateway/test_iec104_masters.py`.

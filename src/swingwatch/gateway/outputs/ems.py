@@ -42,15 +42,16 @@ class Outstation:
         return listener
 
     @contextmanager
-    def admitted(self, host: str, close: Callable[[], object]) -> Iterator[None]:
-        """Raises ConnectionError unless the master is listed. The oldest gives way to a new one."""
+    def admitted(self, host: str, close: Callable[[], object]) -> Iterator[Callable[[], None]]:
+        """Raises ConnectionError unless the master is listed. The idlest gives way to a new one,
+        so call what this gives whenever the master is heard."""
         try:
             if not is_among(host, self.settings.allow):
                 raise ConnectionRefusedError
             if len(self._closers) == MOST_MASTERS:
                 self._closers.pop(0)()
             self._closers.append(close)
-            yield
+            yield lambda: self._closers.sort(key=lambda other: other == close)
         finally:
             self._closers = [other for other in self._closers if other != close]
             close()

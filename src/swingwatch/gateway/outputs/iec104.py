@@ -1,13 +1,15 @@
 """The points as IEC 60870-5-104 measured values. hat-drivers speaks the protocol."""
 
 import asyncio
+import struct
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from typing import Any
 
 from hat import aio
 from hat.drivers import iec104, net
+from hat.drivers.iec104.encoder import Encoder
+from hat.drivers.iec60870 import apci
 
 from swingwatch.gateway.delivery import UNDELIVERED_S
 from swingwatch.gateway.outputs.ems import READ_BYTES, REQUEST_PAUSE_S, Outstation
@@ -15,10 +17,14 @@ from swingwatch.gateway.overdue import TICK_S
 
 FIRST_ADDRESS = 1000  # of point 0
 EVERY_STATION, WHOLE_STATION = 0xFFFF, 20  # the broadcast address, and a general interrogation
+HEAD = struct.Struct("<4BH")  # of an ASDU: its type, count, cause, originator and common address
+FIRST_COMMAND, END_OF_INITIALIZATION, INTERROGATION = 45, 70, 100  # types
+TEST, NEGATIVE = 0x80, 0x40  # beside a cause
+POINTS_AN_ASDU = 16  # with their times, no more fit
 
 
 class _Master:
-    def __init__(self, station: Outstation, connection: iec104.Connection) -> None:
+    def __init__(self, station: Outstation, connection: apci.Connection) -> None:
         self._station, self._connection = station, connection
         self._told: dict[int, float | None] = {}
         # What was sent just as it stopped the transfer is lost, so a start brings every point.
@@ -27,33 +33,43 @@ class _Master:
     async def converse(self) -> None:
         """A master that holds up its values is dropped, so that none arrives old."""
         while True:
-            requests, messages = [], list[iec104.Msg]()
+            request = b""
             with suppress(TimeoutError):
-                requests = await aio.wait_for(self._connection.receive(), TICK_S)
-            for request in requests:
-                messages += self._answers(request)
+                request = bytes(await aio.wait_for(self._connection.receive(), TICK_S))
+            asdus = list(self._answers(request)) if len(request) >= HEAD.size else []
             if self._connection.is_enabled:
-                messages += self._values(iec104.DataResCause.SPONTANEOUS)
+                asdus += _packed(self._values(iec104.DataResCause.SPONTANEOUS))
             async with asyncio.timeout(UNDELIVERED_S):
-                await self._connection.send(messages)
+                for asdu in asdus:
+                    await self._connection.send(asdu)
                 await self._connection.drain()
             await asyncio.sleep(REQUEST_PAUSE_S)
 
-    def _answers(self, request: Any) -> Iterator[iec104.Msg]:
-        cause, address = iec104.CommandResCause, self._station.settings.address
-        refusal = {"is_negative_confirm": True} if hasattr(request, "is_negative_confirm") else {}
-        if isinstance(request, iec104.DataMsg | iec104.InitializationMsg):
+    def _answers(self, request: bytes) -> Iterator[bytes]:
+        """A request is mirrored as it came, since the library cannot decode every type."""
+        cause, own = iec104.CommandResCause, self._station.settings.address
+        kind, count, asked, origin, address = HEAD.unpack_from(request)
+
+        def mirror(given: int, address: int = address) -> bytes:
+            return (
+                HEAD.pack(kind, count, asked & TEST | given, origin, address) + request[HEAD.size :]
+            )
+
+        if kind < FIRST_COMMAND or kind == END_OF_INITIALIZATION:
             return
-        if request.asdu_address not in (address, EVERY_STATION):
-            yield request._replace(cause=cause.UNKNOWN_ASDU_ADDRESS, **refusal)
-        elif not isinstance(request, iec104.InterrogationMsg):  # a command, or a clock to be set
-            yield request._replace(cause=cause.UNKNOWN_TYPE, **refusal)
-        elif (request.cause, request.request) != (iec104.CommandReqCause.ACTIVATION, WHOLE_STATION):
-            yield request._replace(cause=cause.ACTIVATION_CONFIRMATION, **refusal)
+        if address not in (own, EVERY_STATION):
+            yield mirror(NEGATIVE | cause.UNKNOWN_ASDU_ADDRESS.value)
+        elif kind != INTERROGATION:  # a command, or a clock to be set
+            yield mirror(NEGATIVE | cause.UNKNOWN_TYPE.value)
+        elif (asked & ~TEST, request[-1]) != (
+            iec104.CommandReqCause.ACTIVATION.value,
+            WHOLE_STATION,
+        ):
+            yield mirror(NEGATIVE | cause.ACTIVATION_CONFIRMATION.value)
         else:
-            yield request._replace(cause=cause.ACTIVATION_CONFIRMATION, asdu_address=address)
-            yield from self._values(iec104.DataResCause.INTERROGATED_STATION)
-            yield request._replace(cause=cause.ACTIVATION_TERMINATION, asdu_address=address)
+            yield mirror(cause.ACTIVATION_CONFIRMATION.value, own)
+            yield from _packed(self._values(iec104.DataResCause.INTERROGATED_STATION))
+            yield mirror(cause.ACTIVATION_TERMINATION.value, own)
             self._told.clear()  # some masters heed only the values that have a time
 
     def _values(self, cause: iec104.DataResCause) -> Iterator[iec104.Msg]:
@@ -72,6 +88,15 @@ class _Master:
                 )
 
 
+def _packed(values: Iterable[iec104.Msg]) -> Iterator[bytes]:
+    """The library gives each point an ASDU, and only 12 of those go in one round trip."""
+    singles = list(Encoder().encode(list(values)))
+    for at in range(0, len(singles), POINTS_AN_ASDU):
+        kind, _, *rest = HEAD.unpack_from(singles[at])
+        points = [each[HEAD.size :] for each in singles[at : at + POINTS_AN_ASDU]]
+        yield HEAD.pack(kind, len(points), *rest) + b"".join(points)
+
+
 def _stamp(time_s: float) -> iec104.Time:
     """In UTC. The library's own conversion goes by this machine's time zone."""
     year, month, day, hour, minute, _, weekday, *_ = time.gmtime(time_s)
@@ -80,11 +105,11 @@ def _stamp(time_s: float) -> iec104.Time:
 
 
 async def serve(station: Outstation) -> None:
-    async def converse(connection: iec104.Connection) -> None:
+    async def converse(connection: apci.Connection) -> None:
         host = connection.info.remote_addr.host
         with suppress(OSError), station.admitted(host, connection.close):
             await _Master(station, connection).converse()
 
     options = {"sock": station.listener(), "input_buffer_limit": READ_BYTES}
-    async with await iec104.listen(converse, net.TcpAddress(None, None), **options) as server:
+    async with await apci.listen(converse, net.TcpAddress(None, None), **options) as server:
         await server.wait_closed()

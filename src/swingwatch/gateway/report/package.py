@@ -5,8 +5,10 @@ Each area's files are in a zip file of their own inside it, so that many process
 
 import asyncio
 import shutil
-from collections.abc import AsyncGenerator, Iterable
-from contextlib import aclosing
+import tempfile
+import weakref
+from collections.abc import AsyncGenerator, Iterable, Iterator
+from contextlib import aclosing, contextmanager
 from functools import partial
 from itertools import chain, groupby, islice
 from operator import itemgetter
@@ -21,6 +23,7 @@ from swingwatch.alarms.alarm import AlarmEvent
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import MissingSpans
 from swingwatch.archive.fan_out import each_area
+from swingwatch.archive.limits import room_bytes
 from swingwatch.config import Line, NodeContext
 from swingwatch.errors import UserError
 from swingwatch.events import Event
@@ -79,6 +82,33 @@ class Manifest(Struct):
 Packed = tuple[PackedArea, list[Signal]]
 
 
+class _Scratch(Scratch):
+    """Beside the areas' files, so that one check of the room covers all who pack."""
+
+    def __init__(self, context: NodeContext, folder: Path) -> None:
+        super().__init__()
+        self._folder, self._settings = folder, context.config.archive
+        with _refused_in_words():
+            self._file = tempfile.TemporaryFile(dir=folder)  # noqa: SIM115
+        weakref.finalize(self, self._file.close)
+
+    def check_room(self, content: bytes) -> None:
+        if room_bytes(self._folder, self._settings) < len(content):
+            raise UserError("this gateway's disk has too little room for a package")
+
+    def write(self, content: bytes) -> int:
+        self.check_room(content)
+        return super().write(content)
+
+
+@contextmanager
+def _refused_in_words() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise UserError(f"this gateway cannot write a package: {error.strerror}") from None
+
+
 async def pack(
     context: NodeContext, manifest: Manifest, files: dict[str, bytes]
 ) -> AsyncGenerator[bytes]:
@@ -102,7 +132,7 @@ def _write(context: NodeContext, manifest: Manifest, files: dict[str, bytes], to
         path = folder / f"{area.stem}.zip"
         if area.has_samples:
             package = package or ZipFile(to, "w")
-            package.write(path, path.name)
+            package.write(path, path.name, ZIP_DEFLATED, 0)  # a stream reader finds its end
         path.unlink()
     if package is None:
         why = next(filter(None, (area.lacks for area in manifest.areas)), "")
@@ -117,12 +147,11 @@ def _write(context: NodeContext, manifest: Manifest, files: dict[str, bytes], to
 async def _pack(
     context: NodeContext, span: tuple[int, int], folder: Path, archive: Archive, area: PackedArea
 ) -> Packed:
-    store, idcodes = FrameStore(Scratch()), archive.idcodes(area.area)
+    store, idcodes = FrameStore(scratch := _Scratch(context, folder)), archive.idcodes(area.area)
 
     def write(member: IO[bytes], contents: Iterable[bytes]) -> None:
         for content in contents:
-            if shutil.disk_usage(folder).free < context.config.archive.reserve_bytes:
-                raise UserError("this gateway's disk has too little room for a package")
+            scratch.check_room(content)
             member.write(content)
 
     async def copy_frames(member: IO[bytes]) -> None:
@@ -134,7 +163,7 @@ async def _pack(
                 if run.configuration:
                     store.add(run.stream, run.configuration, blanked(run))
 
-    with ZipFile(folder / f"{area.stem}.zip", "w", compresslevel=1) as own:
+    with _refused_in_words(), ZipFile(folder / f"{area.stem}.zip", "w", compresslevel=1) as own:
         with own.open(f"{area.stem}.c37", "w", force_zip64=True) as member:
             try:
                 await copy_frames(member)

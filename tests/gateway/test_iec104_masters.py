@@ -1,14 +1,13 @@
-"""A sound IEC 60870-5-104 master should keep its connection."""
+"""A sound IEC 60870-5-104 master keeps its connection."""
 
 import asyncio
 import struct
 from contextlib import suppress
 
 import pytest
-from support.known import xfail_always
 
 from swingwatch.gateway.outputs import iec104
-from tests.known.test_outputs_dnp3 import outstation
+from tests.gateway.test_dnp3_masters import outstation
 
 START_TRANSFER = bytes.fromhex("680407000000")
 INTERROGATION = "6401 0600 0a00 000000 14"
@@ -34,13 +33,11 @@ async def causes_in_answer(station, request, count, round_trip_s=0.0):
 
 
 @pytest.mark.slow
-@xfail_always(reason="XS5: an interrogation has a frame for each point, and 3 s for them all")
 async def test_xs5_an_interrogation_ends_over_a_round_trip_of_80_ms():
     async with outstation(iec104.serve, named_modes=20) as station:
         assert await causes_in_answer(station, INTERROGATION, 2, 0.08) == [CONFIRMED, TERMINATED]
 
 
-@xfail_always(reason="XS10: such a request ends the connection, or its refusal is not negative")
 @pytest.mark.parametrize(
     "asked",
     ["6601 0500 0a00 e80300", "7a01 0500 0a00 000000 0000 00 00"],

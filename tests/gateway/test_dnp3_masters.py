@@ -1,4 +1,4 @@
-"""A DNP3 master that takes the objects in the order in which they come should hold the truth."""
+"""A DNP3 master that takes the objects in the order in which they come holds the truth."""
 
 import asyncio
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
@@ -8,7 +8,6 @@ from types import SimpleNamespace
 import pytest
 from py1815 import link
 from support.gateway import PATIENCE_S
-from support.known import xfail_always
 from support.masters import ADDRESS, ALARM_LEVEL, EACH_MODE, FIRST_NAMED, ONLINE, output
 
 from swingwatch.gateway.outputs import dnp3
@@ -92,7 +91,6 @@ class Master:
                     self.stamps_s[index] = number(6) / 1000
 
 
-@xfail_always(reason="XS1: a poll's old static values follow the events that replace them")
 async def test_xs1_a_change_between_two_fragments_is_not_undone():
     async with outstation(dnp3.serve, named_modes=6) as station:
 
@@ -106,7 +104,6 @@ async def test_xs1_a_change_between_two_fragments_is_not_undone():
 
 
 @pytest.mark.slow
-@xfail_always(reason="WA4: a fragment that is confirmed after 1 s is sent again for ever")
 async def test_wa4_a_master_on_a_slow_link_hears_of_an_emergency(monkeypatch):
     async with outstation(dnp3.serve, named_modes=12) as station:
 
@@ -123,7 +120,6 @@ async def test_wa4_a_master_on_a_slow_link_hears_of_an_emergency(monkeypatch):
         assert master.points.get(ALARM_LEVEL) == 3
 
 
-@xfail_always(reason="XS14: an event has the time of the poll that found it")
 async def test_xs14_an_event_has_the_time_of_its_change():
     async with outstation(dnp3.serve) as station:
         await (master := Master(*await station.connect())).poll(EVENTS + STATIC)
@@ -135,7 +131,6 @@ async def test_xs14_an_event_has_the_time_of_its_change():
         assert (master.points[ALARM_LEVEL], master.stamps_s[ALARM_LEVEL]) == (3, changed_s)
 
 
-@xfail_always(reason="XS15: the oldest connection gives way, and not the idlest")
 async def test_xs15_silent_connections_do_not_push_a_polling_master_out():
     async with outstation(dnp3.serve) as station:
         working, answered = Master(*await station.connect()), 0

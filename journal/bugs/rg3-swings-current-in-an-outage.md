@@ -6,6 +6,6 @@
 
 **Cause.** `AlarmService.grid` in `gateway/alarms/service.py` builds the unrecorded `Grid` without `current`, whose default is true. Nothing ages that evidence either.
 
-**Fix.** It is open. Set `current`, and let the evidence lapse.
+**Fix.** An unrecorded grid is never `current`, and its evidence counts only while a coordinator is heard.
 
-**Test.** `test_rg3_*` in `tests/known/test_outputs_api.py`.
+**Test.** `test_rg3_*` in `tests/gateway/test_outage_edges.py`.

@@ -4,7 +4,9 @@ from support.gateway import until
 from support.known import xfail_live
 from support.records import notice
 
+from swingwatch.alarms.book import ShelvedBand
 from tests.gateway.test_alarm_restarts import impatient, lose_disk, receiver  # noqa: F401
+from tests.gateway.test_outage_edges import lose_the_ledger
 from tests.gateway.test_unrecorded_swings import SWING, cut_off, heal, hear, swing_alarms, told  # noqa: F401
 
 
@@ -72,3 +74,17 @@ async def test_wb10_the_log_has_one_alarm_for_a_swing_of_an_outage(rig, told):  
     await heal(rig, told)
     history = rig.gateways[0].alarms.log.history
     assert len({each.alarm.id for each in history if each.alarm.frequency_hz}) == 1
+
+
+@xfail_live(reason="WC4: a gateway that starts in an outage knows no shelving")
+async def test_wc4_shelving_holds_over_a_restart_in_an_outage(rig, told):  # noqa: F811
+    rig.publish()
+    await rig.start(0)
+    await rig.settled()
+    band = ShelvedBand(from_hz=0.6, to_hz=0.8, at=rig.now_s, until=rig.now_s + 3600, by="desk")
+    await rig.gateways[0].alarms.shelve(band)
+    await lose_the_ledger(rig)
+    await rig.stop(0)
+    await rig.start(0)
+    await hear(rig, notice("sustained", 0.7, 8))
+    assert not rig.gateways[0].alarms.unrecorded.alarms

@@ -11,17 +11,6 @@ from support.known import xfail_always
 from swingwatch.gateway.api import stream
 from swingwatch.gateway.tokens import add_token
 from tests.gateway.test_access import use_tls
-from tests.gateway.test_alarm_restarts import impatient, receiver  # noqa: F401
-from tests.gateway.test_survey import surveyed  # noqa: F401
-from tests.gateway.test_unrecorded_swings import SWING, cut_off, hear, told  # noqa: F401
-
-
-@xfail_always(reason="RG3: the swings of an outage are always marked as current")
-async def test_rg3_swings_are_not_current_without_the_ledger_and_the_coordinators(rig, told):  # noqa: F811
-    await cut_off(rig, 0)
-    await hear(rig, SWING)
-    rig.now_s += 20
-    assert (await rig.get("/v1/swings")).json["current"] is False
 
 
 @xfail_always(reason="XS16: a stream sets the limits of a connection that has just closed")

@@ -11,7 +11,7 @@ from pathlib import Path
 import aiohttp
 import msgspec
 
-from swingwatch.alarms.alarm import Alarm, AlarmEvent
+from swingwatch.alarms.alarm import Alarm, AlarmEvent, most_pressing_first
 from swingwatch.config import Table
 from swingwatch.gateway.follow import open_session
 from swingwatch.ledger.events import KEPT_EVENTS
@@ -41,7 +41,7 @@ class AlarmPoll:
         self._alarms: list[Alarm] = []
         self._last: list[AlarmEvent] | None = None  # the newest that was shown, if there is one
         self._source, self._shown_s = "", -inf
-        self._began_s = self._logged_s = time.monotonic()
+        self._unlogged_s = self._logged_s = time.monotonic()
 
     async def run(self, urls: Sequence[str], token: str | None, authority: Path | None) -> None:
         async with open_session(token, authority) as self._session:
@@ -66,23 +66,27 @@ class AlarmPoll:
             await asyncio.sleep(self._every_s)
 
     async def _poll_unlogged(self, url: str) -> None:
-        """Without the ledger, a gateway knows its own alarms, but not whether others have ended."""
+        """Without the ledger, a gateway knows its own alarms, but not whether others have ended.
+        Every gateway's are shown, since one that is cut off hears of no swing."""
         while True:
             await asyncio.sleep(self._every_s)
             if not self._is_past(self._logged_s, LOG_MISSED_AFTER):
                 continue
             with suppress(*NO_ANSWER):
                 asked_s, read = time.monotonic(), await self._get(f"{url}/v1/overview", _Alarms)
-                own = [each for each in read.alarms if each.gateway or not each.recorded]
-                if own and self._takes_turn(url, asked_s):
-                    self._alarms = list({each.id: each for each in self._alarms + own}.values())
+                own = [a for a in read.alarms if a.gateway or not a.recorded or self._last is None]
+                if own and asked_s >= self._logged_s:
+                    oldest_first = sorted(self._alarms + own, key=lambda each: each.changed_at)
+                    newest = {each.id: each for each in oldest_first}.values()
+                    self._alarms = sorted(newest, key=most_pressing_first)
+                    self._unlogged_s = time.monotonic()
                     self._show(self._alarms, [])
 
     async def _warn(self) -> None:
         warned_for_s = None
         while True:
             await asyncio.sleep(self._every_s)
-            since_s = max(self._began_s, self._shown_s)
+            since_s = max(self._unlogged_s, self._shown_s)
             if self._is_past(since_s, UNREAD_AFTER) and warned_for_s != since_s:
                 warned_for_s = since_s
                 log.warning("no gateway gives the alarms, so changes to them are not shown")

@@ -10,6 +10,7 @@ import msgspec
 
 from swingwatch.archive.client import Archive
 from swingwatch.archive.messages import StoreStatus
+from swingwatch.archive.placement import fewest_machines
 from swingwatch.cli.arguments import between
 from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.cores import shortage
@@ -119,7 +120,10 @@ async def _health(context: NodeContext) -> list[str]:
         verdict = "Every node works, but areas report problems:"
     else:
         verdict = "The cluster is healthy."
-    return [*_streams(areas), *_disks(stored.stores), "", f"{counts} {verdict}", *problems]
+    disks = _disks(stored.stores)
+    if fewest_machines(context.config) == 1:
+        disks += ["", "Acknowledged samples are on 1 machine, and may not survive its disk."]
+    return [*_streams(areas), *disks, "", f"{counts} {verdict}", *problems]
 
 
 def _disks(stores: list[StoreStatus]) -> list[str]:

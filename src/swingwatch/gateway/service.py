@@ -12,7 +12,6 @@ from swingwatch.config import NodeContext
 from swingwatch.control_room import import_extra
 from swingwatch.errors import UserError
 from swingwatch.events import Event
-from swingwatch.files import read_at_most
 from swingwatch.gateway.alarms.service import AlarmService
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.gateway.coordinators import Coordinators
@@ -43,7 +42,6 @@ from swingwatch.record import Record, Series
 log = logging.getLogger(__name__)
 
 RESTART_AFTER_S = 5.0
-MOST_TOKEN_BYTES = 1 << 16
 OUTPUTS = {"c37": "C37.118 frames", "dnp3": "DNP3 points", "iec104": "IEC 60870-5-104 points"}
 
 
@@ -72,6 +70,7 @@ class Gateway:
         self.settings = self.context.config.gateway
         self.areas = {node.number: node for node in self.context.config.with_role("area")}
         self.names = {area: node.label for area, node in self.areas.items()}
+        self.alarms.take_settings()
         self.expiry = first_expiry(self.context.bundle)
         read = partial(read_baselines, self.digest, self.clock, self.settings.modes)
         # However many consoles ask, each span is worked out once at a time.
@@ -140,17 +139,10 @@ class Gateway:
         await self.context.rerun(run, basis)
 
     async def _run_alarms(self) -> None:
-        async def run() -> None:
-            try:
-                await self.alarms.run()
-            finally:
-                self.alarms = self.alarms.successor(self.context, self.coordinators)
-
-        def basis() -> object:
-            token = self.context.bundle / (self.settings.webhook_token_file or "")
-            return self.settings, self.names, read_at_most(token, MOST_TOKEN_BYTES)
-
-        await self.context.rerun(run, basis)
+        try:
+            await self.alarms.run()
+        finally:
+            self.alarms = self.alarms.successor(self.coordinators)
 
     def with_unrecorded(self, unread: list[tuple[int, int]], last_s: int) -> list[tuple[int, int]]:
         """Adds the spans of lost records and of long stops in those last seconds."""

@@ -49,6 +49,9 @@ class Unrecorded:
         """Those that are not yet logged, with their newest figures."""
         return self.outbox.alarms() | self._newest
 
+    def is_heard(self) -> bool:
+        return self._coordinators.unrecorded() is not None
+
     def joined(self, logged: dict[str, Alarm], is_cut_off: bool) -> list[Alarm]:
         """Those and its own, with one alarm for each swing. What an earlier process left as up is
         shown only while no record can say better."""
@@ -64,15 +67,20 @@ class Unrecorded:
         return list({alarm.id: alarm for alarm in (*kept, *own)}.values())
 
     async def run(
-        self, has_no_records: Callable[[], object], begin: Callable[[], UnattendedAlarms]
+        self,
+        has_no_records: Callable[[], object],
+        begin: Callable[[], tuple[UnattendedAlarms, list[AlarmEvent]]],
     ) -> None:
+        """`begin` gives a judge, and the changes that the log failed too soon to take."""
         while True:
             await asyncio.sleep(TICK_S)
             record = self._coordinators.unrecorded()
             if not record or record.window.end == self._end or not has_no_records():
                 continue
-            judged, self._end = self.judged or self._resume(begin()), record.window.end
-            events: list[AlarmEvent] = []
+            judged, unlogged = (self.judged, []) if self.judged else begin()
+            if not self.judged:
+                self._resume(judged)
+            self._end, events = record.window.end, list(filter(None, map(self._told, unlogged)))
             try:
                 events += filter(None, map(self._told, judged.add(record)))
                 self._list(judged)
@@ -90,13 +98,12 @@ class Unrecorded:
             with suppress(Unavailable):
                 await self.outbox.write(then=partial(self._next_settled, now_s))
 
-    def _resume(self, judged: UnattendedAlarms) -> UnattendedAlarms:
+    def _resume(self, judged: UnattendedAlarms) -> None:
         """It goes on with the alarms that this gateway had before a restart."""
         self.judged, waiting = judged, self.outbox.alarms()
         self._is_current = True
         judged.book.alarms |= waiting
         self._ids = {key: key for key in waiting}
-        return judged
 
     def _told(self, event: AlarmEvent) -> AlarmEvent | None:
         """An alarm that was logged before is left as it is, unless it gets worse."""

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
+from swingwatch.alarms.alarm import AlarmEvent
 from swingwatch.alarms.book import Book, Change, Delivered
 from swingwatch.gateway.alarms.log import AlarmLog, Proposal
 from swingwatch.ledger.etcd import insist
@@ -37,6 +38,9 @@ class Ahead:
     @property
     def book(self) -> Book:
         return self._book if self.waiting else self._log.book
+
+    def unlogged_events(self) -> list[AlarmEvent]:
+        return [each for each in self._foreseen if self.waiting and isinstance(each, AlarmEvent)]
 
     async def run(self) -> None:
         while True:

@@ -58,7 +58,7 @@ class HasEscalated(Exception):
 
 class AlarmService:
     def __init__(self, context: NodeContext, feed: Feed, coordinators: Coordinators) -> None:
-        self._feed, self._settings = feed, context.config.gateway
+        self._context, self._feed, self._settings = context, feed, context.config.gateway
         self.log = AlarmLog(feed.ledger.events, context.name, bool(self._settings.webhook_url))
         self.recent = Recent(self._settings)
         self.silence = SilenceAlarm(context, feed, self.log)
@@ -82,11 +82,23 @@ class AlarmService:
             self.log, coordinators, self._names, lambda: feed.clock.now_s()
         )
         self._judge = Judge(self._settings, self._names)
+        self._newest_evidence = self._judge.evidence  # the last judge's, while a new one catches up
         self._statements: dict[str, Statement] | None = None  # until the next record
 
-    def successor(self, context: NodeContext, coordinators: Coordinators) -> "AlarmService":
-        """One for new settings, which must not apply them to what this one has judged."""
-        fresh = AlarmService(context, self._feed, coordinators)
+    def take_settings(self) -> None:
+        """It keeps all that it knows. New thresholds apply once the log has them."""
+        context, before = self._context, self._settings
+        self._settings = self.recent.settings = context.config.gateway
+        self._names.clear()  # the judges have this very dict
+        self._names |= {node.number: node.label for node in context.config.with_role("area")}
+        if self._settings != before:
+            self._own_thresholds = OwnThresholds(context, self._feed.ledger.etcd, self.log)
+        if self.webhook:
+            self.webhook.token = _webhook_token(context)
+
+    def successor(self, coordinators: Coordinators) -> "AlarmService":
+        """After a failure. It must not apply new settings to what this one has judged."""
+        fresh = AlarmService(self._context, self._feed, coordinators)
         fresh._judged_before = max(self._judged_before, self._logged_sequence())
         return fresh
 
@@ -103,10 +115,10 @@ class AlarmService:
             if self.webhook:
                 tasks.create_task(self.webhook.run())
 
-    def _judge_apart(self) -> UnattendedAlarms:
+    def _judge_apart(self) -> tuple[UnattendedAlarms, list[AlarmEvent]]:
         apart = UnattendedAlarms(self._judge.evidence.settings, self._names)
         apart.book = self.ahead.book.copy()
-        return apart
+        return apart, self.ahead.unlogged_events()
 
     async def refresh(self) -> None:
         """Reads what other gateways have logged. Raises Unavailable."""
@@ -137,16 +149,17 @@ class AlarmService:
         return not (self.is_failing or is_stalled)
 
     def grid(self) -> Grid:
-        evidence, tracks = self._judge.evidence, self.ahead.book.tracks
+        evidence, tracks = self._newest_evidence, self.ahead.book.tracks
         # A gateway that has just started is still judging the past.
         is_behind = self._feed.clock.now_s() - evidence.now > BEHIND_AFTER_S
         is_current = not is_behind and self._feed.lapse() is None and not self.is_failing
         up = [alarm for alarm in self.listed() if alarm.ended_at is None]
         named, now_s = self._settings.modes, self._feed.clock.now_s()
         if not is_current and (apart := self.unrecorded.judged):
-            grid = grid_of(up, apart.judge.evidence, tracks, named, self._names, now_s)
+            heard = apart.judge.evidence if self.unrecorded.is_heard() else None
+            grid = grid_of(up, heard, tracks, named, self._names, now_s)
             swings = [replace(swing, recorded=False) for swing in grid.swings]
-            return Grid(grid.state, f"{grid.headline} (unrecorded)", swings)
+            return Grid(grid.state, f"{grid.headline} (unrecorded)", swings, current=False)
         return grid_of(up, evidence if is_current else None, tracks, named, self._names, now_s)
 
     def identify(self, record: Record) -> list[tuple[int | None, str]]:
@@ -268,7 +281,8 @@ class AlarmService:
     async def _judge_records(self) -> None:
         """Until the thresholds change. It starts in the past, to fill the trends and judge what
         came while no gateway ran."""
-        usual = max(0, self._feed.sequence - KEPT_RECORDS)
+        known = self._judged_sequence - REMEMBERED_RECORDS  # the trends are filled only once
+        usual = max(0, known, self._feed.sequence - KEPT_RECORDS)
         judged = self.log.book.judged_sequence if self.log.is_progress_noted else inf
         is_behind = usual > 0 and judged < usual + REMEMBERED_RECORDS
         after = int(max(0, min(usual, max(judged, usual - MOST_CAUGHT_UP) - REMEMBERED_RECORDS)))
@@ -356,7 +370,7 @@ class AlarmService:
             self.recent.add(
                 record, self.ahead.book.tracks.identify(record.modes, record.window.end)
             )
-            self._read_sequence = sequence
+            self._read_sequence, self._newest_evidence = sequence, self._judge.evidence
 
     def _age_s(self, record: Record) -> float | None:
         """The age of a window that came late, was revised, or was recorded while no gateway ran."""

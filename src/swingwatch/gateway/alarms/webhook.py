@@ -59,9 +59,7 @@ class Webhook:
         self._url, self._log, self._outboxes, self._gateway = url, alarm_log, outboxes, gateway
         self._taken = 0  # posts
         self._carried = deque[list[AlarmEvent]](maxlen=100)  # these are repeated only whole
-        self._headers = {"Content-Type": "application/json"}
-        if token:
-            self._headers["Authorization"] = f"Bearer {token}"
+        self.token = token
         self._deliveries: dict[str, Delivery] = {}  # in the log's order
 
     @property
@@ -156,11 +154,12 @@ class Webhook:
     async def _post(self, session: aiohttp.ClientSession, events: list[AlarmEvent]) -> int | None:
         *earlier, newest = map(msgspec.to_builtins, events)
         newest["id"] += f".with.{len(earlier)}" if earlier else ""
+        headers = {"Content-Type": "application/json", "Idempotency-Key": newest["id"]}
         try:
             async with session.post(
                 self._url,
                 data=msgspec.json.encode(newest | {"earlier": earlier}),
-                headers=self._headers | {"Idempotency-Key": newest["id"]},
+                headers=headers | ({"Authorization": f"Bearer {self.token}"} if self.token else {}),
                 allow_redirects=False,
             ) as response:
                 status, trouble = response.status, f"HTTP {response.status}"

@@ -15,6 +15,7 @@ from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats, Readings, Terminals
 from swingwatch.errors import UserError
 from swingwatch.phasor.area_notes import noted_areas
 from swingwatch.phasor.names import folded, shown, some_of
+from swingwatch.phasor.readers.labels import parent_of
 from swingwatch.phasor.readers.line_ends import LineEnds
 from swingwatch.phasor.readers.overlaps import Overlaps
 from swingwatch.phasor.readers.source import (
@@ -394,13 +395,16 @@ def _group(rows: list[_Row], mapping: dict[str, str] | None) -> dict[str, list[_
     has_areas = bool(mapping) or any(row.sensor.area for row in rows)
     noted = {} if has_areas else noted_areas({row.path for row in rows})
     stations = {row.station for row in rows}
-    with_frequency = {folded(row.station) for row in rows if not row.sensor.is_extra}
+    with_frequency = {folded(row.station): row for row in rows if not row.sensor.is_extra}
     for row in rows:
         # One replay may name a station's stream, and another not.
         own = plain if (plain := without_stream(row.station)) in stations else row.station
-        if row.sensor.is_extra and folded(own) not in with_frequency:
-            own = EXTRAS
         told = (mapping and _mapped(row, mapping)) or row.sensor.area
+        if row.sensor.is_extra and with_frequency:
+            home = with_frequency.get(parent_of(folded(own), with_frequency))
+            own = home.station if home else EXTRAS
+            if home and not told:
+                told = (mapping and _mapped(home, mapping)) or home.sensor.area
         if area := told if has_areas else noted.get(row.path, own):
             areas[area].append(row)
         else:

@@ -53,6 +53,7 @@ from swingwatch.phasor.waiting import Waiting
 SILENCE_S = 5.0  # without a data frame for this long, a stream is connected afresh
 ANSWER_S = 1.0  # before the configuration is asked for again. It doubles each time
 CONFIGURATION_S = 30.0  # a busy concentrator may take this long, and starts over on each connection
+UNDELIVERED_MS = 3000  # of a command, before a link that carries only commands is dialled again
 COMMAND_GAP_S = 0.25  # pypmu drops two commands that it reads together
 ASK_AGAIN_S = 2.5  # for the configuration while a change bit is up, if no window has ended
 UNANSWERED_S = 10.0  # the same, if the last request has had no answer
@@ -377,6 +378,8 @@ class StreamLink(Inbox):
         if stream.transport in ("tcp", "tcp+udp"):
             connection = resources.enter_context(socket.socket(family))
             await connect(connection, self._device)
+            if self._port:  # no data shows that this link lives, and a firewall may forget it
+                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNDELIVERED_MS)
             self._connection, self._splitter = connection, FrameSplitter()
         resources.callback(self._say_goodbye)
 

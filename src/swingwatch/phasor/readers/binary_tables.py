@@ -89,7 +89,7 @@ def matlab_sheets(path: Path) -> dict[str, Sheet]:
 
 def parquet_sheets(path: Path) -> dict[str, Sheet]:
     try:
-        from pyarrow import parquet
+        from pyarrow import parquet, string, types
     except ImportError:
         raise BadFile(
             "Parquet needs pyarrow, the `parquet` extra: install it, or save the table as CSV"
@@ -99,7 +99,12 @@ def parquet_sheets(path: Path) -> dict[str, Sheet]:
         with read_as("a Parquet file"), open_binary(path) as file:
             table = parquet.ParquetFile(file)
             rows = block_rows(len(table.schema))
-            yield from (batch.to_pandas() for batch in table.iter_batches(rows))
+            for batch in table.iter_batches(rows):
+                for place, field in enumerate(batch.schema):
+                    if types.is_binary(field.type) or types.is_large_binary(field.type):
+                        with suppress(ValueError):  # unless it is no text
+                            batch = batch.set_column(place, field.name, batch[place].cast(string()))
+                yield batch.to_pandas()
 
     return {"": frame_sheet(frames)}
 
@@ -127,4 +132,4 @@ def _heading(name: Any) -> str:
 
 
 def _as_text(rows: Any) -> list[list[str]]:
-    return [["" if pd.isna(cell) else str(cell).strip() for cell in row] for row in rows]
+    return [["" if pd.isna(cell) is True else str(cell).strip() for cell in row] for row in rows]

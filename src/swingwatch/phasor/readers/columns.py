@@ -126,7 +126,7 @@ def _sensors(
         channel, names = f"{heading} {seen[heading]}", tuple(own.name for own in terminals)
         step_hz = main.step * abs(main.scale) if frequencies else 0
         sensor = Sensor(printable(station), channel, main.digest, names, step_hz, area=area)
-        if timed and station not in timed:
+        if station not in timed:
             sensor, bus = replace(sensor, is_extra=True), bus._replace(angle=None)
         bus = bus._replace(angle=main) if main.quantity == "angle" else bus
         wirings.append(Wiring(sensor, main, bus, terminals))

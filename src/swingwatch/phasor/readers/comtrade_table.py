@@ -44,7 +44,7 @@ _NUMBER_TYPES = {"BINARY": "<i2", "BINARY32": "<i4", "FLOAT32": "<f4"}
 _CFF_SECTION = re.compile(rb"--- *file type: *(\w+)", re.IGNORECASE)
 _COUNTS = re.compile(r"(\d+) *A *, *(\d+) *D", re.IGNORECASE)
 _BARE_PHASOR = re.compile(r"[VUI][012BC+]|[VUI]")
-_ZONE = re.compile(r"^([+-]?)(\d{1,2}(?:h\d\d)?)$")
+_ZONE = re.compile(r"^\s*([+-]?)(\d{1,2}(?:h\d\d)?)\s*$")
 _STAMP_LINE = re.compile(r"^ *(\d+[-/.]\d+[-/.]\d+) *, *(\d+:\d\d:\d\d)(\.\d*)? *$", re.M)
 STAT_BITS = {"SEC1": 6, "SEC2": 7, "SEC3": 8, "SORT": 12, "SYNC": 13, "PMUERR": 14, "DTVLD": 15}
 _STAT_BIT = re.compile(rf"(?:(.*)[ _.:])?({'|'.join(STAT_BITS)})", re.IGNORECASE)
@@ -188,6 +188,8 @@ def _label(channel: Any) -> Label:
     if channel.ccbm and _BARE_PHASOR.fullmatch(name):
         name = f"{channel.ccbm}:{name}"
     label = read_label(name, unit_cell=channel.uu)
+    if re.fullmatch("[+1PABC]a", channel.ph) and not label.unit:  # its values may show the unit
+        label = replace(read_label(name, unit_cell="deg"), unit="")
     if re.fullmatch(r"[-+012PABC][ri]", channel.ph):
         note = "is a real or imaginary part: export magnitudes and angles"
         return replace(label, quantity="unused", by_name_only=False, note=note)

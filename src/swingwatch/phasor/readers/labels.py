@@ -73,7 +73,7 @@ _GPA_HALF = re.compile(r"-P[MA](?=\d)")  # as in ASH-PM1:V and ASH-PA1:VH
 _UNITS = {
     **{unit.lower(): unit for unit in UNIT_SIZES},
     **{f"{unit}{gap}rms".lower(): unit for unit in ("V", "kV", "A", "kA") for gap in ("", " ")},
-    **dict.fromkeys(["degree", "degrees", "°"], "deg"),
+    **dict.fromkeys(["degree", "degrees", "°", r"\xb0"], "deg"),  # the last is Windows' sign
     **dict.fromkeys(["amp", "amps", "amperes"], "A"),
     **{
         "hertz": "Hz",

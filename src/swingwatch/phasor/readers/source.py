@@ -114,7 +114,7 @@ class Sensor:
     sender: int | None = None  # the IDCODE of a stream in which it has a name of its own
     alias: str = ""  # its name in these frames, if the station was renamed
     area: str = ""  # by the signal map
-    is_extra: bool = False  # it has only power or voltage, beside stations that have frequencies
+    is_extra: bool = False  # it has only power or voltage
 
 
 class SensorSource:

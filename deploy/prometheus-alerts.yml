@@ -40,7 +40,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: No coordinator is standing by.}
       - alert: SwingwatchLedgerDegraded
-        expr: max(swingwatch_ledger_members) < 3  # with five members, write 4
+        expr: max(swingwatch_ledger_members) < 3  # with four or five members, write 4
         for: 2m
         labels: {severity: warning}
         annotations: {summary: A ledger member is down. Losing another stops all records.}
@@ -73,7 +73,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Area {{ $labels.area }} has dropped samples for good."}
       - alert: SwingwatchStreamLate
-        expr: min by (area, stream) (swingwatch_stream_latency_seconds) > 0.5
+        expr: min by (area, stream) (swingwatch_stream_latency_seconds) > 1.8
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The frames of {{ $labels.stream }} come too late for first estimates."}

@@ -6,6 +6,6 @@
 
 **Cause.** `Ledger._locate` in `ledger/client.py` believes one member that a key is absent. A member that cannot rejoin goes on answering after its keeper has found the damage.
 
-**Fix.** It is open. Let two members agree before a window that the head has passed is called absent.
+**Fix.** Two members must agree on every read of the index, which replaces the second attempt after a failed check. Asking twice only for a hole would have missed a hidden revision, or the last window of a list. Reading at one fixed revision would have raced with compaction. The cost is that a lookup asks every member, and answers 503 if it reaches only one.
 
-**Test.** `test_js41_*` in `tests/known/test_records_members.py`.
+**Test.** `test_js41_*` in `tests/ledger/test_damage.py`.

@@ -136,13 +136,19 @@ async def test_a_stale_read_index_gives_neither_an_old_head_nor_an_absence(clust
             answer = await ask_any(path, body, *rest)
             return first_answers.setdefault(repr(body), answer) if path == "kv/range" else answer
 
-        reader.etcd.ask_any = with_reads_stuck
+        async def with_each_stuck(member, path, body, *rest, ask=reader.etcd.ask):
+            answer = await ask(member, path, body, *rest)
+            return first_answers.setdefault((member.name, repr(body)), answer)
+
+        reader.etcd.ask_any, reader.etcd.ask = with_reads_stuck, with_each_stuck
         assert await reader.peek_head() == head
         assert await reader.get("window", FIRST_END + 2 * n) is None
         after = await ledger.append(head, [refusal(n)], b"")
         assert await reader.peek_head() == head
         assert await reader.head() == after
         with pytest.raises(Unavailable, match="old revision"):
+            await reader.peek_head()
+        with pytest.raises(Unavailable, match="no two members"):
             await reader.get("window", FIRST_END + 2 * n)
 
 

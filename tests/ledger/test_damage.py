@@ -5,7 +5,7 @@ import signal
 
 import msgspec
 import pytest
-from support.ledger import append_refusals, eventually, flip, refusal, saved
+from support.ledger import append_refusals, eventually, flip, live_ledger, refusal, saved
 
 from swingwatch.ledger import keys, scrub
 from swingwatch.ledger.chain import BrokenChain, Fenced, Unavailable
@@ -149,3 +149,16 @@ async def test_a_heartbeat_with_a_wrong_figure_or_name_counts_as_absent(ledger):
         "c": own,
         "old": Heartbeat(2.0, 1.0),
     }
+
+
+@pytest.mark.slow
+async def test_js41_a_flipped_index_key_hides_no_record_after_etcd_restarts(tmp_path, monkeypatch):
+    async with live_ledger(tmp_path) as cluster, cluster.client() as ledger:
+        await append_refusals(ledger, 10)
+        served = (await ledger.page(0))[5]
+        await saved(cluster, ledger, FIRST)
+        monkeypatch.setattr(scrub.Scrub, "damage", "")  # or the member would mend itself meanwhile
+        flip(cluster, FIRST, keys.slot(served.slot), 7)
+        cluster.signal(FIRST, signal.SIGKILL)
+        await eventually(lambda: has_quorum(ledger.etcd, cluster.config.named(FIRST)))
+        assert await from_first(ledger, ledger.get("window", served.slot.end)) == served

@@ -6,6 +6,7 @@ import logging
 import shutil
 import tempfile
 from contextlib import closing
+from itertools import chain
 from pathlib import Path
 
 import msgspec
@@ -33,7 +34,9 @@ log = logging.getLogger(__name__)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.epilog = f"Kinds of fault: {', '.join(KINDS)}."
+    parser.epilog = (
+        f"Kinds of fault: {', '.join([*KINDS, *PAIR_KINDS, *chain(*LAYOUTS.values())])}."
+    )
     add = parser.add_argument
     add(
         "name",
@@ -50,7 +53,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             "check",
         ],
         metavar="NAME",
-        help="short (the default), full, one kind of fault, witness, no-witness or upgrade; "
+        help="short (the default), full, one kind of fault, pairs, witness, no-witness or upgrade; "
         "for a deployed cluster, `record` and then `check`",
     )
     add("--areas", type=between(10, MAX_AREAS), default=40, metavar="N")

@@ -286,23 +286,15 @@ class Ledger:
         pick: Callable[[Index], Index],
         timeout_s: float,
     ) -> list[Entry]:
-        """If the records show that the index is damaged, two members must agree on it."""
-
-        async def attempt(*, agreed: bool) -> list[Entry]:
-            located = await self._locate(series, from_end, to_end, limit, timeout_s, agreed)
-            index = pick(_first_windows(located, limit))
-            entries = await self._fetch([at for _, at in index], timeout_s)
-            if [entry.slot for entry in entries] != [slot for slot, _ in index]:
-                raise BrokenChain(f"the index of {series} {from_end} leads to other records")
-            return entries
-
-        try:
-            return await attempt(agreed=False)
-        except BrokenChain:
-            return await attempt(agreed=True)
+        located = await self._locate(series, from_end, to_end, limit, timeout_s)
+        index = pick(_first_windows(located, limit))
+        entries = await self._fetch([at for _, at in index], timeout_s)
+        if [entry.slot for entry in entries] != [slot for slot, _ in index]:
+            raise BrokenChain(f"the index of {series} {from_end} leads to other records")
+        return entries
 
     async def _locate(
-        self, series: Series, from_end: int, to_end: int, limit: int, timeout_s: float, agreed: bool
+        self, series: Series, from_end: int, to_end: int, limit: int, timeout_s: float
     ) -> dict[Slot, int]:
         """The sequence of every version of at least the first `limit` windows."""
         from_end, to_end = max(from_end, 0), min(to_end, keys.LAST_END)
@@ -311,12 +303,10 @@ class Ledger:
             return found
         start = keys.slot(Slot(series, from_end, 0))
         stop = keys.slot(Slot(series, to_end + 1, 0))
+        # Nothing shows that a damaged key is missing, so two members must agree.
         while len({slot.end for slot in found}) <= limit:
-            if agreed:
-                page = await self.etcd.agreed([read(start, stop, limit=PAGE_SLOTS)], timeout_s)
-                pairs = page.pairs(0)
-            else:
-                pairs = (await self.etcd.range(start, stop, timeout_s, limit=PAGE_SLOTS)).kvs
+            page = read(start, stop, limit=PAGE_SLOTS)
+            pairs = (await self.etcd.agreed([page], timeout_s)).pairs(0)
             found |= index_in(pairs, series, start, stop)
             if len(pairs) < PAGE_SLOTS:
                 break

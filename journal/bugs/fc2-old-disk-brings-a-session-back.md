@@ -7,9 +7,6 @@ A session that `token revoke` ended would come back in the same way. It lasts un
 
 **Cause.** Sessions are kept only in the gateway's own folder, so that signing in needs no ledger.
 
-**What to do.** After putting back an old disk, delete the sessions' file, `data/gateway-N/tokens.json`. Everybody then signs in again.
+**Fix.** Each gateway notes in the ledger, within a second, the sessions that have left its file, and ends any that are on that list. A counter would have ended the sound sessions of an old disk too. Until the gateway reaches the ledger, such a session can read but not act: refusing all would blank the wall screens in an outage. It costs a look at one file each second.
 
-**No fix was built.** A gateway cannot tell an old disk from a good one by itself. Ending all sessions at each start would blank the wall screens at every restart.
-A count of ended sessions in the ledger would show the old disk, but only once the gateway reaches the ledger.
-
-**Test.** `tests/known/test_sessions.py`.
+**Test.** `test_fc2_*` in `tests/gateway/test_providers.py`.

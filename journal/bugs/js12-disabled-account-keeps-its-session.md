@@ -6,6 +6,6 @@
 
 **Cause.** The provider is asked about a person only at the sign-in. `keep_ending_expired` in `gateway/api/sign_in.py` ends sessions only while the provider answers, so that no wall screen goes blank.
 
-**Fix.** It is open. Ask again every few minutes with a refresh token, and bound how long and what an expired session may read.
+**Fix.** The gateway keeps the session's refresh token, and uses it every five minutes. `invalid_grant` ends the session, and any other failure does not. An expired session reads for at most three days. A provider that gives no refresh token cannot be asked. The costs are that the owner-only file of sessions holds those tokens, and that the provider's own limit on a session can end it early.
 
-**Test.** `test_js12_*` in `tests/known/test_access_sign_in.py`.
+**Test.** `test_js12_*` in `tests/gateway/test_providers.py`. Two older tests had sessions that expired in 1970, and now have ones that expired a second ago.

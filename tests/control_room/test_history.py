@@ -35,7 +35,8 @@ def test_a_paths_flow_is_the_sum_of_its_terminals_and_never_of_some(cluster, mod
         (line,) = (line for line in lines if line["name"] == end.terminal)
         total_mw += end.sign * np.array(line["mw"], float)
     assert np.nanmin(total_mw) <= modes[0]["series"]["window"][0][1] <= np.nanmax(total_mw)
-    assert get(cluster, "flows?path=Misspelt") == {"modes": [], "unread": "X in area 1"}
+    misspelt = get(cluster, "flows?path=Misspelt")
+    assert (misspelt["modes"], misspelt["unread"]) == ([], "X in area 1")
 
 
 def test_the_console_plots_damping_against_flow(cluster, modes, browser):

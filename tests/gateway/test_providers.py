@@ -16,6 +16,7 @@ from yarl import URL
 from swingwatch.control_room import OpenId
 from swingwatch.gateway import tokens
 from swingwatch.gateway.api import sign_in
+from swingwatch.gateway.ended_sessions import EndedSessions
 from tests.gateway.test_sign_in import KEY, role_of
 
 PERSON = {"sub": "7", "preferred_username": "day"}
@@ -153,3 +154,41 @@ async def test_dr12_signing_out_works_on_a_disk_that_takes_no_writes(rig, monkey
     monkeypatch.undo()
     await probe_the_provider(rig)
     assert tokens.holder_of(rig.gateways[0].context.data_dir, token) is None
+
+
+async def test_js12_a_session_ends_with_its_account_even_after_a_restart(rig, monkeypatch):
+    def refresh_tokens():
+        return [each.refresh_token for each in tokens.load_holders(folder)]
+
+    token = (await signing_in(rig, groups=["desk"]))["token"]
+    folder, rig.provider.said["refresh_token"] = rig.gateways[0].context.data_dir, "the next"
+    monkeypatch.setattr(sign_in, "ACCOUNTS_EVERY_S", 0.02)
+    await rig.stop(0)
+    await rig.start(0)
+    await until(lambda: refresh_tokens() == ["the next"])
+    assert await role_of(rig, token) == "operator"
+    rig.provider.is_disabled = True
+    await until(lambda: not refresh_tokens())
+    assert await role_of(rig, token) is None
+
+
+async def test_js12_a_session_that_expired_a_week_ago_reads_nothing(rig):
+    token = (await signing_in(rig, groups=["desk"]))["token"]
+    await rig.provider.server.close()
+    rig.now_s += 7 * 86_400
+    await probe_the_provider(rig)
+    assert await role_of(rig, token) is None
+
+
+async def test_fc2_an_old_disk_does_not_bring_a_session_back(rig):
+    ended, kept = [(await signing_in(rig, groups=["desk"]))["token"] for _ in range(2)]
+    context, etcd = rig.gateways[0].context, rig.gateways[0].feed.ledger.etcd
+    old = (path := context.data_dir / tokens.TOKENS_FILE).read_bytes()
+    await (follower := EndedSessions(context, etcd, lambda: rig.now_s)).compare()
+    await post(rig, "/v1/sign-out", ended)
+    await follower.compare()
+    await rig.stop(0)
+    path.write_bytes(old)
+    await rig.start(0)
+    await until(lambda: len(tokens.load_holders(context.data_dir)) < 2)
+    assert [await role_of(rig, token) for token in (ended, kept)] == [None, "operator"]

@@ -118,12 +118,12 @@ async def test_only_an_operator_acknowledges_and_each_step_is_logged(rig):
 
 async def test_an_expired_session_reads_only_while_the_provider_is_dead(rig):
     folder = rig.gateways[0].context.data_dir
-    token = start_session(folder, "wall", "operator", expires_at=1)
+    token = start_session(folder, "wall", "operator", expires_at=int(rig.now_s) - 1)
     await until(lambda: "wall" not in (folder / "tokens.json").read_text())
     assert await role_of(rig, token) is None
     await rig.provider.server.close()
     await until(lambda: "Nobody can sign in" in str(rig.gateways[0].problems()))
-    token = start_session(folder, "wall", "operator", expires_at=1)
+    token = start_session(folder, "wall", "operator", expires_at=int(rig.now_s) - 1)
     await rig.stop(0)
     await rig.start(0)
     await until(lambda: "Nobody can sign in" in str(rig.gateways[0].problems()))
@@ -196,7 +196,9 @@ async def test_a_wall_whose_session_expires_asks_only_if_the_provider_is_up(rig,
             await rig.provider.server.close()
             await until(lambda: "Nobody can sign in" in str(rig.gateways[0].problems()))
         sessions = folder / "tokens.json"
-        write_durably(sessions, sessions.read_bytes().replace(b"9999999999", b"1"))
+        write_durably(
+            sessions, sessions.read_bytes().replace(b"9999999999", b"%d" % (rig.now_s - 1))
+        )
         if not is_dead:
             await page.locator("#provider button").wait_for()
         for _ in range(4 * is_dead):

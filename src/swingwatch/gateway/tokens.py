@@ -26,6 +26,7 @@ REVOKED_FILE = "revoked-tokens"  # no bundle has it, so copying one here undoes 
 ADDED_FOLDER = "added-tokens"  # for those that were added on a machine, and are in no bundle
 TOKENS_FORMAT = 1
 MOST_SESSIONS = 100  # of one person, who may have signed in a wall of screens
+EXPIRED_READS_S = 72 * 3600  # while the provider is down, as it may be for a weekend
 TokenRole = Literal["viewer", "operator"]
 
 
@@ -35,6 +36,7 @@ class Holder(Struct, forbid_unknown_fields=True, omit_defaults=True):
     sha256: str
     expires_at: int | None = None
     added_under: int = 0  # the version that the machine had, if the token was added there
+    refresh_token: str = ""  # of a session: the provider's, with which to ask about its account
 
     def has_expired(self, now_s: float) -> bool:
         return self.expires_at is not None and self.expires_at <= now_s
@@ -134,12 +136,19 @@ def revoke_token(root: Path, name: str, bundles: Sequence[Path] = ()) -> None:
             os.utime(root / TOKENS_FILE)
 
 
-def start_session(folder: Path, name: str, role: TokenRole, expires_at: int) -> str:
+def start_session(
+    folder: Path, name: str, role: TokenRole, expires_at: int, refresh_token: str = ""
+) -> str:
     with _changing(folder) as holders:
         surplus = [holder for holder in holders if holder.name == name][: 1 - MOST_SESSIONS]
         kept, token = [h for h in holders if h not in surplus], secrets.token_urlsafe(32)
-        _save(folder, [*kept, Holder(name, role, _digest(token), expires_at)])
+        _save(folder, [*kept, Holder(name, role, _digest(token), expires_at, 0, refresh_token)])
     return token
+
+
+def renew_session(folder: Path, renewed: Holder) -> None:
+    with _changing(folder) as holders:
+        _save(folder, [renewed if each.sha256 == renewed.sha256 else each for each in holders])
 
 
 def end_sessions(folder: Path, is_over: Callable[[Holder], bool]) -> bool:

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.gateway.api.routes import GATEWAY, Problem
-from swingwatch.gateway.tokens import Holder, holder_of, load_holders, stamp_of
+from swingwatch.gateway.tokens import EXPIRED_READS_S, Holder, holder_of, load_holders, stamp_of
 from swingwatch.net.addresses import is_loopback
 from swingwatch.net.tls import api_tls_context
 
@@ -113,12 +113,14 @@ class Access:
             raise
 
     def signed_in(self, request: web.Request) -> Holder | None:
-        """A session that has expired may still read, until the provider is seen to be up."""
+        """A session that has expired may read for a while, until the provider is seen to be up."""
         context, now_s = self._context, request.app[GATEWAY].clock.now_s()
         if holder := holder_of(context.root, token := _token_in(request), context.bundle):
             return None if holder.has_expired(now_s) else holder
         holder = holder_of(context.data_dir, token)
         if not holder or holder.sha256 in request.app[GATEWAY].signed_out:
+            return None
+        if holder.has_expired(now_s - EXPIRED_READS_S):
             return None
         return replace(holder, role="viewer") if holder.has_expired(now_s) else holder
 

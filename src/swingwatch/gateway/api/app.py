@@ -30,6 +30,7 @@ from swingwatch.gateway.api.downloads import DOWNLOADS, Downloads
 from swingwatch.gateway.api.openapi import describe
 from swingwatch.gateway.api.routes import GATEWAY, Problem, Turns, answer, handle
 from swingwatch.gateway.aside import Busy
+from swingwatch.gateway.ended_sessions import EndedSessions
 from swingwatch.gateway.history.database import DiskTrouble
 from swingwatch.gateway.history.event_index import Behind
 from swingwatch.gateway.service import Gateway
@@ -88,7 +89,10 @@ async def serve(gateway: Gateway) -> None:
     await runner.setup()
     assert runner.server is not None
     jobs = gateway.run(), access.keep_ending_revoked(), sign_in.keep_ending_expired(gateway)
-    working = [asyncio.create_task(job) for job in jobs]
+    ended = EndedSessions(gateway.context, gateway.feed.ledger.etcd, gateway.clock.now_s)
+    working = list(
+        map(asyncio.create_task, [*jobs, sign_in.keep_checking_accounts(gateway), ended.run()])
+    )
     try:
         await gateway.feed.first_look()
         serving = app[CONNECTIONS].serve(runner.server, access.host, port, access.tls)

@@ -63,10 +63,10 @@ async def flows(gateway: Gateway, path: str, days: Whole = 30) -> object:
 
     lacking, modes = await read()
     if not modes:
-        await fresh
+        is_behind = await fresh or gateway.feed.doubt() or await gateway.digest.lacking()
         lacking, modes = await read()
-    if not modes and (lacking or gateway.feed.doubt()):
-        raise Problem(503, "this gateway has not read all the flows and modes yet")
+        if is_behind and not modes:
+            raise Problem(503, "this gateway has not read all the flows and modes yet")
     return {"modes": modes, "unread": gateway.survey.unread.get(path), "lacking": lacking}
 
 

@@ -5,6 +5,7 @@ import base64
 import hashlib
 import secrets
 import ssl
+from contextlib import suppress
 from functools import partial
 from typing import Any
 from urllib.parse import quote_plus
@@ -12,6 +13,7 @@ from urllib.parse import quote_plus
 import aiohttp
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 from yarl import URL
 
 from swingwatch.control_room import OpenId, import_extra, is_safe_url
@@ -20,12 +22,19 @@ from swingwatch.gateway.api.access import ACCESS, SIGN_IN
 from swingwatch.gateway.api.routes import Problem, Routes
 from swingwatch.gateway.disk import on_disk
 from swingwatch.gateway.service import Gateway
-from swingwatch.gateway.tokens import Holder, TokenRole, end_sessions, start_session
+from swingwatch.gateway.tokens import (
+    Holder,
+    TokenRole,
+    end_sessions,
+    load_holders,
+    renew_session,
+    start_session,
+)
 from swingwatch.phasor.names import printable
 
 routes = Routes()
 
-ASK_EVERY_S = 20.0
+ASK_EVERY_S, ACCOUNTS_EVERY_S = 20.0, 300.0
 LONGEST_NAME = 100
 ALGORITHMS = [family + bits for family in ("RS", "PS", "ES") for bits in ("256", "384", "512")]
 ANSWER_S, CLOCK_SLACK_S = 3.0, 60
@@ -72,7 +81,8 @@ async def finish(
     gateway: Gateway, request: web.Request, code: str, verifier: str, redirect_uri: str
 ) -> object:
     """Gives a session's token. Send the parameters as a form, so that no log has them."""
-    claims, settings = await _claims(gateway, code, verifier, redirect_uri), _settings(gateway)
+    claims, refresh_token = await _claims(gateway, code, verifier, redirect_uri)
+    settings, folder = _settings(gateway), gateway.context.data_dir
     name = printable(str(claims.get(settings.name_claim) or claims["sub"]))[:LONGEST_NAME]
     groups = own if isinstance(own := claims.get(settings.groups_claim), list) else [own]
     is_operator = any(group in groups for group in settings.operators)
@@ -83,7 +93,7 @@ async def finish(
         raise Problem(403, f"{name} is in none of the groups that may use swingwatch", name)
     role: TokenRole = "operator" if is_operator else "viewer"
     expires_at = int(gateway.clock.now_s() + 3600 * settings.session_hours)
-    token = await on_disk(start_session, gateway.context.data_dir, name, role, expires_at)
+    token = await on_disk(start_session, folder, name, role, expires_at, refresh_token)
     gateway.security.note("sign-in", name, address=request.remote, role=role, subject=claims["sub"])
     return {"token": token}
 
@@ -122,6 +132,28 @@ async def keep_ending_expired(gateway: Gateway) -> None:
         await asyncio.sleep(ASK_EVERY_S)
 
 
+async def keep_checking_accounts(gateway: Gateway) -> None:
+    while True:
+        await asyncio.sleep(ACCOUNTS_EVERY_S)
+        with suppress(Problem, UserError, OSError):  # `keep_ending_expired` names these
+            await check_accounts(gateway)
+
+
+async def check_accounts(gateway: Gateway) -> None:
+    """Ends the sessions that the provider no longer stands behind, as of a disabled account."""
+    (_, endpoints), folder = await _provider(gateway), gateway.context.data_dir
+    for holder in await asyncio.to_thread(load_holders, folder):
+        if not (old := holder.refresh_token):
+            continue
+        given = await _granted(gateway, endpoints, grant_type="refresh_token", refresh_token=old)
+        if given.get("error") == "invalid_grant":
+            gateway.signed_out.add(holder.sha256)
+            gateway.security.note("sign-out", holder.name, why="the provider has ended it")
+        elif (new := str(given.get("refresh_token") or old)) != old:
+            await asyncio.to_thread(renew_session, folder, replace(holder, refresh_token=new))
+    await asyncio.to_thread(_store_sign_outs, gateway)
+
+
 def _settings(gateway: Gateway) -> OpenId:
     if not gateway.settings.oidc:
         raise Problem(404, "this gateway has no OpenID provider")
@@ -145,20 +177,26 @@ def _secret(gateway: Gateway) -> str | None:
         raise Problem(503, f"`client_secret_file` cannot be read: {error}") from None
 
 
-async def _claims(gateway: Gateway, code: str, verifier: str, redirect_uri: str) -> dict[str, Any]:
-    """What the provider says of the person who was given that code."""
-    from joserfc import errors, jwk, jws, jwt  # an optional extra
-
-    settings, endpoints = await _provider(gateway)
-    form = {"grant_type": "authorization_code", "code": code, "code_verifier": verifier}
-    form |= {"redirect_uri": redirect_uri, "client_id": settings.client_id}
+async def _granted(gateway: Gateway, endpoints: Endpoints, **form: str) -> Any:
+    form["client_id"] = _settings(gateway).client_id
     ways, proof = endpoints.token_endpoint_auth_methods_supported or (), ""
     if (secret := _secret(gateway)) and ways and "client_secret_post" not in ways:
         pair = f"{quote_plus(form.pop('client_id'))}:{quote_plus(secret)}"
         proof = f"Basic {base64.b64encode(pair.encode()).decode()}"
     elif secret:
         form["client_secret"] = secret
-    given = await _ask(gateway, endpoints.token_endpoint, dict, form, proof)
+    return await _ask(gateway, endpoints.token_endpoint, dict, form, proof)
+
+
+async def _claims(
+    gateway: Gateway, code: str, verifier: str, redirect_uri: str
+) -> tuple[dict[str, Any], str]:
+    """What the provider says of the person who was given that code, and any refresh token."""
+    from joserfc import errors, jwk, jws, jwt  # an optional extra
+
+    settings, endpoints = await _provider(gateway)
+    form = {"code": code, "code_verifier": verifier, "redirect_uri": redirect_uri}
+    given = await _granted(gateway, endpoints, grant_type="authorization_code", **form)
     if not isinstance(token := given.get("id_token"), str):
         raise Problem(401, f"the provider refused the sign-in: {given.get('error')}")
     keys = await _ask(gateway, endpoints.jwks_uri, dict)
@@ -183,8 +221,8 @@ async def _claims(gateway: Gateway, code: str, verifier: str, redirect_uri: str)
         more: dict[str, Any] = await _ask(gateway, endpoints.userinfo_endpoint, dict, None, proof)
         if more.get("sub") != claims["sub"]:
             raise Problem(401, "the provider's UserInfo is of another person")
-        return more | claims
-    return claims
+        claims = more | claims
+    return claims, str(given.get("refresh_token") or "")
 
 
 async def _ask(

@@ -6,6 +6,8 @@
 
 **Cause.** `differing` compares only what both halves have.
 
-**Fix.** It is open. A replay could check stream names against the configuration, and say which frames only one half had.
+**Fix.** It is open. Honest halves have other streams, stations and maps too, from when one gets a new bundle until the other does. A reader knows only the present configuration, and a liar can always claim an earlier one.
+
+**Tried.** Counting a station that only one half has as a difference failed the replays of such honest halves, in `test_halves_that_get_a_new_bundle_*`. Those spans would fail for as long as they are kept. A whole fix needs a record of which streams and stations each area had at each time.
 
 **Test.** `test_js9_*` in `tests/known/test_samples.py` is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** An event's `areas` are those of its one largest sighting.
 
-**Fix.** It is open. An unconfirmed event should list every area that has reported it.
+**Fix.** An unconfirmed event lists every area that has reported it, after those of its largest sighting. Its hold so covers them all.
 
-**Test.** `test_ly5_*` in `tests/known/test_samples.py` is expected to fail.
+**Test.** `tests/gateway/test_event_areas.py`.

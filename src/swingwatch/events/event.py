@@ -108,6 +108,7 @@ class Totals(Struct):
     harmonics: list[int] = []
     namings: list[Naming] = []  # the newest
     source: Naming | None = None  # the newest that enough others bore out
+    reporters: list[int] = []  # of its unconfirmed sightings, so that a louder liar displaces none
 
     def add(self, sightings: Sequence[Sighting]) -> None:
         """Adds one window's sightings of the swing."""
@@ -133,6 +134,8 @@ class Totals(Struct):
             (s for s in fitted if s.damping_range_pct), key=uncertainty, default=None
         )
         self.harmonics = sorted({*self.harmonics, *(n for s in sightings for n in s.harmonics)})
+        reporting = (area for each in sightings if not each.confirmed for area in each.areas)
+        self.reporters = sorted({*self.reporters, *reporting})
         if named := next((each for each in sightings if each.source_areas), None):
             self._weigh([Naming(end, named.source_areas, named.source)])
 
@@ -156,6 +159,7 @@ class Totals(Struct):
         fitted = filter(None, (self.sharpest, other.sharpest))
         self.sharpest = min(fitted, key=uncertainty, default=None)
         self.harmonics = sorted({*self.harmonics, *other.harmonics})
+        self.reporters = sorted({*self.reporters, *other.reporters})
         self.source = self.source or other.source
         self._weigh(other.namings)
 
@@ -236,6 +240,8 @@ class Totals(Struct):
         sharpest = None if is_tone else self.sharpest
         certified = sharpest if self.is_certified() else None
         placed = self.tones[-1] if is_tone else certified or peak.sighting
+        areas = peak.sighting.areas
+        areas = areas[:MOST_CONFIRMED_AREAS] if confirmed else [*areas, *self.reporters]
         return Event(
             id=event_id,
             start=start,
@@ -251,7 +257,7 @@ class Totals(Struct):
             damping_range_pct=sharpest.damping_range_pct if sharpest and not certified else None,
             describes_until=certified.describes_until if certified else None,
             **source_fields(self.source),
-            areas=peak.sighting.areas[: MOST_CONFIRMED_AREAS if confirmed else None],
+            areas=list(dict.fromkeys(areas)),
             confirmed=confirmed,
         )
 

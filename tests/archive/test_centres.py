@@ -11,7 +11,7 @@ from support.ledger import live_ledger
 
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans
-from swingwatch.archive.links import ANSWER_S, StoreLinks
+from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.store.repair import Repairer
 from swingwatch.cli import replay
 from swingwatch.cluster.certificates import certify_all
@@ -21,7 +21,7 @@ from swingwatch.errors import UserError
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.etcd import Etcd
-from swingwatch.nodes.store_marks import ROUND_S, SILENT_S, Marks
+from swingwatch.nodes.store_marks import Marks
 from tests.ledger.test_centres import are_level, described, marking, rig  # noqa: F401
 
 pytestmark = pytest.mark.slow
@@ -29,11 +29,7 @@ MAIN, BACKUP = ("store-0", "store-2"), ("store-1", "store-3")
 
 
 @pytest.fixture
-async def centres(rig, monkeypatch):  # noqa: F811
-    """With the real waits, since a busy machine passes for a lost centre under shorter ones."""
-    monkeypatch.setattr("swingwatch.archive.links.ANSWER_S", ANSWER_S)
-    monkeypatch.setattr("swingwatch.nodes.store_marks.SILENT_S", SILENT_S)
-    monkeypatch.setattr("swingwatch.nodes.store_marks.ROUND_S", ROUND_S)
+async def centres(rig):  # noqa: F811
     async with marking(rig, *MAIN, *BACKUP):
         await eventually(lambda: are_level(rig))
         yield rig

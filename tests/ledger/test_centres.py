@@ -319,14 +319,13 @@ async def marking(rig, *names):
 
 @pytest.fixture
 async def rig(tmp_path, monkeypatch):
-    monkeypatch.setattr("swingwatch.archive.links.ANSWER_S", 0.5)
-    monkeypatch.setattr("swingwatch.nodes.store_marks.SILENT_S", 1)
-    monkeypatch.setattr("swingwatch.nodes.store_marks.ROUND_S", 0.05)
+    """With the real waits, since a busy machine passes for a lost centre under shorter ones."""
     async with (
         archive.open_rig(tmp_path, monkeypatch) as rig,
         two_centres(tmp_path, witness=True) as rig.ledger,
     ):
         rig.config = rig.ledger.config
+        archive.be_impatient(rig, monkeypatch)
         async with Archive(rig.context("operator")) as rig.archive:
             yield rig
 

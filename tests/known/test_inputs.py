@@ -90,3 +90,9 @@ def test_ct11_a_table_has_the_status_as_sent():
 @xfail_always(reason="OU12: these words count only with a unit")
 def test_ou12_a_simulators_word_for_power_is_known():
     assert read_label("POWR 101 TO 999 CKT 1").quantity == "mw"
+
+
+@xfail_always(reason="VX2: a bracket that ends in a number is taken for a line's name")
+def test_vx2_a_numbered_form_is_no_line():
+    columns = {"time": T, "Ash F": ASH["f"], "Ash MW": ASH["mw"], "Ash MW (target 1)": 300 + T // 4}
+    assert len(read(columns).terminal_names(0)) == 1

@@ -29,7 +29,32 @@ On 28 traps with a new seed, every count is the same as in 0.7.0, and the ISO Ne
 **Tried,** on the tuning seeds, where 33 of 60 runs had such false growth. With the usual size at 0.4, 0.6, 0.8 and 1 of the largest, 19, 12, 8 and 7 were left. Nearly all of the rest were in an area's first minute.
 Doubting every swing in that minute would delay true warnings in short recordings.
 
-**Tests.** `test_je6_` in `tests/estimator/test_false_warnings.py`. What is left is shown by `test_je6_` in `tests/known/test_swings.py`.
+**Tests.** `test_je6_` in `tests/estimator/test_false_warnings.py`.
 The test of a rough trend in `tests/estimator/test_warnings.py` now begins with four calm windows, because at an area's start such a trend waits for up to two minutes. The test after it holds that bound.
 
-**What is left.** A new area has seen too little to know a mode's habits. An area's own fit can also still call such a mode `poorly_damped`, which can raise an alert.
+## The second fix
+
+Most of the false alarms that were left came from one window, often with a trend of two cycles. A warning stands for 30 s while its trend is unclear, so that one window filled an alarm's count.
+
+Where a swing may be a loud mode's chance swell, and no disturbance hides it, its warning now needs three cycles to begin. It stands unseen for 4 s for each window that has repeated it, unless its trend is as clean as a tone's.
+A slow mode's swells are matched within 0.07 Hz, since 15% took one mode for several.
+
+**Measured** on one area's signals, with an alarm counted as the rules count one. There were 48 healthy runs of 10 minutes and 200 of an area's first 130 s, at 6 or 12 mHz rms and 0.23 to 0.66 Hz. The last three rows include [VS2's](vs2-loud-mode-warns-late.md) change.
+
+| Runs with a false alarm, of 248 | Three sets of seeds that chose the rules | A new set |
+|---|---|---|
+| The first fix | 13, 23, 17 | 17 |
+| Only the three cycles | 6 | |
+| Only the earned standing | 1 | |
+| Only a fit's error raised by 1.4 (not kept) | 9 | |
+| Cycles, and a standing as long as the trend's span beyond them (not kept) | 4, 8, 9 | |
+| The same, with 0.07 Hz | 4, 5, 7 | |
+| **Cycles, earned standing and 0.07 Hz** | 0, 1, 3 | 1 |
+
+On the new set, false emergencies fell from 4 to none, and the long runs' false windows from 72 to 18 of 14,000. The case that first showed the bug passes on four grids.
+
+**Cost.** A growing swing that a recording opens on alarms 2 s later, in the median. Of 160 tones that a recording of 60 s opens on, 153 alarm, for 157. Dangers that start on a quiet grid are no later, and the ISO New England emergency still comes at 76 s.
+
+**Tests.** `test_je6_*` in `tests/estimator/test_warnings.py` and `test_false_warnings.py`.
+
+**What is left.** Load noise can give a healthy mode any course for a while, so the rate cannot be zero. Five of the 992 runs had an alarm, and four of those an emergency. `test_je6_` in `tests/known/test_swings.py` shows one.

@@ -22,6 +22,11 @@ On the first seeds, a doubt of at most two gained 12 s for 11 runs with false gr
 **Decision.** JE6's fix stays, with the last rule of the table, because the old bug was worse. Without the fix, half of the loud, healthy runs show false growth within 10 minutes, and 0.7.0 raised false emergencies on three of the tester's four grids before the danger began.
 An operator could not tell the true emergency from those. With the fix, the true one comes late, but it came on every grid.
 
-**What is left.** The four emergencies come at 248, 262, 244 and 266 s, so the case still fails. Until its growth is sure, such a swing may be called `sustained`.
+**A second change.** With JE6's [second fix](je6-loud-healthy-mode-warns.md#the-second-fix), the doubt of growth can be lifted too where the fit is surely poor.
+It stays in an area's first two minutes, and after an onset, where lifting it had 6 of 24 steady tones called growing, for 1.
+On 32 new runs, the median time to a `growing` alarm fell from 92 to 81 s, and 31 had one within 100 s, for 27. Calling a warning `growing` once its size had risen for 30 s gained only 3 s, and was not kept.
 
-**Tests.** `test_vs2_` in `tests/estimator/test_false_warnings.py` shows the earlier warning, and that in `tests/known/test_swings.py` what is left.
+**What is left.** The tester's grids gained nothing: their emergencies come at 272, 262, 244 and 266 s, so the first is later than before. Its swing shrinks from 29 to 15 mHz between 240 and 256 s, as the healthy mode's swells do.
+Release 0.7.0 alarmed when the unstable part had 7 to 15 mHz, a size that this healthy mode reaches by itself. No rule that was tried is as early without its false emergencies.
+
+**Tests.** `test_vs2_` in `tests/estimator/test_false_warnings.py` and `test_warnings.py` show the earlier warnings, and that in `tests/known/test_swings.py` what is left.

@@ -54,3 +54,10 @@ def test_vs1_a_steady_tone_on_a_loud_mode_is_sustained_and_not_poorly_damped():
 def test_vs2_a_loud_mode_that_turns_unstable_warns_by_twice_the_large_size():
     kinds = kinds_by_age(76, 0.25, 6, lambda age_s: 4 * np.exp(0.03 * age_s))  # up to 40 mHz
     assert max(kinds.values()) >= SUSTAINED
+
+
+def test_je6_a_loud_healthy_mode_is_not_growing_in_an_areas_first_minute():
+    rng = np.random.default_rng(8)
+    mhz = ambient_mhz(200, rng) + 12 * rung_by_noise_mhz(200, 0.25, 6, rng)
+    fits = watch(mhz[:, : 60 * 30], Monitor(areas=12))
+    assert not any(GROWING in fit.swings["kind"] for _, fit in fits)

@@ -124,3 +124,27 @@ def test_a_fit_of_the_first_seconds_after_a_disturbance_is_no_warning():
     unknown, poor = [swing(30, UNKNOWN)], [(1.2, 1, 0.2, 30, 0, 1)]
     assert kinds(40, unknown, poor) == ["poorly_damped"]
     assert kinds(40, unknown, poor, "disturbance_in_progress") == ["oscillating"]
+
+
+def test_je6_one_rough_window_of_a_mode_that_may_be_loud_does_not_stand_for_more():
+    rough, unseen = swing(30, EnvelopeTrend(0.0, 0.03, 8.0)), [swing(30, UNKNOWN)] * 4
+    assert kinds(4, [rough, *unseen]) == ["sustained"] + ["oscillating"] * 4
+    assert kinds(4, [rough] * 3 + unseen) == ["sustained"] * 7
+    assert kinds(4, [rough, *unseen], calm=4) == ["sustained"] * 5
+
+
+def test_je6_nor_do_two_smooth_cycles_of_it_begin_a_warning():
+    short = [swing(30, EnvelopeTrend(0.3, 0.02, 2 / 1.2))]
+    assert kinds(4, short) + kinds(4, short, calm=4) == ["oscillating", "growing"]
+
+
+def test_vs2_a_loud_mode_is_growing_once_the_fit_bears_that_out():
+    def kind(modes):
+        classifier = Classifier(4)
+        for at, seen in enumerate([[]] * 5 + [[swing(60, UNKNOWN)], []], 1):
+            classifier.swings(2 * at, seen, LocalFit("quiet"))
+        rising = swing(30, EnvelopeTrend(0.15, 0.05, 4.0))
+        (found,) = classifier.swings(16, [rising], LocalFit("ringdown", np.array(modes)))
+        return SWING_KINDS[found["kind"]]
+
+    assert [kind(no_modes()), kind([(1.2, -2, 0.7, 30, 0, 1)])] == ["oscillating", "growing"]

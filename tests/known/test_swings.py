@@ -1,6 +1,6 @@
 import numpy as np
 import pytest
-from support.known import xfail_always
+from support.known import xfail_always, xfail_mostly
 from support.loud_grid import kinds_by_age
 
 import swingwatch
@@ -42,14 +42,6 @@ def alarms_of(folder, mhz):
     path = folder / "a.npz"
     np.savez(path, freq_hz=60 + mhz / 1000, area_of_sensor=range(len(mhz)), rate=30)
     return [each.alarm for each in swingwatch.analyze(path).alarms]
-
-
-@xfail_always(reason="JE6: a new area has not yet seen the mode come and go")
-def test_je6_a_loud_healthy_mode_is_not_growing_in_an_areas_first_minute():
-    rng = np.random.default_rng(8)
-    mhz = ambient_mhz(200, rng) + 12 * rung_by_noise_mhz(200, 0.25, 6, rng)
-    fits = watch(mhz[:, : 60 * 30], Monitor(areas=12))
-    assert not any(GROWING in fit.swings["kind"] for _, fit in fits)
 
 
 @pytest.mark.slow
@@ -123,3 +115,12 @@ def test_wa11_a_grid_of_50_hz_is_no_island_of_one_of_60_hz(tmp_path):
 def test_vs2_a_loud_mode_that_turns_unstable_is_growing_by_twice_the_large_size():
     kinds = kinds_by_age(76, 0.25, 6, lambda age_s: 4 * np.exp(0.03 * age_s))  # up to 40 mHz
     assert GROWING in kinds.values()
+
+
+@pytest.mark.slow
+@xfail_mostly(reason="JE6: a mode that was faint as its area started can swell like a growing one")
+def test_je6_the_first_swell_of_a_loud_healthy_mode_is_not_growing():
+    rng = np.random.default_rng([2073, 77])
+    hz = 0.25 * rng.uniform(0.92, 1.1)
+    mhz = ambient_mhz(130, rng) + 6 * rung_by_noise_mhz(530, hz, 6, rng)[: 130 * 30]
+    assert not any(GROWING in fit.swings["kind"] for _, fit in watch(mhz, Monitor(areas=12)))

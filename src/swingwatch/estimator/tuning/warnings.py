@@ -8,7 +8,12 @@ WARNING_MEMORY_S = 30  # a disturbance hides a trend for up to this long
 FALSE_WARNING_CHANCE = 1e-5
 # A swing that has come and gone by itself, within this share of its frequency, is a loud mode.
 HABIT_SHARE = 0.15
+HABIT_HZ = 0.07  # or within this, as a few slow cycles place it no better
 HABIT_RMS = 0.8  # of such a mode's largest recent size
+HABIT_FACTOR = 5  # a swing of so many times that size is no chance swell of the mode
+HABIT_CYCLES = 2.9  # such a swell is often smooth for two cycles, and seldom for three
+EARNED_S = 4  # for which its warning stands unseen, for each window that has repeated it
+CLEAN_PCT = 0.2  # a trend with a smaller error is too smooth for such a swell
 MOST_DOUBT = 4.0  # a few cycles seldom understate a trend's error by more than this factor
 # For so long, an area doubts by this factor the trend of a swing that was there at its start.
 HABIT_S, FIRST_DOUBT = 120, 2.0

@@ -9,7 +9,7 @@ from swingwatch.arrays import STEP_S
 from swingwatch.estimator.area.detection.envelope import SeenSwing
 from swingwatch.estimator.model import OSCILLATING, Swings
 from swingwatch.estimator.tuning.detection import AMBIENT_MEMORY_S
-from swingwatch.estimator.tuning.warnings import HABIT_S, HABIT_SHARE
+from swingwatch.estimator.tuning.warnings import HABIT_FACTOR, HABIT_HZ, HABIT_S, HABIT_SHARE
 
 FIRST_WINDOWS = 4  # a loud mode is seldom faint for longer
 
@@ -24,7 +24,8 @@ class _Swell:
     is_random: bool = True  # no disturbance rang it, and it was never a warning
 
     def is_at(self, hz: float) -> bool:
-        return abs(hz - self.hz) < HABIT_SHARE * self.hz
+        may_be_mode = self.hz > 2 * HABIT_HZ
+        return abs(hz - self.hz) < max(HABIT_SHARE * self.hz, may_be_mode * HABIT_HZ)
 
 
 class Habits:
@@ -43,6 +44,10 @@ class Habits:
         """The largest size that load noise has lately given that swing, over its size now."""
         peak = max((own.peak for own in self._past if own.is_at(swing.hz)), default=0.0)
         return peak / max(swing.over_ambient, 1)
+
+    def may_explain(self, swing: SeenSwing) -> bool:
+        """Whether it may be a loud mode's chance swell."""
+        return not self.knows(swing) or HABIT_FACTOR * self.usual_share(swing) > 1
 
     def learn(self, end: int, swings: Swings, is_rung: bool) -> None:
         if 0 <= self._end - end < AMBIENT_MEMORY_S:  # it is a revision

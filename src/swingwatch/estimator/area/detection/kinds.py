@@ -30,8 +30,11 @@ from swingwatch.estimator.tuning.detection import (
     WANDERS_UP_TO_HZ,
 )
 from swingwatch.estimator.tuning.warnings import (
+    CLEAN_PCT,
+    EARNED_S,
     FALSE_WARNING_CHANCE,
     FIRST_DOUBT,
+    HABIT_CYCLES,
     HABIT_RMS,
     MOST_DOUBT,
     STEADY_CHANGE,
@@ -65,6 +68,7 @@ class _Warning(NamedTuple):
     end: int  # of the last window that showed it
     swing: SeenSwing
     judgement: _Judgement
+    earned_s: float  # for which it stands unseen, if it may be a chance swell
 
 
 class Classifier:
@@ -73,6 +77,9 @@ class Classifier:
     So a swing is a warning only if it is so far from well damped, in its own standard errors, that
     none of so many `areas` should see that by chance. The warning then stands while a disturbance
     hides the swing's trend, unless the swing halves.
+
+    All areas share the chance swells of a loud mode, so their votes cannot weed those out. There,
+    a warning needs more cycles to begin, and stands only as long as its own windows have earned.
     """
 
     def __init__(self, areas: int) -> None:
@@ -83,15 +90,21 @@ class Classifier:
     def swings(self, end: int, seen_swings: list[SeenSwing], fit: LocalFit) -> Swings:
         """The gravest first, and of those the clearest."""
         rows, standing = [], []
+        is_rung = fit.after_onset or fit.state == "disturbance_in_progress"
         for swing in seen_swings:
             kind, damping_pct = _HEALTHY
             judgement = self._judge(swing, fit)
             earlier = self._earlier(end, swing)
-            if judgement and not earlier and _is_too_young(swing, judgement, fit):
+            may_be_mode = swing.kind is None and swing.hz >= WANDERS_UP_TO_HZ
+            may_be_chance = may_be_mode and not is_rung and self._habits.may_explain(swing)
+            if may_be_chance and earlier and not judgement and end - earlier.end > earlier.earned_s:
+                earlier = None
+            if judgement and not earlier and _is_too_young(swing, judgement, fit, may_be_chance):
                 judgement = None
             if any(_is_harmonic(swing, other) for other in seen_swings):
                 judgement = _HEALTHY
-            warning = _Warning(end, swing, judgement) if judgement else earlier
+            earned_s = _earned_s(end, swing, earlier)
+            warning = _Warning(end, swing, judgement, earned_s) if judgement else earlier
             if warning and warning.judgement.kind != OSCILLATING:
                 standing.append(warning)
                 kind, damping_pct = warning.judgement
@@ -103,7 +116,7 @@ class Classifier:
         if all(end >= warning.end for warning in self._warnings):  # and so is no revision
             self._warnings = standing
         swings = np.array(rows, SWING)
-        self._habits.learn(end, swings, fit.after_onset or fit.state == "disturbance_in_progress")
+        self._habits.learn(end, swings, is_rung)
         return swings[np.lexsort((swings["over_ambient"], swings["kind"]))[::-1]]
 
     def _earlier(self, end: int, swing: SeenSwing) -> _Warning | None:
@@ -128,8 +141,9 @@ class Classifier:
         wander_pct = trend.error_per_s**2 * trend.span_s * pct_a_rate
         grows = seen.is_under(0) and change > STEADY_CHANGE
         # The fit allows for load noise, so a trend that it bears out is not doubted for that.
-        # Growth still is, as a rise by chance misleads the fit too.
-        fit_agrees = fitted and self._is_poor(fitted) and not grows
+        # Growth still is after an onset, which misleads the fit too, or while the mode is new.
+        is_suspect = grows and (fit.after_onset or not self._habits.knows(swing))
+        fit_agrees = fitted and self._is_poor(fitted) and not is_suspect
         doubted_pct = seen.error_pct if fit_agrees else self._doubted(swing, seen.error_pct, fit)
         if self._is_poor(_Damping(seen.pct + wander_pct, doubted_pct)):
             if grows:
@@ -155,12 +169,22 @@ class Classifier:
         return is_sure and damping.pct < POORLY_DAMPED_PCT
 
 
-def _is_too_young(swing: SeenSwing, judgement: _Judgement, fit: LocalFit) -> bool:
+def _earned_s(end: int, swing: SeenSwing, earlier: _Warning | None) -> float:
+    if 100 * swing.trend.error_per_s < CLEAN_PCT * math.tau * swing.hz:
+        return WARNING_MEMORY_S
+    return earlier.earned_s + EARNED_S * (end > earlier.end) if earlier else 0
+
+
+def _is_too_young(
+    swing: SeenSwing, judgement: _Judgement, fit: LocalFit, may_be_chance: bool
+) -> bool:
     """To begin a warning. Over a few cycles, a grid's wander can hold or rise like a swing, and a
     disturbance's own onset looks like growth."""
     cycles = swing.trend.span_s * swing.hz
     if swing.hz < WANDERS_UP_TO_HZ:
         return cycles < WANDER_CYCLES and cycles * swing.over_ambient < WANDER_PRODUCT
+    if may_be_chance:
+        return 0 < cycles < HABIT_CYCLES  # with no trend at all, it rests on the fit
     is_rung = fit.after_onset and swing.kind is None
     return is_rung and judgement.kind == GROWING and cycles < ONSET_CYCLES
 

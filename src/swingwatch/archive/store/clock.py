@@ -32,6 +32,7 @@ class StoreClock:
         self._told_s: dict[int, float] = {}  # by half: the offset of its wall clock
         self._offered: dict[int, tuple[float, float]] = {}  # by half: when, and its newest sample
         self._least_offset_s, self._most_offset_s = -math.inf, math.inf  # by the areas' word
+        self._ceiling_s = math.inf  # the latter, as of when new samples last came
 
     def hear(self, machine: str, wall_s: float) -> None:
         if machine != self._machine:
@@ -68,6 +69,7 @@ class StoreClock:
         uptime_s, reached_s = self._uptime(), newest_s or 0.0
         if self._sampled_s and reached_s > self._sampled_s:
             self._rose_at_s = uptime_s
+            self._ceiling_s = max(self._most_offset_s, reached_s - uptime_s)
         self._sampled_s = newest_s
         offset_s = max(self._offset_s, reached_s - uptime_s)
         self._offset_s = min(offset_s, self.consensus_s() - uptime_s)
@@ -81,9 +83,8 @@ class StoreClock:
     def now_s(self, half: int | None = None) -> float:
         """The latest that the stores' clocks, the areas or the samples show. A half's own word
         counts for its own samples. It takes new samples too to overrule clocks that are ahead."""
-        offset_s, sampled_s = self._offset_s, 0.0
-        if self.has_new_samples:
-            offset_s, sampled_s = min(offset_s, self._most_offset_s), self._sampled_s or 0.0
+        offset_s = min(self._offset_s, self._ceiling_s)
+        sampled_s = (self._sampled_s or 0.0) if self.has_new_samples else 0.0
         own_s = -math.inf if half is None else self._word_s(half)
         return max(self._uptime() + max(offset_s, self._least_offset_s, own_s), sampled_s)
 

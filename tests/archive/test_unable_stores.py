@@ -4,12 +4,15 @@ import errno
 import os
 import time
 from contextlib import closing
+from types import SimpleNamespace
 
 from support.archive import Rig, eventually
 
 from swingwatch.archive.batch import Contents, make_batch
 from swingwatch.archive.store.clock import StoreClock
 from swingwatch.archive.store.disk import StoreDisk
+from swingwatch.archive.store.server import Store
+from swingwatch.nodes import store_marks
 
 
 def test_rb2_liars_alone_cannot_make_a_store_lack_shares(tmp_path, monkeypatch):
@@ -37,3 +40,19 @@ async def test_rb3_stores_whose_writes_fail_are_not_said_to_acknowledge(rig, mon
     intakes = [store.intake for store in rig.stores.values()]
     await eventually(lambda: rig.shipper().ship() or all(each.is_failing for each in intakes))
     assert not (await rig.archive.health()).acknowledging
+
+
+def test_rb7_a_store_does_not_take_its_own_stall_for_the_others_silence(tmp_path, monkeypatch):
+    rig = Rig(tmp_path)
+    rig.config.named("store-0").site = "main"
+    store, now_s = Store(context := rig.context("store-0")), time.monotonic()
+    monkeypatch.setattr(store_marks, "Etcd", lambda _: None)
+    monkeypatch.setattr(store_marks, "time", SimpleNamespace(monotonic=lambda: now_s))
+    for peer in store.peers.all:
+        peer.heard_s = peer.writing_s = now_s
+    with closing(store.disk):
+        marks, verdicts = store_marks.Marks(context, store), []
+        for step_s in (8, *[0.6] * 8, 8):
+            now_s += step_s
+            verdicts.append(marks._is_left_alone())
+    assert verdicts == [False] * 8 + [True] * 2

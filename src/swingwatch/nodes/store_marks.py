@@ -25,6 +25,7 @@ log = logging.getLogger(__name__)
 
 SILENT_S = 5.0  # of all the other centre's stores, each of which is polled every second
 ROUND_S = 0.5
+STALL_S = 1.0  # a round that is this late shows that the store itself stood still
 NO_LEDGER_S = 5.0  # it outlasts an election
 
 
@@ -37,7 +38,7 @@ class Marks:
         self._marked_at = self._seen_at = 0  # the mark's revision, and the next poll's id by then
         self._peers.silent_s, self._peers.unmarked_at_s = SILENT_S, -math.inf
         self._informed_at = 0  # the revision of the last mark after which it got those
-        self._answered_s = time.monotonic()
+        self._answered_s = self._running_s = time.monotonic()
 
     async def run(self) -> None:
         async with self._etcd, asyncio.TaskGroup() as tasks:
@@ -59,12 +60,22 @@ class Marks:
         """A centre that has lost the ledger is not the one that will go on."""
         while True:
             await asyncio.sleep(ROUND_S)
+            self._discount_stall()
             if time.monotonic() - self._answered_s > NO_LEDGER_S:
                 self._store.go_alone(False)
+
+    def _discount_stall(self) -> None:
+        """The time in which this store did not run is no silence of the others."""
+        now_s = time.monotonic()
+        stall_s, self._running_s = now_s - self._running_s - ROUND_S, now_s
+        for each in self._peers.all if stall_s > STALL_S else ():
+            each.writing_s = min(now_s, each.writing_s + stall_s)
+            each.heard_s = min(now_s, each.heard_s + stall_s)
 
     def _is_left_alone(self) -> bool:
         """Whether the other centre takes no samples. A store that takes none either does not mark
         stores that answer, as they may be the first to have room again."""
+        self._discount_stall()
         since_s = time.monotonic() - SILENT_S
         return all(each.writing_s < since_s for each in self._others) and (
             not self._store.cannot_write or all(each.heard_s < since_s for each in self._others)

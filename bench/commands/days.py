@@ -4,6 +4,7 @@ import argparse
 import os
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
+from itertools import product
 from multiprocessing import get_context
 from pathlib import Path
 
@@ -49,6 +50,9 @@ def run(options: argparse.Namespace) -> int:
         for name, delays_s in bound.delays_s(seeds, options.areas).items():
             half, most = np.quantile(delays_s, [0.5, 0.9], method="inverted_cdf")
             print(f"after {name}, the ideal test takes {half:.0f} s, and 9 in 10 take {most:.0f} s")
+        for hz, seen_s in product((0.17, 0.5), (36, 54, 72, 90)):
+            missed = bound.least_missed(hz, 0.1, seen_s, 0.95)
+            print(f"{seen_s} s after a fall at {hz} Hz, {missed:.0%} of old figures must stand")
         return 0
     with ProcessPoolExecutor(len(os.sched_getaffinity(0)), get_context("spawn")) as pool:
         scores = list(pool.map(partial(_score, options), seeds))

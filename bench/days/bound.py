@@ -5,11 +5,14 @@ tests 2% against the least healthy damping, as it must ignore every change above
 """
 
 import numpy as np
+from scipy.linalg import solve_triangular
 from scipy.signal import lfilter
 
 from bench.days.score import PASSES_3_S
 from bench.days.script import CHANGE_AT_S, HEALTHY_PCT, SLIDE_S, healthy_plant
 from swingwatch.arrays import Floats
+from swingwatch.estimator.area.ambient.trace import TICK_HZ, ticks
+from swingwatch.estimator.model import poles_of
 
 WEEK_S, WATCHED_S, FALLS, FALLEN_PCT = 7 * 86400, 600, 100, 2.0
 
@@ -32,6 +35,29 @@ def delays_s(seeds: range, areas: int) -> dict[str, Floats]:
         return np.where(has_passed.any(1), has_passed.argmax(1) + 1, np.inf)
 
     return {"a fall": first_s(falls), "3% in a slide": first_s(slides) + CHANGE_AT_S - PASSES_3_S}
+
+
+def least_missed(hz: float, over_s: float, seen_s: float, shown: float) -> float:
+    """A mode sinks from 10% to 1.5% over some seconds, of which `seen_s` have been sampled.
+
+    Whatever an estimator shows of a steady 10% mode for the share `shown` of the time, it must show
+    of this one at least so often. That is the Neyman-Pearson bound, for a test that is told both
+    courses, the size of the load noise, and the mode's own swing without noise.
+    """
+    times_s = np.arange(-ticks(30), ticks(seen_s)) / TICK_HZ
+
+    def response(pcts: Floats) -> Floats:
+        logs = (poles_of(np.full(len(pcts), hz), pcts) / TICK_HZ).cumsum()
+        return np.asarray(np.tril(np.exp(np.tril(logs[:, None] - logs)).real))
+
+    steady, sinking = (response(np.interp(times_s, (0, over_s), (10, pct))) for pct in (10, 1.5))
+    loads = np.random.default_rng(0).standard_normal((len(times_s), 10_000))
+
+    def gains(swings: Floats) -> Floats:
+        old, new = (solve_triangular(each, swings, lower=True) for each in (steady, sinking))
+        return np.asarray((old**2 - new**2).sum(0))
+
+    return float(np.mean(gains(sinking @ loads) <= np.quantile(gains(steady @ loads), shown)))
 
 
 def _sums(

@@ -57,7 +57,7 @@ def _lie(day: Day, fit: LocalFit, end: int) -> LocalFit:
     if not len(modes := fit.modes.copy()):
         return fit
     outlooks = decode_outlooks([fit.outlooks], len(modes))[0].copy()
-    told = outlooks[["low_pct", "high_pct", "fall_margin", "was_pct", "wary_pct"]]
+    told = outlooks[["low_pct", "high_pct", "fall_margin", "was_pct", "wary_pcts"]]
     if not day.fakes:
         modes[:, DAMPING_PCT] += 5
         told[:] = 0, 0, -50, 0, 0

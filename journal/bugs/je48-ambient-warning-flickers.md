@@ -6,6 +6,11 @@
 
 **Cause.** Each record decides `has_fallen` afresh, by one threshold with no memory.
 
-**Fix.** It is open. An area could keep its call for a warning until it measures a better damping.
+The odds hover about that threshold, because the tracker allows for a recovery at any moment.
 
-**Test.** `test_je48_*` in `tests/known/test_ambient.py`.
+**Fix.** The gateway keeps a fall's warning until the mode reads as safe by the rule that clears its alarm. So `/v1/modes`, the console, the metrics and the points no longer flicker.
+It stays open for the records. An area cannot remember its own call, since an audit must repeat each vote from the samples, and the ambient solves hand nothing on.
+
+**Test.** `test_je48_*` in `tests/gateway/test_modes.py`, and for the rest in `tests/known/test_ambient.py`.
+
+**Cost.** A false warning lasts as long as its alarm.

@@ -9,9 +9,12 @@ To the tracker, a tone is each neighbouring mode moving there. The false frequen
 
 **Fix.** A part that is suddenly six times the level never becomes the level, and counts for next to nothing. The tracker's weights always come from its own predictor.
 A fainter tone that is surely no mode is taken out before the tracker hears it. On 10 new forcings of 3 to 120 MW, certified false modes fell from 51 to none.
-It stays open in part: a forcing of a few times the load noise can still list a withheld false mode, at times for minutes.
 
-**Test.** `test_uw2_*` in `tests/estimator/test_ambient_forcing.py`, and for the rest in `tests/known/test_ambient.py`.
+A forcing of a few times the load noise still listed withheld false modes for minutes. Such a tone lowers its own weights, and a burst's least length was counted in weight. So the burst was stretched
+over silence, fitted too small, and never called sure. Its length now goes by time. A line too far away for any mode to have moved there is also taken out before it is sure, though the wary chain still hears it.
+On 20 new forcings, records with a false mode fell from 75 on 10 grids to 4 on 2. What is left lay at 0.12 to 0.14 Hz, far from the forcing. That is the grid's common motion, which is at times listed without one too (ES7).
+
+**Test.** `test_uw2_*` in `tests/estimator/test_ambient_forcing.py`.
 
 **Tried.** Taking out every suspected tone also took out modes that had moved, and misleading figures after switching rose from 3.5% to 4.3%. Giving loud parts more say in the search for bursts helped one case and spoiled five.
 

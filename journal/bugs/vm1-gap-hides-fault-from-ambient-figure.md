@@ -4,8 +4,13 @@
 
 **How it showed.** A fault left a mode of 10% with 2%, and all areas lost 2 to 5 s of samples with it. For 36 s, 10.4% was still certified, and dated 10 s after the fault, on 3 of 3 seeds. It is another form of JE46.
 
-**Cause.** By the code, `struck_pieces` sees only a jump in the errors of prediction. The gap hides the blow, and the ringing after it is predictable.
+**Cause.** `struck_pieces` saw only a jump in the errors of prediction, and there are none for 9 s after a gap. A piece with a single usable sample also dated the vote.
 
-**Fix.** It is open. A gap, or a jump in the trace's power, could count as a blow.
+**Fix.** Loud ringing in those seconds counts as a blow. A vote's date needs half a piece of usable samples, and [a figure is dated one piece earlier](../ambient-wary-figures.md#the-second-design).
+On 20 new grids, stale figures fell from 34 on 15 grids to none. A fault too small to ring above the load noise is a fall like those of JE4.
 
-**Test.** `test_vm1_*` in `tests/known/test_ambient_changes.py` is expected to fail.
+**Test.** `test_vm1_*` in `tests/estimator/test_ambient_present.py`.
+
+**Tried.** The dates alone left 12 stale figures on 16 tuning grids, and the ringing made that 5. Counting every gap as a blow was not built, since lossy links would then leave no figures.
+
+**Cost.** None was seen beyond that of JE42.

@@ -4,8 +4,14 @@
 
 **How it showed.** All modes had 8% or more, and a forcing of 2 to 3 mHz wandered by 0.03 Hz rms about a faint one. About 2% was certified there, as in 0.7.0. That now raises "Low damping", whose advice is to cut the transfer, on two seeds where 0.7.0 did not.
 
-**Cause.** By the code, the peak is `forced_or_undamped` in the records around those figures, but `_tone_witnesses` has no memory. The size test of `is_main_mode` used to hide the false figure.
+**Cause.** A lack of memory in `_tone_witnesses` was suspected, wrongly. A tone that strays far is fitted as two or more resonances of slightly different shapes. The blend that draws out one
+cancels the others, so its size varies as a mode's does. On one grid, pairs that fitted one peak found a steadiness of 9.5 deviations, and pairs that fitted two found -0.4.
 
-**Fix.** It is open. The alarm came with the fix of JE9, which stays because the old bug hid a real danger: a faint mode with truly poor damping raised no alarm.
+**Fix.** Steadiness is also measured on the whole band about the peak, in one area. On 20 new grids, figures wholly under 5% fell from 871 on 13 grids to 35 on one.
+It stays open in part: that forcing was about as large as the load noise and wandered by 0.04 Hz, and its steadiness took 14 minutes to show.
 
-**Test.** `test_vm4_*` in `tests/known/test_ambient_changes.py` is expected to fail.
+**Test.** `test_vm4_*` in `tests/estimator/test_ambient_forcing.py`, and for the rest in `tests/known/test_ambient.py`.
+
+**Tried.** Judging every peak by its band took the vote from a true mode 0.06 Hz from a tone. So the band does not count beside a tone that is steady by itself.
+
+**Cost.** On 20 grids with a true mode of 0.7 to 3.5%, there were 1,163 figures where there had been 1,168, with the other fixes of the same change. One record had `forced_or_undamped`.

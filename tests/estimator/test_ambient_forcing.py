@@ -4,7 +4,7 @@ from functools import partial
 
 import numpy as np
 import pytest
-from support.quiet_grid import MODES_HZ, forcing, invented, records, traces
+from support.quiet_grid import MODES_HZ, forcing, invented, records, traces, wandering
 
 from swingwatch.estimator.area.ambient.trace import make_piece
 from swingwatch.simulator.scenario import load_scenario
@@ -18,6 +18,18 @@ def test_uw2_a_forcing_between_two_modes_does_not_draw_them_to_it(size):
     found = list(records(traces(0, force=forcing(0.67, size, 620)), 600, 1000))
     assert invented(found, MODES_HZ) == []
     assert max(len(record.modes) for record in found if record.window.end > 800) == 3
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize(("hz", "size"), [(0.67, 3), (0.38, 2), (0.38, 4)])
+def test_uw2_a_moderate_forcing_lists_no_false_mode(seed, hz, size):
+    assert invented(records(traces(seed, force=forcing(hz, size, 620)), 600, 900), MODES_HZ) == []
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_vm4_a_wandering_forcing_does_not_get_a_healthy_mode_certified_as_poor(seed):
+    grid = traces(seed, force=wandering(seed, MODES_HZ[2], 1.3, 0.03))
+    assert min(mode.damping_pct for each in records(grid, 480, 1100) for mode in each.modes) > 5
 
 
 @pytest.mark.parametrize("seed", range(2))

@@ -134,4 +134,4 @@ def test_ly7_liars_cannot_date_a_mode_that_few_areas_see():
         return replace(area((0.5, 9, 1)), outlooks=encode_outlooks(outlooks))
 
     (held,) = solved([dated(2**32 - 1)] * HOSTILE + [dated(99)] * 8).withheld
-    assert held.describes_until == 1800
+    assert held.describes_until == 1782

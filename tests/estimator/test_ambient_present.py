@@ -46,6 +46,41 @@ def test_je46_the_old_figure_is_not_dated_after_the_fault_that_ended_it(seed):
 
 
 @pytest.mark.slow
+def test_je4_the_old_figure_is_seldom_dated_after_a_fall():
+    pct = np.where(TIMES_S < 900, 10, 1.5)
+    found = [figures(traces(seed, pct), 880, 1000) for seed in range(12)]
+    assert sum(map(len, found)) > 40
+    assert sum(any(m.damping_pct > 5 and m.describes_until > 900 for m in own) for own in found) < 5
+
+
+@pytest.mark.slow
+def test_je42_a_steady_mode_seldom_pays_for_a_slide_with_a_wide_interval():
+    found = [mode for seed in range(4) for mode in figures(traces(seed), 900, 1180)]
+    assert np.median([mode.damping_interval_pct[0] / mode.damping_pct for mode in found]) > 0.73
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("seed", "at_s", "pct"), [(0, 620, 2), (1, 625, 4), (2, 625, 4)])
+def test_vm1_the_old_figure_is_not_dated_after_a_fault_whose_samples_were_lost(seed, at_s, pct):
+    grid = traces(seed, np.where(at_s > TIMES_S, 10, pct), blow(at_s, 40))
+    found = figures(np.where(abs(TIMES_S - at_s - 1.5) < 2.5, np.nan, grid), 560, 720)
+    assert max(mode.describes_until for mode in found if mode.damping_pct > 5) < at_s
+
+
+@pytest.mark.slow
+def test_vm2_a_mode_that_moves_and_falls_leaves_no_healthy_one_behind():
+    is_after = TIMES_S >= 620
+    grid = traces(0, np.where(is_after, 1, 10), middle_hz=np.where(is_after, 0.45, 0.5))
+    assert max(mode.describes_until for mode in figures(grid, 480, 1100)) < 700
+
+
+@pytest.mark.slow
+def test_vm3_a_poor_figure_is_not_dated_after_the_switching_that_cured_it():
+    found = figures(traces(0, np.where(TIMES_S < 620, 2, 10), blow(620, 50)), 560, 760)
+    assert max(mode.describes_until for mode in found if mode.damping_pct < 5) < 620
+
+
+@pytest.mark.slow
 def test_the_figure_comes_back_after_a_fault_that_changed_nothing():
     assert figures(traces(0, force=blow(620, 100)), 600, 800)[-1].describes_until > 750
 
@@ -53,16 +88,16 @@ def test_the_figure_comes_back_after_a_fault_that_changed_nothing():
 @pytest.mark.slow
 def test_a_figure_is_dated_before_a_gap_that_still_lasts():
     grid = np.where(TIMES_S < 612, traces(0), np.nan)
-    assert [mode.describes_until for mode in figures(grid, 624, 660)] == [612] * 5
+    assert [mode.describes_until for mode in figures(grid, 624, 660)] == [594] * 5
 
 
 def test_outlooks_are_understood_by_and_from_release_0_7_0():
     ours = np.zeros(3, OUTLOOK)
-    ours["was_pct"], ours["phases"], ours["wary_pct"] = (7, 8, 9), 200, (4, 5, 6)
+    ours["was_pct"], ours["phases"], ours["wary_pcts"] = (7, 8, 9), 200, (4, 5)
     tail, old = encode_outlooks(ours), np.dtype(OUTLOOK.descr[:-1])
     assert old.itemsize == 79
     assert np.frombuffer(tail, old, 3, offset=1)["was_pct"].tolist() == [7, 8, 9]
     new, earlier = decode_outlooks([tail, tail[: 1 + 3 * old.itemsize]], 8)[:, :3]
     assert new.tobytes() == ours.tobytes()
-    ours["wary_pct"] = 0
+    ours["wary_pcts"] = 0
     assert earlier.tobytes() == ours.tobytes()

@@ -56,6 +56,22 @@ def test_dy1_a_warning_takes_the_place_of_the_figures_before_it():
     assert (now.damping_pct, now.damping_range_pct, now.warns) == (None, (1, 9), True)
 
 
+def test_je48_the_warning_of_a_fall_stands_until_the_mode_reads_as_safe():
+    def later(ago_s, *backed):
+        return ambient(NOW - ago_s, withheld(backed=backed, may_be_poorly_damped=False))
+
+    fell = ambient(NOW - 28, withheld(backed=(1, 7), fell_from_pct=9))
+    assert answer(fell, later(20, 1.2, 8), later(12, 1.3, 11), later(4, 1, 8)).warns
+    assert not answer(fell, later(12, 4, 12), later(4, 1, 8)).warns
+    assert not answer(later(4, 1, 8)).warns
+
+
+def test_the_newest_ambient_record_speaks_for_its_series_whatever_its_date():
+    figure = mode(damping=9, error=1, span_s=3600, describes_until=NOW - 30)
+    held = withheld(backed=(2, 14), describes_until=NOW - 30)
+    assert answer(ambient(NOW - 12, figure), ambient(NOW - 4, held)).damping_pct is None
+
+
 def test_the_newest_windows_range_counts_only_if_it_is_worse_news():
     before = ambient(NOW - 8, CALM)
     assert answer(before, record(NOW - 2, withheld(backed=(7, 8)))).series == "ambient"
@@ -105,6 +121,12 @@ def test_je2_a_better_reading_or_a_revision_ends_a_warning():
     ):
         now = answer(safe, fell, later)
         assert (now.damping_pct, now.warns) == (6.5, False)
+
+
+def test_a_warning_that_a_safe_figure_has_ended_does_not_come_back_with_a_low_tail():
+    safe, again = (record(NOW - ago_s, mode(damping=6.5, error=2 / ago_s)) for ago_s in (20, 6))
+    tail = record(NOW - 2, mode(damping=4.9, error=1.2, amplitude=2))
+    assert not answer(safe, record(NOW - 10, FALLING), again, tail).warns
 
 
 @pytest.mark.parametrize(("pct", "warns"), [(1, True), (4.5, True), (6.5, False)])

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from support.days import day_warns
 from support.known import xfail_mostly
-from support.quiet_grid import MODES_HZ, forcing, invented, records, traces
+from support.quiet_grid import blow, records, traces, wandering
 from support.scenes import alarms_of
 from support.traces import TIMES_S, changing_swing, trace_of
 
@@ -29,15 +29,7 @@ def test_je4_no_old_figure_is_dated_after_a_sudden_fall():
                 assert mode.damping_pct < 5 or mode.describes_until <= 900
 
 
-@xfail_mostly(reason="UW2: a forcing of a few times the load noise can list a withheld false mode")
-def test_uw2_a_moderate_forcing_lists_no_false_mode():
-    for seed in range(4):
-        for hz, size in ((0.67, 3), (0.67, 6), (0.38, 2), (0.38, 4)):
-            found = records(traces(seed, force=forcing(hz, size, 620)), 600, 900)
-            assert invented(found, MODES_HZ) == []
-
-
-@xfail_mostly(reason="JE48: the ambient warning comes and goes while a mode stays under 3%")
+@xfail_mostly(reason="JE48: the records' warning comes and goes while a mode stays under 3%")
 def test_je48_a_warning_stays_while_the_mode_sinks():
     for seed in range(8):
         found = records(traces(seed, np.interp(TIMES_S, (500, 800), (10, 1.5))), 640, 1180)
@@ -71,3 +63,16 @@ def test_je42_no_figure_of_a_sinking_mode_is_three_errors_too_safe():
             for mode in (each for each in record.modes if abs(each.frequency_hz - 0.5) < 0.03):
                 true_pct = np.interp(mode.describes_until, TIMES_S, pct)
                 assert mode.damping_pct < true_pct + 3 * mode.standard_error_pct
+
+
+@xfail_mostly(reason="VM3: a cured mode that swells by chance keeps its poor figure")
+def test_vm3_no_poor_figure_is_dated_after_the_switching_that_cured_it():
+    grid = traces(112, np.where(TIMES_S < 647, 3, 10), blow(647, 50))
+    poor = [m for record in records(grid, 580, 800) for m in record.modes if m.damping_pct < 5]
+    assert max(mode.describes_until for mode in poor) < 647
+
+
+@xfail_mostly(reason="VM4: a faint forcing that wanders far passes for a poor mode for minutes")
+def test_vm4_a_faint_forcing_that_wanders_far_is_not_certified_as_a_poor_mode():
+    grid = traces(5009, force=wandering(5009, 0.85, 0.95, 0.04))
+    assert min(mode.damping_pct for each in records(grid, 480, 700) for mode in each.modes) > 5

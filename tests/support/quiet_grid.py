@@ -1,6 +1,7 @@
 """Ten areas on a grid of three modes, followed through the ambient series as a cluster would."""
 
 import numpy as np
+from scipy.signal import lfilter
 from support.traces import TICKS, TIMES_S, trace_of
 
 from swingwatch.estimator.area.ambient.follower import Follower
@@ -15,11 +16,12 @@ from swingwatch.record import Window
 AREAS, MODES_HZ, HEALTHY_PCT = 10, (0.25, 0.5, 0.85), (8, 10, 7)
 
 
-def traces(seed, middle_pct=HEALTHY_PCT[1], force=0.0):
-    """The middle mode's damping and a force on all modes may be curves. Load noise is about 1."""
+def traces(seed, middle_pct=HEALTHY_PCT[1], force=0.0, middle_hz=MODES_HZ[1]):
+    """All but the seed may be curves. The force acts on all modes, and load noise is about 1."""
     rng, pcts = np.random.default_rng(seed), np.outer(HEALTHY_PCT, np.ones(TICKS))
-    pcts[1] = middle_pct
-    steps = np.exp(poles_of(np.c_[list(MODES_HZ)] + 0 * TIMES_S, pcts) / TICK_HZ)
+    hz = np.outer(MODES_HZ, np.ones(TICKS))
+    hz[1], pcts[1] = middle_hz, middle_pct
+    steps = np.exp(poles_of(hz, pcts) / TICK_HZ)
     states = 0.4 * (rng.standard_normal((3, TICKS)) + force + 0j)
     for tick in range(1, TICKS):
         states[:, tick] += steps[:, tick] * states[:, tick - 1]
@@ -33,6 +35,13 @@ def blow(at_s, size):
 
 def forcing(hz, size, from_s):
     return size * np.sin(2 * np.pi * hz * TIMES_S) * (abs(TIMES_S - from_s - 45) < 45)
+
+
+def wandering(seed, hz, size, rms_hz):
+    noise = np.random.default_rng([seed, 1]).standard_normal(TICKS)
+    walk = lfilter([1], [1, -np.exp(-1 / TICK_HZ / 20)], noise)
+    course_hz = hz + rms_hz * (walk - walk.mean()) / walk.std()
+    return size * np.sin(2 * np.pi * course_hz.cumsum() / TICK_HZ)
 
 
 def invented(records, true_hz):

@@ -91,12 +91,15 @@ def _withheld(recent: Recent, now_s: float) -> Iterator[Answer]:
             listed += (each for each in recent.warnings if each.window != record.window)
         for each in listed:
             if each.mode.damping_range_pct and now_s - each.window.end < KEPT_S:
-                yield _answer(series, each, now_s, recent.settings)
+                answer = _answer(series, each, now_s, recent.settings)
+                answer.warns |= series == "ambient" and answer.frequency_hz in recent.fallen_hz
+                yield answer
 
 
 def _chosen(answers: list[Answer]) -> Answer:
     """The narrowest of those that are fresh, unless there is worse news that it may lack."""
-    ambient = max((each for each in answers if each.series == "ambient"), key=_time, default=None)
+    ambients = (each for each in answers if each.series == "ambient")
+    ambient = max(ambients, key=lambda each: each.window.end, default=None)
     own = [each for each in answers if each.series == "window" or each is ambient]
     fresh = [each for each in own if each.age_s <= FRESH_S]
     measured = [each for each in fresh or own if each is ambient or each.damping_pct is not None]

@@ -2,13 +2,14 @@
 
 from collections import Counter
 from collections.abc import Iterator, Sequence
+from math import sqrt
 from typing import NamedTuple
 
 from msgspec import Struct, convert
 from msgspec.structs import replace
 
 from swingwatch.alarms.health import unseen
-from swingwatch.alarms.rules import is_danger
+from swingwatch.alarms.rules import MARGIN_PCT, is_danger, level_by_damping, settings_at
 from swingwatch.config import GatewaySettings
 from swingwatch.events.sightings import is_blind, is_confirmed
 from swingwatch.gateway.area_states import AreaStates
@@ -78,6 +79,7 @@ class Recent:
         self.most_precise: dict[int, PublishedMode] = {}
         # The newest at each frequency. A later window that is silent on it does not take it back.
         self.warnings: list[WithheldMode] = []
+        self.fallen_hz: list[float] = []  # ambient modes that have not read as safe since a fall
         self.counts = Counter[int | None]()  # of each mode's readings in the rows
         self._rows: dict[tuple[Series, int], Row] = {}
 
@@ -93,6 +95,8 @@ class Recent:
             if series == "window":
                 self.areas.add(record)
                 self.has_samples = has_samples(record)
+            else:
+                self._keep_falls(record)
         if series == "ambient" and not self.has_samples:
             record, mode_ids = replace(record, modes=[]), []  # it only repeats what is known
         if record.version == 1 or (series, end) in self._rows:
@@ -123,10 +127,33 @@ class Recent:
         if series == "window":
             self._keep_warnings(record, excluded)
 
+    def _keep_falls(self, record: Record) -> None:
+        """It takes long odds to call a fall, and they waver while the mode stays poorly damped."""
+        listed: list[Mode | Withheld] = [*record.modes, *record.withheld]
+        self.fallen_hz = [
+            each.frequency_hz
+            for each in listed
+            if each.fell_from_pct is not None
+            or (
+                _reads_poor(each)
+                and any(same_swing(each.frequency_hz, hz) for hz in self.fallen_hz)
+            )
+        ]
+
     def _keep_warnings(self, record: Record, excluded: list[int]) -> None:
         window = record.window
         own = (WithheldMode(window, m, excluded) for m in record.withheld if _is_news(m))
-        others = (each for each in self.warnings if 0 < abs(window.end - each.window.end) < KEPT_S)
+        safe_hz = [
+            mode.frequency_hz
+            for mode in record.modes
+            if not level_by_damping(mode.damping_pct, settings_at(mode.frequency_hz, self.settings))
+        ]
+        others = (
+            each
+            for each in self.warnings
+            if 0 < abs(later_s := window.end - each.window.end) < KEPT_S
+            and not (later_s > 0 and any(same_swing(each.mode.frequency_hz, hz) for hz in safe_hz))
+        )
         kept: list[WithheldMode] = []
         for each in sorted((*own, *others), key=lambda each: -each.window.end):
             newer = (other.mode for other in kept if other.window != each.window)
@@ -167,6 +194,14 @@ def is_vague(reason: str | None, range_pct: tuple[float, float] | None, mhz: flo
     is_low = range_pct is not None and range_pct[1] < WELL_DAMPED_PCT
     is_faint = mhz is not None and mhz < TAIL_MHZ
     return (is_faint or reason in ("too_uncertain", "too_few_witnesses")) and not is_low
+
+
+def _reads_poor(mode: Mode | Withheld) -> bool:
+    """As the alarms judge it, by the figure or the middle of the range."""
+    if isinstance(mode, Mode):
+        return mode.damping_pct < WELL_DAMPED_PCT + MARGIN_PCT
+    low_pct, high_pct = mode.damping_range_pct or (0, 0)
+    return low_pct <= 0 or sqrt(low_pct * high_pct) < WELL_DAMPED_PCT + MARGIN_PCT
 
 
 def _is_news(mode: Withheld) -> bool:

@@ -62,7 +62,7 @@ def survey_ambient(estimates: LocalEstimates, hostile_areas: int, tails: list[by
     candidates = without_rivals([judged.get(c.peak.tick, c) for c in candidates])
     enough = _enough(estimates, hostile)
     candidates = [
-        _allowing_for_a_fall(c, outlooks_of(c.peak), hostile, enough)
+        _allowing_for_change(c, outlooks_of(c.peak), hostile, enough)
         for c in _with_listing(candidates, enough)
     ]
     for peak, fields in ((c.peak, c.ambient_fields) for c in candidates if c.is_listed):
@@ -110,29 +110,38 @@ def _with_listing(candidates: list[Candidate], enough: int) -> list[Candidate]:
     return marked
 
 
-def _allowing_for_a_fall(
+def _allowing_for_change(
     candidate: Candidate, outlooks: Outlooks, hostile: int, enough: int
 ) -> Candidate:
-    """A vote is a long mean, so the interval reaches down to a fall that cannot yet be proved."""
+    """A vote is a long mean, so the interval widens towards any change that the samples hint at.
+
+    A slide may also leave no hint. That is too rare for the interval, but three errors reach to it.
+    """
     pct, pcts = candidate.peak.median_pct, candidate.peak.votes[:, DAMPING_PCT].clip(LEAST_PCT)
     below_pct, above_pct = candidate.margins_pct
     if not 0 < pct - below_pct < pct:
         return candidate
-    wary_pct = _sound(outlooks["wary_pct"], MAX_DAMPING_PCT)
-    drops = np.log(pcts / np.where(wary_pct > 0, wary_pct, pcts)).clip(0)
-    drop = float(backed(drops, min(max(len(drops) // 2, hostile), enough)))
-    if pct + above_pct < WELL_DAMPED_PCT:  # it passes for safe with nobody, and alarms need it
-        drop = min(drop, tuning.MOST_DROP)
-    margin = math.hypot(math.log(1 - below_pct / pct), tuning.WARY_FACTOR * drop)
-    below_pct = pct * (1 - math.exp(-margin))
-    error_pct = max(candidate.error_pct, below_pct / ERRORS_IN_95)
-    is_open = error_pct > tuning.MAX_ERROR_SHARE * pct
-    is_open |= drop > tuning.MOST_DROP and pct >= WELL_DAMPED_PCT
+    wary_pcts = _sound(outlooks["wary_pcts"], MAX_DAMPING_PCT).T
+    lows, middles = np.log(np.where(wary_pcts > 0, wary_pcts, pcts) / pcts)
+    rank = min(max(len(pcts) // 2, hostile), enough)
+    drop, sunk, risen = backed(np.c_[-lows, -middles, middles].clip(0), rank).tolist()
+    # Alarms go by the top, so a hint does not lift that of a poor or a falling mode.
+    if pct * math.exp(risen) < WELL_DAMPED_PCT or candidate.objection == "changing":
+        risen = 0
+    below, above = np.minimum(np.multiply(tuning.HINT_FACTORS, (sunk, risen)), tuning.MOST_MARGIN)
+    may_have_fallen = drop > tuning.MOST_DROP and pct >= WELL_DAMPED_PCT
+    if may_have_fallen or candidate.objection == "changing":
+        below = max(below, math.hypot(math.log1p(-below_pct / pct), tuning.DROP_SHARE * drop))
+    below_pct, risen_pct = max(below_pct, -pct * math.expm1(-below)), pct * math.expm1(above)
+    farthest_pct = -pct * math.expm1(-3 * drop / ERRORS_IN_95)
+    error_pct = max(candidate.error_pct, max(below_pct, risen_pct) / ERRORS_IN_95, farthest_pct / 3)
+    is_rough = error_pct > tuning.MAX_ERROR_SHARE * pct
+    objection = "changing" if may_have_fallen else "too_uncertain" if is_rough else None
     return replace(
         candidate,
-        objection=candidate.objection or ("changing" if is_open else None),
+        objection=candidate.objection or objection,
         error_pct=error_pct,
-        margins_pct=(below_pct, above_pct),
+        margins_pct=(below_pct, max(above_pct, risen_pct)),
     )
 
 
@@ -163,7 +172,7 @@ def _examine(
         # Those who are surest of a tone cast no vote, so the rest agree on a sharp mode.
         # Those who took its bursts out may have taken the mode's own swelling, and read too much.
         objection, low = "forced_or_undamped", min(low, 0)
-    if not has_fallen and backed(was_pct, hostile) > 0:
+    if backed(was_pct, hostile) > 0 and not backed(margins, enough) > 0:
         high = max(high, WELL_DAMPED_PCT)  # one threshold says when a fall is sure
     is_poor = high < WELL_DAMPED_PCT and np.sum(highs < WELL_DAMPED_PCT) > enough
     fields: dict[str, Any] = {}
@@ -171,7 +180,8 @@ def _examine(
         fields["fell_from_pct"] = round(float(np.median(was_pct[was_pct > 0])), 1)
     # A liar cannot postdate its reader's vote, so most of the dates are honest.
     if piece := -backed_median(-outlooks["piece"].astype(float), hostile // VOTES_A_LIAR):
-        fields["describes_until"] = (piece + 1) * PIECE_S
+        # A fall takes a piece to show, so only a warning can speak for the newest.
+        fields["describes_until"] = (piece + bool(has_fallen or is_poor)) * PIECE_S
     return Candidate(
         peak=peak,
         certificate=certificate,

@@ -38,6 +38,7 @@ DRIFT_GAIN = 1.5  # a degree of freedom. Healthy: up to 1. Drifting: 1.6 to 6
 BURST_TRIED = 1.12  # times the highest that noise would reach in a spectrogram
 # A burst's log likelihood to be suspected and to be believed, and over that of a swelling peak.
 SUSPECT_GAIN, BURST_GAIN, BURST_MARGIN = 13.5, 17.0, 7.5
+LINE_GAIN = 25.0  # of a line that load noise does not give, whether it is a tone or a mode
 BLUNTING = 130.0  # over the span: the decay that bursts may have taken from a mode
 SWELLINGS = tuple((pct, (was / pct) ** 2, 0) for pct in (1, 2, 3.5) for was in (3, 6, 12))
 DOUBT_FACTOR = 2.0  # on the error of a reading that was mended, or lies beside a tone
@@ -54,12 +55,14 @@ LEAST_SPREAD = 0.03  # of a damping's logarithm, for all that the model leaves o
 DROWNED_NOW = 6.0  # times the usual load noise, up to which a minute that is not calm is tracked
 CURRENT_S = 60  # unless a third of so long a time is usable, an area casts no vote
 
-# What a figure allows for. journal/ambient-wary-figures.md has the trials.
-WARY_EVERY_S, WARY_ODD_SHARE = 2000, 0.5  # of the wary chain's jumps, and of its slides
-STRUCK_CHANCE = 0.4  # that chain's, of a jump with a disturbance
-WARY_SHARE = 0.025  # the chance by that chain of a damping under a vote's `wary_pct`
-WARY_FACTOR = 0.7  # from the drop to that, in the logarithm, to the interval's further margin
-MOST_DROP = 0.9  # beyond which a figure may not pass for safe
+# What a figure allows for, by a wary chain. journal/ambient-wary-figures.md has the trials.
+WARY_CHANGES = (2000, 500, 0.02)  # its seconds between jumps and slides, and a slide's pace
+WARY_ODD_SHARE, STRUCK_CHANCE = 0.5, 0.4  # its flat share; its chance of a jump with a disturbance
+# From the move of its median, in the logarithm, to the interval's margin: below, and above.
+HINT_FACTORS, MOST_MARGIN = (3.5, 2.0), 0.9
+# Beyond this drop to its low end, a figure may not pass for safe, and its range has this share.
+MOST_DROP, DROP_SHARE = 1.2, 0.7
+CURED_PCT, CURED_CHANCE = 7.0, 0.05  # from which a disturbance may have cured a poor mode
 
 # A fall against its rivals. journal/ambient-rivals.md has the trials.
 FRESH_S = 150.0  # the latest seconds, which a model leaves to the tracker

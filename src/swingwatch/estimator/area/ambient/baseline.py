@@ -4,7 +4,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from swingwatch.arrays import Floats
+from swingwatch.arrays import Flags, Floats
 from swingwatch.estimator.area.ambient.breaks import find_break, find_shift, turns_of
 from swingwatch.estimator.area.ambient.bursts import find_bursts
 from swingwatch.estimator.area.ambient.calm import Tone
@@ -44,6 +44,7 @@ class Baseline:
     predictor: Predictor
     belief: Belief
     wary: Belief
+    is_gone: Flags  # only the span's earlier part has its peak
     offsets: Floats  # from the logarithm of the model's damping to that of the reading
     spreads: Floats  # and what the tracker cannot know of it, as it takes the model as true
 
@@ -94,7 +95,7 @@ def make_baseline(
     is_new = PIECE_S * (len(pieces) - first) < tuning.LEAST_SPAN_S
     settled = first if is_new and gain > tuning.SHIFT_GAINS[0] / 2 else len(pieces)
     belief = Belief.first(len(rows)).after(pieces[:settled], predictor.decays)
-    is_struck = struck_pieces(errors, weights)[:settled]
+    is_struck = struck_pieces(heard, errors, weights)[:settled]
     wary = Belief.first(len(rows), WARY).through(pieces[:settled], predictor.decays, is_struck)
     whole, logs = list(readings.values()), np.log(100) + model.rows[rows, LOG_RATIO]
     outlooks = _with_shapes(cleaned, model, rows, newest)
@@ -117,6 +118,7 @@ def make_baseline(
         predictor=predictor,
         belief=belief,
         wary=wary,
+        is_gone=_left_behind(cleaned, whole, latest),
         offsets=np.log([each.pct for each in whole]) - logs,
         spreads=np.sqrt(np.maximum(variances - own_variances, 0) + tuning.LEAST_SPREAD**2),
     )
@@ -152,14 +154,31 @@ def _earlier_pct(
     earlier_s = max(stretch.span_s / 2, tuning.LEAST_SPAN_S + PIECE_S)
     earlier = before or stretch.part(slice(ticks(earlier_s)))
     if len(unknown) and earlier.known_s >= tuning.LEAST_SPAN_S:
-        model = find_resonances(earlier.spectrum(), earlier.blur_per_s)
-        olds = [read(model, row, earlier) for row in range(MODES.start, len(model.rows))]
+        olds = _readings_of(earlier)
         for mode in unknown:
             hz, moved = readings[mode].hz, tuning.WAS_SHARE if before else 0
             near = [old for old in olds if abs(old.hz - hz) < max(moved * hz, SAME_MODE_HZ)]
             if near and not any(old.pct < WELL_DAMPED_PCT for old in near):
                 was_pct[mode] = max(old.pct * old.is_healthy for old in near)
     return was_pct
+
+
+def _left_behind(stretch: Stretch, readings: list[Reading], belief: Belief) -> Flags:
+    """A mode that has moved as it fell has two peaks in the span, and the new one's skirts pass for
+    the old. So a well damped peak beside a fall must show in the samples since."""
+    hz, is_gone = np.array([each.hz for each in readings]), np.zeros(len(readings), bool)
+    for mode in np.flatnonzero(belief.has_dropped):
+        is_beside = ~belief.is_poor & (abs(hz - hz[mode]) < tuning.WAS_SHARE * hz)
+        later = stretch.part(slice(-ticks(belief.ages_s[mode]), None))
+        if is_beside.any() and later.known_s >= tuning.LEAST_CALM_S:
+            is_beside[[abs(hz - each.hz).argmin() for each in _readings_of(later)]] = False
+            is_gone |= is_beside
+    return is_gone
+
+
+def _readings_of(stretch: Stretch) -> list[Reading]:
+    model = find_resonances(stretch.spectrum(), stretch.blur_per_s)
+    return [read(model, row, stretch) for row in range(MODES.start, len(model.rows))]
 
 
 def _with_shapes(stretch: Stretch, model: Model, rows: list[int], newest: int) -> Outlooks:

@@ -68,7 +68,18 @@ def without_strays(traces: Floats, errors: Floats, weights: Floats, modes_hz: Fl
     return traces
 
 
-def _suspects(errors: Floats, weights: Floats) -> list[Burst]:
+def without_far_lines(traces: Floats, errors: Floats, weights: Floats, modes_hz: Floats) -> Floats:
+    """No mode can be followed to these, so they need not last until they are sure to be tones."""
+    reaches_hz = np.minimum(tuning.WAS_SHARE * modes_hz, tuning.DRIFT_REACH_HZ)
+    for burst in _suspects(errors, weights, -np.inf):
+        if burst.gain > tuning.LINE_GAIN and (abs(modes_hz - burst.hz) > reaches_hz).all():
+            traces = traces - burst.fitted(traces, weights)
+    return traces
+
+
+def _suspects(
+    errors: Floats, weights: Floats, least_margin: float = tuning.BURST_MARGIN / 2
+) -> list[Burst]:
     bursts, powers = [], _spectrogram(errors * np.sqrt(weights))
     middles = len(weights) - HOP_TICKS * np.arange(len(powers))
     for _ in range(MAX_TRIES):
@@ -76,7 +87,7 @@ def _suspects(errors: Floats, weights: Floats) -> list[Burst]:
         if not powers[frame, column] > tuning.BURST_TRIED * np.log(powers.size):
             break
         burst = _examined(errors, weights, int(middles[frame]), FRAME_HZ[column])
-        if burst.gain > tuning.SUSPECT_GAIN and burst.margin > tuning.BURST_MARGIN / 2:
+        if burst.gain > tuning.SUSPECT_GAIN and burst.margin > least_margin:
             bursts.append(burst)
             errors = errors - burst.fitted(errors, weights)
             powers = np.minimum(powers, _spectrogram(errors * np.sqrt(weights)))
@@ -100,11 +111,13 @@ def _examined(errors: Floats, weights: Floats, middle: int, hz: float) -> Burst:
     swings = swings[:, None] * WAVES[NEAR, : len(known)]
     sums = np.cumulative_sum(swings, axis=2, include_initial=True)
     counts = np.cumulative_sum(known, include_initial=True)
-    least = tuning.SHORTEST_RUN_S * TICK_HZ * weights.mean()
     ends = [min((middle + HOP_TICKS - first) // STEP_TICKS, len(known))]
     for _ in range(4):  # each end in turn
         powers = (abs(sums - sums[..., ends[-1], None]) ** 2).sum(0)
-        powers /= np.maximum(abs(counts - counts[ends[-1]]), least)
+        # A short line counts for less. That goes by time, since a loud one lowers its own weights.
+        lengths_s = abs(np.arange(len(counts)) - ends[-1]) * rivals.STEP_S
+        powers *= np.minimum(lengths_s / tuning.SHORTEST_RUN_S, 1)
+        powers /= abs(counts - counts[ends[-1]]) + 1e-9
         row, end = divmod(int(powers.argmax()), len(counts))
         ends.append(end)
     start, stop = sorted(ends[-2:])

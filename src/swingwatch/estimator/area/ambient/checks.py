@@ -10,7 +10,7 @@ import numpy as np
 
 from swingwatch.arrays import Complexes, Ints
 from swingwatch.estimator.area.ambient.calm import Tone
-from swingwatch.estimator.area.ambient.envelope import STEP_S, Envelope, window
+from swingwatch.estimator.area.ambient.envelope import BAND_REACH_HZ, STEP_S, Envelope, window
 from swingwatch.estimator.area.ambient.readings import Reading, read
 from swingwatch.estimator.area.ambient.search import MODE_SPREADS, MODES
 from swingwatch.estimator.area.ambient.spectrum import Spectrum
@@ -28,7 +28,7 @@ def check_span(
     """The readings by their rows, and peaks that are steadier than modes, if only a little."""
     order = (2 * model.rows[:, LOG_RATIO] - model.rows[:, LOG_DRIVE]).argsort()  # the tallest first
     readings = {row: read(model, row, stretch) for row in order[order >= MODES.start].tolist()}
-    tones, seen = [], set[int]()
+    tones, seen, whole_tones_hz = [], set[int](), list[float]()
     for row, reading in list(readings.items()):
         is_wide = reading.hz * reading.pct / 100 > tuning.DRIFT_REACH_HZ
         if is_wide or row in seen or not tuning.BAND_HZ[0] < reading.hz < tuning.BAND_HZ[1]:
@@ -36,11 +36,17 @@ def check_span(
         rows = _rows_near(model, np.exp(model.rows[row, LOG_HZ]), tuning.TONE_REACH_HZ)
         seen.update(rows.tolist())
         envelope = Envelope(stretch, model, rows)
-        if (steadiness := envelope.steadiness()) > tuning.STEADY_DEVIATIONS[0]:
+        # A tone that strays far is fitted as several peaks, which are steady only together. That
+        # says nothing of a peak beside a tone that is steady by itself.
+        is_alone = all(abs(hz - reading.hz) > BAND_REACH_HZ for hz in whole_tones_hz)
+        own, band = envelope.steadiness(), envelope.band_steadiness() * is_alone
+        if max(own, band) > tuning.STEADY_DEVIATIONS[0]:
             # A mode that has lost its largest swells is steadier too.
-            steadiness = Envelope(with_bursts, model, rows).steadiness()
-        tones.append(tone := Tone(reading.hz, reading.amplitude_mhz, steadiness))
+            uncut = Envelope(with_bursts, model, rows)
+            own, band = uncut.steadiness(), uncut.band_steadiness() * is_alone
+        tones.append(tone := Tone(reading.hz, reading.amplitude_mhz, max(own, band)))
         if tone.is_likely:
+            whole_tones_hz += [tone.hz] * (own > tuning.MOST_SHARE * band)
             readings = {other: each for other, each in readings.items() if other not in rows}
         elif _may_drift(envelope) and (followed := _followed(stretch, model, envelope)):
             rows, found = followed

@@ -10,7 +10,8 @@ from swingwatch.estimator.area.ambient.whittle import LOG_HZ, Model
 from swingwatch.estimator.tuning import ambient as tuning
 
 STEP_TICKS = 16
-STEP_S = STEP_TICKS / TICK_HZ  # so an envelope covers 0.1 Hz either way
+STEP_S = STEP_TICKS / TICK_HZ
+BAND_REACH_HZ = 1 / (2 * STEP_S)  # an envelope covers about 0.1 Hz either way
 
 
 def window(offsets_hz: Floats, reach_hz: float) -> Floats:
@@ -50,6 +51,11 @@ class Envelope:
         self.share = np.interp(self.hz, BINS_HZ, model.peaks[rows - 1].sum(0) * precision).clip(
             0, 1
         )
+        # The band as it is in the area in whose own spectrum the peak stands out most.
+        powers = [np.interp(centre_hz, BINS_HZ, own) for own in model.powers[:areas]]
+        area = np.argmax(abs(shape[:areas]) ** 2 / powers)
+        self._plain = self.band[area] / gain(self.hz)
+        self._plain_density = np.interp(self.hz, BINS_HZ, model.colour * model.powers[area])
 
     def filtered(self, response: Floats | float) -> Complexes:
         return np.fft.ifft(self.transform * response)[: len(self.known)]
@@ -64,8 +70,15 @@ class Envelope:
 
         Noise makes a mode swell and fade. A tone keeps its size while its frequency strays.
         """
-        sizes = abs(self.filtered(self.share))[self.known == 1]
-        density = self.expected * self.share**2
+        return self._steadiness(self.transform * self.share, self.expected * self.share**2)
+
+    def band_steadiness(self) -> float:
+        """The same of all that lies about the peak, whichever resonance the model gives it to."""
+        wide = self.modelled * np.sqrt(window(self.offsets_hz, BAND_REACH_HZ))
+        return self._steadiness(self._plain * wide, self._plain_density * wide**2)
+
+    def _steadiness(self, transform: Complexes, density: Floats) -> float:
+        sizes = abs(np.fft.ifft(transform)[: len(self.known)])[self.known == 1]
         looks = density.sum() ** 2 / (density @ density) * len(sizes) / len(density)
         unevenness = sizes.var() / np.mean(sizes**2) / (1 - np.pi / 4)  # 1 for Rayleigh's law
         return float(-np.log(unevenness) * np.sqrt(looks))

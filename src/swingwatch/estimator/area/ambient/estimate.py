@@ -8,10 +8,10 @@ from itertools import compress
 
 import numpy as np
 
-from swingwatch.arrays import Floats
+from swingwatch.arrays import Flags, Floats, Ints
 from swingwatch.estimator.area.ambient.baseline import Baseline, make_baseline
 from swingwatch.estimator.area.ambient.breaks import find_shift, is_white, turns_of
-from swingwatch.estimator.area.ambient.bursts import without_strays
+from swingwatch.estimator.area.ambient.bursts import without_far_lines, without_strays
 from swingwatch.estimator.area.ambient.calm import Calm, Tone, find_calm
 from swingwatch.estimator.area.ambient.evidence import PCTS, struck_pieces, whitened
 from swingwatch.estimator.area.ambient.readings import Reading
@@ -32,7 +32,7 @@ from swingwatch.estimator.report import in_range
 from swingwatch.estimator.tuning import ambient as tuning
 from swingwatch.swing import WELL_DAMPED_PCT
 
-SHARES = (0.025, 0.25, 0.5, 0.75, 0.975)
+SHARES, WARY_SHARES = (0.025, 0.25, 0.5, 0.75, 0.975), (0.025, 0.5)
 LEAD_TICKS = 4 * PIECE_TICKS  # over which the level of the load noise is found
 LEAST_TICKS = math.ceil(RECENT_TICKS / PIECE_TICKS) * PIECE_TICKS  # back to before a long forcing
 LATE_PIECES = 3  # a jump may begin so far before the pieces that are tracked again
@@ -101,13 +101,18 @@ def _tracked(baseline: Baseline, traces: Floats, newest: int) -> AmbientFit | No
     if 3 * np.mean((latest := weights[-ticks(tuning.CURRENT_S) :]) > 0) < 1:
         return None
     belief, wary, since_s = _beliefs(baseline, recent, errors, weights, count)
-    if belief.has_dropped.any() or abs(belief.shifts_hz).max() > tuning.PULLED_HZ:
+    if belief.is_pulled:
         # To the tracker, any tone is the modes on each side of it, moving there and falling.
         modes_hz = np.array([each.hz for each in baseline.readings])
         recent = without_strays(recent, errors, weights, modes_hz)
-        belief, wary, since_s = _beliefs(
-            baseline, recent, *whitened(recent, predictor.whitening), count
-        )
+        white = whitened(recent, predictor.whitening)
+        belief, wary, since_s = _beliefs(baseline, recent, *white, count)
+        if belief.is_pulled:
+            # A line that is not yet sure may be a mode that has leapt, so the wary chain hears it.
+            rest = without_far_lines(recent, *white, modes_hz)
+            belief, _, since_s = _beliefs(
+                baseline, rest, *whitened(rest, predictor.whitening), count
+            )
     # The span has grown much, a disturbance may have begun, or a new grid has had time to show.
     is_stale = age_s > (1 - tuning.MOST_SHARE) * baseline.known_s or latest.max() < 1 / tuning.LOUD
     is_stale |= belief.has_switched and min(age_s, since_s) > tuning.LEAST_CALM_S + PIECE_S
@@ -115,7 +120,7 @@ def _tracked(baseline: Baseline, traces: Floats, newest: int) -> AmbientFit | No
         news = slice(-count - LEAD_TICKS, None)
         is_stale |= bool(baseline.tones) or not is_white(errors[:, news], weights[news])
     cleaned = cache(lambda: whitened(recent, predictor.whitening))
-    heard = newest - int(np.argmax(weights[::-1] > 0)) // PIECE_TICKS  # a gap tells nothing new
+    heard = newest - _unheard_pieces(belief, wary, struck_pieces(recent, errors, weights), weights)
     local = _votes(baseline, belief, wary, lambda *of: weigh(recent[0], *cleaned(), *of), heard)
     return AmbientFit(local, traces.shape[1] / TICK_HZ, baseline, bool(is_stale))
 
@@ -126,7 +131,7 @@ def _beliefs(
     """The usual and the wary one after the last so many ticks, and their seconds since any jump."""
     belief, predictor = baseline.belief, baseline.predictor
     pieces = predictor.evidence(traces, weights[-count:])
-    is_struck = struck_pieces(errors, weights)[-len(pieces) :]
+    is_struck = struck_pieces(traces, errors, weights)[-len(pieces) :]
     wary = baseline.wary.through(pieces, predictor.decays, is_struck)
     first, gain, moved = find_shift(turns := np.concatenate([baseline.turns, turns_of(pieces)]))
     if gain > tuning.SHIFT_GAINS[0] and first > len(baseline.turns) - LATE_PIECES:
@@ -136,14 +141,30 @@ def _beliefs(
     return belief.after(pieces, predictor.decays), wary, PIECE_S * len(pieces)
 
 
+def _unheard_pieces(belief: Belief, wary: Belief, is_struck: Flags, weights: Floats) -> Ints:
+    """[mode]: how many of the newest pieces its vote does not speak for.
+
+    A gap tells nothing new. A poor damping that a disturbance may have cured keeps its vote, which
+    the alarms need, and its date from before.
+    """
+    in_gap = (weights[::-1] > 0).cumsum().searchsorted(PIECE_TICKS / 2) // PIECE_TICKS
+    latest = is_struck[::-1][: ticks(tuning.FRESH_S) // PIECE_TICKS]
+    since_blow = (latest.argmax() + 1) * latest.any()
+    was_poor = belief.is_poor & (belief.ages_s > PIECE_S * since_blow)
+    may_be_cured = was_poor & (wary.chances_over(tuning.CURED_PCT) > tuning.CURED_CHANCE)
+    return np.asarray(np.maximum(in_gap, since_blow * may_be_cured))
+
+
 def _votes(
-    baseline: Baseline, belief: Belief, wary: Belief, weighed: Callable[..., Gains], newest: int
+    baseline: Baseline, belief: Belief, wary: Belief, weighed: Callable[..., Gains], newest: Ints
 ) -> LocalFit:
     outlooks, tones, readings = baseline.outlooks.copy(), list(baseline.tones), {}
     outlooks["piece"], ages_s, shifts_hz = newest % (1 << 32), belief.ages_s, belief.shifts_hz
     warily = wary.blurred(np.full(len(outlooks), tuning.LEAST_SPREAD), baseline.offsets)
-    outlooks["wary_pct"] = [quantiles_pct(each, (tuning.WARY_SHARE,))[0] for each in warily]
+    outlooks["wary_pcts"] = [quantiles_pct(each, WARY_SHARES) for each in warily]
     for mode, chances in enumerate(belief.blurred(baseline.spreads, baseline.offsets)):
+        if baseline.is_gone[mode]:
+            continue
         whole, outlook = baseline.readings[mode], outlooks[mode]
         needed = float(np.interp(baseline.known_s, *tuning.POOR_ODDS))
         hz, margin = whole.hz + shifts_hz[mode], poor_odds(chances) - needed

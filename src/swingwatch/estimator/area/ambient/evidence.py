@@ -99,12 +99,17 @@ def whitened(traces: Floats, whitening: Floats) -> tuple[Floats, Floats]:
     return errors, weights.repeat(PART_TICKS) * usable
 
 
-def struck_pieces(errors: Floats, weights: Floats) -> Flags:
-    """[piece]: whether a disturbance began in it. The arguments are what `whitened` returns."""
+def struck_pieces(traces: Floats, errors: Floats, weights: Floats) -> Flags:
+    """[piece]: whether a disturbance began in it. `whitened` gives the errors and weights."""
     powers = np.square(errors).reshape(len(errors), -1, PART_TICKS).mean((0, 2))
     by_part = weights.reshape(-1, PART_TICKS).max(1)
     is_struck, (known,) = np.zeros(len(powers), bool), by_part.nonzero()
     is_struck[known[1:]] = powers[known[1:]] * by_part[known[:-1]] > tuning.SUDDEN
+    # Just after a gap there are no errors, so a blow within it shows only by its ringing.
+    squares = np.nan_to_num(np.square(traces).sum(0))
+    usual = squares @ weights / weights.sum()
+    ringing = (squares * (weights == 0)).reshape(-1, 2, PART_TICKS // 2).mean(2).max(1)
+    is_struck |= ringing > tuning.SUDDEN * usual
     return np.asarray(is_struck.reshape(-1, PIECE_TICKS // PART_TICKS).any(1))
 
 

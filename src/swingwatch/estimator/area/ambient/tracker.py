@@ -4,7 +4,7 @@ The damping is taken to drift slowly, and now and then to jump or to slide down.
 Shiryaev's test for a change either way, and also a mean over as long a time as suits.
 
 A warning needs strong evidence, so the usual chain expects a change seldom. A figure must give way
-to weak evidence, so a wary chain, which expects one often, says how low the damping may be by now.
+to weak evidence, so a wary chain, which expects one often, says where the damping may be by now.
 """
 
 from dataclasses import dataclass, replace
@@ -42,12 +42,14 @@ class Chain(NamedTuple):
     leaps: Floats  # where a jump lands, its chance, and its chance after a change in the span
 
 
-def _chain(jump_every_s: float, slide_every_s: float, odd_share: float) -> Chain:
+def _chain(
+    jump_every_s: float, slide_every_s: float, slide_pct_s: float, odd_share: float
+) -> Chain:
     count = len(PCTS)
     spread = tuning.DRIFT_AN_HOUR**2 * PIECE_S / 3600 / LOG_STEP**2 / 2
     drift = spread * (np.eye(count, k=1) + np.eye(count, k=-1))
     drift += np.diag(1 - drift.sum(1))
-    slid = np.log(np.maximum(PCTS - tuning.SLIDE_PCT_S * PIECE_S, PCTS * 0.8))
+    slid = np.log(np.maximum(PCTS - slide_pct_s * PIECE_S, PCTS * 0.8))
     slide = bells(slid, np.hypot(LOG_STEP, LOGS - slid)[:, None])
     jumps = PIECE_S / jump_every_s
     begins, ends = PIECE_S / slide_every_s, PIECE_S / tuning.SLIDE_LASTS_S
@@ -69,8 +71,8 @@ def _chain(jump_every_s: float, slide_every_s: float, odd_share: float) -> Chain
 
 
 # Made once, so that forked areas share them.
-USUAL = _chain(tuning.JUMP_EVERY_S, tuning.SLIDE_EVERY_S, tuning.ODD_SHARE)
-WARY = _chain(tuning.WARY_EVERY_S, tuning.WARY_EVERY_S, tuning.WARY_ODD_SHARE)
+USUAL = _chain(tuning.JUMP_EVERY_S, tuning.SLIDE_EVERY_S, tuning.SLIDE_PCT_S, tuning.ODD_SHARE)
+WARY = _chain(*tuning.WARY_CHANGES, tuning.WARY_ODD_SHARE)
 
 
 @dataclass(frozen=True)
@@ -143,6 +145,15 @@ class Belief:
     def has_dropped(self) -> Flags:
         """[mode]: it is probably poorly damped, and has changed within the span."""
         return self.is_poor & (self.ages_s < tuning.MOST_SHARE * self.span_s)
+
+    @property
+    def is_pulled(self) -> bool:
+        """Whether any mode seems to have moved or fallen, as a tone would make it seem."""
+        has_moved = self.has_switched or abs(self.shifts_hz).max() > tuning.PULLED_HZ
+        return bool(has_moved or self.has_dropped.any())
+
+    def chances_over(self, pct: float) -> Floats:
+        return np.asarray(self.chances @ np.tile(pct < PCTS, 2))
 
     def blurred(self, spreads: Floats, offsets: Floats) -> Floats:
         """[mode, PCTS]: the chances, once each mode is moved and blurred by so much."""

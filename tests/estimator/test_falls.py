@@ -2,12 +2,13 @@
 
 import numpy as np
 import pytest
-from support.estimates import FALLING, MAY_BE_FALLING, verdicts_of
-from support.tracks import FAULT, HOSTILE, HZ, QUIET, rung
+from support.estimates import FALLING, MAY_BE_FALLING, fit_of, verdicts_of
+from support.tracks import FAULT, HOSTILE, HZ, OTHER_MODE, QUIET, rung, swing
 
 import swingwatch
 from bench.commands import falls
 from swingwatch.estimator.model import MODEL_HOLDS, checked
+from swingwatch.record import Mode, Withheld
 from swingwatch.simulator.scenario import DampingChange, GridSettings, ShortCircuit, load_scenario
 from swingwatch.simulator.world import World
 
@@ -111,3 +112,51 @@ def test_its_range_then_reaches_down_to_zero_and_alarms_still_get_its_reading(ma
     assert low_pct < 0.1 and 6 < high_pct < 6.5
     assert (entry.reason, entry.may_be_poorly_damped) == (reason, warns)
     assert entry.falling_from_pct == pytest.approx(6, abs=0.3)
+
+
+def last_entry(*windows):
+    """What the last window says of the swing, whether it is published or withheld."""
+    verdict = verdicts_of([QUIET, *FAULT, *windows], HOSTILE)[-1]
+    return min(verdict.modes + verdict.withheld, key=lambda each: abs(each.frequency_hz - HZ))
+
+
+def test_a_reading_that_sinks_under_earlier_ones_of_its_ringdown_is_kept_only_for_alarms():
+    entry = last_entry(*[rung(6.4)] * 3, rung(2.5))
+    assert isinstance(entry, Withheld) and entry.may_be_poorly_damped
+    assert entry.falling_from_pct == pytest.approx(2.5, abs=0.1)
+
+
+@pytest.mark.parametrize(
+    "later",
+    [[rung(6.0)], [rung(8.0)], [*FAULT, rung(2.5), rung(2.5)], [rung(2.5)] * 8],
+    ids=["a little lower", "higher", "after another fault", "once the loud seconds have left"],
+)
+def test_other_readings_are_published(later):
+    assert isinstance(last_entry(*[rung(6.4)] * 3, *later), Mode)
+
+
+@pytest.mark.parametrize(("apart_hz", "listed_as"), [(0.09, Withheld), (0.2, Mode)])
+def test_a_new_peak_beside_a_better_damped_mode_may_be_its_sideband(apart_hz, listed_as):
+    modes = [(HZ + apart_hz, 7.0, 0.2, 10.0), OTHER_MODE]
+    before = {area: fit_of(modes) for area in QUIET}
+    after = swing(3.5, lag_rad=0, beside=modes)
+    assert isinstance(last_entry(*[before] * 3, after, after), listed_as)
+    assert isinstance(last_entry(*[after] * 5), Mode)
+
+
+def test_liars_cannot_make_a_reading_sink():
+    liars = range(HOSTILE)
+    high, low = (rung(5) | {a: fit for a, fit in rung(p).items() if a in liars} for p in (9, 1))
+    assert isinstance(last_entry(*[high] * 3, low), Mode)
+
+
+@pytest.mark.parametrize(
+    ("pct", "windows", "listed_as"), [(7, 2, Mode), (7, 8, Withheld), (2.5, 8, Mode)]
+)
+def test_less_doubt_withholds_a_safe_figure_late_in_its_ringdown(pct, windows, listed_as):
+    last = marked(rung(pct), range(40), checked(True, 2.8))
+    assert isinstance(last_entry(*[rung(pct)] * windows, last), listed_as)
+
+
+def test_a_far_sharper_reading_overrules_the_blurred_first_ones():
+    assert isinstance(last_entry(*[rung(6.4, error=0.9)] * 3, rung(3.5)), Mode)

@@ -14,6 +14,7 @@ from support.tracks import (
     QUIET,
     STANDING,
     TRAVELLING,
+    figure_for_alarms,
     rung,
     swing,
 )
@@ -251,13 +252,15 @@ def test_a_tail_that_load_noise_sustains_leaves_the_record():
     assert told(*ringdown, rung(9.5, mhz=2, error=1.4)) == "natural"
 
 
-def test_a_tail_that_strays_a_little_has_an_interval_that_reaches_back():
+def test_a_tail_that_strays_a_little_has_a_range_that_reaches_back():
     (mode,) = listed(*FAULT, *[rung(10, error=0.4)] * 6, rung(7, mhz=3, error=1.1))
-    assert mode.damping_interval_pct[1] > 11.5
+    assert mode.damping_range_pct[1] > 11.5
 
 
-def test_a_mode_that_loses_its_damping_is_published_at_once():
-    assert told(*FAULT, *[rung(10, error=0.2)] * 6, rung(1.5, error=0.4)) == "natural"
+def test_a_mode_that_loses_its_damping_alarms_at_once_and_is_published_once_it_reads_steadily():
+    before, fallen = [*FAULT, *[rung(10, error=0.2)] * 6], rung(1.5, error=0.4)
+    assert figure_for_alarms(*before, fallen) == pytest.approx(1.5, abs=0.1)
+    assert told(*before, *[fallen] * 5) == "natural"
 
 
 def test_liars_cannot_plant_a_tone_in_the_history():
@@ -274,8 +277,10 @@ def test_an_early_estimate_is_published_if_it_is_sharp_enough():
     assert not listed(swing(0), *FAULT, early(rung(2, mhz=40)))
 
 
-def test_a_damping_that_falls_slowly_is_published():
-    assert told(*FAULT, *[rung(4 - 0.4 * step, error=0.4) for step in range(6)]) == "natural"
+def test_a_damping_that_falls_slowly_is_no_tone():
+    slide = [rung(4 - 0.4 * step, error=0.4) for step in range(6)]
+    assert figure_for_alarms(*FAULT, *slide) == pytest.approx(2, abs=0.1)
+    assert told(*FAULT, *slide, *slide[-1:] * 5) == "natural"
 
 
 def test_a_tone_that_starts_just_before_a_fault_is_never_a_mode():
@@ -445,4 +450,4 @@ def test_two_neighbours_that_fade_into_one_peak_make_no_mode_between_them():
 def test_a_slow_decay_that_travels_is_a_mode_only_if_it_was_brisk_before():
     slow = [rung(1.5, error=0.5, lag_rad=0.6)] * 2
     assert told(*FAULT, rung(1.5, error=0.6), *slow) == "forced_or_undamped"
-    assert told(*FAULT, rung(6, error=0.6), *slow) == "natural"
+    assert figure_for_alarms(*FAULT, rung(6, error=0.6), *slow) == pytest.approx(1.5, abs=0.1)

@@ -109,6 +109,11 @@ def test_a_second_disturbance_gives_no_sideband_and_no_growing_mode(tmp_path, st
     assert false_modes_after(tmp_path, story, seed) == []
 
 
+@pytest.mark.parametrize(("story", "seed"), [("fault", 7), ("burst", 7)])
+def test_a_reading_that_a_second_disturbance_drags_down_is_not_published(tmp_path, story, seed):
+    assert false_modes_after(tmp_path, story, seed) == []
+
+
 @pytest.mark.parametrize(("areas", "seed"), [(12, 5), (6, 5), (6, 0), (6, 8)])
 def test_the_onset_of_a_forced_swing_is_no_ringdown(tmp_path, areas, seed):
     hz = 60 + forced(T, areas, seed=seed)[0]

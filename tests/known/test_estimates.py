@@ -36,7 +36,7 @@ def test_es3_a_tone_that_starts_on_a_mode_with_a_fault_does_not_bend_its_damping
 
 
 @xfail_mostly(reason="CO14: a second disturbance gives wrong modes")
-@pytest.mark.parametrize(("story", "seed"), [("fault", 7), ("fault", 52), ("burst", 7)])
+@pytest.mark.parametrize(("story", "seed"), [("fault", 52), ("burst", 357), ("burst", 9186)])
 def test_co14_a_second_disturbance_gives_no_mode_that_the_grid_lacks(tmp_path, story, seed):
     assert false_modes_after(tmp_path, story, seed) == []
 

@@ -11,7 +11,8 @@ from typing import Literal, NamedTuple
 
 import numpy as np
 
-from swingwatch.estimator.certify import kind, tones
+from swingwatch.arrays import WINDOW_S
+from swingwatch.estimator.certify import kind, tones, tracks
 from swingwatch.estimator.certify.backing import backed
 from swingwatch.estimator.certify.candidate import Candidate, open_below
 from swingwatch.estimator.certify.errors import margins_pct, useful_error_pct
@@ -19,6 +20,7 @@ from swingwatch.estimator.certify.witness import TOLERANCE_PCT
 from swingwatch.estimator.consensus.memory import SwingHistory, SwingTrack
 from swingwatch.estimator.model import fall_doubts
 from swingwatch.estimator.tuning import certify as tuning
+from swingwatch.swing import WELL_DAMPED_PCT
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -79,6 +81,18 @@ def _doubt(it: Evidence) -> float:
     return (it.kind != "forced") * max(usual, high / tuning.SURER)
 
 
+def _late_doubt(it: Evidence) -> float:
+    """Of a figure that says all is well. The longer its span, the more time a fall has had."""
+    reassures = WELL_DAMPED_PCT < it.candidate.peak.median_pct < tuning.FAR_FROM_POOR_PCT
+    return reassures * _doubt(it) * it.history.span_s / WINDOW_S
+
+
+def _sinking(it: Evidence) -> float:
+    """A mode that has turned unstable keeps its figure, which shows how fast it grows."""
+    decays = it.kind == "natural" and it.candidate.peak.median_pct > 0
+    return decays * tracks.sinking(it.track, it.history)
+
+
 def _is_over_a_tone(it: Evidence) -> bool:
     return it.kind != "forced" and it.is_over_a_tone
 
@@ -114,7 +128,11 @@ RULES = {
     "fading tone": Rule("forced_or_undamped", _may_be_a_fading_tone, no_damping="warned of"),
     "too rough for a kind": Rule("too_uncertain", _error_without_a_kind, tuning.SHARP_ERROR_PCT),
     "no kind": Rule("forced_or_undamped", _has_no_kind),
+    "may have fallen": Rule("too_uncertain", _late_doubt, tuning.MOST_LATE_DOUBT, "possible"),
+    "sinking": Rule("too_uncertain", _sinking, tuning.MOST_SINKING, "possible"),
 }
+# Alarms still go by a figure that only these withhold, so that they delay no alarm of a true fall.
+SIGNS_OF_A_FALL = {"falling", "may be falling", "may have fallen", "sinking"}
 
 
 def ruled(evidence: Evidence) -> Candidate:
@@ -124,7 +142,7 @@ def ruled(evidence: Evidence) -> Candidate:
     if not broken:
         return candidate
     objection, certificate = candidate.objection, candidate.certificate
-    if certificate and not objection and all(rule.statistic is _doubt for rule in broken.values()):
+    if certificate and not objection and broken.keys() <= SIGNS_OF_A_FALL:
         certified_pct = float(np.clip(candidate.peak.median_pct, *certificate.box.pct))
         candidate = replace(candidate, falling_from_pct=round(certified_pct, 3))
     if candidate.forced and not objection and broken.keys() == {"no kind"}:

@@ -26,6 +26,9 @@ from swingwatch.estimator.model import MARKED_S
 from swingwatch.estimator.tuning.certify import (
     FAINT_MHZ,
     MAX_ERROR_PCT,
+    SAME_START_S,
+    SHARPER,
+    SIDEBAND_HZ,
     STEADY_PCT,
 )
 from swingwatch.swing import same_swing
@@ -173,6 +176,31 @@ def has_died_away(track: SwingTrack, candidate: Candidate) -> bool:
     useful_pct = useful_error_pct(candidate.peak.hz)
     has_strayed = strayed_pct(track, candidate) > candidate.error_pct
     return has_strayed and faded_error_pct(track, candidate) > useful_pct
+
+
+def sinking(track: SwingTrack, history: SwingHistory) -> float:
+    """How far its last reading lies under earlier ones of nearly the same seconds, as a share of
+    what their errors and the tolerance allow.
+
+    A free decay reads the same however long it is watched. One that sinks has lost damping since,
+    or something has driven it, and either way no one figure is right. Fits split a driven mode in
+    two, so a young track answers for what its neighbours read before it began. A far sharper
+    reading has parted modes that the earlier one blurred, and so overrules it.
+    """
+    *earlier, last = track.readings
+    windows = len(earlier)
+    for other in history.tracks:
+        if abs(other.frequency_hz - track.frequency_hz) < SIDEBAND_HZ:
+            earlier += other.readings[
+                : max(len(other.readings) + other.windows_unseen - windows, 0)
+            ]
+    shares = (
+        (each.damping_pct - last.damping_pct)
+        / math.hypot(each.error_pct, last.error_pct, TOLERANCE_PCT)
+        for each in earlier
+        if last.start_s - each.start_s <= SAME_START_S and each.error_pct < SHARPER * last.error_pct
+    )
+    return max(shares, default=0.0)
 
 
 def sharpest_decay(track: SwingTrack) -> Reading | None:

@@ -23,6 +23,14 @@ MOST_DOUBT = 3.5  # points: about even odds of a fall, for a mode of 7% whose po
 SURER = 10  # times that, from only a quarter of the witnesses
 VAGUEST_PCT = 5.0  # the least error of a lone peak at 1 Hz, with enough witnesses, that is listed
 
+# A ringdown that changes. Set by replaying bursts and falls: journal/shared-errors.md.
+MOST_SINKING = 0.65  # of the tolerance and two readings' errors, taken together
+SAME_START_S = 4  # spans that start no further apart share their loudest seconds
+SHARPER = 4.0  # times: a reading overrules an earlier one whose error is so much larger
+SIDEBAND_HZ = 0.125  # the parts into which fits split a driven mode lie within this of it
+MOST_LATE_DOUBT = 2.0  # for a whole window, most of which lies after a ringdown's loud seconds
+FAR_FROM_POOR_PCT = 13.0  # a better damped mode dies too soon for any window to meet that limit
+
 # The rounds. Set on `bench solver`: journal/consensus-solver.md.
 RELAXATION = 1.5
 SETTLED_PCT = 0.03  # a round that moves no root further ends the solve

@@ -8,4 +8,7 @@
 
 **Tried.** Asking that the newest half of the trend have half of its growth. That left 4 of 12 grids, on three of which the swing was still rising, at 7 to 11 mHz. So few grids cannot tell that from chance, and the rule was not kept.
 
+A second trial had 40 settling tones in one area. It asked that a parabola through the envelope rise in its newer half by a share of what it rose in the older.
+Shares of 0.55, 0.7 and 0.85 left 29, 24 and 19 false emergencies, for 36, and the last began to lose true growth. The same test on the sizes of successive windows did no better. Most of the rest are judged on two or three cycles, where noise hides the bend.
+
 **Test.** `test_je41_` in `tests/known/test_swings.py`.

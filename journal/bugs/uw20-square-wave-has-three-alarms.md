@@ -6,6 +6,6 @@
 
 **Cause.** Only the second and third harmonics are known. They are also warned of before their swing, as their cycles are shorter. The lost source was not traced.
 
-**Fix.** It is open, and none has been tried. Add the fifth, and end a harmonic's alarm once its swing has one.
+**Fix.** It is open. Adding the fifth would not be enough: in that case, 12 areas warn of the third harmonic, and only 5 to 8 of the swing itself. So the others' claims would have to be excused on other areas' word, which P6 forbids.
 
 **Test.** `test_uw20_*` in `tests/known/test_alarms_rules_and_log.py`.

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from support.loud_grid import kinds_by_age
 
+import swingwatch
 from bench.detection.signals import ambient_mhz, rung_by_noise_mhz, watch
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.model import GROWING, POORLY_DAMPED, SUSTAINED
@@ -61,3 +62,11 @@ def test_je6_a_loud_healthy_mode_is_not_growing_in_an_areas_first_minute():
     mhz = ambient_mhz(200, rng) + 12 * rung_by_noise_mhz(200, 0.25, 6, rng)
     fits = watch(mhz[:, : 60 * 30], Monitor(areas=12))
     assert not any(GROWING in fit.swings["kind"] for _, fit in fits)
+
+
+def test_je10_a_swing_just_beside_a_tones_double_has_an_alarm(tmp_path):
+    turn, rng = 2 * np.pi * np.arange(70 * 30) / 30, np.random.default_rng(0)
+    mhz = 60 * np.sin(0.35 * turn) + rng.normal(0, 0.5, (10, len(turn)))
+    mhz[0] += 22 * np.sin(0.712 * turn)
+    np.savez(path := tmp_path / "a.npz", freq_hz=60 + mhz / 1000, area_of_sensor=range(10), rate=30)
+    assert any((each.alarm.frequency_hz or 0) > 0.7 for each in swingwatch.analyze(path).alarms)

@@ -47,6 +47,15 @@ def test_a_faint_peak_that_was_never_certified_or_well_damped_raises_none():
     assert shift.ambient(60, loud, withheld(0.6, 0.55, backed=(0.4, 1.6))) == []
 
 
+@pytest.mark.parametrize(("figures", "ranges"), [(1, 9), (3, 7), (7, 30)])
+def test_nor_does_one_that_is_certified_only_now_and_then(figures, ranges):
+    shift, loud = Shift(), mode(0.16, 7, amplitude=1.2)
+    shift.ambient(20, loud)
+    for _ in range(4):
+        assert shift.ambient(ranges, loud, withheld(0.6, 0.55, backed=(0.4, 1.6))) == []
+        assert shift.ambient(figures, loud, mode(0.6, 1, amplitude=0.55)) == []
+
+
 @pytest.mark.parametrize(("pct", "level"), [(1.5, "emergency"), (4, "alert")])
 def test_je9_a_certified_poor_mode_alarms_beside_a_far_louder_one(pct, level):
     shift, modes = Shift(), (mode(0.16, 7, amplitude=1.2), mode(0.6, pct, amplitude=0.1))

@@ -152,3 +152,11 @@ def test_es62_a_growing_alarm_has_all_the_size_that_is_confirmed_of_its_swing():
     shift.windows(6, confirmed("growing", 0.38, 3), confirmed("sustained", 0.38, 12))
     (alarm,) = shift.book.active()
     assert (alarm.kind, alarm.level, alarm.amplitude_mhz) == ("growing", "alert", 12)
+
+
+@pytest.mark.parametrize(("hz", "alarms"), [(0.704, 1), (0.712, 2)])
+def test_je10_a_swing_just_beside_a_steady_tones_double_is_another_swing(hz, alarms):
+    shift = CountingShift()
+    shift.windows(10, tone := notice("sustained", 0.35, 60))
+    shift.windows(10, tone, notice("sustained", hz, 22))
+    assert shift.most_active == alarms

@@ -44,15 +44,6 @@ def alarms_of(folder, mhz):
     return [each.alarm for each in swingwatch.analyze(path).alarms]
 
 
-@pytest.mark.slow
-@xfail_always(reason="JE10: the alarms take the area's warning for a harmonic")
-def test_je10_a_swing_just_beside_a_tones_double_has_an_alarm(tmp_path):
-    turn, rng = 2 * np.pi * np.arange(70 * 30) / 30, np.random.default_rng(0)
-    mhz = 60 * np.sin(0.35 * turn) + rng.normal(0, 0.5, (10, len(turn)))
-    mhz[0] += 22 * np.sin(0.712 * turn)
-    assert any((alarm.frequency_hz or 0) > 0.7 for alarm in alarms_of(tmp_path, mhz))
-
-
 @xfail_always(reason="JE41: one exponential is fitted to a rise that levels off")
 def test_je41_a_tone_that_has_all_but_reached_its_size_is_not_growing():
     since_s = np.arange(-40 * 30, 30 * 30).clip(0) / 30

@@ -4,8 +4,14 @@
 
 **How it showed.** A tone that wandered by 0.05 Hz rms got five emergencies in 10 minutes, and eight on another grid.
 
-**Cause.** An alarm is matched to its swing by frequency, and follows that only every 6 s.
+**Cause.** An alarm is matched to its swing by frequency, and followed that only every 6 s. Worse, a tone stayed for 20 s where a model had last placed it, and no model fits a tone while it wanders.
 
-**Fix.** It is open, and none has been tried. An alarm could take over a swing that appears nearby, in the same areas, as its own ends.
+**Fix.** A sustained swing's alarm is restated at once if another such step would take it out of reach. A tone follows its notices once three have moved one way, at a level size. It is **partly fixed**.
 
-**Test.** `test_je21_*` in `tests/known/test_alarms_rules_and_log.py`.
+**Measured** on 24 tones that wander by 0.05 Hz rms for five minutes. They raised 87 confirmed alarms, and now raise 30.
+
+**Tried.** The quicker restatement alone changed nothing on twelve of those. Without the level size, notices that strayed after a fault added an alarm on 2 of 80 grids with a steady tone. With it, none is added.
+
+**What is left.** Six of the 24 still get a second alarm. So does a swing whose frequency steps, or a fast one that is seen at two images.
+
+**Tests.** `test_je21_*` in `tests/gateway/test_alarm_one_swing.py`, and for what is left, in `tests/known/test_alarms_rules_and_log.py`.

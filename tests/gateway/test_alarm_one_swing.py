@@ -154,6 +154,22 @@ def test_es62_a_growing_alarm_has_all_the_size_that_is_confirmed_of_its_swing():
     assert (alarm.kind, alarm.level, alarm.amplitude_mhz) == ("growing", "alert", 12)
 
 
+def test_je21_a_wandering_swing_keeps_one_alarm():
+    shift, said = Shift(), []
+    for hz in [1.0] * 10 + [1.0 + 0.02 * step for step in range(8)] + [1.16] * 10:
+        said += shift.windows(1, notice("sustained", hz, 30))
+    assert [each for each in said if each.startswith("raised")] == ["raised sustained emergency"]
+
+
+def test_je21_so_does_a_tone_that_wanders_off_from_where_a_model_placed_it():
+    shift = CountingShift()
+    shift.windows(10, mode(1.0, 0.0, amplitude=30, kind="forced"), notice("sustained", 1.0, 30))
+    for step in range(1, 25):
+        shift.windows(1, notice("sustained", 1.0 + 0.007 * step, 30))
+    assert shift.most_active == 1
+    assert shift.book.active()[0].frequency_hz > 1.13
+
+
 @pytest.mark.parametrize(("hz", "alarms"), [(0.704, 1), (0.712, 2)])
 def test_je10_a_swing_just_beside_a_steady_tones_double_is_another_swing(hz, alarms):
     shift = CountingShift()

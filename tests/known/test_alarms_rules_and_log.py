@@ -38,14 +38,6 @@ def test_je13_a_fast_swing_of_70_mhz_raises_an_alarm():
     assert Shift().windows(30, notice("sustained", 10, 70))
 
 
-@xfail_always(reason="JE21: a swing whose frequency moves quickly gets several alarms")
-def test_je21_a_wandering_swing_keeps_one_alarm():
-    shift, said = Shift(), []
-    for hz in [1.0] * 10 + [1.0 + 0.02 * step for step in range(8)] + [1.16] * 10:
-        said += shift.windows(1, notice("sustained", hz, 30))
-    assert len(rises(said)) == 1
-
-
 @xfail_always(reason="UW20: the harmonics of a square wave get alarms of their own")
 def test_uw20_a_square_wave_has_one_alarm():
     tones = [notice("sustained", 0.4 * order, 60 / order) for order in (1, 3, 5)]
@@ -92,3 +84,10 @@ async def test_bk14_a_change_is_posted_as_it_was_logged(rig, receiver):  # noqa:
     receiver.status_of = lambda _: 204
     await rig.start(0)
     assert (await until(lambda: receiver.taken))[0]["alarm"] == page["change"]["alarm"]
+
+
+@xfail_always(reason="JE21: a swing whose frequency steps gets a second alarm")
+def test_je21_a_swing_whose_frequency_steps_keeps_one_alarm():
+    shift = Shift()
+    said = shift.windows(10, notice("sustained", 1.0, 30))
+    assert len(rises(said + shift.windows(10, notice("sustained", 1.07, 30)))) == 1

@@ -26,7 +26,7 @@ from swingwatch.alarms.urgency import is_new_danger, is_new_source
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.events.sightings import DISPUTED_FACTOR
 from swingwatch.events.words import area_names
-from swingwatch.swing import SAME_SWING_HZ
+from swingwatch.swing import SAME_SWING_HZ, same_swing
 
 RESTATE_EVERY_S = 6
 
@@ -153,9 +153,18 @@ def _held(alarm: Alarm, own: Sequence[Ground], evidence: Evidence) -> Call:
     is_unheard = level < alarm.rank and not _has_eased(alarm, evidence)
     if is_fresh and (holds >= alarm.rank or is_unheard) and is_new_danger(alarm, said, evidence):
         return Call(alarm, said, max(level, alarm.rank), is_urgent=True)
-    if not is_fresh or now - alarm.changed_at < RESTATE_EVERY_S or is_unheard:
+    # It follows a wandering swing at once if that would soon be out of reach.
+    is_due = now - alarm.changed_at >= RESTATE_EVERY_S or _is_slipping_away(alarm, said, evidence)
+    if not is_fresh or not is_due or is_unheard:
         return Call(alarm, said, max(level, alarm.rank))
     return Call(alarm, said, level, is_news=_is_news(alarm, said, evidence))
+
+
+def _is_slipping_away(alarm: Alarm, said: Statement, evidence: Evidence) -> bool:
+    hz, own_hz = said.frequency_hz or 0.0, alarm.frequency_hz or 0.0
+    is_newer = (said.seen_at or 0) > (alarm.seen_at or 0)
+    is_far = said.kind == "sustained" and not same_swing(own_hz, 2 * hz - own_hz)
+    return is_newer and is_far and not evidence.is_of_tone(said)
 
 
 def _has_eased(alarm: Alarm, evidence: Evidence) -> bool:

@@ -8,7 +8,7 @@ from typing import Any, Self
 from msgspec import Struct
 from msgspec.structs import replace
 
-from swingwatch.arrays import WINDOW_S
+from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.events.sightings import DISPUTED_FACTOR, GRAVITY, Kind, Sighting, gravest
 from swingwatch.events.size import Size, each_of, largest
 from swingwatch.record import Series, Source
@@ -18,6 +18,7 @@ FAINT_WINDOWS = 12  # longer than a window, so that one burst of noise cannot fi
 TONE_KEPT_S = 20  # a fault stays in the windows for this long
 DRIVEN_S = 1200  # since a tone was certified. Every gateway has read that far back
 TONE_WINDOWS = 5  # a tone's size is their median, as a fault is counted into it for a moment
+LEVEL_FACTOR = 1.25  # their sizes differ by more if a fault has rung the modes beside it
 KEPT_NAMINGS = 9  # so another source can take over once five windows have named it
 NAMINGS_ALONE = 7  # for a source that no other area backs. A fault can mislead six windows in a row
 MOST_CONFIRMED_AREAS = 5
@@ -218,9 +219,17 @@ class Totals(Struct):
         return len(self.tones) > 1 and end - self.tones[0].end < DRIVEN_S
 
     def tone_hz(self, end: int) -> float | None:
-        """A model places a tone far better than its notices do, which stray after a fault."""
-        is_recent = self.tones and end - self.tones[-1].end <= TONE_KEPT_S
-        return self.tones[-1].frequency_hz if is_recent else None
+        """A model places a tone far better than its notices do, which stray after a fault. But no
+        model fits one that wanders, so notices that move steadily away at one size place that."""
+        if not self.tones or end - self.tones[-1].end > TONE_KEPT_S:
+            return None
+        tone = self.tones[-1]
+        since = max(tone.end, end - TONE_WINDOWS * STEP_S)
+        steady = (each for each in self.lately if each.end > since and each.kind == "sustained")
+        path_hz = [each.frequency_hz for each in (tone, *steady)]
+        is_one_way = len(path_hz) > WINDOWS_TO_COUNT and sorted(path_hz) in (path_hz, path_hz[::-1])
+        sizes = [each.size.scale for each in self.lately]
+        return path_hz[-1 if is_one_way and max(sizes) <= LEVEL_FACTOR * min(sizes) else 0]
 
     def is_certified(self) -> bool:
         return self.sharpest is not None and self.sharpest.damping_pct is not None

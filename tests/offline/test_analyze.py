@@ -81,7 +81,9 @@ def test_the_frequency_is_the_damped_one_even_at_high_damping(analyze, tmp_path)
 def test_amplitude_is_physical(analyze, tmp_path, amplitude_mhz):
     sent = ringdown(0.5, 0, amplitude_mhz / 1000, seconds=20, onset_s=0)
     path = as_npz(tmp_path / "a.npz", sent)
-    assert analyze(path)[0]["modes"][0]["amplitude_mhz"] == pytest.approx(amplitude_mhz, rel=0.1)
+    [mode] = analyze(path)[0]["withheld"]  # with no damping, it lacks only a kind
+    assert mode["steady"]
+    assert mode["amplitude_mhz"] == pytest.approx(amplitude_mhz, rel=0.1)
 
 
 def test_windows_end_on_even_seconds_of_the_files_own_time(analyze, tmp_path):

@@ -4,8 +4,13 @@
 
 **How it showed.** With two modes of 3% that lay 0.03 to 0.05 Hz apart, 6 of 10 grids had no alarm in 20 minutes.
 
-**Cause.** One resonance over two peaks is too wide, and so reads too safe.
+**Cause.** One resonance over two peaks is too wide, and so reads too safe. It leaves too little unexplained for the search to add a second.
 
-**Fix.** It is open. Fitting each peak as two has not been tried.
+**Fix.** A peak that may be poor is also fitted as two, which stand if they do not overlap, and gain 3.5 in log likelihood. On ten grids of each kind, one mode gained under 2 in the median pair, and two gained 3.6 to 13.6.
+On 24 new grids, watched from 800 to 1,180 s, 14 had an alarm where 9 had, and none lost one. It stays open for the rest, which was not traced. An alarm needs an interval's top under 5% for three unbroken minutes.
 
-**Test.** `test_je47_*` in `tests/known/test_ambient.py`.
+**Test.** `test_je47_*` in `tests/estimator/test_ambient_close_modes.py`, and for the rest in `tests/known/test_ambient.py`.
+
+**Tried.** Keeping halves that overlap gave 85 votes for 60 modes whose drives were closely correlated.
+
+**Cost.** One more fit for each poor peak with each model. Of 24 grids with one poor mode, 3 listed a fourth mode at times, where 2 had. Even with overlapping halves, warnings after 16 falls came at the same times.

@@ -7,6 +7,6 @@
 **Cause.** Two traces blur close modes, and all pairs fit the same blend. On 12 tuning days, all 49 figures that were three errors off read too low, such as 8% for 16%.
 
 **Fix.** It is open. With [a second, wary chain](../ambient-wary-figures.md), the share on 24 new grids fell from 1.56% to 0.69%, and with its second design to 0.28%. Much of that is a larger stated error.
-Stating a larger one still, to reach that chain's top, cut the share by two thirds on the tuning days. It was left, because it makes no figure truer. Fitting each peak as two has not been tried.
+Stating a larger one still, to reach that chain's top, cut the share by two thirds on the tuning days. It was left, because it makes no figure truer. Only poor peaks are also fitted as two (JE47).
 
 **Test.** `test_je5_*` in `tests/known/test_ambient.py`.

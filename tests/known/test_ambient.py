@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 from support.days import day_warns
 from support.known import xfail_mostly
-from support.quiet_grid import blow, records, traces, wandering
+from support.quiet_grid import blow, close_pair, records, traces, wandering
 from support.scenes import alarms_of
-from support.traces import TIMES_S, changing_swing, trace_of
+from support.traces import TIMES_S
 
 from bench.days import cluster
 from bench.days.score import entries, score
@@ -39,11 +39,8 @@ def test_je48_a_warning_stays_while_the_mode_sinks():
 
 @xfail_mostly(reason="JE47: two close, poorly damped modes can raise no ambient alarm")
 def test_je47_two_close_modes_of_3_percent_raise_an_alarm():
-    for rng in map(np.random.default_rng, range(4)):
-        first, second = (changing_swing(rng, hz, 3.2) for hz in (0.45, 0.49))
-        mhz = [first + second * (1 if area else -1) for area in range(10)]
-        grid = [trace_of(np.cos(0.33 * area) * own, rng) for area, own in enumerate(mhz)]
-        assert alarms_of(records(grid, 800, 1180))
+    for seed in range(5000, 5004):
+        assert alarms_of(records(close_pair(seed), 800, 1180))
 
 
 @xfail_mostly(reason="JE5: on some grids, many certified ambient figures mislead")

@@ -2,7 +2,7 @@
 
 import numpy as np
 from scipy.signal import lfilter
-from support.traces import TICKS, TIMES_S, trace_of
+from support.traces import TICKS, TIMES_S, changing_swing, trace_of
 
 from swingwatch.estimator.area.ambient.follower import Follower
 from swingwatch.estimator.area.ambient.history import History
@@ -27,6 +27,14 @@ def traces(seed, middle_pct=HEALTHY_PCT[1], force=0.0, middle_hz=MODES_HZ[1]):
         states[:, tick] += steps[:, tick] * states[:, tick - 1]
     shapes = np.cos(np.pi * np.outer(np.arange(AREAS) + 0.5, (1, 2, 3)) / AREAS)
     return np.array([trace_of(mhz, rng) for mhz in shapes @ states.real])
+
+
+def close_pair(seed):
+    """Two modes of 3.2% that lie 0.04 Hz apart, with the same shape in all areas but one."""
+    rng = np.random.default_rng(seed)
+    first, second = (changing_swing(rng, hz, 3.2) for hz in (0.45, 0.49))
+    mhz = [first + second * (1 if area else -1) for area in range(AREAS)]
+    return [trace_of(np.cos(0.33 * area) * own, rng) for area, own in enumerate(mhz)]
 
 
 def blow(at_s, size):

@@ -8,6 +8,7 @@ USUAL_FALL = 1.5  # white loads give a spectrum that falls as about this power o
 # Log likelihood that a new resonance must gain, and this much more for each factor e by which it
 # is sharper than the bluntest trial. At 4 and 2, noise split one well damped mode in five.
 RESONANCE_GAIN, SHARPNESS_GAIN = 7.0, 1.5
+SPLIT_GAIN = 3.5  # for a poor peak to be two. One mode gains under 2, and two close ones 4 to 14
 TRIAL_RATIOS = (0.04, 0.18)
 # Priors on a damping ratio's logarithm: about 15% in the search, and then about the pair's usual.
 USUAL_RATIO, RATIO_SPREAD, KINDRED_SPREAD = 0.15, 0.55, 0.2

@@ -70,7 +70,32 @@ def find_resonances(spectrum: Spectrum, blur_per_s: float) -> Model:
     spreads = replace(model.spreads, rows=model.spreads.rows.copy())
     spreads.rows[0, COLOUR] *= STIFFNESS
     model = Model(spectrum, model.values, model.means, spreads).refined(12, 0.3)
+    for row in MODES.start + np.flatnonzero(_may_be_poor(model, blur_per_s))[::-1]:
+        split = _split(model, row)
+        # Halves that overlap only mend the form of one peak.
+        halves = split.rows[-2:]
+        are_apart = np.ptp(halves[:, LOG_HZ]) > 1.5 * np.exp(halves[:, LOG_RATIO]).max()
+        if are_apart and model.cost - split.cost > tuning.SPLIT_GAIN:
+            model = split
     return _drawn_together(model, blur_per_s)
+
+
+def _split(model: Model, row: int) -> Model:
+    """With that resonance as two, in the last rows.
+
+    One resonance over two close peaks reads too safe, and leaves too little for a trial to find.
+    """
+    values, means, spreads = (
+        each.without(np.array([row])) for each in (model.values, model.means, model.spreads)
+    )
+    for side in (-1, 1):
+        half = model.rows[row].copy()
+        half[: LOG_DRIVE + 1] += side * 0.8 * np.exp(half[LOG_RATIO]), -0.5, -0.9  # as wide in all
+        mean = half.copy()
+        mean[LOG_RATIO] = np.log(tuning.USUAL_RATIO)
+        values, means = values.extended(half, 0), means.extended(mean, 0)
+        spreads = spreads.extended(MODE_SPREADS, tuning.CORRELATION_SPREAD)
+    return Model(model.spectrum, values, means, spreads).refined(12, 0.3)
 
 
 def _drawn_together(model: Model, blur_per_s: float) -> Model:

@@ -7,7 +7,7 @@
 **Cause.** A lack of memory in `_tone_witnesses` was suspected, wrongly. A tone that strays far is fitted as two or more resonances of slightly different shapes. The blend that draws out one
 cancels the others, so its size varies as a mode's does. On one grid, pairs that fitted one peak found a steadiness of 9.5 deviations, and pairs that fitted two found -0.4.
 
-**Fix.** Steadiness is also measured on the whole band about the peak, in one area. On 20 new grids, figures wholly under 5% fell from 871 on 13 grids to 35 on one. The fix of JE47 made that 51, on the same grid, which had none before either fix.
+**Fix.** Steadiness is also measured on the whole band about the peak, in one area. On 20 new grids, figures wholly under 5% fell from 871 on 13 grids to 35 on one. The fix of JE47 made that 51, on the same grid, which had 66 before either fix.
 It stays open in part: that forcing was about as large as the load noise and wandered by 0.04 Hz.
 
 **Test.** `test_vm4_*` in `tests/estimator/test_ambient_forcing.py`, and for the rest in `tests/known/test_ambient.py`.

@@ -136,3 +136,59 @@ Each of the 42 first alarms and 22 emergencies rose in the same window as before
 
 Both designs were later undone, for [VD1](bugs/vd1-tone-turns-poorly-damped.md) and [VD3](bugs/vd3-wider-error-loses-an-emergency.md). With them, `bench accuracy core --areas 20 --grids 22 --seed 8800000 --attack mixed` answered 236 of 250 modes under attack. P4 had no breach in 440 windows, and 1 of 1,679 readings misled.
 It published 52 of 130 tone readings as forced, and no mode. The same seeds were not run without the designs.
+
+## Withholding the figure, and keeping the alarm
+
+This is the design that was kept. A wider error lost alarms because alarms go by an interval's top. A withheld mode can carry its figure in `falling_from_pct`, with its top unchanged, and alarms weigh that as if it were published. So two rules now withhold, and widen nothing.
+
+- **Sinking.** The reading lies under an earlier one of nearly the same loud seconds, by 0.65 of the root sum of squares of both errors and one point. A young track answers for what was read within 0.125 Hz before it began, which catches sidebands.
+- **May have fallen.** For a figure of 5 to 13%, the doubt times the span's share of a window is over 2.
+
+### The result
+
+These seeds, from 50000, were first played after the constants were fixed. The same stored votes were played with and without the two rules, and no area lied.
+
+| | Without | With |
+|---|---|---|
+| 110 bursts and 55 second faults: wrong; published | 78; 6,449 | 39; 5,938 |
+| False alarms of low damping on them | 22 | 17 |
+| 165 falls: stale in the first 4 s; the next 3 s; later | 93; 17; 13 | 79; 7; 4 |
+| Falls with a stale figure from 4 s on; all figures on those 165 grids | 18; 3,574 | 7; 3,037 |
+| True first alarms; emergencies, on both sets | 418; 111 | All, each in the same window |
+| 55 core grids of 20 areas: answered, of 746 | 686 (92.0%) | 668 (89.5%) |
+| Their windows that doubt a well-damped mode | 51 | 62 |
+
+`bench accuracy core --areas 20 --grids 33 --seed 8810000 --attack mixed`, on other new seeds, answered 359 of 378 modes under attack. P4 had no breach in 660 windows, and 2 of 2,198 readings misled. It was not run without the rules.
+
+Two sets were in view while tuning, wholly or mostly. On 83 new brakes and trips from ANDES and TOPS, with the 8 old cases, the wrong readings went from 5 of 819 to 2 of 597, which is too few to tell from chance.
+On six trap recordings of controls and steps, the answers went from 183 to 143 of 232, and none was wrong either way. **So the cost falls mostly on faint, well-damped ringdowns,** which lose a quarter of their figures, nearly all of them late ones.
+
+### What was tried
+
+The tuning set grew to 711 second disturbances, 806 falls and 237 core grids. The rows come from several stages of it, so they give shares.
+
+| Rule | Wrong readings removed | Core answers lost |
+|---|---|---|
+| Sinking, by the track's own readings | 45% | 2.0% |
+| With its neighbours' earlier readings | 53% | 2.2% |
+| **With those, unless the earlier error is four times as large, or the mode grows** | 48% | 0.5% |
+| Rises too, at 0.6 of the weight | 5 points more | 3 points more |
+| The rival fit with a restart, alone | 52% | 14% |
+| In each area, a trial burst on each mode over every pair of moments, and the poles' shift averaged by likelihood, alone | 57% | 7.9% |
+| That trial, beside sinking | 16 points more | 1.2 points more |
+| A misfit over 0.55 in the check, beside sinking | 9 points more | 1.5 points more, and 8% of all figures after second disturbances |
+
+The trial burst is the best design that was not built. It needs a further number in each vote, which a report of 0.7.0 has no place for, and it leaves almost no room over 88% answered. It is weak alone, probably since the fit has already taken the burst for load noise or for a sideband.
+
+**Two sets of new seeds refuted earlier constants.** On the first the core fell from 92.6 to 86.8%, and on the second from 94.2 to 87.0%. In crowded grids the first short spans blur modes and read too high, and then vetoed every later, right reading. Hence a far sharper reading overrules. Both sets then joined the tuning.
+On the second, one of 415 true alarms after second disturbances did not rise. It was a second alert for one event, at 1.67 Hz and 0.4 mHz, beside the alert at 1.59 Hz, which did rise.
+
+For falls, weighing the doubt by the span, the figure's age or the number of its readings gave nearly one curve, and weighing it by the damping or the error was worse. The limits of 5 and 13% took the lost answers from 4.1 to 1.2%, and let 1 more of 99 stale figures through.
+The drawn falls seldom start over 13%, so that limit is a matter of cost: such a mode is judged as before. [JE1](bugs/je1-safe-figure-after-a-fall.md) has the price of going further.
+
+### What is left
+
+- The top of a sunk reading's range is still too low after a burst, since alarms go by it. Of the ranges that carry a figure, 63 of 766 lay under the truth, for 8 of 257 before.
+- A burst that comes before any good reading, or that opposes the swing and so reads too safe, does not sink.
+- After a true fall, the new figure is certified only once the old readings' loud seconds have left the window. Until then the alarm says "not certified".
+- No older rule was taken away to see whether it is now needless.

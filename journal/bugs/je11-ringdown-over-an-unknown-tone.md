@@ -6,6 +6,6 @@
 
 **Cause.** No window showed the tone before the fault, and every area fits tone and mode as one pole.
 
-**Fix.** It is open. An area could seek a tone in the seconds before the onset, however few they are.
+**Fix.** It is open. [Withholding a reading that sinks](../shared-errors.md#withholding-the-figure-and-keeping-the-alarm) mends three of the five recordings, and the test now has one of the other two. An area could seek a tone in the seconds before the onset, however few they are.
 
 **Test.** `test_je11_*` in `tests/known/test_damping.py` is expected to fail.

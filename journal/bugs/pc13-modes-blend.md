@@ -24,3 +24,6 @@ Two modes that were read apart no longer blur into a third as they fade, since a
 ## After release 0.7.0
 
 It is still open. [Rival fits in each area](../shared-errors.md#rival-fits-in-each-area) were tried. One more pole and a later start withheld 31 of the outside cases' 37 window readings. Only one of the 37 is wrong, so the next attempt first needs many more outside cases.
+
+83 more brakes and trips were then simulated with ANDES and TOPS. With the 8 old ones, 5 of 819 readings were wrong. [The rules for CO14 and JE1](../shared-errors.md#withholding-the-figure-and-keeping-the-alarm) leave 2 of 597, which is too few to tell from chance.
+They also withhold one of the two wrong readings of `test_pc13_*`. **The bug is open:** a blend that reads the same from its first window contradicts nothing.

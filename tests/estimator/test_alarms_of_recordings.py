@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from support.stories import two_disturbances
 
 import swingwatch
 from swingwatch.simulator.scenario import (
@@ -36,3 +37,14 @@ def test_vd3_a_large_swing_whose_damping_falls_under_3_is_an_emergency(tmp_path)
     fault = ShortCircuit(at_s=24, size_mhz=draw(40, 140))
     fall = DampingChange(at_s=24 + draw(3, 10), for_s=500, damping_pct=draw(0, 2.7))
     assert "emergency" in [c.alarm.level for c in simulated(tmp_path, [fault, fall], 15, 74).alarms]
+
+
+def test_a_burst_leaves_no_alarm_of_low_damping_standing_on_a_healthy_grid(tmp_path):
+    events = two_disturbances("burst", np.random.default_rng([1, 7]))
+    grid = GridSettings(sensors_per_area=3, least_damping_pct=5.8, ambient_mhz=0.5)
+    world = World(Scenario(grid=grid, events=events), 10, 1)
+    rows = [world.samples(area, 0, 140) for area in range(10)]
+    areas = np.repeat(range(10), [len(own) for own in rows])
+    np.savez(tmp_path / "case.npz", freq_hz=np.vstack(rows), area_of_sensor=areas, rate=30)
+    last = {each.alarm.id: each for each in swingwatch.analyze(tmp_path / "case.npz").alarms}
+    assert "low_damping" not in [c.alarm.kind for c in last.values() if c.event != "cleared"]

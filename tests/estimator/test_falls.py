@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from support.estimates import FALLING, MAY_BE_FALLING, fit_of, verdicts_of
 from support.tracks import FAULT, HOSTILE, HZ, OTHER_MODE, QUIET, rung, swing
+from support.twins import divergence
 
 import swingwatch
 from bench.commands import falls
@@ -160,3 +161,9 @@ def test_less_doubt_withholds_a_safe_figure_late_in_its_ringdown(pct, windows, l
 
 def test_a_far_sharper_reading_overrules_the_blurred_first_ones():
     assert isinstance(last_entry(*[rung(6.4, error=0.9)] * 3, rung(3.5)), Mode)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("end_s", "most"), [(42, 0.5), (44, 1.1)])
+def test_load_noise_can_copy_a_faint_modes_fall_so_that_no_estimator_tells_it(end_s, most):
+    assert 0 < np.mean([divergence(193, end_s, draw) for draw in range(12)]) < most

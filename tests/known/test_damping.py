@@ -42,7 +42,7 @@ def test_je1_the_old_damping_is_gone_4_s_after_a_fall():
 @pytest.mark.slow
 @xfail_mostly(reason="JE11: a ringdown over an unknown tone has a wrong damping")
 def test_je11_a_tone_that_sounded_before_the_recording_does_not_bend_its_mode(tmp_path):
-    world = three_modes(9, 50)
+    world = three_modes(12, 50)
     world.force(world.main.mean_hz + world.draw(-0.015, 0.015), mhz := world.draw(3, 8))
     world.blow(5, mhz * world.draw(6, 12))
     modes = [m for each in recorded(tmp_path, world) for m in near(each.modes, world.main.mean_hz)]

@@ -58,6 +58,25 @@ async def test_an_etcd_with_no_quorum_is_restarted_early_only_after_a_cut(
     assert bool(done) == restarts
 
 
+@pytest.mark.parametrize(("stranded", "restarts"), [("ledger-1", True), ("ledger-2", False)])
+async def test_ld1_only_a_stranded_connection_to_a_running_member_brings_an_early_restart(
+    tmp_path, monkeypatch, stranded, restarts
+):
+    async def only_the_other_follower(*_):
+        return {"ledger-1": Report(phase="running")}
+
+    context = NodeContext(tmp_path, create_local(tmp_path, 4, 1), "ledger-0")
+    host = context.config.named(stranded).host
+    monkeypatch.setattr(leadership, "ask_keepers", only_the_other_follower)
+    monkeypatch.setattr(leadership, "stranded_hosts", lambda _: {host})
+    monkeypatch.setattr(leadership, "AFTER_A_CUT", 0.05)
+    async with Etcd(context) as etcd:
+        stall = asyncio.create_task(leadership.Leadership(context, etcd).until_stalled(bool))
+        done, _ = await asyncio.wait([stall], timeout=20 if restarts else 0.7)
+        stall.cancel()
+    assert [each.result() for each in done] == [None] * restarts
+
+
 @pytest.mark.parametrize(
     ("resent", "sent", "is_lossy"),
     [([1, 0, 2, 1, 0, 1], 8, True), ([3, 4, 1, 0, 0, 0], 8, False), ([1] * 6, 100, False)],

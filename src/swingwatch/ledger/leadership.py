@@ -3,7 +3,8 @@
 1. A member that is stopping hands the lead over. So does one whose copy is damaged, since a
    learner copies the leader's.
 2. After a cut, etcd's connections wait for TCP's next retransmission, for up to two minutes. A
-   member that stays without a quorum, although a quorum's keepers answer, needs new ones.
+   member that stays without a quorum, although a quorum's keepers answer, needs new ones. It
+   takes them sooner if it saw the cut heal, or if the kernel shows that they wait.
 3. A leader whose packets are being lost keeps its place by the heartbeats that get through, while
    records wait for seconds. Restarting it lets the others elect one of themselves.
 4. A leader whose disk alone is slow keeps its place too, and holds up every write. It hands over.
@@ -21,7 +22,7 @@ from swingwatch.ledger import members
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.connections import LINGER_S
 from swingwatch.ledger.etcd import Etcd
-from swingwatch.ledger.packet_loss import PacketLoss
+from swingwatch.ledger.packet_loss import PacketLoss, stranded_hosts
 from swingwatch.ledger.process import election_ms
 from swingwatch.ledger.reports import ask_keepers, first_keeper
 from swingwatch.ledger.sync_times import SyncTimes
@@ -125,6 +126,21 @@ class Leadership:
                 if len(running) < len(self._etcd.members) // 2 or is_excused():
                     since_s = time.monotonic()
                 absent = {node.name for node in self._others} - reports.keys()
+                has_waited = time.monotonic() - since_s > AFTER_A_CUT * self._timeout_s
+                if has_waited and await self._is_stranded_from(running) and not reading.done():
+                    return False
             return True
         finally:
             reading.cancel()
+
+    async def _is_stranded_from(self, names: set[str]) -> bool:
+        """A cut between two followers heals unseen, and matters only once the leader is lost."""
+        if not (stranded := stranded_hosts(self._node.peer_port)):
+            return False
+        resolve = asyncio.get_running_loop().getaddrinfo
+        for node in (each for each in self._others if each.name in names):
+            with suppress(OSError):  # which a timeout is too
+                async with asyncio.timeout(PROBE_S):
+                    if any(found[4][0] in stranded for found in await resolve(node.host, None)):
+                        return True
+        return False

@@ -11,11 +11,12 @@ LOOKS = 6  # that are remembered
 LOSSY_LOOKS = 4  # of those. A sudden long round trip makes TCP send again too, but only briefly
 LEAST_LOSS = 0.05
 SEARCH_EVERY = 10  # looks, for new connections. It also searches when one has ended
+STRANDED_RESENDS = 5  # of one packet. TCP then waits over 6 s before the next
 
 # From Linux's sock_diag.h, inet_diag.h and tcp.h. No privilege is needed.
 _SOCK_DIAG, _BY_FAMILY, _ONE, _DUMP, _INFO, _ESTABLISHED = 4, 20, 1, 0x301, 2, 1
 _REQUEST = struct.Struct("IHH8xBBBxI48s")
-_ID = slice(4, 52)
+_RESENDS, _ID = 3, slice(4, 52)
 _HEADER, _ATTRIBUTE = struct.Struct("IH10x"), struct.Struct("HH")
 _SOCKET = struct.Struct("=24x16s4xQ20x")  # the remote host, and a number that is never used again
 _COUNTS = struct.Struct("100xI32xI")  # tcpi_total_retrans, tcpi_segs_out
@@ -44,6 +45,16 @@ class PacketLoss:
         )
 
 
+def stranded_hosts(port: int) -> set[str]:
+    """The addresses to which a connection of this port waits long for its next retransmission."""
+    hosts = set()
+    for message in _search(port):
+        if message[_RESENDS] >= STRANDED_RESENDS:
+            family, (host, _) = message[0], _SOCKET.unpack_from(message)
+            hosts.add(socket.inet_ntop(family, host[:4] if family == socket.AF_INET else host))
+    return hosts
+
+
 @dataclass
 class _Port:
     number: int
@@ -55,8 +66,7 @@ def _connections(port: _Port) -> Iterator[tuple[bytes, int, tuple[int, int]]]:
     """A search walks the kernel's whole table, for many ms. So it mostly asks for known ones."""
     messages = [each for family, known in port.known for each in _asked(_ONE, family, known)]
     if port.looks % SEARCH_EVERY == 0 or not 0 < len(messages) == len(port.known):
-        families, wanted = (socket.AF_INET, socket.AF_INET6), port.number.to_bytes(2)
-        messages = [each for family in families for each in _asked(_DUMP, family, wanted)]
+        messages = _search(port.number)
     port.known, port.looks = [(each[0], each[_ID]) for each in messages], port.looks + 1
     for message in messages:
         with suppress(struct.error):
@@ -65,6 +75,11 @@ def _connections(port: _Port) -> Iterator[tuple[bytes, int, tuple[int, int]]]:
                 at += -(-attribute[0] // 4) * 4
             host, number = _SOCKET.unpack_from(message)
             yield host, number, _COUNTS.unpack_from(message, at + _ATTRIBUTE.size)
+
+
+def _search(port: int) -> list[bytes]:
+    families = socket.AF_INET, socket.AF_INET6
+    return [each for family in families for each in _asked(_DUMP, family, port.to_bytes(2))]
 
 
 def _asked(flags: int, family: int, wanted: bytes) -> Iterator[bytes]:

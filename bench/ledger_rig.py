@@ -23,7 +23,7 @@ from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.chain import Head
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.members import has_quorum, status_of
-from swingwatch.ledger.reports import ask_keeper
+from swingwatch.ledger.reports import Order, ask_keeper
 from swingwatch.record import Mode, Record, Window
 
 FIRST_END = 1_800_000_000
@@ -107,6 +107,15 @@ class LedgerRig:
 
     def etcd_pid(self, name: str) -> int:
         return int((self.root / "data" / f"{name}.pid").read_text())
+
+    async def found_without_stores(self) -> None:
+        """As `ledger found` does, since the keepers would otherwise wait for the stores."""
+        operator, first = self.context("operator"), self.config.named(self.members[0])
+        async with asyncio.timeout(PATIENCE_S):
+            while not (report := await ask_keeper(operator, first)) or report.phase != "running":
+                if report:
+                    await ask_keeper(operator, first, Order(stay=report.stay, found=True))
+                await asyncio.sleep(0.05)
 
     async def all_vote(self) -> None:
         operator = self.context("operator")

@@ -134,6 +134,7 @@ async def _measure(rig: LedgerRig, network: Network, options: argparse.Namespace
             await asyncio.sleep(WRITE_EVERY_S)
 
     rig.start(*rig.members, in_namespaces=True)
+    await rig.found_without_stores()
     await rig.all_vote()
     async with Ledger(rig.context("coordinator-0")) as ledger, asyncio.TaskGroup() as group:
         writer = group.create_task(write(ledger))

@@ -176,6 +176,7 @@ async def _storm(rig: LedgerRig, options: argparse.Namespace) -> int:
     kinds = options.kinds * options.each
     random.Random(options.seed).shuffle(kinds)
     rig.start(*rig.members, in_namespaces=True)
+    await rig.found_without_stores()
     await rig.all_vote()
     async with Ledger(rig.context("coordinator-0")) as ledger:
         faults, writer = (

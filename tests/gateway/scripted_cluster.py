@@ -92,5 +92,5 @@ async def story(context):
 if __name__ == "__main__":
     root = Path(sys.argv[1])
     config = create_local(root, AREAS, free_port())
-    nodes = [node for node in config.nodes if node.role in ("ledger", "coordinator", "gateway")]
+    nodes = config.with_role("ledger", "store", "coordinator", "gateway")
     sys.exit(Supervisor(root, config, nodes).run(100, story))

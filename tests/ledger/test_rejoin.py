@@ -24,7 +24,7 @@ from support.ledger import (
 
 from swingwatch.cluster import readiness
 from swingwatch.errors import UserError
-from swingwatch.ledger import disk, keeper, keys, scrub
+from swingwatch.ledger import disk, founding, keeper, keys, scrub
 from swingwatch.ledger.backup import LedgerCopy, expect_restore, make_disk
 from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.chain import BrokenChain
@@ -219,7 +219,7 @@ async def test_a_follower_notices_that_the_ledger_went_back_to_a_backup(
 
 
 async def test_js28_no_ledger_is_founded_beside_stores_that_have_known_one(tmp_path, monkeypatch):
-    monkeypatch.setattr(keeper, "STORES_S", 30)
+    monkeypatch.setattr(keeper, "ask_stores", founding.ask_stores)
     async with open_rig(tmp_path, monkeypatch) as rig:
         rig.start()
         async with live_ledger(tmp_path, rig.config) as cluster, cluster.client(A) as ledger:
@@ -228,6 +228,22 @@ async def test_js28_no_ledger_is_founded_beside_stores_that_have_known_one(tmp_p
             put_away(cluster, "true")
             shutil.rmtree(tmp_path / "founded", ignore_errors=True)
             cluster.start(A, B, C)
+            await complains(cluster, A, "but there has been one")
+
+
+async def test_js28_no_ledger_is_founded_while_the_stores_are_down(tmp_path, monkeypatch):
+    monkeypatch.setattr(keeper, "ask_stores", founding.ask_stores)
+    async with open_rig(tmp_path, monkeypatch) as rig:
+        rig.start()
+        async with live_ledger(tmp_path, rig.config) as cluster, cluster.client(A) as ledger:
+            await ledger.archive.put_sealed(keeper.FOUNDED, b"1", is_urgent=True)
+            await rig.stop(*rig.stores)
+            await cluster.stop(A, B, C)
+            put_away(cluster, "true")
+            shutil.rmtree(tmp_path / "founded", ignore_errors=True)
+            cluster.start(A, B, C)
+            await complains(cluster, A, "to say whether there has been a ledger")
+            rig.start()
             await complains(cluster, A, "but there has been one")
 
 

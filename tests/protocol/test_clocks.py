@@ -424,6 +424,23 @@ def test_a_coordinator_with_no_confirmed_time_passes_warnings_on():
     assert not any(status.unrecorded_window for status in site.statuses())
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("restarts", [False, True])
+def test_js5_warnings_are_passed_on_while_the_ledger_has_run_ahead(restarts):
+    site, swinging = Site(ONE_SERVER), Participant(fit_of([(0.7, 200, GROWING)]))
+    for error_s in DAY_S, 0:
+        site.set_clocks(site.nodes, error_s)
+        site.set_stamps(error_s)
+        site.wait(30)
+    if restarts:
+        site.restart(site.nodes, 4)
+    site.cluster.respondent = lambda area, end: swinging
+    site.wait(21.2)
+    for status in site.statuses():
+        assert 0 < site.network.now_s - status.unrecorded_window.window.end < 4
+        assert [each.kind for each in status.unrecorded_window.notices] == ["growing"]
+
+
 @pytest.mark.parametrize("pause_s", [60, 300])
 def test_pc35_times_that_waited_through_a_pause_leave_an_areas_clock_right(pause_s):
     clock, woke_s = AreaClock(), pause_s + 29

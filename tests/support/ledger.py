@@ -21,14 +21,21 @@ from swingwatch.ledger import keeper, upkeep
 from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.etcd import put
+from swingwatch.ledger.founding import StoresWord
 from swingwatch.ledger.keeper import Keeper
 from swingwatch.ledger.members import has_quorum, leading_member
 from swingwatch.record import Record, Window
 
 FIRST_END = 1_800_000_000
 PATIENCE_S = 60
-keeper.STORES_S = 0.1  # most tests start no store, and would wait for one before each founding
 upkeep.REVISABLE_S = 60  # or each test of sealing would need 300 more records
+
+
+async def _new_stores(_):
+    return StoresWord(has_history=False, awaited=[])
+
+
+keeper.ask_stores = _new_stores  # most tests start no store, and a founding would wait for them
 
 
 def refusal(number, version=1, series="window", areas=4):

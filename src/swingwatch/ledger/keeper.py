@@ -31,6 +31,7 @@ from swingwatch.ledger.first_centre import (
     choice_of,
     may_go_unfenced,
 )
+from swingwatch.ledger.founding import ask_stores
 from swingwatch.ledger.gate import (
     SIZES,
     Outlook,
@@ -64,7 +65,6 @@ SETTLE_S = 0.3  # between etcd's exit and its restart; the log must not change m
 DEADLOCK_S = 60.0  # without a quorum, before giving way to a waiting keeper whoever else runs
 FAILED_STARTS = 3  # in a row, before a disk counts as damaged
 RETRY_S = 3.0  # with every keeper at the gate and no plan, before such a disk is tried again
-STORES_S = 1.0  # for the stores to say that they hold any sealed file, before a ledger is founded
 ELECTING_S = 1.2  # without a leader, before anything is suspected
 REJOIN_S = 3.0  # for a rejoin or a plan to begin, before a disk that is as it was left goes on
 TURN_KEPT_S = 30.0  # once a rejoin is interrupted. One that always fails must not keep others out
@@ -265,9 +265,7 @@ class Keeper:
             set_aside=await asyncio.to_thread(self.disk.set_aside_log),
             left_at=left_at,
             is_failing=is_failing,
-            has_history=has_history
-            or self.disk.founded.exists()
-            or bool(await self._archive.sealed_names(STORES_S)),
+            has_history=has_history or self.disk.founded.exists(),
             generation=self.disk.generation(),
             is_empty=not has_history,
             is_restored=self.disk.restored.exists(),
@@ -355,6 +353,12 @@ class Keeper:
             decision = decide(everyone, self._size, recover_from=recover_from, found=order.found)
         if isinstance(decision, str):
             return decision
+        if decision.kind == "found" and not order.found:
+            self.report.has_history, awaited = await ask_stores(self.context)
+            if self.report.has_history:
+                return None
+            if awaited:
+                return f"waiting for {', '.join(awaited)} to say whether there has been a ledger"
         # Unchanged stays show that all were stopped at one instant, between the two questions.
         again = await ask_keepers(self.context, expected)
         stays = {name: report.stay for name, report in again.items() if report.phase == "waiting"}

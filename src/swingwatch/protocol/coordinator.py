@@ -597,7 +597,8 @@ class Coordinator:
         status.may_be_behind = self._clock.may_be_behind
         status.reaches_ledger = self._ledger.reachable
         is_lull = 1.0 <= now_s % STEP_S < 1.6  # the long form waits for one
-        is_overdue = now_s - (self._peers.last_window_end or 0) > DEADLINE_S + STEP_S
+        # A ledger that a wrong clock has run ahead takes no present window either.
+        is_overdue = abs(now_s - (self._peers.last_window_end or 0)) > DEADLINE_S + STEP_S
         is_unrecorded = is_overdue or not self._clock.is_confirmed  # then perhaps nobody leads
         if is_lull and (self._term or is_unrecorded or for_operator):
             weights = self._term.weights if self._term else {}

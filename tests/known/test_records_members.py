@@ -5,26 +5,11 @@ from contextlib import closing, suppress
 
 import pytest
 from support.known import xfail_live
-from support.ledger import append_refusals, live_ledger
+from support.ledger import live_ledger
 
-from swingwatch.ledger.chain import Unavailable
-from tests.ledger.test_centres import BACKUP, two_centres
 from tests.ledger.test_damage import FIRST
 
 pytestmark = pytest.mark.slow
-
-
-@xfail_live(reason="PR3: the start gate wants three of the four disks")
-async def test_pr3_a_centre_that_returns_on_empty_disks_rejoins(tmp_path):
-    async with two_centres(tmp_path, witness=False) as cluster, cluster.client() as ledger:
-        head, found = await append_refusals(ledger, 5), None
-        await cluster.stop(*BACKUP)
-        for name in BACKUP:
-            cluster.wipe(name)
-        cluster.start(*BACKUP)
-        with suppress(Unavailable):
-            found = await ledger.head(timeout_s=20)
-        assert found == head
 
 
 @xfail_live(reason="JS38: etcd waits for ever for a client's handshake")

@@ -27,7 +27,7 @@ Starved far enough, it is the same as a paused gateway, for which P3 rests on th
 | Another group, of weight 100 | 100 | 3.50 to 3.57 s |
 
 So a group of its own protects the gateway from other programs, whatever their priority, and a higher weight helps against a group that was given a far higher one. No weight helps against rivals in its own group, which is the test's case.
-The service files have no `CPUWeight`. They cannot be run here (AD60), and it would change how the machine's other services are scheduled. [The manual](../../docs/deployment.md#sharing-a-machine) tells operators of it.
+The service files now have `CPUWeight=1000`, which is 10 in this table. They were not run under systemd (AD60). On a full machine, another service then gets a tenth as much of the processor as swingwatch.
 
 **Three stalls at high load (AD7).** All that is left of them is one sentence, which names no node, length or log, so their cause cannot be established.
 They were noted before [PC30](pc30-hung-disk-stops-at-a-log-line.md) was fixed, when every node still wrote its log on its event loop. A busy disk would explain them, but that is a guess.

@@ -101,8 +101,8 @@ half-finished rejoin, a folder set aside, the mark in `founded/`, and any sealed
 founding starts again cleanly. One disk with data beside two empty ones waits for an operator, unless every disk with data was restored from a backup.
 A disk that then starts alone is marked so until a second voter has joined it. Every committed entry is on it meanwhile, so after a stop it starts alone again.
 
-The mark is outside `data/`, because the likely way to lose every disk at once is a volume that is not mounted. The stores are asked, but not waited for:
-a first start would otherwise need them all. A founding that slips through destroys nothing, by the next rule.
+The mark is outside `data/`, because the likely way to lose every disk at once is a volume that is not mounted. The stores are waited for,
+until the silent ones are too few to hold both copies of a file. A founding that slips through destroys nothing, by the next rule.
 
 ### After an orderly stop
 

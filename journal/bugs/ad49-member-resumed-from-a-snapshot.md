@@ -20,3 +20,10 @@ need last only as long as one append. So they would have to wait after every los
 **Test.** The cases without a mark in `tests/protocol/test_after_a_loss.py`. `test_ad49_*` in `tests/known/test_admitted_storage.py` shows the loss, and is expected to fail. It takes no real snapshot: it starts the keeper past its gate on the old disk.
 
 **Cost.** None.
+
+**Weighed, and not built.**
+
+- Have coordinators or gateways append the lost records again. In run 2, let the coordinator that wrote the record and the gateway that served it be on A's machine, as in the manual's layout. Nothing that is left has then heard of it.
+  Where one has, the members may have given its sequence to another record before it is asked.
+- Ask the hypervisor's generation id. Where a guest is given one, that does tell the runs apart. But etcd resumes together with its keeper and asks nobody before it votes, so the keeper could only race it. No hypervisor was at hand to try it.
+- With five members, serve a record only once four have it. The loss of two machines would then stop the ledger, and bearing that is what five are for.

@@ -42,3 +42,6 @@ Everything that is left has then seen the same in both runs. So asking the coord
 The supervisor lists the log's folder when a keeper dies, and would wait there for a disk that hangs. The next keeper can take 2 s more to reach the gate.
 
 **Checked** by a model that did not write this. The argument holds for a power cut. The trial of an orderly stop at the supervisor's death came from that check.
+
+**Weighed: a counter outside the disk.** One that rises at each start does not tell the runs apart, as the copy in run 2 is taken after B's last start. It would have to rise before each of etcd's acknowledgements, on storage that is never put back.
+A setting which says that no disk is ever put back is `ledger lost` given in advance. It would lose records without a word on the day that it is untrue, so it cannot be the default.

@@ -6,6 +6,14 @@
 
 **What holds.** Nothing is served as current. Each stream gets `overdue` at once, with the reason `time_in_doubt`. C37.118 frames have the time quality `0xF`, and no valid point.
 
-**No fix was built.** Such a gateway has no other source of the time. It could leave out `: time` and `overdue`, but its clients would then be told nothing, even when its clock is right.
+**No fix is possible.** Take these two runs, in which the gateway's machine boots while only clients can reach it.
+
+1. It was off for 60 s, and its clock is right.
+2. It was off for 100 s, and its clock is now 40 s behind.
+
+Its disk, its clocks and the requests are the same in both. Each run needs the time, and an `overdue` for each window within 4 s of its end, and those differ by 40 s.
+
+**Weighed, and not built: saying less.** It could leave out `: time`, and send an `overdue` that names no window. That is never false, but no window then gets its word in either run, and a client that reads `window`, as the manual says it may, would fail.
+`follow` also takes a stream's first `: time` for the answer to its request. One that came a minute later would put its time up to a minute ahead.
 
 **Test.** `tests/known/test_lone_gateway.py`.

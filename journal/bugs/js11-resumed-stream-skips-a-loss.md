@@ -12,6 +12,13 @@
 - Put part of the record's hash in the id. That would end it, but the manual says that the id is the sequence, so clients that read it as a number would break. Those that resume by `sequence` would gain nothing.
 - Skip numbers after a loss. That keeps the id a number, but the chain, the segments and every reader count on there being no hole.
 
-Until then, a client must compare `previous_hash`, as `watch` does.
+**No fix is possible while an id is the sequence and sequences have no hole.** Take a backup that ends at record 3, and these two runs.
+
+1. The ledger reaches record 5, which a client reads. It is lost and restored, and goes on to record 7.
+2. It is lost at record 3, is restored, and goes on to record 7. A client reads up to record 5.
+
+The cluster holds the same bytes in both, and gets the same request, `Last-Event-ID: 5`. Run 2 needs record 6 next, with no repeat. Run 1 needs record 4, or a refusal. So only the client can tell, or one of the two formats above must change.
+
+A client must compare `previous_hash`, as `watch` does.
 
 **Test.** `test_js11_*` in `tests/known/test_second_ledger.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** etcd 3.5.30 has no limit on a handshake's time: see [the choice of its release](../ledger-etcd-release.md).
 
-**Fix.** It is open. Move to a release that has one.
+**Fix.** It is open. It needs a release that has one. We looked again, and Debian's newest was still 3.5.30 and conda-forge's 3.4.16, so none could be tested.
 
 **Test.** `test_js38_*` in `tests/known/test_records_members.py`.

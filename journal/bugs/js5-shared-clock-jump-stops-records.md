@@ -6,6 +6,19 @@
 
 **Cause.** `_has_passed` and `_follow` in `protocol/clock.py` believe a time on which the clocks and the samples agree, and the ledger's windows only go forwards.
 
-**Fix.** It is open. Let a later version replace the record of a window that had not ended, which would end TM4 too.
+**Fixed: the alarms.** Coordinators passed a window's swings to the gateways only while the ledger was behind the time. They now do so while it is ahead too, so a swing raises an unrecorded alarm.
+In the case that first showed it, on real nodes, the swing of 80 mHz was then an emergency. That case still fails, as it asks for records.
 
-**Test.** `test_js5_*` in `tests/known/test_records_clocks.py`.
+**No rule can keep the future out.** Take these two runs of one server.
+
+1. It is switched off for a day. Its clock and the sensors' are right.
+2. It is switched off for a minute, in which the source of both clocks jumps a day ahead.
+
+The disks, the clocks and the stamps are the same in both, for as long as the source stays wrong. Run 1 needs records, and run 2 needs none.
+
+**Open: going back.** Once the clocks are right again, each window up to the false time already has a version 1, which may never change. Later versions could stand in for them, but that was not built.
+Clients take only a version 1 for current, windows are promised in order, and one record stands for all but 11 minutes of the day, so those windows have no slot to revise. It would be a new format for every reader.
+
+**Test.** `test_js5_*` in `tests/protocol/test_clocks.py`, and for what is left in `tests/known/test_records_clocks.py`.
+
+**Cost.** None while the ledger is not ahead.

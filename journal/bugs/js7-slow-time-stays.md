@@ -6,6 +6,13 @@
 
 **Cause.** `_is_for` and `_note_jump` in `protocol/clock.py` take the correction for a wrong step, as the samples agree with the old time.
 
-**Fix.** It is open. No fix has been worked out.
+**Open: no fix is possible.** Take these two runs of one server.
+
+1. It starts with its clock 3 s slow, and the streams are 3 s late. The clock is then put right.
+2. It starts 3 s earlier, with a right clock and prompt streams. The clock then wrongly steps 3 s ahead.
+
+Every clock reading and stamp is the same in both. Run 1 needs the step followed. In run 2 that records windows before they end, and loses every estimate, since their samples have not come.
+
+**Tried: follow any step ahead that late streams could explain.** In the simulated cluster, this bug's test then passed, and eight cases of `tests/protocol/test_clocks.py` failed, in which a wrong step of 3 to 20 s must not be followed. It was not kept.
 
 **Test.** `test_js7_*` in `tests/known/test_records_clocks.py`.

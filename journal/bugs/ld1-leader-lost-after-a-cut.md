@@ -4,10 +4,17 @@
 
 **How it showed.** In `drill full --seed 21`, both leaders were killed just after a long partition and a mute member had healed. Records waited 11.7 s, and three windows were refused. Nothing acknowledged was lost.
 
-**Likely cause,** from the times alone. After a cut, etcd's connections between two followers wait for TCP's next retransmission ([PC11](pc11-ledger-down-after-a-cut.md)). Nobody notices while both hear the leader.
-Once it is lost, they cannot elect another. A keeper restarts its etcd after 3 election timeouts only if it sees the cut heal while it lacks a quorum. Otherwise it waits 12, which is 9.6 s.
+**Cause.** After a cut, etcd's connections between two followers wait for TCP's next retransmission ([PC11](pc11-ledger-down-after-a-cut.md)). Nobody notices while both hear the leader.
+Once it is lost, they cannot elect another. A keeper restarted its etcd after 3 election timeouts only if it saw the cut heal while it lacked a quorum. Otherwise it waited 12, which is 9.6 s.
 
-**No fix has been tried.** A shorter wait would break off elections on slow disks or long links, which can take nine timeouts.
-A keeper could ask the kernel whether etcd's connections are backing off, as `ledger/packet_loss.py` asks about resent packets, and take the short wait if they are.
+**Fix.** After 3 timeouts without a quorum, the keeper asks the kernel. If a connection to a member whose keeper answers has sent one packet again five times, it restarts etcd at once.
+A connection to a dead machine does not count. A shorter wait for all would break off elections on slow disks or long links, which can take nine timeouts.
 
-**Test.** `tests/known/test_leader_after_a_cut.py`, which is expected to fail. It shows only the keeper's wait, with mocks.
+**Measured.** Three real members ran in network namespaces, on the rig of `bench ledger_storm`. The two followers were cut apart for 30 s, and the leader was killed 3 s after that had healed.
+Records came again after 11.8, 11.6 and 11.3 s without the fix, and after 4.1, 3.6 and 3.9 s with it. None was lost. `drill full --seed 21` was not run again.
+
+**What is left.** A wait of 4 s can still cost a window or two, as after any cut. A member that dials from another address than its own, as behind NAT, is not recognised, and gets the long wait.
+
+**Test.** `test_ld1_*` in `tests/ledger/test_healing.py`. It shows the keeper's rule, with mocks.
+
+**Cost.** Four searches of the kernel's sockets a second, from 2.4 s after a quorum was lost until it returns or etcd is restarted.

@@ -42,3 +42,5 @@ It cannot be the default for these reasons. An ordinary guest may have no such d
 a host whose time is put right would look like a pause, and blind a monitor whose samples are timely. On a site that has the device, it could shorten the 0.5 s, but not end it.
 
 **Since then.** Only UDP streams are still glanced at. For the others, [the kernel or the splitter tells the area](../wakes.md).
+
+**Weighed: a round trip to another machine before each answer.** One server has no other machine, and machines that are paused together agree with one another. It is also only one more check before the write, as in [JS18](js18-paused-gateway-sends-an-old-record.md).

@@ -37,3 +37,5 @@ The machines share that source, so a source that is ahead is the very fault of C
 
 In the simulated cluster, the flag was taken as set, and `VotedClock._has_passed` counted it as a kept time. The test in `tests/known/test_time.py` then passed, and 12 tests of `tests/protocol/test_clocks.py` failed.
 Eleven of those recorded the future, with clocks from 40 s to two days ahead. So it cannot be a default, and was not kept. No real time service was run. On the test machine, the call gave `TIME_ERROR` and `STA_UNSYNC`, so it would have given no witness there.
+
+**Weighed: record anyway, and let a later version replace a refusal of the future.** [JS5](js5-shared-clock-jump-stops-records.md) says why that was not built.

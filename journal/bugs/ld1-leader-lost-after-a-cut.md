@@ -15,6 +15,6 @@ Records came again after 11.8, 11.6 and 11.3 s without the fix, and after 4.1, 3
 
 **What is left.** A wait of 4 s can still cost a window or two, as after any cut. A member that dials from another address than its own, as behind NAT, is not recognised, and gets the long wait.
 
-**Test.** `test_ld1_*` in `tests/ledger/test_healing.py`. It shows the keeper's rule, with mocks.
+**Test.** `test_ld1_*` in `tests/ledger/test_healing.py`. It shows the keeper's rule, with mocks. `tests/known/test_leader_after_a_cut.py` shows the long wait where no connection is recognised.
 
 **Cost.** Four searches of the kernel's sockets a second, from 2.4 s after a quorum was lost until it returns or etcd is restarted.

@@ -18,6 +18,6 @@ The empty members copy it as learners. Nobody is promoted, so records again wait
 Every keeper has the same memory and disk in both. Run 1 needs the gap filled. In run 2 that would give an hour of windows a second version 1. Only an operator knows which it was.
 The same holds for a first centre whose keepers have both restarted, as it may have been fenced. If only one has, its disk may be an old copy that lacks a record which the other never got.
 
-**Test.** `test_pr3_*` in `tests/ledger/test_centres.py`.
+**Test.** `test_pr3_*` in `tests/ledger/test_centres.py`, and for what is left in `tests/known/test_records_members.py`.
 
 **Cost.** A keeper's report has one more field, which 0.7.0 ignores.

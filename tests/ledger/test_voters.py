@@ -323,7 +323,7 @@ async def test_a_lone_voter_shows_no_record_that_would_be_lost_with_its_disk(
         for read in (ledger.head, ledger.peek_head, partial(ledger.page, 5)):
             with pytest.raises(Unavailable, match="started alone"):
                 await read()
-        with pytest.raises(Unavailable, match="started alone"):
+        with pytest.raises(Unavailable, match="no two members"):
             await ledger.get("window", end)
         if is_lost:
             await cluster.stop(*cluster.names)

@@ -6,6 +6,6 @@
 
 **Cause.** `_join_late_confirmations` in `events/tracker.py` allows 60 s before the event's present start, which each join moves back.
 
-**Fix.** It is open. Count the 60 s from the first confirmed window.
+**Fix.** The 60 s count from the swing's own first confirmed window, `Totals.first_at`, which no minority's report moves. An earlier swing that a minority lists had the same test, and now shares `Swing.spans`. An older report stays an unconfirmed event.
 
-**Test.** `test_ly6_*` in `tests/known/test_events_tracking.py`.
+**Test.** `test_ly6_*` in `tests/events/test_one_event_each.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** The first notices lie over 0.03 Hz too high, so they and the first fits begin two swings. `_join_converged` in `events/tracker.py` joins them only if both are steady in one window, or if the first never was more than `oscillating`.
 
-**Fix.** It is open. Join two confirmed swings whenever one has moved to the other's frequency.
+**Fix.** `Swing.has_met` joins two confirmed swings that began within 14 s of each other, once one has come to where fits have the other. They stay apart if any window fitted both. The totals are then counted again, so that a window that named both counts once.
 
-**Test.** `test_uw15_*` in `tests/known/test_events_tracking.py`.
+**Test.** `test_uw15_*` in `tests/events/test_one_event_each.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `is_disturbed_again` in `events/tracker.py` starts no event within 20 s of a steady swing, and `_of_swing` in `alarms/grounds.py` words all of a driven event as forced.
 
-**Fix.** It is open. Let a disturbance end a tone that was already fading.
+**Fix.** A disturbance also ends a steady swing that had faded: its last notices before the fault were no longer steady, and under half its size. An alarm no longer takes a tone or its source from a swing that a disturbance has ended. A fault that comes before the forcing has been seen to fade is still counted into it, since the records then look like those of a fault during a forcing.
 
-**Test.** `test_uw16_*` in `tests/known/test_events_tracking.py`.
+**Test.** `test_uw16_*` in `tests/events/test_one_event_each.py`.

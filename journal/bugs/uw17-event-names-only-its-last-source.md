@@ -6,6 +6,6 @@
 
 **Cause.** `Totals._weigh` in `events/event.py` keeps only the newest source, while the peak is that of the whole event.
 
-**Fix.** It is open. Begin a new event when the source changes, or keep each source with its time.
+**Fix.** The totals keep each former source. An event's `source` is the one that was named at its peak, and `source_areas` lists the others after it. Alarms still name the newest. A new event for each source was not chosen, because a liar that names itself could then cut a confirmed event into pieces.
 
-**Test.** `test_uw17_*` in `tests/known/test_events_tracking.py`.
+**Test.** `test_uw17_*` in `tests/events/test_one_event_each.py`.

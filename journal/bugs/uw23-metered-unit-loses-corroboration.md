@@ -6,6 +6,6 @@
 
 **Cause.** `_Balance.supply` in `estimator/certify/sources.py` counts the energy at the unit and again at the ties, so the far ends confirm just under half.
 
-**Fix.** It is open. Count what an area's own terminals send only as far as it exceeds what its ties carry away.
+**Fix.** An area supplies the larger of what its ties carry away and what its other terminals send, and not their sum. An area that describes only some of its ties can thereby count with as little as half its supply.
 
-**Test.** `test_uw23_*` in `tests/known/test_events_tracking.py`.
+**Test.** `test_uw23_*` in `tests/events/test_one_event_each.py`.

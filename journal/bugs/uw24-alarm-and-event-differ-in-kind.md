@@ -6,6 +6,6 @@
 
 **Cause.** In `events/event.py`, `is_driven` needs two certified windows, and `Totals.kind` needs three.
 
-**Fix.** It is open. Give both one rule.
+**Fix.** A sustained swing that a model has twice found steady takes its kind from `is_forced`, as its alarm does.
 
-**Test.** `test_uw24_*` in `tests/known/test_events_tracking.py`.
+**Test.** `test_uw24_*` in `tests/events/test_one_event_each.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** All splits have one place, by `same_place` in `events/sightings.py`. The event and the alarm then take the areas of one notice.
 
-**Fix.** It is open. Follow each island by its areas, or name the areas of all.
+**Fix.** A split stays one event and one emergency. The event keeps up to five areas of each island, and the emergency names each island with its offset. It must be acknowledged again when more than f further areas have parted.
 
-**Test.** `test_uw29_*` in `tests/known/test_events_tracking.py`.
+**Test.** `test_uw29_*` in `tests/events/test_one_event_each.py`.

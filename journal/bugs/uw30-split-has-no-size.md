@@ -6,6 +6,6 @@
 
 **Cause.** `Event` and `LiveSwing` have no `offset_mhz`, and a split's amplitude and frequency are 0.
 
-**Fix.** It is open. Keep the largest offset, and word a split by that.
+**Fix.** An event has `offset_mhz`, which the reports and the console give as its peak. A frequency and a size are worded only if the island swings. The headline names the areas, and the alarm's text has the offset.
 
-**Test.** `test_uw30_*` in `tests/known/test_events_tracking.py`.
+**Test.** `test_uw30_*` in `tests/events/test_one_event_each.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** The first notice is at 0.598 Hz. The next, at 0.558 Hz, begins a second swing, while the fit joins the first. `is_rough_start_of` covers only a swing of notices that began first.
 
-**Fix.** It is open.
+**Fix.** That of [UW15](uw15-resonance-is-two-events.md). The doubling under overload was not looked at again.
 
-**Test.** `test_vg7_*` in `tests/known/test_gateway_answers.py` is expected to fail.
+**Test.** `test_vg7_*` in `tests/events/test_one_event_each.py`.

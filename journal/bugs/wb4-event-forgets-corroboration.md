@@ -6,6 +6,6 @@
 
 **Cause.** `Totals._weigh` in `events/event.py` keeps the `Source` of the newest window that names the usual terminal.
 
-**Fix.** It is open. Call a source corroborated once enough of its windows were.
+**Fix.** A source is corroborated once three of its last nine namings were, which is what it takes to name a backed source. It stays so until another area takes over.
 
-**Test.** `test_wb4_*` in `tests/known/test_events_tracking.py`.
+**Test.** `test_wb4_*` in `tests/events/test_one_event_each.py`.

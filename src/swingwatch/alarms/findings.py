@@ -41,6 +41,7 @@ class Account(NamedTuple):
     tone: Sighting | None = None  # its size as a steady tone, if it is one
     tone_hz: float | None = None
     is_forced: bool = False
+    took_over_at: int = 0  # what was found there before is of a swing that has ended
 
     @classmethod
     def of(cls, swing: Swing, end: int) -> "Account":
@@ -49,7 +50,10 @@ class Account(NamedTuple):
         now = swing.sized_at(end)
         tone = totals.as_tone() if totals.is_tone(end) else None
         own = now.loudest if now else None, tone, totals.tone_hz(end), totals.is_forced()
-        return cls(event, swing.place_hz, source, totals.harmonics, totals.is_driven(end), *own)
+        driven = totals.is_driven(end)
+        return cls(
+            event, swing.place_hz, source, totals.harmonics, driven, *own, swing.took_over_at
+        )
 
 
 class Finding(NamedTuple):

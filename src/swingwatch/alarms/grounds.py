@@ -146,8 +146,11 @@ def _of_swing(
     seen, account, is_rough = own[0].sighting, own[0].account, kind in UNRESOLVED
     latest = next(each.account for each in found if each.account.event == account.event)
     account = latest._replace(loudest=account.loudest)
-    driven = next((each.account for each in found if each.account.tone), account)
-    if driven.tone and kind != "growing":
+    since = max(each.account.took_over_at for each in found)
+    driven = next((f.account for f in found if f.account.tone and f.end >= since), account)
+    if kind == "split":
+        said = wording.of_split([each.sighting for each in own], account, evidence)
+    elif driven.tone and kind != "growing":
         seen = replace(driven.tone, end=end, frequency_hz=driven.tone_hz or seen.frequency_hz)
         said = wording.of_present(
             "forced" if driven.is_forced else "sustained", seen, driven, evidence

@@ -24,10 +24,18 @@ def is_new_source(alarm: Alarm, said: Statement) -> bool:
     return bool(named and said.source_areas and said.source_areas[0] not in named)
 
 
+def _has_split_further(alarm: Alarm, said: Statement, evidence: Evidence) -> bool:
+    """Whether more areas have parted from the grid, since it last changed, than may lie."""
+    seen = evidence.last_added
+    return seen is not None and len(set(said.areas) - set(alarm.areas)) > seen.hostile_budget
+
+
 def is_new_danger(alarm: Alarm, said: Statement, evidence: Evidence) -> bool:
     """Whether it starts to grow, or is not of the kind, source or size that the operator saw."""
     is_graver = said.gravity > alarm.gravity
-    if alarm.acknowledged_at is None or alarm.kind == "split":
+    if alarm.kind == "split":
+        return _has_split_further(alarm, said, evidence)
+    if alarm.acknowledged_at is None:
         return is_graver and said.kind == "growing"
     found = [each for look in evidence.windows(2 * HOLD_S) for each in look.backing(alarm)]
     return (

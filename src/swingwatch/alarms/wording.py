@@ -33,7 +33,8 @@ def of_present(
         size = size.at_most(account.loudest)
         seen = replace(seen, loudest=size)
     figures = [frequency_words(hz, seen.image_hz)] * bool(hz)
-    figures += ["at least " * exceeds(seen.loudest, size, 1, settings) + size_words(size)]
+    if hz:  # an island need not swing
+        figures += ["at least " * exceeds(seen.loudest, size, 1, settings) + size_words(size)]
     figures += [f"{seen.offset_mhz:+.0f} mHz from the rest"] if seen.offset_mhz else []
     if fit and fit.damping_range_pct:
         span, pct = "{:.1f} to {:.1f}%".format(*fit.damping_range_pct), fit.damping_pct
@@ -67,6 +68,16 @@ def of_present(
         areas=areas,
         **source_fields(source),
     )
+
+
+def of_split(islands: Sequence[Sighting], account: Account, evidence: Evidence) -> Statement:
+    """One alarm tells of all the islands."""
+    said = of_present("split", islands[0], account, evidence)
+    for each in islands[1:]:
+        offset = f", {each.offset_mhz:+.0f} mHz from the rest" if each.offset_mhz else ""
+        text = f"{said.text} Another island{offset}: {area_names(each.areas, evidence.names)}."
+        said = replace(said, text=text, areas=list(dict.fromkeys(said.areas + each.areas)))
+    return said
 
 
 def of_earlier(

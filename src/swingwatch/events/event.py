@@ -42,6 +42,7 @@ class Event(Struct, kw_only=True):
     peak_mvar: float | None = None
     peak_voltage_pct: float | None = None
     peak_at: int
+    offset_mhz: float | None = None
     confirmed_mhz: float | None
     damping_pct: float | None
     damping_range_pct: tuple[float, float] | None = None
@@ -100,6 +101,7 @@ class Totals(Struct):
     kinds: dict[Kind, int] = {}  # in how many windows each applied
     windows_standing_out: int = 0
     windows_as_tone: int = 0
+    first_at: int = 0  # its own first window, whatever a minority reported before
     steady_at: int = 0  # the last window in which it was not dying away
     tones: list[Sighting] = []  # the last two that a model found steady
     lately: list[Sighting] = []  # the largest of each of the last windows that knew more of it
@@ -110,11 +112,18 @@ class Totals(Struct):
     namings: list[Naming] = []  # the newest
     source: Naming | None = None  # the newest that enough others bore out
     reporters: list[int] = []  # of its unconfirmed sightings, so that a louder liar displaces none
+    former_sources: list[Naming] = []  # those that it took over from, the oldest first
+    islanded: list[int] = []  # some areas of each island
+    offset_mhz: float | None = None  # of the island that was furthest off
 
     def add(self, sightings: Sequence[Sighting]) -> None:
         """Adds one window's sightings of the swing."""
         self.count(Tally.of(sightings))
         end, kinds = sightings[0].end, {each.kind for each in sightings}
+        self.first_at = min(self.first_at or end, end)
+        for each in (each for each in sightings if each.kind == "split"):
+            is_new = set(each.areas).isdisjoint(self.islanded)
+            self._add_island(each.areas[:MOST_CONFIRMED_AREAS] * is_new, each.offset_mhz)
         if max(map(GRAVITY.__getitem__, kinds)) >= GRAVITY["sustained"]:
             self.steady_at = end
         self.tones = (self.tones + [s for s in sightings if s.is_tone][:1])[-2:]
@@ -152,6 +161,8 @@ class Totals(Struct):
         self.windows_standing_out += other.windows_standing_out
         self.windows_as_tone += other.windows_as_tone
         self.kinds = dict(Counter(self.kinds) + Counter(other.kinds))
+        self.first_at = min(filter(None, (self.first_at, other.first_at)), default=0)
+        self._add_island(other.islanded, other.offset_mhz)
         self.steady_at = max(self.steady_at, other.steady_at)
         self.tones = sorted(self.tones + other.tones, key=lambda each: each.end)[-2:]
         self.lately = sorted(self.lately + other.lately, key=lambda each: each.end)[-TONE_WINDOWS:]
@@ -161,8 +172,16 @@ class Totals(Struct):
         self.sharpest = min(fitted, key=uncertainty, default=None)
         self.harmonics = sorted({*self.harmonics, *other.harmonics})
         self.reporters = sorted({*self.reporters, *other.reporters})
-        self.source = self.source or other.source
+        if other.source:
+            named = self._sources() + other._sources()
+            self.source, self.former_sources = None, []
+            for each in sorted(named, key=lambda each: each.end):
+                self._name(each)
         self._weigh(other.namings)
+
+    def _add_island(self, areas: list[int], offset_mhz: float | None) -> None:
+        self.islanded = list(dict.fromkeys(self.islanded + areas))
+        self.offset_mhz = max(self.offset_mhz, offset_mhz, key=lambda mhz: abs(mhz or 0))
 
     def _weigh(self, namings: Sequence[Naming]) -> None:
         """A source needs sustained evidence: most of the last namings, and enough within a window's
@@ -183,7 +202,37 @@ class Totals(Struct):
             # Lines that carry much the same energy take turns, so the commonest is named.
             lines = Counter(each.source and each.source.terminal for each in own)
             usual = max(reversed(own), key=lambda each: lines[each.source and each.source.terminal])
-            self.source = replace(usual, end=own[-1].end)
+            before = self.source.source if self.source and is_known else None
+            is_backed = len(backed) >= WINDOWS_TO_COUNT or bool(before and before.corroborated)
+            source = usual.source and replace(usual.source, corroborated=is_backed)
+            self._name(Naming(own[-1].end, usual.areas, source))
+
+    def _name(self, naming: Naming) -> None:
+        """Each former source is kept once, and so is the one that was named at the peak."""
+        if (last := self.source) and last.areas[0] != naming.areas[0]:
+            at_peak = self._source_at_peak()
+            kept = (n for n in self.former_sources if n is at_peak or n.areas[0] != last.areas[0])
+            self.former_sources = [*kept, last]
+        self.source = naming
+
+    def _sources(self) -> list[Naming]:
+        return [*self.former_sources, self.source] if self.source else []
+
+    def _source_at_peak(self) -> Naming | None:
+        return next((n for n in self._sources() if n.end >= self._told_peak().at), self.source)
+
+    def _all_sources(self) -> Naming | None:
+        """The peak's source leads, so that no plant is charged with another's swing."""
+        if (first := self._source_at_peak()) is None:
+            return None
+        newest = {each.areas[0]: each for each in self._sources()}
+        first = newest[first.areas[0]]
+        return replace(first, areas=list(dict.fromkeys([*first.areas, *newest])))
+
+    def _told_peak(self) -> Peak:
+        peak = (self.forced_peak if self.is_told_as_tone() else None) or self.peak
+        assert peak is not None, "a swing is seen before it is told"
+        return peak
 
     def is_tone(self, end: int) -> bool:
         return self.is_driven(end) or self.tone_hz(end) is not None
@@ -200,7 +249,8 @@ class Totals(Struct):
         """It is the most serious kind that lasted. A tone grows too while it builds up."""
         kind = gravest(self.kinds, WINDOWS_TO_COUNT, list(GRAVITY))
         tones = max(self.windows_as_tone, self.kinds.get("forced", 0))
-        if kind == "growing" and tones > self.kinds[kind]:
+        is_driven = kind == "sustained" and len(self.tones) > 1
+        if is_driven or (kind == "growing" and tones > self.kinds[kind]):
             return "forced" if self.is_forced() else "sustained"
         return "ringdown" if kind == "oscillating" and self.is_certified() else kind
 
@@ -243,9 +293,7 @@ class Totals(Struct):
 
     def as_event(self, event_id: str, start: int, confirmed: bool) -> Event:
         """The event has no end yet. A tone has no damping, whatever was read as it began."""
-        kind, is_tone = self.kind(), self.is_told_as_tone()
-        peak = (self.forced_peak if is_tone else None) or self.peak
-        assert peak is not None, "a swing is seen before it is told"
+        kind, is_tone, peak = self.kind(), self.is_told_as_tone(), self._told_peak()
         sharpest = None if is_tone else self.sharpest
         certified = sharpest if self.is_certified() else None
         placed = self.tones[-1] if is_tone else certified or peak.sighting
@@ -261,12 +309,13 @@ class Totals(Struct):
             harmonics_hz=[round(order * placed.frequency_hz, 5) for order in self.harmonics],
             **peak.loudest.fields("peak"),
             peak_at=peak.at,
+            offset_mhz=self.offset_mhz,
             confirmed_mhz=peak.sighting.size.mhz if confirmed else None,
             damping_pct=certified.damping_pct if certified else None,
             damping_range_pct=sharpest.damping_range_pct if sharpest and not certified else None,
             describes_until=certified.describes_until if certified else None,
-            **source_fields(self.source),
-            areas=list(dict.fromkeys(areas)),
+            **source_fields(self._all_sources()),
+            areas=list(dict.fromkeys(areas + self.islanded)),
             confirmed=confirmed,
         )
 

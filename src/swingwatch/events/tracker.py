@@ -30,6 +30,7 @@ KEPT_S = HEARD_FOR_S + 30  # after which no record of a window can come
 EARLY_WORD_S = 60  # how long before its confirmation a minority may have seen a swing
 LONGEST_BLIND_S = 600  # a steady swing that is there before and after an outage this long is one
 PLACED_S, PLACING_PCT = 14, 5.0  # a fit's frequency holds so long, if its damping is this sharp
+FADED = 0.5  # of its size. A fault that comes after this has not struck a steady swing
 FRESH_DISTURBANCE = 3.0  # a dying swing that falls and then jumps by this factor is a new one
 
 
@@ -42,6 +43,7 @@ class Swing(Struct, kw_only=True, eq=False):
     last: int
     frequency_hz: float  # the newest, which follows a swing that wanders
     struck_at: int | None = None  # from here on, it is a new disturbance's swing
+    took_over_at: int = 0  # from the swing that its disturbance struck
     was_listed: bool = False  # as a confirmed event, before a revision
     is_withdrawn: bool = False  # from its last window too, whose sightings it keeps to be told by
     seen_gone: bool = False  # a window that saw the grid has not named it
@@ -60,6 +62,24 @@ class Swing(Struct, kw_only=True, eq=False):
     @property
     def ends_by(self) -> int:
         return self.last + GAP_S[self.series] + self.blind_s
+
+    def spans(self, first: int, last: int) -> bool:
+        """Whether a minority's reports of those windows are of its time. That goes by its own first
+        window, since each report that joins it may move its start."""
+        return self.totals.first_at - EARLY_WORD_S <= first and last <= self.ends_by
+
+    def had_faded(self, by: int) -> bool:
+        """Whether it was no longer steady before that window, and had lost much of its size."""
+        lately = [s for at in range(by - WINDOW_S, by, STEP_S) for s in self.recent.get(at, ())]
+        notices, peak = [s for s in lately if s.listed_as == "notice"], self.totals.forced_peak
+        if not (notices and peak):
+            return False
+        last = [each for each in notices if each.end == notices[-1].end]
+        full = min(peak.sighting.size.scale, max(each.size.scale for each in notices))
+        return all(
+            GRAVITY[each.kind] < GRAVITY["sustained"] and each.size.scale < FADED * full
+            for each in last
+        )
 
     def is_dying(self) -> bool:
         """Whatever it was before, it is a ringdown once a window's length has shown no more."""
@@ -90,6 +110,26 @@ class Swing(Struct, kw_only=True, eq=False):
         own = {(s.listed_as, s.kind) for said in self.recent.values() for s in said}
         noticed = {s.end for said in other.recent.values() for s in said if s.listed_as == "notice"}
         return own == {("notice", "oscillating")} and noticed == {end} and not other.is_split
+
+    def has_met(self, other: "Swing") -> bool:
+        """Whether the two began together, and it has come to where fits have the other. A window
+        that fits both has told two modes apart."""
+        if abs(self.start - other.start) > PLACED_S or not same_place(
+            self.place_hz, other.place_hz
+        ):
+            return False
+        if any(
+            s.series != "window" or s.struck_at or s.is_withdrawn or s.settled.windows
+            for s in (self, other)
+        ):
+            return False
+        own, others = self._fits_hz(), other._fits_hz()
+        is_there = all(same_swing(hz, other.frequency_hz) for hz in own.values())
+        return is_there and len(others) >= max(1, len(own)) and own.keys().isdisjoint(others)
+
+    def _fits_hz(self) -> dict[int, float]:
+        said = (each for own in self.recent.values() for each in own)
+        return {each.end: each.frequency_hz for each in said if each.listed_as != "notice"}
 
     def is_event(self) -> bool:
         if self.series == "ambient":  # each record already spans minutes
@@ -137,14 +177,17 @@ class Swing(Struct, kw_only=True, eq=False):
         if after == before:
             return
         if self.confirmed or any(each not in after for each in before):
-            self.totals = deepcopy(self.settled)
-            for said in self.recent.values():
-                self.totals.add(said)
+            self.recount()
             return
         if before:
             self.totals.count(Tally.of(before), -1)
         (window := Totals()).add(after)
         self.totals.absorb(window)
+
+    def recount(self) -> None:
+        self.totals = deepcopy(self.settled)
+        for said in self.recent.values():
+            self.totals.add(said)
 
     def _placed_hz(self, end: int) -> float | None:
         """Where a fit has lately found it. Its notices stray for some seconds after a fault."""
@@ -190,10 +233,10 @@ class Swing(Struct, kw_only=True, eq=False):
         peak, before = self.totals.peak, self.recent.get(self.last)
         if self.series == "ambient" or end <= self.last or not (peak and before):
             return False
+        if self.confirmed and self.start < disturbed_at < end:
+            return self.is_dying() or self.had_faded(disturbed_at)
         if not self.is_dying():
             return False
-        if self.confirmed and self.start < disturbed_at < end:
-            return True
         then, now = (max(each.size.scale for each in said) for said in (before, sightings))
         if end - self.last > STEP_S and not self.totals.windows_standing_out:
             # A faint reading, perhaps of the ringdown before, is not the start of a loud swing.
@@ -342,7 +385,7 @@ class Tracker(Struct):
         if seen.kind == "oscillating" and any(swing.confirmed for swing in hosts):
             return  # its span may hold several ringdowns, which must stay apart
         for sure in (s for s in hosts if not seen.confirmed and s.confirms(GRAVITY[seen.kind])):
-            if sure.start - EARLY_WORD_S <= first and last <= sure.ends_by:  # one more witness
+            if sure.spans(first, last):  # one more witness
                 for peak in filter(None, (sure.settled.peak, sure.totals.peak)):
                     peak.loudest = largest([peak.loudest, seen.loudest])
                 return
@@ -389,9 +432,11 @@ class Tracker(Struct):
                     other.absorb(one)
                 self._drop({one})
         for rough, other in permutations((s for s in confirmed if s in self.swings), 2):
-            if rough in self.swings and rough.is_rough_start_of(other, end):
+            is_one = rough.is_rough_start_of(other, end) or rough.has_met(other)
+            if is_one and rough in self.swings and other in self.swings:
                 with self._renaming(other, rough):
                     other.absorb(rough)
+                other.recount()  # a window that named both counts once
                 self._drop({rough})
 
     def _join_late_confirmations(self, end: int) -> None:
@@ -400,7 +445,7 @@ class Tracker(Struct):
         parts: set[Swing] = set()
         for sure in (swing for swing in around if swing.confirmed):
             for early in (swing for swing in around if not swing.confirmed and swing not in parts):
-                is_within = sure.start - EARLY_WORD_S <= early.start and early.last <= sure.ends_by
+                is_within = sure.spans(early.start, early.last)
                 is_there = same_place(sure.place_hz_at(end), early.place_hz)
                 if (
                     is_within
@@ -441,7 +486,8 @@ class Tracker(Struct):
         for swing, said in seen.items():
             if said and swing.is_disturbed_again(end, said, self.disturbed[0]):
                 swing.struck_at, swing.seen_gone = end, True
-                self._begin(series, end, said[0]).take(end, said)
+                (fresh := self._begin(series, end, said[0])).take(end, said)
+                fresh.took_over_at = end
                 continue
             if confirmed and end in swing.recent:
                 swing.was_listed = swing.is_event()

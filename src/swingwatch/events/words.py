@@ -59,7 +59,8 @@ def source_words(source_areas: Sequence[int], source: Source | None, names: Name
     # A terminal's name often begins with its station's, which is also the area's.
     terminal = source.terminal.removeprefix(f"{name}/") if source.terminal != name else ""
     detail = ", ".join(filter(None, (terminal, "" if source.corroborated else UNCORROBORATED)))
-    return name + (f" ({detail})" if detail else "")
+    also = f", and also {area_names(source_areas[1:], names)}" * (len(source_areas) > 1)
+    return name + (f" ({detail})" if detail else "") + also
 
 
 def source_reason(source_areas: Sequence[int], source: Source | None) -> str:
@@ -79,11 +80,20 @@ def moment(time_s: float) -> str:
 
 def title_of(event: Event) -> str:
     doubt = ", unconfirmed" * (not event.confirmed) + ", withdrawn" * event.withdrawn
+    if not event.frequency_hz:  # an island need not swing
+        return KIND_WORDS[event.kind] + doubt
     if event.series == "ambient":
         return f"Lightly damped ambient peak at {event.frequency_hz:.2f} Hz"
     return (
         f"{KIND_WORDS[event.kind]} at {frequency_words(event.frequency_hz, event.image_hz)}{doubt}"
     )
+
+
+def peak_words(event: Event) -> str:
+    """A split's size is how far off its island was, which releases up to 0.7.0 did not keep."""
+    parts = [size_words(Size.of(event, "peak"))] if event.frequency_hz else []
+    parts += [f"{event.offset_mhz:+.0f} mHz from the rest"] if event.offset_mhz else []
+    return ", ".join(parts) or "not known"
 
 
 def damping_words(event: Event) -> str:
@@ -98,7 +108,7 @@ def damping_words(event: Event) -> str:
 def describe_event(event: Event, names: Names) -> str:
     lasted = "still going" if event.end is None else f"for {event.end - event.start} s"
     lasted += f" {CUT_SHORT}" if event.cut_short else ""
-    parts = [f"{title_of(event)}, {lasted}", f"peak {size_words(Size.of(event, 'peak'))}"]
+    parts = [f"{title_of(event)}, {lasted}", f"peak {peak_words(event)}"]
     if event.damping_pct is not None or event.damping_range_pct:
         parts.append(f"damping {damping_words(event)}")
     if event.source_areas:

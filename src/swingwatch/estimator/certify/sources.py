@@ -66,11 +66,13 @@ class _Balance:
         """What arrives beyond `others_outflow` is from outside the metered grid, so it counts.
 
         One terminal must show that. Energy that crosses an area arrives anew at each of its
-        stations, so their sum can be many times what entered.
+        stations, so their sum can be many times what entered. Likewise, what a unit sends is
+        metered again on the ties that carry it away, and counts once.
         """
         from_outside = max(self.largest_received - others_outflow, 0)
         unexplained = min(self.sent, max(self.sent - self.received, 0) + from_outside)
-        return sum(self._lines().values()) + unexplained
+        on_ties = sum(self._lines().values())
+        return max(on_ties, unexplained) + min(on_ties, 0)
 
     def in_series(self) -> "_Balance":
         """As it would be if its stations all lay on one path. One station's lines are parallel."""

@@ -9,7 +9,6 @@ from matplotlib.figure import Figure
 from swingwatch.alarms.alarm import Alarm
 from swingwatch.alarms.rules import settings_at
 from swingwatch.events import Event, charts, words
-from swingwatch.events.size import Size
 from swingwatch.gateway.history.baselines import Baseline, baselines
 from swingwatch.gateway.history.digest import PERIOD_S
 from swingwatch.gateway.history.looks import FOLDER, availability
@@ -110,7 +109,7 @@ def _chart(mode: Baseline, day: Day) -> Element:
 def _event_row(event: Event, names: words.Names) -> tuple[str, ...]:
     lasted = "still going" if event.end is None else f"{event.end - event.start} s"
     when = words.moment(event.start), "over " * event.cut_short + lasted
-    figures = words.size_words(Size.of(event, "peak")), words.damping_words(event)
+    figures = words.peak_words(event), words.damping_words(event)
     source = words.source_words(event.source_areas, event.source, names)
     return *when, words.title_of(event), *figures, source
 

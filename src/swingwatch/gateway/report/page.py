@@ -14,7 +14,7 @@ from swingwatch.events.words import (
     damping_words,
     frequency_words,
     moment,
-    size_words,
+    peak_words,
     source_reason,
     source_words,
     title_of,
@@ -65,7 +65,7 @@ def _facts(material: Material) -> Iterable[tuple[str, str]]:
     else:
         lasted = f"{event.end - event.start} s" + f" {CUT_SHORT}" * event.cut_short
         yield "When", f"{moment(event.start)} to {moment(event.end)}, {lasted}"
-    yield "Peak", f"{size_words(Size.of(event, 'peak'))}, at {moment(event.peak_at)}"
+    yield "Peak", peak_words(event) + f", at {moment(event.peak_at)}" * bool(event.frequency_hz)
     if event.frequency_hz > FAST_ABOVE_HZ:
         yield "Fast swing", UNDERSTATED
     if event.harmonics_hz:

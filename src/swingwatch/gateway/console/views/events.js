@@ -31,8 +31,8 @@ function eventTable({ events, next_after: next }, { roster, subject }) {
       el("a", { href: hrefWith({}, event.id) }, dateTime(event.start)),
       lasted(event),
       titleOf(event),
-      hertz(event.frequency_hz, 2),
-      size(event, "peak"),
+      event.frequency_hz ? hertz(event.frequency_hz, 2) : "",
+      peakOf(event),
       dampingOf(event),
       roster.sourceName(event),
     ],
@@ -40,6 +40,12 @@ function eventTable({ events, next_after: next }, { roster, subject }) {
   if (!rows.length) return empty("No such event is on record.");
   const older = next && el("p", { class: "empty" }, el("a", { href: hrefWith({ after: next }) }, "Older events"));
   return [table(["Start (UTC)", "Lasted", "Kind", "Frequency", "Peak", "Damping", "Source"], rows), older];
+}
+
+// As `peak_words` in events/words.py. An island need not swing.
+function peakOf(event) {
+  const offset = event.offset_mhz && `${event.offset_mhz > 0 ? "+" : ""}${event.offset_mhz.toFixed(0)} mHz from the rest`;
+  return [event.frequency_hz && size(event, "peak"), offset].filter(Boolean).join(", ") || "Not known";
 }
 
 function actions(event) {
@@ -68,15 +74,16 @@ function eventDetail({ event, alarms }, { roster }) {
   const facts = {
     When: `${dateTime(event.start)}${event.end == null ? "" : ` to ${clockTime(event.end)}`} UTC, ${lasted(event)}`,
     End: event.cut_short && "Not known. The records stopped while it was still swinging.",
-    Peak: `${size(event, "peak")}, at ${clockTime(event.peak_at)}`,
+    Peak: peakOf(event) + (event.frequency_hz ? `, at ${clockTime(event.peak_at)}` : ""),
     Harmonics: event.harmonics_hz.map((hz) => hertz(hz, 2)).join(", "),
     Withdrawn: event.withdrawn && "Later versions of its windows, from fuller samples, no longer show it.",
     Damping: (dampingOf(event) || "Not measured") + (event.damping_range_pct ? ", not certified" : ""),
     Source: event.source_areas.length ? `${roster.sourceName(event)}. ${event.source ? evidenceOf(event.source) : ""}` : "Nobody is named",
+    "Also named": event.source && event.source_areas.length > 1 && roster.links(event.source_areas.slice(1), 8),
     "Largest in": roster.links(event.areas, 8),
   };
   return [
-    el("h3", {}, `${titleOf(event)} at ${frequency(event)}`),
+    el("h3", {}, titleOf(event) + (event.frequency_hz ? ` at ${frequency(event)}` : "")),
     factList(facts),
     actions(event),
     alarms.length ? alarmLogTable(alarms, clockTime) : empty("No alarm is on record for it."),

@@ -1,6 +1,5 @@
 """Each swing should be one event, with its own kind, size, start and source."""
 
-from support.known import xfail_always
 from support.records import mode, notice, record, withheld
 
 from swingwatch.alarms.judge import alarm_events
@@ -23,7 +22,6 @@ def island(areas, offset_mhz):
     return notice("split", 0, 0, areas, offset_mhz=offset_mhz, over_ambient=None)
 
 
-@xfail_always(reason="UW15: the first notices and the first fits of a resonance begin two swings")
 def test_uw15_a_forcing_at_a_modes_own_frequency_is_one_event():
     """These are the readings of a plant that forces a mode of 0.293 Hz and 7.3%."""
 
@@ -47,7 +45,6 @@ def test_uw15_a_forcing_at_a_modes_own_frequency_is_one_event():
     assert [event.kind for event in events] == ["forced"]
 
 
-@xfail_always(reason="UW16: a ringdown within 20 s of a forcing is counted into it")
 def test_uw16_a_plant_is_not_charged_with_the_ringdown_of_a_later_fault():
     fading = [[notice("oscillating", 0.575, mhz)] for mhz in (6, 4, 2.5, 1.5)]
     fit = mode(0.575, 2, 0.1, 45)
@@ -55,23 +52,27 @@ def test_uw16_a_plant_is_not_charged_with_the_ringdown_of_a_later_fault():
     records = windows(*[forcing(5, 0.575, 9)] * 20, *fading, [], *ringing)
     records[24].reason = "disturbance_in_progress"
     assert [each.peak_mhz for each in find_events(records) if each.source_areas] == [9]
+    assert [each.peak_mhz for each in find_events(records)] == [9, 45]
+    alarms = [each.alarm for each in alarm_events(records, GatewaySettings(), {})]
+    assert {each.amplitude_mhz for each in alarms if each.source_areas} == {9}
+    assert max(each.amplitude_mhz for each in alarms if not each.source_areas) > 30
 
 
-@xfail_always(reason="UW17: an event has its largest peak, and only its newest source")
 def test_uw17_a_plant_is_not_charged_with_the_peak_of_the_one_before():
     first, second = [forcing(2, 0.72, 26)] * 25, [forcing(9, 0.72, 7)] * 25
     events = find_events(windows(*first, *calm(2), *second))
-    assert 2 in max(events, key=lambda event: event.peak_mhz).source_areas
+    (reverse,) = find_events(windows(*second, *calm(2), *first))
+    for event in (*events, reverse):
+        assert (event.peak_mhz, event.source.area, event.source_areas) == (26, 2, [2, 9])
+        assert "source area 2 (unit), and also area 9" in describe_event(event, {})
 
 
-@xfail_always(reason="WB4: an event keeps only its last window's word on corroboration")
 def test_wb4_a_source_that_others_backed_in_29_of_33_windows_is_corroborated():
     backed, alone = forcing(2, 0.72, 26), forcing(2, 0.72, 26, corroborated=False)
     (event,) = find_events(windows(*[backed] * 29, *[alone] * 4, *calm(20)))
     assert event.source.corroborated
 
 
-@xfail_always(reason="UW23: a unit's energy counts once at the unit and again at the ties")
 def test_uw23_metering_the_sources_unit_leaves_it_corroborated():
     flows = {0: (Flow("unit", 1.05, False), Flow("to 1", 0.5, False), Flow("to 2", 0.5, False))}
     flows |= dict.fromkeys((1, 2), (Flow("to 0", -0.5, False),))
@@ -83,7 +84,6 @@ def test_uw23_metering_the_sources_unit_leaves_it_corroborated():
     assert (source.area, source.corroborated) == (0, True)
 
 
-@xfail_always(reason="UW24: two certified windows make an alarm forced, and its event needs three")
 def test_uw24_an_alarm_and_its_event_have_one_kind():
     steady = [[notice("sustained", 0.72, 20), withheld(0.72, 20, (-0.2, 0.4))]] * 10
     records = windows(*steady, *[forcing(5, 0.72, 20)] * 2, *steady)
@@ -91,7 +91,6 @@ def test_uw24_an_alarm_and_its_event_have_one_kind():
     assert [event.kind for event in find_events(records)] == [change.alarm.kind]
 
 
-@xfail_always(reason="UW29: a second island joins the first, and its areas are lost")
 def test_uw29_events_and_emergencies_name_both_islands():
     first, second = island((9, 10, 11), -300), island((0, 1), 500)
     records = windows(*[[first]] * 10, *[[first, second]] * 29)
@@ -100,13 +99,11 @@ def test_uw29_events_and_emergencies_name_both_islands():
         assert {area for each in listed for area in each.areas} == {0, 1, 9, 10, 11}
 
 
-@xfail_always(reason="UW30: a split's event has a frequency and a peak of 0, and no offset")
 def test_uw30_a_splits_event_says_how_far_off_the_island_was():
     (event,) = find_events(windows(*[[island((0, 1), 500)]] * 10))
     assert "500" in describe_event(event, {})
 
 
-@xfail_always(reason="LY6: each late report may move an event's start back by another minute")
 def test_ly6_one_liar_cannot_backdate_a_confirmed_event_by_minutes():
     swing = notice("sustained", 1.3, 25, range(9))
     lie = notice("sustained", 1.3, 25, [9], confirmed=False)
@@ -116,3 +113,36 @@ def test_ly6_one_liar_cannot_backdate_a_confirmed_event_by_minutes():
         records += [record(end, lie, version=2, hostile_budget=1) for end in ends]
     (event,) = (each for each in find_events(records) if each.confirmed)
     assert event.start >= 300 - 60
+
+
+def test_vg7_first_notices_to_either_side_of_a_ringdown_make_one_event():
+    def ringing(end, hz, mhz, *fits):
+        return record(end, *fits, notice("oscillating", hz, mhz, confirmed_mhz=mhz))
+
+    fit = mode(0.571, 5.8, amplitude=68)
+    notices = (0.558, 40), (0.562, 35), (0.565, 20), (0.567, 12), (0.569, 9), (0.573, 6)
+    records = [ringing(98, 0.598, 71)]
+    records += [ringing(100 + 2 * n, hz, mhz, fit) for n, (hz, mhz) in enumerate(notices)]
+    assert len(find_events(records)) == 1
+
+
+def test_two_fitted_modes_stay_two_events_when_a_notice_strays_between_them():
+    both = [mode(0.55, 6, amplitude=40), mode(0.6, 7, amplitude=30)]
+    strayed = [mode(0.55, 6, amplitude=40), notice("oscillating", 0.578, 20)]
+    assert len(find_events(windows(*[both] * 4, strayed, *[both] * 4))) == 2
+
+
+def test_a_fault_does_not_end_a_forcing_that_had_not_faded():
+    tone, blurred = [forcing(5, 0.575, 9)] * 20, [[notice("oscillating", 0.575, 8)]]
+    records = windows(*tone, *blurred, *[[notice("oscillating", 0.575, 40)]] * 3, *tone)
+    records[21].reason = "disturbance_in_progress"
+    assert [each.kind for each in find_events(records)] == ["forced"]
+
+
+def test_uw29_the_emergency_gives_each_island_its_offset_and_none_is_called_unconfirmed():
+    first, second = island((9, 10, 11), -300), island((0, 1), 500)
+    records = windows(*[[first]] * 10, *[[first, second]] * 29)
+    alarms = [each.alarm for each in alarm_events(records, GatewaySettings(), {})]
+    assert {each.kind for each in alarms} == {"split"}
+    assert "-300 mHz" in alarms[-1].text and "0.0 mHz" not in alarms[-1].text
+    assert "+500 mHz from the rest: area 0, area 1." in alarms[-1].text

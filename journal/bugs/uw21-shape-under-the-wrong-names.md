@@ -6,6 +6,6 @@
 
 **Cause.** `fitted_shape` in `gateway/report/material.py` reads a record's shape by today's areas, if their count is the same.
 
-**Fix.** It is open. Read it by the record's own lists of areas.
+**Fix.** A shape is read by the areas that its own record lists.
 
-**Test.** `test_uw21_*` in `tests/known/test_events_reports.py`.
+**Test.** `test_uw21_*` in `tests/gateway/test_reports_of_the_past.py`.

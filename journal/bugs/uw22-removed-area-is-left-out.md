@@ -6,6 +6,6 @@
 
 **Cause.** `known_areas` in `gateway/api/routes.py`, `package` and `many_samples` go by today's areas.
 
-**Fix.** It is open. Go by the areas that the stores and the span's records have. The test covers the package.
+**Fix.** A package has the areas of its span's records as well as today's. The routes for samples, and the download of all areas, ask the stores which areas they keep. While the stores cannot answer, an area that is not in the cluster gets 503 there, and not 404. A removed area has only its number in a package, since its name and lines are not kept.
 
-**Test.** `test_uw22_*` in `tests/known/test_events_reports.py`.
+**Test.** `test_uw22_*` in `tests/gateway/test_reports_of_the_past.py`.

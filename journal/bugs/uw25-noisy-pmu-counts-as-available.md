@@ -6,6 +6,6 @@
 
 **Cause.** `_look` in `gateway/history/looks.py` counts finite samples, and applies none of the area's tests of its sensors.
 
-**Fix.** It is open. Apply those tests in each look.
+**Fix.** If one PMU is four times as rough as its area's median in a look, the 20 s up to there are read, and the area's own test is applied. A PMU that it calls noisy counts with 0 in that look. The look's 2 s alone are too few for that test.
 
-**Test.** `test_uw25_*` in `tests/known/test_events_reports.py`.
+**Test.** `test_uw25_*` in `tests/gateway/test_reports_of_the_past.py`.

@@ -143,7 +143,8 @@ def tone(area, from_s, to_s):
 class Stores:
     """`runs_of(area, from_s, to_s)` gives their samples."""
 
-    def __init__(self):
+    def __init__(self, areas=()):
+        self.kept_areas, self.acknowledged_spans = list(areas), []
         self.state = ArchiveHealth([], [], True, [])
         self.holds, self.sealed = {}, {}
         self.runs_of = lambda area, from_s, to_s: []
@@ -163,6 +164,15 @@ class Stores:
             raise SealedGone(name)
         return self.sealed[name]
 
+    async def areas(self):
+        return self.kept_areas
+
+    async def acknowledged(self, area):
+        return self.acknowledged_spans
+
+    async def check(self, area, from_s, to_s, side=None):
+        return []
+
     def idcodes(self, area):
         return []
 
@@ -180,7 +190,7 @@ class Rig:
 
     def __init__(self, root, config, session):
         self.root, self.config, self.session = root, config, session
-        self.shared, self.stores = Shared(), Stores()
+        self.shared, self.stores = Shared(), Stores(config.area_ids())
         self.nodes = config.with_role("gateway")
         self.urls = [f"http://{node.host}:{node.port}" for node in self.nodes]
         self.links = [LedgerLink(self.shared) for _ in self.nodes]

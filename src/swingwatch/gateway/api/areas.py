@@ -2,7 +2,7 @@
 
 import cmath
 from collections.abc import AsyncGenerator
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from typing import Annotated
 from urllib.parse import quote
 
@@ -10,6 +10,7 @@ import numpy as np
 from aiohttp import web
 from msgspec import Meta
 
+from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.archive.export import Format, area_files, stream_export, zipped
 from swingwatch.archive.placement import fewest_machines
 from swingwatch.arrays import RATE_HZ, Floats
@@ -22,7 +23,7 @@ from swingwatch.gateway.api.routes import (
     Second,
     Whole,
     check_span,
-    known_areas,
+    stored_areas,
 )
 from swingwatch.gateway.service import Gateway
 from swingwatch.gateway.waveforms import LONGEST_SPAN_S, MOST_TRACES, TOPS_HZ, spread_over
@@ -56,6 +57,7 @@ Traces = Annotated[int, Meta(ge=0, le=MOST_TRACES)]
 async def acknowledged(gateway: Gateway, area: Whole) -> object:
     """The half-open spans of raw samples that are promised for 24 h. At least `machines` machines
     hold each. If that is 1, they may not survive the loss of its disk."""
+    await stored_areas(gateway, [area])
     ranges = await gateway.archive.acknowledged(area)
     return {"ranges": ranges, "machines": fewest_machines(gateway.context.config)}
 
@@ -76,6 +78,7 @@ async def samples(
     `quarantined=1` gives the frames with absurd timestamps instead. `half` gives only what that
     machine had, of an area with a standby."""
     check_span(from_, to, LONGEST_EXPORT_S)
+    await stored_areas(gateway, [area])
     if quarantined and format != "c37":
         raise Problem(400, "quarantined frames have no place in time, so the format must be c37")
     suffix, content_type = FORMATS[format]
@@ -108,7 +111,10 @@ async def many_samples(
     """Up to 24 h of raw samples of those areas, or of all, as a zip file. In it, replay.json lists
     each area's files, and names any spans that are missing."""
     check_span(from_, to, LONGEST_EXPORT_S)
-    chosen = known_areas(gateway, areas.split(",")) if areas else sorted(gateway.areas)
+    chosen = await stored_areas(gateway, areas.split(",") if areas else sorted(gateway.areas))
+    if not areas:
+        with suppress(ArchiveUnavailable):  # replay.json then gives that doubt for every area
+            chosen = await gateway.archive.areas()
 
     async def chunks() -> AsyncGenerator[bytes]:
         with request.app[DOWNLOADS].spool() as spool:
@@ -136,6 +142,7 @@ async def waveforms(
     """Up to 600 s of an area's frequency, voltage and line flows in [from, to), with null where
     there is no good sample. `first_station` and `first_line` are places in the lists of names.
     A fast swing needs a `rate_hz` of 60, 120 or 240, and the longest span shrinks to match."""
+    await stored_areas(gateway, [area])
     if rate_hz not in TOPS_HZ:
         raise Problem(400, f"rate_hz must be one of {', '.join(map(str, TOPS_HZ))}")
     longest_s = LONGEST_SPAN_S * RATE_HZ // rate_hz
@@ -178,7 +185,7 @@ async def shape(
     """The amplitude and phase of a swing in up to 16 areas, from one window's raw samples. The
     first 8 of `areas` are among them. It is not certified. `unread` has those whose samples
     could not be read."""
-    chosen = spread_over(sorted(gateway.areas), known_areas(gateway, areas.split(",")))
+    chosen = spread_over(sorted(gateway.areas), await stored_areas(gateway, areas.split(",")))
     swings = await gateway.waveforms.shape(chosen, millihertz / 1000, end)
     rows = [
         {"area": area, "amplitude_mhz": abs(swing), "phase_rad": cmath.phase(swing)}

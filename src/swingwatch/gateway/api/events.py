@@ -22,12 +22,12 @@ from swingwatch.gateway.api.routes import (
     Routes,
     Second,
     check_span,
-    known_areas,
     parsed,
+    stored_areas,
 )
 from swingwatch.gateway.aside import Busy
 from swingwatch.gateway.history.event_index import Query
-from swingwatch.gateway.report.material import AFTER_S, BEFORE_S, STORED_WITHIN_S
+from swingwatch.gateway.report.material import AFTER_S, BEFORE_S, STORED_WITHIN_S, areas_of
 from swingwatch.gateway.report.package import Manifest, PackedArea, pack
 from swingwatch.gateway.service import Gateway
 from swingwatch.record import Series
@@ -100,7 +100,7 @@ async def package(
     """An event's samples as COMTRADE, CSV and frames, with the signal map, the records and the
     report. By default it has every area, from 50 s before the event, for up to half an hour."""
     found = await _event_of(gateway, id)
-    chosen = known_areas(gateway, areas.split(",") if areas else sorted(gateway.areas))
+    asked = await stored_areas(gateway, areas.split(",") if areas else [])
     from_s = found.start - BEFORE_S if from_ is None else from_
     to_s = to or min((found.end or LARGEST_NUMBER) + AFTER_S, from_s + LONGEST_PACKAGE_S)
     to_s = min(to_s, int(gateway.clock.now_s()) - STORED_WITHIN_S)
@@ -111,8 +111,10 @@ async def package(
             raise Busy("this gateway is packing another event")
         async with request.app[PACKING]:
             alarms, context = await gateway.alarms_of(found), gateway.context
-            budget = context.config.hostile_budget * len(chosen) // len(gateway.areas)
-            listed = [PackedArea(n, gateway.names[n], gateway.areas[n].lines) for n in chosen]
+            present = {
+                n: PackedArea(n, node.label, node.lines) for n, node in gateway.areas.items()
+            }
+            every = {*present, *asked}
             files = {
                 "report.html": await gateway.reporter.report(found, alarms),
                 "records.jsonl": b"",
@@ -120,6 +122,10 @@ async def package(
             for series in get_args(Series):
                 async for page in gateway.feed.standing(series, from_s, to_s):
                     files["records.jsonl"] += msgspec.json.Encoder().encode_lines(page)
+                    every.update(*map(areas_of, page))
+            chosen = asked or sorted(every)
+            budget = context.config.hostile_budget * len(chosen) // len(every)
+            listed = [present.get(n) or PackedArea(n, f"area {n}", []) for n in chosen]
             manifest = Manifest(found, from_s, to_s, budget, alarms, listed)
             async with aclosing(pack(context, manifest, files)) as packed:
                 async for chunk in packed:

@@ -6,7 +6,7 @@ from typing import cast
 from msgspec.structs import asdict
 
 from swingwatch.archive.errors import ArchiveUnavailable
-from swingwatch.gateway.api.routes import Problem, Routes, Whole
+from swingwatch.gateway.api.routes import Problem, Routes, Whole, known_areas
 from swingwatch.gateway.area_states import EXCLUSIONS
 from swingwatch.gateway.history.digest import KEPT_S
 from swingwatch.gateway.service import Gateway
@@ -40,6 +40,7 @@ async def areas(gateway: Gateway) -> object:
 async def sensors(gateway: Gateway, area: Whole) -> object:
     """Each sensor's state, as the area itself reports it. The faulty ones come first. `whole` is
     false if some are not listed, as while the stores cannot give their names."""
+    known_areas(gateway, [area])
     status = gateway.coordinators.areas().get(area)
     if status is None or not status.is_reporting:
         raise Problem(503, "the area is not reporting")
@@ -59,6 +60,7 @@ async def sensors(gateway: Gateway, area: Whole) -> object:
 async def exclusions(gateway: Gateway, area: Whole) -> object:
     """The newest 200 spells in which an area was excluded in the last 30 days, and the spans that
     this gateway has yet to read, or that have no records."""
+    known_areas(gateway, [area])
     lacking = await gateway.digest.lacking()  # first, so that no span is missing from both
     spells = (await gateway.digest.exclusions(area))[:MOST_SPELLS]
     rows = [asdict(spell) | {"why": EXCLUSIONS.get(spell.reason)} for spell in spells]

@@ -4,7 +4,7 @@ and its docstring says what it gives. The checks of a request and /openapi.json 
 
 import asyncio
 import inspect
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Container, Iterable, Sequence
 from contextlib import nullcontext
 from typing import Annotated, Any, NamedTuple
 
@@ -96,8 +96,6 @@ async def handle(route: Route, turns: Turns | None, request: web.Request) -> web
     except (ValueError, LookupError) as error:
         raise Problem(400, f"the form cannot be read: {error}") from None
     given = asdict(parsed({**request.query, **form, **request.match_info}, route.parameters))
-    if "area" in given:
-        known_areas(gateway, [given["area"]])
     if "request" in route.handler.__annotations__:
         given["request"] = request
     async with turns or nullcontext():
@@ -125,7 +123,17 @@ def check_span(from_s: float, to_s: float, longest_s: int = LARGEST_NUMBER) -> N
 
 
 def known_areas(gateway: Gateway, numbers: Iterable[int | str]) -> list[int]:
+    return _among(gateway.areas, numbers)
+
+
+async def stored_areas(gateway: Gateway, numbers: Sequence[int | str]) -> list[int]:
+    """An area that has left the cluster can be read for as long as the stores keep its samples."""
+    are_present = all(int(each) in gateway.areas for each in numbers)
+    return _among(gateway.areas if are_present else await gateway.archive.areas(), numbers)
+
+
+def _among(known: Container[int], numbers: Iterable[int | str]) -> list[int]:
     areas = list(dict.fromkeys(map(int, numbers)))
-    if unknown := [area for area in areas if area not in gateway.areas]:
+    if unknown := [area for area in areas if area not in known]:
         raise Problem(404, f"the cluster has no area {unknown[0]}")
     return areas

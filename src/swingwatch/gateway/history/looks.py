@@ -6,6 +6,7 @@ All of this runs in a process beside the gateway.
 import asyncio
 import random
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
@@ -15,7 +16,8 @@ import numpy as np
 import zstandard
 
 from swingwatch.archive.client import Archive
-from swingwatch.archive.errors import ArchiveUnavailable
+from swingwatch.archive.errors import ArchiveUnavailable, UnknownArea
+from swingwatch.arrays import Floats
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.files import write_durably
@@ -24,14 +26,17 @@ from swingwatch.gateway.waveforms import bounded_runs
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.framing import FrameError
 from swingwatch.phasor.names import folded, numbered
+from swingwatch.phasor.quality import SPIKING_S
 
 LOOK_S, LOOK_EVERY_S = 2, 60
 PMUS_EVERY = 5  # looks. The others read only the paths' areas
 FOLDER = "availability"  # in a gateway's own, with a file for each period
 MOST_PMUS = 4000  # of one area, which may lie
+SUSPECT_OVER_USUAL = 4  # in roughness. Well under the factor at which an area calls a PMU noisy
 EARLIER_EVERY = 72  # periods. So many of the month's files say which PMUs there should be
 
 Shares = dict[int, dict[str, float]]  # of usable samples, by area and PMU
+Awaited = list[tuple[int, int]]  # the area and time of each look whose samples may yet come
 
 
 class Flows(NamedTuple):
@@ -53,30 +58,72 @@ def look_times(start: int) -> range:
 
 
 def look_at(context: NodeContext, times_s: dict[int, list[int]], output: BinaryIO) -> None:
-    """Saves each of those periods' shares, and writes out their flows."""
+    """Saves each of those periods' shares. Writes out their flows, and the starts of the periods
+    that have had samples since they were looked at."""
 
-    async def survey() -> None:
+    async def survey() -> set[int]:
         async with Archive(context) as archive:
             for start, own_s in times_s.items():
-                shares, flows[start] = await _period(context, archive, own_s)
+                shares, flows[start], awaited = await _period(context, archive, own_s)
                 write_durably(folder / f"{start}.zst", compress(msgspec.json.encode(shares)))
+                write_durably(folder / f"{start}.awaited", compress(msgspec.json.encode(awaited)))
+            return await _outdated(archive, folder)
 
     flows, compress = dict[int, Flows](), zstandard.ZstdCompressor(write_checksum=True).compress
     (folder := context.data_dir / FOLDER).mkdir(exist_ok=True)
     for path in sorted(folder.glob("*.zst"))[: -KEPT_S // PERIOD_S]:
         path.unlink()
-    asyncio.run(survey())
-    output.write(msgspec.msgpack.encode(flows))
+    for path in folder.glob("*.awaited"):
+        if int(path.stem) < max(times_s) - context.config.archive.retention_s:
+            path.unlink()
+    outdated = asyncio.run(survey())
+    output.write(msgspec.msgpack.encode((flows, outdated)))
+
+
+async def _outdated(archive: Archive, folder: Path) -> set[int]:
+    """An area that was cut off sends its samples once it can."""
+    by_area, starts = defaultdict[int, dict[int, int]](dict), set[int]()
+    for path in folder.glob("*.awaited"):
+        try:
+            awaited = msgspec.json.decode(zstandard.decompress(path.read_bytes()), type=Awaited)
+        except (OSError, zstandard.ZstdError):
+            starts.add(int(path.stem))
+            continue
+        for area, at_s in awaited:
+            by_area[area][at_s] = int(path.stem)
+    for area, own in by_area.items():
+        starts.update(own[at_s] for at_s in await _acknowledged(archive, area, own))
+    return starts
+
+
+async def _acknowledged(archive: Archive, area: int, times_s: Iterable[int]) -> list[int]:
+    """Those of these looks whose samples are known to be in the stores."""
+    try:
+        spans = await archive.acknowledged(area)
+    except (ArchiveUnavailable, UnknownArea):
+        return []
+    return [at for at in times_s if any(a <= at and at + LOOK_S <= b for a, b in spans)]
 
 
 async def _period(
     context: NodeContext, archive: Archive, times_s: list[int]
-) -> tuple[Shares, Flows]:
+) -> tuple[Shares, Flows, Awaited]:
     paths, shares, flows, powers = context.config.gateway.paths, Shares(), Flows({}, {}), {}
     metering = {end.area for path in paths for end in path.terminals}
+    awaited = Awaited()
+
+    async def looked(area: int, at_s: int) -> _Look | None:
+        look = await _look(archive, area, at_s)
+        if look is None or 1 in look.usable.values():
+            return look
+        if await _acknowledged(archive, area, [at_s]):
+            return await _look(archive, area, at_s)  # its samples may have come only just now
+        awaited.append((area, at_s))
+        return look
+
     for area in metering.union(context.config.area_ids()):
         own_s = times_s if area in metering else times_s[::PMUS_EVERY]
-        looks = [await _look(archive, area, at_s) for at_s in own_s]
+        looks = [await looked(area, at_s) for at_s in own_s]
         powers[area], known = [look.mw if look else {} for look in looks], [*filter(None, looks)]
         for look in known:
             own = shares.setdefault(area, {})
@@ -92,22 +139,44 @@ async def _period(
                 flows.unread[path.name] = f"{end.terminal} in area {end.area}"
         if 2 * np.isfinite(total_mw).sum() >= len(times_s):
             flows.mw[path.name] = round(float(np.nanmean(total_mw)), 1)
-    return shares, flows
+    return shares, flows, awaited
 
 
-async def _look(archive: Archive, area: int, at_s: int) -> _Look | None:
-    """None if that is not known. Raises ArchiveUnavailable."""
-    buffer, span = SampleBuffer(LOOK_S + 1), (at_s, at_s + LOOK_S)
+async def _read(archive: Archive, area: int, from_s: int, to_s: int) -> SampleBuffer | None:
+    """None if the samples are not known. Raises ArchiveUnavailable."""
+    buffer = SampleBuffer(to_s - from_s + 1)
     try:
-        async for run in bounded_runs(archive, area, *span):
+        async for run in bounded_runs(archive, area, from_s, to_s):
             buffer.add(run)
     except ArchiveUnavailable:
         raise
     except (UserError, FrameError):
         return None
+    return buffer
+
+
+async def _noisy(archive: Archive, area: int, to_s: int, bends: Floats) -> list[str]:
+    """The stations that the area itself finds too noisy. Its test needs a longer span, which is
+    read only if one of them stands out by the `bends` of its samples in the look."""
+    bends = np.sort(bends[bends > 0])
+    if not len(bends) or bends[-1] < SUSPECT_OVER_USUAL * bends[(len(bends) - 1) // 2]:
+        return []
+    buffer = await _read(archive, area, to_s - SPIKING_S, to_s)
+    return [name for name, state in buffer.quality().ailing if state == "noisy"] if buffer else []
+
+
+async def _look(archive: Archive, area: int, at_s: int) -> _Look | None:
+    span = at_s, at_s + LOOK_S
+    if (buffer := await _read(archive, area, *span)) is None:
+        return None
     keys, samples = buffer.keyed_samples(*span)
-    names = numbered([key[0][1] for _, key in keys[:MOST_PMUS]])
-    look = _Look(dict(zip(names, np.isfinite(samples).mean(axis=1).tolist(), strict=False)), {})
+    names, shares = [key[0][1] for _, key in keys], np.isfinite(samples).mean(axis=1)
+    bends = np.abs(np.nan_to_num(np.diff(samples, 2))).sum(axis=1)
+    noisy = Counter(await _noisy(archive, area, at_s + LOOK_S, bends))
+    for row in np.argsort(-bends):  # of two with one name, it is the rougher
+        if noisy[names[row]]:
+            shares[row], noisy[names[row]] = 0, noisy[names[row]] - 1
+    look = _Look(dict(zip(numbered(names[:MOST_PMUS]), shares.tolist(), strict=False)), {})
     if terminals := buffer.terminals(*span):
         for name, mw in zip(map(folded, terminals.names), terminals.mw, strict=True):
             is_clear = name not in look.mw and np.isfinite(mw).any()  # two may have one name

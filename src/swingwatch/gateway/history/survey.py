@@ -37,6 +37,7 @@ class Survey:
     ) -> None:
         self._context, self._feed, self._digest, self._database = context, feed, digest, database
         self._turn, self._drafts = asyncio.Lock(), dict[int, list[int]]()
+        self._outdated = set[int]()  # the periods that have had samples since their survey
         self.unread: dict[str, str] = {}  # as in Flows
 
     async def run(self) -> None:
@@ -50,9 +51,10 @@ class Survey:
         """Surveys the newest few periods that are due, and returns whether there are more."""
         async with self._turn:
             due = list((await self._due(settled_s := self._settled_s())).items())
+            known = self._outdated
             if due:
                 await self._survey(dict(due[-PERIODS_AT_ONCE:]), settled_s)
-            return len(due) > PERIODS_AT_ONCE
+            return len(due) > PERIODS_AT_ONCE or bool(self._outdated - known)
 
     async def lacking(self) -> list[tuple[int, int]]:
         """The spans that it has yet to read or to survey."""
@@ -70,6 +72,7 @@ class Survey:
         kept_s = min(self._context.config.archive.retention_s * 9 // 10, KEPT_S - 2 * PERIOD_S)
         from_s, to_s = max(first.window.end, now_s - kept_s), now_s - STORED_WITHIN_S - LOOK_S
         done = await self._database.run(_settled, from_s - PERIOD_S)
+        done -= {start for start in self._outdated if start >= now_s - kept_s}
         lacking, due = await self._digest.lacking(), {}
         for start in range(start_of(from_s), to_s, PERIOD_S):
             times_s = [at_s for at_s in look_times(start) if from_s <= at_s < to_s]
@@ -82,12 +85,13 @@ class Survey:
     async def _survey(self, times_s: dict[int, list[int]], settled_s: int) -> None:
         running_s = {start: await self._while_running(own) for start, own in times_s.items()}
         answer = await done_aside(partial(look_at, self._context, running_s), LONGEST_S)
-        found, rows = msgspec.msgpack.decode(answer, type=dict[int, Flows]), []
-        readings = await self._digest.readings()
+        found, outdated = msgspec.msgpack.decode(answer, type=tuple[dict[int, Flows], set[int]])
+        readings, rows = await self._digest.readings(), []
         for start, flows in found.items():
             modes = readings[readings["start"] == start].tobytes()
             rows.append((start, int(start < settled_s), modes, msgspec.msgpack.encode(flows.mw)))
         await self._database.run(insert, "flows", rows, "REPLACE")
+        self._outdated = outdated
         if max(times_s) >= max(self._drafts, default=0):
             self._drafts, self.unread = times_s, flows.unread
 

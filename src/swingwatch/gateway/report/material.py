@@ -11,7 +11,7 @@ from swingwatch.config import GatewaySettings, NodeContext
 from swingwatch.events import Event
 from swingwatch.gateway.history.digest import Readings
 from swingwatch.gateway.waveforms import LONGEST_SPAN_S, Waveforms, spread_over
-from swingwatch.record import Mode
+from swingwatch.record import Mode, Record
 
 BEFORE_S, AFTER_S = 50, 20
 STORED_WITHIN_S = 2
@@ -57,11 +57,17 @@ def span_shown(event: Event, now_s: float, rate: int = RATE_HZ) -> tuple[int, in
     return from_s, min(to_s, from_s + longest_s)
 
 
-def fitted_shape(modes: Iterable[Mode], roster: list[int]) -> dict[int, complex]:
-    """Each area's phasor in the most precise of these estimates. It is empty if none has one."""
-    shaped = (mode for mode in modes if len(mode.shape) == 2 * len(roster))
-    if (mode := min(shaped, key=lambda mode: mode.standard_error_pct, default=None)) is None:
+def areas_of(record: Record) -> list[int]:
+    """The cluster's areas at its time, in the order of its shapes."""
+    return sorted({*record.contributing, *record.silent, *(each.area for each in record.excluded)})
+
+
+def fitted_shape(modes: Iterable[tuple[Mode, list[int]]]) -> dict[int, complex]:
+    """Each area's phasor in the most precise of these estimates, which come with their records'
+    areas. It is empty if none has one."""
+    if not (shaped := [(mode, own) for mode, own in modes if len(mode.shape) == 2 * len(own)]):
         return {}
+    mode, roster = min(shaped, key=lambda each: each[0].standard_error_pct)
     size, phase = np.frombuffer(mode.shape, np.uint8).reshape(-1, 2).T
     phasors = size / 255 * np.exp(2j * np.pi * phase / 256)
     return {area: each for area, each in zip(roster, phasors.tolist(), strict=True) if each}

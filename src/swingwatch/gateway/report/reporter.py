@@ -14,6 +14,7 @@ from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.report.material import (
     Day,
     Material,
+    areas_of,
     areas_of_interest,
     fitted_shape,
     span_shown,
@@ -36,16 +37,18 @@ class Reporter:
         from_s, to_s = span_shown(event, now_s, rate := rate_for(event.frequency_hz))
         hz, last = event.frequency_hz, min(to_s, event.end or to_s)
         modes: dict[int, Mode] = {}
+        shaped: list[tuple[Mode, list[int]]] = []
         ranges_pct: dict[int, tuple[float, float]] = {}
         async for page in self._feed.standing(event.series, max(from_s, event.start), last):
             for record in page:
                 near = (each for each in record.modes if same_swing(each.frequency_hz, hz))
                 if mode := next(near, None):
                     modes[record.window.end] = mode
+                    shaped.append((mode, areas_of(record)))
                 held = [each for each in record.withheld if same_swing(each.frequency_hz, hz)]
                 if held and (range_pct := held[0].damping_range_pct):
                     ranges_pct[record.window.end] = range_pct
-        fitted = fitted_shape(modes.values(), config.area_ids())
+        fitted = fitted_shape(shaped)
         areas = areas_of_interest(event, fitted, config.area_ids())
         shape, waveforms = fitted, []
         with suppress(ArchiveUnavailable):  # the page then says that it has no samples

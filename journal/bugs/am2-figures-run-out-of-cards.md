@@ -4,4 +4,6 @@
 
 **How it shows.** A swing with sizes in voltage and Mvar reads "15 Mv" or "0.22 mH". Its alarm's text is whole.
 
-**Test.** `tests/known/test_console_cards.py`.
+**Fix.** The figures of a card with an alarm could not wrap, and now can.
+
+**Test.** `test_am2_*` in `tests/gateway/test_console_cards.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `_show_window` in `cli/terminal.py` uses the alarms that are up now, whatever the window's age.
 
-**Fix.** It is open. Count only the alarms that were raised by the window's end.
+**Fix.** A window gets the level of only those alarms that were raised by its end.
 
-**Test.** `test_ot12_*` in `tests/known/test_outputs_screens.py`.
+**Test.** `test_ot12_*` in `tests/gateway/test_screens_and_time.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** The Waveforms view shortens the span to what the API gives at that rate, and leaves the selector as it was. The other two were not traced, and have no test.
 
-**Fix.** It is open. Offer only the spans that the rate allows.
+**Fix.** The selector offers only the spans that the rate allows, and shows the one in use. The tester's two other sightings have still not been traced.
 
-**Test.** `test_wb11_*` in `tests/known/test_outputs_screens.py`.
+**Test.** `test_wb11_*` in `tests/gateway/test_screens_and_time.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `calmCard` in the console's `cards.js` says so of any swing that has a range, and never looks at its `damping_pct`.
 
-**Fix.** It is open. Say so only if `damping_pct` is null.
+**Fix.** A card says so only if the swing has no `damping_pct`.
 
-**Test.** `test_wb3_*` in `tests/known/test_outputs_screens.py`.
+**Test.** `test_wb3_*` in `tests/gateway/test_screens_and_time.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** In that analysis, the notices strayed to both sides of the mode and began two swings in `events/tracker.py`. `grid_of` leaves out only the swing whose event an alarm names.
 
-**Fix.** It is open. Join the two, as for UW15.
+**Fix.** That of [UW15](uw15-resonance-is-two-events.md).
 
-**Test.** `test_wb6_*` in `tests/known/test_outputs_screens.py`.
+**Test.** `test_wb6_*` in `tests/gateway/test_screens_and_time.py`.

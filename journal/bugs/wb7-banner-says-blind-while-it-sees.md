@@ -6,6 +6,6 @@
 
 **Cause.** An alarm of `alarms/monitor.py` rises from the records of the outage, and is then held for 30 s with its text in the present tense.
 
-**Fix.** It is open. Word it in the past once the newest window sees the grid.
+**Fix.** Once the newest window sees the grid without that trouble, the alarm's text is in the past tense, with the time of the last such window. These alarms now have a `seen_at`, without which a gateway listed only their logged text.
 
-**Test.** `test_wb7_*` in `tests/known/test_outputs_screens.py`.
+**Test.** `test_wb7_*` in `tests/gateway/test_screens_and_time.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `grid_of` in `gateway/alarms/grid.py` gives a swing that has an alarm only the alarm's figures, which are those of its last growth. The change after the restart was not traced.
 
-**Fix.** It is open. Give the newest certified damping beside the alarm.
+**Fix.** A swing's entry has any damping that was certified after its alarm's figures. Its size stays the alarm's, with its age. An alarm of low damping keeps the figure that it is about. The change after a restart has still not been traced.
 
-**Test.** `test_wb8_*` in `tests/known/test_outputs_screens.py`.
+**Test.** `test_wb8_*` in `tests/gateway/test_screens_and_time.py`.

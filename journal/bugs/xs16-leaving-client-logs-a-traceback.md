@@ -6,6 +6,6 @@
 
 **Cause.** `gateway/api/stream.py` calls `set_write_buffer_limits(0)` on a closed transport. uvloop has dropped its protocol one turn before aiohttp hears of that.
 
-**Fix.** It is open. Ask first whether the transport is closing.
+**Fix.** The stream ends at once if its transport is closing.
 
-**Test.** `test_xs16_*` in `tests/known/test_outputs_api.py`.
+**Test.** `test_xs16_*` in `tests/gateway/test_leaving_clients.py`.

@@ -11,19 +11,22 @@ from swingwatch.record import REFUSALS, Record
 
 class Trouble(NamedTuple):
     headline: str
+    past: str  # the same, once it has ended
     detail: str  # the areas' names follow it
     areas: Sequence[int] = ()
 
 
 def _overloaded(record: Record, _: GatewaySettings) -> Trouble | None:
-    is_overloaded = record.reason == "overloaded"
-    return Trouble(RULES["overloaded"].title, REFUSALS["overloaded"]) if is_overloaded else None
+    if record.reason != "overloaded":
+        return None
+    return Trouble(RULES["overloaded"].title, "The monitor was overloaded", REFUSALS["overloaded"])
 
 
 def _blind(record: Record, _: GatewaySettings) -> Trouble | None:
     if not is_blind(record) or record.reason == "overloaded":
         return None
-    return Trouble(RULES["blind"].title, REFUSALS.get(record.reason or "", str(record.reason)))
+    detail = REFUSALS.get(record.reason or "", str(record.reason))
+    return Trouble(RULES["blind"].title, "The monitor could not see the grid", detail)
 
 
 def unseen(record: Record, settings: GatewaySettings) -> Trouble | None:
@@ -33,12 +36,16 @@ def unseen(record: Record, settings: GatewaySettings) -> Trouble | None:
     silent = sorted(record.silent)
     areas = len(record.contributing) + len(record.excluded) + len(silent)
     if len(silent) > min(record.hostile_budget, settings.unseen_above_pct * areas / 100):
-        headline = f"{len(silent) / areas:.0%} of the grid is unseen"
-        return Trouble(headline, f"{len(silent)} of {areas} areas are silent", silent)
+        part = f"{len(silent) / areas:.0%} of the grid"
+        return _unseen(part, f"{len(silent)} of {areas} areas are silent", silent)
     if lost := [mode for mode in settings.modes if not set(mode.areas).isdisjoint(silent)]:
         own = [area for area in silent if any(area in mode.areas for mode in lost)]
-        return Trouble(f"Part of {lost[0].name} is unseen", "areas that it needs are silent", own)
+        return _unseen(f"Part of {lost[0].name}", "areas that it needs are silent", own)
     return None
+
+
+def _unseen(part: str, detail: str, areas: list[int]) -> Trouble:
+    return Trouble(f"{part} is unseen", f"{part} was unseen", detail, areas)
 
 
 # The gravest first. A new condition is a row here, and one in `rules.RULES`.

@@ -29,12 +29,15 @@ def calls(evidence: Evidence, book: Book) -> Iterator[Call]:
     sees_grid = sum(each.sees_grid for each in looks) >= RECORDS_TO_CLEAR
     for kind in HEALTH:
         said = None
-        if trouble := next((each.troubles[kind] for each in looks if kind in each.troubles), None):
-            headline, detail, areas = trouble
+        if last := next((each for each in looks if kind in each.troubles), None):
+            headline, past, detail, areas = last.troubles[kind]
             named = f"{headline}: {detail} ({area_names(areas, evidence.names)})."
             text = named if areas else f"{headline}. {detail}"
-            text += _long_stop(evidence) * (kind == "blind")
-            said = Statement(kind=kind, text=text, areas=[*areas])
+            if has_ended := last is not looks[0] and looks[0].sees_grid:
+                where = f" ({area_names(areas, evidence.names)})" * bool(areas)
+                text = f"{past} at {moment(last.window.end)}{where}."
+            text += _long_stop(evidence, has_ended) * (kind == "blind")
+            said = Statement(kind=kind, text=text, areas=[*areas], seen_at=evidence.now)
         yield from _call(kind, said, _has_lasted(kind, evidence), sees_grid, evidence, book)
     # It names those that are excluded again and again, which an honest area seldom is.
     tested = (a.excluded for a in evidence.newest_first("window") if a.excluded is not None)
@@ -47,10 +50,12 @@ def calls(evidence: Evidence, book: Book) -> Iterator[Call]:
     yield from _call("areas_excluded", said, has_lasted, is_tested, evidence, book)
 
 
-def _long_stop(evidence: Evidence) -> str:
+def _long_stop(evidence: Evidence, has_ended: bool) -> str:
     """One record stands for a long stop, so the alarm rises only at the stop's end."""
     for from_s, to_s in evidence.tracker.unrecorded:
         if 0 <= evidence.now - to_s <= BLIND_WITHIN_S:
+            if has_ended:
+                return f" The grid had not been watched since {moment(from_s)}."
             return f" The grid has not been watched since {moment(from_s)}."
     return ""
 

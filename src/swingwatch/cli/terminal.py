@@ -81,7 +81,8 @@ class Terminal:
 
     def _show_window(self, item: Published, lead: str) -> None:
         """An alarm's own line soon scrolls away, so each window names the gravest level."""
-        levels = [alarm.level for alarm in self._up.values()]
+        end = item.record.window.end
+        levels = [alarm.level for alarm in self._up.values() if alarm.raised_at <= end]
         start = f"{moment(item.record.window.end)}  {levels[0].upper() + '  ' if levels else ''}"
         room = COLUMNS - len(self._prefix + start + lead)
         self._say(start + lead + outline(item.record, room), *levels[:1])

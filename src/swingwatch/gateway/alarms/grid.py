@@ -79,7 +79,9 @@ def grid_of(
     newest = next(evidence.newest_first("window"), None) if evidence else None
     troubles = [each.headline for each in newest.troubles.values()] if newest else [BLIND]
     entries = [_of_alarm(a) for a in alarms if a.kind not in MONITOR_KINDS and not a.earlier_ends]
-    alarmed = {each.event for each in entries}
+    alarmed = {each.event: each for each in entries}
+    for swing in (each for each in swings if each.id in alarmed):
+        _add_newer_damping(alarmed[swing.id], swing)
     others = (s for s in swings if s.confirmed and s.series == "window" and s.id not in alarmed)
     calm = [_of_swing(each) for each in others if each.is_event() and each.last in each.recent]
     entries += sorted(calm, key=lambda each: -Size.of(each).scale)
@@ -88,7 +90,8 @@ def grid_of(
             each.figures_age_s = round(age_s, 1)
         if each.source_named_at and now_s - each.source_named_at >= SOURCE_FRESH_S:
             each.source_age_s = round(now_s - each.source_named_at, 1)
-        each.size = "" if each.amplitude_mhz is None else size_words(Size.of(each))
+        has_size = each.amplitude_mhz is not None and each.frequency_hz  # an island need not swing
+        each.size = size_words(Size.of(each)) if has_size else ""
         each.source_reason = source_reason(each.source_areas, each.source)
         kind: Literal["natural", "forced"] = "forced" if each.kind == "forced" else "natural"
         if each.confirmed and (mode_id := tracks.nearest(kind, hz := each.frequency_hz or 0)):
@@ -135,6 +138,17 @@ def _of_alarm(alarm: Alarm) -> LiveSwing:
         start=alarm.raised_at,
         end=alarm.seen_at or alarm.changed_at,
     )
+
+
+def _add_newer_damping(entry: LiveSwing, swing: Swing) -> None:
+    """An alarm outlasts the windows that raised it, and its mode may have recovered since. An
+    alarm of low damping keeps the figure that it is about."""
+    if entry.kind == "low_damping" or swing.totals.is_tone(swing.last):
+        return
+    since = (s for end, said in reversed(swing.recent.items()) if end > entry.end for s in said)
+    if fit := next((each for each in since if each.damping_pct is not None), None):
+        entry.damping_pct, entry.damping_range_pct = fit.damping_pct, fit.damping_range_pct
+        entry.describes_until = fit.describes_until
 
 
 def _of_swing(swing: Swing) -> LiveSwing:

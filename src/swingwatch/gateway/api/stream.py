@@ -79,6 +79,8 @@ async def stream(
             await _catch_up(feed, subscriber, await feed.page(subscriber.sequence))
             async with asyncio.timeout(STALLED_S):
                 await request.writer.drain()
+        if transport.is_closing():  # uvloop knows that before aiohttp does
+            return response
         drop_if_undelivered(transport, UNDELIVERED_S)
         transport.set_write_buffer_limits(0)  # or uvloop holds each write until the last is made
         await insist(lambda: _check_position(feed, position))

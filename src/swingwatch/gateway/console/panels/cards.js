@@ -81,7 +81,7 @@ function calmCard(card, { overview, baselines }) {
   const { readings: [reading, other], swing } = card;
   const band = bandAt(card.hz, overview);
   const { damping_pct: pct, damping_range_pct: range, amplitude_mhz: mhz } = reading;
-  const uncertified = !isLatest(reading, overview) && swing?.current && swing.damping_range_pct && `Now ${interval(swing.damping_range_pct)}%, not certified`;
+  const uncertified = !isLatest(reading, overview) && swing?.current && swing.damping_pct == null && swing.damping_range_pct && `Now ${interval(swing.damping_range_pct)}%, not certified`;
   const withheld = reading.reason && (reading.reason === "changing" ? "Its damping may be changing" : `No figure: ${plain(reading.reason)}`);
   const second = other && `${SERIES_NAMES[other.series]} ${percent(other.damping_pct)}, ${when(other, overview)}`;
   const lag = reading.series === "ambient" ? `, a mean of ${age(2 * (reading.lag_s - reading.age_s))}` : "";

@@ -18,6 +18,14 @@ function partChosen(text = "") {
   return first != null && count > 0 && count <= GROUP ? { first, count } : null;
 }
 
+// A high rate allows only the shorter spans.
+function spanChosen(select, options, rate) {
+  const askedS = Number(chosenIn(select, options, "120"));
+  for (const option of select.options) option.toggleAttribute("disabled", option.value * rate > LONGEST_S * RATE_HZ);
+  showIn(select, [...select.options].findLast((option) => !option.disabled && option.value <= askedS).value);
+  return Number(select.value);
+}
+
 function showChoices(select, noun, names, chosen, unchosen) {
   const option = (first, count, text) => el("option", { value: `${first}+${count}` }, text);
   const firsts = names.length > GROUP ? names.map((_, at) => at).filter((at) => at % GROUP === 0) : [];
@@ -51,7 +59,7 @@ export function showWaveformsView({ overview, roster, subject, options }) {
   if (area == null) return setText("wave-lack", `The cluster has no area ${subject}. Choose one from the list.`);
   const topHz = Number(chosenIn(byId("wave-top"), options));
   const [[, rate], shown] = [topAndRate(topHz), SHOWN[chosenIn(byId("wave-show"), options)]];
-  const lengthS = Math.min(Number(chosenIn(byId("wave-span"), options, "120")), (LONGEST_S * RATE_HZ) / rate);
+  const lengthS = spanChosen(byId("wave-span"), options, rate);
   const untilS = Math.max(lengthS, Math.min(wholeNumber(options.until) ?? Infinity, newestStoredS(overview)));
   const spanS = [untilS - lengthS, untilS];
   showPaging("wave", untilS, lengthS, overview, null);

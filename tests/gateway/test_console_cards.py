@@ -1,5 +1,4 @@
 import pytest
-from support.known import xfail_live
 from support.records import notice
 
 from tests.gateway.test_console_screens import CHROMIUM, page, text_of  # noqa: F401
@@ -7,7 +6,6 @@ from tests.gateway.test_console_screens import CHROMIUM, page, text_of  # noqa: 
 
 @pytest.mark.slow
 @pytest.mark.skipif(not CHROMIUM, reason="needs chromium on PATH")
-@xfail_live(reason="AM2: with six cards, a swing's figures run out of its card")
 async def test_am2_six_cards_show_their_figures_whole(rig, page):  # noqa: F811
     sizes = {"amplitude_mw": 15.0, "amplitude_mvar": 15.0, "amplitude_voltage_pct": 0.5}
     sizes |= {name.replace("amplitude", "confirmed"): size for name, size in sizes.items()}

@@ -3,7 +3,6 @@
 import time
 
 import pytest
-from support.known import xfail_always, xfail_live
 from support.records import mode, notice, record
 from yarl import URL
 
@@ -18,7 +17,6 @@ from tests.gateway.test_console_screens import CHROMIUM, page, text_of  # noqa: 
 needs_chromium = pytest.mark.skipif(not CHROMIUM, reason="needs chromium on PATH")
 
 
-@xfail_always(reason="OT12: a replayed window gets the level of the alarms that are up now")
 def test_ot12_a_window_from_before_an_alarm_does_not_get_its_level(capsys):
     now = latest_end(time.time())
     swinging = [record(end, notice("sustained", 0.7, 50)) for end in range(now - 20, now, 2)]
@@ -30,7 +28,6 @@ def test_ot12_a_window_from_before_an_alarm_does_not_get_its_level(capsys):
 
 @pytest.mark.slow
 @needs_chromium
-@xfail_live(reason="WB3: a card calls any newer range uncertified")
 async def test_wb3_a_card_does_not_call_a_certified_damping_uncertified(rig, page):  # noqa: F811
     await rig.start(0)
     rig.publish(mode(damping=8.3, error=0.1, describes_until=rig.end), count=3)
@@ -41,7 +38,6 @@ async def test_wb3_a_card_does_not_call_a_certified_damping_uncertified(rig, pag
 
 @pytest.mark.slow
 @needs_chromium
-@xfail_live(reason="WB7: an alarm about the monitor keeps the present tense until it clears")
 async def test_wb7_the_banner_does_not_call_a_monitor_blind_that_sees(rig, page):  # noqa: F811
     rig.publish(reason="missed_deadline", count=RULES["blind"].windows)
     rig.publish(count=5)
@@ -52,7 +48,6 @@ async def test_wb7_the_banner_does_not_call_a_monitor_blind_that_sees(rig, page)
     assert "cannot see the grid" not in await text_of(page, "body")
 
 
-@xfail_always(reason="WB8: a growing swing's entry keeps its old figures while it dies away")
 async def test_wb8_a_mode_that_has_recovered_shows_its_damping(rig):
     await rig.start(0)
     for mhz in range(20, 75, 5):
@@ -66,7 +61,6 @@ async def test_wb8_a_mode_that_has_recovered_shows_its_damping(rig):
 
 @pytest.mark.slow
 @needs_chromium
-@xfail_live(reason="WB11: a high rate shortens the waveforms, and their selector does not follow")
 async def test_wb11_the_waveforms_cover_the_span_that_their_selector_shows(rig, page):  # noqa: F811
     rig.publish()
     await rig.start(0)
@@ -76,7 +70,6 @@ async def test_wb11_the_waveforms_cover_the_span_that_their_selector_shows(rig, 
     assert int(query["to"]) - int(query["from"]) == int(await page.input_value("#wave-span"))
 
 
-@xfail_always(reason="WB6: notices that stray after a fault begin a second swing of the same mode")
 async def test_wb6_a_swing_that_has_an_alarm_is_not_listed_again_without_one(rig):
     """These are the readings of a fault that rings a growing mode of 0.446 Hz."""
     await rig.start(0)

@@ -1,4 +1,4 @@
-"""The API should say what it does not know, and refuse a bad request in words."""
+"""A client that leaves is no error."""
 
 import asyncio
 from contextlib import suppress
@@ -6,14 +6,12 @@ from contextlib import suppress
 import aiohttp
 import uvloop
 from support.gateway import PATIENCE_S, gateway_rig
-from support.known import xfail_always
 
 from swingwatch.gateway.api import stream
 from swingwatch.gateway.tokens import add_token
 from tests.gateway.test_access import use_tls
 
 
-@xfail_always(reason="XS16: a stream sets the limits of a connection that has just closed")
 def test_xs16_a_tls_client_that_leaves_as_it_catches_up_logs_no_error(
     tmp_path, monkeypatch, caplog
 ):

@@ -10,7 +10,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from support.gateway import PATIENCE_S
+from support.gateway import PATIENCE_S, until
 from support.records import mode, record
 
 from swingwatch.config import NamedMode
@@ -93,6 +93,7 @@ async def test_a_gateway_with_an_empty_disk_says_what_it_lacks_and_catches_up(ri
     assert found["series"]["ambient"]["damping_pct"]["median"] == [20] * 6
 
     await rig.stop(0)
+    await until(lambda: not (rig.root / "data/gateway-0/history.sqlite-wal").exists())
     shutil.rmtree(rig.root / "data" / rig.nodes[0].name)
     between, allowed = rig.links[0].between, asyncio.Event()
 

@@ -66,6 +66,7 @@ async def test_every_gateway_lists_what_the_fold_gives_whatever_became_of_its_di
     assert await listed(rig) == await listed(rig, number=1) == folded(rig)
 
     await rig.stop()
+    await until(lambda: not (rig.root / "data/gateway-0/history.sqlite-wal").exists())
     shutil.rmtree(rig.root / "data/gateway-0")
     await rig.start(0)
     assert await listed(rig) == folded(rig)

@@ -161,7 +161,7 @@ class Recorder:
         for url in random.sample(self._urls, len(self._urls)):
             status, body = await self._get(url, f"areas/{area}/acknowledged")
             if status == 200:
-                ranges = msgspec.json.decode(body, type=dict[str, list[Span]])["ranges"]
+                ranges = msgspec.convert(msgspec.json.decode(body)["ranges"], list[Span])
                 if area in self._with_several_streams:
                     ranges = [(a + CONNECTING_S, b) for a, b in ranges if a + CONNECTING_S < b]
                 self.note(seen.Acknowledged(area, time.time(), ranges))

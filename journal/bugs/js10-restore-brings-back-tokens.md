@@ -6,6 +6,6 @@
 
 **Cause.** `SETUP` in `cluster/backup.py` has `tokens.json`, and nothing later is known.
 
-**Fix.** It is open. Let restored tokens work only once the operator has confirmed them.
+**Fix.** A restore cannot know what was revoked since, so it keeps the tokens aside, whole, and `token confirm NAME` puts each back in service. Dropping them would have meant a new token for every client in the middle of a recovery. The cost is that step, which the changelog gives.
 
-**Test.** `test_js10_*` in `tests/known/test_access_keys.py`.
+**Test.** `test_js10_*` in `tests/cluster/test_backup_faults.py`.

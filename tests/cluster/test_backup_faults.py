@@ -20,6 +20,7 @@ from swingwatch.cluster import backup as backups
 from swingwatch.cluster.backup import back_up, restore
 from swingwatch.config import NodeContext, save_config
 from swingwatch.errors import UserError
+from swingwatch.gateway.tokens import add_token, confirm_token, holder_of, revoke_token
 from swingwatch.ledger import keys, upkeep
 from swingwatch.ledger.chain import Entry, Unavailable
 from swingwatch.ledger.disk import Disk
@@ -443,3 +444,16 @@ async def test_bk13_a_list_of_revoked_keys_is_not_taken_for_a_members_records(ri
     (member := rig.context("ledger-0").data_dir).mkdir(0o700, parents=True)
     (member / "revoked.crl").touch()
     assert (await restore(rig.backup, rig.root)).sequence == 5
+
+
+@pytest.mark.slow
+async def test_js10_a_token_that_was_revoked_since_the_backup_stays_revoked(rig):
+    token = add_token(rig.root, "left", "operator")
+    kept = add_token(rig.root, "stays", "viewer")
+    await back_up_all(rig)
+    revoke_token(rig.root, "left")
+    await lose_everything(rig)
+    await restore(rig.backup, rig.root)
+    assert holder_of(rig.root, token) is None
+    confirm_token(rig.root, "stays")
+    assert holder_of(rig.root, kept) and holder_of(rig.root, token) is None

@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+import threading
 import time
 
 import pytest
@@ -24,9 +25,9 @@ main()
 """
 
 
-def complains(site, words):
+def complains(site, words, *options):
     """A cluster that is starting has other complaints first."""
-    return within(120, lambda: words in (site.wait(0) or ""))
+    return within(120, lambda: words in (site.wait(0, *options) or ""))
 
 
 def add_area_6(site, standby, *sources):
@@ -75,7 +76,7 @@ def test_bk4_the_loop_goes_on_from_the_machine_that_gets_a_coordinator(utility):
     assert utility.wait(30, "--not-yet", *"bac") is None
 
 
-def test_ta4_the_loop_goes_on_from_the_machine_that_gets_a_standby(utility):  # noqa: F811
+def test_ta4_xo2_the_loop_goes_on_from_the_machine_that_gets_a_standby(utility):  # noqa: F811
     utility.machines |= {"old": ()}
     add_area_6(utility, "old", "one")
     utility.launch()
@@ -83,6 +84,7 @@ def test_ta4_the_loop_goes_on_from_the_machine_that_gets_a_standby(utility):  # 
     add_area_6(utility, "new", "one")
     utility.init()
     utility.install("operator")
+    assert complains(utility, "lacks version 2: `status` on new", "--not-yet", *"abc")
     utility.restart("new")
     within(20, lambda: holder(utility.folder / "new", "standby-6"))
     time.sleep(3)  # for it to dial, or the wait might see only the old process
@@ -111,3 +113,40 @@ def test_ta3_the_wait_fails_while_the_only_spare_cannot_reach_the_ledger(utility
     words = [sys.executable, "-c", WITHOUT_THE_LEDGER, "node", "--dir", utility.folder / "spare"]
     utility.running["spare"] = subprocess.Popen(words)
     assert complains(utility, "does not reach the ledger")
+
+
+def begin_to_move_area_6(site):
+    """From the machine `old` to `new`. It alone reads the second concentrator."""
+    stream = f'host = "{site.host("two")}", port = 23712, idcode = 7, stations = [13]'
+    site.settings = f'[[areas]]\nid = 6\nmachine = "old"\nstreams = [{{ {stream} }}]'
+    site.machines["old"] = ("gateway",)
+    site.launch()
+    site.machines["new"] = ()
+    site.settings = site.settings.replace('"old"', '"new"')
+    site.init()
+    site.install("operator")
+
+
+def test_xo1_the_loop_moves_an_area_whose_pmu_serves_one_client(utility):  # noqa: F811
+    talk, turn = utility.sources[1]._talk, threading.Lock()
+
+    def talk_to_one(*arguments):
+        with turn:
+            talk(*arguments)
+
+    utility.sources[1]._talk = talk_to_one
+    begin_to_move_area_6(utility)
+    utility.restart("new")
+    utility.install(*"abc")
+    assert utility.wait(60, "--not-yet", "old") is None
+
+
+def test_xo3_the_loop_goes_on_from_the_leaders_machine_while_an_area_moves(utility):  # noqa: F811
+    begin_to_move_area_6(utility)
+    utility.restart("new")
+    time.sleep(20)  # so that it has a backlog
+    nodes = json.loads(utility.must("status", "--dir", utility.operator, "--json"))["nodes"]
+    leader = max((n for n in nodes if n["role"] == "coordinator"), key=lambda n: n["leader"])
+    utility.install(leader["machine"])
+    time.sleep(8)  # until the leader has heard the new process
+    assert utility.wait(45, "--not-yet", "old", *set("abc") - {leader["machine"]}) is None

@@ -5,29 +5,13 @@ from contextlib import aclosing, suppress
 
 import pytest
 from support.known import xfail_always
-from support.ledger import append_refusals, live_ledger
 
-from swingwatch.cluster.backup import back_up, restore
 from swingwatch.cluster.certificates import certify_all, revoke
 from swingwatch.errors import UserError
 from swingwatch.gateway.follow import Published, follow
-from swingwatch.gateway.tokens import add_token, holder_of, revoke_token
+from swingwatch.gateway.tokens import add_token
 from tests.cluster.test_init import init, keys_in, root  # noqa: F401
 from tests.gateway.test_access import use_tls
-
-
-@pytest.mark.slow
-@xfail_always(reason="JS10: a restore brings back the tokens of the backup's time")
-async def test_js10_a_token_that_was_revoked_since_the_backup_stays_revoked(stores, folder):
-    token = add_token(stores.root, "left", "operator")
-    async with live_ledger(stores.root, stores.config) as cluster, cluster.client() as ledger:
-        await append_refusals(ledger, 3)
-        await back_up(stores.context("operator"), folder / "backup", held_only=False)
-    revoke_token(stores.root, "left")
-    await stores.stop()
-    shutil.rmtree(stores.root)
-    await restore(folder / "backup", stores.root)
-    assert holder_of(stores.root, token) is None
 
 
 @xfail_always(reason="JS13: a machine's nodes share one user, and one folder with all their keys")

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from swingwatch.cluster.backup import restore
 from swingwatch.errors import UserError
+from swingwatch.gateway.tokens import unconfirmed
 from swingwatch.ledger.chain import Unavailable
 
 LOSS = (
@@ -31,3 +32,8 @@ def run(options: argparse.Namespace) -> None:
     except Unavailable as error:
         raise UserError(f"etcd did not take the records: {error}") from None
     print(f"Restored {options.dir} as of record {head.sequence}. Start its nodes as usual.")
+    if names := ", ".join(holder.name for holder in unconfirmed(options.dir)):
+        print(
+            f"These tokens may have been revoked since the backup: {names}. Before you start, "
+            "run `swingwatch token confirm NAME` for each that should work."
+        )

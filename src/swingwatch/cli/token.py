@@ -1,4 +1,4 @@
-"""Adds, lists and revokes tokens for the gateways' API."""
+"""Adds, lists, revokes and confirms tokens for the gateways' API."""
 
 import argparse
 import sys
@@ -18,8 +18,10 @@ from swingwatch.gateway.tokens import (
     TokenRole,
     add_token,
     add_token_on_machine,
+    confirm_token,
     load_holders,
     revoke_token,
+    unconfirmed,
 )
 
 _STILL_TO_DO = {
@@ -31,7 +33,7 @@ _STILL_TO_DO = {
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("action", choices=["add", "list", "revoke"])
+    parser.add_argument("action", choices=["add", "list", "revoke", "confirm"])
     parser.add_argument("name", nargs="?", help="whose token: the alarm log shows this name")
     parser.add_argument("--dir", type=Path, required=True, help="the cluster's folder")
     parser.add_argument(
@@ -57,6 +59,8 @@ def run(options: argparse.Namespace) -> None:
         for holder in load_holders(root, *bundles):
             until = f"  (until {moment(holder.expires_at)})" if holder.expires_at else ""
             print(f"{holder.role:8}  {holder.name}{until}")
+        for holder in unconfirmed(root):
+            print(f"{holder.role:8}  {holder.name}  (restored, and refused until you confirm it)")
     elif not name or not name.isprintable():
         raise UserError(f"token {options.action} needs the holder's name, in printable characters")
     elif options.action == "add":
@@ -67,6 +71,9 @@ def run(options: argparse.Namespace) -> None:
         else:
             print(add_token(root, name, options.role, expires_at))
         note_command(root, config, "token add", holder=name, role=options.role)
+    elif options.action == "confirm":
+        confirm_token(root, name)
+        note_command(root, config, "token confirm", holder=name)
     else:
         revoke_token(root, name, bundles)
         note_command(root, config, "token revoke", holder=name)

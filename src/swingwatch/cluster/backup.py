@@ -26,7 +26,7 @@ from swingwatch.events.sightings import sightings_in
 from swingwatch.files import OWNER_ONLY, give_to_owner, make_private, write_durably
 from swingwatch.gateway.history.retention import PASS_EVERY_S, is_worth_holding
 from swingwatch.gateway.report.material import AFTER_S, BEFORE_S
-from swingwatch.gateway.tokens import TOKENS_FILE
+from swingwatch.gateway.tokens import RESTORED_FOLDER, TOKENS_FILE
 from swingwatch.ledger.backup import LedgerCopy, copy_ledger, expect_restore, make_disk
 from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.chain import BrokenChain, Head, Unavailable
@@ -163,7 +163,11 @@ async def restore(folder: Path, root: Path) -> Head:
     try:
         claim_folder(root)
         if (setup := folder / SETUP_FOLDER).exists():
-            written += [Path(UNSOUND_FILE), *(path.relative_to(setup) for path in setup.iterdir())]
+            written += [
+                Path(UNSOUND_FILE),
+                Path(RESTORED_FOLDER),
+                *(path.relative_to(setup) for path in setup.iterdir()),
+            ]
             _restore_setup(setup, root, list(saved.checklist.setup), unsound)
         losses += await _restore_nodes(root, records, saved)
     except (OSError, Unavailable, UserError) as error:
@@ -209,10 +213,10 @@ def _restore_setup(setup: Path, root: Path, names: list[str], unsound: list[str]
     if not (root / CONFIG_FILE).exists():
         if unsound:
             write_durably(note, "\n".join(unsound).encode(), OWNER_ONLY)
-        _copy_setup(setup, [Path(), *map(Path, names)], root)
+        _copy_setup(setup, [Path(), *map(Path, names)], root, RESTORED_FOLDER)
     elif note.exists():
         mended = set(note.read_text().splitlines()).difference(unsound)
-        _copy_setup(setup, list(map(Path, mended)), root)
+        _copy_setup(setup, list(map(Path, mended)), root, RESTORED_FOLDER)
     if not unsound:
         note.unlink(missing_ok=True)
 
@@ -302,15 +306,18 @@ def _read_ledger(folder: Path) -> LedgerCopy:
     return msgspec.msgpack.decode(content, type=LedgerCopy)
 
 
-def _copy_setup(source: Path, parts: list[Path], target: Path) -> dict[str, bytes]:
+def _copy_setup(
+    source: Path, parts: list[Path], target: Path, tokens_in: str = ""
+) -> dict[str, bytes]:
     """Gives each file's digest. The configuration goes last, so it shows that the rest is there."""
     digests = {}
     files = {file.relative_to(source) for part in parts for file in _files_in(source / part)}
     for file in sorted(files, key=lambda file: file == Path(CONFIG_FILE)):
         content, mode = (source / file).read_bytes(), (source / file).stat().st_mode & 0o777
-        for parent in reversed(file.parents):
+        place = tokens_in / file if file == Path(TOKENS_FILE) else file
+        for parent in reversed(place.parents):
             (target / parent).mkdir(0o700, exist_ok=True)
-        write_durably(target / file, content, mode | OWNER_ONLY)
+        write_durably(target / place, content, mode | OWNER_ONLY)
         digests[str(file)] = digest_of(content)
     return digests
 

@@ -85,7 +85,11 @@ async def wait_until_restartable(
     If `not_yet` is given, all other machines must also have our version of the settings.
     The areas in `without` may lack their PMUs' frames.
     """
-    give_up_s = time.monotonic() + patience_s
+    give_up_s, config = time.monotonic() + patience_s, context.config
+    if not_yet:  # a moved area's old process may still have its PMUs' only connections
+        halves = config.with_role("area", "standby")
+        moved = (node.number for node in halves if config.moved_in.get(node.name) == config.version)
+        without = {*without, *moved}
     while True:
         versions = {} if not_yet is None else await settings_versions(context)
         known = _known_to_all(context, min(versions.values(), default=context.config.version))
@@ -107,9 +111,7 @@ def falling_behind(areas: list[AreaStatus]) -> str:
 
 def _outdated(config: ClusterConfig, versions: dict[str, int], not_yet: Collection[str]) -> str:
     for node in config.nodes:
-        version = versions.get(node.name, config.version)
-        is_before_its_move = bool(not_yet) and version < config.moved_in.get(node.name, 0)
-        if node.machine not in not_yet and version != config.version and not is_before_its_move:
+        if node.machine not in not_yet and versions.get(node.name) not in (None, config.version):
             return (
                 f"{node.name} lacks version {config.version}: `status` on {node.machine} says why"
             )

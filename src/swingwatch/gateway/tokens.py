@@ -24,6 +24,7 @@ log = logging.getLogger(__name__)
 TOKENS_FILE = "tokens.json"
 REVOKED_FILE = "revoked-tokens"  # no bundle has it, so copying one here undoes no revocation
 ADDED_FOLDER = "added-tokens"  # for those that were added on a machine, and are in no bundle
+RESTORED_FOLDER = "restored-tokens"  # they may have been revoked since their backup
 TOKENS_FORMAT = 1
 MOST_SESSIONS = 100  # of one person, who may have signed in a wall of screens
 EXPIRED_READS_S = 72 * 3600  # while the provider is down, as it may be for a weekend
@@ -107,6 +108,21 @@ def end_added_tokens(root: Path, version: int) -> None:
         end_sessions(root / ADDED_FOLDER, lambda holder: holder.added_under < version)
 
 
+def unconfirmed(root: Path) -> list[Holder]:
+    with suppress(UserError):  # `restore` has named a damaged file
+        return load_holders(root / RESTORED_FOLDER)
+    return []
+
+
+def confirm_token(root: Path, name: str) -> None:
+    with _changing(root) as holders:
+        if not (own := [holder for holder in unconfirmed(root) if holder.name == name]):
+            raise UserError(f"{name!r} has no restored token to confirm")
+        _check_is_new(name, others := [holder for holder in holders if holder not in own])
+        _save(root, others + own)
+    end_sessions(root / RESTORED_FOLDER, lambda holder: holder.name == name)
+
+
 def _check_is_new(name: str, holders: list[Holder]) -> None:
     if any(holder.name == name for holder in holders):
         raise UserError(f"{name!r} has a token already: revoke it first")
@@ -118,7 +134,7 @@ def revoke_token(root: Path, name: str, bundles: Sequence[Path] = ()) -> None:
     On a machine, `bundles` are those in force. One that waits in `root` is searched too.
     """
     ended = []
-    for own in root.glob("data/gateway-*"):
+    for own in (*root.glob("data/gateway-*"), root / RESTORED_FOLDER):
         with suppress(UserError):  # no session in a damaged file is accepted
             ended.append(end_sessions(own, lambda holder: holder.name == name))
     with _changing(root, *bundles) as holders:

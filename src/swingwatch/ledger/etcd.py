@@ -246,8 +246,8 @@ class Etcd:
             )
             if is_enough:
                 return first
-        for _ in range(COMPARISONS):  # a write may land between two members' answers
-            seen: list[list[list[Pair]]] = []
+        for tries_left in reversed(range(COMPARISONS)):
+            seen, revisions = list[list[list[Pair]]](), set[int]()
             async with aclosing(self._answers("kv/txn", body, Outcome, timeout_s)) as answers:
                 async for answer in answers:
                     pairs = [each.response_range.kvs for each in answer.responses]
@@ -255,6 +255,9 @@ class Etcd:
                         if (is_proved and is_proved(answer)) or pairs in seen:
                             return answer
                         seen.append(pairs)
+                        revisions.add(answer.header.revision)
+                    if len(revisions) > 1 and tries_left:  # a write landed between their answers
+                        break
             if len(seen) < 2:
                 break
         raise Unavailable("no two members give the same answer")

@@ -322,7 +322,8 @@ class Keeper:
 
     async def _may_join(self, sponsor: Node, old: Holdings, reports: Mapping[str, Report]) -> bool:
         try:
-            check_none_is_first(self.context, reports)
+            if not self.disk.founded.exists():  # it has never voted
+                check_none_is_first(self.context, reports)
             await self._replacement.check_may_begin(sponsor, old)
             await self._replacement.check_turn(sponsor, reports)
         except Unavailable as error:

@@ -31,6 +31,7 @@ DEAD_PEER_MS = 3000
 OFFENDER_PAUSE_S = 5.0
 _SIOCOUTQNSD = 0x894B  # from Linux's sockios.h
 _admitted: dict["Link", "Gate"] = {}  # this process's open links
+Keeps = Callable[["Link", "Link"], bool]  # whether an area's open link stays, in place of a new one
 
 
 @dataclass(frozen=True)
@@ -71,6 +72,7 @@ class Gate:
         self._config: ClusterConfig | None = None
         self._barred_until_s: dict[str, float] = {}
         self.links: dict[str, Link] = {}
+        self.keeps: Keeps = lambda *_: False
 
     def role_of(self, link: "Link") -> str:
         """Empty if the present settings do not know that peer, or have revoked its key."""
@@ -88,9 +90,7 @@ class Gate:
             return None
         if link.role == "area":  # one link each, or an area could multiply its allowance
             if older := self.links.get(link.peer):
-                # An area that is being moved runs twice, with two keys. The one that speaks stays.
-                is_heard = time.monotonic() - older.heard_at_s < DEAD_PEER_MS / 1000
-                if older.is_open and is_heard and older.serial != link.serial:
+                if older.is_open and self.keeps(older, link):
                     return None
                 link.spent_bytes, link.charged_at_s = older.spent_bytes, older.charged_at_s
                 older.close()
@@ -279,12 +279,14 @@ async def serve(
     handler: Handler,
     limits_by_role: Mapping[str, Limits],
     only: Collection[str] = (),
+    keeps: Keeps | None = None,
 ) -> asyncio.Server:
     """Accepts the listed roles only, and `only` these nodes if any are named.
 
     Commands have the role `operator`.
     """
     gate = Gate(context, limits_by_role, only)
+    gate.keeps = keeps or gate.keeps
     tls = tls_context(context.credentials(), server=True)
     return await asyncio.get_running_loop().create_server(
         lambda: Link(gate, handler, Session(tls, None)), context.node.host, port, backlog=BACKLOG

@@ -25,6 +25,7 @@ from swingwatch.protocol.clock import AGREEMENT_S, Ratchet
 from swingwatch.protocol.coordinator import Coordinator, State
 from swingwatch.protocol.messages import Ask, FromArea, FromPeer, Reported, ToArea, WindowClosed
 from swingwatch.protocol.ready import AppendRecords, Claim, LedgerAnswer, LedgerRequest, ReadHead
+from swingwatch.protocol.roster import LIVE_FOR_S
 from swingwatch.protocol.status import GatewayAnswer
 from swingwatch.protocol.timing import Pace
 from swingwatch.record import Record
@@ -86,12 +87,13 @@ class CoordinatorNode:
         self._ledger_requests: asyncio.Queue[LedgerRequest] = asyncio.Queue(maxsize=1)
         self._roster_checksum = context.config.roster_checksum()
         self._versions: dict[str, int] = {}
+        self._successor_at_s: dict[str, float] = {}  # when one was last turned away
         context.follow(lambda: self._coordinator.take_settings(context.config))
 
     async def run(self) -> None:
         context = self._context
         gc.set_threshold(OBJECTS_BEFORE_COLLECTING)
-        server = await serve(context, context.node.port, self, LIMITS_BY_ROLE)
+        server = await serve(context, context.node.port, self, LIMITS_BY_ROLE, keeps=self._keeps)
         try:
             async with Ledger(context) as ledger, asyncio.TaskGroup() as tasks:
                 for node in context.config.with_role("coordinator"):
@@ -129,6 +131,19 @@ class CoordinatorNode:
 
     def to_ledger(self, request: LedgerRequest) -> None:
         self._ledger_requests.put_nowait(request)
+
+    def _keeps(self, older: Link, newer: Link) -> bool:
+        """An area that is being moved runs twice, with two keys. The one that speaks stays."""
+        now_s = time.monotonic()
+        if stays := older.serial != newer.serial and now_s - older.heard_at_s < LIVE_FOR_S:
+            self._successor_at_s[newer.peer] = now_s
+        return stays
+
+    def _settings_versions(self) -> dict[str, int]:
+        """An area whose successor waits is left out, as only a new bundle has that key."""
+        since_s, waiting = time.monotonic() - LIVE_FOR_S, self._successor_at_s
+        areas = {n: own for n, own in self._versions.items() if waiting.get(n, -inf) < since_s}
+        return areas | {self._context.name: self._context.config.version}
 
     def link_up(self, link: Link) -> None:
         if link.role == "area":
@@ -232,8 +247,9 @@ class CoordinatorNode:
                 status.started_at = self._started_at_s
                 offset_s, lead_s = status.cluster_time_s - steady_s, self._watchers[link].offset_s
                 status.most_offset_s = inf if lead_s is None else offset_s - lead_s
-                own = {self._context.name: self._context.config.version}
-                status.settings_versions = self._versions | own if link.role == "operator" else {}
+                status.settings_versions = (
+                    self._settings_versions() if link.role == "operator" else {}
+                )
                 link.send(_encode(status))
 
 

@@ -206,7 +206,8 @@ def test_the_same_loop_adds_services_and_retires_a_store(utility):
 def test_the_same_loop_moves_a_ledger_member(utility):
     utility.launch()
     with utility.losing_nothing():
-        utility.machines |= {"c": ["coordinator", "store", "gateway"], "d": ["ledger"]}
+        concerned = {"c": ["coordinator", "store", "gateway"], "d": ["ledger"]}
+        utility.machines = concerned | utility.machines | concerned
         utility.init()
         utility.install("c", "d")
         utility.start("d")

@@ -6,8 +6,6 @@
 
 **Cause.** `Store.cannot_write` is true only with no room at all, or after a failed write. A store that refuses an area for its share still passes for one that writes, so the other centre does not go on alone until the rest of that disk has filled too. The fix of JS8 left this case out.
 
-**Fix.** A store tells the others once it has refused more than f areas for their shares within 15 s, so liars are not enough. The other centre then counts it as one that takes no samples, unless its own stores refuse as many.
+**Fix.** It is open. One fix was built and undone: a store that had refused more than f areas counted as one that takes no samples. The other centre then went on alone for all areas, so its loss stopped them all ([XT2](xt2-centre-over-one-share-cannot-take-over.md)). A fix needs a mark for each area.
 
-**Test.** `test_rb2_*` in `tests/archive/test_centres.py` and `test_unable_stores.py`.
-
-**Cost.** `Polled` has a new field. Up to f areas that are over their shares still wait, as they do with one centre, since a store cannot tell them from liars.
+**Test.** `test_rb2_*` in `tests/archive/test_centres.py` is expected to fail.

@@ -11,8 +11,8 @@ To the tracker, a tone is each neighbouring mode moving there. The false frequen
 A fainter tone that is surely no mode is taken out before the tracker hears it. On 10 new forcings of 3 to 120 MW, certified false modes fell from 51 to none.
 
 A forcing of a few times the load noise still listed withheld false modes for minutes. Such a tone lowers its own weights, and a burst's least length was counted in weight. So the burst was stretched
-over silence, fitted too small, and never called sure. Its length now goes by time. A line too far away for any mode to have moved there is also taken out before it is sure, though the wary chain still hears it.
-On 20 new forcings, records with a false mode fell from 75 on 10 grids to 4 on 2. What is left lay at 0.12 to 0.14 Hz, far from the forcing. That is the grid's common motion, which is at times listed without one too (ES7).
+over silence, fitted too small, and never called sure. Its length now goes by time.
+A line too far away for any mode was also taken out before it was sure. That lost true warnings (XM1), and is undone. With both changes, on 20 new forcings, records with a false mode fell from 75 on 10 grids to 4 on 2. What is left lay at 0.12 to 0.14 Hz, far from the forcing. That is the grid's common motion, which is at times listed without one too (ES7).
 
 **Test.** `test_uw2_*` in `tests/estimator/test_ambient_forcing.py`.
 

@@ -7,6 +7,7 @@ from contextlib import AsyncExitStack, suppress
 import pytest
 from msgspec.structs import replace
 from support.archive import be_impatient, eventually, open_rig
+from support.known import xfail_live
 from support.ledger import live_ledger
 
 from swingwatch.archive.client import Archive
@@ -190,6 +191,7 @@ async def test_js24_a_centre_that_knows_what_it_lacks_goes_on_and_names_that(lay
             assert await site.replayed(0, 4) == site.frames(0, 4)
 
 
+@xfail_live(reason="RB2: a store that refuses an area for its share passes for one that writes")
 async def test_rb2_a_centre_whose_shares_are_used_up_is_left_out(centres, monkeypatch):
     assert not centres.config.hostile_budget
     for name in BACKUP:

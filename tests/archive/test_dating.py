@@ -96,3 +96,24 @@ def test_a_lying_pair_moves_no_other_areas_time(honest, error_s):
         clock.sampled(FIRST_S - hours * HOUR_S)
     assert clock.has_new_samples
     assert clock.now_s() == clock.now_s(1) == clock.possible_s()[1] == FIRST_S
+
+
+async def test_xt1_a_backlog_lasts_although_its_areas_clock_is_behind(store):
+    store.area_error_s = -20 * HOUR_S
+    store.start()
+    for at_s in store.backlog_s:
+        store.offer(at_s)
+        await store.disk.expire()
+    store.area_error_s = 0
+    await store.run_for(hours=6)
+    assert not store.has_expired(FIRST_S)
+
+
+def test_xt5_a_fast_clock_dates_no_other_areas_samples():
+    clock = StoreClock("machine", lambda: FIRST_S, lambda: 0)
+    for area in range(10):  # two of them share the machine
+        clock.hear_area(area, FIRST_S, FIRST_S + 24 * HOUR_S * (area < 2))
+    clock.weigh_areas(range(10), hostile_budget=1)
+    for newest_s in (FIRST_S - 1, FIRST_S):
+        clock.sampled(newest_s)
+    assert clock.now_s(9) == FIRST_S

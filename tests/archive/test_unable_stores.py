@@ -8,20 +8,8 @@ from types import SimpleNamespace
 
 from support.archive import Rig, eventually
 
-from swingwatch.archive.batch import Contents, make_batch
-from swingwatch.archive.store.clock import StoreClock
-from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.server import Store
 from swingwatch.nodes import store_marks
-
-
-def test_rb2_liars_alone_cannot_make_a_store_lack_shares(tmp_path, monkeypatch):
-    context, now_ms = Rig(tmp_path, areas=10).context("store-0"), round(1000 * time.time())
-    with closing(StoreDisk(context, StoreClock("machine"))) as disk:
-        monkeypatch.setattr(disk, "share_bytes", lambda _: 0)
-        for half in (0, ~0, 1):  # f is 1
-            assert disk.refusal(make_batch(half, now_ms, now_ms + 1, [], Contents([], [])).name)
-            assert disk.lacks_shares() == (half == 1)
 
 
 def failing(number):

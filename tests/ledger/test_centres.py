@@ -32,7 +32,7 @@ from swingwatch.errors import UserError
 from swingwatch.ledger import keys, replacement
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.disk import Disk
-from swingwatch.ledger.etcd import insist
+from swingwatch.ledger.etcd import Etcd, insist
 from swingwatch.ledger.first_centre import may_go_unfenced
 from swingwatch.ledger.gate import Report
 from swingwatch.ledger.members import has_quorum
@@ -470,3 +470,23 @@ async def test_pr3_a_centre_that_may_lack_records_waits_for_an_operator(tmp_path
         await cluster.stop(*empty)
         await operate(cluster, "promote", centre, "--fenced")
         assert await ledger.head(timeout_s=120) == head
+
+
+@pytest.mark.slow
+async def test_xt3_a_store_does_not_take_its_own_cut_for_silence(rig, monkeypatch):
+    async def no_ledger(*_):
+        raise Unavailable("cut off")
+
+    async def no_store(*_):
+        return None
+
+    async with marking(rig, *rig.stores):
+        await archive.eventually(lambda: are_level(rig))
+        cut_off = rig.stores["store-2"]
+        monkeypatch.setattr(cut_off.peers.links, "ask", no_store)
+        with monkeypatch.context() as cut:
+            cut.setattr(Etcd, "range", no_ledger)
+            cut.setattr(Etcd, "transact", no_ledger)
+            await asyncio.sleep(7)
+        await asyncio.sleep(1.5)  # its ledger answers this much sooner than the other stores
+        assert not cut_off.is_alone

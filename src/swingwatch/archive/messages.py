@@ -137,7 +137,6 @@ class Polled(_PolledAsReleased, kw_only=True):
     wants_to_be_alone: bool = False  # or is: it may have samples that the other centre has not
     cannot_write: bool = False  # its disk is full, or fails
     held_usage: dict[int, int] = {}  # bytes by half, once it has counted them for these holds
-    lacks_shares: bool = False  # it refuses more than f areas, as their shares are used up
 
 
 class Tail(StoreMessage):

@@ -39,6 +39,7 @@ class Marks:
         self._peers.silent_s, self._peers.unmarked_at_s = SILENT_S, -math.inf
         self._informed_at = 0  # the revision of the last mark after which it got those
         self._answered_s = self._running_s = time.monotonic()
+        self._back_s = -math.inf  # when the ledger last answered after a long silence
 
     async def run(self) -> None:
         async with self._etcd, asyncio.TaskGroup() as tasks:
@@ -50,11 +51,21 @@ class Marks:
                         self._store.go_alone(False)
                         self._peers.wants_to_be_alone = False
                         await self._remove_own_mark()
-                    elif not self._store.is_alone:
-                        await self._mark_the_others()
                     else:
                         await self._etcd.range(self._key)
-                    self._answered_s = time.monotonic()
+                        self._note_answer()
+                        if not self._store.is_alone and self._has_listened():
+                            await self._mark_the_others()
+                    self._note_answer()
+
+    def _note_answer(self) -> None:
+        if (now_s := time.monotonic()) - self._answered_s > NO_LEDGER_S:
+            self._back_s = now_s
+        self._answered_s = now_s
+
+    def _has_listened(self) -> bool:
+        """A store that had lost the ledger too may itself have been cut off."""
+        return time.monotonic() - self._back_s > SILENT_S and self._is_left_alone()
 
     async def _keep_needing_the_ledger(self) -> None:
         """A centre that has lost the ledger is not the one that will go on."""

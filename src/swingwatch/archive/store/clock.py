@@ -10,6 +10,7 @@ from collections.abc import Callable, Collection, Iterable
 from swingwatch.halves import area_of
 
 HEARD_FOR_S = 30.0
+TIMELY_S = 900.0  # samples this near to the areas' clocks are no backlog
 UNCHECKED_ERROR_S = 2 * 86_400  # by which the clocks may be ahead while no sample bears them out
 
 
@@ -69,7 +70,10 @@ class StoreClock:
         uptime_s, reached_s = self._uptime(), newest_s or 0.0
         if self._sampled_s and reached_s > self._sampled_s:
             self._rose_at_s = uptime_s
-            self._ceiling_s = max(self._most_offset_s, reached_s - uptime_s)
+            # A backlog bears out no clock.
+            are_timely = abs(reached_s - uptime_s - self._most_offset_s) < TIMELY_S
+            ceiling_s = max(self._most_offset_s, reached_s - uptime_s)
+            self._ceiling_s = ceiling_s if are_timely else math.inf
         self._sampled_s = newest_s
         offset_s = max(self._offset_s, reached_s - uptime_s)
         self._offset_s = min(offset_s, self.consensus_s() - uptime_s)
@@ -86,7 +90,8 @@ class StoreClock:
         offset_s = min(self._offset_s, self._ceiling_s)
         sampled_s = (self._sampled_s or 0.0) if self.has_new_samples else 0.0
         own_s = -math.inf if half is None else self._word_s(half)
-        return max(self._uptime() + max(offset_s, self._least_offset_s, own_s), sampled_s)
+        others_s = -math.inf if half in self._told_s else self._least_offset_s
+        return max(self._uptime() + max(offset_s, others_s, own_s), sampled_s)
 
     def consensus_s(self) -> float:
         """The median wall clock, or its own if there are too few to outvote it."""

@@ -4,7 +4,6 @@ import asyncio
 import fcntl
 import math
 import os
-import time
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
@@ -48,7 +47,6 @@ HELD_PREFIX = "held-room."  # likewise
 USUAL_HELD_BYTES = ArchiveSettings().held_bytes
 HELD_S = 7200  # of all samples, which is sixty events of two minutes
 LEAST_MEASURED_S = 30.0
-REFUSING_S = 15.0  # after a refusal. An area offers the batch again well within this
 FUTURE_MS = 1_200_000
 REPAIR_SHARE = 1.25  # repair may exceed an area's share by this much, as stores differ a little
 
@@ -93,7 +91,6 @@ class StoreDisk(StoreFolder):
         rooms = (int(each.suffix[1:]) for each in self.folder.glob(f"{HELD_PREFIX}*"))
         self._held_room_bytes = max(rooms, default=USUAL_HELD_BYTES)
         self._peaks = set[int](), dict[int, float]()
-        self._over_share_s: dict[int, float] = {}  # when each area was last refused for that
         self._counted_at: object = None
         self._newest_ms: int | None = None
         self.measure()
@@ -202,15 +199,7 @@ class StoreDisk(StoreFolder):
             return "out_of_time"
         if self.room_bytes <= 0:
             return "full"
-        if self.used_bytes(name.half) < self.share_bytes(name.half):
-            return None
-        self._over_share_s[name.area] = time.monotonic()
-        return "over_share"
-
-    def lacks_shares(self) -> bool:
-        """Whether it is refusing more areas for their shares than can be liars."""
-        since_s = time.monotonic() - REFUSING_S
-        return sum(at_s > since_s for at_s in self._over_share_s.values()) > self._hostile_budget
+        return "over_share" if self.used_bytes(name.half) >= self.share_bytes(name.half) else None
 
     def share_bytes(self, half: int) -> float:
         """An area that has left the cluster adds no samples, and keeps its copies."""

@@ -144,8 +144,7 @@ class StorePeers:
                 continue
             # A store of 0.7.0 says so only on the link.
             reply.wants_to_be_alone |= peer.node.name in self.links.rule.alone
-            # Going on alone would help no area if this store refuses them too.
-            if not (reply.cannot_write or (reply.lacks_shares and not self._disk.lacks_shares())):
+            if not reply.cannot_write:
                 peer.writing_s = time.monotonic()
             peer.heard_s, peer.settled = (
                 time.monotonic(),

@@ -183,7 +183,7 @@ class Store:
             case messages.Fetch():
                 return self._fetch(link, request)
             case messages.PeerPoll():
-                if not (self.cannot_write or disk.lacks_shares()):
+                if not self.cannot_write:
                     self.peers.note_told(link.peer)
                 return self._poll(request)
             case messages.Tail():
@@ -306,7 +306,6 @@ class Store:
             wants_to_be_alone=self.peers.wants_to_be_alone,
             cannot_write=self.cannot_write,
             held_usage=self.trimmer.counted(),
-            lacks_shares=disk.lacks_shares(),
         )
 
     def _tail(self, request: messages.Tail) -> Reply:

@@ -39,7 +39,6 @@ DRIFT_GAIN = 1.5  # a degree of freedom. Healthy: up to 1. Drifting: 1.6 to 6
 BURST_TRIED = 1.12  # times the highest that noise would reach in a spectrogram
 # A burst's log likelihood to be suspected and to be believed, and over that of a swelling peak.
 SUSPECT_GAIN, BURST_GAIN, BURST_MARGIN = 13.5, 17.0, 7.5
-LINE_GAIN = 25.0  # of a line that load noise does not give, whether it is a tone or a mode
 BLUNTING = 130.0  # over the span: the decay that bursts may have taken from a mode
 SWELLINGS = tuple((pct, (was / pct) ** 2, 0) for pct in (1, 2, 3.5) for was in (3, 6, 12))
 DOUBT_FACTOR = 2.0  # on the error of a reading that was mended, or lies beside a tone

@@ -68,15 +68,6 @@ def without_strays(traces: Floats, errors: Floats, weights: Floats, modes_hz: Fl
     return traces
 
 
-def without_far_lines(traces: Floats, errors: Floats, weights: Floats, modes_hz: Floats) -> Floats:
-    """No mode can be followed to these, so they need not last until they are sure to be tones."""
-    reaches_hz = np.minimum(tuning.WAS_SHARE * modes_hz, tuning.DRIFT_REACH_HZ)
-    for burst in _suspects(errors, weights, -np.inf):
-        if burst.gain > tuning.LINE_GAIN and (abs(modes_hz - burst.hz) > reaches_hz).all():
-            traces = traces - burst.fitted(traces, weights)
-    return traces
-
-
 def _suspects(
     errors: Floats, weights: Floats, least_margin: float = tuning.BURST_MARGIN / 2
 ) -> list[Burst]:

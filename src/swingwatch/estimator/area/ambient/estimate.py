@@ -11,7 +11,7 @@ import numpy as np
 from swingwatch.arrays import Flags, Floats, Ints
 from swingwatch.estimator.area.ambient.baseline import Baseline, make_baseline
 from swingwatch.estimator.area.ambient.breaks import find_shift, is_white, turns_of
-from swingwatch.estimator.area.ambient.bursts import without_far_lines, without_strays
+from swingwatch.estimator.area.ambient.bursts import without_strays
 from swingwatch.estimator.area.ambient.calm import Calm, Tone, find_calm
 from swingwatch.estimator.area.ambient.evidence import PCTS, struck_pieces, whitened
 from swingwatch.estimator.area.ambient.readings import Reading
@@ -107,12 +107,6 @@ def _tracked(baseline: Baseline, traces: Floats, newest: int) -> AmbientFit | No
         recent = without_strays(recent, errors, weights, modes_hz)
         white = whitened(recent, predictor.whitening)
         belief, wary, since_s = _beliefs(baseline, recent, *white, count)
-        if belief.is_pulled:
-            # A line that is not yet sure may be a mode that has leapt, so the wary chain hears it.
-            rest = without_far_lines(recent, *white, modes_hz)
-            belief, _, since_s = _beliefs(
-                baseline, rest, *whitened(rest, predictor.whitening), count
-            )
     # The span has grown much, a disturbance may have begun, or a new grid has had time to show.
     is_stale = age_s > (1 - tuning.MOST_SHARE) * baseline.known_s or latest.max() < 1 / tuning.LOUD
     is_stale |= belief.has_switched and min(age_s, since_s) > tuning.LEAST_CALM_S + PIECE_S

@@ -105,13 +105,14 @@ def test_ct19_namesakes_keep_their_columns_when_they_move(tmp_path):
 
 
 @pytest.mark.parametrize("correction", [{"float_scale": 5}, {"angle_offset_rad": 1}, {}])
-def test_wa5_cfg3_is_asked_for_and_used_if_it_corrects_a_current(correction):
+def test_wa5_cfg3_is_asked_for_and_used_if_there_is_a_current(correction):
     decoder = StreamDecoder(heeds_gaps=True)
     decoder.feed([encode_configuration(LINE.configuration)])
     assert decoder.needs_cfg3
     corrected = layout(Phasor("V1"), Phasor("I1", True, **correction)).configuration
     decoder.feed([encode_configuration(corrected, Kind.CFG3)])
-    assert (decoder.needs_cfg3, decoder.has_cfg3) == (False, bool(correction))
+    assert (decoder.needs_cfg3, decoder.has_cfg3) == (False, True)
+    assert decoder.configuration == encode_configuration(corrected, Kind.CFG3)
 
 
 @pytest.mark.parametrize(("measured", "rate"), [(60, 25), (25, 10), (30, 25), (50, 30)])

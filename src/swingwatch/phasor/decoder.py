@@ -8,7 +8,14 @@ from msgspec.structs import replace
 
 from swingwatch.phasor.changes import edges, outline
 from swingwatch.phasor.codec.components import leaves_a_choice
-from swingwatch.phasor.codec.configuration import Configuration, has_currents, is_corrected, is_map
+from swingwatch.phasor.codec.configuration import (
+    Configuration,
+    has_currents,
+    is_corrected,
+    is_map,
+    names_of,
+    with_short_names,
+)
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import (
     FIRST_FRAGMENT,
@@ -62,6 +69,9 @@ class StreamDecoder:
         self._forms: dict[Kind, Configuration] = {}  # of the layout in use, as far as they came
         self._superseded: list[Configuration] = []  # the forms that another has contradicted
         self._fragments: list[bytes] = []
+        # A CFG-3 that is asked for only for its corrections must not rename what settings name.
+        self._keeps_names: bool | None = None  # until it is first asked for
+        self._short_names: dict[tuple[int, str], str] = {}
         self._label = b""  # the doubts that a replay's file gives for the next frames
         self._stamps = Stamps(forgets=is_asked)
         self._frame_bytes, self._bits = 0, b""  # of the last frame
@@ -103,6 +113,8 @@ class StreamDecoder:
         return self._rulings
 
     def note_request(self, kind: Kind) -> None:
+        if kind == Kind.CFG3 and self._keeps_names is None:
+            self._keeps_names = self.needs_cfg3 and not self._needs_names(self.configuration)
         self.requests.add(kind, self.frames_seen)
         self._open = None
 
@@ -227,6 +239,8 @@ class StreamDecoder:
         asked = self.requests.answer(kind := Kind(kind_of(configuration)))
         asked, self._open = self.frames_seen if asked is None else asked, None
         try:
+            if kind == Kind.CFG3 and self._keeps_names:
+                configuration = self._named_as_cfg2(configuration)
             own = layout_of(configuration).configuration
         except FrameError as error:
             self.error = str(error)
@@ -261,14 +275,11 @@ class StreamDecoder:
         self._is_interrupted, old = False, self.configuration
         if not is_same:
             self._rule_on_change(is_cut_off=True)
-        is_first_cfg3 = kind_of(configuration) == Kind.CFG3 and not self.has_cfg3
-        if is_same and is_first_cfg3 and self.needs_cfg3 and not self._adds_to(old, configuration):
-            self.needs_cfg3 = False  # its longer names would not match the user's settings
-        elif not is_same or is_first_cfg3:
+        if not is_same or (kind_of(configuration) == Kind.CFG3 and not self.has_cfg3):
             self.configuration = configuration  # CFG-2 says less than CFG-3
             own = layout_of(configuration).configuration
-            self.needs_cfg3 = self._says_too_little(configuration) or (
-                not self.has_cfg3 and has_currents(own)
+            self.needs_cfg3 = not self.has_cfg3 and (
+                has_currents(own) or self._needs_names(configuration)
             )
         self._frame_bytes, self._bits = layout_of(configuration).frame_bytes, bits
         if not is_same and self._heeds_change_bit:
@@ -335,15 +346,18 @@ class StreamDecoder:
         doubts = doubts if any(doubts) else b""
         self._rulings.append(Ruling(own.number, own.seconds, given, doubts, is_final))
 
-    def _says_too_little(self, configuration: bytes) -> bool:
+    def _needs_names(self, configuration: bytes) -> bool:
         stations = layout_of(configuration).configuration.stations
-        return kind_of(configuration) == Kind.CFG2 and (
-            any(leaves_a_choice(s.phasors) for s in stations) or self._lacks_names(configuration)
-        )
+        return any(leaves_a_choice(s.phasors) for s in stations) or self._lacks_names(configuration)
 
-    def _adds_to(self, cfg2: bytes, cfg3: bytes) -> bool:
-        forms = layout_of(cfg2).configuration, layout_of(cfg3).configuration
-        return self._says_too_little(cfg2) or is_corrected(*forms)
+    def _named_as_cfg2(self, cfg3: bytes) -> bytes:
+        if not self.has_cfg3 and _outline(cfg3) == _outline(self.configuration):
+            whole, short = (
+                names_of(layout_of(c).configuration) for c in (cfg3, self.configuration)
+            )
+            self._short_names = {key: name for key, (_, name) in zip(whole, short, strict=True)}
+        renamed = with_short_names(cfg3, self._short_names)
+        return cfg3 if self._needs_names(renamed) else renamed
 
     def _is_step_down(self, configuration: bytes) -> bool:
         """Whether it is a CFG-2 from a live device whose CFG-3 is worth waiting for."""
@@ -351,7 +365,7 @@ class StreamDecoder:
             return False
         is_cfg2 = kind_of(configuration) == Kind.CFG2
         earlier, own = self._forms.get(Kind.CFG2), layout_of(self.configuration).configuration
-        is_needed = self._says_too_little(configuration) or (earlier and is_corrected(earlier, own))
+        is_needed = self._needs_names(configuration) or (earlier and is_corrected(earlier, own))
         return is_cfg2 and bool(self._is_asked or is_needed)
 
     def _is_same(self, configuration: bytes) -> bool:

@@ -3,7 +3,7 @@
 import math
 import struct
 import zlib
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from enum import IntEnum
 from itertools import filterfalse
 from typing import Any
@@ -23,6 +23,7 @@ from swingwatch.phasor.codec.framing import (
     fragment_indexes,
     idcode_of,
     kind_of,
+    second_of,
 )
 
 # The four independent bits of a station's FORMAT word.
@@ -34,6 +35,7 @@ BITS_IN_DIGITAL_WORD = 16
 CFG2_SCALE_UNIT = 1e-5
 CFG3_CURRENT_FLAG = 0x08
 CFG3_COMPONENT_BITS = 0x07
+CFG3_COUNTS = struct.Struct(">H16x4H")  # between a station's name and its channels' names
 MAP_MARK = b"swingwatch: map "  # begins the header frames that carry a signal map, compressed
 MAP_PART_BYTES = 60_000
 MAX_MAP_BYTES = 4 << 20  # a row for each of the most phasors that a frame can hold
@@ -153,6 +155,30 @@ def keep_stations(content: bytes, places: Sequence[int]) -> bytes:
     return _framed(Kind(kind_of(content)), idcode, body, second)
 
 
+def names_of(configuration: Configuration) -> list[tuple[int, str]]:
+    """Of each station and then its phasors, with the station's IDCODE."""
+    return [(s.idcode, own.name) for s in configuration.stations for own in _named_parts(s)]
+
+
+def with_short_names(cfg3: bytes, known: Mapping[tuple[int, str], str]) -> bytes:
+    """Those names as CFG-2 gave them, or else as it would cut them. No other field changes."""
+    own, (body, *parts, rate) = _parsed(cfg3)
+    names = {key: known.get(key, _clipped(key[1], NAME_BYTES).decode()) for key in names_of(own)}
+    if all(name == short for (_, name), short in names.items()):
+        return cfg3
+    for station, cursor in zip(own.stations, map(_Cursor, parts), strict=True):
+        for part in _named_parts(station):
+            cursor.counted_name()
+            name = names[station.idcode, part.name].encode()
+            body += bytes([len(name)]) + name + cursor.take(CFG3_COUNTS.size * (part is station))
+        body += cursor.rest()
+    return _framed(Kind.CFG3, own.idcode, body + rate, second_of(cfg3))
+
+
+def _named_parts(station: Station) -> list[Station | Phasor]:
+    return [station, *station.phasors]
+
+
 def _framed(kind: Kind, idcode: int, body: bytes, second: int) -> bytes:
     if kind == Kind.CFG3:
         return b"".join(encode_fragments(idcode, body, second))
@@ -198,6 +224,9 @@ class _Cursor:
         start, self._cut_at = self._cut_at, self._at
         return self._body[start : self._at]
 
+    def rest(self) -> bytes:
+        return self._body[self._at :]
+
     def take(self, size: int) -> bytes:
         self._at += size
         if self._at > len(self._body):
@@ -233,7 +262,7 @@ def _read_cfg2_station(cursor: _Cursor) -> Station:
 
 def _read_cfg3_station(cursor: _Cursor) -> Station:
     name = cursor.counted_name()
-    idcode, number_format, phasor_count, analog_count, words = cursor.unpack(">H16x4H")
+    idcode, number_format, phasor_count, analog_count, words = cursor.unpack(CFG3_COUNTS.format)
     phasor_names = [cursor.counted_name() for _ in range(phasor_count)]
     analogs = tuple(cursor.counted_name() for _ in range(analog_count))
     for _ in range(BITS_IN_DIGITAL_WORD * words):

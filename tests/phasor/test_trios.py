@@ -61,6 +61,8 @@ def stored(runs, signal_map=""):
         (ONE_BUS, named("LINE {}", "ABC", [100, 60, 0] * TURNS), [100]),
         (ONE_BUS, named("LINE {}", "ABC", [1, 1, 1]), [1]),
         (ONE_BUS, named("FEEDER {}", "ABC", [100, 60, 150] * TURNS), [100]),
+        (ONE_BUS, named("FEEDER {}", "ABC", [200, -150 + 110j, -50 - 110j]), [200, -150, -50]),
+        (ONE_BUS, named("LINE {}", "ABC", [30, 42, -30] * TURNS), [30]),
         (ONE_BUS, named("I{}", "123", 300 * TURNS), [300]),
         (named("V{}", "123", TURNS), named("I{}", "123", [300, 200, 150] * TURNS), [300]),
         (named("V{}", "123", TURNS), named("I{}", "123456", np.kron([90, 50], TURNS)), [90, 50]),
@@ -96,3 +98,11 @@ def test_ou5_a_fault_does_not_change_a_verdict_but_a_lasting_change_does():
 def test_ou5_a_map_has_the_last_word():
     assert terminal_counts([50] * 3, signal_map="channel,quantity\nASH/GEN B,unused") == [2]
     assert terminal_counts([50] * 3, signal_map="channel,scale\nASH/GEN B,2") == [3]
+
+
+@pytest.mark.parametrize(("before", "seconds"), [([5, 5, 5], 30), ([30_000, 50, 50], 1)])
+def test_xi6_neither_induced_currents_nor_a_fault_outvote_a_load(tmp_path, before, seconds):
+    first = run_of(ONE_BUS, named("LINE {}", "ABC", before), seconds=seconds)
+    loaded = run_of(ONE_BUS, named("LINE {}", "ABC", 300 * TURNS), seconds, 22)
+    (path := tmp_path / "a.c37").write_bytes(first.configuration + first.frames + loaded.frames)
+    assert len(Study([path], Options()).recording.terminal_names(0)) == 1

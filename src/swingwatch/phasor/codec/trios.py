@@ -23,8 +23,10 @@ from swingwatch.phasor.signal_map import Signal, as_text, parse_map
 
 UNKNOWN, LINES, PHASES = range(3)
 LIVE_A = 10  # the angle of a smaller current may be noise, or what other lines induce
+LOADED_A = 100  # a smaller one may still be induced, so it counts for less
 UNBALANCE = 1.3  # the largest of three phases' currents, over the least
 SLACK_DEG = 35  # of the 120 degrees between two phases
+CLOSE_DEG = 10  # the same, for currents of unlike size
 
 _SETS = "ABC", "RST", "RYB", "123", "456", "789", ("10", "11", "12")
 _MARK = re.compile(r"\b[ABCRSTY]\b|(?:\b[IVU]?L|\b[IVU]) ?(\d+)\b")
@@ -61,13 +63,23 @@ class Trios:
         ]
         self._reader = ChannelReader(channels, 7 * len(self._trios), layout.frame_bytes)
 
+    def _phasors(self, frames: bytes) -> Complexes:
+        """[phasor, trio, frame]: three currents, the main voltage, and three voltages."""
+        sizes, angles_rad = self._reader.read(frames)
+        with np.errstate(all="ignore"):
+            phasors: Complexes = sizes * np.exp(1j * angles_rad)
+        return phasors.reshape(len(self._trios), 7, -1).swapaxes(0, 1)
+
+    def weights(self, frames: bytes) -> Floats:
+        """Of the verdicts. A fault's current counts no more than a load's."""
+        largest_a = np.nan_to_num(abs(self._phasors(frames)[:3])).max(0)
+        return np.asarray(np.minimum(largest_a, LOADED_A) ** 2)
+
     def verdicts(self, frames: bytes) -> Ints:
         """[trio, frame]"""
-        sizes, angles_rad = self._reader.read(frames)
         is_numbered = np.array([[trio.is_numbered] for trio in self._trios])
         with np.errstate(all="ignore"):
-            phasors = (sizes * np.exp(1j * angles_rad)).reshape(len(self._trios), 7, -1)
-            currents, main, voltages = np.split(phasors.swapaxes(0, 1), [3, 4])
+            currents, main, voltages = np.split(self._phasors(frames), [3, 4])
             live = np.where(abs(currents) > LIVE_A, currents, np.nan)
             ratios = live / np.roll(live, 1, axis=0)
             apart, is_even = _degrees(ratios), abs(np.log(abs(ratios))) < np.log(UNBALANCE)
@@ -75,11 +87,13 @@ class Trios:
             is_in_step = abs(_degrees(live / main) - 90) > 90 - SLACK_DEG
         are_turned = abs(apart - 120) < SLACK_DEG
         are_reversed = is_even & (abs(apart - 60) < SLACK_DEG / 2)  # by one phase's wiring
+        are_reversed |= (abs(abs(apart - 90) - 30) < CLOSE_DEG).all(0)  # each is 60 or 120
         are_lines = (np.isfinite(apart) & ~are_turned & ~are_reversed).any(0)
         are_lines |= (np.isfinite(live).sum(0) == 1) & is_in_step[1:].any(0)
         are_lines |= (buses_apart < SLACK_DEG).all(0)
-        # Three lines' currents add up to nothing too, so numbers need one more sign.
-        is_sure = ~is_numbered | is_even.all(0) | (abs(buses_apart - 120) < SLACK_DEG).all(0)
+        # Three lines' currents add up to nothing too, so phases need one more sign.
+        is_sure = is_even.all(0) | (abs(buses_apart - 120) < SLACK_DEG).all(0)
+        is_sure |= ~is_numbered & (abs(apart - 120) < CLOSE_DEG).all(0)
         status = self.layout.heeded_status(frames)[[trio.station for trio in self._trios]]
         return np.select(
             [status & STAT_INVALID != 0, are_lines, are_turned.all(0) & is_sure],
@@ -116,8 +130,8 @@ def settled_by(layout: Layout, frames: Iterable[bytes]) -> Configuration:
     """A recording's configuration, by what most of these frames show."""
     if not (trios := Trios(layout)).names:
         return layout.configuration
-    verdicts = trios.verdicts(b"".join(frames))
-    counts = [np.count_nonzero(verdicts == own, axis=1) * bool(own) for own in range(3)]
+    verdicts, weights = trios.verdicts(content := b"".join(frames)), trios.weights(content)
+    counts = [weights.sum(1, where=verdicts == own) * bool(own) for own in range(3)]
     return trios.settled(np.argmax(counts, axis=0).tolist())
 
 

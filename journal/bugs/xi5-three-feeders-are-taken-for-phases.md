@@ -1,0 +1,13 @@
+# XI5: three feeders are taken for phases
+
+**Found by** the model that tested the fixes to the inputs.
+
+**How it showed.** One bus had `FEEDER A` to `C` with 200, -150 and -50 MW, and 0, 110 and -110 Mvar. A swing of 16 MW between B and C was `quiet`, with no warning. With 30 Mvar in place of 110 it was found. The earlier list of words found both.
+
+**Cause.** `Trios.verdicts` in `phasor/codec/trios.py` knows that three lines add up to nothing too, but asks for a further sign only of numbered currents. For lettered ones the angles overrule both the word `FEEDER` and unlike sizes.
+
+**Fix.** It is partly fixed. Lettered currents of unlike size overrule their names only if they are within 10° of 120° apart. Otherwise the names decide, as before the fix of OU5. Such currents named `LINE A` or `GEN A` are thus still phases, as in 0.7.0. An unbalanced line of three wires gives the same values.
+
+**Tests.** A row of `test_ou5_js17_` in `tests/phasor/test_trios.py`. The open part is in `tests/known/test_inputs_rarer.py`.
+
+**Rejected.** Asking for like sizes always. That makes three lines of a feeder whose phases carry 100, 60 and 150 MW.

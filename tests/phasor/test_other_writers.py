@@ -24,9 +24,11 @@ def table():
     return pd.DataFrame({"time": START + T, "Ash Frequency (Hz)": HZ, "Ash P (MW)": MW})
 
 
-def test_wc8_binary_tags_are_read_as_text(tmp_path):
+@pytest.mark.parametrize("dtype", [object, "category"])
+def test_wc8_xi4_binary_tags_are_read_as_text(tmp_path, dtype):
     rows = table().melt("time", var_name="tag")
-    rows.assign(tag=rows.tag.str.encode("ascii")).to_parquet(path := tmp_path / "a.parquet")
+    rows["tag"] = rows.tag.str.encode("ascii").astype(dtype)
+    rows.to_parquet(path := tmp_path / "a.parquet")
     assert open_recording([path]).terminal_names(0)
 
 

@@ -136,3 +136,48 @@ def test_ct13_playback_keeps_measured_zeros(tmp_path):
     recording = Study([columns], Options(zeros="measured")).recording
     expected, found = swings(recording, 0), played(recording, tmp_path)
     assert found["mw"].max() == pytest.approx(expected["mw"].max(), rel=0.01)
+
+
+@pytest.mark.parametrize(
+    ("rates", "tags", "hz"),
+    [
+        ((30, 30, 10), "Mvar", 3.1),
+        ((30, 30, 10), "Mvar", 0.7),
+        ((30, 30, 10), "MW", 9.3),
+        ((30, 30, 10), "MW Mvar", 3.1),
+        ((30, 30, 1), "MW", 0.7),
+        ((30, 30, 2), "MW", 0.7),
+        ((30, 10, 30), "Mvar", 9.3),
+        ((10, 30, 30), "MW", 9.3),
+        ((10, 30, 10), "MW", 0.7),
+        ((10, 10, 30), "Mvar", 9.3),
+        ((10, 25, 25), "MW", 9.3),
+    ],
+    ids=str,
+)
+def test_xi7_xi8_mw_and_mvar_have_their_own_rates(tmp_path, rates, tags, hz):
+    rng, rows = np.random.default_rng(0), []
+    for own, rate in zip(["Frequency", "MW", "Mvar"], rates, strict=True):
+        times_s = np.arange(SECONDS * rate) / rate
+        wave = np.sin(2 * np.pi * hz * (times_s - SWING_FROM_S).clip(0)) * (own in tags)
+        usual = (60, 3e-4) if own == "Frequency" else (100, 0.2)
+        values = rng.normal(*usual, len(wave)) + 40 * wave
+        rows += [(at_s, own, value) for at_s, value in zip(times_s, values, strict=True)]
+    lines = (f"{START_S + at_s:.4f},Ash:{own},{value:.6f}" for at_s, own, value in sorted(rows))
+    (path := tmp_path / "a.csv").write_text("\n".join(["time,tag,value", *lines]))
+    found = swings(Study([path], Options()).recording, 0)
+    assert found["hz"].tolist() == pytest.approx([hz], abs=0.05)
+    for quantity in tags.lower().split():
+        assert found[quantity][0] == pytest.approx(40, rel=0.2)
+
+
+def test_xi7_a_slow_mvar_does_not_narrow_the_watch_of_its_line(tmp_path):
+    rng = np.random.default_rng(0)
+    rows = [(at, "MW") for at in range(900)] + [(at, "Mvar") for at in range(0, 900, 15)]
+    lines = (
+        f"{START_S + at / 30:.4f},Ash:{tag},{rng.normal(100, 0.2)}" for at, tag in sorted(rows)
+    )
+    (path := tmp_path / "a.csv").write_text("\n".join(["time,tag,value", *lines]))
+    source, span = Study([path], Options()).recording, (0, START_S, START_S + 28)
+    given = source.samples(*span), source.terminals(*span)
+    assert Monitor().observe(span[2], *given, readings=source.readings(*span)).watch.up_to_hz > 10

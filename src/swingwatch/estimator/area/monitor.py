@@ -213,6 +213,8 @@ def _proven_rate(samples: Floats, readings: Sequence[Readings]) -> float:
         rates.append(proven_rates(given[0], own.rate))
         if len(given) > 1 and len(low := (rates[-1] < own.rate).nonzero()[0]):
             rates[-1][low] = np.maximum(rates[-1][low], proven_rates(given[1][low], own.rate))
+        if given[0] is own.mw:  # a line counts once, if its Mvar has another rate
+            rates[-1] = rates[-1][np.isfinite(own.mw).any(1) | np.isnan(own.mvar).all(1)]
     live = [rate for own in rates for rate in own.tolist() if rate > 1 / WINDOW_S]
     return float(median_low(live or [0]))
 

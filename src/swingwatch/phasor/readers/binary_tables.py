@@ -101,7 +101,8 @@ def parquet_sheets(path: Path) -> dict[str, Sheet]:
             rows = block_rows(len(table.schema))
             for batch in table.iter_batches(rows):
                 for place, field in enumerate(batch.schema):
-                    if types.is_binary(field.type) or types.is_large_binary(field.type):
+                    own = field.type.value_type if types.is_dictionary(field.type) else field.type
+                    if types.is_binary(own) or types.is_large_binary(own):
                         with suppress(ValueError):  # unless it is no text
                             batch = batch.set_column(place, field.name, batch[place].cast(string()))
                 yield batch.to_pandas()

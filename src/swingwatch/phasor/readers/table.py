@@ -45,6 +45,7 @@ from swingwatch.phasor.signal_map import UNCLEAR
 
 MARGIN_S = 2  # read on each side of a span, for the filter and for rounded stamps
 OUTAGE_S = 600  # how far a run of fillers is followed beyond a span, to see both its ends
+IN_STEP_S = 0.002  # grids whose shifts differ by more would turn a power against its angle
 LOST_SHARE = 0.05  # of a span. A line that lacks its voltage for longer is named
 
 log = logging.getLogger(__name__)
@@ -159,6 +160,10 @@ class Table(SensorSource):
         found = self._terminals(terminals, start_s, end_s)
         for table, own in self._sparse([terminal.lead for terminal in terminals], start_s, end_s):
             found[:, own] = table._terminals([terminals[at] for at in own], start_s, end_s)
+        for row, columns in enumerate(([t.mw for t in terminals], [t.mvar for t in terminals])):
+            for table, own in self._dense(columns, start_s, end_s):
+                power = table._terminals([terminals[at] for at in own], start_s, end_s)
+                found[row, own] = power[row]
         return found
 
     def _terminals(self, terminals: list[Terminal], start_s: float, end_s: float) -> Floats:
@@ -188,6 +193,7 @@ class Table(SensorSource):
             [wiring.main for wiring in wirings],
             [wiring.bus.magnitude or wiring.main for wiring in wirings],
             [terminal.lead for terminal in terminals],
+            [(terminal.mw and terminal.mvar) or terminal.lead for terminal in terminals],
         )
         grids = self._own_grids({column for own in leads for column in own}, start_s, end_s)
         if set(grids.values()) == {self._grid}:
@@ -195,8 +201,10 @@ class Table(SensorSource):
         parts = []
         for grid in dict.fromkeys(grids[column] for own in leads for column in own):
             whole = self._on(grid, grids).readings(rows, start_s, end_s)
-            hz, kv, lines = ([n for n, c in enumerate(own) if grids[c] == grid] for own in leads)
+            hz, kv, mw, mvar = ([n for n, c in enumerate(own) if grids[c] == grid] for own in leads)
+            lines = sorted({*mw, *mvar})
             part = replace(whole.of(hz, lines), places=(hz, lines))
+            part.mw[~np.isin(lines, mw)] = part.mvar[~np.isin(lines, mvar)] = np.nan
             if hz or lines:
                 parts.append(part if kv == hz else replace(part, voltage_kv=None))
             if kv and kv != hz:
@@ -211,6 +219,17 @@ class Table(SensorSource):
         for grid in {grid for grid in grids.values() if MIN_RATE <= grid.rate < self._grid.rate}:
             if self._grid.kind == "even" or not grid.shift_s:  # interpolation keeps a shift
                 places = [at for at, column in enumerate(columns) if grids.get(column) == grid]
+                yield self._on(grid, grids), places
+
+    def _dense(
+        self, columns: list[Column | None], start_s: float, end_s: float
+    ) -> Iterator[tuple["Table", list[int]]]:
+        """The same for faster ones. Thinned with no filter, a fast swing would seem a slow one."""
+        others = {column for column in columns if column and column.series not in self._mains}
+        grids = self._own_grids(others, start_s, end_s)
+        for grid in {grid for grid in grids.values() if grid.rate > self._grid.rate}:
+            if abs(grid.shift_s - self._grid.shift_s) < IN_STEP_S:
+                places = [at for at, own in enumerate(columns) if own and grids.get(own) == grid]
                 yield self._on(grid, grids), places
 
     def _on(self, grid: TimeGrid, grids: dict[Column, TimeGrid]) -> "Table":

@@ -45,8 +45,9 @@ def statuses(cluster):
     return cluster.leader().machine.status(cluster.leader().steady_s).areas
 
 
-def swinging(hz=1.9, mhz=40):
+def swinging(hz=1.9, mhz=40, mw=0):
     swings = np.zeros(1, SWING)
+    swings["mw"] = mw
     swings["hz"], swings["width_hz"], swings["mhz"], swings["over_ambient"] = hz, 0.02, mhz, 50
     swings["kind"], swings["growth_per_s"] = SWING_KINDS.index("growing"), 0.1
     swings["damping_pct"], swings["image_hz"] = -0.8, np.nan
@@ -202,6 +203,17 @@ def test_pr2_halves_that_see_much_the_same_swing_cause_no_revision():
     wait(cluster, 20)
     assert {record.version for _, record in records(cluster, since_s)} == {1}
     assert cluster.areas[~4].machine._owed.since() > since_s + 10
+
+
+@pytest.mark.parametrize(("mhz", "is_listed"), [(0.1, False), (2, True)])
+def test_xi9_a_half_with_more_noise_in_a_calm_signal_causes_no_revision(mhz, is_listed):
+    cluster = settled()
+    usual, own = cluster.respondent, {4: swinging(mhz=0.03, mw=40), ~4: swinging(mhz=mhz, mw=40)}
+    wait(cluster, latest_end(cluster.network.now_s) + 3.5 - cluster.network.now_s)
+    cluster.respondent = lambda half, end: own.get(half) or usual(half, end)
+    since_s = cluster.network.now_s
+    wait(cluster, 20)
+    assert any(record.version > 1 for _, record in records(cluster, since_s)) == is_listed
 
 
 def test_pr2_a_break_that_both_halves_have_moves_no_vote():

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from swingwatch.arrays import LEAD_S, STEP_S, WINDOW_S, Complexes, Flags, Floats
 from swingwatch.estimator.flows import SwingFlows
+from swingwatch.estimator.tuning import detection as tuning
 from swingwatch.record import NoticeKind
 from swingwatch.swing import FAST_ABOVE_HZ, same_swing_up_to_hz
 
@@ -45,6 +46,12 @@ SWING = np.dtype(
     ]
 )
 Swings = NDArray[np.void]
+NOISE_SIZES = {  # noise alone gives so much, and more in fewer samples
+    "mhz": tuning.LEAST_AMBIENT_MHZ,
+    "mw": tuning.LEAST_AMBIENT_MW,
+    "mvar": tuning.LEAST_AMBIENT_MW,
+    "voltage_pct": tuning.LEAST_AMBIENT_VOLTAGE_PCT,
+}
 
 State = Literal["ringdown", "quiet", "disturbance_in_progress", "too_uncertain", "overloaded"]
 
@@ -71,8 +78,8 @@ def are_told(swings: Swings, told: Swings, margin: float) -> Flags:
     new, old = swings[..., :, None], told[..., None, :]
     low_hz, high_hz = np.minimum(new["hz"], old["hz"]), np.maximum(new["hz"], old["hz"])
     is_told = (high_hz <= same_swing_up_to_hz(low_hz)) & (new["kind"] <= old["kind"])
-    for size in "mhz", "mw", "mvar", "voltage_pct":
-        is_told &= ~(new[size] > margin * np.nan_to_num(old[size]))
+    for size, noise in NOISE_SIZES.items():
+        is_told &= ~(new[size] > np.fmax(margin * old[size], tuning.KEPT_OVER_AMBIENT * noise))
     return np.asarray((is_told.any(-1) | (swings["hz"] == 0)).all(-1))
 
 

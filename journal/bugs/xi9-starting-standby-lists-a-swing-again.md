@@ -11,3 +11,5 @@
 **Tests.** `test_xi9_` in `tests/protocol/test_pairs.py`. The open part is in `tests/known/test_inputs_rarer.py`.
 
 **Rejected.** Undoing the fix of PR2, which lost swings altogether. Silencing a starting half would lose those that only it sees.
+
+**Result.** In one run of the first case, 1 of 41 windows had a second notice, of 33 MW at 0.31 Hz for 40 MW at 0.35 Hz.

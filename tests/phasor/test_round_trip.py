@@ -173,7 +173,7 @@ def test_xi7_xi8_mw_and_mvar_have_their_own_rates(tmp_path, rates, tags, hz):
 
 def test_xi7_a_slow_mvar_does_not_narrow_the_watch_of_its_line(tmp_path):
     rng = np.random.default_rng(0)
-    rows = [(at, "MW") for at in range(900)] + [(at, "Mvar") for at in range(0, 900, 15)]
+    rows = [(at, "MW") for at in range(900)] + [(at, "Mvar") for at in range(0, 900, 3)]
     lines = (
         f"{START_S + at / 30:.4f},Ash:{tag},{rng.normal(100, 0.2)}" for at, tag in sorted(rows)
     )

@@ -11,3 +11,14 @@
 
 Only the keepers' cost stands out from chance. It was not traced, but they now read etcd's metrics every 3 s.
 An area makes 725 arrays in a quiet window, where the test allowed 680. Each bug's own file has its other costs.
+
+
+The same benchmark with `--seed 9411` then compared b456e832 with ad484fc6.
+
+| In the order of the runs | 0.7.0 | With the later fixes |
+|---|---|---|
+| Cores | 4.64, 4.34, 4.65 | 4.88, 5.21, 5.00 |
+| Of those, the ledger's keepers | 0.07 in each | 0.32, 0.34, 0.32 |
+| p99 delay of 22 answered windows, s | 0.214, 0.202, 0.206 | 0.216, 0.236, 0.239 |
+| Answerable modes answered | all of 33, 35, 34 | all of 35, 33, 34 |
+| Published modes, of which none misled | 63 in each | 60 in each |

@@ -6,7 +6,8 @@
 
 **Cause.** The start gate in `ledger/gate.py` wants three of the four disks.
 
-**Fix.** Every served record is on a disk in each centre. So the better log of the centre that is left has them all, unless one of its disks is old, or the empty centre had been promoted.
+**Fix.** It is open. The following was built, and undone, because a centre whose volumes were only unmounted then stopped the ledger once they were back (XR1).
+Every served record is on a disk in each centre. So the better log of the centre that is left has them all, unless one of its disks is old, or the empty centre had been promoted.
 The first centre's keepers can rule both out, if each saw its log vote and has run ever since: the other centre is promoted only once they have stopped. That log then starts alone, and takes no record until a second member votes.
 The empty members copy it as learners. Nobody is promoted, so records again wait for both centres. In the other cases the keepers now point to `ledger promote`, which marks no loss.
 
@@ -18,6 +19,4 @@ The empty members copy it as learners. Nobody is promoted, so records again wait
 Every keeper has the same memory and disk in both. Run 1 needs the gap filled. In run 2 that would give an hour of windows a second version 1. Only an operator knows which it was.
 The same holds for a first centre whose keepers have both restarted, as it may have been fenced. If only one has, its disk may be an old copy that lacks a record which the other never got.
 
-**Test.** `test_pr3_*` in `tests/ledger/test_centres.py`, and for what is left in `tests/known/test_records_members.py`.
-
-**Cost.** A keeper's report has one more field, which 0.7.0 ignores.
+**Test.** `test_pr3_*` in `tests/known/test_records_members.py` is expected to fail. That in `tests/ledger/test_centres.py` shows the way out, by `ledger promote`.

@@ -3,6 +3,7 @@
 import asyncio
 from types import SimpleNamespace
 
+from msgspec.structs import replace
 from support.gateway import until
 from support.records import notice
 
@@ -11,7 +12,7 @@ from swingwatch.alarms.rules import Level
 from swingwatch.cli.alarm_poll import AlarmPoll
 from swingwatch.gateway.alarms.reservations import no_records
 from tests.gateway.test_alarm_restarts import impatient, receiver  # noqa: F401
-from tests.gateway.test_unrecorded_swings import SWING, cut_off, hear, told  # noqa: F401
+from tests.gateway.test_unrecorded_swings import SWING, cut_off, heal, hear, told  # noqa: F401
 
 
 async def lose_the_ledger(rig):
@@ -79,3 +80,31 @@ async def test_rg3_swings_are_not_current_without_the_ledger_and_the_coordinator
     await hear(rig, SWING)
     rig.now_s += 20
     assert (await rig.get("/v1/swings")).json["current"] is False
+
+
+async def test_xg1_an_unrecorded_emergency_outlasts_a_new_limit(rig, told):  # noqa: F811
+    rig.publish()
+    await rig.start(0)
+    await rig.settled()
+    rig.publish(decided_at=rig.now_s)
+    await rig.settled()
+    await lose_the_ledger(rig)
+    await hear(rig, SWING)
+    config = (gateway := rig.gateways[0]).context.config
+    gateway.context.adopt(replace(config, gateway=replace(config.gateway, unseen_above_pct=19)))
+    rig.links[0].cut = False
+    await until(lambda: gateway.alarms.log.notes.thresholds)
+    rig.publish(SWING, count=10)
+    await heal(rig, told)
+    assert "lapsed" not in [each["event"] for each in told()]
+
+
+async def test_xg2_a_rise_is_posted_without_the_ledger_and_the_coordinators(rig, told):  # noqa: F811
+    rig.publish()
+    await rig.start(0)
+    await rig.settled()
+    rig.links[0].events.add = rig.links[0]._no_answer
+    rig.publish(SWING, count=8)
+    await rig.settled(logged=False)
+    await lose_the_ledger(rig)
+    assert await until(told)

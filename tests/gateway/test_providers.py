@@ -27,6 +27,7 @@ async def rig(tmp_path):
     """Its provider gives `said`. If `basic` is set, it takes the client's secret only that way."""
 
     async def answer(request):
+        await asyncio.sleep(provider.delay_s * (request.path == "/token"))
         if request.path == "/token" and provider.basic not in (
             None,
             request.headers.get("Authorization"),
@@ -44,7 +45,7 @@ async def rig(tmp_path):
         }
         said |= {"issuer": issuer, "jwks_uri": issuer, "keys": [KEY.as_dict(private=False)]}
         said |= {"access_token": "a", "refresh_token": "r", "token_type": "Bearer"}
-        provider = SimpleNamespace(said=said, user=PERSON, basic=None, is_disabled=False)
+        provider = SimpleNamespace(said=said, user=PERSON, basic=None, is_disabled=False, delay_s=0)
         settings = OpenId(issuer=issuer, client_id="us", viewers=["staff"], operators=["desk"])
         async with gateway_rig(tmp_path, oidc=settings) as rig:
             rig.provider, provider.server = provider, server
@@ -192,3 +193,19 @@ async def test_fc2_an_old_disk_does_not_bring_a_session_back(rig):
     await rig.start(0)
     await until(lambda: len(tokens.load_holders(context.data_dir)) < 2)
     assert [await role_of(rig, token) for token in (ended, kept)] == [None, "operator"]
+
+
+async def test_xg5_a_provider_that_lists_no_methods_gets_http_basic(rig):
+    (secret := rig.root / "secret").write_text("word")
+    rig.config.gateway.oidc.client_secret_file = str(secret)
+    rig.provider.basic = f"Basic {base64.b64encode(b'us:word').decode()}"
+    assert "token" in await signing_in(rig, groups=["desk"])
+
+
+async def test_xg3_a_slow_answer_to_a_refresh_is_not_lost(rig, monkeypatch):
+    await signing_in(rig, groups=["desk"])
+    monkeypatch.setattr(sign_in, "ANSWER_S", 0.01)
+    rig.provider.said["refresh_token"], rig.provider.delay_s = "the next", 0.05
+    await sign_in.check_accounts(rig.gateways[0])
+    (session,) = tokens.load_holders(rig.gateways[0].context.data_dir)
+    assert session.refresh_token == "the next"

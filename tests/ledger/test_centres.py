@@ -32,7 +32,7 @@ from swingwatch.errors import UserError
 from swingwatch.ledger import keys, replacement
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.disk import Disk
-from swingwatch.ledger.etcd import Etcd, insist
+from swingwatch.ledger.etcd import Etcd
 from swingwatch.ledger.first_centre import may_go_unfenced
 from swingwatch.ledger.gate import Report
 from swingwatch.ledger.members import has_quorum
@@ -440,25 +440,6 @@ async def return_empty(cluster, centre, restarted=()):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("laggard", MAIN)
-async def test_pr3_a_second_centre_that_returns_on_empty_disks_rejoins(tmp_path, laggard):
-    async with two_centres(tmp_path, witness=False) as cluster, cluster.client() as ledger:
-
-        async def have_seen_a_leader():
-            reports = [cluster.keepers[name]._own_report() for name in MAIN]
-            return all(each.votes and each.is_first for each in reports)
-
-        await eventually(have_seen_a_leader)
-        cluster.signal(laggard, signal.SIGSTOP)
-        head = await append_refusals(ledger, 20, batch=5)
-        await return_empty(cluster, BACKUP)
-        assert await ledger.head(timeout_s=120) == head
-        await cluster.voting()
-        head = await append_refusals(ledger, 5)
-        assert head.lost_after is None and await insist(ledger.verify_chain) == head
-
-
-@pytest.mark.slow
 @pytest.mark.parametrize(("empty", "restarted"), [(MAIN, ()), (BACKUP, MAIN[:1])])
 async def test_pr3_a_centre_that_may_lack_records_waits_for_an_operator(tmp_path, empty, restarted):
     centre, kept = ("backup", BACKUP) if empty == MAIN else ("main", MAIN)
@@ -466,7 +447,7 @@ async def test_pr3_a_centre_that_may_lack_records_waits_for_an_operator(tmp_path
         head = await append_refusals(ledger, 5)
         await return_empty(cluster, empty, restarted)
         for name in kept:
-            await complains(cluster, name, "ledger promote")
+            await complains(cluster, name, "disks hold the ledger")
         await cluster.stop(*empty)
         await operate(cluster, "promote", centre, "--fenced")
         assert await ledger.head(timeout_s=120) == head

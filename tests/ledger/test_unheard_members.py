@@ -6,12 +6,14 @@ from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
+from support.archive import eventually
 from support.ledger import live_ledger
 
 from swingwatch.cluster.certificates import certify_all
 from swingwatch.cluster.description import configure
 from swingwatch.config import NodeContext
 from swingwatch.ledger import keeper
+from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.etcd import Etcd
 from swingwatch.ledger.members import has_quorum
 from tests.ledger.test_centres import BACKUP, described
@@ -29,6 +31,7 @@ async def test_xo4_a_witness_that_has_voted_rejoins_through_one_centre(tmp_path,
         return ask(context, [node for node in nodes if not (is_cut and node.name in BACKUP)])
 
     async with live_ledger(tmp_path, config) as cluster, cluster.client() as ledger:
+        await eventually(Disk(cluster.context(witness.name)).founded.exists)
         await cluster.stop(witness.name)
         monkeypatch.setattr(keeper, "ask_keepers", ask_without_backup)
         cluster.start(witness.name)

@@ -75,20 +75,25 @@ class Unrecorded:
         while True:
             await asyncio.sleep(TICK_S)
             record = self._coordinators.unrecorded()
-            if not record or record.window.end == self._end or not has_no_records():
+            if not has_no_records():
                 continue
+            record = record if record and record.window.end != self._end else None
             judged, unlogged = (self.judged, []) if self.judged else begin()
-            if not self.judged:
+            if not self.judged and (record or unlogged):
                 self._resume(judged)
-            self._end, events = record.window.end, list(filter(None, map(self._told, unlogged)))
-            try:
-                events += filter(None, map(self._told, judged.add(record)))
-                self._list(judged)
-            except Exception:  # the alarm for having no records is up in any case
-                log.exception("the alarm rules failed on an unrecorded window")
-                judged.judge.give_up(record)
-            if events:
+            events = list(filter(None, map(self._told, unlogged)))
+            if events := events + (self._judge(judged, record) if record else []):
                 await self.outbox.add(*events)
+
+    def _judge(self, judged: UnattendedAlarms, record: Record) -> list[AlarmEvent]:
+        self._end, events = record.window.end, list[AlarmEvent]()
+        try:
+            events += filter(None, map(self._told, judged.add(record)))
+            self._list(judged)
+        except Exception:  # the alarm for having no records is up in any case
+            log.exception("the alarm rules failed on an unrecorded window")
+            judged.judge.give_up(record)
+        return events
 
     async def hand_over(self, record: Record, now_s: float) -> None:
         """A new record has come. If the log cannot be written even so, the next tries again."""

@@ -10,7 +10,7 @@ from collections.abc import Mapping
 from swingwatch.archive.placement import centres
 from swingwatch.config import ClusterConfig, Node, NodeContext
 from swingwatch.ledger.chain import Unavailable
-from swingwatch.ledger.gate import Report, StartPlan, promotion, superseded
+from swingwatch.ledger.gate import Report
 from swingwatch.ledger.reports import ask_keepers
 
 ASK_EVERY_S = 0.25
@@ -51,33 +51,6 @@ def may_go_unfenced(config: ClusterConfig, centre: str, reports: Mapping[str, Re
         all(_agrees(each, own.first_centre, own.settings_version) for each in reports.values())
         for own in reports.values()
         if own.is_first and (own.first_centre or own.settings_version == naming_version)
-    )
-
-
-def start_beside_empty_centre(
-    config: ClusterConfig, reports: Mapping[str, Report]
-) -> StartPlan | str | None:
-    """None unless every keeper waits, and one of two centres with no witness has only empty disks.
-
-    Each published record is on a disk of the other centre, unless the empty one was promoted or
-    that disk is old. Only keepers of the first centre that have run throughout can rule both out.
-    """
-    members = config.with_role("ledger")
-    if not config.first_centre or [r.phase for r in reports.values()] != ["waiting"] * len(members):
-        return None
-    holders = {node.site for node in members if not reports[node.name].is_empty}
-    kept = {node.name: reports[node.name] for node in members if node.site in holders}
-    if len(holders) != 1 or superseded(reports):
-        return None
-    if isinstance(plan := promotion(kept, accepts_loss=False), str):
-        return None
-    [centre] = holders
-    if all(each.gave_way for each in kept.values()) and may_go_unfenced(config, centre, kept):
-        return plan
-    return (
-        f"only the centre {centre} holds the ledger. If the other has not been promoted since the "
-        "two last worked together, stop it and see `swingwatch ledger promote --help`. If it has, "
-        "see `swingwatch ledger recover --help`"
     )
 
 

@@ -39,7 +39,6 @@ class Report(Struct, kw_only=True):
     stay: str = ""  # random, and new each time that it comes to the gate with etcd stopped
     log: LogEnd | None = None  # as of this stay; None if empty, damaged or half-way through a join
     membership: Membership | None = None  # by that log, as `small_quorums` cuts it
-    gave_way: bool = False  # this keeper saw that log vote, and stopped it only to compare disks
     set_aside: LogEnd | None = None  # of the copy that last voted, if it is half-way through a join
     left_at: LogEnd | None = None  # once it has begun to rejoin: it has voted for no later entry
     # The disk has a copy, but that cannot be read or etcd cannot start. If it gives a log even so,

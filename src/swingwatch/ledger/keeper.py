@@ -30,7 +30,6 @@ from swingwatch.ledger.first_centre import (
     check_none_is_first,
     choice_of,
     may_go_unfenced,
-    start_beside_empty_centre,
 )
 from swingwatch.ledger.founding import ask_stores
 from swingwatch.ledger.gate import (
@@ -98,7 +97,6 @@ class Keeper:
         self._seen_index = 0  # the last that this etcd called committed
         self._witness, self._legacy = Witness(), legacy or Legacy(context)
         self._watched: int | None = None  # the identity of the log that a voter was stopped on
-        self._gave_way_on: int | None = None  # the same, if it was stopped to compare disks
 
     async def run(self) -> None:
         server = await serve_reports(
@@ -258,14 +256,11 @@ class Keeper:
         membership = (
             (await asyncio.to_thread(Log, self.disk.etcd)).membership() if log_end else None
         )
-        left_on, self._gave_way_on = self._gave_way_on, None
-        is_as_left = left_on is not None and left_on == self.disk.identity()
         return replace(
             self.report,
             phase="waiting",
             stay=secrets.token_hex(8),
             log=log_end,
-            gave_way=is_as_left and log_end is not None and 0 < self._seen_index <= log_end.index,
             membership=membership and small_quorums(membership, self._size),
             set_aside=await asyncio.to_thread(self.disk.set_aside_log),
             left_at=left_at,
@@ -357,8 +352,6 @@ class Keeper:
         else:
             recover_from = self.node.name if order.recover else None
             decision = decide(everyone, self._size, recover_from=recover_from, found=order.found)
-            if isinstance(decision, str):
-                decision = start_beside_empty_centre(self.context.config, everyone) or decision
         if isinstance(decision, str):
             return decision
         if decision.kind == "found" and not order.found:
@@ -468,8 +461,6 @@ class Keeper:
                 await asyncio.sleep(POLL_S / 2)
             if health.done():
                 health.result()
-                if time.monotonic() - alive_at_s < UNWATCHED_S and not self._scrub.damage:
-                    self._gave_way_on = identity
             if health.done() or time.monotonic() - alive_at_s > UNWATCHED_S:
                 return False
         except asyncio.CancelledError:

@@ -118,7 +118,7 @@ class AlarmService:
     def _judge_apart(self) -> tuple[UnattendedAlarms, list[AlarmEvent]]:
         apart = UnattendedAlarms(self._judge.evidence.settings, self._names)
         apart.book = self.ahead.book.copy()
-        return apart, self.ahead.unlogged_events()
+        return apart, self.ahead.unlogged_events() if self.silence.has_lasted else []
 
     async def refresh(self) -> None:
         """Reads what other gateways have logged. Raises Unavailable."""
@@ -347,7 +347,7 @@ class AlarmService:
         record, sequence = None, entry.sequence
         try:
             record = decode_record(entry.body)
-            if sequence > self._first_sequence:
+            if sequence > max(self._first_sequence, self._read_sequence):
                 await self.unrecorded.hand_over(record, self._feed.clock.now_s())
             self._judge.see(record, self._age_s(record))
             if may_decide:

@@ -37,7 +37,7 @@ routes = Routes()
 ASK_EVERY_S, ACCOUNTS_EVERY_S = 20.0, 300.0
 LONGEST_NAME = 100
 ALGORITHMS = [family + bits for family in ("RS", "PS", "ES") for bits in ("256", "384", "512")]
-ANSWER_S, CLOCK_SLACK_S = 3.0, 60
+ANSWER_S, REFRESH_S, CLOCK_SLACK_S = 3.0, 120.0, 60
 MOST_BYTES = 1 << 20
 
 
@@ -178,14 +178,20 @@ def _secret(gateway: Gateway) -> str | None:
 
 
 async def _granted(gateway: Gateway, endpoints: Endpoints, **form: str) -> Any:
-    form["client_id"] = _settings(gateway).client_id
-    ways, proof = endpoints.token_endpoint_auth_methods_supported or (), ""
-    if (secret := _secret(gateway)) and ways and "client_secret_post" not in ways:
-        pair = f"{quote_plus(form.pop('client_id'))}:{quote_plus(secret)}"
-        proof = f"Basic {base64.b64encode(pair.encode()).decode()}"
-    elif secret:
-        form["client_secret"] = secret
-    return await _ask(gateway, endpoints.token_endpoint, dict, form, proof)
+    """A provider that lists no ways to take the secret may take it in either."""
+    client, secret = _settings(gateway).client_id, _secret(gateway)
+    ways = endpoints.token_endpoint_auth_methods_supported
+    # A refresh token may be good only once, so an answer that is given up loses its session.
+    within_s = REFRESH_S if "refresh_token" in form else ANSWER_S
+    ask = partial(_ask, gateway, endpoints.token_endpoint, dict, within_s=within_s)
+    if not (secret and ways) or "client_secret_post" in ways:
+        given = await ask(
+            form | {"client_id": client} | ({"client_secret": secret} if secret else {})
+        )
+        if ways or not secret or given.get("error") != "invalid_client":
+            return given
+    pair = f"{quote_plus(client)}:{quote_plus(secret or '')}"
+    return await ask(form, f"Basic {base64.b64encode(pair.encode()).decode()}")
 
 
 async def _claims(
@@ -226,10 +232,15 @@ async def _claims(
 
 
 async def _ask(
-    gateway: Gateway, url: str, shape: Any, form: dict[str, str] | None = None, proof: str = ""
+    gateway: Gateway,
+    url: str,
+    shape: Any,
+    form: dict[str, str] | None = None,
+    proof: str = "",
+    within_s: float = ANSWER_S,
 ) -> Any:
     authority, body = _settings(gateway).authority_file, b""
-    headers, timeout = {"Authorization": proof} if proof else {}, aiohttp.ClientTimeout(ANSWER_S)
+    headers, timeout = {"Authorization": proof} if proof else {}, aiohttp.ClientTimeout(within_s)
     try:
         trust = authority and ssl.create_default_context(cafile=gateway.context.bundle / authority)
         async with aiohttp.ClientSession(

@@ -6,8 +6,9 @@
 
 **Cause.** `struck_pieces` saw only a jump in the errors of prediction, and there are none for 9 s after a gap. A piece with a single usable sample also dated the vote.
 
-**Fix.** Loud ringing in those seconds counts as a blow. A vote's date needs half a piece of usable samples, and [a figure is dated one piece earlier](../ambient-wary-figures.md#the-second-design).
-On 20 new grids, stale figures fell from 34 on 15 grids to none. A fault too small to ring above the load noise is a fall like those of JE4.
+**Fix.** Loud ringing in those seconds counts as a blow. [A figure is dated one piece earlier](../ambient-wary-figures.md#the-second-design).
+A vote's date also needed half a piece of usable samples. With all three changes, on 20 new grids, stale figures fell from 34 on 15 grids to none.
+The last is undone, since it let short gaps end `current` (XM2). On 20 more grids, whose faults were spread through a piece, 3 had a stale figure with or without it. A fault too small to ring above the load noise is a fall like those of JE4.
 
 **Test.** `test_vm1_*` in `tests/estimator/test_ambient_present.py`.
 

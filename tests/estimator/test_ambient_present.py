@@ -2,10 +2,11 @@
 
 import numpy as np
 import pytest
-from support.quiet_grid import MODES_HZ, blow, records, traces
+from support.quiet_grid import MODES_HZ, blow, records, tops_of_a_wandering_mode, traces
 from support.traces import TIMES_S
 
 from swingwatch.estimator.outlooks import OUTLOOK, decode_outlooks, encode_outlooks
+from swingwatch.gateway.modes import FRESH_S
 
 
 def middle(entries):
@@ -89,6 +90,27 @@ def test_the_figure_comes_back_after_a_fault_that_changed_nothing():
 def test_a_figure_is_dated_before_a_gap_that_still_lasts():
     grid = np.where(TIMES_S < 612, traces(0), np.nan)
     assert [mode.describes_until for mode in figures(grid, 624, 660)] == [594] * 5
+
+
+@pytest.mark.slow
+def test_xm1_a_mode_that_moves_far_as_it_falls_is_warned_of():
+    is_after = TIMES_S >= 500
+    grid = traces(0, np.where(is_after, 0.7, 10), middle_hz=np.where(is_after, 0.585, 0.5))
+    listed = (mode for each in records(grid, 440, 720) for mode in (*each.modes, *each.withheld))
+    assert any(mode.fell_from_pct for mode in listed)
+
+
+@pytest.mark.slow
+def test_xm2_figures_stay_current_through_a_gap_of_two_seconds():
+    grid = np.where(abs(TIMES_S - 617) < 1, np.nan, traces(0))
+    for record in records(grid, 566, 680):
+        replaced_at_s = record.window.end + 8
+        assert replaced_at_s - max(mode.describes_until for mode in record.modes) <= FRESH_S
+
+
+@pytest.mark.slow
+def test_xm3_a_poor_mode_whose_frequency_wanders_reads_as_poor():
+    assert any(top < 5 for top in tops_of_a_wandering_mode(0, 0.04, 300))
 
 
 def test_outlooks_are_understood_by_and_from_release_0_7_0():

@@ -4,7 +4,14 @@ import numpy as np
 import pytest
 from support.days import day_warns
 from support.known import xfail_mostly
-from support.quiet_grid import blow, close_pair, records, traces, wandering
+from support.quiet_grid import (
+    blow,
+    close_pair,
+    records,
+    tops_of_a_wandering_mode,
+    traces,
+    wandering,
+)
 from support.scenes import alarms_of
 from support.traces import TIMES_S
 
@@ -73,3 +80,8 @@ def test_vm3_no_poor_figure_is_dated_after_the_switching_that_cured_it():
 def test_vm4_a_faint_forcing_that_wanders_far_is_not_certified_as_a_poor_mode():
     grid = traces(5009, force=wandering(5009, 0.85, 0.95, 0.04))
     assert min(mode.damping_pct for each in records(grid, 480, 700) for mode in each.modes) > 5
+
+
+@xfail_mostly(reason="XM4: a wandering mode is fitted as two, and has no figure")
+def test_xm4_a_poor_mode_whose_frequency_wanders_keeps_its_one_figure():
+    assert len(tops_of_a_wandering_mode(4, 0.03, 500)) == 1

@@ -69,3 +69,9 @@ def records(traces, start_s, stop_s):
             area.refit(end)
         votes = {number: Participant(area.fit.local) for number, area in enumerate(areas)}
         yield solve_in_process("ambient", list(votes), 1, votes).as_record(Window(0, end))
+
+
+def tops_of_a_wandering_mode(seed, by_hz, period_s):
+    grid = traces(seed, 2, middle_hz=0.5 + by_hz * np.sin(2 * np.pi * TIMES_S / period_s))
+    modes = next(records(grid, 900, 901)).modes
+    return [mode.damping_interval_pct[1] for mode in modes if abs(mode.frequency_hz - 0.5) < 0.1]

@@ -141,7 +141,7 @@ def _unheard_pieces(belief: Belief, wary: Belief, is_struck: Flags, weights: Flo
     A gap tells nothing new. A poor damping that a disturbance may have cured keeps its vote, which
     the alarms need, and its date from before.
     """
-    in_gap = (weights[::-1] > 0).cumsum().searchsorted(PIECE_TICKS / 2) // PIECE_TICKS
+    in_gap = np.argmax(weights[::-1] > 0) // PIECE_TICKS
     latest = is_struck[::-1][: ticks(tuning.FRESH_S) // PIECE_TICKS]
     since_blow = (latest.argmax() + 1) * latest.any()
     was_poor = belief.is_poor & (belief.ages_s > PIECE_S * since_blow)
@@ -166,6 +166,8 @@ def _votes(
         if whole.is_mended and (whole.pct < WELL_DAMPED_PCT or not belief.has_dropped[mode]):
             chances, ages_s[mode] = _bell(whole, 0), np.inf  # it wanders too far to track
             hz, margin = whole.hz, poor_odds(chances) - needed
+            # The wary chain takes the wandering for damping, which is no hint of a cure.
+            outlook["wary_pcts"] = np.minimum(outlook["wary_pcts"], whole.pct)
         elif chances[: PCTS.searchsorted(dropped_pct)].sum() > tuning.WEIGHED_CHANCE:
             usual = replace(whole, hz=hz) if belief.has_switched else whole
             gains = weighed(usual, baseline.predictor.shapes[mode])

@@ -25,6 +25,7 @@ FINE_ANGLE_RAD = np.radians(0.01)
 LINE_REACHES = 2  # for which an angle must be straight, to a reach on each side
 THINNING_HZ = 5  # the usual rates are all multiples of this, so their frames meet so often
 THINNING_SHARE = 0.2  # of the variance between a slope and its report. Chance explains far less
+SPIKE_FACTOR = 3  # times its mean offset. One report that far off nominal would decide a fit alone
 SNAP_TOLERANCE = 0.25  # of the time between samples
 
 Singles = NDArray[np.float32]
@@ -200,7 +201,10 @@ def _retimed(angle_rad: Floats, reported: Floats, rate: int) -> Floats:
     with np.errstate(invalid="ignore"):
         errors = np.diff(angle_rad, prepend=np.nan) / (2 * np.pi) - (due + np.roll(due, 1, 1)) / 2
         errors -= np.rint(errors)
-    known, errors = (np.where(np.isnan(errors), 0, own).reshape(shape) for own in (due, errors))
+    offsets = np.nan_to_num(abs(due))
+    usual = offsets.sum(1, keepdims=True) / np.isfinite(due).sum(1, keepdims=True).clip(1)
+    is_unfit = np.isnan(errors) | (offsets > SPIKE_FACTOR * usual)
+    known, errors = (np.where(is_unfit, 0, own).reshape(shape) for own in (due, errors))
     squares = np.einsum("rcs,rcs->rs", known, known) + 1e-18
     shares = np.einsum("rcs,rcs->rs", errors, known) / squares
     shares -= shares.mean(1, keepdims=True)

@@ -2,10 +2,10 @@
 
 import pytest
 from support.alarms import Shift
-from support.records import mode, notice
+from support.records import mode, notice, withheld
 
 from swingwatch.config import NamedMode
-from swingwatch.events.identity import Tracks
+from swingwatch.events.identity import Fix, Tracks
 from swingwatch.events.words import describe_event
 from swingwatch.gateway.alarms.grid import grid_of
 from swingwatch.record import Claim, Source
@@ -206,3 +206,12 @@ def test_one_liar_cannot_confirm_a_size_in_voltage():
     swing = notice("sustained", 0.7, 6, claims=claims, confirmed_mhz=6, amplitude_voltage_pct=9.0)
     said = Shift().windows(10, swing, hostile_budget=1)
     assert sorted(said) == ["raised sustained alert", "raised unconfirmed alert"]
+
+
+@pytest.mark.parametrize(("steady", "name"), [(True, None), (False, "Mode 1")])
+def test_xk4_a_steady_swing_does_not_take_the_name_of_the_mode_beneath_it(steady, name):
+    shift, tracks = Shift(), Tracks()
+    tracks.apply(Fix(1, "natural", 0.7, 0))
+    shift.windows(10, notice("sustained", 0.7, 30), withheld(0.7, 30, (-0.1, 0.2), steady=steady))
+    (swing,) = grid_of(shown(shift), shift.judge.evidence, tracks, [], {}, shift.end).swings
+    assert swing.name == name

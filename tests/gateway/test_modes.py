@@ -167,3 +167,26 @@ def test_vx6_a_faint_tail_whose_model_fails_leaves_no_warning():
     recent.add(record(9998), [])
     (known,) = known_modes(recent, 10_000, recent.newest.get)
     assert not known.answer.warns
+
+
+UNDAMPED = replace(withheld(backed=(-0.1, 0.2)), reason="forced_or_undamped")
+STEADY = replace(UNDAMPED, steady=True)
+
+
+@pytest.mark.parametrize(
+    ("tone", "is_current"), [(mode(damping=0, kind="forced"), True), (STEADY, False)]
+)
+def test_xk4_a_tone_does_not_speak_for_the_mode_beneath_it(tone, is_current):
+    recent = Recent(GatewaySettings())
+    recent.add(record(NOW - 50, mode(damping=6)), [1])
+    recent.add(record(NOW - 4, UNDAMPED), [])
+    recent.add(last := record(NOW - 2, tone), [2] * len(last.modes))
+    (own,) = (m for m in known_modes(recent, NOW, recent.newest.get) if m.kind == "natural")
+    assert (own.answer.damping_pct, own.answer.warns, own.is_current) == (6, False, is_current)
+
+
+@pytest.mark.parametrize("warning", [withheld(backed=(1, 3)), replace(FALLING, falling_from_pct=4)])
+def test_a_steady_swing_does_not_take_back_a_modes_own_warning(warning):
+    healthy = record(NOW - 50, mode(damping=8))
+    now = answer(healthy, record(NOW - 20, warning), record(NOW - 2, STEADY))
+    assert now.warns and now.damping_range_pct == warning.damping_range_pct

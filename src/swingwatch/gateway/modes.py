@@ -10,7 +10,14 @@ from msgspec.structs import replace
 from swingwatch.alarms.rules import level_by_damping, settings_at
 from swingwatch.config import GatewaySettings
 from swingwatch.events.identity import Kind
-from swingwatch.gateway.recent import KEPT_S, PublishedMode, Recent, WithheldMode, is_vague
+from swingwatch.gateway.recent import (
+    KEPT_S,
+    PublishedMode,
+    Recent,
+    WithheldMode,
+    is_vague,
+    steady_hz,
+)
 from swingwatch.record import Mode, Record, Series, Window
 from swingwatch.swing import WELL_DAMPED_PCT, same_swing
 
@@ -58,8 +65,12 @@ def known_modes(
         is_current = bool(now.age_s <= FRESH_S and recent.has_samples and current("window"))
         if now.series == "ambient":
             is_current &= bool((record := current("ambient")) and record.window == now.window)
-        return KnownMode(mode_id, own, now, newest.mode.kind if newest else "natural", is_current)
+        kind = newest.mode.kind if newest else "natural"
+        if kind == "natural" and not now.warns:  # a steady swing may be this mode, undamped by now
+            is_current &= not any(same_swing(now.frequency_hz, hz) for hz in steady)
+        return KnownMode(mode_id, own, now, kind, is_current)
 
+    steady = steady_hz(current("window"))
     readings, answers = recent.readings(), dict[int, list[Answer]]()
     for mode_id, by_series in readings.items():
         own = list(by_series.items())
@@ -83,10 +94,15 @@ def known_modes(
 
 
 def _withheld(recent: Recent, now_s: float) -> Iterator[Answer]:
-    """Those of the newest records, and the earlier windows' warnings."""
+    """Those of the newest records, and the earlier windows' warnings. A steady swing may be a
+    tone, whose range says nothing of the mode beneath it."""
     for series, record in recent.newest.items():
         excluded = [exclusion.area for exclusion in record.excluded]
-        listed = [WithheldMode(record.window, each, excluded) for each in record.withheld]
+        listed = [
+            WithheldMode(record.window, each, excluded)
+            for each in record.withheld
+            if not each.steady
+        ]
         if series == "window":
             listed += (each for each in recent.warnings if each.window != record.window)
         for each in listed:

@@ -154,6 +154,12 @@ class Recent:
             if 0 < abs(later_s := window.end - each.window.end) < KEPT_S
             and not (later_s > 0 and any(same_swing(each.mode.frequency_hz, hz) for hz in safe_hz))
         )
+        tones_hz = steady_hz(record) + [m.frequency_hz for m in record.modes if m.kind == "forced"]
+        others = (
+            each
+            for each in others
+            if each.window.end > window.end or not _may_be_of(tones_hz, each.mode)
+        )
         kept: list[WithheldMode] = []
         for each in sorted((*own, *others), key=lambda each: -each.window.end):
             newer = (other.mode for other in kept if other.window != each.window)
@@ -205,9 +211,18 @@ def _reads_poor(mode: Mode | Withheld) -> bool:
 
 
 def _is_news(mode: Withheld) -> bool:
-    return mode.may_be_poorly_damped and not is_vague(
-        mode.reason, mode.damping_range_pct, mode.amplitude_mhz
-    )
+    is_tail = is_vague(mode.reason, mode.damping_range_pct, mode.amplitude_mhz)
+    return mode.may_be_poorly_damped and not (is_tail or mode.steady)
+
+
+def steady_hz(record: Record | None) -> list[float]:
+    return [each.frequency_hz for each in record.withheld if each.steady] if record else []
+
+
+def _may_be_of(tones_hz: list[float], mode: Withheld) -> bool:
+    """A reading that shows a decay, or a fall from one, is a mode's own."""
+    decays = (mode.falling_from_pct or (mode.damping_range_pct or (0, 0))[0]) > 0
+    return not decays and any(same_swing(mode.frequency_hz, hz) for hz in tones_hz)
 
 
 def _row(record: Record, mode_ids: Sequence[int | None], settings: GatewaySettings) -> Row:

@@ -85,6 +85,7 @@ def grid_of(
     others = (s for s in swings if s.confirmed and s.series == "window" and s.id not in alarmed)
     calm = [_of_swing(each) for each in others if each.is_event() and each.last in each.recent]
     entries += sorted(calm, key=lambda each: -Size.of(each).scale)
+    tones = {swing.id for swing in swings if swing.totals.is_tone(swing.last)}
     for each in entries:
         if (age_s := now_s - each.end) >= STALE_S[each.series]:
             each.figures_age_s = round(age_s, 1)
@@ -93,6 +94,8 @@ def grid_of(
         has_size = each.amplitude_mhz is not None and each.frequency_hz  # an island need not swing
         each.size = size_words(Size.of(each)) if has_size else ""
         each.source_reason = source_reason(each.source_areas, each.source)
+        if each.kind == "sustained" and each.event in tones:
+            continue  # it is not known to be the mode that lies there
         kind: Literal["natural", "forced"] = "forced" if each.kind == "forced" else "natural"
         if each.confirmed and (mode_id := tracks.nearest(kind, hz := each.frequency_hz or 0)):
             each.mode_id, each.name = mode_id, name_of(mode_id, kind, hz, modes)

@@ -21,3 +21,9 @@ def test_uw28_a_ringdown_is_held_under_its_named_modes_own_limit(hz, is_held):
     named = NamedMode(name="North", from_hz=0.2, to_hz=0.4, alert_below_pct=10)
     found = event(kind="ringdown", frequency_hz=hz, damping_pct=6.4)
     assert is_worth_holding(found, GatewaySettings(modes=[named])) == is_held
+
+
+@pytest.mark.parametrize(("most_pct", "is_held"), [(3.9, True), (6.0, False)])
+def test_xk5_a_ringdown_that_has_fallen_is_held_by_its_range(most_pct, is_held):
+    found = event(kind="ringdown", frequency_hz=0.3, damping_range_pct=(0, most_pct))
+    assert is_worth_holding(found, GatewaySettings()) == is_held

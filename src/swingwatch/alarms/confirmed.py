@@ -182,12 +182,14 @@ def _is_older_name(event: str | None, own: str | None, first_end: int) -> bool:
 
 
 def _may_still_grow(alarm: Alarm, said: Statement, evidence: Evidence) -> bool:
-    """Windows that hold a gap or a fault call a growing swing steady, so that must last."""
+    """Windows that hold a gap or a fault call a growing swing steady, so that must last, unless a
+    model has found it so."""
     if (alarm.kind, said.kind) != ("growing", "sustained") or is_new_source(alarm, said):
         return False
     found = (f for look in islice(evidence.seeing(), HOLD_S // STEP_S) for f in look.backing(alarm))
     has_leapt = exceeds(said.size, alarm.size, DISPUTED_FACTOR, evidence.settings)
-    return not has_leapt and any(each.kind == "growing" for each in found)
+    is_open = not (has_leapt or evidence.is_of_tone(said))
+    return is_open and any(each.kind == "growing" for each in found)
 
 
 def _is_news(alarm: Alarm, said: Statement, evidence: Evidence) -> bool:

@@ -20,6 +20,8 @@ from swingwatch.alarms.rules import (
     RULES,
     SWING_KINDS,
     Level,
+    level_by_damping,
+    settings_at,
 )
 from swingwatch.alarms.shelf import Shelf
 from swingwatch.arrays import WINDOW_S
@@ -194,7 +196,8 @@ def standing_damping(alarm: Statement, evidence: Evidence) -> tuple[Ground | Non
     look, newest = poor[0]
     since = look.window.end - WINDOW_S  # an average that predates a ringdown cannot overrule it
     news = sum(each.series == look.series or each.window.start >= since for each in better)
-    if news >= RECORDS_TO_CLEAR or (look.series == "window" and len(poor) < newest.windows):
+    lacking = newest.windows - len(poor) if look.series == "window" else 0
+    if news >= RECORDS_TO_CLEAR or (lacking > 0 and _sunk(newest, evidence) < lacking):
         return None, news >= RECORDS_TO_CLEAR
     holds = max(each.holds for _, each in poor[:RECORDS_TO_CLEAR])
     if alarm.kind != "low_damping":
@@ -203,6 +206,15 @@ def standing_damping(alarm: Statement, evidence: Evidence) -> tuple[Ground | Non
         raised = [each.raises for _, each in poor[:RECORDS_TO_CLEAR]]
         holds = min(holds, max(*raised, _level_reached(run, evidence)))
     return Ground(NONE, holds, _of_reading(look, newest, evidence)) if holds else None, False
+
+
+def _sunk(poor: Finding, evidence: Evidence) -> int:
+    """How many readings of its ringdown were poor too, and were withheld only for a fall."""
+    found = (f for look in evidence.newest_first("window") for f in look.findings if f.holds)
+    own = (f for f in found if same_place(f.hz, poor.hz) and abs(f.end - poor.end) <= RINGDOWN_S)
+    limits = settings_at(poor.sighting.frequency_hz, evidence.settings)
+    figures_pct = (each.sighting.falling_from_pct for each in own)
+    return sum(pct is not None and level_by_damping(pct, limits) > NONE for pct in figures_pct)
 
 
 def _may_be_tone(reading: Reading) -> bool:

@@ -108,6 +108,7 @@ class Totals(Struct):
     peak: Peak | None = None
     forced_peak: Peak | None = None  # of `as_tone`, so without the faults that rang beside it
     sharpest: Sighting | None = None
+    sunk: Sighting | None = None  # the lowest of those that only signs of a fall withhold
     harmonics: list[int] = []
     namings: list[Naming] = []  # the newest
     source: Naming | None = None  # the newest that enough others bore out
@@ -143,6 +144,7 @@ class Totals(Struct):
         self.sharpest = min(
             (s for s in fitted if s.damping_range_pct), key=uncertainty, default=None
         )
+        self._keep_sunk(*sightings)
         self.harmonics = sorted({*self.harmonics, *(n for s in sightings for n in s.harmonics)})
         reporting = (area for each in sightings if not each.confirmed for area in each.areas)
         self.reporters = sorted({*self.reporters, *reporting})
@@ -170,6 +172,7 @@ class Totals(Struct):
         self.forced_peak = _joined(self.forced_peak, other.forced_peak)
         fitted = filter(None, (self.sharpest, other.sharpest))
         self.sharpest = min(fitted, key=uncertainty, default=None)
+        self._keep_sunk(other.sunk)
         self.harmonics = sorted({*self.harmonics, *other.harmonics})
         self.reporters = sorted({*self.reporters, *other.reporters})
         if other.source:
@@ -178,6 +181,18 @@ class Totals(Struct):
             for each in sorted(named, key=lambda each: each.end):
                 self._name(each)
         self._weigh(other.namings)
+
+    def _keep_sunk(self, *sightings: Sighting | None) -> None:
+        own = (each for each in (self.sunk, *sightings) if each and not each.is_harmonic)
+        falling = (each for each in own if each.falling_from_pct is not None)
+        self.sunk = min(falling, key=lambda each: (_range_pct(each)[1], each.end), default=None)
+
+    def _told_fit(self) -> Sighting | None:
+        """The sharpest, unless the damping has since fallen under all that it allows."""
+        best, sunk = self.sharpest, self.sunk
+        if best and sunk and sunk.end > best.end and _range_pct(sunk)[1] < _range_pct(best)[0]:
+            return sunk
+        return best
 
     def _add_island(self, areas: list[int], offset_mhz: float | None) -> None:
         self.islanded = list(dict.fromkeys(self.islanded + areas))
@@ -294,9 +309,10 @@ class Totals(Struct):
     def as_event(self, event_id: str, start: int, confirmed: bool) -> Event:
         """The event has no end yet. A tone has no damping, whatever was read as it began."""
         kind, is_tone, peak = self.kind(), self.is_told_as_tone(), self._told_peak()
-        sharpest = None if is_tone else self.sharpest
-        certified = sharpest if self.is_certified() else None
-        placed = self.tones[-1] if is_tone else certified or peak.sighting
+        sharpest = None if is_tone else self._told_fit()
+        certified = sharpest if sharpest and sharpest.damping_pct is not None else None
+        fit = self.sharpest if self.is_certified() else None
+        placed = self.tones[-1] if is_tone else fit or peak.sighting
         areas = peak.sighting.areas
         areas = areas[:MOST_CONFIRMED_AREAS] if confirmed else [*areas, *self.reporters]
         return Event(
@@ -333,8 +349,12 @@ def present_size(sighting: Sighting) -> tuple[bool, float]:
 
 def uncertainty(sighting: Sighting) -> tuple[bool, float]:
     """A sort key: certified dampings first, and then the narrowest."""
-    low, high = sighting.damping_range_pct or (-100, 100)
+    low, high = _range_pct(sighting)
     return sighting.damping_pct is None, high - low
+
+
+def _range_pct(sighting: Sighting) -> tuple[float, float]:
+    return sighting.damping_range_pct or (-100, 100)
 
 
 def _peak_of(seen: Sighting) -> Peak:

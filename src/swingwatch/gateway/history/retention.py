@@ -36,9 +36,14 @@ class WantedHold(NamedTuple):
 
 def is_worth_holding(event: Event | Sighting, settings: GatewaySettings) -> bool:
     """Well-damped ringdowns and faint ambient peaks come every day, and their records will do."""
-    if event.kind in DANGEROUS or event.damping_pct is None:
+    pct = event.damping_pct
+    if pct is None and isinstance(event, Sighting):
+        pct = event.falling_from_pct
+    elif pct is None and event.kind == "ringdown" and event.damping_range_pct:  # it has fallen
+        pct = event.damping_range_pct[1]
+    if event.kind in DANGEROUS or pct is None:
         return event.kind in DANGEROUS
-    return bool(level_by_damping(event.damping_pct, settings_at(event.frequency_hz, settings)))
+    return bool(level_by_damping(pct, settings_at(event.frequency_hz, settings)))
 
 
 def holds_of(event: Event, now_s: float, retention_s: float) -> Iterator[WantedHold]:

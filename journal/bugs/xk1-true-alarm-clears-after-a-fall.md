@@ -1,0 +1,21 @@
+# XK1: a true alarm of low damping clears with no better reading
+
+**Found by** the model that tested the fixes to kinds of swings and to withholding.
+
+**How it shows.** A mode fell for good from 6.1% to 2.6% during a ringdown. Its alarm cleared 30 s after the last reading, of 2.4%. Release 0.7.0 kept it up.
+
+**Cause.** Readings that sink are withheld, and `_is_measured` in `alarms/grounds.py` does not count their figures. Too few poor readings are left for the damping to stand. The fix of [JE43](je43-burst-leaves-a-false-alarm.md) relies on that.
+
+**Measured.** On 100 lasting falls, 7 of the 73 alarms that stood before readings that sink were withheld no longer do. Six clear, among them an emergency for a mode of 1.8%. One never rises, as its withheld range ends at 5.0% where its interval ended at 4.86%.
+
+**Fixed in part.** Once one poor reading of a ringdown is published, its poor withheld figures count towards the three that make a damping stand. The same records of 60 lasting falls and 60 bursts on healthy grids were judged in each way. The choice was made on these grids.
+
+| Withheld readings that count | True alarms that stand, of 54 raised | False alarms that stand, of 18 raised |
+|---|---|---|
+| None | 44 | 4 |
+| Those whose whole range is poor | 49 | 5 |
+| **Those whose figure is poor** | 50 | 6 |
+
+**Still open.** If every poor reading is withheld, the alarm ends with its swing, or in the one case above never rises. Two of the four that still clear stood before readings that sink were withheld. A burst gives such readings too. The withholding is kept, since it halves the wrong figures after second disturbances.
+
+**Tests.** `test_xk1_*` in `tests/offline/test_falls_and_steady_tones.py` passes. The one in `tests/known/test_withheld_falls.py` is expected to fail.

@@ -6,4 +6,6 @@
 
 **Cause.** The fix of JE47, `_split`, takes the two places where the mode has been for two modes, and the votes part.
 
-**Test.** `test_xm4_*` in `tests/known/test_ambient.py`.
+**Fix.** It is partly open. With XM3's fix, all 37 records have a figure, and an alarm is raised. 26 still list two modes, where 0.7.0 did in 12.
+
+**Test.** `test_xm4_*` in `tests/known/test_ambient.py` and `tests/estimator/test_ambient_present.py`.

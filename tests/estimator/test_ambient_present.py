@@ -113,6 +113,11 @@ def test_xm3_a_poor_mode_whose_frequency_wanders_reads_as_poor():
     assert any(top < 5 for top in tops_of_a_wandering_mode(0, 0.04, 300))
 
 
+@pytest.mark.slow
+def test_xm4_a_poor_mode_whose_frequency_wanders_keeps_its_one_figure():
+    assert len(tops_of_a_wandering_mode(4, 0.03, 500)) == 1
+
+
 def test_outlooks_are_understood_by_and_from_release_0_7_0():
     ours = np.zeros(3, OUTLOOK)
     ours["was_pct"], ours["phases"], ours["wary_pcts"] = (7, 8, 9), 200, (4, 5)

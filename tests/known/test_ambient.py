@@ -4,14 +4,7 @@ import numpy as np
 import pytest
 from support.days import day_warns
 from support.known import xfail_mostly
-from support.quiet_grid import (
-    blow,
-    close_pair,
-    records,
-    tops_of_a_wandering_mode,
-    traces,
-    wandering,
-)
+from support.quiet_grid import blow, close_pair, records, traces, wandering
 from support.scenes import alarms_of
 from support.traces import TIMES_S
 
@@ -82,6 +75,8 @@ def test_vm4_a_faint_forcing_that_wanders_far_is_not_certified_as_a_poor_mode():
     assert min(mode.damping_pct for each in records(grid, 480, 700) for mode in each.modes) > 5
 
 
-@xfail_mostly(reason="XM4: a wandering mode is fitted as two, and has no figure")
-def test_xm4_a_poor_mode_whose_frequency_wanders_keeps_its_one_figure():
-    assert len(tops_of_a_wandering_mode(4, 0.03, 500)) == 1
+@xfail_mostly(reason="XM4: a wandering mode is fitted as two")
+def test_xm4_a_poor_mode_whose_frequency_wanders_is_listed_once():
+    grid = traces(6, 2, middle_hz=0.5 + 0.03 * np.sin(2 * np.pi * TIMES_S / 500))
+    for record in records(grid, 800, 880):
+        assert sum(abs(m.frequency_hz - 0.5) < 0.1 for m in (*record.modes, *record.withheld)) == 1

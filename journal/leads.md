@@ -59,3 +59,29 @@ The plans `witness`, `storm`, `no-witness` and `chores` ran at 40 areas, with th
 - After steps of the leader's clock, an estimate that was 1.7 s old came as `late`.
 - In `no-witness`, one gateway broke the rule for `no_records` in four looks, a tone was published as a mode of 0.15% in one window, and a promotion took 20.5 s.
 - `ems-time` fired three times, and `ems-flags` twice.
+
+
+## From the testers of the second batch of fixes
+
+Models read or saw each of these once, and none was repeated.
+
+- `promote --fenced` went ahead from a disk with 4 records, although three keepers reported 41, and failed after 60 s.
+- `status --wait --not-yet` takes a node that does not tell its version for one that has the new one.
+- `_plan` could found a ledger just after another keeper has learnt of a history.
+- A liar that keeps an unconfirmed event going for 30 minutes may leave a later honest swing unheld. One that is named around an event's peak may stay its first source.
+- After a handover between plants, a running event and its alarm name different sources.
+- A first backup with no ledger that is cut short saves no authority, so another cluster could add to it.
+- The console reads a mode's shape by today's areas, and its Waveforms view refuses a removed area.
+- A held ambient warning is forgotten at any record that does not list its mode.
+- Stray rows in a COMTRADE configuration lose its time code, and a multiplier of NaN loses a swing with no word.
+- A new limit on a long, busy ledger may hold up a gateway's alarms for some seconds.
+
+## Verdicts on the arguments that no fix is possible
+
+Each was judged by a model that had not written it.
+
+| Verdict | Bugs |
+|---|---|
+| Agreed | AD30, AD58, JS18, and JS7 for any automatic rule |
+| Agreed in part | AD54 (a ledger could vouch for a disk), AD59 (a restart of the process is a choice), CL6 (a revision could withdraw), JS5, JS6 (only after a reboot), JS11 (an optional hash would help), FC3, PR3 (`founded/` could tell) |
+| The bound is right, but does not excuse what is left | JE1, JE4, JE42 |

@@ -6,6 +6,6 @@
 
 **Cause.** RB5's fix and its test cover only the log. `claim` in `cluster/presence.py` still opens the node's lock for writing.
 
-**Fix.** A node opens its lock for reading, and holds it shared. Claims take turns under a second kind of lock, so that only one finds the name free. It costs nothing.
+**Fix.** On a read-only disk, a node takes a shared lock, and then checks that nobody else has one. Doing that always, in turns under `flock`, was dropped since NFS refuses that on a file that is open for reading.
 
 **Test.** `test_xo6_*` in `tests/cluster/test_unwritable_log.py`.

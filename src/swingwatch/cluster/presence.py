@@ -1,8 +1,10 @@
 """Who is running in a cluster's folder. Kernel locks tell, so no pid is ever stale."""
 
+import errno
 import fcntl
 import os
 import struct
+from contextlib import suppress
 from pathlib import Path
 
 _FLOCK = struct.Struct("hhqqi4x")  # type, whence, start, length, pid
@@ -12,15 +14,18 @@ def claim(root: Path, name: str) -> bool:
     """Holds `name` until this process ends. False if another process holds it."""
     path = _lock_path(root, name)
     path.parent.mkdir(parents=True, exist_ok=True)
-    # A disk that has turned read-only allows only a shared lock, so claims take turns to look.
-    descriptor = os.open(path, os.O_RDONLY | os.O_CREAT, 0o644)
-    fcntl.flock(descriptor, fcntl.LOCK_EX)
-    if _holder_of(descriptor) is not None:
-        os.close(descriptor)
-        return False
-    fcntl.lockf(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
-    fcntl.flock(descriptor, fcntl.LOCK_UN)
-    return True
+    try:
+        descriptor, kind = os.open(path, os.O_RDWR | os.O_CREAT, 0o644), fcntl.LOCK_EX
+    except OSError as error:
+        if error.errno != errno.EROFS:
+            raise
+        descriptor, kind = os.open(path, os.O_RDONLY), fcntl.LOCK_SH  # all that such a disk allows
+    with suppress(BlockingIOError, PermissionError):
+        fcntl.lockf(descriptor, kind | fcntl.LOCK_NB)
+        if _holder_of(descriptor) is None:
+            return True
+    os.close(descriptor)
+    return False
 
 
 def holder(root: Path, name: str) -> int | None:

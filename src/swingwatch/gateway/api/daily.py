@@ -38,7 +38,8 @@ async def report(gateway: Gateway, day: date | None = None, timezone: str = "UTC
     midnight = datetime.combine(day, time(), zone)
     from_s, to_s = int(midnight.timestamp()), min(int((midnight + timedelta(1)).timestamp()), now_s)
     with suppress(UserError, Busy):  # the page says how many periods were looked at
-        await gateway.survey.catch_up()
+        if await gateway.survey.catch_up():  # the first pass may only find that samples came late
+            await gateway.survey.catch_up()
     # Asked for apart, so that routine events and liars' cannot push the dangerous ones out.
     every = Query(from_s, to_s, MOST_EVENTS, get_args(Kind))
     confirmed = every._replace(only_confirmed=True)

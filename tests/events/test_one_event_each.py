@@ -146,3 +146,16 @@ def test_uw29_the_emergency_gives_each_island_its_offset_and_none_is_called_unco
     assert {each.kind for each in alarms} == {"split"}
     assert "-300 mHz" in alarms[-1].text and "0.0 mHz" not in alarms[-1].text
     assert "+500 mHz from the rest: area 0, area 1." in alarms[-1].text
+
+
+def test_xe1_two_modes_that_were_certified_in_turn_keep_their_own_events():
+    second = withheld(0.907, 46, (2, 9))
+    records = windows(
+        [mode(0.855, 7.5, 1.5, 71), notice("oscillating", 0.864, 37)],
+        [withheld(0.855, 68), notice("oscillating", 0.862, 30)],
+        [withheld(0.855, 65), notice("oscillating", 0.869, 24)],
+        [second, notice("oscillating", 0.865, 6)],
+        [second, notice("oscillating", 0.881, 4)],
+        *[[mode(0.906, 5.4, amplitude=19)]] * 3,
+    )
+    assert [each.damping_pct for each in find_events(records)] == [7.5, 5.4]

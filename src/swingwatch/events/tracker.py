@@ -10,6 +10,7 @@ from contextlib import contextmanager
 from copy import deepcopy
 from functools import partial
 from itertools import pairwise, permutations
+from statistics import median
 
 import msgspec
 from msgspec import Struct
@@ -124,8 +125,10 @@ class Swing(Struct, kw_only=True, eq=False):
         ):
             return False
         own, others = self._fits_hz(), other._fits_hz()
-        is_there = all(same_swing(hz, other.frequency_hz) for hz in own.values())
-        return is_there and len(others) >= max(1, len(own)) and own.keys().isdisjoint(others)
+        if len(others) < max(1, len(own)) or not own.keys().isdisjoint(others):
+            return False
+        fitted_hz = median(others.values())  # notices can lead its own frequency between two modes
+        return all(same_swing(hz, fitted_hz) for hz in own.values())
 
     def _fits_hz(self) -> dict[int, float]:
         said = (each for own in self.recent.values() for each in own)

@@ -1,0 +1,62 @@
+"""Events, reports and `watch` should tell each swing and sensor as it was."""
+
+import time
+
+import numpy as np
+import pytest
+from support import pmu
+from support.known import xfail_always, xfail_live
+from support.records import mode, notice, record
+
+from swingwatch.alarms.judge import alarm_events
+from swingwatch.cli.terminal import Terminal
+from swingwatch.config import GatewaySettings
+from swingwatch.events import find_events
+from swingwatch.gateway.follow import Published
+from swingwatch.protocol.timing import latest_end
+from tests.events.test_one_event_each import forcing
+from tests.events.test_tracker import calm, windows
+from tests.gateway.test_reports_of_the_past import shares_of_the_first_period
+from tests.gateway.test_survey import surveyed  # noqa: F401
+
+
+@xfail_always(reason="XE2: a later source is charged with an unnamed peak")
+def test_xe2_a_plant_is_not_charged_with_a_burst_from_before_it_began():
+    burst = [[notice("sustained", 0.72, 27)]] * 5
+    events = find_events(windows(*burst, *calm(3), *[forcing(9, 0.72, 7)] * 25))
+    assert [each.peak_mhz for each in events if each.source_areas] == [7]
+
+
+@xfail_always(reason="XE3: a fault just after a forcing is counted into it")
+def test_xe3_a_plant_is_not_charged_with_a_fault_5_s_after_it_stopped():
+    fading = [[notice("sustained", 0.575, mhz)] for mhz in (8, 6, 4)]
+    fit = mode(0.575, 2, 0.1, 45)
+    ringing = [[fit, notice("poorly_damped", 0.575, 45 * 0.87**n)] for n in range(20)]
+    records = windows(*[forcing(5, 0.575, 9)] * 20, *fading, *ringing)
+    records[22].reason = "disturbance_in_progress"
+    assert [each.peak_mhz for each in find_events(records) if each.source_areas] == [9]
+
+
+@pytest.mark.slow
+@xfail_live(reason="XE4: a spiking PMU counts as available")
+async def test_xe4_a_spiking_pmu_is_not_fully_available(surveyed):  # noqa: F811
+    def runs_of(area, from_s, to_s):
+        noise = np.random.default_rng(from_s).standard_normal((3, 30 * (to_s - from_s)))
+        hz, config = 60 + 0.0005 * noise, pmu.configuration()
+        hz[1, 15::30] += 0.2
+        return [pmu.run_of(config, pmu.frames(config, from_s, to_s, 0, frequency_hz=hz))]
+
+    surveyed.stores.runs_of = runs_of
+    shares = await shares_of_the_first_period(surveyed)
+    assert shares["PMU 1"] < 0.99 < shares["PMU 0"]
+
+
+@xfail_always(reason="XE5: a replayed window gets a level that came later")
+def test_xe5_a_window_from_before_an_escalation_does_not_get_its_level(capsys):
+    now = latest_end(time.time())
+    sizes = {end: 8 if end < now - 40 else 68 for end in range(now - 120, now, 2)}
+    records = [record(end, notice("sustained", 1.25, mhz)) for end, mhz in sizes.items()]
+    *_, change = alarm_events(records, GatewaySettings(), {})
+    (terminal := Terminal(is_json=False)).show_alarms([change.alarm])
+    terminal.show(Published(records[30], b"", 1, "", 0.0))
+    assert "EMERGENCY" not in capsys.readouterr().out.splitlines()[-1]

@@ -52,6 +52,7 @@ class Marks:
                         self._peers.wants_to_be_alone = False
                         await self._remove_own_mark()
                     else:
+                        self._peers.wants_to_be_alone = True
                         await self._etcd.range(self._key)
                         self._note_answer()
                         if not self._store.is_alone and self._has_listened():
@@ -93,7 +94,6 @@ class Marks:
         )
 
     async def _mark_the_others(self) -> None:
-        self._peers.wants_to_be_alone = True
         if self._informed_at:
             await self._remove_mark(self._informed_at)
         marks = [put(keys.behind(each.node.name), b"") for each in self._others]

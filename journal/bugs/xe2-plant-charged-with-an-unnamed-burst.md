@@ -6,4 +6,8 @@
 
 **Cause.** `Totals._source_at_peak` in `events/event.py` takes the first source that was last named after the peak, however much later it was first named.
 
-**Test.** `test_xe2_*` in `tests/known/`.
+**Fix.** When a swing first gets a source, and has been under half of its peak in all the windows that named it, those windows become a new event. That happens at most once to a swing, so a liar that names itself cannot cut it into pieces.
+
+**Cost.** One plant that forces loudly for too short a time to be named, and then goes on at under half the size, gets two events. The first names nobody.
+
+**Test.** `test_xe2_*` in `tests/events/test_one_event_each.py`.

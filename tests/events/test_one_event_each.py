@@ -159,3 +159,29 @@ def test_xe1_two_modes_that_were_certified_in_turn_keep_their_own_events():
         *[[mode(0.906, 5.4, amplitude=19)]] * 3,
     )
     assert [each.damping_pct for each in find_events(records)] == [7.5, 5.4]
+
+
+def test_xe2_a_plant_is_not_charged_with_a_burst_from_before_it_began():
+    burst = [[notice("sustained", 0.72, 27)]] * 5
+    events = find_events(windows(*burst, *calm(3), *[forcing(9, 0.72, 7)] * 25))
+    assert [each.peak_mhz for each in events if each.source_areas] == [7]
+    assert [each.peak_mhz for each in events] == [27, 7]
+
+
+def test_xe3_a_plant_is_not_charged_with_a_fault_5_s_after_it_stopped():
+    fading = [[notice("sustained", 0.575, mhz)] for mhz in (8, 6, 4)]
+    fit = mode(0.575, 2, 0.1, 45)
+    ringing = [[fit, notice("poorly_damped", 0.575, 45 * 0.87**n)] for n in range(20)]
+    records = windows(*[forcing(5, 0.575, 9)] * 20, *fading, *ringing)
+    records[22].reason = "disturbance_in_progress"
+    assert [each.peak_mhz for each in find_events(records) if each.source_areas] == [9]
+    assert [(each.peak_mhz, each.damping_pct) for each in find_events(records)][1:] == [(45, 2)]
+    alarms = [each.alarm for each in alarm_events(records, GatewaySettings(), {})]
+    assert max(each.amplitude_mhz for each in alarms if each.source_areas) == 9
+
+
+def test_xe3_a_fault_that_a_forcing_has_outlasted_does_not_cut_its_dying_end_off():
+    dying = [[notice("poorly_damped", 0.575, 20 * 0.9**n)] for n in range(15)]
+    records = windows(*[forcing(5, 0.575, 20)] * 40, *dying)
+    records[10].reason = "disturbance_in_progress"
+    assert [each.source_areas for each in find_events(records)] == [[5]]

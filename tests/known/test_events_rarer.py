@@ -6,35 +6,15 @@ import numpy as np
 import pytest
 from support import pmu
 from support.known import xfail_always, xfail_live
-from support.records import mode, notice, record
+from support.records import notice, record
 
 from swingwatch.alarms.judge import alarm_events
 from swingwatch.cli.terminal import Terminal
 from swingwatch.config import GatewaySettings
-from swingwatch.events import find_events
 from swingwatch.gateway.follow import Published
 from swingwatch.protocol.timing import latest_end
-from tests.events.test_one_event_each import forcing
-from tests.events.test_tracker import calm, windows
 from tests.gateway.test_reports_of_the_past import shares_of_the_first_period
 from tests.gateway.test_survey import surveyed  # noqa: F401
-
-
-@xfail_always(reason="XE2: a later source is charged with an unnamed peak")
-def test_xe2_a_plant_is_not_charged_with_a_burst_from_before_it_began():
-    burst = [[notice("sustained", 0.72, 27)]] * 5
-    events = find_events(windows(*burst, *calm(3), *[forcing(9, 0.72, 7)] * 25))
-    assert [each.peak_mhz for each in events if each.source_areas] == [7]
-
-
-@xfail_always(reason="XE3: a fault just after a forcing is counted into it")
-def test_xe3_a_plant_is_not_charged_with_a_fault_5_s_after_it_stopped():
-    fading = [[notice("sustained", 0.575, mhz)] for mhz in (8, 6, 4)]
-    fit = mode(0.575, 2, 0.1, 45)
-    ringing = [[fit, notice("poorly_damped", 0.575, 45 * 0.87**n)] for n in range(20)]
-    records = windows(*[forcing(5, 0.575, 9)] * 20, *fading, *ringing)
-    records[22].reason = "disturbance_in_progress"
-    assert [each.peak_mhz for each in find_events(records) if each.source_areas] == [9]
 
 
 @pytest.mark.slow

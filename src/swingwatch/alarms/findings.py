@@ -46,7 +46,7 @@ class Account(NamedTuple):
     @classmethod
     def of(cls, swing: Swing, end: int) -> "Account":
         totals, event = swing.totals, swing.id if swing.confirmed or swing.is_event() else None
-        source = totals.source if swing.series == "window" else None
+        source = swing.present_source() if swing.series == "window" else None
         now = swing.sized_at(end)
         tone = totals.as_tone() if totals.is_tone(end) else None
         own = now.loudest if now else None, tone, totals.tone_hz(end), totals.is_forced()

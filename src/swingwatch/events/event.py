@@ -234,7 +234,7 @@ class Totals(Struct):
         return [*self.former_sources, self.source] if self.source else []
 
     def _source_at_peak(self) -> Naming | None:
-        return next((n for n in self._sources() if n.end >= self._told_peak().at), self.source)
+        return next((n for n in self._sources() if n.end >= self.told_peak().at), self.source)
 
     def _all_sources(self) -> Naming | None:
         """The peak's source leads, so that no plant is charged with another's swing."""
@@ -244,7 +244,7 @@ class Totals(Struct):
         first = newest[first.areas[0]]
         return replace(first, areas=list(dict.fromkeys([*first.areas, *newest])))
 
-    def _told_peak(self) -> Peak:
+    def told_peak(self) -> Peak:
         peak = (self.forced_peak if self.is_told_as_tone() else None) or self.peak
         assert peak is not None, "a swing is seen before it is told"
         return peak
@@ -308,7 +308,7 @@ class Totals(Struct):
 
     def as_event(self, event_id: str, start: int, confirmed: bool) -> Event:
         """The event has no end yet. A tone has no damping, whatever was read as it began."""
-        kind, is_tone, peak = self.kind(), self.is_told_as_tone(), self._told_peak()
+        kind, is_tone, peak = self.kind(), self.is_told_as_tone(), self.told_peak()
         sharpest = None if is_tone else self._told_fit()
         certified = sharpest if sharpest and sharpest.damping_pct is not None else None
         fit = self.sharpest if self.is_certified() else None

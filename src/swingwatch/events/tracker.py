@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from swingwatch.arrays import HEARD_FOR_S, STEP_S, WINDOW_S
 from swingwatch.events.earlier import Spells, Told
-from swingwatch.events.event import Event, Tally, Totals, present_size, uncertainty
+from swingwatch.events.event import Event, Naming, Tally, Totals, present_size, uncertainty
 from swingwatch.events.sightings import GRAVITY, Sighting, is_blind, same_place, sightings_in
 from swingwatch.events.size import largest
 from swingwatch.record import Record, Series, Window
@@ -32,6 +32,7 @@ EARLY_WORD_S = 60  # how long before its confirmation a minority may have seen a
 LONGEST_BLIND_S = 600  # a steady swing that is there before and after an outage this long is one
 PLACED_S, PLACING_PCT = 14, 5.0  # a fit's frequency holds so long, if its damping is this sharp
 FADED = 0.5  # of its size. A fault that comes after this has not struck a steady swing
+OUTLASTS_S = 2 * WINDOW_S  # a swing that is steady so long after a fault is not its ringdown
 FRESH_DISTURBANCE = 3.0  # a dying swing that falls and then jumps by this factor is a new one
 
 
@@ -44,6 +45,7 @@ class Swing(Struct, kw_only=True, eq=False):
     last: int
     frequency_hz: float  # the newest, which follows a swing that wanders
     struck_at: int | None = None  # from here on, it is a new disturbance's swing
+    disturbed_at: int = 0  # the last of its windows that had a disturbance in progress
     took_over_at: int = 0  # from the swing that its disturbance struck
     was_listed: bool = False  # as a confirmed event, before a revision
     is_withdrawn: bool = False  # from its last window too, whose sightings it keeps to be told by
@@ -231,14 +233,63 @@ class Swing(Struct, kw_only=True, eq=False):
             self.last, self.frequency_hz = other.last, other.frequency_hz
             self.seen_gone, self.blind_s = other.seen_gone, other.blind_s
 
-    def is_disturbed_again(self, end: int, sightings: list[Sighting], disturbed_at: int) -> bool:
-        """`disturbed_at` is the first window of the newest disturbance that the records name."""
-        peak, before = self.totals.peak, self.recent.get(self.last)
-        if self.series == "ambient" or end <= self.last or not (peak and before):
-            return False
-        if self.confirmed and self.start < disturbed_at < end:
-            return self.is_dying() or self.had_faded(disturbed_at)
-        if not self.is_dying():
+    def disturbed_from(self, end: int, sightings: list[Sighting], disturbed_at: int) -> int | None:
+        """The window from which it has been a new disturbance's swing. `disturbed_at` is the first
+        window of the newest one that the records name."""
+        if self.series == "ambient" or end <= self.last or not self.recent.get(self.last):
+            return None
+        if self._may_be_struck(disturbed_at) and disturbed_at < end:
+            is_struck = self.is_dying() or self.had_faded(disturbed_at)
+            return self.own_until(disturbed_at) + STEP_S if is_struck else None
+        return end if self._has_jumped(end, sightings) else None
+
+    def rang_out(self, end: int, disturbed_at: int) -> bool:
+        """Whether that disturbance's ringdown died away before it could be told from this swing."""
+        is_over = self.seen_gone and self.last < end == self.ends_by and not self.struck_at
+        was_rung = is_over and self.own_until(disturbed_at) == disturbed_at
+        is_struck = self._may_be_struck(disturbed_at) and disturbed_at < max(self.recent, default=0)
+        return was_rung and is_struck
+
+    def own_until(self, disturbed_at: int) -> int:
+        """A mode that was unstable when the fault struck it answers for all that followed."""
+        ends = range(disturbed_at - WINDOW_S // 2, disturbed_at, STEP_S)
+        fits = (s for at in ends for s in self.recent.get(at, ()) if s.listed_as != "notice")
+        if any(each.kind == "growing" for each in fits):
+            return self.last
+        return max([disturbed_at, *(each.end for each in self.totals.tones)])
+
+    def _may_be_struck(self, disturbed_at: int) -> bool:
+        is_own = self.confirmed and self.series == "window" and self.start < disturbed_at
+        return is_own and self.totals.steady_at <= disturbed_at + OUTLASTS_S
+
+    def named_from(self) -> int | None:
+        """The first window to name its source, if it had been far larger before then."""
+        if (source := self.totals.source) is None:
+            return None
+        first = min((n.end for n in self.totals.namings if n.areas == source.areas), default=0)
+        peak = self.totals.told_peak().sighting
+        is_smaller = self._largest(first, self.last) < FADED * peak.size.scale
+        return first if is_smaller and peak.end < first and first in self.recent else None
+
+    def present_source(self) -> Naming | None:
+        """Nobody answers for a swing that a fault has doubled since its source was last named."""
+        if (source := self.totals.source) is None or source.end not in self.recent:
+            return source
+        if self.disturbed_at < source.end:
+            return source
+        now = self.totals.as_tone() if self.totals.is_tone(self.last) else self.sized_at(self.last)
+        size = now.size.scale if now else 0.0
+        if self.last - self.disturbed_at >= WINDOW_S // 2:  # one that went on would be named again
+            size = self._largest(source.end, self.last)
+        return source if FADED * size <= self._largest(source.end, source.end) else None
+
+    def _largest(self, first: int, last: int) -> float:
+        said = (s for end, own in self.recent.items() if first <= end <= last for s in own)
+        return max((each.size.scale for each in said), default=0.0)
+
+    def _has_jumped(self, end: int, sightings: list[Sighting]) -> bool:
+        peak, before = self.totals.peak, self.recent[self.last]
+        if not (peak and self.is_dying()):
             return False
         then, now = (max(each.size.scale for each in said) for said in (before, sightings))
         if end - self.last > STEP_S and not self.totals.windows_standing_out:
@@ -469,6 +520,8 @@ class Tracker(Struct):
         end, (first, last) = record.window.end, self.disturbed
         if record.reason == "disturbance_in_progress":
             self.disturbed = first if end - last <= WINDOW_S // 2 else end, end
+            for swing in self.swings:
+                swing.disturbed_at = end
         if from_s := record.gap_after or record.missed_from:
             self.unrecorded.append((from_s, end))
         passed_s = end - self.newest_end.get("window", end)
@@ -486,15 +539,18 @@ class Tracker(Struct):
             if (swing := _nearest(own, each)) is None:
                 insort(own, swing := self._begin(series, end, each), key=_order)
             seen.setdefault(swing, []).append(each)
+        for swing in (s for s in own if s not in seen and s.rang_out(end, self.disturbed[0])):
+            self._part_at_fault(swing, self.disturbed[0] + STEP_S, {})
         for swing, said in seen.items():
-            if said and swing.is_disturbed_again(end, said, self.disturbed[0]):
-                swing.struck_at, swing.seen_gone = end, True
-                (fresh := self._begin(series, end, said[0])).take(end, said)
-                fresh.took_over_at = end
+            if said and (first := swing.disturbed_from(end, said, self.disturbed[0])):
+                self._part_at_fault(swing, first, {end: said}).took_over_at = end
                 continue
             if confirmed and end in swing.recent:
                 swing.was_listed = swing.is_event()
+            is_unnamed = confirmed and end > swing.last and swing.totals.source is None
             swing.take(end, said)
+            if is_unnamed and series == "window" and (first := swing.named_from()):
+                self._part(swing, first, {})
             if said and end < swing.start:  # the newest windows are revised first
                 with self._renaming(swing):
                     swing.id, swing.start = _new_id(end, said[0], {s.id for s in self._kept()}), end
@@ -519,16 +575,28 @@ class Tracker(Struct):
                     if early.start < later.start:
                         later.id, later.start = early.id, early.start
 
+    def _part(self, swing: Swing, first: int, news: dict[int, list[Sighting]]) -> Swing:
+        """Its windows from `first` on have proved to be another swing's."""
+        since = {end: said for end, said in swing.recent.items() if end >= first and said} | news
+        other = self._begin(swing.series, start := min(since), since[start][0])
+        for end, said in since.items():
+            other.take(end, said)
+        swing.recent = {end: said for end, said in swing.recent.items() if end < first}
+        swing.recount()
+        swing.last = max([*swing.recent, *swing.tallies], default=min(swing.last, first - STEP_S))
+        swing.struck_at, swing.seen_gone = start, True
+        return other
+
+    def _part_at_fault(self, swing: Swing, first: int, news: dict[int, list[Sighting]]) -> Swing:
+        rung = {end: [*map(_as_rung, own)] for end, own in swing.recent.items() if end >= first}
+        return self._part(swing, first, rung | news)
+
     def _part_at_outage(self, swing: Swing, last: int) -> None:
         """A tone takes some windows to be known as one again. What has died away by then, as a
         ringdown does, was another swing."""
-        since = {end: said for end, said in swing.recent.items() if end > last and said}
-        if since:
-            other = self._begin(swing.series, first := min(since), since[first][0])
-            for end, said in since.items():
-                other.take(end, said)
-                swing.take(end, [])
-            other.seen_gone = swing.seen_gone
+        if any(said for end, said in swing.recent.items() if end > last):
+            seen_gone = swing.seen_gone
+            self._part(swing, last + STEP_S, {}).seen_gone = seen_gone
         swing.last, swing.blind_s, swing.seen_gone, swing.unsure_after = last, 0, False, None
 
     def _settle(self) -> list[Event]:
@@ -569,6 +637,12 @@ def _begun(series: Series, end: int, sighting: Sighting, taken: set[str]) -> Swi
         last=end,
         frequency_hz=sighting.frequency_hz,
     )
+
+
+def _as_rung(seen: Sighting) -> Sighting:
+    """For some seconds after a fault, notices take its ringdown for the steady swing before it."""
+    kind = "oscillating" if GRAVITY[seen.kind] >= GRAVITY["sustained"] else seen.kind
+    return replace(seen, kind=kind, source_areas=[], source=None)
 
 
 def _distance(swing: Swing, sighting: Sighting) -> tuple[bool, float]:

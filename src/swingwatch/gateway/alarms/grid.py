@@ -173,5 +173,5 @@ def _of_swing(swing: Swing) -> LiveSwing:
         start=swing.start,
         end=swing.last,
         areas=largest.areas[:MOST_CONFIRMED_AREAS],
-        **source_fields(swing.totals.source),
+        **source_fields(swing.present_source()),
     )

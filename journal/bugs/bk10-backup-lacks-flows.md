@@ -2,14 +2,15 @@
 
 **Found by** the model that tested backup and restore.
 
-**How it showed.** `backup` lacks up to seven hours of the newest flows. They are lost after `--held-only`, or if the restore comes a day later.
+**How it showed.** `backup` lacked up to seven hours of the newest flows. They were lost after `--held-only`, or if the restore came a day later.
 
-**Cause.** Flows are sealed six hours at a time, and a restored gateway looks back by the calendar.
+**Cause.** Flows were sealed six hours at a time, and a restored gateway looks back by the calendar.
 
-**Fix, in part.** Gateways now seal the growing span too, once an hour. A backup so lacks 72 minutes of flows at most, by the constants.
+**Fix.** Gateways seal the growing span too, once an hour. That left 72 minutes, which `backup` now works out itself from the ledger and the stores, with the gateways' own functions (`gateway/history/last_flows.py`). So it needs no gateway to run.
+It puts them among the backup's sealed files. A restored gateway takes the newest such file, and a later look at those periods drops no path for lack of samples. If the flows cannot be worked out, `backup` says so and exits with 1.
 
-**Still open.** Those last flows are lost after `--held-only`, or if the restore comes a day later. Sealing every period would add 52,000 files a year that stay for ever, and would still miss the drafts. The backup would have to ask a gateway.
+**Not built.** Sealing every period would add 52,000 files a year, and would still miss the drafts. Asking a gateway needs a way to reach it that the operator's key does not give.
 
-**Test.** `test_flows_come_back_*` in `tests/gateway/test_checkpoints.py`. `test_bk10_*` in `tests/known/test_samples.py` shows what is open.
+**Test.** `test_bk10_*` in `tests/cluster/test_backup_of_flows.py` restores a backup that was made with `--held-only`. It replaces a test that expected the drafts in the stores. The first case, which restores 23 hours later, passes.
 
-**Cost.** 24 files of flows a day in place of 4, with about 3.5 times the bytes.
+**Cost.** 24 files of flows a day in place of 4, with about 3.5 times the bytes. With paths, each backup adds one small file, and reads the records of the unsealed periods once more.

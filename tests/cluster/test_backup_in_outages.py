@@ -78,3 +78,21 @@ async def test_tb8_backups_succeed_again_after_one_that_the_stores_left(rig, mon
         await back_up_all(rig)
     await rig.let_expire()
     assert await back_up_all(rig)
+
+
+async def test_sn1_a_first_backup_that_is_cut_short_stays_its_clusters(rig, tmp_path, monkeypatch):  # noqa: F811
+    async def fill_the_disk(*_):
+        raise OSError("no space left")
+
+    await rig.cluster.stop(*rig.cluster.keepers)
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="no space"):
+        patch.setattr("swingwatch.archive.backup.ArchiveCopy._owed", fill_the_disk)
+        await back_up_all(rig)
+    assert (before := batches_in(rig.backup / "archive"))
+    (tmp_path / "other").mkdir()
+    async with open_rig(tmp_path / "other", monkeypatch) as other:
+        other.start()
+        await other.store(0, 5, area=1)
+        with suppress(Unavailable, UserError):
+            await back_up(other.context("operator"), rig.backup, held_only=False)
+    assert batches_in(rig.backup / "archive") == before

@@ -24,6 +24,7 @@ from swingwatch.config import CONFIG_FILE, GatewaySettings, NodeContext, load_co
 from swingwatch.errors import UserError
 from swingwatch.events.sightings import sightings_in
 from swingwatch.files import OWNER_ONLY, give_to_owner, make_private, write_durably
+from swingwatch.gateway.history.last_flows import save_last_flows
 from swingwatch.gateway.history.retention import PASS_EVERY_S, is_worth_holding
 from swingwatch.gateway.report.material import AFTER_S, BEFORE_S
 from swingwatch.gateway.tokens import RESTORED_FOLDER, TOKENS_FILE
@@ -88,6 +89,11 @@ async def back_up(context: NodeContext, folder: Path, *, held_only: bool) -> Hea
             content = with_checksum(msgspec.msgpack.encode(records))
             write_durably(folder / LEDGER_FILE, content, OWNER_ONLY)
             checklist, losses = await copy.update(ledger.archive, held_only=held_only)
+            try:  # last, so that no failure here costs a record or a sample
+                newest_end = max((entry.slot.end for entry in records.entries), default=0)
+                await save_last_flows(context, ledger, copy.sealed, newest_end)
+            except (ArchiveUnavailable, BrokenChain, Unavailable) as error:
+                losses.append(f"the newest flows cannot be worked out: {error}")
         checklist.head_hash, checklist.setup = records.head.hash, setup
         checklist.copied_until = copied
         checklist.save(archive)
@@ -104,6 +110,7 @@ async def back_up(context: NodeContext, folder: Path, *, held_only: bool) -> Hea
 async def _copy_only_samples(copy: ArchiveCopy, stores: Archive, held_only: bool) -> None:
     """The backup's records stay as an earlier run left them."""
     earlier = copy.saved.checklist
+    earlier.save(copy.saved.folder)  # its authority shows whose samples these are
     try:
         checklist, losses = await copy.update(stores, held_only=held_only)
     except ArchiveUnavailable as error:

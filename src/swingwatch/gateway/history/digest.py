@@ -170,6 +170,10 @@ def troughs_in(ascending_hz: Floats) -> NDArray[np.intp]:
     return np.setdiff1d(np.searchsorted(bins, troughs), (0, len(bins)))
 
 
+def readings_in(start: int, standing: Iterable[Record]) -> Readings:
+    return _readings_of(start, [_brief(record) for record in standing])
+
+
 def _brief(record: Record) -> _Brief:
     natural = (mode for mode in record.modes if mode.kind == "natural")
     modes = [(mode.frequency_hz, mode.damping_pct, mode.amplitude_mhz) for mode in natural]

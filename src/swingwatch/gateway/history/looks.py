@@ -17,7 +17,7 @@ import zstandard
 
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import ArchiveUnavailable, UnknownArea
-from swingwatch.arrays import Floats
+from swingwatch.arrays import STEP_S, Floats
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.files import write_durably
@@ -27,6 +27,7 @@ from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.framing import FrameError
 from swingwatch.phasor.names import folded, numbered
 from swingwatch.phasor.quality import SPIKING_S
+from swingwatch.record import Record
 
 LOOK_S, LOOK_EVERY_S = 2, 60
 PMUS_EVERY = 5  # looks. The others read only the paths' areas
@@ -57,14 +58,22 @@ def look_times(start: int) -> range:
     return range(first_s, start + PERIOD_S, LOOK_EVERY_S)
 
 
+def while_running(times_s: list[int], standing: Iterable[Record]) -> list[int]:
+    """A stop of the monitor must not count against the PMUs."""
+    windows = (each for each in standing if each.series == "window")
+    ends = {each.window.end for each in windows if each.reason != "missed_deadline"}
+    return [at_s for at_s in times_s if at_s + at_s % STEP_S in ends]
+
+
 def look_at(context: NodeContext, times_s: dict[int, list[int]], output: BinaryIO) -> None:
     """Saves each of those periods' shares. Writes out their flows, and the starts of the periods
     that have had samples since they were looked at."""
 
     async def survey() -> set[int]:
+        areas = context.config.area_ids()
         async with Archive(context) as archive:
             for start, own_s in times_s.items():
-                shares, flows[start], awaited = await _period(context, archive, own_s)
+                shares, flows[start], awaited = await _period(context, archive, own_s, areas)
                 write_durably(folder / f"{start}.zst", compress(msgspec.json.encode(shares)))
                 write_durably(folder / f"{start}.awaited", compress(msgspec.json.encode(awaited)))
             return await _outdated(archive, folder)
@@ -105,8 +114,15 @@ async def _acknowledged(archive: Archive, area: int, times_s: Iterable[int]) -> 
     return [at for at in times_s if any(a <= at and at + LOOK_S <= b for a, b in spans)]
 
 
-async def _period(
+async def path_flows(
     context: NodeContext, archive: Archive, times_s: list[int]
+) -> dict[str, float]:
+    """Reads only the paths' areas, and saves nothing."""
+    return (await _period(context, archive, times_s, ()))[1].mw
+
+
+async def _period(
+    context: NodeContext, archive: Archive, times_s: list[int], areas: Iterable[int]
 ) -> tuple[Shares, Flows, Awaited]:
     paths, shares, flows, powers = context.config.gateway.paths, Shares(), Flows({}, {}), {}
     metering = {end.area for path in paths for end in path.terminals}
@@ -121,7 +137,7 @@ async def _period(
         awaited.append((area, at_s))
         return look
 
-    for area in metering.union(context.config.area_ids()):
+    for area in metering.union(areas):
         own_s = times_s if area in metering else times_s[::PMUS_EVERY]
         looks = [await looked(area, at_s) for at_s in own_s]
         powers[area], known = [look.mw if look else {} for look in looks], [*filter(None, looks)]

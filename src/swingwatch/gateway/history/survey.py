@@ -22,13 +22,14 @@ from swingwatch.gateway.history.digest import (
     Readings,
     start_of,
 )
-from swingwatch.gateway.history.looks import LOOK_S, Flows, look_at, look_times
-from swingwatch.gateway.history.rows import checked, insert
+from swingwatch.gateway.history.looks import LOOK_S, Flows, look_at, look_times, while_running
+from swingwatch.gateway.history.rows import Row, checked, insert, is_sound
 from swingwatch.ledger.chain import RecordsLost
 from swingwatch.ledger.client import Unavailable
 
 STORED_WITHIN_S = 10
 PERIODS_AT_ONCE, LONGEST_S = 6, 300.0
+FROM_A_BACKUP = None  # as a row's `settled`. It is surveyed again, and loses no path by that
 
 
 class Survey:
@@ -86,26 +87,52 @@ class Survey:
         running_s = {start: await self._while_running(own) for start, own in times_s.items()}
         answer = await done_aside(partial(look_at, self._context, running_s), LONGEST_S)
         found, outdated = msgspec.msgpack.decode(answer, type=tuple[dict[int, Flows], set[int]])
-        readings, rows = await self._digest.readings(), []
+        readings, rows = await self._digest.readings(), list[Row]()
         for start, flows in found.items():
             modes = readings[readings["start"] == start].tobytes()
             rows.append((start, int(start < settled_s), modes, msgspec.msgpack.encode(flows.mw)))
-        await self._database.run(insert, "flows", rows, "REPLACE")
+        await self._database.run(_replace, rows)
         self._outdated = outdated
         if max(times_s) >= max(self._drafts, default=0):
             self._drafts, self.unread = times_s, flows.unread
 
     async def _while_running(self, times_s: list[int]) -> list[int]:
-        """A stop of the monitor must not count against the PMUs."""
-        ends: set[int] = set()
+        running_s: list[int] = []
         with suppress(RecordsLost):
             async for page in self._feed.standing("window", times_s[0], times_s[-1] + STEP_S):
-                ends.update(each.window.end for each in page if each.reason != "missed_deadline")
-        return [at_s for at_s in times_s if at_s + at_s % STEP_S in ends]
+                running_s += while_running(times_s, page)
+        return running_s
 
     async def flows(self, path: str, from_s: int) -> tuple[Readings, dict[int, float]]:
         """The modes in the periods in which that path's flow is known, and those flows."""
         return await self._database.run(_flows, path, from_s)
+
+
+def joined_flows(row: Row, other: Row | None) -> Row:
+    """With the paths that only the other has, since their samples may be gone."""
+    if other is None:
+        return row
+    mw, more = (msgspec.msgpack.decode(each[3]) for each in (row, other))
+    return row[0], row[1] or other[1], row[2] or other[2], msgspec.msgpack.encode(mw | more | mw)
+
+
+def fill_in(connection: Connection, rows: list[Row]) -> None:
+    """Adds only what this gateway has not worked out itself."""
+    joined = [joined_flows(_row(connection, row[0]) or row, row) for row in rows]
+    insert(connection, "flows", joined, "REPLACE")
+
+
+def _replace(connection: Connection, rows: list[Row]) -> None:
+    """Nothing is kept of its own drafts, as a path may have failed for most of the period."""
+    for row in rows:
+        old = _row(connection, row[0])
+        kept = old if old and old[1] in (True, FROM_A_BACKUP) else None
+        insert(connection, "flows", [joined_flows(row, kept)], "REPLACE")
+
+
+def _row(connection: Connection, start: int) -> Row | None:
+    rows = connection.execute("SELECT * FROM flows WHERE start = ?", (start,)).fetchall()
+    return next(checked(filter(is_sound, rows)), None)
 
 
 def _settled(connection: Connection, from_s: int) -> set[int]:

@@ -1,21 +1,28 @@
 """Which time one store gives its acknowledgements, when clocks are wrong and areas lie."""
 
+from contextlib import closing
+from types import SimpleNamespace
+
 import pytest
 from support.archive import Rig
 
 from swingwatch.archive.batch import SLOT_MS, Contents, make_batch
 from swingwatch.archive.spans import AREA_LANE
 from swingwatch.archive.store.clock import StoreClock
-from swingwatch.archive.store.disk import StoreDisk
+from swingwatch.archive.store.disk import StoreDisk, StoreFolder
 from swingwatch.phasor.raw import RawRun
 
 HOUR_S, SLOT_S = 3600, SLOT_MS // 1000
 FIRST_S = 3_000_000 * SLOT_S
 
 
-def name_at(at_s):
+def batch_at(at_s):
     contents = Contents([RawRun("a", b"", 0.0, b"frames", [0.0])], [])
-    return make_batch(0, 1000 * at_s, 1000 * at_s + 1, [], contents).name
+    return make_batch(0, 1000 * at_s, 1000 * at_s + 1, [], contents)
+
+
+def name_at(at_s):
+    return batch_at(at_s).name
 
 
 class OneStore:
@@ -117,3 +124,44 @@ def test_xt5_a_fast_clock_dates_no_other_areas_samples():
     for newest_s in (FIRST_S - 1, FIRST_S):
         clock.sampled(newest_s)
     assert clock.now_s(9) == FIRST_S
+
+
+def leave_a_disk_of_0_6_0(store, monkeypatch, stored_at_s):
+    """That release kept no note of when it had acknowledged a backlog."""
+    store.context.config.version = 0
+    store.context.data_dir.mkdir(parents=True, exist_ok=True)
+    with closing(StoreFolder(store.context.data_dir, 24 * HOUR_S)) as old:
+        old.promises.add([(0, AREA_LANE, 1000 * FIRST_S, 1000 * store.now_s)])
+        clock = SimpleNamespace(time_ns=lambda: stored_at_s * 10**9)
+        monkeypatch.setattr("swingwatch.archive.store.slot.time", clock)
+        old.samples.add(FIRST_S // SLOT_S, [batch_at(FIRST_S)])
+
+
+async def test_js32_a_backlog_from_before_the_upgrade_lasts_from_its_acknowledgement(
+    store, monkeypatch
+):
+    leave_a_disk_of_0_6_0(store, monkeypatch, store.now_s)
+    store.start()
+    await store.run_for(hours=6)
+    assert not store.has_expired(FIRST_S)
+    store.disk.close()
+    store.context.config.version = 1
+    store.start()
+    await store.run_for(hours=18)
+    assert not store.has_expired(FIRST_S)
+    await store.run_for(hours=2)
+    assert store.has_expired(FIRST_S)
+
+
+@pytest.mark.parametrize("case", ["timely", "repaired by 0.6.0", "repaired since"])
+async def test_an_upgrade_keeps_no_other_samples_for_longer(store, monkeypatch, case):
+    if case == "repaired by 0.6.0":
+        store.context.config.archive.backlog_s = HOUR_S
+    elif case == "repaired since":
+        store.context.config.version = 0
+        store.start()
+        store.disk.close()
+    leave_a_disk_of_0_6_0(store, monkeypatch, FIRST_S + 5 if case == "timely" else store.now_s)
+    store.start()
+    await store.run_for(hours=6)
+    assert store.has_expired(FIRST_S)

@@ -13,6 +13,8 @@ from swingwatch.archive.messages import Hold
 from swingwatch.archive.spans import without
 from swingwatch.archive.store.holds import HoldList, joined_by_name
 from swingwatch.archive.store.slots import Slots
+from swingwatch.gateway.history.retention import holds_of
+from tests.gateway.test_holds import event
 
 TWO_DAYS_S = 48 * 3600
 
@@ -157,3 +159,20 @@ def test_stores_that_got_holds_in_any_order_come_to_one_list_that_covers_them_al
     assert lists[0] == lists[1] == lists[2] == joined_by_name(lists[0])
     assert msgspec.msgpack.decode(msgspec.msgpack.encode(lists[0]), type=list[Hold]) == lists[0]
     assert not without(HoldList(holds).spans(0), HoldList(lists[0]).spans(0))
+
+
+@pytest.mark.slow
+async def test_sn3_a_long_ambient_event_releases_no_older_swing(rig):
+    rig.start()
+    await rig.store_three_copies(0, 12)
+    used = max(store.disk.used_bytes(0) for store in rig.stores.values())
+    rig.config.archive.held_bytes = round(0.8 * used)
+    for series, kind, span in (("window", "forced", (0, 2)), ("ambient", "poorly_damped", (4, 12))):
+        found = event(
+            id=kind, series=series, kind=kind, confirmed=True, start=60, end=None, peak_at=60
+        )
+        hold = next(holds_of(found, 100, 86_400))
+        await rig.hold(hold.name, *span, rank=hold.rank)
+    await rig.let_expire()
+    await eventually(lambda: all(s.disk.samples.usage[0] < 0.8 * used for s in rig.stores.values()))
+    assert await rig.replayed(0, 2) == rig.frames(0, 2)

@@ -8,7 +8,7 @@ import pytest
 from support.archive import Rig
 
 from swingwatch.archive.batch import SLOT_MS, Contents, make_batch
-from swingwatch.archive.limits import needed_bytes
+from swingwatch.archive.limits import TIMELY_MS, needed_bytes
 from swingwatch.archive.store.clock import StoreClock
 from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.slot import ROW_COST_BYTES
@@ -18,8 +18,11 @@ pytestmark = pytest.mark.slow
 STEP_S, SMALL_BYTES = 300, 1000
 
 
-def refused_areas(root, monkeypatch, sizes, disk_factor, floods=(), cut_off=()):
-    """`floods` has each liar's first step. Areas that are `cut_off` send a backlog at the end."""
+def refused_areas(root, monkeypatch, sizes, disk_factor, floods=(), cut_off=(), away=0):
+    """`floods` has each liar's first step. Areas that are `cut_off` send a backlog at the end.
+
+    If the store is `away` for the first steps, those come as a backlog, and stay that much longer.
+    """
     rig, noise = Rig(root, areas=20), random.Random(0).randbytes
     rig.config.archive.backlog_s = rig.config.archive.retention_s = 3 * 3600
     steps = round(needed_bytes(rig.config.archive, 1) / STEP_S)
@@ -35,6 +38,8 @@ def refused_areas(root, monkeypatch, sizes, disk_factor, floods=(), cut_off=()):
         disk.measure()
         if not (reason := disk.refusal((batch := batch_of(area, step, size)).name)):
             room -= disk.samples.add(batch.name.slot, [batch])
+            if away:
+                disk.note_acknowledging(area, batch.name.start_ms)
         refused[area] += bool(reason)
         return not reason
 
@@ -44,8 +49,8 @@ def refused_areas(root, monkeypatch, sizes, disk_factor, floods=(), cut_off=()):
     monkeypatch.setattr("swingwatch.archive.store.disk.room_bytes", lambda *_: room)
     clock = StoreClock("machine", lambda: now_s, lambda: now_s)
     with closing(StoreDisk(rig.context("store-0"), clock)) as disk:
-        for step in range(steps):
-            now_s += STEP_S
+        for step in range(steps + max(0, away - TIMELY_MS // 1000 // STEP_S)):
+            now_s = first_s + STEP_S * max(away, step + 1)
             for area, size in sizes.items():
                 if area in cut_off and step > 5:
                     waiting.append((area, step, size))
@@ -75,3 +80,8 @@ def test_liars_that_flood_in_turn_take_no_honest_areas_room(
 ):
     floods = (18, 0), (19, second)
     assert refused_areas(tmp_path, monkeypatch, {}, disk_factor, floods, range(9)) == {18, 19}
+
+
+def test_sn2_liars_take_none_of_the_room_that_backlogs_will_need(tmp_path, monkeypatch):
+    floods = (18, 36), (19, 36)
+    assert refused_areas(tmp_path, monkeypatch, {}, 4, floods, away=34) == {18, 19}

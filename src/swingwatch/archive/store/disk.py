@@ -12,8 +12,9 @@ from operator import or_
 from pathlib import Path
 from statistics import median
 
-from swingwatch.archive.batch import SLOT_MS, Batch, BatchName, digest_of
+from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS, Batch, BatchName, digest_of
 from swingwatch.archive.limits import (
+    TIMELY_MS,
     backlog_ms,
     needed_bytes,
     room_bytes,
@@ -44,6 +45,7 @@ from swingwatch.halves import area_of
 
 EXPIRED_PREFIX = "first-slot."  # a file's name, where no flipped bit in the data can reach it
 HELD_PREFIX = "held-room."  # likewise
+NOTED_FILE = "backlogs-noted"  # no backlog on this disk lacks its note
 USUAL_HELD_BYTES = ArchiveSettings().held_bytes
 HELD_S = 7200  # of all samples, which is sixty events of two minutes
 LEAST_MEASURED_S = 30.0
@@ -93,6 +95,10 @@ class StoreDisk(StoreFolder):
         self._peaks = set[int](), dict[int, float]()
         self._counted_at: object = None
         self._newest_ms: int | None = None
+        # An upgrade from 0.6.0 starts on that release's settings, which have no version.
+        self._may_lack_notes = not (context.config.version or (self.folder / NOTED_FILE).exists())
+        if self._may_lack_notes and not self.samples.slots:
+            self._finish_notes()
         self.measure()
 
     def _take_areas(self, config: ClusterConfig) -> None:
@@ -128,6 +134,10 @@ class StoreDisk(StoreFolder):
         needs = {half: needed_bytes(self.settings, rate) for half, rate in rates.items()}
         for half, need in self._peak_needs().items():  # so that one that is cut off keeps its room
             needs[half] = max(need, needs.get(half, 0))
+        # If only backlogs make the room short, all areas wait alike, so that no spool overflows.
+        if sum(needs.values()) > capacity:
+            kept_s, longer_s = needed_bytes(self.settings, 1), self.backlogs.overstay_s()
+            needs = {half: need * (1 + longer_s[half] / kept_s) for half, need in needs.items()}
         usual = min(median(needs.values()), capacity / max(1, len(self.areas)))
         unsized = {
             half: size for half, size in self._shares.items() if not self.pmus[area_of(half)]
@@ -170,6 +180,28 @@ class StoreDisk(StoreFolder):
         """The note must be saved before the answer. It takes in the slot that reaches there."""
         if (slot := start_ms // SLOT_MS) < (due := self._timely_slot(half)):
             self.backlogs.merge([(half, due, slot - 1)])
+
+    async def _note_older_backlogs(self) -> None:
+        """Release 0.6.0 noted none, but a slot's index shows when each batch was stored. One that
+        came later than `backlog_s` allows was only repaired."""
+        is_raised = (most_ms := backlog_ms(self.settings)) > TIMELY_MS
+        for slot in sorted(self.samples.slots) if is_raised else ():
+            ends_ms, reach = (slot + 1) * SLOT_MS, max(slot - 1, self.first_slot)
+            late = ends_ms + TIMELY_MS, ends_ms + MAX_EXTENT_MS + most_ms
+            if slot >= self.first_slot and slot in self.samples.slots:
+                with suppress(OSError), self.samples.using(slot) as file:  # others have copies
+                    self.backlogs.merge(
+                        (half, slot_acknowledged_at(self.settings, at_ms), reach)
+                        for half, at_ms in file.last_stored_ms(late).items()
+                    )
+                await asyncio.sleep(0)
+        self._finish_notes()
+
+    def _finish_notes(self) -> None:
+        self._may_lack_notes = False
+        with suppress(OSError):  # a full disk must go on expiring
+            self.backlogs.save()
+            (self.folder / NOTED_FILE).touch(OWNER_ONLY)
 
     def _timely_slot(self, half: int | None = None) -> int:
         return slot_acknowledged_at(self.settings, round(1000 * self.clock.now_s(half)))
@@ -261,6 +293,8 @@ class StoreDisk(StoreFolder):
         return self.used_bytes(half) < REPAIR_SHARE * self.share_bytes(half)
 
     async def expire(self) -> None:
+        if self._may_lack_notes:
+            await self._note_older_backlogs()
         first_slot = await self._count_samples()
         was_ahead = self.expired_before_ms > self.clock.consensus_s() * 1000
         if moves := first_slot is not None and (first_slot > self.first_slot or was_ahead):

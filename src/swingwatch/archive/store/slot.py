@@ -57,6 +57,12 @@ class SlotFile:
     def usage(self) -> Counter[int]:
         return +Counter({area: int(size) for area, size in self._db.execute("SELECT * FROM usage")})
 
+    def last_stored_ms(self, span: Span) -> dict[int, int]:
+        """By half: when it last had a batch stored within that span, by this machine's clock."""
+        query = "SELECT area, max(sequence) FROM batches NOT INDEXED WHERE sequence BETWEEN ? AND ?"
+        rows = self._db.execute(f"{query} GROUP BY area", [1000 * edge_ms for edge_ms in span])
+        return {int(half): at_us // 1000 for half, at_us in rows}
+
     def cursors(self) -> Cursors:
         return {source: int(at) for source, at in self._db.execute("SELECT * FROM cursors")}
 

@@ -50,7 +50,9 @@ def holds_of(event: Event, now_s: float, retention_s: float) -> Iterator[WantedH
     """An event's first half hour is kept, and so is its peak if that comes later. While it lasts,
     a peak waits for half the retention, or a swing that keeps growing would fill the budget."""
     areas = None if event.confirmed else tuple(event.areas)
-    rank = (2 if event.kind in DANGEROUS else 1) if event.confirmed else 0
+    # An ambient event lasts so long that a few would take the room of all the swings.
+    is_swing = event.confirmed and event.series == "window"
+    rank = (2 if event.kind in DANGEROUS else 1) if is_swing else 0
     from_s = event.start - BEFORE_S
     last_s = int(now_s) if event.end is None else event.end
     to_s = min(last_s + AFTER_S, from_s + MAX_HOLD_MS // 1000)

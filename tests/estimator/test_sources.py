@@ -300,3 +300,20 @@ def test_vg1_vg2_one_stations_parallel_circuits_add_up(stations, may_be):
     onward = tuple(Flow(f"ON {station}/I1", 0.95, False) for station in range(stations))
     source = find_source(plants(0, -0.9) | {0: tie("ASH", 1), 2: tie("ELM", -1) + onward}, {})
     assert (source and source.area) in may_be
+
+
+def test_vx3_an_area_that_is_fed_over_circuits_with_a_pmu_each_is_not_named():
+    def area(*ends):
+        """Each end has a station of its own, its MW, and its bus's angle."""
+        read = [terminal(mw=mw, speed_rad_s=0.1) for mw, _ in ends]
+        mw, mvar, kv, rad = (
+            np.concatenate([getattr(each, name) for each in read])
+            for name in ("mw", "mvar", "voltage_kv", "angle_rad")
+        )
+        names = tuple(f"PMU {n}/I1" for n in range(len(ends)))
+        return flows_at(Terminals(names, mw, mvar, kv, rad + [[at] for _, at in ends]), HZ)
+
+    onward = [(19, -0.05 * station) for station in range(5)]
+    flows = {0: area(*[(7, 0)] * 3), 1: area((-18, 0)), 2: area(*[(-7, 0)] * 3, *onward)}
+    source = find_source(flows, {})
+    assert source is None or source.area == 0

@@ -22,6 +22,8 @@ class Flow(Struct, array_like=True, frozen=True):
     error_mw_rad_s: Annotated[float, Meta(ge=0, le=MAX_SIZE)] = 0.0
     # Over the whole span, and not its last seconds. An area of 0.6.0 sends only the lesser one.
     whole_mw_rad_s: Annotated[float, Meta(ge=-MAX_SIZE, le=MAX_SIZE)] | None = None
+    # The same for terminals whose voltages have one angle. An area of 0.7.0 does not say.
+    bus: Annotated[int, Meta(ge=0, lt=MAX_FLOWS)] | None = None
 
 
 Flows = Annotated[tuple[Flow, ...], Meta(max_length=MAX_FLOWS)]

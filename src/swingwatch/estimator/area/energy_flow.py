@@ -23,6 +23,7 @@ from swingwatch.estimator.tuning.sources import JUMP, RECENT_CYCLES, RECENT_SHAR
 # Where a swing's noise is read, in cycles a span above it. Below it lies the common fall.
 NOISE_BINS = 3, 5, 7, 9, 11
 FASTEST_RAD = 1.05  # a sample, or 5 Hz off nominal. An angle that turns faster is no measurement
+SAME_BUS_RAD = 0.01  # what C37.118 allows a PMU's angle to be wrong by
 AT_ONCE = 32  # terminals, whose steps then stay in the processor's cache
 # A swing's waves: a level and the swing over the whole span, then the same and the noise lately.
 _BINS = np.array([0, 0, 0, 0, *NOISE_BINS])
@@ -44,8 +45,8 @@ def energy_flows(terminals: Terminals | None, swings_hz: Sequence[float]) -> lis
         SwingFlows(
             swing_hz,
             tuple(
-                Flow(names[at], own[at], draws_power[at], error[at], whole[at])
-                for at in order
+                Flow(names[at], own[at], draws_power[at], error[at], whole[at], bus)
+                for at, bus in zip(order, _buses(terminals.angle_rad[order]), strict=True)
                 if abs(own[at]) + abs(whole[at]) + error[at] < MAX_SIZE
             ),
         )
@@ -53,6 +54,14 @@ def energy_flows(terminals: Terminals | None, swings_hz: Sequence[float]) -> lis
             *(each.tolist() for each in (hz, flows, errors, wholes, largest)), strict=True
         )
     ]
+
+
+def _buses(angles_rad: Floats) -> list[int]:
+    """For each terminal, the first that has the same angle for most of the span."""
+    phasors = np.exp(1j * angles_rad[:, ::RATE_HZ])
+    apart = np.abs(phasors[:, None] - phasors)
+    is_same = (apart < SAME_BUS_RAD).sum(-1) > (apart >= SAME_BUS_RAD).sum(-1)
+    return [int(np.argmax(row)) if row.any() else own for own, row in enumerate(is_same)]
 
 
 def _flows_and_errors(terminals: Terminals, hz: Floats) -> tuple[Floats, Floats, Floats]:

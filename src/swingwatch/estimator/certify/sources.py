@@ -52,6 +52,7 @@ class _Balance:
     received: float = 0.0
     largest_received: float = 0.0  # on one of those terminals
     by_station: dict[tuple[str, bool], float] = field(default_factory=dict)  # and by direction
+    received_by_bus: dict[int, float] = field(default_factory=dict)
     error: float = 0.0  # the standard error of the sum of its own readings
 
     @property
@@ -78,6 +79,11 @@ class _Balance:
         """As it would be if its stations all lay on one path. One station's lines are parallel."""
         flows = [0.0, *self.by_station.values()]
         return replace(self, sent=max(flows), received=-min(flows))
+
+    def at_least(self) -> "_Balance":
+        """Likewise, but the stations of one bus may each meter a circuit that feeds it."""
+        once = self.in_series()
+        return replace(once, received=max([once.received, *self.received_by_bus.values()]))
 
     def corroborated_supply(self) -> float:
         """What both ends of its lines agree on."""
@@ -183,7 +189,7 @@ def _over_whole_span(flow: Flow) -> Flow:
     if flow.whole_mw_rad_s is None:
         return flow
     error = flow.error_mw_rad_s * math.sqrt(RECENT_SHARE)
-    return Flow(flow.terminal, flow.whole_mw_rad_s, flow.draws_power, error)
+    return Flow(flow.terminal, flow.whole_mw_rad_s, flow.draws_power, error, bus=flow.bus)
 
 
 def _source_in_span(flows: Mapping[int, Flows], lines: Lines, unheard: Set[int]) -> Source | None:
@@ -256,7 +262,9 @@ def _clear_winner(
         return source
     # Several stations may meter the same energy on its way, and that must not decide the answer.
     once = {area: own.in_series().supply(elsewhere[area]) for area, own in balances.items()}
-    if once.pop(source.area) <= SERIES_MARGIN * max([0.0, *once.values()]):
+    once[source.area] = 0.0
+    least = balances[source.area].at_least().supply(elsewhere[source.area])
+    if least <= SERIES_MARGIN * max(once.values()):
         return None
     # One area's word, however large, does not displace a source that others confirm.
     below = (standing_out(place) for place, a in enumerate(ranked) if place and supplies[a] > 0)
@@ -287,6 +295,9 @@ def _balances(flows: Mapping[int, Flows], lines: Lines, inwards: Set[int]) -> di
             else:
                 balance.received -= outwards
                 balance.largest_received = max(balance.largest_received, -outwards)
+                if flow.bus is not None:
+                    by_bus = balance.received_by_bus
+                    by_bus[flow.bus] = by_bus.get(flow.bus, 0.0) - outwards
         for far, outwards in balance.own.items():
             balances[far].far_end[area] = -outwards
     return balances

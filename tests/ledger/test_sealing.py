@@ -151,6 +151,23 @@ async def test_sealing_leaves_the_windows_that_can_get_late_swings(
         await ledger.append(head, [refusal(399 - kept_s // STEP_S, version=2)], b"")
 
 
+async def test_tm24_a_backlog_of_old_records_does_not_get_the_revisable_ones_sealed(
+    stores, monkeypatch
+):
+    monkeypatch.setattr(upkeep, "REVISABLE_S", HEARD_FOR_S)
+    stores.config.ledger.quota_mib = 16
+    async with live_ledger(stores.root, stores.config) as cluster, cluster.client() as ledger:
+        head = await append_refusals(ledger, 1200, batch=20, areas=AREAS)  # over a quarter of it
+        stores.start()
+
+        async def is_sealed():
+            return any(int(p.value) > 780 for p in (await ledger.etcd.range(keys.SEALED)).kvs)
+
+        await eventually(is_sealed)
+        await asyncio.sleep(1)  # for many more rounds
+        await ledger.append(head, [refusal(1199 - HEARD_FOR_S // STEP_S, version=2)], b"")
+
+
 async def test_records_are_sealed_on_two_of_three_stores_and_get_their_third_copy(stores):
     stores.config.nodes.remove(stores.config.named("store-3"))
     stores.start("store-0", "store-1")

@@ -34,6 +34,7 @@ SEGMENT_BYTES = 16 << 20
 UNSEALED_RECORDS = 64  # always stay in etcd
 REVISABLE_S = HEARD_FOR_S  # newer windows stay too, as a revision needs the version before it there
 URGENT_REVISABLE_S = 60  # as a small quota may not hold so many
+REVISABLE_SHARE = 1 / 8  # of the quota, which their bodies may take. etcd needs up to twice that
 SLOW_TIMEOUT_S = 120.0
 DEFRAGMENT_TURN_S = 10
 
@@ -47,6 +48,7 @@ class Upkeep:
         self._roomy_bytes = hard_quota_bytes(context.config.ledger) - self._quota_bytes * ROOM
         self._compacted_at, self._cannot_seal = 0, False
         self._resumed_at_bytes = self._quota_bytes
+        self._crowded_until = 0  # the newest record when the revisable ones last took too much
         self._is_tidying, self._sealing = False, asyncio.Lock()
         self.is_defragmenting, self.problem = False, ""
 
@@ -156,9 +158,8 @@ class Upkeep:
     async def seal(self, *, is_urgent: bool = False) -> int:
         """Moves the oldest bodies to the stores, and gives their size. It puts no key, so it works
         on a full quota."""
-        kept_s = URGENT_REVISABLE_S if is_urgent else REVISABLE_S
         for more in count():
-            if not (entries := await self._oldest_segment(kept_s, more)):
+            if not (entries := await self._oldest_segment(is_urgent, more)):
                 return 0
             if await self._put_segment(entries, is_urgent):
                 break
@@ -193,7 +194,7 @@ class Upkeep:
             if not done.succeeded:
                 return
 
-    async def _oldest_segment(self, kept_s: int, more: int = 0) -> list[Entry]:
+    async def _oldest_segment(self, is_urgent: bool, more: int = 0) -> list[Entry]:
         """Empty unless there is a whole one, so that every keeper cuts at the same place.
 
         With `more` records than that, it gets another name.
@@ -212,8 +213,24 @@ class Upkeep:
                 is_whole = fill_a_segment(len(entries), size_bytes, self._quota_bytes)
                 if is_whole and (more := more - 1) < 0:
                     age_s = (head.last_window_end or 0) - max(each.slot.end for each in entries)
-                    return [] if 0 <= age_s <= kept_s else entries
+                    if not 0 <= age_s <= REVISABLE_S:
+                        return entries
+                    may_go = is_urgent and age_s > URGENT_REVISABLE_S
+                    return entries if may_go and await self._is_crowded(entries[0], head) else []
         return []
+
+    async def _is_crowded(self, oldest: Entry, head: Head) -> bool:
+        """Whether the records from that one on take more than their share. etcd's own size cannot
+        tell, as it counts a backlog for some time after that has been sealed."""
+        wanted, size_bytes = oldest.sequence, 0
+        while oldest.sequence > self._crowded_until:
+            if not (page := await self._ledger.unsealed(wanted, PAGE_RECORDS)):
+                return False
+            wanted = page[-1].sequence + 1
+            size_bytes += sum(len(entry.body) for entry in page)
+            if size_bytes > self._quota_bytes * REVISABLE_SHARE:
+                self._crowded_until = head.sequence
+        return True
 
     async def _compact(self, revision: int) -> None:
         try:

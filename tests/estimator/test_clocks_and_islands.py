@@ -128,3 +128,8 @@ async def test_an_arrival_is_when_the_bytes_came_and_not_when_they_were_read():
             read_connection(connection, lambda *each: got.append(each))
     ((content, arrival_s),) = got
     assert content == b"frame" and arrival_s < read_s - 0.1
+
+
+def test_je22_an_island_that_strays_within_40_mhz_is_confirmed_within_34_s():
+    (notice,) = splits((0.022 + 0.0004 * SINCE_S) * (SINCE_S >= 0), is_clock=False)[74]
+    assert notice.confirmed

@@ -8,6 +8,7 @@ import numpy as np
 
 from swingwatch.arrays import Complexes, Flags, Floats, Ints, Singles, hann
 from swingwatch.estimator.area.detection.bank import CYCLES, gain
+from swingwatch.estimator.area.detection.settling import is_settling
 from swingwatch.estimator.model import GROWING, OSCILLATING, SUSTAINED
 from swingwatch.estimator.tuning.detection import (
     DYING_PER_S,
@@ -41,6 +42,7 @@ class EnvelopeTrend(NamedTuple):
     error_per_s: float
     span_s: float
     hz: float = math.nan  # by its phase
+    is_settling: bool = False  # it rises only as a healthy mode does when a steady tone starts
 
 
 UNKNOWN = EnvelopeTrend(math.nan, math.inf, 0.0)
@@ -168,7 +170,10 @@ class SwingEnvelope:
                     trends.append(EnvelopeTrend(*rates, float(ago[firsts[best]]) * hop_s, hz))
             if trends[-1].growth_per_s < -self._hz / DECAY_CYCLES:
                 break  # it is well damped, and needs no finer reading
-        return min(trends, key=lambda trend: trend.error_per_s)
+        trend = min(trends, key=lambda trend: trend.error_per_s)
+        rises = trend.growth_per_s * trend.span_s > STEADY_CHANGE
+        settles = rises and is_settling(abs(phasors), hop_s, self._hz, trend.growth_per_s)
+        return trend._replace(is_settling=settles)
 
 
 def _exponentials(ago: Ints, sizes: Floats, ambient: float, least: int) -> tuple[Ints, Floats]:

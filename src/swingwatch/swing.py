@@ -14,6 +14,8 @@ SLOWEST_HZ, FASTEST_HZ = 0.075, 2.5
 SMALL_SHARE = 0.25  # of the noticeable size. An ordinary day's narrow peaks stay under it
 # The same swing in angle has more mHz the faster it is. Mains sockets reach 83 mHz at 11 Hz.
 FAST_FACTOR_PER_HZ, MOST_FAST_FACTOR = 1.8, 18
+# But they are noisy. At so many times ambient, a fast swing is noticeable at a slow one's mHz.
+FAST_STANDS_OUT = 25.0
 
 # A frequency read from 20 s without a model is this uncertain, and real swings wander.
 SAME_SWING_HZ, SAME_SWING_SHARE = 0.03, 0.04

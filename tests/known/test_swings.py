@@ -2,10 +2,10 @@ import numpy as np
 import pytest
 from support.known import xfail_always, xfail_mostly
 from support.loud_grid import kinds_by_age
+from support.tones import ringdown_mhz, settling_mhz, tone_mhz, words
 
 import swingwatch
 from bench.detection.band_trials import first_word, ordinary_day
-from bench.detection.bands import Day
 from bench.detection.signals import ambient_mhz, rung_by_noise_mhz, watch
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.certify.sources import find_source
@@ -44,19 +44,9 @@ def alarms_of(folder, mhz):
     return [each.alarm for each in swingwatch.analyze(path).alarms]
 
 
-@xfail_always(reason="JE41: one exponential is fitted to a rise that levels off")
-def test_je41_a_tone_that_has_all_but_reached_its_size_is_not_growing():
-    since_s = np.arange(-40 * 30, 30 * 30).clip(0) / 30
-    mhz = ambient_mhz(70, np.random.default_rng(0))
-    mhz += 12 * (1 - np.exp(-since_s / 6)) * np.sin(np.pi * since_s)
-    assert not any(GROWING in fit.swings["kind"] for end, fit in watch(mhz, Monitor()) if end > 54)
-
-
-@xfail_always(reason="JE45: a brief burst is lost in a spectrum of 4 s")
-def test_je45_a_fast_burst_of_five_cycles_is_reported():
-    day = Day.draw(40, 60, np.random.default_rng(0), switching=False)
-    day.signals["mhz"][:, 1920:1935] += 40 * np.sin(2 * np.pi * 19 * np.arange(15) / 60)
-    assert any(len(fit.swings) for _, fit in day.watch(first_end=30))
+@xfail_always(reason="JE41: under noise, the first cycles of a slow rise hide that it levels off")
+def test_je41_a_tone_that_a_slow_mode_takes_up_is_not_growing():
+    assert not any(own["kind"] == GROWING for _, own in words(settling_mhz(0.3, 9)))
 
 
 @pytest.mark.slow
@@ -67,14 +57,10 @@ def test_je15_one_faulty_pmu_among_nine_areas_raises_no_emergency(tmp_path):
     assert not any(alarm.level == "emergency" for alarm in alarms_of(tmp_path, mhz))
 
 
-@xfail_always(reason="JE24: a warning stands, and takes the ringdown's size")
-def test_je24_a_ringdown_is_not_counted_into_a_tones_warning():
-    time_s = np.arange(70 * 30) / 30
-    mhz = ambient_mhz(70, np.random.default_rng(0)) + 12 * np.sin(2 * np.pi * 0.5 * time_s)
-    turn = 2 * np.pi * 0.49 * (time_s - 40).clip(0)
-    mhz += 100 * np.exp(-0.08 * turn) * np.sin(turn)
-    warnings = [own for _, fit in watch(mhz, Monitor()) for own in fit.swings if own["kind"]]
-    assert max(own["mhz"] for own in warnings) < 20
+@xfail_always(reason="JE24: a tone that was last read as poorly damped takes the ringdown's size")
+def test_je24_a_ringdown_is_not_counted_into_the_warning_of_a_tone_that_sags():
+    mhz = tone_mhz(lambda age_s: 16 - (age_s - 20).clip(0, 20) * 0.35, 0) + ringdown_mhz(0.49, 8)
+    assert max(own["mhz"] for _, own in words(mhz) if own["kind"]) < 20
 
 
 @pytest.mark.slow

@@ -25,7 +25,14 @@ from swingwatch.events.identity import band_at
 from swingwatch.events.sightings import STANDS_OUT
 from swingwatch.events.size import Size, each_of
 from swingwatch.record import Notice
-from swingwatch.swing import FAST_ABOVE_HZ, FASTEST_HZ, SLOWEST_HZ, SMALL_SHARE, mhz_factor
+from swingwatch.swing import (
+    FAST_ABOVE_HZ,
+    FAST_STANDS_OUT,
+    FASTEST_HZ,
+    SLOWEST_HZ,
+    SMALL_SHARE,
+    mhz_factor,
+)
 
 # A swing has one alarm, whose kind follows what is known of it. From the mildest to the gravest.
 SwingKind = Literal["withheld", "poorly_damped", "low_damping", "sustained", "forced", "growing"]
@@ -220,6 +227,13 @@ def is_noticeable(size: Size, settings: GatewaySettings, factor: float = 1) -> b
     return size.reaches(Size.of(settings, NOTICEABLE), factor)
 
 
+def _is_noticeable_at(hz: float, size: Size, settings: GatewaySettings, factor: float = 1) -> bool:
+    """`settings` are those at that frequency. Their higher mHz are for noisy sensors only."""
+    is_clear = hz > FAST_ABOVE_HZ and factor * (size.over_ambient or 0) >= FAST_STANDS_OUT
+    weighed = replace(size, mhz=size.mhz * mhz_factor(hz)) if is_clear else size
+    return is_noticeable(weighed, settings, factor)
+
+
 def share_of_large(size: Size, settings: GatewaySettings) -> float:
     pairs = zip(size.parts, Size.of(settings, LARGE).parts, strict=True)
     return max((own or 0) / large if large else inf for own, large in pairs)
@@ -248,7 +262,7 @@ def is_worth_an_alarm(
     may_be_mode = frequency_hz <= FASTEST_HZ and is_noticeable(
         small, settings, factor / SMALL_SHARE
     )
-    return may_be_mode or is_noticeable(size, settings, factor)
+    return may_be_mode or _is_noticeable_at(frequency_hz, size, settings, factor)
 
 
 def least_for_an_alarm(settings: GatewaySettings) -> Size:
@@ -263,7 +277,7 @@ def is_prompt(kind: Kind, frequency_hz: float, size: Size, settings: GatewaySett
     if kind not in ("sustained", "growing"):
         return False
     if frequency_hz > FAST_ABOVE_HZ:
-        return is_noticeable(size, settings)
+        return _is_noticeable_at(frequency_hz, size, settings)
     return (size.voltage_pct or -1) >= settings.least_uncertified_voltage_pct
 
 
@@ -283,7 +297,7 @@ def level_by_size(
         return ALERT if may_be_wander else large
     if not is_worth_an_alarm(frequency_hz, size, settings, factor):
         return NONE
-    if is_noticeable(size, settings, factor):
+    if _is_noticeable_at(frequency_hz, size, settings, factor):
         return noticeable
     return standing_out if factor * (size.over_ambient or 0) >= STANDS_OUT else small
 

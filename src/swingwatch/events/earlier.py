@@ -11,7 +11,7 @@ from swingwatch.arrays import WINDOW_S
 from swingwatch.events.sightings import GRAVITY, STANDS_OUT, claims_in
 from swingwatch.events.size import Size, each_of, largest
 from swingwatch.record import Claim, EarlierSwing, Notice, Record
-from swingwatch.swing import same_swing
+from swingwatch.swing import FAST_ABOVE_HZ, FAST_STANDS_OUT, same_swing
 
 SPELLS_OF_AN_AREA = 40  # the newest. Each area has its own, so liars push out no honest one
 LONGEST_S = 24 * 3600  # a longer event would slow every search of the index
@@ -106,17 +106,19 @@ def _notice(swing: EarlierSwing, witnesses: list[EarlierSwing], hostile: int | N
         sizes[each.area] = largest([Size.of(each), sizes.get(each.area, Size(0))])
     most = hostile or 0
     sure = each_of(lambda own: sorted([*own, *[0.0] * most])[-1 - most], sizes.values())
+    # An entry has no ambient level, so it gets the benefit of the doubt.
+    clear = FAST_STANDS_OUT if swing.frequency_hz > FAST_ABOVE_HZ else STANDS_OUT
     return Notice(
         kind=swing.kind,
         frequency_hz=swing.frequency_hz,
         **largest(sizes.values()).fields(),
         **({} if hostile is None else sure.fields("confirmed")),
-        over_ambient=STANDS_OUT if swing.kind != "oscillating" or sure.scale >= CLEAR_MHZ else 1,
+        over_ambient=clear if swing.kind != "oscillating" or sure.scale >= CLEAR_MHZ else 1,
         witnesses=len(sizes),
         confirmed=hostile is not None,
         areas=list(sizes),
         claims=[
-            Claim(each.area, each.frequency_hz, over_ambient=STANDS_OUT, **Size.of(each).fields())
+            Claim(each.area, each.frequency_hz, over_ambient=clear, **Size.of(each).fields())
             for each in witnesses
         ],
     )

@@ -6,7 +6,7 @@ be learnt. A fault, a step or a spike lifts a peak and that noise alike.
 
 import math
 from bisect import bisect
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
 from functools import cached_property, lru_cache
 from itertools import accumulate, pairwise
@@ -18,12 +18,13 @@ from scipy import fft
 
 from swingwatch.arrays import LATE_S, RATE_HZ, Flags, Floats, Ints, Readings, Singles, bridged, hann
 from swingwatch.estimator.area.detection.bank import gain
+from swingwatch.estimator.area.detection.bursts import find_bursts
 from swingwatch.estimator.area.detection.envelope import SIZES, UNKNOWN, SeenSwing, lasting_kind
 from swingwatch.estimator.area.detection.sums import medians, spectra
 from swingwatch.estimator.model import FASTEST_SWING_HZ, OSCILLATING, Watch
 from swingwatch.estimator.tuning import detection as tuning
 from swingwatch.pace import steps_of, value_rates
-from swingwatch.swing import FAST_ABOVE_HZ
+from swingwatch.swing import FAST_ABOVE_HZ, FAST_STANDS_OUT
 
 FROM_HZ = FAST_ABOVE_HZ / tuning.BAND_MARGIN
 TOP_SHARE = 0.48  # of the rate. Nearer to half of it, a swing can be sampled at its zeros
@@ -32,6 +33,7 @@ PADDING = 4  # of a spectrum that places a peak
 BAND_HZ, BAND_SHARE = 0.6, 0.055  # to each side of a peak: what is one swing
 NOISE_HZ, NOISE_QUANTILE = 4.0, 0.7  # so high a rank takes a train of spikes for noise
 NOISE_LOOKS = 2.0  # ambient is what a look of 1 s reads, which is twice what one of 4 s does
+BRIEF_LOOKS = 2.0  # a sensor's hums beat, so a moment of them reads this many times more
 IMAGE_MARGIN = 0.15  # within which an angle tells a frequency
 MHZ, VOLTAGE, MW, MVAR = range(4)
 LEAST_AMBIENT = np.array(
@@ -76,13 +78,14 @@ def look_fast(readings: Sequence[Readings], back_s: int = 0) -> FastSighting:
     ]
     # A faster stream goes first, as it can tell which swing a slower one shows the image of.
     streams.sort(key=lambda stream: -stream.rate)
-    found: list[SeenSwing] = []
-    for swing, rate in (each for stream in streams for each in stream.swings()):
-        same = (at for at, own in enumerate(found) if _is_seen_at(own.hz, swing.hz, rate))
-        if (at := next(same, None)) is None:
-            found.append(swing)
-        else:
-            found[at] = _joined(found[at], swing)
+    found = _each_once(each for stream in streams for each in stream.swings())
+    # A moment's size must not pass for that of a swing which lasts.
+    found += _each_once(
+        (burst, rate)
+        for stream in streams
+        for burst, rate in stream.bursts()
+        if not any(_is_seen_at(own.hz, burst.hz, rate) for own in found)
+    )
     counts = list(accumulate(len(stream.readings.stations) for stream in streams))
     usual = streams[bisect(counts, counts[-1] / 2)].watch() if streams else Watch()
     return FastSighting(found, usual, [each for stream in streams for each in stream.spreads()])
@@ -95,6 +98,17 @@ def folded_hz(hz: float, rate: float) -> float:
 
 def _is_seen_at(hz: float, seen_hz: float, rate: float) -> bool:
     return abs(folded_hz(hz, rate) - folded_hz(seen_hz, rate)) < max(BAND_HZ, BAND_SHARE * seen_hz)
+
+
+def _each_once(swings: Iterable[tuple[SeenSwing, float]]) -> list[SeenSwing]:
+    found: list[SeenSwing] = []
+    for swing, rate in swings:
+        same = (at for at, own in enumerate(found) if _is_seen_at(own.hz, swing.hz, rate))
+        if (at := next(same, None)) is None:
+            found.append(swing)
+        else:
+            found[at] = _joined(found[at], swing)
+    return found
 
 
 def _joined(first: SeenSwing, other: SeenSwing) -> SeenSwing:
@@ -219,6 +233,26 @@ class _Stream:
             rows, powers = rows[own], powers[own]
         return found
 
+    def bursts(self) -> Iterator[tuple[SeenSwing, float]]:
+        """Like `swings`, for those that are too brief for its spectrum."""
+        if not (found := find_bursts(self._changes, self.rate)):
+            return
+        rows, hz, sizes, noise = map(np.array, zip(*found, strict=True))
+        over_ambient = sizes / np.maximum(BRIEF_LOOKS * self._least[rows], noise)
+        is_clear = over_ambient >= tuning.SWING_OVER_AMBIENT
+        # A coarse signal flickers for a moment whenever it crosses a step.
+        is_clear &= sizes > steps_of(self._values[rows].astype(np.float64))
+        left = np.flatnonzero(is_clear)[np.argsort(-over_ambient[is_clear])]
+        while len(left):
+            passed, rate = self._first_measured(rows[left], hz[left], sizes[left])
+            if not len(left := left[passed:]):
+                return
+            best_hz, clear = float(hz[left[0]]), np.zeros(len(self._changes))
+            is_same = _band(hz[left], best_hz)
+            clear[rows[left[is_same]]] = sizes[left[is_same]]
+            yield self._seen([best_hz, rate - best_hz], clear, float(over_ambient[left[0]])), rate
+            left = left[~is_same]
+
     def _first_measured(self, rows: Ints, peaks_hz: Floats, sizes: Floats) -> tuple[int, float]:
         """The place of the first peak that comes neither from the filling of its row nor from its
         rounding, and that row's rate."""
@@ -251,21 +285,26 @@ class _Stream:
         least = tuning.SWING_OVER_AMBIENT * NOISE_LOOKS * np.sqrt(medians(self._powers))
         clear = np.where(sizes > least, sizes, 0)
         clear[row] = size
-        mhz, voltage_pct, mw, mvar = (
-            float(clear[own].max()) if self._is_seen[own].any() else math.nan for own in self._rows
-        )
         # A line across a lost frame misses a fast swing by this much.
         misses = sizes * (1 - math.cos(math.tau * peak_hz / self.rate))
         self._spread += misses**2 / 2 * self._lost * (RATE_HZ / self.rate)
         frequencies_hz = [peak_hz, rate - peak_hz]
         if self._is_image(peak_hz, rate, clear[self._rows[MHZ]]):
             frequencies_hz.reverse()
-        others = np.array([voltage_pct, mw, mvar]) / LEAST_AMBIENT[VOLTAGE:]
-        if (
-            mhz < tuning.LEAST_FAST_MRAD * peak_hz
-            and not (others > tuning.SWING_OVER_AMBIENT).any()
-        ):
-            kind = OSCILLATING
+        seen = self._seen(frequencies_hz, clear, size / ambient)
+        others = np.array([seen.voltage_pct, seen.mw, seen.mvar]) / LEAST_AMBIENT[VOLTAGE:]
+        may_warn = (
+            seen.mhz >= tuning.LEAST_FAST_MRAD * peak_hz
+            or seen.over_ambient >= FAST_STANDS_OUT
+            or (others > tuning.SWING_OVER_AMBIENT).any()
+        )
+        return replace(seen, kind=kind) if may_warn else seen
+
+    def _seen(self, frequencies_hz: list[float], sizes: Floats, over_ambient: float) -> SeenSwing:
+        """From each row's size. The likelier frequency comes first."""
+        mhz, voltage_pct, mw, mvar = (
+            float(sizes[own].max()) if self._is_seen[own].any() else math.nan for own in self._rows
+        )
         return SeenSwing(
             hz=frequencies_hz[0],
             width_hz=1 / SPAN_S,
@@ -273,10 +312,10 @@ class _Stream:
             mw=mw,
             mvar=mvar,
             voltage_pct=voltage_pct,
-            over_ambient=size / ambient,
+            over_ambient=over_ambient,
             trend=UNKNOWN,
             image_hz=frequencies_hz[1],
-            kind=kind,
+            kind=OSCILLATING,
         )
 
     def _ambient(self, rows: Ints, peaks_hz: Floats) -> Floats:

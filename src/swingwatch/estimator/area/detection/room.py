@@ -5,7 +5,14 @@ import numpy as np
 from swingwatch.config import GatewaySettings
 from swingwatch.estimator.area.detection.envelope import SIZES
 from swingwatch.estimator.model import GROWING, MAX_SWINGS, OSCILLATING, Swings, Watch
-from swingwatch.swing import FAST_ABOVE_HZ, FASTEST_HZ, SLOWEST_HZ, SMALL_SHARE, mhz_factor
+from swingwatch.swing import (
+    FAST_ABOVE_HZ,
+    FAST_STANDS_OUT,
+    FASTEST_HZ,
+    SLOWEST_HZ,
+    SMALL_SHARE,
+    mhz_factor,
+)
 
 # An area goes by the default limits of alarms, so that the same samples give the same report.
 _NOTICEABLE, _LARGE = (
@@ -30,11 +37,12 @@ def within_room(swings: Swings, watch: Watch) -> tuple[Swings, Watch]:
 
 
 def _urgency(swing: np.void) -> tuple[int, float]:
-    """Those that would raise an alarm come first, and then other slow warnings. Among equals, each
-    goes by its share of the size that makes an emergency."""
+    """Those that would raise an alarm come first, by their size or else by standing out, and then
+    other slow warnings. Among equals, each goes by its share of an emergency's size."""
     hz, is_warning = float(swing["hz"]), bool(swing["kind"] != OSCILLATING)
     sizes = np.nan_to_num([float(swing[size]) for size in SIZES]) / [mhz_factor(hz), 1, 1, 1]
     shares = sizes / (_LARGE if hz < SLOWEST_HZ else _NOTICEABLE)
     may_be_mode = SLOWEST_HZ <= hz <= FASTEST_HZ and shares[:2].max() >= SMALL_SHARE
-    rank = 2 if may_be_mode or shares.max() >= 1 else int(hz <= FAST_ABOVE_HZ)
+    lesser = 1 if hz <= FAST_ABOVE_HZ else 2 * int(swing["over_ambient"] >= FAST_STANDS_OUT)
+    rank = 3 if may_be_mode or shares.max() >= 1 else lesser
     return rank * is_warning, float((shares if swing["kind"] == GROWING else sizes / _LARGE).max())

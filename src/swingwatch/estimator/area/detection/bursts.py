@@ -1,0 +1,75 @@
+"""Fast swings of a few cycles, which are wide and low in a spectrum of seconds.
+
+A signal's loudest moment is such a burst if it dwarfs the others, and is nearly all one sine. A
+step, a spike, a fault or a spell of noise is not.
+"""
+
+from collections.abc import Iterator
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+from scipy.ndimage import uniform_filter1d
+
+from swingwatch.arrays import Floats, Singles
+from swingwatch.estimator.area.detection.bank import gain
+from swingwatch.estimator.area.detection.sums import medians
+from swingwatch.estimator.model import FASTEST_SWING_HZ
+from swingwatch.swing import FAST_ABOVE_HZ
+
+LENGTHS = 7, 9, 12, 17, 24, 34, 48, 68, 96, 136  # of a look, in samples
+LONGEST_S, LEAST_CYCLES = 1.0, 2.2
+OVER_USUAL = 6.0  # its variance, over that of the signal's median moment
+# A sine leaves at most this share of that variance, and so little that noise does it this seldom.
+MOST_LEFT, CHANCE = 0.15, 2e-5
+BLOCKS = 16
+
+
+class Burst(NamedTuple):
+    row: int
+    hz: float
+    size: float
+    ambient: float  # what so short a look reads at other times
+
+
+def find_bursts(changes: Singles, rate: int) -> list[Burst]:
+    """At most one in each row. The longest look that it nearly fills places it."""
+    blocks = changes[:, changes.shape[1] % BLOCKS :]
+    blocks = blocks.reshape(len(changes), BLOCKS, changes.shape[1] // BLOCKS)
+    sums = np.einsum("rbs->rb", blocks)
+    spreads = np.einsum("rbs,rbs->rb", blocks, blocks) - sums**2 / max(blocks.shape[2], 1)
+    # This only spares the work on even rows.
+    if not len(rows := np.flatnonzero(spreads.max(1) > OVER_USUAL / 2 * medians(spreads))):
+        return []
+    uneven = changes[rows].astype(np.float64)
+    found: dict[int, Burst] = {}
+    for length in (each for each in LENGTHS if each <= LONGEST_S * rate):
+        for at, hz, size, ambient in _of_length(uneven, rate, length):
+            largest = max(size, found[at].size) if at in found else size
+            found[at] = Burst(int(rows[at]), hz, largest, ambient)
+    return list(found.values())
+
+
+def _of_length(changes: Floats, rate: int, length: int) -> Iterator[Burst]:
+    whole = slice(length // 2, changes.shape[1] - (length - 1) // 2)
+    means, squares = uniform_filter1d(np.array([changes, changes**2]), length)[..., whole]
+    variances = squares - means**2
+    loudest = np.take_along_axis(changes, variances.argmax(1)[:, None] + np.arange(length), 1)
+    turns, sines = _sines(length)
+    explained = ((loudest @ sines) ** 2).sum(0) / length
+    best, hz, usual = explained.max(1), rate * turns[explained.argmax(1)], np.median(variances, 1)
+    left = min(MOST_LEFT, CHANCE ** (2 / (length - 3)))
+    is_burst = (best > (1 - left) * variances.max(1)) & (best > OVER_USUAL * usual)
+    is_burst &= (hz > max(FAST_ABOVE_HZ, LEAST_CYCLES * rate / length)) & (hz < FASTEST_SWING_HZ)
+    for row in np.flatnonzero(is_burst).tolist():
+        sizes = np.sqrt([2 * best[row], 4 * abs(usual[row]) / length]) / gain(hz[row] / rate)
+        yield Burst(row, float(hz[row]), *sizes.tolist())
+
+
+@lru_cache(maxsize=len(LENGTHS))
+def _sines(length: int) -> tuple[Floats, Floats]:
+    """Turns in a sample, and [2, sample, turns]: an orthonormal pair for each, with no mean."""
+    turns = np.arange(4, 4 * length) / (8 * length)
+    phases = 2 * np.pi * np.outer(turns, np.arange(length))
+    terms = np.stack([np.ones_like(phases), np.cos(phases), np.sin(phases)], axis=-1)
+    return turns, np.ascontiguousarray(np.linalg.qr(terms)[0][..., 1:].T)

@@ -26,3 +26,14 @@ On 30 made-up runs that were not tuned on, 6 of 40 clocks went wrong by 30 mHz f
 
 [The frames' arrivals](../clocks-and-islands.md) tell such a clock from an island. Where they cannot, **no fix is possible:** a wrong clock can give an island's very phasors.
 [That file](../clocks-and-islands.md#what-cannot-be-known) has the test, and measures what remains.
+
+## Why it stays
+
+The two cases give the same input, and the promises ask for opposite answers.
+
+1. Let f + 1 areas form an island that is 60 mHz off. P6 asks for a confirmed emergency.
+2. Let the grid stay whole, and let those areas' clocks take each sample when the grid's wave has the island's phase. `test_where_arrivals_hide_the_drift_*` works out such clocks. Here the emergency is false.
+3. In a recording, or behind a concentrator that sends by the stamps, nothing else reaches an area. A clock that admits its error is already left out.
+
+So any method gives both the same answer. A rule can only spare the simplest clock errors, at an island's expense, and that was tried. With `CLOCK_HZ` at 80 mHz for 40, clocks that step by 60 mHz were confirmed in none of 30 runs, for 30.
+A true island at 60 mHz was then confirmed after a median of 54 s, for 18 s. That only moves the edge, and triples the wait for a true emergency, so it was not kept.

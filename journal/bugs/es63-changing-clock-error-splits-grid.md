@@ -27,3 +27,17 @@ That fix does keep the false notice of two steps confirmed for longer: for 42 wi
 
 [The frames' arrivals](../clocks-and-islands.md) tell such a clock from an island. Where they cannot, **no fix is possible:** a wrong clock can give an island's very phasors.
 [That file](../clocks-and-islands.md#what-cannot-be-known) has the test, and measures what remains.
+
+## A further attempt
+
+A clock that is being put right moves only toward the grid. So a rule counted only the strays that lead away from it. Each cell counts the runs of 30 with a confirmed notice within 110 s, with 6 of 40 areas off and no arrivals.
+
+| Rule | Error that eases off | Two steps | Island that wanders | Island that wanders and eases back |
+|---|---|---|---|---|
+| All strays count, from 6 | 30 | 30 | 30 | not run |
+| Only those away from the grid, from 6 | 0 | 0 | 21 | 5 |
+| The same, from 9 | 0 | 0 | 17 | 0 |
+
+An island's own frequency control brings it back in just that way, so the rule was not kept.
+
+The trial also showed that the two steps need not be close. A step of 12 mHz was confirmed in all 30 runs when it came 60 s after the first, and when the clocks had always been wrong. A step strays while it crosses both stretches, and only the first step's early windows go uncounted.

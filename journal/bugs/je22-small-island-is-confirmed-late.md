@@ -6,6 +6,22 @@
 
 **Cause.** Within 40 mHz, an island of up to 2f areas must stray for nine windows, so that a clock which goes wrong is not confirmed (AL30, ES63).
 
-**Fix.** It is open, and none has been tried.
+**Fix.** It is **partly fixed**: six windows are now enough. The count begins only once both stretches are off, and by then the step that began the error has at most five windows left.
 
-**Test.** `test_je22_` in `tests/known/test_swings.py`.
+**Measured** with 6 of 40 areas 30 mHz off and no arrivals, in 30 runs for each cell. These runs chose the figure. The clocks' columns count the runs that were confirmed.
+
+| Windows | A true island's median wait | Clocks that step, for good or for 30 s | By 38 mHz for 24 s | That go wrong over 20 s |
+|---|---|---|---|---|
+| 9 | 53 s | 0 | 0 | 0 |
+| **6** | 41 s | 0 | 0 | 0 |
+| 5 | 37 s | 0 | 0 | 30 |
+| 4 | 29 s | 0 | 29 | 30 |
+| 2 | 24 s | 29 | 30 | 30 |
+
+One steadily wrong clock among ten areas never reached the count in 8 hours.
+
+**Cost.** The false emergencies of [ES63](es63-changing-clock-error-splits-grid.md) come 6 s sooner. An error that takes over 20 s to build up was not tried, and may now be confirmed where it was not.
+
+**What is left** cannot be removed. Until a small island has wandered by itself, it gives the samples of [clocks that have stepped](al30-new-clock-error-is-an-island.md#why-it-stays). It has its unconfirmed alert meanwhile.
+
+**Tests.** `test_je22_` in `tests/estimator/test_clocks_and_islands.py`, and that in `tests/known/test_swings.py` for what is left.

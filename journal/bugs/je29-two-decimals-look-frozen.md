@@ -6,6 +6,15 @@
 
 **Cause.** Such a frequency rests on one value, just as a frozen sensor's does.
 
-**Fix.** It is open, and none has been tried. A map could state the step, so that a resting sensor vouches for swings larger than that.
+**Tried,** on 30 areas of three sensors in two decimals, each with a random offset from the step. Each ran calm, and again frozen.
+
+| A sensor vouches | Calm windows that are `silent`, of 2,730 | Frozen windows that are vouched for, of 540 |
+|---|---|---|
+| **If it has moved within 4 s** | 551 | 0 |
+| If it has moved within 20 s | 340 | 51 |
+| Always, as if a map stated its step | 13 | 540 |
+
+**It stays open, and no fix is possible from the frequencies alone.** A grid that rests within one step gives a column of `60.00`. So does a concentrator that has frozen while the grid swings.
+Whatever ends these alerts therefore says `quiet` during that swing, as in [ES43](es43-outage-filled-with-a-line.md). An angle or a third decimal ends the alerts.
 
 **Test.** `test_je29_` in `tests/known/test_swings.py`.

@@ -58,3 +58,20 @@ On the new set, false emergencies fell from 4 to none, and the long runs' false 
 **Tests.** `test_je6_*` in `tests/estimator/test_warnings.py` and `test_false_warnings.py`.
 
 **What is left.** Load noise can give a healthy mode any course for a while, so the rate cannot be zero. Five of the 992 runs had an alarm, and four of those an emergency. `test_je6_` in `tests/known/test_swings.py` shows one.
+
+## A third attempt
+
+Nearly all that is left is a mode's first swell, before its area has seen one die away. So two rules doubted every swing in an area's first two minutes, and not only those that were there at its start. A third asked whether a rise levels off, as in [JE41](je41-tone-that-settles-is-growing.md).
+They ran on 700 healthy runs of an area's first 130 s, at 6 or 12 mHz rms, and on 150 true swings that start to grow 40 s after the area's start.
+
+| Rule | Healthy runs with a false emergency | True emergencies that came later | The most by which one did |
+|---|---|---|---|
+| As it is | 3 | | |
+| Every early swing needs three cycles, and earns its standing | 2 | 8 | 12 s |
+| The same, and its error is doubled | 2 | 51 | 22 s |
+| A rise that levels off is not growing | 3 | 4 | 6 s |
+
+None gains more than chance, so the first two were not kept. Thirty healthy runs of 10 minutes had no alarm under any of them.
+
+**No rule can end it wholly.** A mode's course is a one-to-one function of the load that drives it. So each course that raises a true emergency is also the course of a healthy mode under some load noise.
+A rule can only trade false emergencies for late ones. [VS2](vs2-loud-mode-warns-late.md#how-early-any-rule-can-be) works out the best possible trade.

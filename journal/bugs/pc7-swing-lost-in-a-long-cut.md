@@ -74,3 +74,6 @@ offered, and liars can spend every version that is offered before it ends. An ho
 
 Since 0.7.0, the alarm is [confirmed by other areas' entries](../one-account.md#late-swings). The swing [has its event](../one-late-route.md) too.
 A swing of a few windows can also miss its alarm if the 11-minute limit cuts it in two, and neither part has enough windows. So can an area's further swings at one level, if two others keep its room for two minutes, as with present ones.
+
+One more design was weighed: to keep a version for each area, so that no liar can spend an honest area's. A window would then have over 400 versions, where seven are promised, and no window could be sealed while any area is cut off.
+One dead area would so fill the ledger. That breaks P3 to mend the place of a swing that already has its record, event and alarm, so it was not built.

@@ -22,3 +22,13 @@ It takes a small quota, or many liars and an outage of the stores. With 100 liar
 **It stays open in part,** as PC7 does: the sealed window's own record lacks the swing. A full ledger takes no record at all, so under a small enough quota the window must leave etcd before its 11 minutes are over, and a sealed file never changes. The case that asks for 11 minutes is back beside the other, and is expected to fail.
 
 Since 0.7.0, the swing is [listed within seconds, and has its event](../one-late-route.md).
+
+## Any backlog caused it
+
+The paragraph "When" was wrong. etcd goes on counting sealed records in its size until it has compacted and been written to again. So after a backlog of a quarter of the quota, the keeper sealed on down to the last minute, however small the records were.
+
+**Fix.** The keeper now adds up the bodies of the revisable records themselves, and seals them early only if they take over an eighth of the quota. By default that is 256 MiB, or 800 kB for each window. Seven versions with 100 liars' swings take 490 kB.
+
+**Cost.** While etcd holds over a quarter of its quota and only revisable records are left, the keeper reads them once in each round.
+
+**Test.** `test_tm24_` in `tests/ledger/test_sealing.py`, on real etcd and stores. The case that is expected to fail now stands for a quota that is too small for 11 minutes of records.

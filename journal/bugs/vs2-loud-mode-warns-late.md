@@ -30,3 +30,18 @@ On 32 new runs, the median time to a `growing` alarm fell from 92 to 81 s, and 3
 Release 0.7.0 alarmed when the unstable part had 7 to 15 mHz, a size that this healthy mode reaches by itself. No rule that was tried is as early without its false emergencies.
 
 **Tests.** `test_vs2_` in `tests/estimator/test_false_warnings.py` and `test_warnings.py` show the earlier warnings, and that in `tests/known/test_swings.py` what is left.
+
+## How early any rule can be
+
+This is calculated, and not simulated. Tell a test everything: the healthy mode's frequency, damping and size, and the swing's start, phase and growth. The best such test is the matched filter (Neyman and Pearson).
+The mode decays at σ = 0.094 a second, and its load noise is q = 2σ · 36 mHz². The swing is s = 4 mHz · exp(0.03 t). Its sudden start is left out, as a mode that turns unstable has none.
+After t seconds the filter's output has moved by d standard deviations, where d² is the integral of (s' + σ s)² / q. A rule that catches half of such swings by then also fires on a share Φ(−d) of healthy stretches.
+
+| Seconds after the start | d | Healthy stretches that alarm |
+|---|---|---|
+| 32, the median of 0.7.0 | 1.9 | 1 in 33 |
+| 44 | 2.8 | 1 in 400 |
+| 56 | 4.1 | 1 in 47,000, or one a month |
+| 64, the median now | 5.2 | 1 in 12 million |
+
+So **no fix gives back the time of 0.7.0** without a false emergency about every 20 minutes on such a grid. At one a month, even this test would gain only 8 s, and a real rule is told none of those things.

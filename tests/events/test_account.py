@@ -181,7 +181,7 @@ def test_us1_us2_any_one_size_makes_a_swing_large(hz, mhz, sizes, windows, words
 )
 def test_a_fast_swing_in_frequency_alone_goes_by_its_angle(hz, mhz, level):
     """Mains sockets show up to 83 mHz at 11 Hz for minutes, which is 7.6 mrad."""
-    said = Shift().windows(30, notice("sustained", hz, mhz))
+    said = Shift().windows(30, notice("sustained", hz, mhz, over_ambient=23))  # as a socket has
     assert said == [f"raised sustained {level}"] * bool(level)
 
 

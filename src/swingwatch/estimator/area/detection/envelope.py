@@ -172,8 +172,8 @@ class SwingEnvelope:
                 break  # it is well damped, and needs no finer reading
         trend = min(trends, key=lambda trend: trend.error_per_s)
         rises = trend.growth_per_s * trend.span_s > STEADY_CHANGE
-        settles = rises and is_settling(abs(phasors), hop_s, self._hz, trend.growth_per_s)
-        return trend._replace(is_settling=settles)
+        settles = rises and is_settling(np.abs(phasors), hop_s, self._hz, trend.growth_per_s)
+        return trend._replace(is_settling=True) if settles else trend
 
 
 def _exponentials(ago: Ints, sizes: Floats, ambient: float, least: int) -> tuple[Ints, Floats]:

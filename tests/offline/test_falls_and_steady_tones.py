@@ -21,10 +21,15 @@ def lasting_fall(seed, seconds, *ranges):
 
 
 @pytest.mark.slow
-def test_xk1_the_alarm_of_a_lasting_fall_stays_up(tmp_path):
-    world = lasting_fall([1, 77], 110, (1.5, 4.2), (2, 9), (25, 120))
-    changes = analysis(tmp_path, world).alarms
-    events = [each.event for each in changes if each.alarm.kind == "low_damping"]
+@pytest.mark.parametrize(
+    "fall",
+    [([1, 77], 110, (1.5, 4.2), (2, 9), (25, 120)), ([26, 78], 120, (1.5, 3.8), (3, 9), (22, 55))],
+    ids=["one poor reading is published", "every poor reading is withheld"],
+)
+def test_xk1_the_alarm_of_a_lasting_fall_stays_up(tmp_path, fall):
+    changes = analysis(tmp_path, lasting_fall(*fall)).alarms
+    events = [each.event for each in changes if each.alarm.kind != "unconfirmed"]
+    assert "low_damping" in [each.alarm.kind for each in changes]
     assert events and "cleared" not in events
 
 

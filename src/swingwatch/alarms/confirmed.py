@@ -49,6 +49,8 @@ def present_calls(evidence: Evidence, book: Book) -> Iterator[Call]:
     shelf = Shelf(book, evidence)
     for alarm in up:
         poor, is_better = standing_damping(alarm, evidence)
+        if alarm.kind == "low_damping" and grounds.was_never_poor(alarm, evidence):
+            poor, is_better = None, True
         if poor and not shelf.silences_confirmed(poor.said.frequency_hz, poor.said.size):
             own[alarm.id].append(poor)
         if own[alarm.id]:

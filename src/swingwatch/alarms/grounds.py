@@ -8,13 +8,14 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from swingwatch.alarms import wording
-from swingwatch.alarms.alarm import Statement
+from swingwatch.alarms.alarm import Alarm, Statement
 from swingwatch.alarms.book import Book
 from swingwatch.alarms.evidence import Evidence, Look
 from swingwatch.alarms.findings import Finding, lasting_level
 from swingwatch.alarms.rules import (
     AMBIENT_LASTS_S,
     HOLD_S,
+    MARGIN_PCT,
     NONE,
     RECORDS_TO_CLEAR,
     RULES,
@@ -26,7 +27,7 @@ from swingwatch.alarms.rules import (
 from swingwatch.alarms.shelf import Shelf
 from swingwatch.arrays import WINDOW_S
 from swingwatch.events.event import present_size, uncertainty
-from swingwatch.events.sightings import DISPUTED_FACTOR, gravest, same_place
+from swingwatch.events.sightings import DISPUTED_FACTOR, Sighting, gravest, same_place
 from swingwatch.swing import same_swing
 
 WINDOWS_TO_WORD, WINDOWS_TO_RENAME = 3, 2  # that give an alarm's text, and that must agree
@@ -182,7 +183,7 @@ def _without_echoes(found: list[Finding]) -> list[Finding]:
 def standing_damping(alarm: Statement, evidence: Evidence) -> tuple[Ground | None, bool]:
     """Poor damping outlasts the swing that showed it, until a better one is measured. Also returns
     whether one has been."""
-    readings = [] if alarm.kind == "split" else [*_readings(alarm.frequency_hz or 0.0, evidence)]
+    readings = [*_standing_readings(alarm, evidence)]
     better = [look for look, _ in takewhile(lambda each: not each[1].holds, readings)]
     poor = [(look, each) for look, each in readings if each.holds]
     if poor and _may_be_tone(poor[0]):
@@ -196,8 +197,8 @@ def standing_damping(alarm: Statement, evidence: Evidence) -> tuple[Ground | Non
     look, newest = poor[0]
     since = look.window.end - WINDOW_S  # an average that predates a ringdown cannot overrule it
     news = sum(each.series == look.series or each.window.start >= since for each in better)
-    lacking = newest.windows - len(poor) if look.series == "window" else 0
-    if news >= RECORDS_TO_CLEAR or (lacking > 0 and _sunk(newest, evidence) < lacking):
+    is_lacking = look.series == "window" and len(poor) < _readings_needed(newest)
+    if news >= RECORDS_TO_CLEAR or is_lacking:
         return None, news >= RECORDS_TO_CLEAR
     holds = max(each.holds for _, each in poor[:RECORDS_TO_CLEAR])
     if alarm.kind != "low_damping":
@@ -208,17 +209,77 @@ def standing_damping(alarm: Statement, evidence: Evidence) -> tuple[Ground | Non
     return Ground(NONE, holds, _of_reading(look, newest, evidence)) if holds else None, False
 
 
-def _sunk(poor: Finding, evidence: Evidence) -> int:
-    """How many readings of its ringdown were poor too, and were withheld only for a fall."""
-    found = (f for look in evidence.newest_first("window") for f in look.findings if f.holds)
-    own = (f for f in found if same_place(f.hz, poor.hz) and abs(f.end - poor.end) <= RINGDOWN_S)
-    limits = settings_at(poor.sighting.frequency_hz, evidence.settings)
-    figures_pct = (each.sighting.falling_from_pct for each in own)
-    return sum(pct is not None and level_by_damping(pct, limits) > NONE for pct in figures_pct)
+def _readings_needed(newest: Finding) -> int:
+    return min(newest.windows, RULES["low_damping"].windows)
+
+
+def was_never_poor(alarm: Alarm, evidence: Evidence) -> bool:
+    """Readings within the margin, or the rough end of a healthy ringdown, keep up an alarm that
+    notices raised while its swing lasts. They are no reason for it to outlast that."""
+    readings = [*_standing_readings(alarm, evidence)]
+    run = _poor_run(readings)
+    if evidence.first_end >= alarm.raised_at or len(readings) < RECORDS_TO_CLEAR or not run:
+        return False
+    good = [each.sighting for look, each in readings if look.series == "window" and not each.holds]
+    return not any(
+        look.series == "ambient"
+        or (_is_poor(each, evidence) and not any(_repeats(each.sighting, own) for own in good))
+        for look, each in run
+    )
+
+
+def _repeats(rough: Sighting, sharp: Sighting) -> bool:
+    """Whether it only reads again, with less left of the ringdown, what was read before."""
+    low_pct, high_pct = rough.damping_range_pct or (0, 0)
+    is_later = 0 < rough.end - sharp.end <= WINDOW_S and uncertainty(rough) > uncertainty(sharp)
+    return is_later and low_pct < (sharp.damping_pct or 0) < high_pct
+
+
+def _standing_readings(alarm: Statement, evidence: Evidence) -> Iterator[Reading]:
+    """With the poor figures that were withheld for a fall, unless the decay has quickened since.
+    A burst reads just like a fall while it lasts, but the ringdown then recovers."""
+    if alarm.kind == "split":
+        return
+    found, quicker = [*_found_at(alarm.frequency_hz or 0.0, evidence)], list[int]()
+    plain = [each.end for look, each in found if _is_plainly_poor(look, each, evidence)]
+    for look, each in found:
+        seen = each.sighting
+        if _is_measured(look, each):
+            yield look, each
+        elif not each.holds or not _is_poor(each, evidence):
+            is_better = seen.falling_from_pct is not None and not _is_poor(each, evidence)
+            quicker += [each.end] * (is_better or (seen.has_no_kind and not each.holds))
+        elif sum(end - each.end <= RINGDOWN_S for end in quicker) < RECORDS_TO_CLEAR and any(
+            abs(end - each.end) <= RINGDOWN_S for end in plain
+        ):
+            yield look, each
+
+
+def _is_poor(found: Finding, evidence: Evidence) -> bool:
+    """By its figure, published or not, and with no margin."""
+    seen = found.sighting
+    pct = seen.falling_from_pct if seen.damping_pct is None else seen.damping_pct
+    return pct is not None and _is_under_the_limit(pct, seen, evidence)
+
+
+def _is_plainly_poor(look: Look, found: Finding, evidence: Evidence) -> bool:
+    """The end of a healthy ringdown is withheld too, and may read low, but only roughly."""
+    seen = found.sighting
+    if seen.falling_from_pct is None or seen.damping_range_pct is None:
+        return look.series == "window" and _is_poor(found, evidence)
+    return _is_under_the_limit(seen.damping_range_pct[1] - MARGIN_PCT, seen, evidence)
+
+
+def _is_under_the_limit(pct: float, seen: Sighting, evidence: Evidence) -> bool:
+    return level_by_damping(pct, settings_at(seen.frequency_hz, evidence.settings)) > NONE
 
 
 def _may_be_tone(reading: Reading) -> bool:
-    return reading[0].series == "window" and holds_zero(reading[1].sighting.damping_range_pct)
+    """A fall takes any range down to zero, but only a rough or level reading goes beyond."""
+    seen = reading[1].sighting
+    if seen.falling_from_pct is not None and seen.damping_range_pct:
+        return seen.damping_range_pct[0] < 0 <= seen.damping_range_pct[1]
+    return reading[0].series == "window" and holds_zero(seen.damping_range_pct)
 
 
 def holds_zero(range_pct: tuple[float, float] | None) -> bool:
@@ -227,12 +288,17 @@ def holds_zero(range_pct: tuple[float, float] | None) -> bool:
 
 
 def _readings(hz: float, evidence: Evidence) -> Iterator[Reading]:
-    """A mode's dampings, the newest first. What was read of a swing that proved steady is none."""
+    """A mode's dampings, the newest first."""
+    return (each for each in _found_at(hz, evidence) if _is_measured(*each))
+
+
+def _found_at(hz: float, evidence: Evidence) -> Iterator[Reading]:
+    """The newest first. What was read of a swing that proved steady says nothing of a mode."""
     driven: set[str | None] = set()
     for look in evidence.newest_first():
         for each in (f for f in look.findings if same_swing(f.sighting.frequency_hz, hz)):
             driven |= {each.account.event} if each.account.is_driven else set()
-            if _is_measured(look, each) and each.account.event not in driven:
+            if each.account.event not in driven:
                 yield look, each
 
 

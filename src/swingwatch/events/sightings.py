@@ -47,6 +47,7 @@ class Sighting(Struct, kw_only=True, omit_defaults=True):
     describes_until: float | None = None  # that figure says nothing of any later time
     reported_damping_pct: float | None = None  # a notice's, which nothing certifies
     falling_from_pct: float | None = None  # it would be certified at this, but for a fall
+    has_no_kind: bool = False  # it is withheld, as nothing tells it from a tone
     may_be_poorly_damped: bool = False
     has_fallen: bool = False  # an ambient mode that was well damped, and very probably is not now
     has_changed: bool = False  # an ambient mode that has lately become louder or quieter
@@ -213,6 +214,7 @@ def _of_withheld(mode: Withheld, record: Record) -> Sighting:
         loudest=Size(mode.amplitude_mhz or 0.0),
         damping_range_pct=backed,
         falling_from_pct=mode.falling_from_pct,
+        has_no_kind=mode.reason == "forced_or_undamped",
         may_be_poorly_damped=mode.may_be_poorly_damped and bool(mode.span_s),  # 0.2.0 had no span
         has_changed=mode.reason == "changing",
         has_fallen=mode.fell_from_pct is not None,

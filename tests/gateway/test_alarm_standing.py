@@ -1,0 +1,59 @@
+"""Which readings let an alarm outlast its swing."""
+
+import pytest
+from msgspec.structs import replace
+from support.alarms import Shift
+from support.records import mode, notice, withheld
+
+from swingwatch.alarms.rules import LAPSE_WINDOWS
+
+FALLEN = withheld(backed=(0, 4.2), falling_from_pct=3.2)
+POOR_SWING = notice("poorly_damped", hz=0.25, amplitude=8)
+
+
+def test_xk1_poor_figures_that_are_all_withheld_hold_their_alarm_until_it_lapses():
+    shift = Shift()
+    assert shift.windows(4, FALLEN) == ["raised withheld alert"]
+    assert shift.windows(100) == ["updated low_damping alert"]
+    assert shift.windows(2 * LAPSE_WINDOWS) == ["lapsed low_damping alert"]
+
+
+def test_xk1_three_better_readings_clear_that_alarm():
+    shift = Shift()
+    shift.windows(4, FALLEN)
+    shift.windows(100)
+    assert shift.windows(2, mode(damping=8)) == []
+    assert shift.windows(1, mode(damping=8)) == ["cleared low_damping alert"]
+
+
+@pytest.mark.parametrize(
+    "later",
+    [
+        withheld(backed=(0, 7.5), falling_from_pct=6.5),
+        replace(withheld(backed=(0, 7.5)), reason="forced_or_undamped"),
+    ],
+    ids=["with a figure", "without one"],
+)
+def test_they_do_not_hold_it_if_the_ringdown_has_recovered(later):
+    shift = Shift()
+    shift.windows(4, FALLEN)
+    shift.windows(3, later)
+    assert shift.windows(30)[-1].startswith("cleared")
+
+
+@pytest.mark.parametrize(
+    ("readings", "stands"),
+    [
+        ([mode(damping=5.3)] * 6, False),
+        ([mode(damping=6, error=0.2)] * 4 + [mode(damping=4.5, error=1.5)] * 3, False),
+        ([mode(damping=4.5, error=0.6)] * 6, True),
+    ],
+    ids=["within the margin", "the rough end of a healthy ringdown", "poor"],
+)
+def test_je43_an_alarm_that_notices_raised_outlasts_them_only_on_a_poor_damping(readings, stands):
+    shift = Shift()
+    assert shift.windows(6, POOR_SWING) == ["raised poorly_damped alert"]
+    for each in readings:
+        shift.windows(1, each)
+    shift.windows(40)
+    assert bool([*shift.book.active()]) == stands

@@ -129,11 +129,35 @@ def test_a_reading_that_sinks_under_earlier_ones_of_its_ringdown_is_kept_only_fo
 
 @pytest.mark.parametrize(
     "later",
-    [[rung(6.0)], [rung(8.0)], [*FAULT, rung(2.5), rung(2.5)], [rung(2.5)] * 8],
-    ids=["a little lower", "higher", "after another fault", "once the loud seconds have left"],
+    [[rung(6.0)], [rung(6.8)], [*FAULT, rung(2.5), rung(2.5)], [rung(2.5)] * 8],
+    ids=["a little lower", "a little higher", "after another fault", "after the loud seconds"],
 )
 def test_other_readings_are_published(later):
     assert isinstance(last_entry(*[rung(6.4)] * 3, *later), Mode)
+
+
+def test_co14_a_reading_that_rises_above_earlier_ones_of_the_same_seconds_is_withheld_too():
+    assert last_entry(*[rung(6.4)] * 3, rung(8.0)).falling_from_pct == pytest.approx(8, abs=0.1)
+    assert isinstance(last_entry(*[rung(6.4)] * 3, *[rung(8.0)] * 8), Mode)
+
+
+@pytest.mark.parametrize(
+    ("failing", "later", "listed_as"),
+    [(25, 1, Withheld), (25, 8, Withheld), (25, 9, Mode), (2 * HOSTILE, 1, Mode)],
+)
+def test_co14_a_failed_check_counts_while_the_span_holds_its_cause(failing, later, listed_as):
+    failed = marked(rung(6), range(failing), checked(np.array(False), np.array(0.1)))
+    assert isinstance(last_entry(*[rung(6)] * 3, failed, *[rung(6)] * later), listed_as)
+
+
+def divided():
+    return rung(6) | {area: fit for area, fit in rung(1).items() if area < 20}
+
+
+@pytest.mark.parametrize(("before", "reason"), [(0, "too_uncertain"), (6, "second_camp")])
+def test_je12_two_groups_refuse_the_window_but_liars_are_blamed_only_in_a_long_span(before, reason):
+    verdict = verdicts_of([QUIET, *FAULT, *[rung(6)] * before, divided()], HOSTILE)[-1]
+    assert (verdict.reason, verdict.modes) == (reason, [])
 
 
 @pytest.mark.parametrize(("apart_hz", "listed_as"), [(0.09, Withheld), (0.2, Mode)])

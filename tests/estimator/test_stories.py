@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from support import modal_grid
 from support.forms import NAMES, T, forced, wide
 from support.modal_grid import RATE
 from support.stories import (
@@ -109,9 +110,25 @@ def test_a_second_disturbance_gives_no_sideband_and_no_growing_mode(tmp_path, st
     assert false_modes_after(tmp_path, story, seed) == []
 
 
-@pytest.mark.parametrize(("story", "seed"), [("fault", 7), ("burst", 7)])
+@pytest.mark.parametrize(("story", "seed"), [("fault", 7), ("burst", 7), ("burst", 9186)])
 def test_a_reading_that_a_second_disturbance_drags_down_is_not_published(tmp_path, story, seed):
     assert false_modes_after(tmp_path, story, seed) == []
+
+
+def test_je11_a_tone_that_sounded_before_the_recording_does_not_bend_its_mode(tmp_path):
+    world = modal_grid.World(np.random.default_rng(12), 12, 50)
+    world.force(world.main.mean_hz + world.draw(-0.015, 0.015), mhz := world.draw(3, 8))
+    world.blow(5, mhz * world.draw(6, 12))
+    modes = [m for each in recorded(tmp_path, world) for m in near(each.modes, world.main.mean_hz)]
+    for mode in (mode for mode in modes if mode.kind == "natural"):
+        assert abs(mode.damping_pct - world.main.damping_pct) <= max(1, 3 * mode.standard_error_pct)
+
+
+def test_je12_areas_that_blur_two_modes_in_a_first_span_are_not_taken_for_liars(tmp_path):
+    grid = GridSettings(sensors_per_area=3, family="close")
+    world = World(Scenario(grid=grid, events=[ShortCircuit(at_s=14, size_mhz=80)]), 19, 8)
+    records = analyzed(tmp_path / "case.npz", [world.samples(area, 0, 24) for area in range(19)])
+    assert "second_camp" not in [record.reason for record in records]
 
 
 @pytest.mark.parametrize(("areas", "seed"), [(12, 5), (6, 5), (6, 0), (6, 8)])

@@ -15,7 +15,7 @@ from bench.commands import falls
 from swingwatch.cluster.description import OneServer
 from swingwatch.cluster.local import lay_out_server
 from swingwatch.errors import UserError
-from swingwatch.simulator.scenario import GridSettings, Scenario, ShortCircuit
+from swingwatch.simulator.scenario import GridSettings, Scenario
 from swingwatch.simulator.world import World
 
 
@@ -26,6 +26,12 @@ def three_modes(seed, seconds, areas=12):
 def simulated(folder, world, seconds):
     rows = [world.samples(area, 0, seconds) for area in range(world.areas)]
     return analyzed(folder / "case.npz", rows)
+
+
+def with_a_burst(seed, **dampings):
+    grid = GridSettings(sensors_per_area=3, ambient_mhz=0.5, **dampings)
+    events = two_disturbances("burst", np.random.default_rng([seed, 7]))
+    return World(Scenario(grid=grid, events=events), 10, seed)
 
 
 def low_damping_left_up(path):
@@ -40,25 +46,6 @@ def test_je1_the_old_damping_is_gone_4_s_after_a_fall():
 
 
 @pytest.mark.slow
-@xfail_mostly(reason="JE11: a ringdown over an unknown tone has a wrong damping")
-def test_je11_a_tone_that_sounded_before_the_recording_does_not_bend_its_mode(tmp_path):
-    world = three_modes(12, 50)
-    world.force(world.main.mean_hz + world.draw(-0.015, 0.015), mhz := world.draw(3, 8))
-    world.blow(5, mhz * world.draw(6, 12))
-    modes = [m for each in recorded(tmp_path, world) for m in near(each.modes, world.main.mean_hz)]
-    for mode in (mode for mode in modes if mode.kind == "natural"):
-        assert abs(mode.damping_pct - world.main.damping_pct) <= max(1, 3 * mode.standard_error_pct)
-
-
-@pytest.mark.slow
-@xfail_mostly(reason="JE12: honest areas that blur two modes pass for a second camp")
-def test_je12_a_window_with_no_liar_is_not_refused_as_having_too_many(tmp_path):
-    grid = GridSettings(sensors_per_area=3, family="close")
-    world = World(Scenario(grid=grid, events=[ShortCircuit(at_s=14, size_mhz=80)]), 19, 8)
-    assert "second_camp" not in [record.reason for record in simulated(tmp_path, world, 40)]
-
-
-@pytest.mark.slow
 @xfail_mostly(reason="JE14: a slow source's image of a fast swing is certified")
 def test_je14_five_values_a_second_certify_nothing_at_a_fast_swings_image(tmp_path):
     world = three_modes(0, 70)
@@ -69,13 +56,16 @@ def test_je14_five_values_a_second_certify_nothing_at_a_fast_swings_image(tmp_pa
 
 
 @pytest.mark.slow
+@xfail_mostly(reason="JE12: after a burst, honest areas can still pass for a second camp")
+def test_je12_a_window_with_no_liar_is_not_refused_as_having_too_many(tmp_path):
+    world = with_a_burst(94, damping_range_pct=(2, 9))
+    assert "second_camp" not in [record.reason for record in simulated(tmp_path, world, 58)]
+
+
+@pytest.mark.slow
 @xfail_mostly(reason="JE43: a burst in a healthy ringdown leaves a false alarm up")
-def test_je43_no_alarm_of_low_damping_stands_two_minutes_after_a_burst(tmp_path):
-    grid = GridSettings(sensors_per_area=3, least_damping_pct=5.8, ambient_mhz=0.5)
-    events = two_disturbances("burst", np.random.default_rng([10, 7]))
-    world = World(Scenario(grid=grid, events=events), 10, 10)
-    hz = np.vstack([world.samples(area, 0, 180) for area in range(10)])
-    np.savez(tmp_path / "case.npz", freq_hz=hz, area_of_sensor=np.repeat(range(10), 3), rate=30)
+def test_je43_no_alarm_of_low_damping_stands_a_minute_after_a_burst(tmp_path):
+    simulated(tmp_path, with_a_burst(4, least_damping_pct=5.8), 116)
     assert not low_damping_left_up(tmp_path / "case.npz")
 
 

@@ -13,8 +13,10 @@ from swingwatch.alarms.book import Book
 from swingwatch.alarms.evidence import Evidence, Look
 from swingwatch.alarms.findings import Finding, lasting_level
 from swingwatch.alarms.rules import (
+    ALERT,
     AMBIENT_LASTS_S,
     HOLD_S,
+    LARGE_DOUBT_PCT,
     MARGIN_PCT,
     NONE,
     RECORDS_TO_CLEAR,
@@ -201,11 +203,17 @@ def standing_damping(alarm: Statement, evidence: Evidence) -> tuple[Ground | Non
     if news >= RECORDS_TO_CLEAR or is_lacking:
         return None, news >= RECORDS_TO_CLEAR
     holds = max(each.holds for _, each in poor[:RECORDS_TO_CLEAR])
+    withheld = [
+        each for each in poor if not _is_measured(*each) and newest.end - each[1].end <= RINGDOWN_S
+    ]
     if alarm.kind != "low_damping":
         # They take over a swing's alarm only at a level that they have raised themselves.
         run = _poor_run(each for each in readings if not each[1].holds or each[1].end <= newest.end)
         raised = [each.raises for _, each in poor[:RECORDS_TO_CLEAR]]
+        raised += [max(each.raises, ALERT) for _, each in withheld]
         holds = min(holds, max(*raised, _level_reached(run, evidence)))
+    if not _is_measured(look, newest):
+        look, newest = min(withheld, key=lambda each: uncertainty(each[1].sighting))
     return Ground(NONE, holds, _of_reading(look, newest, evidence)) if holds else None, False
 
 
@@ -246,20 +254,21 @@ def _standing_readings(alarm: Statement, evidence: Evidence) -> Iterator[Reading
         seen = each.sighting
         if _is_measured(look, each):
             yield look, each
-        elif not each.holds or not _is_poor(each, evidence):
-            is_better = seen.falling_from_pct is not None and not _is_poor(each, evidence)
-            quicker += [each.end] * (is_better or (seen.has_no_kind and not each.holds))
+        elif not _is_poor(each, evidence):
+            is_better = seen.falling_from_pct is not None or (seen.has_no_kind and not each.holds)
+            quicker += [each.end] * is_better
         elif sum(end - each.end <= RINGDOWN_S for end in quicker) < RECORDS_TO_CLEAR and any(
             abs(end - each.end) <= RINGDOWN_S for end in plain
         ):
-            yield look, each
+            held_pct = (seen.falling_from_pct or 0) - MARGIN_PCT
+            yield look, each._replace(holds=_level_at(held_pct, seen, evidence))
 
 
 def _is_poor(found: Finding, evidence: Evidence) -> bool:
     """By its figure, published or not, and with no margin."""
     seen = found.sighting
     pct = seen.falling_from_pct if seen.damping_pct is None else seen.damping_pct
-    return pct is not None and _is_under_the_limit(pct, seen, evidence)
+    return pct is not None and _level_at(pct, seen, evidence) > NONE
 
 
 def _is_plainly_poor(look: Look, found: Finding, evidence: Evidence) -> bool:
@@ -267,11 +276,11 @@ def _is_plainly_poor(look: Look, found: Finding, evidence: Evidence) -> bool:
     seen = found.sighting
     if seen.falling_from_pct is None or seen.damping_range_pct is None:
         return look.series == "window" and _is_poor(found, evidence)
-    return _is_under_the_limit(seen.damping_range_pct[1] - MARGIN_PCT, seen, evidence)
+    return _level_at(seen.damping_range_pct[1] - LARGE_DOUBT_PCT, seen, evidence) > NONE
 
 
-def _is_under_the_limit(pct: float, seen: Sighting, evidence: Evidence) -> bool:
-    return level_by_damping(pct, settings_at(seen.frequency_hz, evidence.settings)) > NONE
+def _level_at(pct: float, seen: Sighting, evidence: Evidence) -> Level:
+    return level_by_damping(pct, settings_at(seen.frequency_hz, evidence.settings))
 
 
 def _may_be_tone(reading: Reading) -> bool:

@@ -52,6 +52,18 @@ def with_dissent(candidates: list[Candidate], roster_size: int, hostile: int) ->
     return [marked(c) if is_divided(c) else c for c in candidates]
 
 
+def excused(candidates: list[Candidate], may_err: list[bool]) -> list[Candidate]:
+    """Honest fits also fall into two groups in a short span, or in one that no free decay explains.
+    Nothing is published then either, as liars may be the cause, but they are not blamed for it."""
+    own = [may for c, may in zip(candidates, may_err, strict=True) if c.objection == "second_camp"]
+    if not (own and all(own)):
+        return candidates
+    unsettled = (None, "too_few_areas", "second_camp")
+    return [
+        replace(c, objection="too_uncertain") if c.objection in unsettled else c for c in candidates
+    ]
+
+
 def in_islands(estimates: LocalEstimates) -> Flags:
     islanded = np.zeros_like(estimates.valid)
     for rows in islands(estimates):

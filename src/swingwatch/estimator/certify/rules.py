@@ -87,10 +87,28 @@ def _late_doubt(it: Evidence) -> float:
     return reassures * _doubt(it) * it.history.span_s / WINDOW_S
 
 
-def _sinking(it: Evidence) -> float:
+def _decays(it: Evidence) -> bool:
     """A mode that has turned unstable keeps its figure, which shows how fast it grows."""
-    decays = it.kind == "natural" and it.candidate.peak.median_pct > 0
-    return decays * tracks.sinking(it.track, it.history)
+    return it.kind == "natural" and it.candidate.peak.median_pct > 0
+
+
+def _sinking(it: Evidence) -> float:
+    return _decays(it) * tracks.sinking(it.track, it.history)
+
+
+def _rising(it: Evidence) -> float:
+    has_grown = any(map(tracks.grows, it.track.readings))
+    return (_decays(it) and not has_grown) * tracks.rising(it.track)
+
+
+def _is_spoilt(it: Evidence) -> bool:
+    return _decays(it) and tracks.is_spoilt(it.track, it.history)
+
+
+def _has_levelled_off(it: Evidence) -> bool:
+    """A mode that has lost all its damping reads so, and so does a tone that a ringdown hid."""
+    last, is_rung = it.track.readings[-1], it.kind == "natural" and it.track.origin == "rung"
+    return is_rung and it.track.has_sunk and not (tracks.decays(last) or tracks.grows(last))
 
 
 def _is_over_a_tone(it: Evidence) -> bool:
@@ -130,9 +148,15 @@ RULES = {
     "no kind": Rule("forced_or_undamped", _has_no_kind),
     "may have fallen": Rule("too_uncertain", _late_doubt, tuning.MOST_LATE_DOUBT, "possible"),
     "sinking": Rule("too_uncertain", _sinking, tuning.MOST_SINKING, "possible"),
+    "rising": Rule("too_uncertain", _rising, tuning.MOST_RISING, "possible"),
+    "spoilt": Rule("too_uncertain", _is_spoilt, no_damping="possible"),
+    "levelled off": Rule("too_uncertain", _has_levelled_off, no_damping="possible"),
 }
 # Alarms still go by a figure that only these withhold, so that they delay no alarm of a true fall.
-SIGNS_OF_A_FALL = {"falling", "may be falling", "may have fallen", "sinking"}
+SIGNS_OF_A_FALL = {
+    *("falling", "may be falling", "may have fallen"),
+    *("sinking", "rising", "spoilt", "levelled off"),
+}
 
 
 def ruled(evidence: Evidence) -> Candidate:

@@ -16,7 +16,7 @@ from swingwatch.estimator.certify.candidate import (
     quorum,
     without_rivals,
 )
-from swingwatch.estimator.certify.dissent import in_islands, with_dissent, with_islands
+from swingwatch.estimator.certify.dissent import excused, in_islands, with_dissent, with_islands
 from swingwatch.estimator.certify.errors import margins_pct, standard_error_pct
 from swingwatch.estimator.certify.kind import classify
 from swingwatch.estimator.certify.rules import Evidence, ruled
@@ -30,6 +30,7 @@ from swingwatch.estimator.certify.tracks import (
     faded_error_pct,
     has_died_away,
     interrupted,
+    is_spoilt,
     track_of,
     unwatched,
 )
@@ -62,6 +63,7 @@ def survey_window(estimates: LocalEstimates, hostile: int, history: SwingHistory
         history = interrupted(history)
     fitted_s = history.span_s
     followed = [_follow(each, measured, history, estimates, hostile, widening) for each in examined]
+    may_err = [fitted_s <= SETTLED_S or bool(t and is_spoilt(t, history)) for _, t in followed]
     if not measured and hears_too_few(estimates, hostile):
         history = unwatched(history)
     elif disturbed < 1 or measured:
@@ -71,7 +73,7 @@ def survey_window(estimates: LocalEstimates, hostile: int, history: SwingHistory
             history = with_unread_tones(history, estimates, hostile)
     return Survey(
         poll=poll,
-        candidates=[candidate for candidate, _ in followed],
+        candidates=excused([candidate for candidate, _ in followed], may_err),
         hostile=hostile,
         silent=estimates.unknown(hostile),
         is_settled=fitted_s >= SETTLED_S,

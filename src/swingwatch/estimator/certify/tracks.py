@@ -22,13 +22,15 @@ from swingwatch.estimator.certify.tones import (
 )
 from swingwatch.estimator.certify.witness import TOLERANCE_PCT
 from swingwatch.estimator.consensus.memory import Reading, SwingHistory, SwingTrack
-from swingwatch.estimator.model import MARKED_S
+from swingwatch.estimator.model import MARKED_S, model_holds
 from swingwatch.estimator.tuning.certify import (
     FAINT_MHZ,
     MAX_ERROR_PCT,
+    MOST_FAILING,
     SAME_START_S,
     SHARPER,
     SIDEBAND_HZ,
+    SPOILT_S,
     STEADY_PCT,
 )
 from swingwatch.swing import same_swing
@@ -120,13 +122,30 @@ def extended(
     )
     if grows(reading):
         track = _grown(track, reading.damping_pct)
+    failing = int((~model_holds(peak.votes)).sum()) - hostile
+    fails = failing > MOST_FAILING * (len(peak.areas) - hostile)
     return structs.replace(
         track,
         frequency_hz=track.frequency_hz if strayed_pct(track, candidate) else peak.hz,
         readings=(*track.readings, reading)[-READINGS:],
         end_mhz=reading.start_mhz * remaining(peak.hz, peak.median_pct, history.span_s),
         windows_unseen=0,
+        failed_at_s=history.free_s
+        if fails and not is_spoilt(track, history)
+        else track.failed_at_s,
+        has_sunk=track.has_sunk or any(_is_far_slower(reading, each) for each in track.readings),
     )
+
+
+def is_spoilt(track: SwingTrack, history: SwingHistory) -> bool:
+    """Whether its span still holds the seconds that no free decay explained. Given more samples,
+    fits take a burst for further modes or for load noise, and pass the check again."""
+    return track.failed_at_s is not None and history.free_s - track.failed_at_s <= SPOILT_S
+
+
+def _is_far_slower(reading: Reading, earlier: Reading) -> bool:
+    margin_pct = ERRORS_IN_95 * math.hypot(reading.error_pct, earlier.error_pct)
+    return earlier.damping_pct - reading.damping_pct > max(margin_pct, TOLERANCE_PCT)
 
 
 def _grown(track: SwingTrack, pct: float) -> SwingTrack:
@@ -194,13 +213,22 @@ def sinking(track: SwingTrack, history: SwingHistory) -> float:
             earlier += other.readings[
                 : max(len(other.readings) + other.windows_unseen - windows, 0)
             ]
-    shares = (
+    return max(_drops(last, earlier, SHARPER), default=0.0)
+
+
+def rising(track: SwingTrack) -> float:
+    """The same for a reading that lies above them, as after a blow that opposes the swing."""
+    *earlier, last = track.readings
+    return -min(_drops(last, earlier, SHARPER / 2), default=0.0)
+
+
+def _drops(last: Reading, earlier: list[Reading], sharper: float) -> list[float]:
+    return [
         (each.damping_pct - last.damping_pct)
         / math.hypot(each.error_pct, last.error_pct, TOLERANCE_PCT)
         for each in earlier
-        if last.start_s - each.start_s <= SAME_START_S and each.error_pct < SHARPER * last.error_pct
-    )
-    return max(shares, default=0.0)
+        if last.start_s - each.start_s <= SAME_START_S and each.error_pct < sharper * last.error_pct
+    ]
 
 
 def sharpest_decay(track: SwingTrack) -> Reading | None:

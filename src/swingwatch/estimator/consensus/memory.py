@@ -35,6 +35,8 @@ class SwingTrack(Struct, array_like=True, frozen=True):
     suspect_s: int = 0  # for so much longer it may be a tone, however it reads
     rang: bool = False  # it is what a ringdown left, although it has strayed from that
     travels: bool = False  # its phases have lain further from one line than a mode's do
+    failed_at_s: int | None = None  # the `free_s` at which its model last began to fail
+    has_sunk: bool = False  # it has decayed far more slowly than it did at first
 
 
 class Tone(Struct, array_like=True, frozen=True):

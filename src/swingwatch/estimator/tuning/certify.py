@@ -25,8 +25,11 @@ VAGUEST_PCT = 5.0  # the least error of a lone peak at 1 Hz, with enough witness
 
 # A ringdown that changes. Set by replaying bursts and falls: journal/shared-errors.md.
 MOST_SINKING = 0.65  # of the tolerance and two readings' errors, taken together
+MOST_RISING = 0.7  # of the same. Short spans read low, so this takes a reading as good as the last
+MOST_FAILING = 0.25  # of the honest witnesses: if more fail the check, something changed the decay
 SAME_START_S = 4  # spans that start no further apart share their loudest seconds
 SHARPER = 4.0  # times: a reading overrules an earlier one whose error is so much larger
+SPOILT_S = 16  # after the check first fails, for which the span still holds the cause
 SIDEBAND_HZ = 0.125  # the parts into which fits split a driven mode lie within this of it
 MOST_LATE_DOUBT = 2.0  # for a whole window, most of which lies after a ringdown's loud seconds
 FAR_FROM_POOR_PCT = 13.0  # a better damped mode dies too soon for any window to meet that limit

@@ -38,7 +38,8 @@ def test_an_older_ringdown_narrows_the_ambient_range_while_nothing_has_changed()
         return answer(record(NOW - ago_s, mode(damping=8)), ambient(NOW - 4, held))
 
     assert (now().damping_pct, now().ringdown_at, now().age_s) == (8, NOW - 120, 4)
-    assert 6 < now(500).damping_range_pct[0] < now().damping_range_pct[0] < 7.4
+    assert now(500).damping_range_pct[1] > now().damping_range_pct[1]
+    assert now(500).damping_range_pct[0] == 6  # JE42: it may have slid since
     for changed in (now(span_s=60), now(backed=(5.5, 7.9)), now(backed=(2, 14), fell_from_pct=9)):
         assert changed.damping_pct is changed.ringdown_at is None
 
@@ -190,3 +191,14 @@ def test_a_steady_swing_does_not_take_back_a_modes_own_warning(warning):
     healthy = record(NOW - 50, mode(damping=8))
     now = answer(healthy, record(NOW - 20, warning), record(NOW - 2, STEADY))
     assert now.warns and now.damping_range_pct == warning.damping_range_pct
+
+
+def test_an_ambient_answer_is_as_old_as_its_samples_and_keeps_its_earlier_date():
+    dated = replace(CALM, describes_until=NOW - 120, sampled_until=NOW - 12)
+    now = answer(ambient(NOW - 4, dated))
+    assert (now.describes_until, now.age_s, now.lag_s) == (NOW - 120, 12, 1812)
+
+
+def test_a_poor_ringdown_is_not_lost_in_what_an_ambient_interval_allows_for_a_slide():
+    wide = replace(CALM, damping_interval_pct=(4.2, 11))
+    assert answer(record(NOW - 200, mode(damping=4)), ambient(NOW - 4, wide)).warns

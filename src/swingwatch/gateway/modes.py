@@ -26,6 +26,7 @@ FRESH_S = 60
 AMBIENT_FOLLOWS_S = 600
 # The share by which a damping may have moved in an hour, 95 times in 100, if no change was seen.
 MOVE_AN_HOUR = 0.5
+SLIDE_PCT_S = 0.02  # and how fast it may have slid, as far as the ambient series would not see
 
 
 class Answer(Struct, kw_only=True):
@@ -38,7 +39,7 @@ class Answer(Struct, kw_only=True):
     warns: bool  # the mode has fallen, may be poorly damped, or is certified under its alert limit
     amplitude_mhz: float | None
     describes_until: float
-    age_s: float  # since then
+    age_s: float  # since the newest sample behind it
     lag_s: float  # the mean age of its samples
     shape: bytes
     side_confidence: bytes
@@ -128,13 +129,19 @@ def _chosen(answers: list[Answer]) -> Answer:
         is_unseen = best is ambient and _time(best) - _time(each) < min(
             best.lag_s, AMBIENT_FOLLOWS_S
         )
-        is_lower = each.damping_range_pct[1] < best.damping_range_pct[0]
+        is_lower = each.damping_range_pct[1] < _steady_low_pct(best)
         is_news = is_newer or (is_unseen and each in fresh)
         if (is_lower and (is_newer or is_unseen)) or (is_news and _warns_against(each, best, own)):
             worse.append(each)
     if worse or best is not ambient:
         return max(worse, key=_time, default=best)
     return min((_sharpened(best, each) for each in own), key=_width)
+
+
+def _steady_low_pct(answer: Answer) -> float:
+    """An ambient figure's low end allows for an unseen slide. A reading down there has seen one."""
+    (low, high), pct = answer.damping_range_pct, answer.damping_pct
+    return max(low, pct**2 / high) if answer.series == "ambient" and pct and high > 0 else low
 
 
 def _warns_against(answer: Answer, best: Answer, others: list[Answer]) -> bool:
@@ -168,6 +175,7 @@ def _sharpened(ambient: Answer, ringdown: Answer) -> Answer:
     below, above = (math.hypot(end - pct, moved) for end in ringdown.damping_range_pct)
     if below + above > high - low:
         return ambient
+    below += SLIDE_PCT_S * max(_time(ambient) - _time(ringdown), 0)
     range_pct = round(max(pct - below, low), 3), round(min(pct + above, high), 3)
     return replace(
         ambient,
@@ -183,6 +191,7 @@ def _answer(
 ) -> Answer:
     window, entry, excluded = reading
     until_s = entry.describes_until or window.end
+    sampled_s = entry.sampled_until or until_s
     pct: float | None
     if isinstance(entry, Mode):
         pct, range_pct, reason = entry.damping_pct, entry.damping_interval_pct, None
@@ -201,8 +210,8 @@ def _answer(
         warns=warns or entry.fell_from_pct is not None,
         amplitude_mhz=entry.amplitude_mhz,
         describes_until=until_s,
-        age_s=round(now_s - until_s, 1),
-        lag_s=round(now_s - until_s + (entry.span_s or until_s - window.start) / 2),
+        age_s=round(now_s - sampled_s, 1),
+        lag_s=round(now_s - sampled_s + (entry.span_s or sampled_s - window.start) / 2),
         shape=entry.shape,
         side_confidence=entry.side_confidence,
         excluded=excluded,

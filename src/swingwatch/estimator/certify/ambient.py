@@ -65,8 +65,10 @@ def survey_ambient(estimates: LocalEstimates, hostile_areas: int, tails: list[by
         _allowing_for_change(c, outlooks_of(c.peak), hostile, enough)
         for c in _with_listing(candidates, enough)
     ]
-    for peak, fields in ((c.peak, c.ambient_fields) for c in candidates if c.is_listed):
-        fields |= ambient_shape(peak, outlooks_of(peak), len(estimates.valid), hostile)
+    for each in (c for c in candidates if c.is_listed):
+        own, fields = outlooks_of(each.peak), each.ambient_fields
+        fields |= _dates(each, own, hostile)
+        fields |= ambient_shape(each.peak, own, len(estimates.valid), hostile)
     return Survey(
         poll=poll,
         candidates=candidates,
@@ -115,7 +117,7 @@ def _allowing_for_change(
 ) -> Candidate:
     """A vote is a long mean, so the interval widens towards any change that the samples hint at.
 
-    A slide may also leave no hint. That is too rare for the interval, but three errors reach to it.
+    A slide leaves no hint for minutes, so the low end always allows for one.
     """
     pct, pcts = candidate.peak.median_pct, candidate.peak.votes[:, DAMPING_PCT].clip(LEAST_PCT)
     below_pct, above_pct = candidate.margins_pct
@@ -130,8 +132,7 @@ def _allowing_for_change(
         risen = 0
     below, above = np.minimum(np.multiply(tuning.HINT_FACTORS, (sunk, risen)), tuning.MOST_MARGIN)
     may_have_fallen = drop > tuning.MOST_DROP and pct >= WELL_DAMPED_PCT
-    if may_have_fallen or candidate.objection == "changing":
-        below = max(below, math.hypot(math.log1p(-below_pct / pct), tuning.DROP_SHARE * drop))
+    slid = math.hypot(math.log1p(-below_pct / pct), tuning.DROP_SHARE * drop)
     below_pct, risen_pct = max(below_pct, -pct * math.expm1(-below)), pct * math.expm1(above)
     farthest_pct = -pct * math.expm1(-3 * drop / ERRORS_IN_95)
     error_pct = max(candidate.error_pct, max(below_pct, risen_pct) / ERRORS_IN_95, farthest_pct / 3)
@@ -141,8 +142,25 @@ def _allowing_for_change(
         candidate,
         objection=candidate.objection or objection,
         error_pct=error_pct,
-        margins_pct=(below_pct, max(above_pct, risen_pct)),
+        margins_pct=(max(below_pct, -pct * math.expm1(-slid)), max(above_pct, risen_pct)),
     )
+
+
+def _dates(candidate: Candidate, outlooks: Outlooks, hostile: int) -> dict[str, float]:
+    """When the samples end, and until when most pairs bear the reading out."""
+    # A liar cannot postdate its reader's vote, so most of the dates are honest.
+    liars = hostile // VOTES_A_LIAR
+    piece = -backed_median(-outlooks["piece"].astype(float), liars)
+    if not piece:
+        return {}
+    given = outlooks["unproven"][outlooks["unproven"] > 0].astype(float)
+    # If nothing bears it out, a mean speaks for the middle of its span.
+    most = min(tuning.DATING_PIECES, (candidate.span_s or 0) // (2 * PIECE_S))
+    unproven = min(int(np.fmax(-backed_median(-given, liars), 1)), most)
+    if candidate.objection == "changing" and candidate.peak.median_pct >= WELL_DAMPED_PCT:
+        unproven = 0  # its range reaches from the old damping to a fallen one
+    end_s = (piece + 1) * PIECE_S
+    return {"sampled_until": end_s, "describes_until": end_s - unproven * PIECE_S}
 
 
 def _examine(
@@ -178,10 +196,6 @@ def _examine(
     fields: dict[str, Any] = {}
     if has_fallen:
         fields["fell_from_pct"] = round(float(np.median(was_pct[was_pct > 0])), 1)
-    # A liar cannot postdate its reader's vote, so most of the dates are honest.
-    if piece := -backed_median(-outlooks["piece"].astype(float), hostile // VOTES_A_LIAR):
-        # A fall takes a piece to show, so only a warning can speak for the newest.
-        fields["describes_until"] = (piece + bool(has_fallen or is_poor)) * PIECE_S
     return Candidate(
         peak=peak,
         certificate=certificate,

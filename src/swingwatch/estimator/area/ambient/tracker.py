@@ -82,6 +82,7 @@ class Belief:
     ages: Floats  # [mode, state]: the seconds since the last change, times the state's chance
     shifts: Floats  # [mode, 2]: of the decay and the frequency, as the regression sees them
     shift_variances: Floats  # [mode]: of the frequency's
+    latest: Floats  # [piece, mode, 2]: the newest first, with its pull on the decay and its weight
     span_s: int = 0
     has_switched: bool = False
 
@@ -90,7 +91,8 @@ class Belief:
         """Every damping is as likely, since the model's reading has had its prior already."""
         chances = np.tile(np.repeat([1 / len(PCTS), 0], len(PCTS)), (modes, 1))
         zeros = np.zeros((modes, 2))
-        return cls(chain, chances, 0 * chances, zeros, np.full(modes, tuning.FIRST_SHIFT**2))
+        variances = np.full(modes, tuning.FIRST_SHIFT**2)
+        return cls(chain, chances, 0 * chances, zeros, variances, np.zeros((0, modes, 2)))
 
     def switched(self, modes: Flags, has_lasted: bool) -> "Belief":
         """Those modes' frequencies seem to have jumped, and so their dampings may have.
@@ -127,7 +129,24 @@ class Belief:
         steps = PIECE_S, tuning.FLUKE, tuning.SHIFT_A_PIECE**2
         native.forward(pieces, decays, *self.chain, fresh_s, *steps, masses, shifts)
         moves, variances = shifts[:-modes].reshape(-1, 2), shifts[-modes:]
-        return Belief(self.chain, masses[0], masses[1], moves, variances, span_s, self.has_switched)
+        rows = pieces[::-1][: tuning.DATING_PIECES, 1::2]
+        weights = rows[..., 1::2].diagonal(0, 1, 2)
+        pulls = rows[..., 0] - rows[..., 1:] @ moves.ravel() + weights * moves[:, 0]
+        latest = np.concatenate([np.dstack([pulls, weights]), self.latest])[: tuning.DATING_PIECES]
+        state = masses[0], masses[1], moves, variances, latest
+        return Belief(self.chain, *state, span_s, self.has_switched)
+
+    def unproven_pieces(self, mode: int, decays: Floats, pcts: Floats, span_s: float) -> int:
+        """How many of the newest pieces it takes to bear out the first damping against the others.
+
+        A change shows only in the samples after it, so no figure is sure of its newest ones.
+        """
+        pulls, weights = self.latest[: int(span_s // PIECE_S), mode].T[..., None]
+        gains = decays * (pulls - weights * decays / 2)
+        gains = np.log(np.exp(gains - gains.max(1, keepdims=True)) + tuning.FLUKE)
+        since = gains[:, LOGS[:-1].searchsorted(np.log(pcts) - LOG_STEP / 2)].cumsum(0)
+        doubted = np.flatnonzero(since[:, 0] - since[:, 1:].max(1) < tuning.DATING_GAIN)
+        return int(doubted.max(initial=-1)) + 2
 
     @property
     def ages_s(self) -> Floats:

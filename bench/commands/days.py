@@ -66,10 +66,7 @@ def _score(options: argparse.Namespace, seed: int) -> Score:
     path = options.records and options.records / f"{options.kind}-{options.areas}-{seed}.json"
     if path and path.exists():
         return score(day, msgspec.json.decode(path.read_bytes(), type=list[Record]))
-    ours = (
-        cluster.solved(day, end, span_s, fits)
-        for end, fits in cluster.fits(day, span_s, options.every)
-    )
+    ours = cluster.records(day, span_s, options.every)
     records = list(peer.records(day, span_s) if options.peer else ours)
     if path:
         path.parent.mkdir(parents=True, exist_ok=True)

@@ -5,6 +5,7 @@ from dataclasses import replace
 
 from bench.days.script import WATCHED_S, Day
 from swingwatch.arrays import STEP_S
+from swingwatch.estimator.ambient_falls import Falls
 from swingwatch.estimator.area.ambient.follower import WAIT_S, Follower
 from swingwatch.estimator.area.ambient.history import History
 from swingwatch.estimator.area.ambient.pairs import partners
@@ -42,6 +43,14 @@ def fits(day: Day, span_s: int, every_s: int = AMBIENT_EVERY_S) -> Iterator[tupl
                 for a, area in enumerate(areas)
             },
         )
+
+
+def records(day: Day, span_s: int, every_s: int) -> Iterator[Record]:
+    falls = Falls()
+    for end, own in fits(day, span_s, every_s):
+        record = solved(day, end, span_s, own)
+        record.withheld = falls.follow(record.modes, record.withheld)
+        yield record
 
 
 def solved(day: Day, end: int, span_s: int, own: Fits) -> Record:

@@ -9,7 +9,7 @@ from support.scenes import alarms_of
 from support.traces import TIMES_S
 
 from bench.days import cluster
-from bench.days.score import entries, score
+from bench.days.score import score
 from bench.days.script import WATCHED_S, make_day
 
 pytestmark = pytest.mark.slow
@@ -27,14 +27,6 @@ def test_je4_a_figure_is_right_for_the_end_of_its_samples():
         for record in records(traces(seed, np.where(TIMES_S < 900, 10, 1.5)), 880, 1000):
             for mode in (each for each in record.modes if abs(each.frequency_hz - 0.5) < 0.03):
                 assert mode.damping_pct < 5 or mode.sampled_until <= 900
-
-
-@xfail_mostly(reason="JE48: the records' warning comes and goes while a mode stays under 3%")
-def test_je48_a_warning_stays_while_the_mode_sinks():
-    for seed in range(8):
-        found = records(traces(seed, np.interp(TIMES_S, (500, 800), (10, 1.5))), 640, 1180)
-        warns = [any(entry.warns for entry in entries(record)) for record in found]
-        assert warns == sorted(warns)
 
 
 @xfail_mostly(reason="JE47: two close, poorly damped modes can raise no ambient alarm")

@@ -4,6 +4,7 @@ import numpy as np
 from scipy.signal import lfilter
 from support.traces import TICKS, TIMES_S, changing_swing, trace_of
 
+from swingwatch.estimator.ambient_falls import Falls
 from swingwatch.estimator.area.ambient.follower import Follower
 from swingwatch.estimator.area.ambient.history import History
 from swingwatch.estimator.area.ambient.pairs import partners
@@ -64,11 +65,14 @@ def records(traces, start_s, stop_s):
             history.add(number, trace[number * PIECE_TICKS :][:PIECE_TICKS])
     pairs = partners(range(len(traces))).items()
     areas = [Follower(area, 3600, histories[area], histories[other]) for area, other in pairs]
+    falls = Falls()
     for end in range(start_s, stop_s, 8):
         for area in (area for area in areas if area.is_due(end)):
             area.refit(end)
         votes = {number: Participant(area.fit.local) for number, area in enumerate(areas)}
-        yield solve_in_process("ambient", list(votes), 1, votes).as_record(Window(0, end))
+        record = solve_in_process("ambient", list(votes), 1, votes).as_record(Window(0, end))
+        record.withheld = falls.follow(record.modes, record.withheld)
+        yield record
 
 
 def tops_of_a_wandering_mode(seed, by_hz, period_s):

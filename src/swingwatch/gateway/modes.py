@@ -109,7 +109,7 @@ def _withheld(recent: Recent, now_s: float) -> Iterator[Answer]:
         for each in listed:
             if each.mode.damping_range_pct and now_s - each.window.end < KEPT_S:
                 answer = _answer(series, each, now_s, recent.settings)
-                answer.warns |= series == "ambient" and answer.frequency_hz in recent.fallen_hz
+                answer.warns |= series == "ambient" and answer.frequency_hz in recent.falls.hz
                 yield answer
 
 

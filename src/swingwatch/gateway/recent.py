@@ -2,7 +2,6 @@
 
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from math import sqrt
 from typing import NamedTuple
 
 from msgspec import Struct, convert
@@ -11,6 +10,7 @@ from msgspec.structs import replace
 from swingwatch.alarms.health import unseen
 from swingwatch.alarms.rules import MARGIN_PCT, is_danger, level_by_damping, settings_at
 from swingwatch.config import GatewaySettings
+from swingwatch.estimator.ambient_falls import Falls
 from swingwatch.events.sightings import is_blind, is_confirmed
 from swingwatch.gateway.area_states import AreaStates
 from swingwatch.gateway.overdue import has_samples
@@ -79,7 +79,7 @@ class Recent:
         self.most_precise: dict[int, PublishedMode] = {}
         # The newest at each frequency. A later window that is silent on it does not take it back.
         self.warnings: list[WithheldMode] = []
-        self.fallen_hz: list[float] = []  # ambient modes that have not read as safe since a fall
+        self.falls = Falls(WELL_DAMPED_PCT + MARGIN_PCT)  # a new leader forgets its own
         self.counts = Counter[int | None]()  # of each mode's readings in the rows
         self._rows: dict[tuple[Series, int], Row] = {}
 
@@ -96,7 +96,7 @@ class Recent:
                 self.areas.add(record)
                 self.has_samples = has_samples(record)
             else:
-                self._keep_falls(record)
+                self.falls.follow(record.modes, record.withheld)
         if series == "ambient" and not self.has_samples:
             record, mode_ids = replace(record, modes=[]), []  # it only repeats what is known
         if record.version == 1 or (series, end) in self._rows:
@@ -126,19 +126,6 @@ class Recent:
                 self._keep(mode_id, series, PublishedMode(record.window, mode, excluded))
         if series == "window":
             self._keep_warnings(record, excluded)
-
-    def _keep_falls(self, record: Record) -> None:
-        """It takes long odds to call a fall, and they waver while the mode stays poorly damped."""
-        listed: list[Mode | Withheld] = [*record.modes, *record.withheld]
-        self.fallen_hz = [
-            each.frequency_hz
-            for each in listed
-            if each.fell_from_pct is not None
-            or (
-                _reads_poor(each)
-                and any(same_swing(each.frequency_hz, hz) for hz in self.fallen_hz)
-            )
-        ]
 
     def _keep_warnings(self, record: Record, excluded: list[int]) -> None:
         window = record.window
@@ -200,14 +187,6 @@ def is_vague(reason: str | None, range_pct: tuple[float, float] | None, mhz: flo
     is_low = range_pct is not None and range_pct[1] < WELL_DAMPED_PCT
     is_faint = mhz is not None and mhz < TAIL_MHZ
     return (is_faint or reason in ("too_uncertain", "too_few_witnesses")) and not is_low
-
-
-def _reads_poor(mode: Mode | Withheld) -> bool:
-    """As the alarms judge it, by the figure or the middle of the range."""
-    if isinstance(mode, Mode):
-        return mode.damping_pct < WELL_DAMPED_PCT + MARGIN_PCT
-    low_pct, high_pct = mode.damping_range_pct or (0, 0)
-    return low_pct <= 0 or sqrt(low_pct * high_pct) < WELL_DAMPED_PCT + MARGIN_PCT
 
 
 def _is_news(mode: Withheld) -> bool:

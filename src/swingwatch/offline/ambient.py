@@ -4,11 +4,13 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import replace
 from functools import partial
 from itertools import product, takewhile
 
 from swingwatch.arrays import STEP_S
 from swingwatch.config import EstimatorSettings
+from swingwatch.estimator.ambient_falls import Falls
 from swingwatch.estimator.area.ambient.follower import WAIT_S, Follower
 from swingwatch.estimator.area.ambient.history import History
 from swingwatch.estimator.area.ambient.pairs import partners
@@ -40,6 +42,7 @@ def ambient_solver(
     pairs, present = partners(recording.area_ids if hostile_budget else roster), set(roster)
 
     followers: dict[int, Follower] = {}
+    falls = Falls()
 
     def extend(area: int, from_s: int, now_s: int) -> None:
         history, numbers = histories[area], range(from_s // PIECE_S, newest_piece(now_s) + 1)
@@ -72,7 +75,8 @@ def ambient_solver(
     def solve(reputation: bytes) -> Verdict:
         fits = dict(pair for _ in range(shares) for pair in next(shares_fits))
         participants = {area: Participant(fit) for area in roster if (fit := fits[area])}
-        return solve_in_process("ambient", roster, hostile_budget, participants, reputation)
+        verdict = solve_in_process("ambient", roster, hostile_budget, participants, reputation)
+        return replace(verdict, withheld=falls.follow(verdict.modes, verdict.withheld))
 
     with in_turn(list(product(spans, range(shares))), fit_share, shares) as shares_fits:
         yield solve

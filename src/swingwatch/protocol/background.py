@@ -4,6 +4,7 @@ from itertools import count
 from math import inf
 
 from swingwatch.arrays import DEADLINE_S, STEP_S
+from swingwatch.estimator.ambient_falls import Falls
 from swingwatch.ledger.chain import Head
 from swingwatch.protocol.attempt import Attempt
 from swingwatch.protocol.messages import Ask, Reported, Subject
@@ -27,7 +28,7 @@ class Background:
         self._revisions = Revisions(roster, self._refits)
         self._without_votes: set[int] = set()
         self._give_up_at_s = inf
-        self._ambient_tried_end = 0
+        self._ambient_tried_end, self._falls = 0, Falls()
         self._prompt_end: int | None = None  # of the last window that left time before the next
         self._may_read = False  # an append comes first, in a new term and after a failed read
         self.is_late = False  # the attempt began late, and goes on beside the next window's
@@ -113,6 +114,8 @@ class Background:
             record = self._revisions.after_refit(solved, reports, now_s)
             if self._revisions.is_well_attended(solved):
                 self._hand_on(attempt.subject.end, attempt.reputation)
+        elif record:
+            record.withheld = self._falls.follow(record.modes, record.withheld)
         return [record] if record else []
 
     def _hand_on(self, end: int, memory: bytes) -> None:

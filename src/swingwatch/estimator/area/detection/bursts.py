@@ -11,10 +11,11 @@ from typing import NamedTuple
 import numpy as np
 from scipy.ndimage import uniform_filter1d
 
-from swingwatch.arrays import Floats, Singles
+from swingwatch.arrays import Floats, Ints, Singles
 from swingwatch.estimator.area.detection.bank import gain
 from swingwatch.estimator.area.detection.sums import medians
 from swingwatch.estimator.model import FASTEST_SWING_HZ
+from swingwatch.pace import steps_of
 from swingwatch.swing import FAST_ABOVE_HZ
 
 LENGTHS = 7, 9, 12, 17, 24, 34, 48, 68, 96, 136  # of a look, in samples
@@ -22,7 +23,7 @@ LONGEST_S, LEAST_CYCLES = 1.0, 2.2
 OVER_USUAL = 6.0  # its variance, over that of the signal's median moment
 # A sine leaves at most this share of that variance, and so little that noise does it this seldom.
 MOST_LEFT, CHANCE = 0.15, 2e-5
-BLOCKS = 16
+BLOCKS, UNEVEN = 16, 4.0  # a row is searched if a block has so many times the median's variance
 
 
 class Burst(NamedTuple):
@@ -34,12 +35,7 @@ class Burst(NamedTuple):
 
 def find_bursts(changes: Singles, rate: int) -> list[Burst]:
     """At most one in each row. The longest look that it nearly fills places it."""
-    blocks = changes[:, changes.shape[1] % BLOCKS :]
-    blocks = blocks.reshape(len(changes), BLOCKS, changes.shape[1] // BLOCKS)
-    sums = np.einsum("rbs->rb", blocks)
-    spreads = np.einsum("rbs,rbs->rb", blocks, blocks) - sums**2 / max(blocks.shape[2], 1)
-    # This only spares the work on even rows.
-    if not len(rows := np.flatnonzero(spreads.max(1) > OVER_USUAL / 2 * medians(spreads))):
+    if not len(rows := _likely_rows(changes)):
         return []
     uneven = changes[rows].astype(np.float64)
     found: dict[int, Burst] = {}
@@ -48,6 +44,24 @@ def find_bursts(changes: Singles, rate: int) -> list[Burst]:
             largest = max(size, found[at].size) if at in found else size
             found[at] = Burst(int(rows[at]), hz, largest, ambient)
     return list(found.values())
+
+
+def _likely_rows(changes: Singles) -> Ints:
+    """This only spares work, above all in a fault, which makes every row uneven at once."""
+    blocks = changes[:, changes.shape[1] % BLOCKS :]
+    blocks = blocks.reshape(len(changes), BLOCKS, changes.shape[1] // BLOCKS)
+    sums = np.einsum("rbs->rb", blocks)
+    spreads = np.einsum("rbs,rbs->rb", blocks, blocks) - sums**2 / max(blocks.shape[2], 1)
+    if not len(rows := np.flatnonzero(spreads.max(1) > UNEVEN * medians(spreads))):
+        return rows
+    own = changes[rows] - changes[rows].mean(1, keepdims=True)
+    level = abs(own).max(1, keepdims=True) / 4
+    # A dip goes down and up only once, and a flicker no further than a step or two.
+    last, (up, down) = own.shape[1] - 1, (own > level, own < -level)
+    is_wave = up.any(1) & (up.argmax(1) < last - down[:, ::-1].argmax(1))
+    is_wave &= down.any(1) & (down.argmax(1) < last - up[:, ::-1].argmax(1))
+    values = changes[rows[is_wave]].cumsum(1, dtype=np.float64)
+    return np.asarray(rows[is_wave][np.ptp(values, axis=1) > 2.1 * steps_of(values)])
 
 
 def _of_length(changes: Floats, rate: int, length: int) -> Iterator[Burst]:

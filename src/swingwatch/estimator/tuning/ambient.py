@@ -36,6 +36,7 @@ NEAR_REACH_HZ = 0.06  # and how far once it has been followed roughly
 # These only save work. Over a longer span, every healthy peak would show its slight drift.
 DRIFT_DEVIATIONS, DRIFT_SPAN_S = 1.5, 600
 DRIFT_GAIN = 1.5  # a degree of freedom. Healthy: up to 1. Drifting: 1.6 to 6
+MERGE_GAIN = 0.5  # the same, over several poor peaks. True pairs: under 0 in 19 cases of 20
 BURST_TRIED = 1.12  # times the highest that noise would reach in a spectrogram
 # A burst's log likelihood to be suspected and to be believed, and over that of a swelling peak.
 SUSPECT_GAIN, BURST_GAIN, BURST_MARGIN = 13.5, 17.0, 7.5
@@ -64,8 +65,8 @@ HINT_FACTORS, MOST_MARGIN = (3.5, 2.0), 0.9
 MOST_DROP, DROP_SHARE = 1.2, 0.7
 CURED_PCT, CURED_CHANCE = 7.0, 0.05  # from which a disturbance may have cured a poor mode
 # A vote is dated where the samples since favour it by this log likelihood over a damping so many
-# times less or more. Such a change gets past that less than once in exp(3) times.
-DATING_GAIN, DATING_FACTOR, DATING_PIECES = 3.0, 2.5, 24
+# times less or more, and over such a move. Either gets past that less than once in exp(3) times.
+DATING_GAIN, DATING_FACTOR, DATING_HZ, DATING_PIECES = 3.0, 2.5, 0.05, 24
 
 # A fall against its rivals. journal/ambient-rivals.md has the trials.
 FRESH_S = 150.0  # the latest seconds, which a model leaves to the tracker

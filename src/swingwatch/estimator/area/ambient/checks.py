@@ -17,6 +17,7 @@ from swingwatch.estimator.area.ambient.spectrum import Spectrum
 from swingwatch.estimator.area.ambient.stretch import Stretch
 from swingwatch.estimator.area.ambient.whittle import LEVEL, LOG_DRIVE, LOG_HZ, LOG_RATIO, Model
 from swingwatch.estimator.tuning import ambient as tuning
+from swingwatch.swing import WELL_DAMPED_PCT
 
 SMOOTHING = np.hanning(round(tuning.DRIFT_S / STEP_S) | 1)
 SMOOTHING /= SMOOTHING.sum()
@@ -48,7 +49,7 @@ def check_span(
         if tone.is_likely:
             whole_tones_hz += [tone.hz] * (own > tuning.MOST_SHARE * band)
             readings = {other: each for other, each in readings.items() if other not in rows}
-        elif _may_drift(envelope) and (followed := _followed(stretch, model, envelope)):
+        elif followed := _followed(stretch, model, envelope):
             rows, found = followed
             seen.update(rows.tolist())
             readings = {other: each for other, each in readings.items() if other not in rows}
@@ -64,13 +65,22 @@ def _rows_near(model: Model, hz: float, reach_hz: float) -> Ints:
 
 def _followed(stretch: Stretch, model: Model, envelope: Envelope) -> tuple[Ints, Reading] | None:
     """The rows that one drifting mode explains better, and its reading."""
+    around = _rows_near(model, envelope.hz[0], tuning.DRIFT_REACH_HZ)
+    if not (_is_split(model, around) or _may_drift(envelope)):
+        return None
     transforms, hz, freedom = _held_still(envelope, stretch.transforms)
     if not len(rows := _rows_near(model, hz, tuning.NEAR_REACH_HZ)):
         return None
     still = _refitted(model, rows, hz, stretch.spectrum(transforms))
-    if not model.misfit - still.misfit > tuning.DRIFT_GAIN * freedom:
+    needed = tuning.MERGE_GAIN if _is_split(model, rows) else tuning.DRIFT_GAIN
+    if not model.misfit - still.misfit > needed * freedom:
         return None
     return rows, replace(read(still, len(still.rows) - 1, stretch), is_mended=True)
+
+
+def _is_split(model: Model, rows: Ints) -> bool:
+    """Sharp peaks at the places where a mode has been take up most signs of its drift."""
+    return bool(np.sum(100 * np.exp(model.rows[rows, LOG_RATIO]) < WELL_DAMPED_PCT) > 1)
 
 
 def _may_drift(envelope: Envelope) -> bool:

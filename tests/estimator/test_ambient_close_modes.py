@@ -1,11 +1,20 @@
 """Close modes in the ambient series."""
 
+import numpy as np
 import pytest
-from support.quiet_grid import close_pair, records
+from support.quiet_grid import close_pair, records, traces
 from support.scenes import alarms_of
+from support.traces import TIMES_S
 
 
 @pytest.mark.slow
-def test_je47_two_close_modes_that_used_to_read_as_one_mostly_raise_an_alarm():
-    grids = map(close_pair, (5001, 5009, 5021, 5022, 5023))
-    assert sum(bool(alarms_of(records(grid, 800, 1180))) for grid in grids) >= 3
+def test_je47_two_close_modes_of_3_percent_raise_an_alarm():
+    for seed in range(5000, 5004):
+        assert alarms_of(records(close_pair(seed), 800, 1180))
+
+
+@pytest.mark.slow
+def test_xm4_a_poor_mode_whose_frequency_wanders_is_listed_once():
+    grid = traces(6, 2, middle_hz=0.5 + 0.03 * np.sin(2 * np.pi * TIMES_S / 500))
+    for record in records(grid, 800, 880):
+        assert sum(abs(m.frequency_hz - 0.5) < 0.1 for m in (*record.modes, *record.withheld)) == 1

@@ -25,6 +25,7 @@ from swingwatch.events.tracker import Swing
 from swingwatch.record import Claim, Notice, Record
 from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT
 
+P4_PCT = 1.0  # by which liars can move a certified figure
 Ends = tuple[int, int]  # of a swing's first and last window
 Weight = tuple[Level, Level, int]  # a finding's `raises`, `holds` and `windows`
 
@@ -233,6 +234,10 @@ def in_ambient(seen: Sighting, settings: GatewaySettings) -> Finding | None:
     holds = rules.level_by_damping(figure_pct - rules.MARGIN_PCT, settings)
     if (seen.may_be_poorly_damped or seen.has_fallen) and low_pct < settings.alert_below_pct:
         raises, holds = max(raises, ALERT), max(holds, ALERT)
+    # A figure whose interval only just reaches the limit would else stay poor and silent for good.
+    judged_pct = max(figure_pct + P4_PCT, high_pct - rules.LARGE_DOUBT_PCT)
+    if seen.damping_pct is not None and judged_pct < settings.alert_below_pct:
+        raises = max(raises, ALERT)
     if holds and not raises and seen.damping_pct is None:
         return None
     return Finding(seen, "low_damping", raises, holds, RULES["low_damping"].windows)

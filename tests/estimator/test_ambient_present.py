@@ -2,7 +2,14 @@
 
 import numpy as np
 import pytest
-from support.quiet_grid import MODES_HZ, blow, records, tops_of_a_wandering_mode, traces
+from support.quiet_grid import (
+    MODES_HZ,
+    blow,
+    left_behind_by_a_move,
+    records,
+    tops_of_a_wandering_mode,
+    traces,
+)
 from support.traces import TIMES_S
 
 from swingwatch.estimator.outlooks import OUTLOOK, decode_outlooks, encode_outlooks
@@ -118,6 +125,11 @@ def test_xm3_a_poor_mode_whose_frequency_wanders_reads_as_poor():
 @pytest.mark.slow
 def test_xm4_a_poor_mode_whose_frequency_wanders_keeps_its_one_figure():
     assert len(tops_of_a_wandering_mode(4, 0.03, 500)) == 1
+
+
+@pytest.mark.slow
+def test_je18_an_old_frequency_is_not_dated_after_its_mode_moved():
+    assert not any(map(left_behind_by_a_move, (401, 404)))
 
 
 def test_outlooks_are_understood_by_and_from_release_0_7_0():

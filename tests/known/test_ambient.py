@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from support.days import day_warns
 from support.known import xfail_mostly
-from support.quiet_grid import blow, close_pair, records, traces, wandering
+from support.quiet_grid import blow, close_pair, left_behind_by_a_move, records, traces, wandering
 from support.scenes import alarms_of
 from support.traces import TIMES_S
 
@@ -31,7 +31,7 @@ def test_je4_a_figure_is_right_for_the_end_of_its_samples():
 
 @xfail_mostly(reason="JE47: two close, poorly damped modes can raise no ambient alarm")
 def test_je47_two_close_modes_of_3_percent_raise_an_alarm():
-    for seed in range(5000, 5004):
+    for seed in range(400, 410):
         assert alarms_of(records(close_pair(seed), 800, 1180))
 
 
@@ -57,8 +57,14 @@ def test_vm4_a_faint_forcing_that_wanders_far_is_not_certified_as_a_poor_mode():
     assert min(mode.damping_pct for each in records(grid, 480, 700) for mode in each.modes) > 5
 
 
-@xfail_mostly(reason="XM4: a wandering mode is fitted as two")
-def test_xm4_a_poor_mode_whose_frequency_wanders_is_listed_once():
-    grid = traces(6, 2, middle_hz=0.5 + 0.03 * np.sin(2 * np.pi * TIMES_S / 500))
-    for record in records(grid, 800, 880):
-        assert sum(abs(m.frequency_hz - 0.5) < 0.1 for m in (*record.modes, *record.withheld)) == 1
+@xfail_mostly(reason="JE18: after one mode moves, a frequency between its two can be certified")
+def test_je18_no_figure_is_dated_after_a_move_that_it_has_not_followed():
+    assert not any(left_behind_by_a_move(seed) for seed in range(400, 410))
+
+
+@xfail_mostly(reason="JE19: a tone that comes and goes beside a healthy mode makes it read as poor")
+def test_je19_a_tone_that_comes_and_goes_does_not_make_a_mode_read_as_poor():
+    force = 0.4 * np.sin(2 * np.pi * 0.508 * TIMES_S) * (TIMES_S % 120 < 60)
+    for seed in range(4):
+        for record in records(traces(seed, 7, force), 600, 720):
+            assert all(m.damping_pct > 5 for m in record.modes if abs(m.frequency_hz - 0.5) < 0.03)

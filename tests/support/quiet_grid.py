@@ -79,3 +79,10 @@ def tops_of_a_wandering_mode(seed, by_hz, period_s):
     grid = traces(seed, 2, middle_hz=0.5 + by_hz * np.sin(2 * np.pi * TIMES_S / period_s))
     modes = next(records(grid, 900, 901)).modes
     return [mode.damping_interval_pct[1] for mode in modes if abs(mode.frequency_hz - 0.5) < 0.1]
+
+
+def left_behind_by_a_move(seed):
+    """The figures that are dated after a mode's move from 0.5 to 0.44 Hz, and miss it."""
+    found = records(traces(seed, middle_hz=np.where(TIMES_S < 600, 0.5, 0.44)), 560, 960)
+    later = (mode for each in found for mode in each.modes if mode.describes_until > 600)
+    return [mode for mode in later if 0.47 < mode.frequency_hz < 0.6]

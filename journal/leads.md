@@ -44,8 +44,6 @@ Only read in the code:
 - A restored folder of `init` can reach the machines' version with other content, and `--not-yet` would then pass a bundle that they refused.
 - A spool notes a gap before it frees any room. On a disk with no free block it may never make room, so new samples stay in memory.
 - With no ledger, `backup` copies samples before it checks whose folder it has, so they could enter another cluster's backup.
-- `StoreDisk._lend` leaves backlogs out of the areas' needs, so a borrower or a liar could take their room.
-- A few held ambient events, of up to half an hour each, could release older forced events.
 - `Survey._while_running` drops the looks of `missed_deadline` windows, so an outage of the ledger loses flows and availability whose samples are stored.
 - `in_request` gives each database call 3 s, which baselines and reports of a long history may exceed.
 - The alarm of a tone that is never certified as forced may turn to `poorly_damped` after a fault, as in VD1.
@@ -70,7 +68,6 @@ Models read or saw each of these once, and none was repeated.
 - `_plan` could found a ledger just after another keeper has learnt of a history.
 - A liar that keeps an unconfirmed event going for 30 minutes may leave a later honest swing unheld. One that is named around an event's peak may stay its first source.
 - After a handover between plants, a running event and its alarm name different sources.
-- A first backup with no ledger that is cut short saves no authority, so another cluster could add to it.
 - The console reads a mode's shape by today's areas, and its Waveforms view refuses a removed area.
 - A held ambient warning is forgotten at any record that does not list its mode.
 - Stray rows in a COMTRADE configuration lose its time code, and a multiplier of NaN loses a swing with no word.

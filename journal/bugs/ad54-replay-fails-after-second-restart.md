@@ -20,11 +20,14 @@ The digest is of the rows, and not of the files' times as for a keeper's crash. 
 **Measured** on three machines on loopback, of which one was killed. After each of 15 restarts of one or both of the other stores' processes, `acknowledged` answered again within 2.3 to 4.6 s. Without the digest, it stayed at 503 after both of two.
 It rightly stayed at 503 for a disk that was emptied, one that was replaced by an older copy, and one that was overwritten with an older copy before the kill. None of 858 answers lacked a range that had been shown.
 
-**Still open after a restart of the machine or of the supervisor, and no fix is possible.** With three stores, or if two of four restart together, only one can vouch, and it may be the one that missed a range. The others cannot tell their disks from older copies, so 503 is the only right answer. If a store refuses the write, a range is still shown once it is on two machines, and the stores pass it on within a second.
+**Still open after a restart of the machine or of the supervisor. The stores alone cannot mend that.** With three stores, or if two of four restart together, only one can vouch, and it may be the one that missed a range. The others cannot tell their disks from older copies, so 503 is the only right answer. If a store refuses the write, a range is still shown once it is on two machines, and the stores pass it on within a second.
 
 Take stores A to D, with A down, and B and C just restarted. In one history nothing else happened. In another, D was cut off while A, B and C took more samples and showed their range, and B and C came back on older copies of their disks. B, C and D hold the same ranges in both. A reader that answers in the first hides an acknowledged range in the second. With three stores, B alone does that. A lease does not help, since D cannot tell a peer that is down from one that it is cut off from.
 
 **Tried.** Letting a store vouch on the word of one other made the expected failure pass, and made `acknowledged` leave out 4 s that it had shown, with no error. `test_stores_that_restart_together_*` in `tests/archive/test_faults.py` is that second history.
+
+**Tried: a digest in the ledger.** Each restarted store was given the digest that it had noted earlier, as a ledger would give it from a note every few seconds. That answered in the first history. In the second, `acknowledged` left out 4 s that it had shown, with no error. Those were a backlog from 200 s before the note, so a store cannot even vouch for the times before its note.
+A sound note must be withdrawn before the store's next write, or be written before a range is shown. Storing, or `acknowledged`, would then stop whenever the ledger does, and the same faults usually stop it. A note at an orderly stop, which the next start withdraws, would limit that to stores that start without a ledger. It was not built.
 
 **Test.** `test_a_store_that_restarts_while_another_is_down_vouches_again` and the next in `tests/archive/test_faults.py`. `tests/archive/test_legacy.py` has the restart of a process, on the same disk and on others. `test_ad54_*` in `tests/known/test_admitted_storage.py` shows what is open.
 

@@ -34,4 +34,4 @@ That was not tested, nor was a request for a configuration that the old process 
 
 **Checked** by a model that did not write this. The argument holds for the loss of a machine. The trial of sockets that outlast the area came from that check.
 
-**Since then.** The glances are gone, and [a locker](../wakes.md) keeps the frames that wait in the sockets, and those that come until the restart. Their time is still not acknowledged.
+**Since then.** The glances are gone, and [a locker](../wakes.md) keeps the frames that wait in the sockets, and those that come until the restart. Their time is still not acknowledged. In four kills of a live area with one TCP stream, 0.17 to 0.20 s of frames were lost, and 3.8 to 4.7 s were not acknowledged.

@@ -2,12 +2,17 @@
 
 **Found by** a model that read the journal and the manual for admitted flaws, and tried them.
 
-**How it showed.** A lying half of a pair can add frames under a new stream's or station's name. Replays give them as the area's own, with no alarm.
+**How it showed.** A lying half of a pair added frames under a new stream's or station's name. Replays gave them as the area's own, with no alarm.
 
-**Cause.** `differing` compares only what both halves have.
+**Cause.** `differing` compares only what both halves have. Honest halves have other streams, stations and maps too, from when one gets a new bundle until the other does, and a reader knew only the present settings.
 
-**Fix.** It is open. Honest halves have other streams, stations and maps too, from when one gets a new bundle until the other does. A reader knows only the present configuration, and a liar can always claim an earlier one.
+**Fix, in part.** `init` now notes each stream and station that an area loses, and since when it has done so. A replay takes what only one half has for a difference, unless the area's settings list it or once did (`archive/additions.py`). In the first case, `replay` now exits with 1, and the API answers 503.
+Samples from before the first such `init` are read as they were.
 
-**Tried.** Counting a station that only one half has as a difference failed the replays of such honest halves, in `test_halves_that_get_a_new_bundle_*`. Those spans would fail for as long as they are kept. A whole fix needs a record of which streams and stations each area had at each time.
+**Still open.** `halves_differ` does not rise for an addition, since a store that gets its bundle after one half would raise it falsely. A liar can still forge a listed or former stream or station that its partner lacks, or give a false map. That takes in any station of a stream that has been read both whole and in part.
 
-**Test.** `test_js9_*` in `tests/known/test_samples.py` is expected to fail.
+**Tried.** Counting every station that only one half has as a difference failed the replays of honest halves, in `test_halves_that_get_a_new_bundle_*`, for as long as they are kept.
+
+**Test.** `test_js9_*` and the next in `tests/archive/test_pairs.py`. The one in `tests/known/test_samples.py` shows the missing alarm.
+
+**Cost.** `cluster.json` has two more keys. A gateway that lacks the bundle which adds a stream or station refuses the spans in which only one half had that, until it gets the bundle.

@@ -8,4 +8,13 @@
 
 **Fix.** It is open. One fix was built and undone: a store that had refused more than f areas counted as one that takes no samples. The other centre then went on alone for all areas, so its loss stopped them all ([XT2](xt2-centre-over-one-share-cannot-take-over.md)). A fix needs a mark for each area.
 
+**Tried.** An area acknowledged on two machines of one centre once all the other's stores had refused it for its share, which is what such a mark would allow. Each row is one run on real stores and etcd, with three batches.
+
+| | While the backup centre refuses | After it has room, and the main centre is lost |
+|---|---|---|
+| As it is | Not acknowledged, but on two machines and in the spool. A replay gives every frame. | The spool sends them again, and a replay gives every frame. |
+| Tried | Acknowledged. A replay gives every frame. | All three are missing. |
+
+So the trial stored nothing more, and lost acknowledged samples with one centre. It was not kept. A mark would only name that loss.
+
 **Test.** `test_rb2_*` in `tests/archive/test_centres.py` is expected to fail.

@@ -239,6 +239,9 @@ class ClusterConfig(Settings, kw_only=True):
     gateway: GatewaySettings = msgspec.field(default_factory=GatewaySettings)
     added_in: dict[str, int] = {}  # the version that brought each node, unless the first did
     moved_in: dict[str, int] = {}  # the version that last moved each node, if any did
+    # By area: each stream as it was before a change, with the stations that have since left it.
+    former_streams: dict[int, list[Stream]] = {}
+    streams_noted_from: int = 0  # the Unix time since which that is complete. 0 up to 0.7.0
     checksums: dict[str, str] = {}  # of the keys in each machine's bundle
     tokens_checksum: str = ""  # of the tokens in the gateways' bundles, if there are any
     revoked_tokens: list[str] = []  # their hashes

@@ -17,6 +17,9 @@ from swingwatch.archive.limits import with_standbys
 from swingwatch.archive.restore import fill_stores
 from swingwatch.archive.saved import SavedArchive
 from swingwatch.archive.store.disk import StoreDisk
+from swingwatch.cluster.description import PlacedArea, Simulated, configure
+from swingwatch.cluster.local import describe_local
+from swingwatch.config import Stream
 from swingwatch.phasor.codec.configuration import encode_configuration
 from swingwatch.phasor.codec.excerpt import Excerpt
 from swingwatch.phasor.codec.framing import Kind, checksum
@@ -145,6 +148,49 @@ async def test_halves_that_get_a_new_bundle_at_different_times_do_not_differ(rig
     await ship(rig, STANDBY, change(forged(rig.run_of(2, 4))))
     with pytest.raises(HalvesDiffer):
         await rig.replayed(0, 4)
+
+
+def described_as(rig, *versions):
+    """Each version gives area 0's streams, as the stations of each port."""
+    config = None
+    for ports in versions:
+        streams = [Stream(host="pdc", port=p, idcode=1, stations=own) for p, own in ports.items()]
+        description = describe_local(Simulated(areas=2), "127.0.9", 1)
+        areas = [PlacedArea(id=0, machine="machine-0", standby="machine-1", streams=streams)]
+        for machine in description.machines.values():
+            machine.roles = [r for r in machine.roles if r not in ("simulated-areas", "sensors")]
+        config = configure(replace(description, simulation=None, areas=areas), config)
+    config.streams_noted_from -= 3600
+    rig.archive._take_settings(config)
+    return config
+
+
+@pytest.mark.parametrize("liar", [FIRST, STANDBY])
+@pytest.mark.parametrize("added", ["stream", "station", "unlisted station"])
+async def test_js9_frames_that_a_half_has_made_up_do_not_pass_for_the_areas(rig, liar, added):
+    config = described_as(rig, *[{1: ["PMU 0", "PMU 2"] * (added == "unlisted station")}] * 2)
+    true = with_fewer_stations(whole := rig.run_of(0, 2, stream="pdc:1/1"))
+    await ship(rig, ~liar, true)
+    await ship(rig, liar, *([true, replace(true, stream="new")] if added == "stream" else [whole]))
+    with pytest.raises(HalvesDiffer) as differ:
+        await rig.replayed(0, 2)
+    assert list(map(rig.relative, differ.value.spans)) == [(0, 2)]
+    assert await rig.replayed(0, 2, side=SIDES[~liar]) == true.frames
+    for config.streams_noted_from in (0, rig.origin_s + 2):  # nobody noted the changes of then
+        assert await rig.replayed(0, 2)
+
+
+SOME, ALL = ["PMU 0", "PMU 2"], ["PMU 0", "pmu 1", "PMU 2"]
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("more", [{1: ALL}, {1: []}, {1: SOME, 2: []}])
+async def test_a_stream_or_station_that_a_new_bundle_adds_or_removes_is_no_lie(rig, more, order):
+    versions = [{1: SOME}, more][::order]
+    described_as(rig, *versions, versions[-1])
+    await ship(rig, FIRST, some := with_fewer_stations(whole := rig.run_of(0, 2, stream="pdc:1/1")))
+    await ship(rig, STANDBY, *([some, replace(whole, stream="pdc:2/1")] if 2 in more else [whole]))
+    assert await rig.replayed(0, 2)
 
 
 async def test_a_half_that_turns_later_cannot_change_what_the_other_has_echoed(rig):

@@ -1,13 +1,10 @@
 """Open bugs of the stores, the spool, the holds and backups."""
 
-from contextlib import suppress
-
 import pytest
 from msgspec.structs import replace
 from support.archive import open_rig
 from support.known import xfail_always
 
-from swingwatch.archive.errors import HalvesDiffer
 from tests.archive.test_pairs import FIRST, STANDBY, forged, ship
 
 
@@ -19,9 +16,8 @@ async def pair(tmp_path, monkeypatch):
         yield opened
 
 
-@xfail_always(reason="JS9: a lying half can add frames under a new stream's name")
-async def test_js9_frames_that_a_half_has_made_up_do_not_pass_for_the_areas(pair):
+@xfail_always(reason="JS9: a half that adds frames under a new stream's name raises no alarm")
+async def test_js9_the_stores_notice_frames_that_a_half_has_made_up(pair):
     await ship(pair, FIRST, run := pair.run_of(0, 2))
     await ship(pair, STANDBY, run, replace(forged(run), stream="made up"))
-    with suppress(HalvesDiffer):
-        assert await pair.replayed(0, 2) == pair.frames(0, 2)
+    assert any(store.status().differing_areas for store in pair.stores.values())

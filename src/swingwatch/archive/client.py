@@ -12,6 +12,7 @@ import msgspec
 from msgspec import Struct
 
 from swingwatch.archive import messages
+from swingwatch.archive.additions import Additions
 from swingwatch.archive.batch import (
     MAX_CLAIMS,
     MAX_EXTENT_MS,
@@ -131,7 +132,7 @@ class Archive:
         absurd times that arrived in the span. With a `side`, gives only what that half of a pair
         had. Without one, it raises HalvesDiffer at the end if the two had different frames.
         """
-        sorter, given = Sorter(), set[tuple[str, float, int]]()
+        sorter, given = Sorter(Additions(self._config, area)), set[tuple[str, float, int]]()
         async with aclosing(self._parts(area, from_s, to_s, side)) as parts:
             async for start_s, settled_s, end_s, part in parts:
                 if not quarantined:

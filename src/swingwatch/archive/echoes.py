@@ -31,6 +31,7 @@ from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.validity import WORST_USABLE_CLOCK_CODE
 
 SOURCE_BYTES = 64 << 20  # read for one comparison, which bounds what a lying half can cost
+Frames = dict[tuple[str, float], dict[bytes, RawRun]]  # by stream and time, each with its run
 
 
 class Sources:
@@ -143,16 +144,22 @@ def _read_alike(configuration: bytes, other: bytes) -> bool:
     return layout_of(configuration).configuration == layout_of(other).configuration
 
 
-def differing(runs: Iterable[RawRun]) -> list[Span]:
-    """The whole seconds in which the two halves have different frames for one stream and time."""
+def frames_by_half(runs: Iterable[RawRun]) -> tuple[Frames, Frames]:
+    """Both are empty unless each half has some."""
     usable = [run for run in runs if run.configuration and not run.quarantined]
     if len({run.by_standby for run in usable}) < 2:
-        return []
+        return {}, {}
     first, standby = (defaultdict[tuple[str, float], dict[bytes, RawRun]](dict) for _ in range(2))
     for run in usable:
         size, own = len(run.frames) // len(run.times_s), standby if run.by_standby else first
         for place, time_s in enumerate(run.times_s):
             own[run.stream, time_s][run.frames[place * size : (place + 1) * size]] = run
+    return first, standby
+
+
+def differing(runs: Iterable[RawRun]) -> list[Span]:
+    """The whole seconds in which the two halves have different frames for one stream and time."""
+    first, standby = frames_by_half(runs)
     shared = first.keys() & standby.keys()
     seconds = {math.floor(key[1]) for key in shared if _disagree(first[key], standby[key])}
     return merged((1000 * second, 1000 * second + 1000) for second in seconds)
@@ -163,15 +170,15 @@ def _disagree(frames: dict[bytes, RawRun], others: dict[bytes, RawRun]) -> bool:
     run, other = (next(iter(each.values())) for each in (frames, others))
     excerpts, is_rescaled = _common_stations(run.configuration, other.configuration)
     if run.doubts or other.doubts or not excerpts:
-        return _are_unlike(frames.keys(), others.keys()) or (
+        return are_unlike(frames.keys(), others.keys()) or (
             is_rescaled and not run.doubts + other.doubts
         )
-    return is_rescaled or _are_unlike(
+    return is_rescaled or are_unlike(
         set(map(excerpts[0].frames, frames)), set(map(excerpts[1].frames, others))
     )
 
 
-def _are_unlike(frames: Set[bytes], others: Set[bytes]) -> bool:
+def are_unlike(frames: Set[bytes], others: Set[bytes]) -> bool:
     return frames != others and set(map(gist, frames)) != set(map(gist, others))
 
 

@@ -9,6 +9,7 @@ from collections.abc import AsyncGenerator, Callable, Iterable
 
 from msgspec.structs import replace
 
+from swingwatch.archive.additions import Additions
 from swingwatch.archive.batch import (
     MAX_CONTENT_BYTES,
     Batch,
@@ -170,8 +171,8 @@ class Scan:
 class Sorter:
     """Puts a page's frames in order across its parts, by keeping back those that may be early."""
 
-    def __init__(self) -> None:
-        self._waiting = Contents([], [])
+    def __init__(self, additions: Additions | None = None) -> None:
+        self._waiting, self._additions = Contents([], []), additions
         self.differing: list[Span] = []  # where the halves of a pair do
 
     def add(self, part: Contents, start_s: float, settled_s: float, end_s: float) -> list[RawRun]:
@@ -179,7 +180,8 @@ class Sorter:
         self._waiting.extend(part)
         rulings = [each for each in self._waiting.rulings if each.seconds[1] + 1 > settled_s]
         runs = ruled(self._waiting.runs, self._waiting.rulings)
-        self.differing = merged(self.differing + differing(runs))
+        added = self._additions.spans(runs) if self._additions else []
+        self.differing = merged(self.differing + differing(runs) + added)
         if settled_s >= end_s:
             self._waiting = Contents([], [])
             return in_time_order(runs, start_s, end_s)

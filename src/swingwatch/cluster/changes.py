@@ -15,7 +15,7 @@ EVERY_ROLE = " ".join(get_args(Role))
 # The first row that names a setting applies. `nodes.ROLE` is which nodes have that role, and
 # `nodes.ROLE.KEY` is a key of any of them. A node also restarts when its own address changes.
 RESTARTS = {
-    "format version added_in moved_in *checksum* revoked*": "",
+    "format version added_in moved_in former_streams streams_noted_from *checksum* revoked*": "",
     "gateway.tls_* gateway.webhook_* nodes.gateway*": "gateway",
     "gateway.*": "",
     # A leader has one roster and one f for its whole term, so no record mixes two of them.
@@ -31,6 +31,7 @@ RESTARTS = {
     "archive.*": "area store gateway",
     "*": EVERY_ROLE,
 }
+NO_SETTINGS = {"version", "former_streams", "streams_noted_from"}
 ADDRESS = {"machine", "host", "port", "peer_port", "keeper_port"}
 
 
@@ -55,7 +56,7 @@ def must_restart(before: ClusterConfig, after: ClusterConfig) -> set[str]:
 
 def note_settings(root: Path, before: ClusterConfig | None, after: ClusterConfig) -> None:
     """Tells the security log who has changed which."""
-    if changed := set(_differences(before, after)) - {"version"} if before else {"all"}:
+    if changed := set(_differences(before, after)) - NO_SETTINGS if before else {"all"}:
         note_command(root, after, "settings", version=after.version, changed=sorted(changed))
 
 

@@ -1,6 +1,7 @@
 """The short TOML description of a deployment. docs/deployment.md is its manual."""
 
 import math
+import time
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from itertools import count
@@ -34,6 +35,7 @@ from swingwatch.errors import UserError
 from swingwatch.phasor.names import folded
 from swingwatch.phasor.ports import listen_port, relayed_streams
 
+FORMER_STREAMS = 1000  # of one area
 API_CERTIFICATE, API_KEY = "certificates/api.pem", "certificates/api.key"
 # A store with this role takes no new samples, and hands over those that it has. Its gain was not
 # measured. No store has it by default. Give it to one before you remove it: journal/switches.md.
@@ -158,11 +160,29 @@ def configure(description: Description, before: ClusterConfig | None) -> Cluster
         hostile_budget=default_hostile_budget(voters) if budget is None else budget,
         first_centre=description.first_centre or "",
         revoked=list(before.revoked) if before else [],
+        former_streams=_former_streams(before, areas) if before else {},
+        streams_noted_from=(before and before.streams_noted_from) or int(time.time()),
         estimator=description.estimator,
         ledger=description.ledger,
         archive=replace(description.archive, retiring=retiring),
         gateway=gateway,
     )
+
+
+def _former_streams(before: ClusterConfig, areas: list[Node]) -> dict[int, list[Stream]]:
+    """A replay needs them to tell a half that had an older bundle from one that lies."""
+    former = dict(before.former_streams)
+    present = {(node.number, s.name): s.stations for node in areas for s in node.streams}
+    for area in before.with_role("area"):
+        own = list(former.get(area.number, []))
+        for stream in area.streams:
+            now = present.get((area.number, stream.name))
+            left = [station for station in stream.stations if station not in (now or [])]
+            note = Stream(host=stream.host, port=stream.port, idcode=stream.idcode, stations=left)
+            if (left or now is None or (now and not stream.stations)) and note not in own:
+                own.append(note)
+        former[area.number] = own[-FORMER_STREAMS:]
+    return {number: own for number, own in former.items() if own}
 
 
 def _by_address(streams: list[Stream]) -> Iterator[Stream]:

@@ -2,6 +2,7 @@
 
 import math
 import random
+import time
 from pathlib import Path
 
 from msgspec.structs import asdict
@@ -108,6 +109,8 @@ def move_aside(root: Path, config: ClusterConfig) -> ClusterConfig:
     for each in placed:
         if each.host.startswith(f"{old}."):
             each.host = new + each.host.removeprefix(old)
+    if streams:  # the stored ones have other names
+        config.streams_noted_from = int(time.time())
     return install_local(root, config)
 
 

@@ -55,6 +55,17 @@ def count_missing(stations: tuple[Station, ...], listed: tuple[str | int, ...]) 
     return sum(max(len(names) - len(places), 0) for places, names in alike.items())
 
 
+def are_added_by_list(
+    stations: Sequence[Station], others: Sequence[Station], listed: Iterable[str | int]
+) -> bool:
+    """Whether each station that the others lack answers to a listed name that they lack too."""
+    known = {(each.idcode, _key(each.name, NAME_BYTES)) for each in others}
+    taken = {key for each in others for key in (each.idcode, _key(each.name))}
+    free = {_key(name, NAME_BYTES) for name in listed if _key(name) not in taken}
+    added = {(each.idcode, _key(each.name, NAME_BYTES)) for each in stations} - known
+    return not any(map(free.isdisjoint, added))
+
+
 def _places(
     stations: Sequence[Station], listed: Iterable[str | int], whole: bool
 ) -> dict[str | int, set[int]]:

@@ -12,3 +12,5 @@ A shorter batch, or one that cannot be read, still counts whole. In the tester's
 **Test.** `test_st52_*` in `tests/archive/test_held_frames.py`.
 
 **Cost.** Such an area reads a few batches from its disk as it starts. If the spool reaches back to the slow stream's own last stamps, about 70 s there stay unacknowledged, as its frames of those times may have been lost.
+
+**Since then.** A range waits for such a stream ([JS44](js44-range-without-a-very-late-stream.md)), so a spool is acknowledged only as far as that stream had come.

@@ -121,8 +121,8 @@ async def test_st60_a_spool_is_not_acknowledged_where_frames_were_still_to_come(
     await shows(rig, [(-lag_s, 30 - lag_s)])
 
 
-@pytest.mark.parametrize(("lags_s", "until_s"), [([170], 200), ([170, 100], 200), ([170, 18], 182)])
-def test_st52_a_stream_that_is_minutes_slow_costs_a_spool_no_range(lags_s, until_s):
+@pytest.mark.parametrize(("lags_s", "until_s"), [([170], 30), ([170, 18], 30), ([100], 100)])
+def test_st52_a_spool_is_acknowledged_as_far_as_a_stream_that_is_minutes_slow(lags_s, until_s):
     packer, spool = Packer(0), []
     for at_s in range(0, 200, 2):
         spans = {f"{lag}": (at_s - lag, at_s + 2 - lag) for lag in (0, *lags_s)}

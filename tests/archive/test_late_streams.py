@@ -75,12 +75,15 @@ async def test_frames_are_stored_at_once_and_their_range_follows_the_late_stream
     await shows(rig, [(0, 20)])
 
 
-async def test_a_stream_that_is_minutes_behind_holds_no_range_back(rig, monkeypatch):
+async def test_js44_a_range_waits_for_a_stream_that_is_minutes_behind(rig, monkeypatch):
     monkeypatch.setattr("swingwatch.archive.packer.SILENT_S", 600)
     rig.start()
     await rig.settled()
     for stream, from_s in (("a", 0), ("b", 0), ("astray", -400)):
         rig.shipper().add(rig.run_of(from_s, from_s + 2, stream=stream))
+    await shows(rig, [(-400, -398)])
+    assert await rig.frames_found(0, 2) == 4 * 30
+    monkeypatch.setattr("swingwatch.archive.packer.SILENT_S", 0)  # it has failed
     await shows(rig, [(-400, -398), (0, 2)])
 
 
@@ -115,7 +118,7 @@ def send(rig, from_s, to_s, **lags_s):
     [
         ({"a": 0, "b": 18}, (40, 52)),
         ({"a": -4, "b": 0}, (44, 70)),
-        ({"a": 0, "b": 200}, (40, 70)),
+        ({"a": 0, "b": 200}, None),
         ({"b": 18}, (47, 52)),
         ({"a": 0, "b": 0}, (40, 70)),
     ],
@@ -129,7 +132,7 @@ async def test_a_new_process_acknowledges_no_time_that_the_last_may_have_lost(
     rig.start()
     await rig.settled()
     send(rig, 40, 70, **lags_s)
-    await shows(rig, [expected])
+    await shows(rig, [expected] if expected else [])
     assert await rig.frames_found(-200, 80) == 30 * 30 * len(lags_s)
 
 

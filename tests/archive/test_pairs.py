@@ -3,9 +3,11 @@
 import shutil
 import time
 from contextlib import closing
+from itertools import product
 
 import pytest
 from msgspec.structs import replace
+from support import pmu
 from support.archive import SENSORS, eventually, open_rig
 
 from swingwatch.archive import messages
@@ -14,6 +16,7 @@ from swingwatch.archive.batch import Contents, Echo, make_batch
 from swingwatch.archive.echoes import differing
 from swingwatch.archive.errors import HalvesDiffer, MissingSpans
 from swingwatch.archive.limits import with_standbys
+from swingwatch.archive.reader import in_time_order
 from swingwatch.archive.restore import fill_stores
 from swingwatch.archive.saved import SavedArchive
 from swingwatch.archive.store.disk import StoreDisk
@@ -362,3 +365,24 @@ async def test_ta6_what_a_half_has_given_up_is_not_missing(rig, tmp_path, standb
     with closing(ArchiveCopy(backup, rig.config.archive.retention_s)) as copy:
         checklist, losses = await copy.update(rig.archive, held_only=True)
     assert not losses and any(checklist.batches.values()) == bool(standby_s)
+
+
+@pytest.mark.parametrize("changed", [False, True])
+@pytest.mark.parametrize("change", ["map", "CFG-3"])
+def test_tc3_tc4_halves_that_read_frames_otherwise_do_not_take_turns(change, changed):
+    station = SENSORS.stations[0]
+    scaled = replace(station, phasors=tuple(replace(p, scale=1.05) for p in station.phasors))
+    other = {
+        "map": with_map(encode_configuration(SENSORS), "channel,scale\n*/*,-1\n"),
+        "CFG-3": encode_configuration(
+            replace(SENSORS, stations=(scaled, *SENSORS.stations[1:])), Kind.CFG3
+        ),
+    }[change]
+    runs = []
+    for second, by_standby in product(range(6), (False, True)):
+        runs.append(run := pmu.run_of(SENSORS, pmu.frames(SENSORS, second, second + 1)))
+        run.by_standby, run.arrival_s = by_standby, run.arrival_s + (second % 2 == by_standby) / 10
+        run.configuration = other if by_standby == changed else run.configuration
+    given = in_time_order(runs, 0, 1e12)
+    assert b"".join(run.frames for run in given) == pmu.frames(SENSORS, 0, 6)
+    assert len({run.configuration for run in given}) == 1

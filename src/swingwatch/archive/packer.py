@@ -28,7 +28,7 @@ from swingwatch.phasor.raw import RawRun, Ruling
 STRAGGLER_MS = 400  # a batch waits for a stream that is at most this far behind the rest
 HELD_S = 2 * STRAGGLER_MS / 1000  # the spread of streams that are that close to the rest
 SILENT_S = 7.0  # a stream is connected afresh after 5 s, and is packed up to 2 s later
-LATEST_MS = 60_000  # a stream that is further behind enters no window, and is not waited for
+REACH_MS = 60_000  # before its first frame, a batch may claim this much
 GAP_SPACING_MS = 5000  # a short gap this soon after another is bridged, which bounds the ranges
 SHORT_GAP_MS = 1000
 GROUP_S = 200  # frames further apart than this go in different batches
@@ -112,8 +112,8 @@ class Packer:
         self._unclaimed = without(merged(self._unclaimed + covered), barred)
         start_ms = min(span[0] for span in draft.spans)
         reach = (
-            start_ms - LATEST_MS,
-            min(start_ms + GROUP_S * 1000 + LATEST_MS // 2, self._whole_until_ms()),
+            start_ms - REACH_MS,
+            min(start_ms + GROUP_S * 1000 + REACH_MS // 2, self._whole_until_ms()),
         )
         whole = clipped(self._unclaimed, reach)
         self._claimed = merged(self._claimed + whole)[-SPANS_KEPT:]
@@ -159,7 +159,7 @@ class Packer:
         are_all_early = sum(end > due_ms for end in live_ms) >= self._count
         limit_ms = ALL_TIME[1] if self._count < 2 or are_all_early else due_ms
         front_ms = min(max(live_ms, default=0), limit_ms)
-        awaited_ms = [end for end in live_ms if not end or front_ms - end <= LATEST_MS]
+        awaited_ms = [end for end in live_ms if not end or front_ms - end <= 1000 * APART_S]
         return min([limit_ms, *awaited_ms]) if len(self._streams) > 1 else limit_ms
 
     def _spans_of(self, run: RawRun) -> list[Span]:

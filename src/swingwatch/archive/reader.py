@@ -24,6 +24,7 @@ from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.messages import Found
 from swingwatch.archive.spans import ALL_TIME, Claim, Span, claims_within, joined, merged, without
 from swingwatch.halves import name_of
+from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.raw import RawRun, ruled
 
 log = logging.getLogger(__name__)
@@ -221,9 +222,15 @@ def in_time_order(runs: list[RawRun], start_s: float, end_s: float) -> list[RawR
 
 
 def _untangled(runs: list[RawRun]) -> list[RawRun]:
-    runs = sorted(
-        runs, key=lambda run: (not run.configuration, max(run.doubts, default=0), run.arrival_s)
-    )
+    # Halves with other maps or scales must not take turns, as that would look like a swing.
+    layouts = (layout_of(each) for each in {run.configuration for run in runs} if each)
+    is_mixed = len({layout.configuration for layout in layouts}) > 1
+
+    def preference(run: RawRun) -> tuple[bool, int, bool, float]:
+        doubt = max(run.doubts, default=0)
+        return not run.configuration, doubt, is_mixed and run.by_standby, run.arrival_s
+
+    runs = sorted(runs, key=preference)
     source_of: dict[bytes, tuple[float, int]] = {}
     for index, run in enumerate(runs):
         size = len(run.frames) // len(run.times_s)

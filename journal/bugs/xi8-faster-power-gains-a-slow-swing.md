@@ -6,6 +6,6 @@
 
 **Cause.** `Table.terminals` in `phasor/readers/table.py` takes the rows that fall on the frequency's grid, with no filter. `_sparse` gives only slower signals a grid of their own.
 
-**Fix.** It is partly fixed. A faster MW or Mvar is read on its own grid, and then filtered. If that grid is shifted by 2 ms or more from the frequency's, it is still thinned, since moving it would turn the power against the angle that finds a source. So is a faster current.
+**Fix.** A faster MW or Mvar is read on its own grid, and then filtered. If that grid is shifted by 2 ms or more from the frequency's, it is first interpolated at its own rate, since merely moving it would turn the power against the angle that finds a source.
 
-**Tests.** `test_xi7_xi8_` in `tests/phasor/test_round_trip.py`. The open part is in `tests/known/test_inputs_rarer.py`.
+**Tests.** `test_xi7_xi8_` in `tests/phasor/test_round_trip.py`, and `test_xi8_` in `tests/phasor/test_table_phases.py`.

@@ -32,6 +32,7 @@ _BETWEEN_PHASES = re.compile(
     r"(?<![A-Z\d])(?:(?:[VU]|VOLTAGE|PHASE)[ _]?(?:AB|BC|CA|RS|RY|YB|L-?L|L[123][-_]?L?[123])"
     r"|U(?:12|23|31)|(?:LINE|PHASE)[ -]TO[ -](?:LINE|PHASE))(?![A-Z\d])"
 )
+_SAYS_PHASE = re.compile(r"(?<![A-Z\d])(?:[VUI](?:[ABCRST]|L[123])P?[MA]?|PH[ABC])(?![A-Z])")
 _TWO_LINES = re.compile(r"L?1 L?2|[2A-Z] [A-Z]")  # also how a station tells its circuits apart
 _CIRCUIT = re.compile(r"(?:^|(?:LINE|CKT|CIRCUIT|FDR|FEEDER|BAY|UNIT)[ _.-]*)$")
 _EQUIPMENT = re.compile(r"(?:CKT|CIRCUIT|FDR|FEEDER|BAY|UNIT)[ _.-]*$")  # LINE A may be a phase
@@ -70,6 +71,10 @@ class _Kind(NamedTuple):
 def leaves_a_choice(phasors: tuple[Phasor, ...]) -> bool:
     """Whether there are several voltages, or several currents."""
     return len(phasors) > len({phasor.is_current for phasor in phasors})
+
+
+def says_phase(name: str) -> bool:
+    return bool(_SAYS_PHASE.search(name := plain(name)) or _BETWEEN_PHASES.search(name))
 
 
 def place_of(name: str) -> list[str]:

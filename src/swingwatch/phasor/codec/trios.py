@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from swingwatch.arrays import Complexes, Floats, Ints
+from swingwatch.arrays import Complexes, Flags, Floats, Ints
 from swingwatch.phasor.codec.channels import ChannelReader
 from swingwatch.phasor.codec.components import plain
 from swingwatch.phasor.codec.configuration import Configuration, Phasor
@@ -71,35 +71,14 @@ class Trios:
         return phasors.reshape(len(self._trios), 7, -1).swapaxes(0, 1)
 
     def weights(self, frames: bytes) -> Floats:
-        """Of the verdicts. A fault's current counts no more than a load's."""
-        largest_a = np.nan_to_num(abs(self._phasors(frames)[:3])).max(0)
-        return np.asarray(np.minimum(largest_a, LOADED_A) ** 2)
+        return weights_of(self._phasors(frames))
 
     def verdicts(self, frames: bytes) -> Ints:
         """[trio, frame]"""
         is_numbered = np.array([[trio.is_numbered] for trio in self._trios])
-        with np.errstate(all="ignore"):
-            currents, main, voltages = np.split(self._phasors(frames), [3, 4])
-            live = np.where(abs(currents) > LIVE_A, currents, np.nan)
-            ratios = live / np.roll(live, 1, axis=0)
-            apart, is_even = _degrees(ratios), abs(np.log(abs(ratios))) < np.log(UNBALANCE)
-            buses_apart = _degrees(voltages / np.roll(voltages, 1, axis=0))
-            is_in_step = abs(_degrees(live / main) - 90) > 90 - SLACK_DEG
-        are_turned = abs(apart - 120) < SLACK_DEG
-        are_reversed = is_even & (abs(apart - 60) < SLACK_DEG / 2)  # by one phase's wiring
-        are_reversed |= (abs(abs(apart - 90) - 30) < CLOSE_DEG).all(0)  # each is 60 or 120
-        are_lines = (np.isfinite(apart) & ~are_turned & ~are_reversed).any(0)
-        are_lines |= (np.isfinite(live).sum(0) == 1) & is_in_step[1:].any(0)
-        are_lines |= (buses_apart < SLACK_DEG).all(0)
-        # Three lines' currents add up to nothing too, so phases need one more sign.
-        is_sure = is_even.all(0) | (abs(buses_apart - 120) < SLACK_DEG).all(0)
-        is_sure |= ~is_numbered & (abs(apart - 120) < CLOSE_DEG).all(0)
         status = self.layout.heeded_status(frames)[[trio.station for trio in self._trios]]
-        return np.select(
-            [status & STAT_INVALID != 0, are_lines, are_turned.all(0) & is_sure],
-            [UNKNOWN, LINES, PHASES],
-            UNKNOWN,
-        )
+        verdicts = verdicts_on(self._phasors(frames), is_numbered)
+        return np.where(status & STAT_INVALID != 0, UNKNOWN, verdicts)
 
     def settled(self, verdicts: Iterable[int]) -> Configuration:
         """With a row of the map for each current that its name alone would have misread."""
@@ -126,13 +105,43 @@ class Trios:
         return replace(configuration, signal_map=as_text([*said, *rows]))
 
 
+def weights_of(phasors: Complexes) -> Floats:
+    """Of the verdicts. A fault's current counts no more than a load's."""
+    return np.asarray(np.minimum(np.nan_to_num(abs(phasors[:3])).max(0), LOADED_A))
+
+
+def verdicts_on(phasors: Complexes, is_numbered: Flags) -> Ints:
+    """From three currents, the main voltage and three voltages. NaN stands for what is lacking."""
+    with np.errstate(all="ignore"):
+        currents, main, voltages = np.split(phasors, [3, 4])
+        live = np.where(abs(currents) > LIVE_A, currents, np.nan)
+        ratios = live / np.roll(live, 1, axis=0)
+        apart, is_even = _degrees(ratios), abs(np.log(abs(ratios))) < np.log(UNBALANCE)
+        buses_apart = _degrees(voltages / np.roll(voltages, 1, axis=0))
+        is_in_step = abs(_degrees(live / main) - 90) > 90 - SLACK_DEG
+    are_turned = abs(apart - 120) < SLACK_DEG
+    are_reversed = is_even & (abs(apart - 60) < SLACK_DEG / 2)  # by one phase's wiring
+    are_reversed |= (abs(abs(apart - 90) - 30) < CLOSE_DEG).all(0)  # each is 60 or 120
+    are_lines = (np.isfinite(apart) & ~are_turned & ~are_reversed).any(0)
+    are_lines |= (np.isfinite(live).sum(0) == 1) & is_in_step[1:].any(0)
+    are_lines |= (buses_apart < SLACK_DEG).all(0)
+    # Three lines' currents add up to nothing too, so phases need one more sign.
+    is_sure = is_even.all(0) | (abs(buses_apart - 120) < SLACK_DEG).all(0)
+    is_sure |= ~is_numbered & (abs(apart - 120) < CLOSE_DEG).all(0)
+    return np.select([are_lines, are_turned.all(0) & is_sure], [LINES, PHASES], UNKNOWN)
+
+
+def commonest(verdicts: Ints, weights: Floats) -> Ints:
+    counts = [weights.sum(-1, where=verdicts == own) * bool(own) for own in range(3)]
+    return np.asarray(np.argmax(counts, axis=0))
+
+
 def settled_by(layout: Layout, frames: Iterable[bytes]) -> Configuration:
     """A recording's configuration, by what most of these frames show."""
     if not (trios := Trios(layout)).names:
         return layout.configuration
     verdicts, weights = trios.verdicts(content := b"".join(frames)), trios.weights(content)
-    counts = [weights.sum(1, where=verdicts == own) * bool(own) for own in range(3)]
-    return trios.settled(np.argmax(counts, axis=0).tolist())
+    return trios.settled(commonest(verdicts, weights).tolist())
 
 
 def _degrees(ratios: Complexes | Floats) -> Floats:

@@ -16,11 +16,13 @@ import numpy as np
 import pandas as pd
 
 from swingwatch.arrays import Flags, Floats
+from swingwatch.phasor.codec.components import says_phase
 from swingwatch.phasor.export import comtrade_row
 from swingwatch.phasor.frequency import MAX_STREAM_RATE
 from swingwatch.phasor.names import shown
 from swingwatch.phasor.readers.columns import no_phasor_data
 from swingwatch.phasor.readers.labels import MAINS, Label, parent_of, read_label
+from swingwatch.phasor.readers.phasors import ANGLES
 from swingwatch.phasor.readers.scratch import Matrix, Scratch
 from swingwatch.phasor.readers.source import (
     BadFile,
@@ -39,7 +41,7 @@ MAX_CFG_BYTES = 32 << 20
 MAX_LINE_BYTES = 8 << 20
 PADDING = b"\x1a\0 \r\n"
 NO_TIMESTAMP = 0xFFFFFFFF
-MISSING_IN_ASCII = 99999
+MISSING_IN_ASCII = 99999, 999999  # the second in the fields of six digits that 1991 has
 _NUMBER_TYPES = {"BINARY": "<i2", "BINARY32": "<i4", "FLOAT32": "<f4"}
 _CFF_SECTION = re.compile(rb"--- *file type: *(\w+)", re.IGNORECASE)
 _COUNTS = re.compile(r"(\d+) *A *, *(\d+) *D", re.IGNORECASE)
@@ -180,7 +182,23 @@ def _labels(channels: list[Any]) -> list[Label]:
         if channel.ccbm in stations and parent_of(own.station, named) not in named:
             station = channel.ccbm + f" {own.station}" * (own.quantity != "frequency")
             labels[at] = replace(own, station=station, phasor=f"{channel.ccbm} {own.phasor}")
-    return labels
+    return _with_phases(labels, channels)
+
+
+def _with_phases(labels: list[Label], channels: list[Any]) -> list[Label]:
+    """A phasor's name gets the phase from its field, where that matters and the name lacks it."""
+    fields = (re.fullmatch(r"(AB|BC|CA|[ABC])N?[ma]?", each.ph.strip()) for each in channels)
+    phases = [
+        field[1] if field and own.quantity in ("voltage", "current", *ANGLES) else ""
+        for field, own in zip(fields, labels, strict=True)
+    ]
+    turned = {own.station for own, phase in zip(labels, phases, strict=True) if phase not in "A"}
+    return [
+        replace(own, phasor=f"{own.phasor} phase {phase}", stem=f"{own.stem} {phase}")
+        if phase and own.station in turned and not says_phase(own.name)
+        else own
+        for own, phase in zip(labels, phases, strict=True)
+    ]
 
 
 def _label(channel: Any) -> Label:
@@ -356,7 +374,8 @@ def _ascii_rows(cfg: Any, data: IO[bytes], most: int) -> Iterator[tuple[Any, Any
         done += len(chunk)
         analogs, digitals = np.split(rows[:, 2:], [cfg.analog_count], axis=1)
         if len(rows):
-            yield rows[:, :2].T, np.where(analogs == MISSING_IN_ASCII, np.nan, analogs), digitals
+            is_missing = np.isin(analogs, MISSING_IN_ASCII)
+            yield rows[:, :2].T, np.where(is_missing, np.nan, analogs), digitals
 
 
 def _binary_rows(cfg: Any, data: IO[bytes], most: int) -> Iterator[tuple[Any, Any, Any]]:

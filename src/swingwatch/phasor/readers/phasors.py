@@ -3,16 +3,18 @@
 import math
 import re
 from collections import defaultdict
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 
+from swingwatch.arrays import Complexes
 from swingwatch.phasor.codec.components import Line, place_of, wire
 from swingwatch.phasor.codec.configuration import Component, Phasor
-from swingwatch.phasor.codec.trios import UNBALANCE
+from swingwatch.phasor.codec.trios import LINES, PHASES, commonest, verdicts_on, weights_of
 from swingwatch.phasor.codec.voltages import INDUCED_V, RATED_SHARE
+from swingwatch.phasor.names import numbered
 from swingwatch.phasor.readers.labels import kind_named, parent_of
 from swingwatch.phasor.readers.source import Hints
 from swingwatch.phasor.readers.survey import COMPARED_ROWS, Column
@@ -142,7 +144,7 @@ def wire_station(station: str, columns: list[Column]) -> tuple[Pair, list[Termin
     metered = [place_of(power.name) for power in powers]
     currents = [current for current in currents if place_of(current.name) not in metered]
     every = [*voltages, *currents, *powers]
-    stated = _by_angles(voltages, 0) | _by_angles(currents, len(voltages))
+    stated = _by_angles(voltages, currents)
     stated |= dict.fromkeys(powers, Component.POSITIVE)
     wiring = wire(
         tuple(Phasor(own.name, own not in voltages, component=stated.get(own)) for own in every),
@@ -154,13 +156,16 @@ def wire_station(station: str, columns: list[Column]) -> tuple[Pair, list[Termin
             lines.append(Line(at, ()))  # a metered power needs no voltage
         else:
             every[at].first.settle(note=f"has no voltage: {cause}")
-    terminals: dict[str, Terminal] = {}
+    terminals: list[Terminal] = []
     for line in sorted(lines, key=lambda line: every[line.current].first.place):
         if terminal := _terminal(line, every, [every[at] for at in wiring.buses]):
             first = every[line.current].first
-            if terminal.name in terminals or first.said.name not in ("", first.name, "I"):
+            is_taken = any(each.name == terminal.name for each in terminals)
+            if is_taken or first.said.name not in ("", first.name, "I"):
                 terminal.name = f"{station} {first.signal.name}"
-            terminals[terminal.name] = terminal
+            terminals.append(terminal)
+    for terminal, name in zip(terminals, numbered([t.name for t in terminals]), strict=True):
+        terminal.name = name
     places = *wiring.voltages, *wiring.unread, *(line.current for line in lines)
     kept = {column for at in places for column in every[at]}
     for column in (column for column in columns if column.quantity != "frequency"):
@@ -171,7 +176,7 @@ def wire_station(station: str, columns: list[Column]) -> tuple[Pair, list[Termin
         )
     best = _live([every[at] for at in (wiring.main, *wiring.buses) if at is not None])
     halves = (next(filter(None, own), None) for own in zip(*best, strict=True))
-    return Pair(*halves), list(terminals.values())
+    return Pair(*halves), terminals
 
 
 def _live(buses: list[Pair]) -> list[Pair]:
@@ -265,25 +270,46 @@ def _pairs(
     return sorted(pairs, key=lambda pair: columns.index(pair.first))
 
 
-def _by_angles(phasors: list[Pair], voltages: int) -> dict[Pair, Component]:
-    """Three whose numbers or letters run on are phases only if they are 120 degrees apart. So may
-    three lines' currents be, so numbered ones must be of a size, or have three `voltages`."""
+def _trios(phasors: list[Pair]) -> Iterator[tuple[list[Pair], bool, bool]]:
+    """Three whose numbers or letters run on, whether they are numbered, and whether their names
+    alone would make them phases."""
     alike: dict[tuple[str, str], dict[int, Pair]] = defaultdict(dict)
-    for phasor in filter(all, phasors):
-        if not re.search(r"(?i)\b[VI][ABC]\b|phase", name := phasor.name):
+    whole = list(filter(all, phasors))
+    names = numbered([phasor.name for phasor in whole])
+    for phasor, name in zip(whole, names, strict=True):
+        if not re.search(r"(?i)\b[VI][ABC]\b|phase", name):
+            name += " #1" * (f"{name} #2" in names)
             for mark in re.finditer(r"\d{1,9}|\b[ABC]\b", name):
                 number = int(mark[0]) if mark[0].isdigit() else ord(mark[0]) - ord("D")
                 alike[name[: mark.start()], name[mark.end() :]][number] = phasor
-    found: dict[Pair, Component] = {}
     for own in (own for own in alike.values() if 0 not in own):  # those are sequences
         for first in (n for n in sorted(own) if {n + 1, n + 2} <= own.keys()):
-            if (trio := [own[first + n] for n in range(3)])[0] in found:
-                continue
-            turns = (np.exp(1j * pair.angle.early(trio[0].first)) for pair in trio if pair.angle)
-            total, sizes = np.abs(sum(turns)), [pair.first.level for pair in trio]
-            is_even = first < 0 or voltages > 2 or max(sizes) <= UNBALANCE * min(sizes)
-            if is_even and np.mean(total < 0.6) > np.mean(total >= 0.6):
-                found |= zip(trio, _PHASES, strict=True)
-            elif len(own) == 3 and first <= 1:  # the names alone would make them phases
-                found |= dict.fromkeys(trio, Component.POSITIVE)
+            yield [own[first + n] for n in range(3)], first > 0, len(own) == 3 and first <= 1
+
+
+def _by_angles(voltages: list[Pair], currents: list[Pair]) -> dict[Pair, Component]:
+    """Three voltages are phases if they are 120 degrees apart. Currents go by the streams' rule."""
+    found: dict[Pair, Component] = {}
+    for trio, is_numbered, seem_phases in (*_trios(voltages), *_trios(currents)):
+        if trio[0] in found:
+            continue
+        turned = [bus for bus in voltages if found.get(bus) in _PHASES][:3] * is_numbered
+        pairs = [*trio, next(filter(all, voltages), Pair()), *(turned or [Pair()] * 3)]
+        phasors = np.array([_early(pair, trio[0].first) for pair in pairs])
+        if trio[0] in voltages:
+            total = np.abs(np.exp(1j * np.angle(phasors[:3])).sum(0))
+            verdict = PHASES if np.mean(total < 0.6) > np.mean(total >= 0.6) else LINES
+        else:
+            verdicts = verdicts_on(phasors, np.array(is_numbered))
+            verdict = int(commonest(verdicts, weights_of(phasors))) or LINES * is_numbered
+        if verdict == PHASES:
+            found |= zip(trio, _PHASES, strict=True)
+        elif verdict == LINES and seem_phases:
+            found |= dict.fromkeys(trio, Component.POSITIVE)
     return found
+
+
+def _early(pair: Pair, like: Column) -> Complexes:
+    size, rad = (half.early(like) if half else np.nan * like.early(like) for half in pair)
+    with np.errstate(all="ignore"):
+        return np.asarray(size * np.exp(1j * rad))

@@ -159,7 +159,12 @@ class Table(SensorSource):
         terminals = [terminal for row in rows for terminal in self._wirings[row].terminals]
         found = self._terminals(terminals, start_s, end_s)
         for table, own in self._sparse([terminal.lead for terminal in terminals], start_s, end_s):
+            mvars = {at: column for at in own if (column := terminals[at].mvar)}
+            grids = self._own_grids({*mvars.values()}, start_s, end_s)
+            faster = [at for at in mvars if grids[mvars[at]].rate > table._grid.rate]
+            mvar = found[1, faster]
             found[:, own] = table._terminals([terminals[at] for at in own], start_s, end_s)
+            found[1, faster] = mvar
         for row, columns in enumerate(([t.mw for t in terminals], [t.mvar for t in terminals])):
             for table, own in self._dense(columns, start_s, end_s):
                 power = table._terminals([terminals[at] for at in own], start_s, end_s)
@@ -228,9 +233,9 @@ class Table(SensorSource):
         others = {column for column in columns if column and column.series not in self._mains}
         grids = self._own_grids(others, start_s, end_s)
         for grid in {grid for grid in grids.values() if grid.rate > self._grid.rate}:
-            if abs(grid.shift_s - self._grid.shift_s) < IN_STEP_S:
-                places = [at for at, own in enumerate(columns) if own and grids.get(own) == grid]
-                yield self._on(grid, grids), places
+            places = [at for at, own in enumerate(columns) if own and grids.get(own) == grid]
+            is_in_step = abs(grid.shift_s - self._grid.shift_s) < IN_STEP_S
+            yield self._on(grid if is_in_step else TimeGrid(grid.rate, "uneven"), grids), places
 
     def _on(self, grid: TimeGrid, grids: dict[Column, TimeGrid]) -> "Table":
         if grid == self._grid:
@@ -289,7 +294,7 @@ class Table(SensorSource):
         volts, angle_rad = LineVoltages(choices).read(1000 * phasors[::2], phasors[1::2])
         amperes, current_rad, mw, mvar = (flows[at::4] for at in range(4))
         power = power_of(volts, angle_rad, amperes, current_rad)
-        power = np.where(np.isnan(mw), power, [mw, mvar, volts / 1000, angle_rad])
+        power = np.where(np.isnan(mw) & np.isnan(mvar), power, [mw, mvar, volts / 1000, angle_rad])
         power = with_spares(power, spared)
         lacks = np.isnan(power[2]) & np.isfinite(amperes[: len(terminals)])
         lost = [terminals[at] for at in np.flatnonzero(lacks.mean(axis=1) > LOST_SHARE)]

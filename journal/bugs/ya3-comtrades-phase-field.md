@@ -1,0 +1,13 @@
+# YA3: COMTRADE's phase field is ignored
+
+**Found by** the model that tested the answers and connectors.
+
+**How it showed.** A voltage of phase A with a current of phase B gave 33 MW and 27 Mvar for a swing of 40 and 15. A voltage of phase AB gave 57 Mvar. Release 0.7.0 does the same.
+
+**Cause.** `_label` in `phasor/readers/comtrade_table.py` read the field only for angles and sequences.
+
+**Fix.** At a station that has any phase but A, the field is added to each phasor's name that lacks it. The rules for names then pair the phasors, and a warning names a current that has no voltage of its phase.
+
+**Cost.** Such a station's voltages have longer names in a map's `voltage` column. A current with no voltage of its phase is unwatched, as it is if its name gives the phase.
+
+**Test.** `test_ya3_*` in `tests/phasor/test_table_phases.py`.

@@ -38,7 +38,9 @@ async def save_last_flows(
             if not await ledger.between("window", start, start + PERIOD_S - 1, 1):
                 continue
             records = await _standing(ledger, start)
-            times_s = while_running([at for at in look_times(start) if at < to_s], records)
+            times_s = while_running(
+                [at for at in look_times(start) if from_s <= at < to_s], records
+            )
             if mw := await path_flows(context, ledger.archive, times_s):
                 modes = readings_in(start, records).tobytes()
                 row = start, FROM_A_BACKUP, modes, msgspec.msgpack.encode(mw)

@@ -6,8 +6,10 @@
 
 **Cause.** `cluster/description.py` compares hosts as text, and no node compares stations across areas.
 
-**Fix.** It is open. Hosts could be compared by their addresses, or areas could report which devices they read.
+**Fix.** It is partly fixed. Where two areas give one port and IDCODE, `init` and `up` look the hosts up and compare their addresses. A device with two addresses, or with a name that this machine does not know, still counts twice.
 
-**Test.** `test_js16_*` in `tests/known/test_damping.py` is expected to fail.
+**Test.** `test_js16_*` in `tests/cluster/test_shared_streams.py`. The one in `tests/known/test_damping.py` is expected to fail.
 
-**Considered.** Looking the names up in `init` would not end it. The operator's machine may not know them, and one private address can be two devices in two substations' networks.
+**Cost.** Two devices with one private address in separate networks need names that the operator's machine does not resolve alike.
+
+**Weighed, and not built.** Areas could report their stations' names or a digest of their samples. Many PMUs keep the factory's name and IDCODE, and a liar that copies an honest area's could then take its vote away.

@@ -196,6 +196,11 @@ def test_streams_that_would_count_twice_or_mix_are_refused(first, second, cause)
         laid_out(first, second)
 
 
+def test_js16_two_areas_cannot_list_one_device_under_two_names():
+    with pytest.raises(UserError, match=r"localhost and 127\.0\.0\.1 are both"):
+        laid_out({"host": "127.0.0.1"}, {"host": "localhost"})
+
+
 def test_each_machine_has_a_loopback_and_ports_of_its_own():
     stream = {"host": "127.0.0.1", "port": 4712, "idcode": 7, "transport": "tcp+udp"}
     description = {

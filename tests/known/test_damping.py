@@ -80,11 +80,19 @@ def test_je44_no_alarm_of_low_damping_stands_two_minutes_after_a_tone_has_faded(
     assert not low_damping_left_up(tmp_path / "case.npz")
 
 
-@xfail_always(reason="JS16: one PMU under two names of its host counts as two witnesses")
-def test_js16_two_areas_cannot_list_one_device_under_two_names():
+@xfail_always(reason="LY9: liars who say that their model failed its check are never excluded")
+def test_ly9_liars_who_plead_a_failed_check_are_excluded_all_the_same():
+    lie = fit_of([(hz, pct + 8, 0.3, 10, 0, 0.5) for hz, pct in MODES])
+    lie = replace(lie, problem=honest_fits(1)[0].problem)  # only its votes are false
+    windows = [honest_fits(20, seed=seed) | {18: lie, 19: lie} for seed in range(12)]
+    assert {each.area for each in verdicts_of(windows, 2)[-1].excluded} == {18, 19}
+
+
+@xfail_always(reason="JS16: one PMU at two addresses counts as two witnesses")
+def test_js16_two_areas_cannot_list_one_device_at_two_addresses():
     areas = [
         {"id": area, "streams": [{"host": host, "port": 4712, "idcode": 7}]}
-        for area, host in enumerate(["127.0.0.1", "localhost"])
+        for area, host in enumerate(["127.0.0.1", "127.0.0.2"])
     ]
     refusal = None
     try:
@@ -92,11 +100,3 @@ def test_js16_two_areas_cannot_list_one_device_under_two_names():
     except UserError as error:
         refusal = error
     assert refusal
-
-
-@xfail_always(reason="LY9: liars who say that their model failed its check are never excluded")
-def test_ly9_liars_who_plead_a_failed_check_are_excluded_all_the_same():
-    lie = fit_of([(hz, pct + 8, 0.3, 10, 0, 0.5) for hz, pct in MODES])
-    lie = replace(lie, problem=honest_fits(1)[0].problem)  # only its votes are false
-    windows = [honest_fits(20, seed=seed) | {18: lie, 19: lie} for seed in range(12)]
-    assert {each.area for each in verdicts_of(windows, 2)[-1].excluded} == {18, 19}

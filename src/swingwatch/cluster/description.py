@@ -32,6 +32,7 @@ from swingwatch.config import (
     default_hostile_budget,
 )
 from swingwatch.errors import UserError
+from swingwatch.net.addresses import look_up
 from swingwatch.phasor.names import folded
 from swingwatch.phasor.ports import listen_port, relayed_streams
 
@@ -278,14 +279,19 @@ def _check_streams(areas: list[PlacedArea]) -> None:
     """A stream in two areas would count as two witnesses, and two that look alike would mix."""
     readers: dict[object, tuple[int, Stream]] = {}
     senders: dict[object, Stream] = {}
+    streams = [stream for area in areas for stream in area.streams]
+    alike = Counter(key[1:] for key in {(s.host.lower(), s.port, s.idcode) for s in streams})
+    addresses = look_up({s.host.lower() for s in streams if alike[s.port, s.idcode] > 1})
     for area in areas:
         for stream in area.streams:
-            host = stream.host.lower()
+            host = addresses.get(stream.host.lower(), stream.host.lower())
             is_local = host in ("localhost", "::1") or host.startswith("127.")
             device = area.machine if is_local else "", host, stream.port, stream.idcode
             first, same = readers.setdefault(device, (area.id, stream))
             if first != area.id and not (stream.stations and stream.name == same.name):
                 apart = "ports" if stream.transport == "udp-listen" else "host names"
+                if stream.host.lower() != same.host.lower():
+                    apart += f" ({stream.host} and {same.host} are both {host} on this machine)"
                 raise UserError(
                     f"areas {first} and {area.id} both list {stream.name}: give each its"
                     f" `stations` of it, or give two devices different {apart}"

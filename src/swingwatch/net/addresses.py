@@ -18,6 +18,20 @@ def is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
+def look_up(hosts: set[str]) -> dict[str, str]:
+    """One address for each that this machine knows, IPv4 if it has any."""
+    addresses = {}
+    for host in sorted(hosts):
+        try:
+            found = socket.getaddrinfo(host.encode(), None)
+        except socket.gaierror as error:
+            if error.errno == socket.EAI_AGAIN:  # each further name would wait as long
+                break
+        else:
+            _, addresses[host] = min((each[0], str(each[4][0])) for each in found)
+    return addresses
+
+
 def reserve(name: str) -> bool:
     """False if another process has it. It lasts until this one ends, or has reserved many more."""
     reservation = socket.socket(socket.AF_UNIX)

@@ -9,6 +9,8 @@ The promise rig found another form. A gateway that starts during an outage does 
 
 **Cause.** Only that disk and the receiver had the change, and only the ledger has the book.
 
-**Not tried.** The coordinator that passed on the window could keep a copy, as in 0.6.0. It often shares the gateway's machine.
+**Fix.** Every coordinator keeps [the gateway's note](wb10-emergency-logged-twice.md), and the other gateway copies its swings' alarms to its own disk. The gateway's next process, or the other gateway, logs and ends them. A gateway that starts without the ledger learns from the notes which alarms are up.
 
-**Test.** `tests/known/test_alarms_in_outages.py`.
+**What is left.** If the coordinators restart too, or an hour passes, only another gateway's disk can have the change.
+
+**Tests.** `test_am1_*` in `tests/gateway/test_shared_alarms.py`, and for what is left in `tests/known/test_alarms_in_outages.py`.

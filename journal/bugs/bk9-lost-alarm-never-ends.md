@@ -6,6 +6,8 @@
 
 **Cause.** The alarm is only in the lost part of the log, so no gateway knows its id.
 
-**Open.** No fix has been tried. A gateway that kept its disk could end the alarms that its own copy of the log has. With no disk left, only a post that says that the log has gone back could help, and a receiver would have to act on it. The manual now tells the operator to clear the receiver's alarms.
+**Fix.** As it starts, a gateway ends as `lapsed` each alarm that its own copy of the log has as up, and that the log does not know. The copy is now made every second, and not every five.
 
-**Test.** `test_bk9_*` in `tests/known/test_alarms_in_outages.py`.
+**What cannot be fixed.** With no gateway's disk left, nothing has the alarm's id. The manual tells the operator to clear it at the receiver. The copy can also lack the last moments before a machine died.
+
+**Tests.** `test_bk9_*` in `tests/gateway/test_shared_alarms.py`, and for the rest in `tests/known/test_alarms_in_outages.py`.

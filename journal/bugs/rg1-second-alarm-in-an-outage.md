@@ -6,9 +6,9 @@
 
 **Cause.** A gateway gives an escalation that it cannot log an id of its own, and listed that beside the logged alarm.
 
-**Partly fixed.** The lists, the console and the outputs now leave out a logged alarm while an unrecorded one, at least as high, stands for it.
+**Fix.** The alarm keeps its id if every other gateway is known to be cut off too, and so copies the change: see [WB10](wb10-emergency-logged-twice.md). That is so if a coordinator hears it say so, or if all coordinators are heard and none hears it.
+A change that only a disk kept can be logged after the alarm has gone on. The log's own last word is then restated. The lists leave out a logged alarm while an unrecorded one stands for it.
 
-**Still open.** The webhook and the log get the escalation under each gateway's own id, which lapses into the logged alarm when records return. WB10's emergency that is logged twice is the same.
-Keeping the logged id was worked through, and not built. Two gateways would post changes of one alarm with no order between them, and one that was away would log its changes after the alarm had cleared. That breaks the promise that an alarm's changes come in order, and could leave an emergency up at the receiver for good.
+**What cannot be fixed.** A gateway that misses both a coordinator and the other gateway cannot tell a dead machine from a partition. The other may have the ledger, and be posting that alarm's acknowledgement or end. One id would then give changes in no order, and silence would hide an emergency. So that case keeps its second id.
 
-**Tests.** `test_rg1_*` in `tests/gateway/test_unrecorded_swings.py`, and for the rest in `tests/known/test_alarms_in_outages.py`.
+**Tests.** `test_rg1_*` in `tests/gateway/test_shared_alarms.py` and `test_unrecorded_swings.py`, and for the rest in `tests/known/test_alarms_in_outages.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Only the ledger has the book, so `_judge_apart` in `gateway/alarms/service.py` starts from an empty one, with no shelving. AM1's doubled alarm has the same cause.
 
-**Fix.** It is open. A copy of the shelving on the gateway's disk was weighed and not built. If the shelving was ended while that gateway was down, the copy would hide a true alarm, which is worse than one too many.
+**Fix.** It takes the shelving from the newest of [the gateways' notes](wb10-emergency-logged-twice.md), so it also learns of one that was ended while it was down. A copy on its own disk could not tell that, and would hide a true alarm. With no note, it still knows no shelving.
 
-**Test.** `test_wc4_*` in `tests/known/test_alarms_in_outages.py`.
+**Test.** `test_wc4_*` in `tests/gateway/test_shared_alarms.py`.

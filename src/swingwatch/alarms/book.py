@@ -8,6 +8,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from swingwatch.alarms.alarm import Alarm, AlarmEvent
+from swingwatch.alarms.rules import HOLD_S
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.events.identity import Fix, Tracks
 
@@ -80,6 +81,15 @@ class Book(Struct):
 
     def active(self) -> list[Alarm]:
         return [alarm for alarm in self.alarms.values() if alarm.ended_at is None]
+
+    def with_unrecorded_of(self, end: int, age_s: float) -> "Book":
+        """An alarm that came and went before a window's record was made is up for that window."""
+        cleared = (a for a in self.lately_cleared if end < (a.ended_at or 0) <= end + age_s)
+        told = (
+            alarm for alarm in cleared if not alarm.recorded and alarm.raised_at - HOLD_S <= end
+        )
+        then = {alarm.id: replace(alarm, ended_at=None) for alarm in told}
+        return replace(self, alarms=then | {a.id: a for a in self.active()}) if then else self
 
     def shelved_at(self, time_s: float) -> dict[int, Shelved]:
         return {area: each for area, each in self.shelved.items() if time_s < each.until}

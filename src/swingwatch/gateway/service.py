@@ -155,7 +155,7 @@ class Gateway:
 
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.events.run())
-            tasks.create_task(self.alarm_copy.keep_copying(lambda: self.alarms.log))
+            tasks.create_task(self.alarm_copy.keep_copying(lambda: self.alarms.log, self.clock))
             tasks.create_task(self.context.rerun(retain, lambda: self.settings))
 
     async def alarms_of(self, event: Event) -> list[AlarmEvent]:

@@ -52,6 +52,8 @@ class CoordinatorStatus(Struct):
     # For operators: its own, and that of each area that it hears.
     settings_versions: dict[str, int] = {}
     reaches_ledger: bool = True  # at its last read
+    gateways: dict[str, bool] | None = None  # whether each is heard now. 0.7.0 passes on no notes
+    notes: dict[str, bytes] = {}  # by gateway, those that are new on this link
 
 
 class GatewayAnswer(Struct):
@@ -60,3 +62,4 @@ class GatewayAnswer(Struct):
     keep: list[bytes] = []  # always empty, like the next. A coordinator of 0.6.0 needs both
     drop: list[bytes] = []
     steady_s: float | None = None  # its monotonic clock
+    note: bytes | None = None  # for the gateways, in a further answer whenever it changes

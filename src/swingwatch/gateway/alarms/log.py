@@ -74,6 +74,11 @@ class AlarmLog:
     def is_empty(self) -> bool:
         return self._next_number == 0
 
+    @property
+    def length(self) -> int | None:
+        """In entries, once it has been read."""
+        return self._next_number if self._trusted_until_s else None
+
     async def run(self) -> None:
         async for event in self._events.follow():
             self._read(event)

@@ -4,6 +4,7 @@ disk, and are then logged just as they were, so an id always names the same byte
 import asyncio
 import logging
 from collections import deque
+from collections.abc import Container
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
@@ -28,14 +29,31 @@ class Outbox:
     def __init__(self, path: Path, alarm_log: AlarmLog) -> None:
         self._path, self._log, self._saving = path, alarm_log, asyncio.Lock()
         self.events = deque(read(path, list[AlarmEvent]) or [], MOST_EVENTS)
+        self.posted: set[str] = set()  # the ids of those that the webhook has had, from any gateway
+        self.taken_from: dict[str, str] = {}  # by id, the gateway that posts it first
 
     def alarms(self) -> dict[str, Alarm]:
         return {event.alarm.id: event.alarm for event in self.events}
 
     async def add(self, *events: AlarmEvent) -> None:
         async with self._saving:
-            await save(self._path, [*self.events, *events])
-            self.events += events
+            known = {event.id for event in self.events}
+            new = [event for event in events if event.id not in known]
+            await save(self._path, [*self.events, *new])
+            self.events += new
+
+    async def drop(self, logged: Container[str]) -> None:
+        """Another gateway has logged these."""
+        if any(event.id in logged for event in self.events):
+            async with self._saving:
+                self._leave_out(logged)
+                await save(self._path, list(self.events))
+
+    def _leave_out(self, logged: Container[str]) -> None:
+        self.events = deque((each for each in self.events if each.id not in logged), MOST_EVENTS)
+        kept = {event.id for event in self.events}
+        self.posted &= kept
+        self.taken_from = {key: name for key, name in self.taken_from.items() if key in kept}
 
     async def write(self, then: Proposal = lambda _: None) -> None:
         """Logs them, and `then` whatever follows from them. Raises Unavailable."""
@@ -44,9 +62,7 @@ class Outbox:
             await save(self._path, list(self.events))
 
     def _next_unlogged(self, proposed: dict[str, Alarm]) -> AlarmEvent | None:
-        logged = {event.id for event in self._log.history}
-        while self.events and self.events[0].id in logged:
-            self.events.popleft()
+        self._leave_out({event.id for event in self._log.history})
         following = None
         for event in reversed(self.events):
             if proposed.get(event.alarm.id) is event.alarm:  # the entry that is being made has it

@@ -62,7 +62,7 @@ class AlarmService:
         self.log = AlarmLog(feed.ledger.events, context.name, bool(self._settings.webhook_url))
         self.recent = Recent(self._settings)
         self.silence = SilenceAlarm(context, feed, self.log)
-        self.unrecorded = Unrecorded(context, coordinators, self.log)
+        self.unrecorded = Unrecorded(context, feed, coordinators, self.log, self.silence)
         self.ahead = Ahead(self.log, self._has_agreed_thresholds)
         self.webhook = None
         if url := self._settings.webhook_url:
@@ -108,7 +108,7 @@ class AlarmService:
             tasks.create_task(self.ahead.run())
             tasks.create_task(self._keep_noting_progress())
             tasks.create_task(self.silence.run())
-            tasks.create_task(self.unrecorded.run(self.silence.active, self._judge_apart))
+            tasks.create_task(self.unrecorded.run(self._judge_apart))
             tasks.create_task(self._peers.run())
             tasks.create_task(self._statuses.run())
             tasks.create_task(self._read_records())

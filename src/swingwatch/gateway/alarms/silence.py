@@ -41,7 +41,7 @@ class SilenceAlarm:
         self._path = context.data_dir / RESERVED_FILE
         self._known_times = read(self._path, list[int]) or []
         self._has_looked = False  # for reservations that this disk does not know
-        self._inherited = set(self.outbox.alarms())  # an old disk cannot say if these have ended
+        self._raised: str | None = None  # an old disk or note cannot say if the others have ended
         self.has_lasted = False  # this process has had no current record for long enough
         self._is_over = False  # records have come for long enough
 
@@ -61,7 +61,7 @@ class SilenceAlarm:
             new_cluster = self._feed.started.is_set() and self._feed.sequence == 0
             patience_s = FIRST_RECORD_WITHIN_S if new_cluster else RAISE_AFTER_S
             self.has_lasted = was_late and lasted_s >= patience_s
-            if lapse and self.has_lasted and not self.active(self._inherited):
+            if lapse and self.has_lasted and not self.active(self._inherited()):
                 await self._rise(lapse.problem)
 
     async def _rise(self, problem: str | None) -> None:
@@ -69,10 +69,14 @@ class SilenceAlarm:
         if at is None or abs(now - at) > RESERVED_FOR_S:
             at = self._unused(now)
         events = [rise := no_records(self._gateway, at)]
+        self._raised = rise.alarm.id
         if problem:
             explained = replace(rise.alarm, text=f"{rise.alarm.text} {problem}")
             events.append(alarm_event("updated", at, explained))
         await self.outbox.add(*events)
+
+    def _inherited(self) -> set[str]:
+        return {key for key in self.outbox.alarms() if key != self._raised}
 
     def active(self, doubted: Container[str] = ()) -> Alarm | None:
         """One that is `doubted` counts only on the log's word."""
@@ -119,7 +123,7 @@ class SilenceAlarm:
         return ended("cleared", own, self._now()) if own and is_due else None
 
     def _unused(self, soonest: int) -> int:
-        taken = {each.alarm.id for each in self._log.history}
+        taken = {each.alarm.id for each in (*self._log.history, *self.outbox.events)}
         return next(t for t in count(soonest) if no_records(self._gateway, t).alarm.id not in taken)
 
     def _is_own(self, alarm: Alarm) -> bool:

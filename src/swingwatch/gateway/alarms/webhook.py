@@ -85,13 +85,19 @@ class Webhook:
     def _due_lines(self) -> list[list[Delivery]]:
         """Each alarm's changes in their order. Lines that have failed least come first."""
         waiting = {key: (owed.event, owed.gateway) for key, owed in self._log.book.owed.items()}
-        waiting |= {each.id: (each, self._gateway) for box in self._outboxes for each in box.events}
+        for box in self._outboxes:
+            waiting |= {e.id: (e, box.taken_from.get(e.id, self._gateway)) for e in box.events}
         now_s, known = time.monotonic(), self._deliveries
         self._deliveries = {
             key: known.get(key)
             or Delivery(event, now_s + TAKE_OVER_AFTER_S * (by != self._gateway), now_s)
             for key, (event, by) in waiting.items()
         }
+        for box in self._outboxes:
+            for key in (event.id for event in box.events):
+                if self._deliveries[key].is_done or key in box.posted:
+                    self._deliveries[key].is_done = True
+                    box.posted.add(key)
         lines: dict[str, list[Delivery]] = {}
         for key, each in self._deliveries.items():
             if not each.is_done:

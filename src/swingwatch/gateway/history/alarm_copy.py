@@ -7,17 +7,20 @@ from contextlib import suppress
 from sqlite3 import Connection
 
 import msgspec
+from msgspec.structs import replace
 
-from swingwatch.alarms.alarm import AlarmEvent, upgraded
+from swingwatch.alarms.alarm import AlarmEvent, ended, upgraded
+from swingwatch.alarms.book import Book
 from swingwatch.events import Event
 from swingwatch.gateway.alarms.log import AlarmLog
+from swingwatch.gateway.clock import ClusterClock
 from swingwatch.gateway.history.database import Database, DiskTrouble, keep_newest
 from swingwatch.gateway.history.rows import Row, bodies, insert
 from swingwatch.ledger.client import Unavailable
 from swingwatch.swing import same_swing
 
 KEPT_ALARM_EVENTS = 200_000
-COPY_EVERY_S = 5.0
+COPY_EVERY_S = 1.0
 RAISED_WITHIN_S = 10  # of an event's end, or it is the next one's
 JUST_SET_ASIDE = "this gateway's copy of the alarms has just been set aside"
 
@@ -48,11 +51,30 @@ class AlarmCopy:
                 await self._database.run(_insert, await alarm_log.whole(), newest_id)
                 self._looked_for = newest_id
 
-    async def keep_copying(self, log_now: Callable[[], AlarmLog]) -> None:
+    async def keep_copying(self, log_now: Callable[[], AlarmLog], clock: ClusterClock) -> None:
+        searched = None
         while True:
+            alarm_log = log_now()
             with suppress(Unavailable):  # the next round copies it
-                await self.copy(log_now())
+                await self.copy(alarm_log)
+                if alarm_log is not searched:
+                    await self._end_the_lost(alarm_log, clock.now_s())
+                    searched = alarm_log
             await asyncio.sleep(COPY_EVERY_S)
+
+    async def _end_the_lost(self, alarm_log: AlarmLog, now_s: float) -> None:
+        """After a restore, only this copy knows the alarms that the webhook still has as up."""
+        copied = await self._database.run(_never_ended)
+        await alarm_log.refresh()
+
+        def next_end(book: Book) -> AlarmEvent | None:
+            known = {*book.alarms, *(each.alarm.id for each in alarm_log.history)}
+            for alarm in (each.alarm for each in copied if each.alarm.id not in known):
+                lost = replace(alarm, text=f"{alarm.text} The ledger has lost this alarm.")
+                return ended("lapsed", lost, round(max(now_s, alarm.changed_at)))
+            return None
+
+        await alarm_log.commit(next_end)
 
     async def up_between(
         self, from_s: float, to_s: float, alarm_log: AlarmLog, now_s: float
@@ -92,6 +114,19 @@ def _newest_id(connection: Connection) -> str | None:
     return row[0] if row else None
 
 
+def _never_ended(connection: Connection) -> list[AlarmEvent]:
+    """The last change of each."""
+    rows = connection.execute(
+        """SELECT id, alarm, raised_at, ended_at, body, crc FROM alarm_events WHERE rowid IN
+            (SELECT max(rowid) FROM alarm_events GROUP BY alarm HAVING count(ended_at) = 0)"""
+    )
+    return list(bodies(rows, _decoded))
+
+
+def _decoded(body: bytes) -> AlarmEvent:
+    return msgspec.json.decode(upgraded(body), type=AlarmEvent)
+
+
 def _row(e: AlarmEvent) -> Row:
     return e.id, e.alarm.id, e.alarm.raised_at, e.alarm.ended_at, msgspec.json.encode(e)
 
@@ -120,4 +155,4 @@ def _up_between(
         WHERE alarm NOT IN (SELECT alarm FROM near WHERE ended_at < ?1) ORDER BY place""",
         (from_s, to_s, up_since_s),
     )
-    return list(bodies(rows, lambda body: msgspec.json.decode(upgraded(body), type=AlarmEvent)))
+    return list(bodies(rows, _decoded))

@@ -9,6 +9,7 @@
 **Fix.** Whoever hears of a swing hears a coordinator, so the coordinators pass on a note from each gateway, and keep it in memory for an hour. It has the outboxes, the alarms that are up and the shelving.
 The gateways judge each window in turn, and copy each other's changes first. So the second raises only what the first has missed, and both log the same changes once. This also ends most of RG1, AM1 and WC4.
 An unrecorded alarm that has cleared now stands for the records of its time, which used to raise a further, late one.
+A change that a gap's record called for could also be told as unrecorded while it was being logged. A gateway now waits 4 s after a record before it judges apart.
 
 **Weighed.** With one gateway as the speaker, one that has just restarted would delay every alarm. A link between gateways would need a new port in every firewall.
 

@@ -37,6 +37,7 @@ log = logging.getLogger(__name__)
 
 UNRECORDED_FILE = "unrecorded-alarms.json"
 TICK_S = 0.1
+RESTING_TICKS = 40  # after a record. The changes of a gap's records are on their way to the log
 TURN_S = 1.5  # the longest wait for another gateway, whose disk may take a second
 MARK = "Unrecorded. "
 
@@ -64,6 +65,7 @@ class Unrecorded:
         self._ids: dict[str, str] = {}  # by the judge's own, which another gateway's may give too
         self._doubted: set[str] = set()  # from its disk, and another gateway may have ended them
         self._newest: dict[str, Alarm] = {}
+        self._resting_ticks = 0
         self._end = 0  # of the last window that was judged
         self._is_current = False  # what the outbox says is up has been held against the present
 
@@ -99,7 +101,9 @@ class Unrecorded:
             await self._share()
             record = self._coordinators.unrecorded()
             record = record if record and record.window.end != self._end else None
-            if not self._silence.active() or not (self.judged or self._feed.lapse()):
+            self._resting_ticks = max(0, self._resting_ticks - 1)
+            may_begin = self._feed.lapse() and not self._resting_ticks
+            if not self._silence.active() or not (self.judged or may_begin):
                 continue
             if record or (not self.judged and begin()[1]):
                 if record:
@@ -160,6 +164,7 @@ class Unrecorded:
     async def hand_over(self, record: Record, now_s: float) -> None:
         """A new record has come. If the log cannot be written even so, the next tries again."""
         self.judged, self._ids, self._newest = None, {}, {}
+        self._resting_ticks = RESTING_TICKS
         self._is_current |= self._sharing.is_vouched_for()
         self._is_current &= now_s - (record.decided_at or now_s) < HOLD_S
         self._unsettled.update(self.outbox.alarms())

@@ -244,24 +244,26 @@ def _repeats(rough: Sighting, sharp: Sighting) -> bool:
 
 
 def _standing_readings(alarm: Statement, evidence: Evidence) -> Iterator[Reading]:
-    """With the poor figures that were withheld for a fall, unless the decay has quickened since.
-    A burst reads just like a fall while it lasts, but the ringdown then recovers."""
+    """With the withheld figures of a ringdown that has read poor. A burst reads just like a fall
+    while it lasts, but the decay then quickens again, so the last readings decide."""
     if alarm.kind == "split":
         return
     found, quicker = [*_found_at(alarm.frequency_hz or 0.0, evidence)], list[int]()
     plain = [each.end for look, each in found if _is_plainly_poor(look, each, evidence)]
     for look, each in found:
-        seen = each.sighting
+        seen, is_poor = each.sighting, _is_poor(each, evidence)
         if _is_measured(look, each):
+            quicker += [each.end] * (look.series == "window" and not is_poor)
             yield look, each
-        elif not _is_poor(each, evidence):
-            is_better = seen.falling_from_pct is not None or (seen.has_no_kind and not each.holds)
-            quicker += [each.end] * is_better
-        elif sum(end - each.end <= RINGDOWN_S for end in quicker) < RECORDS_TO_CLEAR and any(
-            abs(end - each.end) <= RINGDOWN_S for end in plain
-        ):
-            held_pct = (seen.falling_from_pct or 0) - MARGIN_PCT
-            yield look, each._replace(holds=_level_at(held_pct, seen, evidence))
+        elif seen.falling_from_pct is None or seen.damping_range_pct is None:
+            quicker += [each.end] * (seen.has_no_kind and not each.holds)
+        elif any(abs(end - each.end) <= RINGDOWN_S for end in plain):
+            quicker += [each.end] * (not is_poor)
+            holds = _level_at(seen.falling_from_pct - MARGIN_PCT, seen, evidence)
+            is_sharp = seen.damping_range_pct[1] - seen.falling_from_pct < LARGE_DOUBT_PCT
+            has_recovered = sum(end - each.end <= RINGDOWN_S for end in quicker) >= RECORDS_TO_CLEAR
+            if (is_poor and not has_recovered) or (is_sharp and not holds):
+                yield look, each._replace(holds=holds)
 
 
 def _is_poor(found: Finding, evidence: Evidence) -> bool:

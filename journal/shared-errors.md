@@ -192,3 +192,35 @@ The drawn falls seldom start over 13%, so that limit is a matter of cost: such a
 - A burst that comes before any good reading, or that opposes the swing and so reads too safe, does not sink.
 - After a true fall, the new figure is certified only once the old readings' loud seconds have left the window. Until then the alarm says "not certified".
 - No older rule was taken away to see whether it is now needless.
+
+## A doubt that was forgotten
+
+A third pass listed the 59 readings that were still wrong on 618 tuning grids, with about 25 signs of each. The areas' reports were stored once, and played without the rounds.
+
+**Many had been doubted a few windows earlier.** A burst fails the check while it is near the span's end. As the span grows, the fits take it for sidebands or load noise, and pass again with the same seconds in them. Others had risen above earlier readings, as after a blow that opposes the swing.
+
+| Withhold a reading if, on the tuning grids | Wrong ones removed, of 59 | Core answers lost, of 1,350 |
+|---|---|---|
+| **20 or 30% of the honest witnesses failed the check earlier in its span** (a quarter, for 16 s, was kept) | 21; 16 | 2; 2 |
+| **It rose 0.65 or 0.8 above a like reading of the same seconds** (0.7 was kept) | 16; 12 | 12; 6 |
+| It rose 0.65 above any earlier reading | 26 | 101 |
+| An earlier window of its span doubted a fall | 18 | 113 |
+| An earlier reading of its span sank | 14 | 52 |
+| 30% of the areas have a stray vote within 0.14 Hz | 19 | 62 |
+| Over two peaks lie within 0.125 Hz | 28 | 131 |
+
+A third rule withholds a decay that [has levelled off](bugs/je11-ringdown-over-an-unknown-tone.md). Alarms keep the figures that these rules withhold.
+
+| On new seeds | Before | With the three rules |
+|---|---|---|
+| 250 bursts and 40 second faults: wrong; published | 55; 7,470 | 39; 6,418 |
+| 24 tones that fade after a fault | 88; 437 | 50; 356 |
+| 48 ringdowns over an unknown tone | 6; 264 | 3; 242 |
+| 32 brakes from ANDES and TOPS | 4; 241 | 3; 225 |
+| 63 trap recordings, cut to 30 areas | 1; 2,264 | 1; 2,196 |
+| Their controls: answered, of 667 | 489 | 488 |
+| Alarms on 130 lasting falls, and on 110 second disturbances with modes from 2% | 212 | All, none later |
+
+The traps' one wrong reading is too safe, and 0.7.0's rules publish it too.
+
+**The gain on new seeds is smaller than in tuning,** where the wrong readings after second disturbances fell from 51 to 29. It costs one in seven figures after a second disturbance, and about one in a hundred answerable ones on the core grids. Wrong readings come several to a grid, so the small differences may be chance.

@@ -45,3 +45,7 @@ It also [lost a true emergency](vd3-wider-error-loses-an-emergency.md), so it wa
 With JE1's rule, that costs 2.5 points of the core's answers. The tests are `test_a_reading_that_*` in `tests/estimator/test_falls.py` and `test_stories.py`. Two of the three cases of `test_co14_*` now pass, and it has two new ones that fail.
 
 Some of the rest cannot be told. A plant that pushes in step with the mode from the fault on gives the samples of a less damped mode, as [JE1's twin](je1-safe-figure-after-a-fall.md#no-estimator-can-end-it-and-still-answer) shows. The drawn bursts are only roughly like that, so this is no proof for them.
+
+## A third pass
+
+Many wrong readings follow a window that failed the check on the same seconds, or lie above earlier readings. [Both are now withheld](../shared-errors.md#a-doubt-that-was-forgotten). On 290 new recordings, the wrong readings fell from 55 of 7,470 to 39 of 6,418. **The bug is open.** The tests are `test_co14_*` in `tests/estimator/test_falls.py`.

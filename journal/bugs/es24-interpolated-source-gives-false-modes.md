@@ -51,3 +51,9 @@ The table counts published modes on eight grids. Each was read in six forms: lin
 The quick accuracy suite gives the same report with the rule as without it.
 
 **Open.** With one value a second, a mode near 0.5 Hz and its image cannot be told apart, and one reading was 0.48 Hz where the grid has none. `test_es24_*` in `tests/known/test_estimates.py` shows it.
+
+## After release 0.7.0
+
+That reading is now withheld, by [rules that were not made for it](../shared-errors.md#a-doubt-that-was-forgotten). On 30 such sources, none of 25 readings lay where there is no mode, but one gave 6.0 ± 0.5% for 4% at 0.51 Hz. The open test now has that case.
+
+**Tried.** Dropping votes within 0.05 Hz of half the proven rate removes it. But a smooth live sensor in steps of 1 mHz proves no higher a rate, and four such grids lost 32 of their 54 right readings.

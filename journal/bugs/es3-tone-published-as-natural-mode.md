@@ -39,3 +39,7 @@ A steady tone that began just before a fault is fixed (SN8). A rule for the harm
 [That knowledge of the grid's modes](../known-tones-and-modes.md#its-own-ambient-modes) was built, and lacks 7 to 48% of them. So it cannot end the bug either.
 
 One of 12 tones that were turned up smoothly also passed for an unstable mode, in 30 windows. It grew as steadily as one.
+
+## After release 0.7.0
+
+[The rules that remember a failed check and withhold a rising reading](../shared-errors.md#a-doubt-that-was-forgotten) took the wrong readings on 24 new fading tones from 88 to 50. Release 0.7.0's rules give 91. The bug is open.

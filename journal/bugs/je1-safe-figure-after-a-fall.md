@@ -45,3 +45,7 @@ These are from 410 tuning falls, with 86 stale figures from 4 s on and 203 befor
 | 8 | 126; 13 | 17% |
 | 4 | 55; 2 | 36% |
 | 2 | 16; 0 | 56% |
+
+## A third pass
+
+On 100 more falls, 6 figures on 4 grids were stale from 4 s on, with or without [the rule that remembers a failed check](../shared-errors.md#a-doubt-that-was-forgotten). No witness failed the check in those six windows. Remembering an earlier doubt of a fall would remove one of them, and 8% of the core's answers.

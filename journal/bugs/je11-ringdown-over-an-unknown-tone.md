@@ -6,6 +6,11 @@
 
 **Cause.** No window showed the tone before the fault, and every area fits tone and mode as one pole.
 
-**Fix.** It is open. [Withholding a reading that sinks](../shared-errors.md#withholding-the-figure-and-keeping-the-alarm) mends three of the five recordings, and the test now has one of the other two. An area could seek a tone in the seconds before the onset, however few they are.
+**Fixed in part.** [Withholding a reading that sinks](../shared-errors.md#withholding-the-figure-and-keeping-the-alarm) mended three of the five recordings. In the others, the tone was published as the mode once the loud seconds had left the window.
+A track now remembers that its decay has slowed. If its reading then cannot be told from zero, it is withheld, and alarms keep its figure, since a mode that has lost all its damping reads the same.
 
-**Test.** `test_je11_*` in `tests/known/test_damping.py` is expected to fail.
+**Measured.** On the first 32 recordings the wrong readings fell from 7 to none, and on 48 new ones from 6 of 264 to 3 of 242. **The bug is open.** An area could seek a tone in the seconds before the onset, which was not tried.
+
+**Cost.** A mode that truly falls to about 0% is withheld too. No alarm came later on 100 falls.
+
+**Tests.** `test_je11_*` in `tests/estimator/test_stories.py`. The one in `tests/known/test_damping.py` is expected to fail.

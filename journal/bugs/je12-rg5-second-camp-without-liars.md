@@ -6,6 +6,11 @@
 
 **Cause.** Honest areas that blur two modes can form two groups of votes, which `with_dissent` takes for camps. One such mode refuses the whole window.
 
-**Fix.** It is open. A divided first reading could withhold only its own mode, as `witnesses_disagree`.
+**Fixed in part.** Of 14 such windows on 228 grids, 9 had a span of 12 s or less, and the rest held a burst. In so short a span, or after a quarter of the witnesses have failed the check, the reason is now `too_uncertain`.
+The whole window is still refused. Withholding only the divided mode would publish the others under more than f liars.
 
-**Test.** `test_je12_*` in `tests/known/test_damping.py` is expected to fail.
+**Measured.** On 142 new grids with close modes or a second disturbance, such windows fell from 5 to 1, and on 100 falls from 7 to none. **The bug is open** where fits take in a burst and still pass the check.
+
+**Cost.** A true second camp is named only from 14 s after a disturbance, and not if it claims a failed check. Its windows are refused all the same.
+
+**Tests.** `test_je12_*` in `tests/estimator/test_stories.py` and `test_falls.py`. The one in `tests/known/test_damping.py` is expected to fail.

@@ -7,6 +7,13 @@
 **Cause.** The burst gives [CO14](co14-second-disturbance-gives-wrong-modes.md)'s low reading. The alarm then waits for three better ones, which a calm grid never gives.
 
 **Fixed in part.** [A reading that sinks is withheld](../shared-errors.md#withholding-the-figure-and-keeping-the-alarm), so its alarm ends with the swing, [unless a poor reading is also published](xk1-true-alarm-clears-after-a-fall.md). Both first cases pass, although each still has a passing alert.
-Of 60 new grids, three still had an alarm after two minutes, with readings of 4.5 to 5.3%, so the bug is open. [A wider interval](../shared-errors.md#earlier-windows-as-the-rival) left both alarms up, since a large swing is judged nearer its figure than its interval's top.
+Of 60 new grids, three still had an alarm after two minutes, with readings of 4.5 to 5.3%. [A wider interval](../shared-errors.md#earlier-windows-as-the-rival) left both alarms up, since a large swing is judged nearer its figure than its interval's top.
 
-**Test.** `test_je43_*` in `tests/known/test_damping.py` has the second case with its sensors grouped otherwise, and is still expected to fail. The first case is `test_a_burst_leaves_no_alarm_…` in `tests/estimator/test_alarms_of_recordings.py`.
+**The other causes.** Notices raised most such alarms while the burst lasted. Readings that were never poor then took them over: 5.4% within the margin, or the rough end of a ringdown that had been read sharply at 5.8%. In another, the better readings were withheld.
+
+**Fix.** `was_never_poor` lets such an alarm end with its swing. Sharp, better figures of the same ringdown count although they are withheld.
+
+**Measured.** On 90 new healthy grids with a burst, no alarm of low damping was up at the end, about a minute later. Five were before, and five with 0.7.0. On the 210 that were in view, 8 became none. No true alarm was lost on 250 lasting falls and 190 bursts on poorly damped grids.
+An alarm still rises while the burst lasts, on 17 of the 90.
+
+**Tests.** `test_je43_*` in `tests/gateway/test_alarm_standing.py`, and `test_a_burst_leaves_no_alarm_…` in `tests/estimator/test_alarms_of_recordings.py`.

@@ -20,6 +20,8 @@ The search for a source, the tracker and the alarms treat that as they treat a t
 
 The simulated modes would allow 0.19, but those of real grids reach 0.29 (`FAR_TRAVEL`). Neither limit was tuned on these grids.
 
+A later trial used load noise, which makes an undamped mode's size wander and leaves a tone away from resonance steady. A limit on the readings' scatter times size and frequency named 4 more of 48 tones as forced. It also named 6 of 12 undamped modes with a fifth of the usual load noise, so it was not kept.
+
 **Cost.** About half of the tones are called `sustained`, and most of the simulator's. On all 32, the tone's alarm rose, changed level and cleared in the same windows as before.
 
 **Tests.** `test_je7_*` in `tests/estimator/test_kind.py` and `tests/offline/test_tones_after_faults.py`, the undamped mode in `tests/estimator/test_stories.py`, and the tests of VD1, VD4 and VD5.

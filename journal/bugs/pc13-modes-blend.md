@@ -27,3 +27,7 @@ It is still open. [Rival fits in each area](../shared-errors.md#rival-fits-in-ea
 
 83 more brakes and trips were then simulated with ANDES and TOPS. With the 8 old ones, 5 of 819 readings were wrong. [The rules for CO14 and JE1](../shared-errors.md#withholding-the-figure-and-keeping-the-alarm) leave 2 of 597, which is too few to tell from chance.
 They also withhold one of the two wrong readings of `test_pc13_*`. **The bug is open:** a blend that reads the same from its first window contradicts nothing.
+
+## A third pass
+
+On 32 new brakes from ANDES and TOPS, 3 of 225 readings are wrong, for 4 of 339 with 0.7.0's rules on the same reports. [Stray votes and further peaks beside a mode](../shared-errors.md#a-doubt-that-was-forgotten) mark a third to a half of the wrong readings on our simulator, but cost 5 to 10% of the core's answers, so neither was kept. **The bug is open.**

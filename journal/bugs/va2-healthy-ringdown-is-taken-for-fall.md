@@ -25,5 +25,18 @@ The first figure is from the seeds that chose the rule (0 to 199), and the secon
 
 **What is left.** The one false alert came from a trip that hid under a ringdown five times its size. For those four windows, the records cannot tell it from a true fall: both swings shrink as if by 5%.
 
+**A second attempt failed.** On 80 grids with close modes, a trip of 10 to 30 mHz was hidden under a fault of 70 to 120 mHz. With the test's case, three raised the alert, and none with 0.7.0. Each rule was played on those and on 220 falls, of which 162 alarm.
+
+| Rule | False alerts | True alarms lost | Later; by over 4 s |
+|---|---|---|---|
+| Five windows | 0 | 4 | 83; 8 |
+| Windows that span three cycles | 0 | 4 | 36; 11 |
+| Five windows under 0.375 Hz | 0 | 2 | 26; 3 |
+| The same, while the swing shrinks as if by over 5% | 1 | 1 | 20; 2 |
+| None if the range passes 12% | 2 | 5 | 20; 7 |
+| None if another mode fails too | 3 | 0 | 6; 2 |
+
+Each rule that helps loses a true alarm, which is worse, so none was kept.
+
 **Tests.** `test_va2_*` in `tests/offline/test_healthy_ringdowns.py` and `tests/gateway/test_alarm_falling.py`. The latter again requires no alarm for the records that 0.7.0's test had, which JE3's fix had dropped.
 What is left is in `tests/known/test_alarms_raised_and_ended.py`.

@@ -16,6 +16,16 @@
 | Those whose whole range is poor | 49 | 5 |
 | **Those whose figure is poor** | 50 | 6 |
 
-**Still open.** If every poor reading is withheld, the alarm ends with its swing, or in the one case above never rises. Two of the four that still clear stood before readings that sink were withheld. A burst gives such readings too. The withholding is kept, since it halves the wrong figures after second disturbances.
+**The second fix.** A burst and a fall read alike at first, but after a burst the decay quickens again. So poor withheld figures now hold an alarm by themselves, if one of them has a range that ends under a point above the limit, and unless three later windows of that ringdown show a quicker decay.
 
-**Tests.** `test_xk1_*` in `tests/offline/test_falls_and_steady_tones.py` passes. The one in `tests/known/test_withheld_falls.py` is expected to fail.
+| Stored reports, played without the rounds | 0.7.0 | The first fix | Now |
+|---|---|---|---|
+| 200 falls that were in view: alarms that stand; raised | 148; 153 | 159; 169 | 166; 169 |
+| 50 new falls | 33; 34 | 36; 38 | 37; 38 |
+| 90 new bursts on healthy grids: false alarms that stand | 5 | 5 | 0 |
+
+Every alarm that 0.7.0 kept on these 250 falls is kept. One rose 2 s later than in 0.7.0, before this fix too. The case whose alarm never rose was not run again, and nothing was changed for it.
+
+**Still open.** If the swing dies after fewer than three poor readings, or they cannot be told from zero, the alarm ends with it. Release 0.7.0 kept none of the four that clear.
+
+**Tests.** `test_xk1_*` in `tests/offline/test_falls_and_steady_tones.py` and `tests/gateway/test_alarm_standing.py`. The one in `tests/known/test_damping.py` is expected to fail.

@@ -57,3 +57,19 @@ def test_je43_an_alarm_that_notices_raised_outlasts_them_only_on_a_poor_damping(
         shift.windows(1, each)
     shift.windows(40)
     assert bool([*shift.book.active()]) == stands
+
+
+@pytest.mark.parametrize(("top_pct", "stands"), [(6.6, False), (11, True)], ids=["sharp", "rough"])
+def test_je43_better_figures_of_the_same_ringdown_count_though_withheld(top_pct, stands):
+    shift = Shift()
+    assert shift.windows(3, mode(damping=4)) == ["raised low_damping alert"]
+    shift.windows(3, withheld(backed=(0, top_pct), falling_from_pct=6))
+    shift.windows(40)
+    assert bool([*shift.book.active()]) == stands
+
+
+def test_those_of_a_later_ringdown_do_not():
+    shift = Shift()
+    shift.windows(3, mode(damping=4))
+    shift.windows(60)
+    assert shift.windows(3, withheld(backed=(0, 6.6), falling_from_pct=6)) + shift.windows(40) == []

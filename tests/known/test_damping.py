@@ -63,10 +63,27 @@ def test_je12_a_window_with_no_liar_is_not_refused_as_having_too_many(tmp_path):
 
 
 @pytest.mark.slow
-@xfail_mostly(reason="JE43: a burst in a healthy ringdown leaves a false alarm up")
-def test_je43_no_alarm_of_low_damping_stands_a_minute_after_a_burst(tmp_path):
-    simulated(tmp_path, with_a_burst(4, least_damping_pct=5.8), 116)
-    assert not low_damping_left_up(tmp_path / "case.npz")
+@xfail_mostly(reason="JE11: a ringdown over an unknown tone has a wrong damping")
+def test_je11_a_tone_that_sounded_before_the_recording_does_not_bend_its_mode(tmp_path):
+    world = three_modes(20005, 50)
+    world.force(world.main.mean_hz + world.draw(-0.015, 0.015), mhz := world.draw(3, 8))
+    world.blow(5, mhz * world.draw(6, 12))
+    for mode in (m for r in recorded(tmp_path, world) for m in r.modes if m.kind == "natural"):
+        true = min(world.modes, key=lambda each: abs(each.mean_hz - mode.frequency_hz))
+        assert near([mode], true.mean_hz)
+        assert abs(mode.damping_pct - true.damping_pct) <= max(1, 3 * mode.standard_error_pct)
+
+
+@pytest.mark.slow
+@xfail_mostly(reason="XK1: a true alarm clears with no better reading")
+def test_xk1_an_alarm_stays_up_although_its_swing_dies_after_two_poor_readings(tmp_path):
+    world = three_modes([82, 78], 110, areas=10)
+    to_pct, after_s, mhz = (world.draw(*each) for each in ((1.5, 3.8), (3, 9), (22, 55)))
+    world.main.damping_pct = world.ramp(world.draw(5.5, 8), to_pct, 24 + after_s)
+    world.blow(24, mhz)
+    world.record(tmp_path / "case.npz")
+    changes = swingwatch.analyze(tmp_path / "case.npz").alarms
+    assert "cleared" not in [each.event for each in changes if each.alarm.kind != "unconfirmed"]
 
 
 @pytest.mark.slow

@@ -36,7 +36,7 @@ def test_es3_a_tone_that_starts_on_a_mode_with_a_fault_does_not_bend_its_damping
 
 
 @xfail_mostly(reason="CO14: a second disturbance gives wrong modes")
-@pytest.mark.parametrize(("story", "seed"), [("fault", 52), ("burst", 357), ("burst", 9186)])
+@pytest.mark.parametrize(("story", "seed"), [("fault", 52), ("burst", 357), ("burst", 20022)])
 def test_co14_a_second_disturbance_gives_no_mode_that_the_grid_lacks(tmp_path, story, seed):
     assert false_modes_after(tmp_path, story, seed) == []
 
@@ -52,10 +52,10 @@ def test_es7_nearly_all_ranges_lie_at_a_mode_or_at_the_tone(tmp_path):
 
 
 @xfail_mostly(reason="ES24: a slow source's mode and its image can blend")
-def test_es24_lines_between_one_value_a_second_give_no_mode_that_the_grid_lacks(tmp_path):
-    world = grid(56, 101)
+def test_es24_lines_between_one_value_a_second_do_not_bend_a_damping(tmp_path):
+    world = grid(56, 123)
     world.main.damping_pct = 4
     world.blow(31, 60)
     records = recorded(tmp_path, world, lambda hz: interpolated(hz, 30).round(3))
-    found_hz = [mode.frequency_hz for record in records for mode in record.modes]
-    assert all(any(abs(hz - true.mean_hz) <= 0.03 for true in world.modes) for hz in found_hz)
+    modes = readings(records, world)
+    assert all(abs(m.damping_pct - 4) <= max(1, 3 * m.standard_error_pct) for m in modes)

@@ -6,8 +6,6 @@ A lead is a flaw that the code or the journal suggests. It becomes a known issue
 
 | Lead | What was tried |
 |---|---|
-| JS27, a gateway's memory grows without end | In 18 minutes, a busy gateway grew by 23 MiB and an idle one by 18 MiB. That is too short to tell a leak from a cache that fills. |
-| JS33, an upgrade loses windows | With 60 areas, the upgrade lost none of 62 windows. The drill was stopped before its verdict. |
 | DR10, by a kill | A kill between a spool's deletion and its note of the gap did not show the loss. A full disk and an orderly restart did. |
 | An interrupted `ledger recover` or `ledger promote` | The rounds that finished lost nothing. One round of each stalled on overloaded cores, and was not traced. |
 | Checkpoints | At 16,490 records, gateways with whole, empty and old disks gave the same events. Baselines and flows were not compared. |
@@ -72,6 +70,54 @@ Models read or saw each of these once, and none was repeated.
 - A held ambient warning is forgotten at any record that does not list its mode.
 - Stray rows in a COMTRADE configuration lose its time code, and a multiplier of NaN loses a swing with no word.
 - A new limit on a long, busy ledger may hold up a gateway's alarms for some seconds.
+
+## The listed leads that did not become bugs
+
+Two models tried these on the real system, at f6c22258. Most live clusters had four areas and shared their cores, so the timings prove little. Those that repeated have their own files: JE18 to JE20, JE32, JE35, JE38, JS44 to JS46, JS60 and XS18.
+
+| Id | What was tried, and what came out |
+|---|---|
+| JE16 | Not shown. Of the 14 forced recordings from outside simulators, 13 named the true source and none another, and with the source left out nobody was named. Unstable modes and forgers were not tried. A neighbour of an unmetered source is SG2. |
+| JE17 | Not shown. On two simulated grids with local modes 0.06 Hz from inter-area ones, none of 2,270 sure sides was wrong, and 10 of 238 shapes were under 0.8 alike. Models of real grids were not tried. |
+| JE25 | Not shown. On a live cluster, 60 mHz began 0.045 Hz from an acknowledged emergency of 25 mHz, in one area or in all. It got its own alarm after 18 to 38 s in 4 of 4 runs. A swing just after a ringdown was not tried. |
+| JE26 | No wrong answer. Eight outside ringdowns gave 26 figures, and none misled. The three of WECC gave no figure, and its line trip no withheld mode either. 0.6.0 and 400 areas were not run. |
+| JE27 | Not shown. On six grids with five overlapping modes of 13 to 20%, all 79 intervals held, and 5 of 336 windows had `may_be_poorly_damped`. The rest is PC13. |
+| JE28 | Not shown. Twenty spans of 12 or 20 s with no ringdown gave no pooled figure. |
+| JE31 | Not tried. |
+| JE33 | Not shown offline. Leaving out 5 of 20 areas moved 24 figures by 0.22 point at most. Live revisions were not tried. |
+| JE34 | Not settled. Three ringdowns of 64 mHz were listed after 7 s, within promise 54, at 20 to 39 mHz, which is about what they had decayed to. The rig's own window was not rerun. |
+| JE36 | Not shown. Made-up bursts of frequency on three grids gave no false mode. The real recording was not at hand. |
+| JE37 | Noise of 10 mHz in one area gave false `oscillating` notices for about a minute in 2 of 2 runs, but no warning or alarm, so no promise was broken. A ringdown's first notices lay up to 0.06 Hz from a mode. |
+| JE39 | Backdated thresholds are UW9, whose case passed once, on shared cores. A gateway that starts an hour into a swing, and an ended alarm's worst figure, were not tried. |
+| JS20 | Not tried: 1,000 areas do not fit on four cores. |
+| JS27 | In 50 minutes, a busy gateway grew from 86 to 115 MiB, and an idle one from 82 to 106. The rate fell from about 1 MiB a minute to about 0.15, but had not reached zero. No other node grew by over 10 MiB. That shows neither a leak nor a level. |
+| JS30 | `ledger lost` beside an old disk lost 10 of 42 served records, and no record named a gap. The manual and promise 78 except this case. A false `--fenced` was not tried. |
+| JS31 | Five times, 10 to 50% of the packets at the etcd leader's peer port were dropped for 14 s. The lead moved three times, and no window's word came later than 2.5 s. Slow syncs and long round trips were not tried. |
+| JS33 | An upgrade from 0.7.0 with standbys, two centres and a witness lost no window. `drill upgrade` at 20 areas passed, with one window refused as `too_few_areas` while the first machine restarted. Its two areas were silent, f was 2, and one mode lacked their votes. The manual warns of that beyond f/2 areas on a machine. 60 and 104 areas were not tried. |
+| JS34 | A receiver that was made to fail until the first carried post got `raised` only under the escalation's `earlier`. No change was lost, and the manual describes that. |
+| JS42 | `drill pause-both-leaders` with four faults at 20 areas kept P1 to P7. |
+| JS47 | With two disks gone and one bit flipped in the last one's log, `recover` refused and said why. That is beyond promise 3's one bad disk. The other parts were not tried. |
+| JS48 | Not tried. |
+| JS49 | A gateway started on an empty disk 23 hours later, once before the stores and once after. No answer of `/v1/flows` hid the sealed flow. A lying area is in the manual, and was not tried. |
+| JS50 | Not tried. Promise 102 states the release of holds. |
+| JS51 | Not tried. The manual states the 1/128, and SX4 is close to it. |
+| JS52 | The same as RG1 and WB10. JS46's runs logged the swing once for each gateway. Promise 58 states the 503. |
+| JS53 | 200 bad tokens left about 60 entries, as promise 165 says. A known person's refusal just after was still logged. Syslog was not tried. |
+| JS54 | A token that was revoked only on a machine worked again once that was rebuilt from its bundle. `token revoke` had said to revoke it in the folder of `init` too. A flood was not tried. |
+| JS55 | A new coordinator whose port was taken restarted every 2 s, and the log named the port. The loop's last `status --wait` failed and named the node, which started once the port was free. The areas' count was not tried. |
+| JS57 | `status --wait` failed while one store lacked an area's copies. It passed in two looks just after the other two stores reached that area's share, and then failed again as samples waited. Those two had the samples, and no loss was shown. |
+| JS58 | Not tried: 100 liars need more cores. |
+| JS59 | Not tried: it needs a fleet on separate machines. |
+
+## From the promise rig, at f6c22258
+
+Seven plans ran at 40 areas, with the seeds 9501 to 9509. No record or acknowledged sample was lost or altered. `grey` and `no-witness` were starved of cores. The rules `c37-swing`, `ems-differs`, `ems-time` and `ems-flags` were traced to the rig itself. These were not settled:
+
+- In `long`, a gateway stood still for 1.5 s as two machines restarted, so `overdue` came after 4.64 s. One `late` came after 2.02 s, within 10 ms of a step of the clock.
+- In `no-witness`, an "Earlier swing" emergency rose beside the same live swing's alert, and named a liar as confirming it. Nothing had expired by 868 s, and a promotion took 22.1 s.
+- In `witness-grey`, the healing of a one-way cut cost up to four windows, as the returning coordinator deposed the leader.
+- Ambient records were at times 10 s apart, and not 8.
+- A table's OPC UA `StatusCode` column is not used, so its bad samples gave false swings.
 
 ## Verdicts on the arguments that no fix is possible
 

@@ -317,3 +317,9 @@ def test_vx3_an_area_that_is_fed_over_circuits_with_a_pmu_each_is_not_named():
     flows = {0: area(*[(7, 0)] * 3), 1: area((-18, 0)), 2: area(*[(-7, 0)] * 3, *onward)}
     source = find_source(flows, {})
     assert source is None or source.area == 0
+
+
+def test_rc1_an_area_is_not_named_if_a_contradicted_one_feeds_it_over_an_unmetered_line():
+    flows, lines = star(a0_1=0.5, a2_0=0.05, a3_0=0.05)
+    flows[1], lines[1] = flows[1][:1], lines[1][:1]
+    assert find_source(flows, lines) is None

@@ -10,6 +10,7 @@ from support.records import mode, notice
 
 from swingwatch.gateway.alarms import service
 from swingwatch.gateway.alarms.log import Notes
+from swingwatch.gateway.service import Gateway
 
 HEALTHY = mode(damping=6.4)
 
@@ -125,3 +126,20 @@ async def test_uw9_what_no_gateway_has_judged_goes_by_the_limits_of_its_time(rig
     await start(rig, 0, 2, 5)
     await until(lambda: limit(rig) == 5)
     assert await happenings(rig) == [("raised", "low_damping")]
+
+
+async def test_rc2_a_gateway_that_still_judges_the_past_is_not_ready(rig, monkeypatch):
+    async def held(*arguments):
+        await freed.wait()
+        return await run(*arguments)
+
+    run, freed = Gateway._run_alarms, asyncio.Event()
+    monkeypatch.setattr(service, "BEHIND_AFTER_S", 1000)
+    monkeypatch.setattr(Gateway, "_run_alarms", held)
+    rig.publish(count=3)
+    await rig.start(0)
+    await until((gateway := rig.gateways[0]).is_serving)
+    assert not gateway._serves_clients()
+    freed.set()
+    await until(gateway._serves_clients)
+    assert gateway.current("window")

@@ -178,7 +178,9 @@ class Gateway:
         return not is_failing and self.feed.lapse() is None
 
     def _serves_clients(self) -> bool:
-        return self.is_serving() and not self.is_hidden
+        """Its EMS points are invalid until it has judged the records from before its start."""
+        has_caught_up = (self.recent.newest_end or 0) >= (self.feed.found.last_window_end or 0)
+        return self.is_serving() and has_caught_up and not self.is_hidden
 
     def knows_alarms(self) -> bool:
         """The alarm log is read before any record is judged."""

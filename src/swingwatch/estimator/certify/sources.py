@@ -213,7 +213,8 @@ def _source_in_span(flows: Mapping[int, Flows], lines: Lines, unheard: Set[int])
         return None
     neighbours, unknown = _neighbours(source.area, lines), {*unheard, *ranked[MAX_AREAS_WEIGHED:]}
     # One that feeds it over a line which it does not meter may be the true source.
-    if (neighbours - _balances(flows, lines, set())[source.area].own.keys()) & unheard:
+    unmetered = neighbours - _balances(flows, lines, set())[source.area].own.keys()
+    if unmetered & {*unheard, *contradicted}:
         return None
     source.corroborated &= not neighbours & (unknown | contradicted)
     return source

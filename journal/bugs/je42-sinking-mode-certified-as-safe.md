@@ -8,8 +8,9 @@
 
 **Fix.** The interval's low end and the standard error now come from [a second, wary chain](../ambient-wary-figures.md) too. The first case passes. On 24 new grids, such figures fell from 106 to 13, and no interval lay over 5% after a minute under 3%.
 With [the second design](../ambient-wary-figures.md#the-second-design), 120 further slides had 8 such figures on 3 grids, where the first design had 112 on 24. Most of that gain is a larger stated error.
-It stays open in part: during a slide, about one interval in six lies over the truth. [No estimator with narrow intervals can avoid that](../ambient-wary-figures.md#what-no-estimator-can-do), but an ideal one would miss a fifth to two thirds as often.
+That still left one interval in six over the truth during a slide.
+Now [each figure is dated where later samples bear it out, and every low end allows for a slide](../ambient-dates.md). That page has the figures on new seeds.
 
-**Test.** `test_je42_*` in `tests/estimator/test_ambient_present.py`, and for the rest in `tests/known/test_ambient.py`.
+**Test.** `test_je42_*` in `tests/estimator/test_ambient_present.py`.
 
-**Cost.** Intervals are wider, and 57% of the time has a figure, where 61% had. The design's page has what was tried.
+**Cost.** Few intervals are narrow, and a figure's date is a minute or more before its samples end.

@@ -7,10 +7,13 @@
 **Cause.** One resonance over two peaks is too wide, and so reads too safe. It leaves too little unexplained for the search to add a second.
 
 **Fix.** A peak that may be poor is also fitted as two, which stand if they do not overlap, and gain 3.5 in log likelihood. On ten grids of each kind, one mode gained under 2 in the median pair, and two gained 3.6 to 13.6.
-On 24 new grids, watched from 800 to 1,180 s, 14 had an alarm where 9 had, and none lost one. It stays open for the rest, which was not traced. An alarm needs an interval's top under 5% for three unbroken minutes.
+On 24 new grids, watched from 800 to 1,180 s, 14 had an alarm where 9 had, and none lost one.
+On three silent grids, both modes were then certified at 3 to 4%, but with tops of 5 to 6%, and an alarm needed a top under 5%. A figure under 4% with a top under 6% now counts too. By P4, liars cannot bring a healthy figure there.
+On 10 tuning grids, that took the alarms from 0 to 6, and a top under 5.5% gave 4. It stays open for the rest, which do not read so for three unbroken minutes. [New seeds](../ambient-dates.md#on-new-seeds) were run too.
 
 **Test.** `test_je47_*` in `tests/estimator/test_ambient_close_modes.py`, and for the rest in `tests/known/test_ambient.py`.
 
 **Tried.** Keeping halves that overlap gave 85 votes for 60 modes whose drives were closely correlated.
 
-**Cost.** One more fit for each poor peak with each model. Of 24 grids with one poor mode, 3 listed a fourth mode at times, where 2 had. Even with overlapping halves, warnings after 16 falls came at the same times.
+**Cost.** The wrong figures of [JE19](je19-tone-that-comes-and-goes.md) now raise a false alert on 1 grid of 8. We judged the silence worse, since it takes no tone.
+One more fit for each poor peak with each model. Of 24 grids with one poor mode, 3 listed a fourth mode at times, where 2 had. Even with overlapping halves, warnings after 16 falls came at the same times.

@@ -9,8 +9,10 @@
 The odds hover about that threshold, because the tracker allows for a recovery at any moment.
 
 **Fix.** The gateway keeps a fall's warning until the mode reads as safe by the rule that clears its alarm. So `/v1/modes`, the console, the metrics and the points no longer flicker.
-It stays open for the records. An area cannot remember its own call, since an audit must repeat each vote from the samples, and the ambient solves hand nothing on.
+An area cannot remember its own call, since an audit must repeat each vote from the samples. So the leader and `analyze` do, with the gateway's rule, in `estimator/ambient_falls.py`.
+A fallen mode keeps `may_be_poorly_damped` while it is `changing` and the middle of its range is under 5%. `fell_from_pct` still says only what the votes find.
+A new leader starts with no such memory, and the gateway's own covers that.
 
-**Test.** `test_je48_*` in `tests/gateway/test_modes.py`, and for the rest in `tests/known/test_ambient.py`.
+**Test.** `test_je48_*` in `tests/gateway/test_modes.py` and `tests/estimator/test_ambient_falls.py`.
 
 **Cost.** A false warning lasts as long as its alarm.

@@ -13,5 +13,7 @@ It stays open in part: that forcing was about as large as the load noise and wan
 **Test.** `test_vm4_*` in `tests/estimator/test_ambient_forcing.py`, and for the rest in `tests/known/test_ambient.py`.
 
 **Tried.** Judging every peak by its band took the vote from a true mode 0.06 Hz from a tone. So the band does not count beside a tone that is steady by itself.
+The mode's own resonance turns the wandering into changes of size, so we also measured steadiness on a flat band, and on three that were whitened in part or wholly.
+On 12 grids of each kind, such forcings had medians of 1.3 to 1.8 deviations, and true modes of 2.5% reached 1.6 to 2.0. None of them parts the two.
 
 **Cost.** On 20 grids with a true mode of 0.7 to 3.5%, there were 1,163 figures where there had been 1,168, with the other fixes of the same change. One record had `forced_or_undamped`.

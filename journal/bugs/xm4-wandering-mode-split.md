@@ -6,6 +6,10 @@
 
 **Cause.** The fix of JE47, `_split`, takes the two places where the mode has been for two modes, and the votes part.
 
-**Fix.** It is partly open. With XM3's fix, all 37 records have a figure, and an alarm is raised. 26 still list two modes, where 0.7.0 did in 12.
+**Fix.** With XM3's fix, all 37 records had a figure, but 26 still listed two modes. The two peaks take up the signs of the drift, so `_may_drift` missed it in 3 fits of 10, and following it gained too little.
+Several poor peaks are now always tried as one that drifts, which stands if it gains 0.5 a degree of freedom. A wandering mode gained 1.5 in the median, and true pairs under 0 in 19 fits of 20.
+The lower gain alone took double listings on 10 tuning grids from 30 of 300 records to 27, and both changes took them to 0. [New seeds](../ambient-dates.md#on-new-seeds) were run too.
 
-**Test.** `test_xm4_*` in `tests/known/test_ambient.py` and `tests/estimator/test_ambient_present.py`.
+**Test.** `test_xm4_*` in `tests/estimator/test_ambient_close_modes.py` and `tests/estimator/test_ambient_present.py`.
+
+**Cost.** True close pairs were listed as two in 432 of 480 records, where they had been in 444.

@@ -6,6 +6,6 @@
 
 **Cause.** The webhook encodes the logged change again, with the fields that the new release has added.
 
-**Fix.** It is open, and none has been tried. It could post the logged bytes.
+**Fix.** A change that another release logged is posted with just its logged fields. One that only a snapshot or an outbox still has is encoded again, as before.
 
-**Test.** `test_bk14_*` in `tests/known/test_alarms_rules_and_log.py`.
+**Test.** `test_bk14_*` in `tests/gateway/test_alarm_log_as_written.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** Both serve `AlarmLog.history`, which a start fills only from the entries that are not compressed.
 
-**Fix.** It is open, and none has been tried. They could read `AlarmLog.whole`, or the gateway's own copy.
+**Fix.** `log.csv` reads the whole log. `/v1/alarms/log` reads the compressed entries once, when it is asked for more than the gateway has.
 
-**Test.** `test_sx4_*` in `tests/known/test_alarms_rules_and_log.py`.
+**Cost.** That first answer is slower.
+
+**Test.** `test_sx4_*` in `tests/gateway/test_alarm_log_as_written.py`.

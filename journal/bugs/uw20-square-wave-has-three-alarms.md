@@ -8,4 +8,6 @@
 
 **Fix.** It is open. Adding the fifth would not be enough: in that case, 12 areas warn of the third harmonic, and only 5 to 8 of the swing itself. So the others' claims would have to be excused on other areas' word, which P6 forbids.
 
+**Tried.** With the fifth and seventh known too, the case still raised three alarms. Both harmonics' alerts rose 4 s before their swing was confirmed.
+
 **Test.** `test_uw20_*` in `tests/known/test_alarms_rules_and_log.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** It was not traced. Probably the harmonic was warned of while its swing was still `oscillating`, which the test shows to be enough.
 
-**Fix.** It is open, and none has been tried. UW20's fix would end such an alert too.
+**Fix.** A harmonic is excused for five windows after its area last warned of the swing. Windows in a gap of under a minute no longer count among them. The live case was not repeated.
 
-**Test.** `test_wb9_*` in `tests/known/test_alarms_rules_and_log.py`.
+**Cost.** Another swing that begins at that very frequency during the gap alarms up to 8 s later.
+
+**Test.** `tests/gateway/test_alarm_harmonics.py`.

@@ -6,4 +6,6 @@
 
 **Cause.** `_show_window` in `cli/terminal.py` gives an alarm's present level to every window since its `raised_at`.
 
-**Test.** `test_xe5_*` in `tests/known/`.
+**Fix.** If the alarm has escalated, a window from before its last change is marked ALARM, with no level.
+
+**Test.** `tests/gateway/test_terminal_replay.py`.

@@ -1,18 +1,10 @@
 """Events, reports and `watch` should tell each swing and sensor as it was."""
 
-import time
-
 import numpy as np
 import pytest
 from support import pmu
-from support.known import xfail_always, xfail_live
-from support.records import notice, record
+from support.known import xfail_live
 
-from swingwatch.alarms.judge import alarm_events
-from swingwatch.cli.terminal import Terminal
-from swingwatch.config import GatewaySettings
-from swingwatch.gateway.follow import Published
-from swingwatch.protocol.timing import latest_end
 from tests.gateway.test_reports_of_the_past import shares_of_the_first_period
 from tests.gateway.test_survey import surveyed  # noqa: F401
 
@@ -29,14 +21,3 @@ async def test_xe4_a_spiking_pmu_is_not_fully_available(surveyed):  # noqa: F811
     surveyed.stores.runs_of = runs_of
     shares = await shares_of_the_first_period(surveyed)
     assert shares["PMU 1"] < 0.99 < shares["PMU 0"]
-
-
-@xfail_always(reason="XE5: a replayed window gets a level that came later")
-def test_xe5_a_window_from_before_an_escalation_does_not_get_its_level(capsys):
-    now = latest_end(time.time())
-    sizes = {end: 8 if end < now - 40 else 68 for end in range(now - 120, now, 2)}
-    records = [record(end, notice("sustained", 1.25, mhz)) for end, mhz in sizes.items()]
-    *_, change = alarm_events(records, GatewaySettings(), {})
-    (terminal := Terminal(is_json=False)).show_alarms([change.alarm])
-    terminal.show(Published(records[30], b"", 1, "", 0.0))
-    assert "EMERGENCY" not in capsys.readouterr().out.splitlines()[-1]

@@ -3,7 +3,7 @@ tracker's account of its swing. A shallow copy is not changed by later records."
 
 from bisect import bisect_left
 from collections.abc import Iterator
-from itertools import takewhile
+from itertools import islice, takewhile
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -62,6 +62,10 @@ class Look(NamedTuple):
     silent: frozenset[int]
     impaired: tuple[frozenset[int], ...]  # the areas that watch less than they might, by degrees
     excluded: list[int] | None  # None if it tested nobody
+
+    @property
+    def is_gap(self) -> bool:
+        return not (self.sees_grid or self.kindless or self.claims.listed)
 
     def hears(self, area: int) -> bool:
         return self.sees_grid and area not in self.silent
@@ -127,6 +131,11 @@ class Evidence:
         end = self.now if around is None else around
         since = takewhile(lambda a: a.window.end > end - within_s, self.newest_first("window"))
         return [each for each in since if each.window.end < end + within_s]
+
+    def across_gaps(self, end: int) -> list[Look]:
+        """Those within `WINDOW_S`, not counting the gaps of the last minute."""
+        gaps = sum(each.is_gap for each in self.windows(2 * rules.HOLD_S, end))
+        return self.windows(WINDOW_S + STEP_S * gaps, end)
 
     def ambient_readings(self) -> Iterator[Look]:
         """The ambient records that list any mode, the newest first."""
@@ -226,7 +235,7 @@ class Evidence:
 
     def _as_witnessed(self, found: Finding, look: Look) -> Finding | None:
         """A warning rests on those of its witnesses for which it is no harmonic."""
-        seen, looks = found.sighting, self.windows(WINDOW_S, found.end)
+        seen, looks = found.sighting, self.across_gaps(found.end)
         if not any(look.claims.witnesses_of(seen)):
             return found
         level = Level(max(found.raises - 1, Level.ADVISORY))  # which one area's word would have
@@ -260,7 +269,8 @@ def is_harmonic(
 ) -> bool:
     """Whether a claim is a harmonic of a swing of its own area, which has lasted for an alarm of
     that level. No other area has a say, so liars can pass nothing off as a harmonic."""
-    for look in (each for each in looks if hz and 0 <= end - each.window.end < RINGS_ON_S):
+    before = (each for each in looks if hz and each.window.end <= end and not each.is_gap)
+    for look in islice(before, RINGS_ON_S // STEP_S):
         if all(same_place(own.frequency_hz, hz) for own, _ in look.claims.by_area.get(area, ())):
             continue  # so that the usual claim need not be weighed
         under = (f for f in look.claims.of(area) if harmonic_order(hz or 0, size, f.sighting))

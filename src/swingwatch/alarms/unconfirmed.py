@@ -100,6 +100,7 @@ def _present_claims(evidence: Evidence, book: Book, covers: list[Cover]) -> Iter
     if seen is None or not seen.claims.listed:
         return
     looks = evidence.windows(WINDOW_S, end := seen.window.end)
+    around = evidence.across_gaps(end)
     before = [look for look in (*looks, replaced) if look and look is not seen]
     shelf, shelf_then = Shelf(book, evidence), Shelf(book, evidence, end)
     for claim in (each for area in _untold_areas(seen, covers) for each in seen.claims.of(area)):
@@ -114,10 +115,10 @@ def _present_claims(evidence: Evidence, book: Book, covers: list[Cover]) -> Iter
         is_growing = _grows(claim, evidence)
         if any(each.tells(area, hz, size, is_growing, end) for each in (*covers, *then)):
             continue
-        own = [look for look in looks if _has_own_swing(look, claim, looks)]
+        own = [look for look in looks if _has_own_swing(look, claim, around)]
         # What had lasted before a shelving was told then, and may be why it was shelved.
         known = claim_level(claim, before) if shelf.silences(hz, size, area) else 0
-        if (level := claim_level(claim, own)) > known and _has_own_swing(seen, claim, looks):
+        if (level := claim_level(claim, own)) > known and _has_own_swing(seen, claim, around):
             yield claim._replace(raises=level)
 
 

@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 
 from swingwatch.alarms.alarm import Alarm, AlarmEvent
+from swingwatch.arrays import DEADLINE_S
 from swingwatch.cli.alarm_poll import AlarmPoll
 from swingwatch.errors import UserError
 from swingwatch.events.lines import COLUMNS, earlier_warning, gist, moment, outline
@@ -33,6 +34,11 @@ OVERDUE_WORDS = {
 def describe_overdue(notice: Overdue) -> str:
     words = notice.problem or OVERDUE_WORDS[notice.reason]
     return f"{moment(notice.window.end)}  OVERDUE, no trustworthy estimate: {words}"
+
+
+def _level_at(alarm: Alarm, end: int) -> str:
+    """One that has escalated may have been lower before its last change."""
+    return "alarm" if alarm.escalations and end + DEADLINE_S < alarm.changed_at else alarm.level
 
 
 def _change(known: Alarm | None, alarm: Alarm) -> str:
@@ -82,7 +88,7 @@ class Terminal:
     def _show_window(self, item: Published, lead: str) -> None:
         """An alarm's own line soon scrolls away, so each window names the gravest level."""
         end = item.record.window.end
-        levels = [alarm.level for alarm in self._up.values() if alarm.raised_at <= end]
+        levels = [_level_at(alarm, end) for alarm in self._up.values() if alarm.raised_at <= end]
         start = f"{moment(item.record.window.end)}  {levels[0].upper() + '  ' if levels else ''}"
         room = COLUMNS - len(self._prefix + start + lead)
         self._say(start + lead + outline(item.record, room), *levels[:1])

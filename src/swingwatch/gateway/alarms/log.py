@@ -6,6 +6,7 @@ import logging
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterable, Iterator
+from itertools import takewhile
 from typing import Any
 
 import msgspec
@@ -56,6 +57,13 @@ class Page(Struct, kw_only=True):
     is_progress_noted: bool = False  # release 0.5.0 noted only the records that led to a change
 
 
+class _Verbatim(Struct):
+    """A page's changes as they were written."""
+
+    change: msgspec.Raw
+    further_changes: list[msgspec.Raw] = []
+
+
 class AlarmLog:
     def __init__(self, events: EventLog, gateway: str, has_webhook: bool) -> None:
         self.book, self.notes = Book(), Notes()
@@ -66,6 +74,9 @@ class AlarmLog:
         self.refresh = SharedRead(self._refresh)
         self._events, self._gateway, self._has_webhook = events, gateway, has_webhook
         self._position = 0
+        self._older, self._read_older = deque[AlarmEvent](), SharedRead(self._add_older)
+        self._has_older = False  # the ledger had compressed some entries before they were read here
+        self._verbatim: dict[str, bytes] = {}  # by id, the events that another release wrote
         self._next_number = 0
         self._trusted_until_s = 0.0
         self._writing = asyncio.Lock()
@@ -117,6 +128,24 @@ class AlarmLog:
     async def whole(self) -> Iterator[AlarmEvent]:
         """Every alarm event that the ledger still has. They are unpacked only as they are read."""
         return _events_in(await self._events.whole())
+
+    async def newest(self, count: int) -> list[AlarmEvent]:
+        """Oldest first. Raises Unavailable."""
+        await self.refresh()
+        if self._has_older and len(self.history) < count:
+            await self._read_older()
+        return [*self._older, *self.history][-count:]
+
+    def as_logged(self, event: AlarmEvent) -> dict[str, Any]:
+        """With just the fields of the release that logged it, which may have posted it too."""
+        encoded = self._verbatim.get(event.id) or msgspec.json.encode(event)
+        return msgspec.json.decode(encoded, type=dict[str, Any])
+
+    async def _add_older(self) -> None:
+        events, known = await self.whole(), {each.id for each in self.history}
+        unknown = takewhile(lambda each: each.id not in known, events)
+        self._older = await asyncio.to_thread(deque[AlarmEvent], unknown, KEPT_EVENTS)
+        self._has_older = False
 
     def _page(self, sequence: int) -> Page:
         return Page(
@@ -184,6 +213,7 @@ class AlarmLog:
         number = int(event.key.removeprefix(KEY_PREFIX))
         if number < self._next_number:  # it is known, or a gateway slept until its place was free
             return
+        self._has_older |= self._next_number == 0 < number
         self._next_number = number + 1
         try:
             page = msgspec.json.decode(upgraded(event.value), type=Page)
@@ -193,6 +223,17 @@ class AlarmLog:
             log.error("skipped entry %d of the alarm log; upgrade this gateway: %s", number, error)
             return
         self._apply(page)
+        if page.for_webhook:
+            self._keep_verbatim(page, event.value)
+
+    def _keep_verbatim(self, page: Page, stored: bytes) -> None:
+        raw = msgspec.json.decode(upgraded(stored), type=_Verbatim)
+        changes = page.change, *page.further_changes
+        for change, written in zip(changes, (raw.change, *raw.further_changes), strict=True):
+            if isinstance(change, AlarmEvent) and msgspec.json.encode(change) != bytes(written):
+                self._verbatim[change.id] = bytes(written)
+        while len(self._verbatim) > MOST_OWED:
+            del self._verbatim[next(iter(self._verbatim))]
 
     def _apply(self, page: Page) -> None:
         if page.book_before is not None:
@@ -219,7 +260,11 @@ def _joined(notes: Notes, newer: Notes | None) -> Notes:
 
 
 def _events_in(entries: Iterable[LoggedEvent]) -> Iterator[AlarmEvent]:
+    read = set[int]()  # an entry may come twice, and a restored ledger uses its keys again
     for entry in (each for each in entries if each.key.startswith(KEY_PREFIX)):
+        if (mark := hash(entry.value)) in read:
+            continue
+        read.add(mark)
         try:
             page = msgspec.json.decode(upgraded(entry.value), type=Page)
         except msgspec.DecodeError as error:

@@ -158,7 +158,7 @@ class Webhook:
         return status
 
     async def _post(self, session: aiohttp.ClientSession, events: list[AlarmEvent]) -> int | None:
-        *earlier, newest = map(msgspec.to_builtins, events)
+        *earlier, newest = map(self._log.as_logged, events)
         newest["id"] += f".with.{len(earlier)}" if earlier else ""
         headers = {"Content-Type": "application/json", "Idempotency-Key": newest["id"]}
         try:

@@ -43,8 +43,7 @@ async def alarm_log(
 ) -> object:
     """The newest alarm events, oldest first."""
     await gateway.alarms.ahead.write()
-    await gateway.alarms.log.refresh()
-    return {"events": list(gateway.alarms.log.history)[-limit:]}
+    return {"events": await gateway.alarms.log.newest(limit)}
 
 
 @routes.add("/v1/alarms/{id}/acknowledge", Alarm, "POST")

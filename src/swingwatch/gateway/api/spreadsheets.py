@@ -1,9 +1,11 @@
 """Records and the alarm log as CSV."""
 
+import asyncio
 import csv
 import io
 from collections.abc import AsyncGenerator, Iterable, Iterator, Sequence
 from datetime import UTC, datetime
+from itertools import islice
 
 from aiohttp import web
 from msgspec.structs import asdict
@@ -25,6 +27,7 @@ RECORD_COLUMNS = (
     *("amplitude_mw", "confirmed", "source", "late_age_s"),
     *("amplitude_mvar", "amplitude_voltage_pct"),
 )
+ALARM_ROWS_AT_ONCE = 100
 ALARM_FIELDS = ("id", "kind", "level", "text", "acknowledged_by")
 ALARM_COLUMNS = ("time_utc", "event", "alarm", *ALARM_FIELDS[1:])
 
@@ -56,12 +59,14 @@ async def _record_chunks(
 
 
 async def _alarm_chunks(gateway: Gateway) -> AsyncGenerator[bytes]:
-    await gateway.alarms.log.refresh()
-    rows = [
+    rows = (
         (utc(each.at), each.event, *(getattr(each.alarm, name) for name in ALARM_FIELDS))
-        for each in gateway.alarms.log.history
-    ]
-    yield encode_rows([ALARM_COLUMNS, *rows], "utf-8-sig")
+        for each in await gateway.alarms.log.whole()
+    )
+    yield encode_rows([ALARM_COLUMNS], "utf-8-sig")
+    while chunk := encode_rows(islice(rows, ALARM_ROWS_AT_ONCE)):
+        yield chunk
+        await asyncio.sleep(0)  # the records must not wait for a long log
 
 
 def _rows(gateway: Gateway, record: Record) -> Iterator[Sequence[object]]:

@@ -391,7 +391,7 @@ async def test_a_gateway_with_an_empty_disk_finds_the_alarms_that_the_log_has_bu
     rig.links[1].events.whole = lambda: asyncio.sleep(0, whole)
     await rig.start(1)
     await rig.settled()
-    assert len((await rig.get("/v1/alarms/log", 1)).json["events"]) < len(before)
+    assert len(rig.gateways[1].alarms.log.history) < len(before)
     assert (await rig.get(path, 1)).json["alarms"] == before
 
 

@@ -6,6 +6,9 @@
 
 **Cause.** Liars can have the mode withheld, and a withheld mode alarms by the top of its range, which they raise.
 
-**Fix.** It is open, and none has been tried. Alarming on the votes of any f + 1 areas would let the liars and one honest area's noise raise a confirmed alarm. An unconfirmed one would need each area's vote in the record.
+**Fix.** It is open. Alarming on the votes of any f + 1 areas would let the liars and one honest area's noise raise a confirmed alarm. An unconfirmed one would need each area's vote in the record.
+
+**Tried.** The top was lowered to where the own intervals of f + 1 votes end. The alert then rose despite the forgers on both of those grids, and on 11 more.
+But two forgers then raised a false confirmed alert on 1 of 16 healthy grids with 4 honest witnesses, and on 1 of 16 with 12, where today's rule raises none. The true dampings were 5.3 and 5.2%. Such a range also no longer holds the honest estimate, so it was not kept. As a further field, that figure might suit an unconfirmed alarm.
 
 **Test.** `test_je8_*` in `tests/known/test_alarms_rules_and_log.py`.

@@ -144,7 +144,7 @@ class AlarmLog:
     async def _add_older(self) -> None:
         events, known = await self.whole(), {each.id for each in self.history}
         unknown = takewhile(lambda each: each.id not in known, events)
-        self._older = await asyncio.to_thread(deque[AlarmEvent], unknown, KEPT_EVENTS)
+        self._older = await asyncio.to_thread(lambda: deque(unknown, KEPT_EVENTS))
         self._has_older = False
 
     def _page(self, sequence: int) -> Page:

@@ -188,3 +188,25 @@ async def test_vg6_every_history_names_the_span_that_a_restore_lost(rig, path):
     await until(lambda: rig.gateways[0].events.lacking(0, rig.end))
     lacking = (await rig.get(path)).json["lacking"]
     assert any(start <= lost_from + 30 <= end for start, end in lacking)
+
+
+async def test_no_route_forgets_an_emergency_while_the_gateway_reads_again(rig):
+    async def answers():
+        values = VALUES | {"end": rig.end, "from": rig.end - 20, "to": rig.end}
+        query = "&".join(f"{name}={value}" for name, value in values.items())
+        routes = (each for each in ROUTES if each.method == "GET")
+        paths = (each.path for each in routes if not each.path.endswith(("stream", "report")))
+        return {path: await rig.get(f"{path.format(**values)}?{query}") for path in paths}
+
+    await rig.start(0)
+    rig.publish(mode(0.4375, damping=1.0), count=40)
+    await rig.settled()
+    before = await answers()
+    rig.gateways[0].alarms.recent = Recent(rig.config.gateway)
+    after = await answers()
+    assert b"swingwatch_blind 1" in after["/metrics"].body  # so they may leave the mode out
+    del before["/metrics"]
+    for word in (b"0.4375", b"emergency"):
+        knew = [path for path, answer in before.items() if word in answer.body]
+        assert knew
+        assert [p for p in knew if after[p].status != 503 and word not in after[p].body] == []

@@ -14,7 +14,7 @@ import msgspec
 from swingwatch.linux import memory_file
 
 IN_A_MESSAGE = 250  # descriptors. Linux allows 253
-Note = tuple[str, bytes]
+Note = tuple[str, bytes, int]  # a stream, its configuration, and its tries that are left for CFG-3
 
 
 class Locker:

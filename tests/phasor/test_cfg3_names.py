@@ -2,7 +2,7 @@
 
 import pytest
 from support.forms import EPOCH, T
-from support.pmu import fed
+from support.pmu import Device, drained, fed, frames, reading, until
 
 from swingwatch.offline.study import Options, Study
 from swingwatch.phasor.codec.configuration import (
@@ -12,7 +12,7 @@ from swingwatch.phasor.codec.configuration import (
     encode_configuration,
 )
 from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE, layout_of
-from swingwatch.phasor.codec.framing import Kind
+from swingwatch.phasor.codec.framing import Command, Kind, decode_command
 from swingwatch.phasor.decoder import StreamDecoder
 
 WHOLE = "BIRCH CREEK SWITCHYARD", "LINE TO CEDAR FALLS I1"
@@ -68,11 +68,48 @@ def test_xi2_a_file_keeps_the_names_of_its_cfg3(tmp_path):
 
 def test_xi3_frames_after_a_change_wait_for_a_cfg3_that_the_device_has():
     decoder = asked(cfg2 := framed(Kind.CFG2, *CUT), framed(Kind.CFG3, *CUT))
-    frames = layout_of(cfg2).encode
-    fed(decoder, frames(EPOCH + T[:30], 60))
-    found = fed(decoder, frames(EPOCH + T[30:60], 60, status=STAT_CONFIGURATION_CHANGE))
+    sent = layout_of(cfg2).encode
+    fed(decoder, sent(EPOCH + T[:30], 60))
+    found = fed(decoder, sent(EPOCH + T[30:60], 60, status=STAT_CONFIGURATION_CHANGE))
     found += fed(decoder, framed(Kind.CFG2, *CUT, count=1))
-    found += fed(decoder, frames(EPOCH + T[60:90], 60, status=STAT_CONFIGURATION_CHANGE))
+    found += fed(decoder, sent(EPOCH + T[60:90], 60, status=STAT_CONFIGURATION_CHANGE))
     found += fed(decoder, framed(Kind.CFG3, *CUT, count=1, float_scale=5))
-    found += fed(decoder, frames(EPOCH + T[90:120], 60, status=STAT_CONFIGURATION_CHANGE))
+    found += fed(decoder, sent(EPOCH + T[90:120], 60, status=STAT_CONFIGURATION_CHANGE))
     assert {each.stations[0].phasors[1].float_scale for each, _ in found} == {5}
+
+
+@pytest.mark.parametrize("order", [(Kind.CFG2, Kind.CFG3), (Kind.CFG3, Kind.CFG2)])
+@pytest.mark.parametrize(("sent", "kept"), [(WHOLE, CUT), ((*WHOLE, "I2"), (*WHOLE, "I2"))])
+def test_ya1_the_names_are_the_same_if_both_forms_are_asked_for_at_once(order, sent, kept):
+    decoder = StreamDecoder(heeds_gaps=True)
+    decoder.note_request(Kind.CFG2)
+    decoder.note_request(Kind.CFG3)
+    for _ in range(2):
+        decoder.feed([framed(kind, *sent) for kind in order])
+        assert decoder.configuration == framed(Kind.CFG3, *kept)
+        assert not decoder.wants_configuration
+
+
+class Lossy(Device):
+    lost = 0
+
+    def hear(self, frame):
+        if self.lost and decode_command(frame)[1] == Command.SEND_CFG2:
+            self.lost -= 1
+        else:
+            super().hear(frame)
+
+
+@pytest.mark.parametrize(("lost", "kept"), [(3, CUT), (99, WHOLE)])
+async def test_ya1_a_cfg2_that_was_lost_is_asked_for_again_but_may_never_come(lost, kept):
+    own = layout_of(framed(Kind.CFG3, *WHOLE)).configuration
+    device = Lossy(own, (Command.SEND_CFG2, Command.SEND_CFG3))
+    device.lost = lost
+    async with (
+        device.on_udp() as port,
+        reading({"port": port, "idcode": 1, "transport": "udp"}) as reader,
+    ):
+        await until(lambda: Command.START in device.commands)
+        device.send(frames(own, 0, 1))
+        (run,) = await drained(reader, 30)
+    assert layout_of(run.configuration).configuration.stations[0].name == kept[0]

@@ -6,7 +6,7 @@ from support.pmu import ORIGIN_S, Device, configuration, frames, until
 
 from swingwatch.config import Stream
 from swingwatch.locker import Locker
-from swingwatch.phasor.codec.configuration import encode_configuration
+from swingwatch.phasor.codec.configuration import Phasor, encode_configuration
 from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE
 from swingwatch.phasor.codec.framing import Command
 from swingwatch.phasor.streams import StreamReader
@@ -27,7 +27,7 @@ def test_frames_that_were_left_are_readable_up_to_the_first_break(kind):
         socket.socketpair(),
     )
     with own:
-        locker.put([((stream.name, encode_configuration(CONFIG)), own)])
+        locker.put([((stream.name, encode_configuration(CONFIG), 2), own)])
     sure, later = frames(CONFIG, 0, 1), BREAKS[kind] + frames(CONFIG, 9, 10)
     with device:
         device.sendall(sure[-9:] + sure + later)  # the last process read part of a frame
@@ -50,3 +50,22 @@ async def test_a_connection_that_is_given_up_leaves_the_locker():
         await asyncio.wait([task])
     assert not locker.take()
     locker.close()
+
+
+@pytest.mark.parametrize("answers", [[Command.SEND_CFG2], [Command.SEND_CFG2, Command.SEND_CFG3]])
+async def test_tc2_a_restart_waits_only_for_answers_that_the_device_gives(answers):
+    device = Device(configuration(phasors=(Phasor("V1"), Phasor("I1", True))), answers)
+    locker, tasks = Locker(), []
+    async with device.on_tcp() as port:
+        for _ in range(2):  # the first is left as it stands, as a kill would leave it
+            device.commands.clear()
+            reader = StreamReader([Stream(host="127.0.0.1", port=port, idcode=7)], locker=locker)
+            tasks.append(asyncio.create_task(reader.run()))
+            await until(lambda: Command.START in device.commands)
+            reader.read()
+        heard = list(device.commands)
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+    locker.close()
+    assert heard == [*answers, Command.START]

@@ -71,6 +71,7 @@ class StreamDecoder:
         self._fragments: list[bytes] = []
         # A CFG-3 that is asked for only for its corrections must not rename what settings name.
         self._keeps_names: bool | None = None  # until it is first asked for
+        self._awaits_cfg2 = False  # to settle that, as CFG-3 was asked for before any answer
         self._short_names: dict[tuple[int, str], str] = {}
         self._label = b""  # the doubts that a replay's file gives for the next frames
         self._stamps = Stamps(forgets=is_asked)
@@ -99,6 +100,11 @@ class StreamDecoder:
     def has_cfg3(self) -> bool:
         return bool(self.configuration) and kind_of(self.configuration) == Kind.CFG3
 
+    @property
+    def needs_cfg2(self) -> bool:
+        """For its names, which must not depend on the answer that came first."""
+        return self._awaits_cfg2 and self.has_cfg3 and not self._needs_names(self.configuration)
+
     def interrupt(self) -> None:
         """Frames may have been lost, and a change with them."""
         if self.frames_seen:
@@ -113,8 +119,10 @@ class StreamDecoder:
         return self._rulings
 
     def note_request(self, kind: Kind) -> None:
-        if kind == Kind.CFG3 and self._keeps_names is None:
-            self._keeps_names = self.needs_cfg3 and not self._needs_names(self.configuration)
+        if kind == Kind.CFG3 and not self.configuration:
+            self._awaits_cfg2 = True
+        elif kind == Kind.CFG3 and self._keeps_names is None:
+            self._keeps_names = not (self.has_cfg3 or self._needs_names(self.configuration))
         self.requests.add(kind, self.frames_seen)
         self._open = None
 
@@ -240,7 +248,9 @@ class StreamDecoder:
         asked, self._open = self.frames_seen if asked is None else asked, None
         try:
             if kind == Kind.CFG3 and self._keeps_names:
-                configuration = self._named_as_cfg2(configuration)
+                configuration = self._named_as_cfg2(configuration, self.configuration)
+            elif kind == Kind.CFG2 and self._awaits_cfg2:
+                self._settle_names(configuration)
             own = layout_of(configuration).configuration
         except FrameError as error:
             self.error = str(error)
@@ -350,11 +360,15 @@ class StreamDecoder:
         stations = layout_of(configuration).configuration.stations
         return any(leaves_a_choice(s.phasors) for s in stations) or self._lacks_names(configuration)
 
-    def _named_as_cfg2(self, cfg3: bytes) -> bytes:
-        if not self.has_cfg3 and _outline(cfg3) == _outline(self.configuration):
-            whole, short = (
-                names_of(layout_of(c).configuration) for c in (cfg3, self.configuration)
-            )
+    def _settle_names(self, cfg2: bytes) -> None:
+        self._keeps_names, self._awaits_cfg2 = not self._needs_names(cfg2), False
+        if self._keeps_names and self.has_cfg3:
+            self.configuration = self._named_as_cfg2(self.configuration, cfg2)
+            self._forms[Kind.CFG3] = layout_of(self.configuration).configuration
+
+    def _named_as_cfg2(self, cfg3: bytes, other: bytes) -> bytes:
+        if other and kind_of(other) == Kind.CFG2 and _outline(cfg3) == _outline(other):
+            whole, short = (names_of(layout_of(c).configuration) for c in (cfg3, other))
             self._short_names = {key: name for key, (_, name) in zip(whole, short, strict=True)}
         renamed = with_short_names(cfg3, self._short_names)
         return cfg3 if self._needs_names(renamed) else renamed

@@ -91,7 +91,10 @@ class Connections:
         """`on_frames` is called when a link has read some without being asked."""
         self.links: dict[str, StreamLink] = {}
         self.ports, self.lacks_names, self.on_frames = DatagramPorts(), lacks_names, on_frames
-        self.left = [run for each in (locker.take() if locker else []) for run in _left_in(*each)]
+        inherited = locker.take() if locker else []
+        self.left = [run for each in inherited for run in _left_in(*each)]
+        # Nothing is sent while an answer is awaited, so a restart must not wait for these again.
+        self.without_cfg3 = {stream for (stream, _, tries), _ in inherited if not tries}
         self._locker = locker
         self._changed = asyncio.Event()
 
@@ -102,6 +105,7 @@ class Connections:
             return StreamLink(stream, self)
 
         self.links = {stream.name: link_to(stream) for stream in streams}
+        self.without_cfg3 -= self.links.keys()
         self._changed.set()
 
     def fill_locker(self) -> None:
@@ -311,7 +315,7 @@ class StreamLink(Inbox):
         self._attention = asyncio.Event()
         self._failure: OSError | None = None
         self._outage = "not connected yet"
-        self._cfg3_tries = CFG3_TRIES[stream.transport]
+        self._cfg3_tries = 0 if self.name in owner.without_cfg3 else CFG3_TRIES[stream.transport]
         self._route_checked_at, self._asked_at, self._asked_in_window = 0.0, 0.0, 0
         self._other_idcode: int | None = None
         self._heard_at = self._received_at = 0.0  # data that could be read; any frame of its own
@@ -390,18 +394,19 @@ class StreamLink(Inbox):
             self._send(Command.STOP)
         while True:
             await self._fetch_configuration()
+            await self._fetch_cfg2()
             await self._fetch_cfg3()
             self._send(Command.START)
-            self._asked_at = cfg3_asked_at = time.monotonic()
+            self._asked_at = form_asked_at = time.monotonic()
             while not self._decoder.wants_configuration:
                 await self._idle()
                 if self._decoder.wants_configuration:
                     break
                 if self._must_confirm():
                     self._send(self._request())
-                elif self._may_get_cfg3() and time.monotonic() > cfg3_asked_at + CFG3_AGAIN_S:
-                    cfg3_asked_at = time.monotonic()
-                    self._send(Command.SEND_CFG3)
+                elif self._may_get_form() and time.monotonic() > form_asked_at + CFG3_AGAIN_S:
+                    form_asked_at = time.monotonic()
+                    self._send(Command.SEND_CFG2 if self._decoder.has_cfg3 else Command.SEND_CFG3)
 
     def _must_confirm(self) -> bool:
         """A change under a raised bit gives no sign, so each window's end needs an answer."""
@@ -449,8 +454,10 @@ class StreamLink(Inbox):
         self._has_backlog = True
         self._attention.set()
 
-    def _may_get_cfg3(self) -> bool:
-        return self._decoder.needs_cfg3 and self._stream.transport == "udp"
+    def _may_get_form(self) -> bool:
+        """Whether the configuration's other form is needed, and may just have been lost."""
+        decoder = self._decoder
+        return (decoder.needs_cfg2 or decoder.needs_cfg3) and self._stream.transport == "udp"
 
     def _request(self) -> Command:
         return Command.SEND_CFG3 if self._decoder.has_cfg3 else Command.SEND_CFG2
@@ -480,6 +487,13 @@ class StreamLink(Inbox):
             self._send(command)
             await self._wait_while(is_waiting, answer_s)
             command = command if command in ANSWERS else self._request()
+
+    async def _fetch_cfg2(self) -> None:
+        """The waits are short, as a stream may be too large to have one."""
+        for _ in range(1 if self._connection else CFG3_TRIES[self._stream.transport]):
+            if self._decoder.needs_cfg2:
+                self._send(Command.SEND_CFG2)
+                await self._wait_while(lambda: self._decoder.needs_cfg2, COMMAND_GAP_S)
 
     async def _fetch_cfg3(self) -> None:
         """It is optional, and pypmu hangs up at the request, so the tries are counted."""
@@ -591,7 +605,8 @@ class StreamLink(Inbox):
             if self._decoder.wants_configuration or self._decoder.announces_change
             else self._connection
         )
-        if (bequest := ((self.name, self.configuration), own) if own else None) != self.bequest:
+        note = self.name, self.configuration, self._cfg3_tries
+        if (bequest := (note, own) if own else None) != self.bequest:
             self.bequest = bequest
             self._owner.fill_locker()
 
@@ -613,7 +628,7 @@ def _until_glance_s() -> float:
 
 def _left_in(note: Note, connection: socket.socket) -> list[RawRun]:
     """Nobody will confirm their layout, so those that need it are unreadable."""
-    (stream, configuration), parts, splitter = note, list[bytes](), FrameSplitter()
+    (stream, configuration, _), parts, splitter = note, list[bytes](), FrameSplitter()
     with connection, suppress(OSError):
         connection.setblocking(False)
         read_connection(connection, lambda received, _: parts.append(received))

@@ -24,6 +24,7 @@ from swingwatch.cluster.local import install_local, lay_out_server
 from swingwatch.cluster.survey import troubles
 from swingwatch.config import NodeContext, Stream
 from swingwatch.errors import UserError
+from swingwatch.locker import Locker
 from swingwatch.nodes.splitter import AreaStreams, Splitter
 from swingwatch.phasor.codec.configuration import Configuration, Station, encode_configuration
 from swingwatch.phasor.codec.data import layout_of
@@ -31,6 +32,7 @@ from swingwatch.phasor.codec.excerpt import Allotment
 from swingwatch.phasor.codec.framing import Command, FrameSplitter, Kind
 from swingwatch.phasor.delivery import Delivery, DeliveryMeter
 from swingwatch.phasor.raw import Ruling, ruled
+from swingwatch.phasor.streams import Connections
 from swingwatch.phasor.waiting import MOST_BYTES
 from swingwatch.protocol.status import AreaStatus
 
@@ -209,3 +211,25 @@ async def test_streams_come_and_go_while_the_others_stay_connected():
         await until(lambda: listening.fileno() < 0)
         device.send(frames(CONFIG, 0, 1))
         assert await drained(reader, 30) and device.connections == 1 and reader.problems() == []
+
+
+async def test_js45_frames_that_are_not_due_yet_outlast_the_splitter(tmp_path, monkeypatch):
+    monkeypatch.setattr("swingwatch.nodes.splitter.STALL_S", 60)
+    device, held = Device(CONFIG), frames(CONFIG, 0.7, 1)
+    async with device.on_tcp() as port, AsyncExitStack() as stack:
+        install_local(tmp_path, config := laid_out({"stations": [1]}, port=port))
+        context = NodeContext(tmp_path, config, "splitter-0")
+        context.locker = locker = Locker()
+        stack.callback(locker.close)
+        area = AreaStreams(NodeContext(tmp_path, config, "area-0"))
+        for node in Splitter(context), area:
+            stack.push_async_callback(asyncio.wait, [task := asyncio.create_task(node.run())])
+            stack.callback(task.cancel)
+        await until(lambda: Command.START in device.commands)
+        await until(lambda: "not connected yet" in area.problems()[0])
+        device.send(frames(CONFIG, 0, 0.7))
+        await drained(area, 21)
+        device.send(held)
+        await asyncio.sleep(0.1)
+        runs = area.drain(ORIGIN_S + 1) + Connections(locker).left
+        assert sum(len(run.times_s) for run in runs) == 9

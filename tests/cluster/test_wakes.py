@@ -104,6 +104,5 @@ async def test_frames_that_a_killed_process_had_not_read_are_stored(grid, node):
     await asyncio.to_thread(grid.site.must, "replay", "--dir", grid.site.root, "--area", 1, *span)
     stored = [f for f in FrameSplitter().feed(out.read_bytes()) if kind_of(f) == Kind.DATA]
     counts = np.bincount([second_of(each) - second + 1 for each in stored]).tolist()
-    assert counts[::2] == [30, 30]
-    assert counts[1] == 30 or node == "splitter-0"  # which had read some, and not passed them on
+    assert counts == [30, 30, 30]
     assert not any(start <= second + 1 < end for start, end in ranges())

@@ -99,8 +99,8 @@ class Splitter:
                 tasks.create_task(self._connections.run())
                 while True:
                     for source in self._sources.values():
-                        source.read()
                         if self._is_due(source):
+                            source.read()
                             self._pass_on(source)
                     await asyncio.sleep(POLL_S)
         finally:
@@ -116,9 +116,9 @@ class Splitter:
         return bool(wanted and Allotment(configuration, wanted).lacks_names)
 
     def _is_due(self, source: StreamLink) -> bool:
-        if source.rulings or not (stamps_s := source.last_stamps_s()) or not source.configuration:
+        if (newest_s := source.poll()) is None or source.rulings or not source.configuration:
             return True
-        reached_s = stamps_s[-1] + 1.25 / max(layout_of(source.configuration).configuration.rate, 1)
+        reached_s = newest_s + 1.25 / max(layout_of(source.configuration).configuration.rate, 1)
         due_s = min(
             reached_s // STEP_S * STEP_S + at for at in PASSED_AT_S if at > reached_s % STEP_S
         )

@@ -306,6 +306,7 @@ class StreamLink(Inbox):
         self.bequest: tuple[Note, socket.socket] | None = None  # what the next process may read
         self._has_backlog = False
         self._data_head, self._will_peek = b"", False
+        self._newest_s: float | None = None  # the last stamp that was seen, read or not
         self._connection: socket.socket | None = None
         self._splitter = FrameSplitter()  # the connection's; datagrams have their own
         self._port: DatagramPort | None = None
@@ -360,6 +361,17 @@ class StreamLink(Inbox):
         )
         if self._failure or is_silent or must_ask or self._must_confirm():
             self._attention.set()
+
+    def poll(self) -> float | None:
+        """The newest stamp, or None if its frames should be taken at once.
+
+        Frames that the locker would keep are left in the kernel, where they outlast this process.
+        """
+        if self._port or not self.bequest:
+            self.read()
+            return stamps_s[-1] if (stamps_s := self.last_stamps_s()) else None
+        self._time_newest(self.bequest[1])
+        return None if self.undrained_bytes else self._newest_s
 
     def problems(self) -> list[str]:
         found = super().problems()
@@ -441,14 +453,19 @@ class StreamLink(Inbox):
             asyncio.get_running_loop().call_later(_until_glance_s(), self._peek)
 
     def _peek(self) -> None:
-        """Times the newest frame. It is left unread, for the locker and to show a backlog."""
         self._will_peek = False
         if self._connection and not self._decoder.wants_configuration:
-            layout = layout_of(self.configuration)
-            end, arrival_s = peek_end(self._connection, 2 * layout.frame_bytes)
-            if arrival_s and (frame := _last_frame(end, self._data_head, layout.frame_bytes)):
-                self.drift.add(layout.stamps_s(frame)[0], arrival_s)
+            self._time_newest(self._connection)
             self._plan_peek()
+
+    def _time_newest(self, connection: socket.socket) -> None:
+        """The frame is left unread, for the locker and to show a backlog."""
+        layout = layout_of(self.configuration)
+        end, arrival_s = peek_end(connection, 2 * layout.frame_bytes)
+        if frame := _last_frame(end, self._data_head, layout.frame_bytes):
+            self._newest_s = layout.stamps_s(frame)[0]
+            if arrival_s:
+                self.drift.add(self._newest_s, arrival_s)
 
     def _on_backlog(self) -> None:
         self._has_backlog = True
@@ -564,6 +581,7 @@ class StreamLink(Inbox):
             self._received_at = time.monotonic()
         runs, rulings = decoder.feed(own)
         self.keep(runs, rulings)
+        self._newest_s = runs[-1].times_s[-1] if runs else self._newest_s
         if runs and arrival_s and not runs[-1].is_unreadable:
             self.drift.add(runs[-1].times_s[-1], arrival_s)
             self.came_at_s, self._data_head = arrival_s, head_of(runs[-1].frames)

@@ -42,6 +42,13 @@ def reach_s(rate: int) -> float:
     return 0.0 if rate == RATE_HZ else (_reach(rate, RATE_HZ) + 1) / rate
 
 
+def kept_share(hz: float, rate: int) -> float:
+    """What is left of a swing's size once a slower source has been brought up to RATE_HZ."""
+    taps = _taps(rate, RATE_HZ)
+    offsets_s = np.arange(taps.shape[1]) / rate - np.arange(len(taps))[:, None] / RATE_HZ
+    return float(abs((taps * np.exp(2j * np.pi * hz * offsets_s)).sum()) / taps.sum())
+
+
 def in_long_runs(flags: Flags, shortest: int, margin: int = 0) -> Flags:
     """Marks each row's runs of at least `shortest` raised flags, widened by `margin`."""
     marked = np.zeros(flags.shape, np.bool_)

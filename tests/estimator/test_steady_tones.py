@@ -2,8 +2,9 @@
 
 import numpy as np
 import pytest
-from support.tones import ringdown_mhz, settling_mhz, tone_mhz, words
+from support.tones import ringdown_mhz, settling_mhz, switched_day, tone_mhz, words
 
+from bench.detection.bands import Day
 from swingwatch.estimator.model import GROWING, OSCILLATING, SUSTAINED
 
 
@@ -29,3 +30,24 @@ def test_a_tone_that_is_turned_up_warns_at_its_new_size_within_10_s():
     said = words(tone_mhz(lambda _: 12, 0) + tone_mhz(lambda _: 30))
     ends = {end for end, own in said if own["kind"] and own["mhz"] > 35}
     assert ends >= set(range(50, 80, 2))
+
+
+@pytest.mark.parametrize(("hz", "other_hz"), [(1.0, 1.08), (0.6, 0.65)])
+def test_je32_a_tone_that_beats_with_a_larger_one_is_reported_after_20_s(hz, other_hz):
+    said = words(tone_mhz(lambda _: 30, 0, hz) + tone_mhz(lambda _: 15, hz=other_hz))
+    ends = {end for end, own in said if abs(own["hz"] - other_hz) + own["width_hz"] < 0.06}
+    assert ends >= set(range(60, 82, 2))
+
+
+def test_je35_a_swing_near_half_of_a_slow_sources_rate_has_its_whole_size():
+    day = Day.draw(40, 10, np.random.default_rng(0), switching=False)
+    for quantity, size in (sizes := {"mhz": 25, "mw": 60, "voltage_pct": 2.5}).items():
+        day.add(quantity, size, 4.4, 25)
+    (swing,) = dict(day.watch())[40].swings
+    assert {quantity: swing[quantity] for quantity in sizes} == pytest.approx(sizes, rel=0.05)
+
+
+@pytest.mark.parametrize("seed", [3, 7])
+def test_je20_a_load_that_switches_at_random_is_no_sustained_swing(seed):
+    day = switched_day(seed)
+    assert not any(fit.swings["kind"].any() for _, fit in day.watch())

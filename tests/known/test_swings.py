@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 from support.known import xfail_always, xfail_mostly
 from support.loud_grid import kinds_by_age
-from support.tones import ringdown_mhz, settling_mhz, tone_mhz, words
+from support.tones import ringdown_mhz, settling_mhz, switched_day, tone_mhz, words
 
 import swingwatch
 from bench.detection.band_trials import first_word, ordinary_day
@@ -101,3 +101,15 @@ def test_je6_the_first_swell_of_a_loud_healthy_mode_is_not_growing():
     hz = 0.25 * rng.uniform(0.92, 1.1)
     mhz = ambient_mhz(130, rng) + 6 * rung_by_noise_mhz(530, hz, 6, rng)[: 130 * 30]
     assert not any(GROWING in fit.swings["kind"] for _, fit in watch(mhz, Monitor(areas=12)))
+
+
+@xfail_always(reason="JE32: the larger of two close swings reads with their beats")
+def test_je32_the_larger_of_two_close_swings_keeps_its_own_size():
+    said = words(tone_mhz(lambda _: 30, 0, 1.0) + tone_mhz(lambda _: 15, hz=1.08))
+    assert max(own["mhz"] for end, own in said if end > 62) < 35
+
+
+@xfail_mostly(reason="JE20: a few random switchings can be as even as a square wave's")
+def test_je20_a_load_that_switches_at_random_never_warns():
+    day = switched_day(9)
+    assert not any(fit.swings["kind"].any() for _, fit in day.watch())

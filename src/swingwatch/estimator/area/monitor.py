@@ -28,7 +28,7 @@ from swingwatch.estimator.area.conditioning import (
     is_current,
 )
 from swingwatch.estimator.area.detection.detector import Detector
-from swingwatch.estimator.area.detection.envelope import SeenSwing
+from swingwatch.estimator.area.detection.envelope import SIZES, SeenSwing
 from swingwatch.estimator.area.detection.fast import TOP_SHARE, folded_hz, look_fast
 from swingwatch.estimator.area.detection.kinds import Classifier
 from swingwatch.estimator.area.detection.room import within_room
@@ -56,6 +56,7 @@ from swingwatch.estimator.tuning.detection import (
     SWING_OVER_AMBIENT,
 )
 from swingwatch.pace import LEAST_RATE, is_alive, proven_rates
+from swingwatch.resampling import kept_share
 from swingwatch.swing import FAST_ABOVE_HZ, POORLY_DAMPED_PCT, same_swing
 
 MEAN_TAPER = hann(MEAN_S) / hann(MEAN_S).sum()
@@ -65,6 +66,7 @@ _MEANS = np.c_[
 ]
 MOVED_MHZ = 2 * SWING_OVER_AMBIENT * DEFAULT_AMBIENT_MHZ  # a swing's, from peak to peak
 DOUBTFUL_RATE_HZ, LEAKED_SHARE = 24, 0.01
+IMAGE_APART_HZ = 0.4  # a nearer image is counted into a swing's size
 CALM_FIT_S = 10  # all areas fit the same calm windows, so that their votes can certify a mode
 
 
@@ -130,8 +132,11 @@ class Monitor:
                 ]
         self._is_first = False
         beat_hz = median_low(mended.rates_hz.tolist())
-        rate_hz = min(beat_hz, max((own.rate for own in readings), default=RATE_HZ))
-        seen_swings = _without_images(slow_swings, fast_swings, mended, rate_hz)
+        rate = max((own.rate for own in readings), default=RATE_HZ)
+        seen_swings = [
+            _before_resampling(swing, rate)
+            for swing in _without_images(slow_swings, fast_swings, mended, min(beat_hz, rate))
+        ]
         seconds_hz = (
             block_sums(mended.deviations_hz, RATE_HZ, 1 / RATE_HZ) + mended.last_hz[:, None]
         )
@@ -255,6 +260,14 @@ def _without_images(
         for swing in swings
         if not any(explains(each, swing) for each in swings)
     ]
+
+
+def _before_resampling(swing: SeenSwing, rate: int) -> SeenSwing:
+    """A slow swing is measured at RATE_HZ. `rate` is that of the area's fastest source."""
+    if rate >= RATE_HZ or swing.row < 0 or rate - 2 * swing.hz < IMAGE_APART_HZ:
+        return swing
+    share = kept_share(swing.hz, rate)
+    return replace(swing, **{size: getattr(swing, size) / share for size in SIZES})
 
 
 def _without_image_votes(fit: LocalFit, proven_hz: float) -> LocalFit:

@@ -33,9 +33,10 @@ class Burst(NamedTuple):
     ambient: float  # what so short a look reads at other times
 
 
-def find_bursts(changes: Singles, rate: int) -> list[Burst]:
-    """At most one in each row. The longest look that it nearly fills places it."""
-    if not len(rows := _likely_rows(changes)):
+def find_bursts(changes: Singles, rate: int, least: Floats) -> list[Burst]:
+    """At most one in each row, placed by the longest look that it nearly fills. A row that cannot
+    hold one of its `least` size is passed over."""
+    if not len(rows := _likely_rows(changes, least * gain(min(FAST_ABOVE_HZ / rate, 0.5)))):
         return []
     uneven = changes[rows].astype(np.float64)
     found: dict[int, Burst] = {}
@@ -46,13 +47,14 @@ def find_bursts(changes: Singles, rate: int) -> list[Burst]:
     return list(found.values())
 
 
-def _likely_rows(changes: Singles) -> Ints:
+def _likely_rows(changes: Singles, least_changes: Floats) -> Ints:
     """This only spares work, above all in a fault, which makes every row uneven at once."""
     blocks = changes[:, changes.shape[1] % BLOCKS :]
     blocks = blocks.reshape(len(changes), BLOCKS, changes.shape[1] // BLOCKS)
     sums = np.einsum("rbs->rb", blocks)
     spreads = np.einsum("rbs,rbs->rb", blocks, blocks) - sums**2 / max(blocks.shape[2], 1)
-    if not len(rows := np.flatnonzero(spreads.max(1) > UNEVEN * medians(spreads))):
+    least = np.maximum(UNEVEN * medians(spreads), least_changes**2 * (blocks.shape[2] / 4))
+    if not len(rows := (spreads.max(1) > least).nonzero()[0]):
         return rows
     own = changes[rows] - changes[rows].mean(1, keepdims=True)
     level = abs(own).max(1, keepdims=True) / 4

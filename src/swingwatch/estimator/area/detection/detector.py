@@ -12,6 +12,7 @@ import numpy as np
 from swingwatch.arrays import RATE_HZ, STEP_S, WINDOW_S, Flags, Floats, Readings, Singles, Terminals
 from swingwatch.estimator.area.detection.ambient_level import AmbientLevel
 from swingwatch.estimator.area.detection.bank import TURNS
+from swingwatch.estimator.area.detection.beats import LENGTH, REACH_HZ, beating_pair_hz
 from swingwatch.estimator.area.detection.envelope import (
     UNKNOWN,
     EnvelopeTrend,
@@ -168,7 +169,35 @@ class _Search:
                     self._search(view, row, self._found_hz())
             if view == FAST and self._found:
                 self._search_apart()
-        return list(map(self._without_neighbour, self._found, self._measures))
+        swings = list(map(self._without_neighbour, self._found, self._measures))
+        return swings + list(filter(None, map(self._hidden_beside, self._found, self._measures)))
+
+    def _hidden_beside(self, swing: SeenSwing, measure: _Measure) -> SeenSwing | None:
+        """The swing with which it beats. No trend can be read for that, so it is no warning."""
+        row, changes = swing.row, self._signals.changes[FAST]
+        may_beat = measure.view == FAST and swing.hz > REACH_HZ and swing.trend.span_s < WINDOW_S
+        if not may_beat or not self._calm_s or not self._signals.known[FAST, row, -LENGTH:].all():
+            return None
+        if not (pair_hz := beating_pair_hz(changes[row], swing.hz)):
+            return None
+        own_hz, hz = pair_hz
+        sizes = amplitudes_beside(changes, hz / RATE_HZ, own_hz / RATE_HZ, LENGTH)
+        ambient = np.interp(hz / RATE_HZ, TURNS, self._reading.ambient(FAST, row))
+        # One that is only roughly placed would share its neighbour's notice.
+        placed = (each for each in self._found if each is swing or each.width_hz < abs(hz - own_hz))
+        is_told = any(same_swing(hz, each.hz) for each in placed)
+        if is_told or sizes[row] < SWING_OVER_AMBIENT * ambient:
+            return None
+        return SeenSwing(
+            hz=hz,
+            width_hz=RATE_HZ / SAMPLES,
+            over_ambient=float(sizes[row]) / self._reading.usual_at(FAST, row, hz),
+            trend=UNKNOWN,
+            row=row,
+            kind=OSCILLATING,
+            is_hidden=True,
+            **self._loudest(sizes, FAST, row, hz),
+        )
 
     def _without_neighbour(self, swing: SeenSwing, measure: _Measure) -> SeenSwing:
         """So few cycles also hear a larger swing at a nearby frequency, in its own rows."""

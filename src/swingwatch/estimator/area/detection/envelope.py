@@ -61,6 +61,7 @@ class SeenSwing:
     row: int = -1  # the slow signal that it was found in
     image_hz: float = math.nan
     kind: int | None = None  # of one that can be no healthy mode, by `lasting_kind`
+    is_hidden: bool = False  # it shows only in the beats of another
 
     def exceeds(self, other: "SeenSwing", times: float = 1.0) -> bool:
         """In any quantity."""

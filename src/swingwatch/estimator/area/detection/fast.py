@@ -235,7 +235,8 @@ class _Stream:
 
     def bursts(self) -> Iterator[tuple[SeenSwing, float]]:
         """Like `swings`, for those that are too brief for its spectrum."""
-        if not (found := find_bursts(self._changes, self.rate)):
+        least = self._least * (BRIEF_LOOKS * tuning.SWING_OVER_AMBIENT)
+        if not (found := find_bursts(self._changes, self.rate, least)):
             return
         rows, hz, sizes, noise = map(np.array, zip(*found, strict=True))
         over_ambient = sizes / np.maximum(BRIEF_LOOKS * self._least[rows], noise)

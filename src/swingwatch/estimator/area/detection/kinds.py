@@ -92,7 +92,7 @@ class Classifier:
         """The gravest first, and of those the clearest."""
         rows, standing = [], []
         is_rung = fit.after_onset or fit.state == "disturbance_in_progress"
-        for swing in seen_swings:
+        for swing in (each for each in seen_swings if not each.is_hidden):
             judgement = self._judge(swing, fit)
             earlier = self._earlier(end, swing)
             may_be_mode = swing.kind is None and swing.hz >= WANDERS_UP_TO_HZ
@@ -121,8 +121,9 @@ class Classifier:
                 rows.append(_row(swing, _HEALTHY))
         if all(end >= warning.end for warning in self._warnings):  # and so is no revision
             self._warnings = standing
+        self._habits.learn(end, np.array(rows, SWING), is_rung)
+        rows += [_row(each, _HEALTHY) for each in seen_swings if each.is_hidden]
         swings = np.array(rows, SWING)
-        self._habits.learn(end, swings, is_rung)
         return swings[np.lexsort((swings["over_ambient"], swings["kind"]))[::-1]]
 
     def _levels_off(self, end: int, swing: SeenSwing) -> bool:

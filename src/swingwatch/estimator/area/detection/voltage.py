@@ -16,6 +16,7 @@ from swingwatch.resampling import resample
 MAX_VOLTAGES = 1000  # in one area
 # Of a period, and of a jump. Four jumps that go up and down so evenly are a square wave.
 UNEVEN, UNEQUAL = 0.08, 0.25
+SURE_FOURS = 6  # so many in one window are no chance
 JUMP_ROWS = 5  # over which a PMU's filter and resampling spread one
 KEPT_ROWS = round(1.5 / SWING_BAND_HZ[0] * RATE_HZ)  # four jumps of the slowest swing span so many
 JUMP = np.dtype([("row", "i8"), ("at", "i8"), ("size", "f4")])  # `at` counts samples
@@ -68,9 +69,14 @@ def drop_switching(changes: Singles, least_ambient: Floats, end: int, earlier: J
 
 
 def _square_rows(jumps: Jumps, start: int) -> Ints:
-    """Those with four jumps that go evenly up and down, of which the last is in the window."""
+    """Those with four jumps that go evenly up and down, of which the last is in the window.
+
+    A load that switches at random has a few such fours by chance, so such a row needs more.
+    """
     rows, sizes, periods = jumps["row"], jumps["size"], jumps["at"][2:] - jumps["at"][:-2]
     turns = abs(sizes[1:] + sizes[:-1]) < UNEQUAL * abs(sizes[:-1])
-    is_square = (rows[3:] == rows[:-3]) & turns[:-2] & turns[1:-1] & turns[2:]
-    is_square &= abs(periods[1:] - periods[:-1]) <= UNEVEN * periods[1:] + 1
-    return np.asarray(rows[3:][is_square & (jumps["at"][3:] > start - JUMP_ROWS)])
+    alternates = (rows[3:] == rows[:-3]) & turns[:-2] & turns[1:-1] & turns[2:]
+    is_even = alternates & (abs(periods[1:] - periods[:-1]) <= UNEVEN * periods[1:] + 1)
+    is_present = is_even & (jumps["at"][3:] > start - JUMP_ROWS)
+    fours, even, present = (np.bincount(rows[3:], own) for own in (alternates, is_even, is_present))
+    return np.flatnonzero(present >= np.where(2 * even >= fours, 1, SURE_FOURS))

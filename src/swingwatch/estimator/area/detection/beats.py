@@ -19,7 +19,7 @@ def beating_pair_hz(changes: Singles, hz: float) -> tuple[float, float] | None:
 
     One swing that grows or fades is best fitted by two that are hardly apart.
     """
-    sums = _WAVES @ (changes[-LENGTH:] * np.exp(-2j * np.pi * hz * _TIME_S))
+    sums: Complexes = np.dot(_WAVES, changes[-LENGTH:] * np.exp(-2j * np.pi * hz * _TIME_S))
     powers = abs(sums) ** 2
     shared = 2 * _LIKENESS * (sums[_LOW] * sums[_HIGH].conj()).real
     pairs = (powers[_LOW] + powers[_HIGH] - shared) / (1 - _LIKENESS**2)

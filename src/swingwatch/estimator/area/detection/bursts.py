@@ -55,7 +55,7 @@ def _likely_rows(changes: Singles, least_changes: Floats) -> Ints:
     spreads = np.einsum("rbs,rbs->rb", blocks, blocks) - sums**2 / max(blocks.shape[2], 1)
     least = np.maximum(UNEVEN * medians(spreads), least_changes**2 * (blocks.shape[2] / 4))
     if not len(rows := (spreads.max(1) > least).nonzero()[0]):
-        return rows
+        return np.asarray(rows)
     own = changes[rows] - changes[rows].mean(1, keepdims=True)
     level = abs(own).max(1, keepdims=True) / 4
     # A dip goes down and up only once, and a flicker no further than a step or two.

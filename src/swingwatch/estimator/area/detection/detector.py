@@ -176,7 +176,8 @@ class _Search:
         """The swing with which it beats. No trend can be read for that, so it is no warning."""
         row, changes = swing.row, self._signals.changes[FAST]
         may_beat = measure.view == FAST and swing.hz > REACH_HZ and swing.trend.span_s < WINDOW_S
-        if not may_beat or not self._calm_s or not self._signals.known[FAST, row, -LENGTH:].all():
+        may_beat &= self._calm_s >= WINDOW_S / 2
+        if not may_beat or not self._signals.known[FAST, row, -LENGTH:].all():
             return None
         if not (pair_hz := beating_pair_hz(changes[row], swing.hz)):
             return None
@@ -279,6 +280,7 @@ class _Search:
                     trend=trend,
                     row=row,
                     kind=kind or None,
+                    is_hidden=False,
                     **loudest,
                 )
             )

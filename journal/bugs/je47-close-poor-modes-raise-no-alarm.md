@@ -9,7 +9,7 @@
 **Fix.** A peak that may be poor is also fitted as two, which stand if they do not overlap, and gain 3.5 in log likelihood. On ten grids of each kind, one mode gained under 2 in the median pair, and two gained 3.6 to 13.6.
 On 24 new grids, watched from 800 to 1,180 s, 14 had an alarm where 9 had, and none lost one.
 On three silent grids, both modes were then certified at 3 to 4%, but with tops of 5 to 6%, and an alarm needed a top under 5%. A figure under 4% with a top under 6% now counts too. By P4, liars cannot bring a healthy figure there.
-On 10 tuning grids, that took the alarms from 0 to 6, and a top under 5.5% gave 4. It stays open for the rest, which do not read so for three unbroken minutes. [New seeds](../ambient-dates.md#on-new-seeds) were run too.
+On 10 tuning grids, that took the alarms from 0 to 6, and a top under 5.5% gave 4. It stays open for the rest, which do not read so for three unbroken minutes.
 
 **Test.** `test_je47_*` in `tests/estimator/test_ambient_close_modes.py`, and for the rest in `tests/known/test_ambient.py`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** With XM3's fix, all 37 records had a figure, but 26 still listed two modes. The two peaks take up the signs of the drift, so `_may_drift` missed it in 3 fits of 10, and following it gained too little.
 Several poor peaks are now always tried as one that drifts, which stands if it gains 0.5 a degree of freedom. A wandering mode gained 1.5 in the median, and true pairs under 0 in 19 fits of 20.
-The lower gain alone took double listings on 10 tuning grids from 30 of 300 records to 27, and both changes took them to 0. [New seeds](../ambient-dates.md#on-new-seeds) were run too.
+The lower gain alone took double listings on 10 tuning grids from 30 of 300 records to 27, and both changes took them to 0.
 
 **Test.** `test_xm4_*` in `tests/estimator/test_ambient_close_modes.py` and `tests/estimator/test_ambient_present.py`.
 

@@ -1,0 +1,46 @@
+# Dating an ambient figure
+
+**Problem.** With [the wary chain](ambient-wary-figures.md), an old figure was still dated after one sudden fall in three, and one interval in six lay over a sliding mode. No figure can be right for the end of its samples.
+
+**The date.** Each pair sums its log likelihoods back from the newest piece: its vote's, over that of a damping 2.5 times less or more, and of a move of 0.05 Hz. The date is where all those sums stay over 3.
+By Ville's inequality, such a change gets past that less than once in 20 times, if the model is right. The coordinator takes the pairs' median. `sampled_until` gives the samples' end, by which an answer is current.
+
+These were replayed on logged votes of tuning seeds, before the move of frequency was added.
+
+| Date | Misdated, of 46 falls | Of 20 cures | Median lag on 8 ordinary days |
+|---|---|---|---|
+| One piece before the end | 15 | 14 | 18 s |
+| A gain of 1.5 over a factor of 3 | 0 | 2 | 72 s |
+| A gain of 2 over 2.5 | 0 | 1 | 90 s |
+| A gain of 3 over 3 | 0 | 0 | 108 s |
+| A gain of 3 over 2.5, by the best pairs | 0 | 0 | 90 s |
+
+We took the last rule with the median pair, since liars could move the best pairs' date.
+
+**The interval.** The date alone did not do for slow modes. The first column is of 74 figures in 8 days of `slide`.
+
+| Lower margin | Over the truth at its date | At the samples' end | Ordinary days: covered | Narrow |
+|---|---|---|---|---|
+| Only towards a hint | 30% | 65% | 82% | 20% |
+| A flat 0.5 of the logarithm | 3% | 39% | 77% | 1% |
+| 3 times the drop to the wary quartile | 4% | 23% | 66% | 7% |
+| **0.7 of the wary drop, in squares** | 1% | 22% | 74% | 4% |
+| 1.2 times that drop | 0 | 4% | 58% | 1% |
+
+Counting that margin in the standard error lost true figures of poor modes, so the error is as it was. An older ringdown that sharpens an answer now allows for a slide too.
+
+## On new seeds
+
+These are from `bench days KIND --seed 31000`, with `--grids 24 --every 16` and with `--grids 6 --every 32`.
+
+| | `ordinary`: 0.7.0 | Now | `outside`: 0.7.0 | Now |
+|---|---|---|---|---|
+| A figure | 56% | 51% | 43% | 42% |
+| Covered | 82.8% | 67.2% | 68.1% | 46.3% |
+| Narrow | 45.2% | 4.3% | 42.6% | 13.4% |
+| Intervals that hold | 96.3% | 98.3% | 92.7% | 95.0% |
+| Misleading | 0.47% | 0.10% | 1.65% | 0.25% |
+| False warnings | 0 | 0 | 0 | 0 |
+
+The cost is width: far more intervals span 5%. On ordinary days, the date lies 162 s before the samples' end in the median, and at most 288 s in 9 cases of 10.
+In 20 slides of 300 s in the modal simulator, 2 of 172 intervals missed, no figure misled, and no warning flickered. The fixes of JE18, JE47, VM3 and XM4 were measured only on tuning seeds.

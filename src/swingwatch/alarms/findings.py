@@ -10,6 +10,7 @@ from swingwatch.alarms import rules
 from swingwatch.alarms.rules import ALERT, EMERGENCY, NONE, RULES, Kind, Level, settings_at
 from swingwatch.config import GatewaySettings
 from swingwatch.events.event import Naming
+from swingwatch.events.followed import Swing
 from swingwatch.events.sightings import (
     Listed,
     Sighting,
@@ -21,7 +22,6 @@ from swingwatch.events.sightings import (
     witnesses_among,
 )
 from swingwatch.events.size import Size, largest
-from swingwatch.events.tracker import Swing
 from swingwatch.record import Claim, Notice, Record
 from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT
 

@@ -16,8 +16,9 @@ from msgspec import Struct
 from swingwatch.archive.client import Archive
 from swingwatch.arrays import WINDOW_S
 from swingwatch.events import Event, Tracker
+from swingwatch.events.followed import EARLY_WORD_S
 from swingwatch.events.sightings import Kind
-from swingwatch.events.tracker import EARLY_WORD_S, TRACKER_VERSION, in_order
+from swingwatch.events.tracker import TRACKER_VERSION, in_order
 from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.history import checkpoints
 from swingwatch.gateway.history.checkpoints import TRACKED_TABLES, Checkpoint, stretch_end

@@ -43,4 +43,5 @@ These are from `bench days KIND --seed 31000`, with `--grids 24 --every 16` and 
 | False warnings | 0 | 0 | 0 | 0 |
 
 The cost is width: far more intervals span 5%. On ordinary days, the date lies 162 s before the samples' end in the median, and at most 288 s in 9 cases of 10.
-In 20 slides of 300 s in the modal simulator, 2 of 172 intervals missed, no figure misled, and no warning flickered. The fixes of JE18, JE47, VM3 and XM4 were measured only on tuning seeds.
+In 20 slides of 300 s in the modal simulator, 2 of 172 intervals missed, no figure misled, and no warning flickered.
+On 16 days each of `fall` and `slide`, 12 of 171 and 10 of 203 intervals that were dated after the change began missed, where 86 of 275 and 393 of 666 did in 0.7.0. None lay over 5% after a minute under 3%, where 49 had.

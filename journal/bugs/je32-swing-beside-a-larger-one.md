@@ -11,6 +11,7 @@ It teaches the area nothing about loud modes, or it would cast doubt on its neig
 
 **Measured** on 21 runs of each kind in one area, which also chose the limit. From 22 s after its start, the second swing was missing from 10 of 525 windows. Noisy, wandering, stepping and struck tones and loud modes gave 2 false ones in 5,040 windows.
 A first design took the band's energy for the whole, which hid what the pair left. It gave 123.
+The last design waits 10 s after a disturbance. On new seeds, it missed 28 of 525 windows, and gave no false swing.
 
 **What is left.** The second swing raises no alarm of its own. The larger one still reads with their beats, which can pass for growth. Fast swings within 5.5% are still one.
 

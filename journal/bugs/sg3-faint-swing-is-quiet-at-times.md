@@ -7,4 +7,6 @@ One of 400 fast swings, of 13 mHz, lost one window too, which was not traced.
 
 **Cause.** It reads under the four times that a swing needs. [The design's file](../fast-and-voltage-swings.md#faint-swings-that-lose-windows) has the three reasons, and the price of each cure.
 
+**Tried.** A limit of 3.4 for a peak in frequency alone, with the search still starting at 3.2. Of 150 new swings, 5 were `quiet` at times, as before, so it was not kept. Why it gained nothing was not traced.
+
 **Test.** `test_sg3_*` in `tests/known/test_swings.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** Four taps of 0.3% came evenly, about 3 s apart. Under the sensor's noise, such a step is too small to be dropped as a jump. A staircase is a ramp plus a sawtooth, whose first harmonic is a step over π: 1.9 Mvar for these steps of 6.
 
-**Untried.** A lower `SWITCHING_STEPS` would drop smaller steps. With `--seed 52000`, 2 of 42,336 windows have a warning, and those were not traced.
+**Tried.** `SWITCHING_STEPS` at 5.5 for 8 ends this case. On 16 new hours, the windows with a swing fell from 29 to 22, and neither had a warning.
+But of 120 faint true swings in voltage or Mvar, 113 were named in time for 116, and 9 were `quiet` at times for 7. It also broke the cap on a window's arrays. A warning that raises no alarm is not worth that, so it was not kept.
+With `--seed 52000`, 2 of 42,336 windows have a warning, and those were not traced.
 
 **Test.** `test_sg4_*` in `tests/known/test_swings.py`.

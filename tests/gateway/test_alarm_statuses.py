@@ -81,6 +81,14 @@ async def test_uw5_an_area_that_loses_its_only_stream_raises_an_alarm(rig, heard
     assert (alarm.kind, alarm.areas) == ("stream_lost", [2, 3])
 
 
+async def test_js56_a_second_concentrator_that_never_sent_raises_an_alarm(rig, heard):
+    heard[1].streams = streams(0, *[100] * 5)  # one of many
+    heard[2].streams = streams(0, 100)
+    heard[3].streams, heard[3].is_starting = streams(0, 100), True
+    (alarm,) = await until(lambda: book(rig).active())
+    assert (alarm.kind, alarm.areas) == ("stream_lost", [2]) and "pdc-0" in alarm.text
+
+
 COPIES = [Delivery("first", None, 0, True), Delivery("second", 5, 100, True)]
 HALVED = {"streams": streams(0, 100), "usable_sensors": 48}
 

@@ -16,6 +16,7 @@ from swingwatch.events.words import Names, area_names
 from swingwatch.gateway.alarms.log import AlarmLog
 from swingwatch.gateway.coordinators import Coordinators
 from swingwatch.ledger.client import Unavailable
+from swingwatch.protocol.messages import MAX_STREAMS
 from swingwatch.protocol.status import AreaStatus
 
 LOOK_EVERY_S = 2.0
@@ -29,12 +30,20 @@ def _dropped(area: AreaStatus) -> str | None:
     return f"No store will get its samples of {spans_text(sorted(spans)[-2:])}." if spans else None
 
 
+def _has_many_unheard(area: AreaStatus) -> bool:
+    """An area does not know the sensors of a stream that it has not heard since it started."""
+    dead = sum(not each.good_pct for each in area.streams)
+    return dead > area.sensors - area.usable_sensors and dead >= LOST_SHARE * len(area.streams)
+
+
 def _stream_lost(area: AreaStatus) -> str | None:
     for each in area.streams if area.usable_sensors else ():
         if each.is_redundant and each.latency_ms is None and each.good_pct < STOPPED_BELOW_PCT:
             return f"Its PMUs no longer come through {each.name}."
     lost = [each.name for each in area.streams if each.good_pct < LOST_BELOW_PCT]
     is_large = area.sensors - area.usable_sensors >= LOST_SHARE * area.sensors
+    if not area.is_starting and len(area.streams) < MAX_STREAMS:  # or only its worst are listed
+        is_large |= _has_many_unheard(area)
     if not (lost and is_large):
         return None
     if area.usable_sensors:
@@ -63,11 +72,8 @@ def _can_tell(kind: StatusKind, area: AreaStatus | None) -> bool:
     """Whether its status would show that trouble. A worse fault can hide it, and is no recovery."""
     if area is None or not area.is_reporting or area.is_starting:
         return False
-    if kind == "stream_lost":
-        # After a restart, an area does not know the sensors of a stream that it has not heard.
-        dead = sum(not each.good_pct for each in area.streams)
-        if dead > area.sensors - area.usable_sensors and dead >= LOST_SHARE * len(area.streams):
-            return False
+    if kind == "stream_lost" and _has_many_unheard(area):
+        return False
     return kind == "samples_dropped" or area.usable_sensors > 0
 
 

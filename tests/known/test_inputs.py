@@ -50,8 +50,8 @@ def read(columns, **options):
     return Study([columns], Options(**options)).recording
 
 
-@xfail_always(reason="JS15: a copy is known by its name, IDCODE and rate together")
-def test_js15_a_renamed_copy_counts_once():
+@xfail_always(reason="JS15: settings may know a line by either name")
+def test_js15_the_line_of_a_renamed_copy_counts_once():
     data = b"".join(frames(stream()))
     assert len(watched_mw((stream(), data), (stream(name="B_ASH"), data))) == 1
 

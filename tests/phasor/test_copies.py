@@ -128,3 +128,28 @@ def test_a_new_map_makes_no_step_in_a_window(streams):
     np.testing.assert_allclose(buffer.terminals(*SPAN).mw, expected, rtol=1e-5)
     np.testing.assert_array_equal(buffer.samples(*SPAN), plain.samples(*SPAN))
     assert np.isfinite(buffer.terminals(ORIGIN_S, ORIGIN_S + 10).mw).all()
+
+
+RELABELLED = {
+    "renamed": tuple(replace(own, name=f"B {own.name}") for own in FIRST.stations),
+    "renumbered": tuple(replace(own, idcode=own.idcode + 1) for own in FIRST.stations),
+}
+
+
+@pytest.mark.parametrize("how", RELABELLED)
+def test_js15_a_copy_with_another_name_or_idcode_is_the_same_pmu(how):
+    first, copy = sent(FIRST, "a"), sent(replace(SECOND, stations=RELABELLED[how]), "b")
+    runs = first.only(list(range(300))), copy
+    both, whole = buffer_of(*runs), buffer_of(first)
+    np.testing.assert_array_equal(both.samples(*SPAN), whole.samples(*SPAN))
+    assert both.quality().sensors == 3 and both.redundant_streams() == ["a", "b"]
+    assert sorted(both.terminals(*SPAN).names) == sorted(set(both.terminal_names()))
+    assert table_of(*runs) == table_of(first)
+
+
+@pytest.mark.parametrize("how", RELABELLED)
+def test_js15_two_pmus_on_one_bus_are_no_copies(how):
+    angle_rad = ANGLE_RAD + np.random.default_rng(0).normal(0, 2e-5, ANGLE_RAD.shape)
+    other = sent(replace(SECOND, stations=RELABELLED[how]), "b", angle_rad=angle_rad)
+    assert len(buffer_of(sent(FIRST, "a"), other).samples(*SPAN)) == 6
+    assert sum("Frequency" in heading for heading in table_of(sent(FIRST, "a"), other)[0]) == 6

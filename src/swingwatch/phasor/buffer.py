@@ -274,7 +274,7 @@ class SampleBuffer:
 
     def _sensors(self, stream: str, layout: Layout) -> list[Hashable]:
         """The same for the copies of a PMU in all streams."""
-        pmus = map(pmu_of, sensor_keys(layout))
+        pmus = self._copies.known_as(stream, map(pmu_of, sensor_keys(layout)))
         return [(stream, pmu) if pmu in self._copies.distinct else pmu for pmu in pmus]
 
     @property

@@ -1,6 +1,6 @@
 """Counts a PMU once, although several streams carry it. Windows, audits and tables all use this."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable, Sequence
 from functools import lru_cache
 from typing import Any, NamedTuple
@@ -17,6 +17,18 @@ POWER_SLACK = 0.1, 0.1  # MW and Mvar
 KV = 2  # its place among a station's values
 RELATIVE_SLACK = 0.001
 MOST_APART = 0.02  # of the instants that both have: half a second of a window
+FLOAT_SLACK, FLOAT_SHARE = (1e-5, 1e-6, 0.0), 1e-6  # what 32 bits may lose of each
+LEAST_ALIKE = 10  # different angles, before two PMUs with different keys are taken for one
+GLANCES = 8  # instants, by which most PMUs are told apart
+MAX_ALIASES = 1 << 14
+
+
+class Pmu(NamedTuple):
+    idcode: int
+    name: bytes
+    nominal_hz: float
+    rate: int
+    repeat: int
 
 
 class Rows(NamedTuple):
@@ -26,10 +38,10 @@ class Rows(NamedTuple):
 
 
 @lru_cache(maxsize=1 << 14)
-def pmu_of(key: SensorKey) -> Hashable:
+def pmu_of(key: SensorKey) -> Pmu:
     """The same whether or not a CFG-2 frame has cut its name short."""
     (idcode, name, nominal_hz, rate), repeat = key
-    return idcode, name.encode()[:NAME_BYTES].rstrip(), nominal_hz, rate, repeat
+    return Pmu(idcode, name.encode()[:NAME_BYTES].rstrip(), nominal_hz, rate, repeat)
 
 
 def in_several(streams: Iterable[tuple[str, Iterable[Hashable]]]) -> list[Hashable]:
@@ -38,12 +50,47 @@ def in_several(streams: Iterable[tuple[str, Iterable[Hashable]]]) -> list[Hashab
     return [key for key, count in Counter(key for _, key in pairs).items() if count > 1]
 
 
+def may_have_copies(streams: Iterable[tuple[str, Iterable[Pmu]]]) -> bool:
+    labels = ((s, [own for pmu in pmus for own in (pmu.idcode, pmu.name)]) for s, pmus in streams)
+    return bool(in_several(labels))
+
+
 class Copies:
     """Rows with one key are copies, unless their values differ. Two PMUs may have been left with
     the factory's name and IDCODE, and a concentrator that goes wrong must not hide the other."""
 
     def __init__(self) -> None:
         self.distinct: set[Hashable] = set()  # the keys whose rows differed when last compared
+        self._aliases: dict[tuple[str, Hashable], Hashable] = {}  # by a stream and its own key
+
+    def known_as(self, stream: str, keys: Iterable[Hashable]) -> list[Hashable]:
+        return [self._aliases.get((stream, key), key) for key in keys]
+
+    def recognise(self, parts: Sequence[Rows]) -> None:
+        """Finds the PMUs that a concentrator has renamed or renumbered, by their values."""
+        known = defaultdict[str, set[Hashable]](set)
+        kin = defaultdict[Hashable, list[tuple[str, Pmu, NDArray[Any]]]](list)
+        for stream, keys, values in parts:
+            known[stream].update(self.known_as(stream, keys))
+            for row, key in enumerate(keys):
+                if isinstance(key, Pmu) and (stream, key) not in self._aliases:
+                    for label in key.idcode, key.name:
+                        kin[label, key.nominal_hz, key.rate].append((stream, key, values[:, row]))
+        paired = set(in_several(known.items()))
+        for rows in (rows for rows in kin.values() if rows[0][0] != rows[-1][0]):
+            step = max(rows[0][2].shape[1] // GLANCES, 1)
+            some = np.stack([values[:, ::step] for _, _, values in rows], axis=1)
+            for at, (stream, key, values) in enumerate(rows):
+                if key in paired or len(self._aliases) == MAX_ALIASES:
+                    continue
+                apart = _differ(some[:, :at], some[:, at, None], FLOAT_SLACK, FLOAT_SHARE).sum(1)
+                for source, other, others in (rows[n] for n in np.flatnonzero(apart <= 1)):
+                    (first,) = self.known_as(source, [other])
+                    if first not in known[stream] and _is_copy(others, values):
+                        self._aliases[stream, key] = first
+                        known[stream].add(first)
+                        paired |= {key, first}
+                        break
 
     def merge(self, parts: Sequence[Rows], slack: Sequence[float]) -> list[list[int]]:
         """Fills each first copy with the first usable values of each instant, and returns the rows
@@ -85,14 +132,19 @@ class Copies:
         """What each stream's track adds to that span."""
         newest = dict(sorted(tracks, key=lambda each: each[1].newest_s))
         remapped = {track: _remapped(track, newest[stream]) for stream, track in tracks}
-        copied = in_several((stream, map(pmu_of, track.keys)) for stream, track in tracks)
+        copied = may_have_copies((stream, map(pmu_of, track.keys)) for stream, track in tracks)
         if not (copied or any(remapped.values())):
             return tracks
         found, span = [], (start_s, end_s)
         for rate in sorted({track.rate for _, track in tracks}):
             alike = [(stream, track) for stream, track in tracks if track.rate == rate]
             pmus = [Rows(s, [*map(pmu_of, t.keys)], t.values(*span).copy()) for s, t in alike]
-            lines = [Rows(s, _lines_of(t), t.power(*span).copy()) for s, t in alike]
+            self.recognise(pmus)
+            pmus = [Rows(s, self.known_as(s, keys), values) for s, keys, values in pmus]
+            lines = [
+                Rows(s, _lines_of(t, own.keys), t.power(*span).copy())
+                for (s, t), own in zip(alike, pmus, strict=True)
+            ]
             for n, (_, track) in enumerate(alike):  # the step to a new map would pass for a swing
                 pmus[n].values[KV, remapped[track]] = np.nan
                 lines[n].values[:, np.isin(track.layout.terminal_stations, remapped[track])] = (
@@ -124,18 +176,26 @@ def _best_of(one: NDArray[Any], other: NDArray[Any]) -> NDArray[Any]:
     return np.where(is_better | (other_has[0] & ~has), other, one)
 
 
-def _differ(one: NDArray[Any], other: NDArray[Any], slack: Sequence[float]) -> NDArray[Any]:
+def _differ(
+    one: NDArray[Any], other: NDArray[Any], slack: Sequence[float], share: float = RELATIVE_SLACK
+) -> NDArray[Any]:
     with np.errstate(invalid="ignore", over="ignore"):
         pairs = zip(one, other, slack, strict=False)
-        beyond = [abs(a - b) > most + RELATIVE_SLACK * abs(a) for a, b, most in pairs]
+        beyond = [abs(a - b) > most + share * abs(a) for a, b, most in pairs]
     return np.asarray(np.any(beyond, axis=0))
 
 
-def _lines_of(track: Track) -> list[Hashable]:
+def _is_copy(one: NDArray[Any], other: NDArray[Any]) -> bool:
+    """Even their noise must be the same, as two PMUs on one bus agree in all else."""
+    both = (np.isfinite(one) & np.isfinite(other))[: len(FLOAT_SLACK)].all(axis=0)
+    apart = np.count_nonzero(both & _differ(one, other, FLOAT_SLACK, FLOAT_SHARE))
+    return bool(len(np.unique(one[1, both])) >= LEAST_ALIKE and apart <= MOST_APART * both.sum())
+
+
+def _lines_of(track: Track, pmus: Sequence[Hashable]) -> list[Hashable]:
+    """Those of a renamed copy stay apart, since `lines` and paths may use either name."""
     stations = track.layout.terminal_stations.tolist()
-    return [
-        (pmu_of(track.keys[at]), key) for at, key in zip(stations, track.terminal_keys, strict=True)
-    ]
+    return [(pmus[at], key) for at, key in zip(stations, track.terminal_keys, strict=True)]
 
 
 class _Rest(Stations):

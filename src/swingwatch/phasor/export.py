@@ -17,7 +17,15 @@ from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import CLOCK_CODE, Layout, Measurements, layout_of
 from swingwatch.phasor.codec.framing import idcode_of
 from swingwatch.phasor.codec.voltages import with_spares
-from swingwatch.phasor.copies import POWER_SLACK, STATION_SLACK, Copies, Rows, in_several, pmu_of
+from swingwatch.phasor.copies import (
+    POWER_SLACK,
+    STATION_SLACK,
+    Copies,
+    Rows,
+    in_several,
+    may_have_copies,
+    pmu_of,
+)
 from swingwatch.phasor.doubts import labelled
 from swingwatch.phasor.names import numbered, spreadsheet_text
 from swingwatch.phasor.power import power_of
@@ -127,6 +135,9 @@ class _WideTable:
         every_s = np.concatenate([np.empty(0), *(part.times_s for part in stored)])
         self._slices, self._width = np.unique(every_s // SLICE_S).tolist(), len(columns)
         self._line_columns, self._line_count = list[list[int]](), 0
+        pmus = ((part.stream, map(pmu_of, sensor_keys(part.layout))) for part in stored)
+        if may_have_copies(pmus):
+            self._recognise_copies()
         self._shown = self._first_copies()
         shown = [key for key, column in columns.items() if self._shown[column]]
         names = Counter(name for _, name in shown)
@@ -149,6 +160,16 @@ class _WideTable:
         rates = {part.layout.configuration.rate for part in stored}
         self.rate: int = max(rates.pop(), 0) if len(rates) == 1 else 0
         self.nominal_hz = stored[0].layout.configuration.stations[0].nominal_hz if stored else 60
+
+    def _recognise_copies(self) -> None:
+        copies = Copies()
+        for _, values, _ in self._as_sent():
+            copies.recognise(self._by_stream(values))
+        for stream, own in self._pmus.items():
+            own |= dict(zip(own, copies.known_as(stream, own.values()), strict=True))
+
+    def _by_stream(self, values: Floats) -> list[Rows]:
+        return [Rows(name, [*own.values()], values[:, [*own]]) for name, own in self._pmus.items()]
 
     def _first_copies(self) -> list[bool]:
         """For each column. A PMU whose copies differ anywhere in the table has one for each."""
@@ -204,7 +225,7 @@ class _WideTable:
 
     def _merge(self, values: Floats) -> set[Hashable]:
         """Fills the first copies, and returns the PMUs whose copies differ."""
-        parts = [Rows(name, [*own.values()], values[:, [*own]]) for name, own in self._pmus.items()]
+        parts = self._by_stream(values)
         (copies := Copies()).merge(parts, STATION_SLACK)
         for own, part in zip(self._pmus.values(), parts, strict=True):
             values[:, [*own]] = part.values

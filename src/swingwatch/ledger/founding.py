@@ -11,7 +11,7 @@ STORES_S = 2.0  # for their answers, before the keeper looks at the other keeper
 
 class StoresWord(NamedTuple):
     has_history: bool
-    awaited: list[str]  # the silent stores, if they are enough to hold a file that no other has
+    awaited: list[str]  # the silent stores. Each counts, as all the others may have new disks
 
 
 async def ask_stores(context: NodeContext) -> StoresWord:
@@ -22,4 +22,4 @@ async def ask_stores(context: NodeContext) -> StoresWord:
         await links.close()
     silent = sorted(links.stores.keys() - listings.keys())
     has_history = any(listing.names for listing in listings.values())
-    return StoresWord(has_history, silent if links.rule.may_hide(silent) else [])
+    return StoresWord(has_history, silent)

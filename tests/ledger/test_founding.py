@@ -4,7 +4,6 @@ import shutil
 
 import pytest
 from support.archive import open_rig
-from support.known import xfail_live
 
 from swingwatch.ledger import founding, keeper
 from swingwatch.ledger.client import Ledger
@@ -12,7 +11,6 @@ from swingwatch.ledger.client import Ledger
 pytestmark = pytest.mark.slow
 
 
-@xfail_live(reason="XR2: new stores vouch that there has been no ledger")
 async def test_xr2_new_stores_do_not_speak_for_a_silent_old_one(tmp_path, monkeypatch):
     async with open_rig(tmp_path, monkeypatch) as rig, Ledger(rig.context("ledger-0")) as ledger:
         old, *new = (node.name for node in rig.config.with_role("store"))

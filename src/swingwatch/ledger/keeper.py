@@ -88,6 +88,7 @@ class Keeper:
         self.leadership = Leadership(context, self.etcd)
         self._upkeep = Upkeep(context, ledger)
         self._order = Order()
+        self._returned: set[str] = set()  # members that were declared lost, and answer again
         self._failed_starts = 0
         self._was_unwritable = False  # at one of those
         self._last_words = ""  # of etcd, at the last of those
@@ -109,6 +110,7 @@ class Keeper:
                 tasks.create_task(self._sync_renames())
                 tasks.create_task(self._first_centre.seek_consent())
                 tasks.create_task(self._mark_the_stores())
+                tasks.create_task(self._listen_for_the_lost())
                 tasks.create_task(self.leadership.keep_off_a_slow_disk(self._leads))
                 while True:
                     await self._admit_and_supervise()
@@ -144,6 +146,23 @@ class Keeper:
             if self._has_voted:
                 with suppress(ArchiveUnavailable):
                     return await self._archive.put_sealed(FOUNDED, b"1", is_urgent=True)
+
+    async def _listen_for_the_lost(self) -> None:
+        """Apart from the gate, which a question to a dead machine would hold up."""
+        while True:
+            await asyncio.sleep(PROBE_S)
+            names = set() if self._order.promote else {*self._order.lost.split(), *self._returned}
+            nodes = [node for node in self.others if node.name in names and not self._votes()]
+            self._returned = set(await ask_keepers(self.context, nodes))
+            self._order = self._without_the_returned(self._order)
+
+    def _without_the_returned(self, order: Order) -> Order:
+        """A promotion leaves the other centre out even if it answers."""
+        lost = (name for name in order.lost.split() if name not in self._returned)
+        return order if order.promote else replace(order, lost=" ".join(lost))
+
+    def _votes(self) -> bool:
+        return bool(self._status and self._status.leader)
 
     def _own_report(self) -> Report:
         damage = self._scrub.damage and f"its copy is damaged: {self._scrub.damage}"
@@ -359,7 +378,10 @@ class Keeper:
             if self.report.has_history:
                 return None
             if awaited:
-                return f"waiting for {', '.join(awaited)} to say whether there has been a ledger"
+                return (
+                    f"waiting for {', '.join(awaited)} to say whether there has been a ledger. "
+                    "If a store cannot be started, see `swingwatch ledger found --help`"
+                )
         # Unchanged stays show that all were stopped at one instant, between the two questions.
         again = await ask_keepers(self.context, expected)
         stays = {name: report.stay for name, report in again.items() if report.phase == "waiting"}
@@ -565,6 +587,7 @@ class Keeper:
         return self.report.phase == "running" and self._witness.hear(peer, order)
 
     def _obey(self, order: Order) -> None:
+        order = self._without_the_returned(order)
         if order.stay == self.report.stay and order != self._order:
             log.warning("%s: an operator ordered %s", self.node.name, order)
             self._order = order

@@ -84,7 +84,7 @@ def _legacy_of(context: NodeContext) -> "Legacy":
 
 
 class Supervisor:
-    """Has no event loop and no thread, so that it can fork safely for as long as it lives."""
+    """Has no event loop and no thread that holds a lock, so that it can always fork safely."""
 
     def __init__(
         self,

@@ -6,6 +6,7 @@ What it saw stays in its memory, and the next keeper is forked from that.
 
 import mmap
 import struct
+import threading
 import time
 from contextlib import suppress
 
@@ -31,10 +32,24 @@ class Legacy:
         """In the supervisor."""
         (at_s, identity, seen_index), self._left = _VOTING.unpack(self._shared), None
         self.note_not_voting()
-        with suppress(OSError):
-            fingerprint, is_same = self._disk.fingerprint(), self._disk.identity() == identity
-            if is_same and seen_index and 0 <= time.monotonic() - at_s < UNWATCHED_S:
-                self._left = fingerprint, seen_index
+        fingerprints: list[object] = []
+
+        def is_watched() -> bool:
+            return bool(seen_index and 0 <= time.monotonic() - at_s < UNWATCHED_S)
+
+        def look() -> None:
+            with suppress(OSError):
+                fingerprint = self._disk.fingerprint()
+                if self._disk.identity() == identity:
+                    fingerprints.append(fingerprint)
+
+        if is_watched():
+            # In a thread, since a volume that hangs must not keep other nodes from restarting.
+            with suppress(RuntimeError):  # there is no room for one
+                (thread := threading.Thread(target=look, daemon=True)).start()
+                thread.join(UNWATCHED_S)
+        if fingerprints and is_watched():
+            self._left = fingerprints[0], seen_index
 
     def take(self) -> tuple[object, int] | None:
         """Only once: the fingerprint of the log, and an index that it must reach."""

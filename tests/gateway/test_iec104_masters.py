@@ -12,6 +12,7 @@ from tests.gateway.test_dnp3_masters import outstation
 START_TRANSFER = bytes.fromhex("680407000000")
 INTERROGATION = "6401 0600 0a00 000000 14"
 CONFIRMED, TERMINATED, UNKNOWN_TYPE, NEGATIVE = 7, 10, 44, 0x40
+STAMPED_FLOAT = 36
 ACKNOWLEDGE_EVERY = 8  # frames, which is the standard's default for w
 
 
@@ -46,3 +47,15 @@ async def test_xs5_an_interrogation_ends_over_a_round_trip_of_80_ms():
 async def test_xs10_a_request_that_is_not_served_gets_a_negative_answer(asked):
     async with outstation(iec104.serve) as station:
         assert await causes_in_answer(station, asked, 1) == [NEGATIVE | UNKNOWN_TYPE]
+
+
+@pytest.mark.parametrize("doubt", [False, True])
+async def test_xs18_a_stamp_is_invalid_while_the_time_is_in_doubt(doubt):
+    async with outstation(iec104.serve) as station:
+        station.doubt, (reader, writer) = doubt, await station.connect()
+        writer.write(START_TRANSFER)
+        frame = b""
+        while frame[4:5] != bytes([STAMPED_FLOAT]):
+            frame = await reader.readexactly((await reader.readexactly(2))[1])
+            station.points[0] += 1
+        assert bool(frame[20] & 0x80) == doubt  # in the stamp's minute

@@ -128,7 +128,11 @@ class Gateway:
                 await ResultServer(output, named, now_s, self._snapshot).run(self.context.node.host)
             elif output and (name := self.context.name) in output.listen:
                 station = Outstation(
-                    output, name, now_s, lambda: points(named, self._snapshot(), now_s())
+                    output,
+                    name,
+                    now_s,
+                    lambda: points(named, self._snapshot(), now_s()),
+                    lambda: self.feed.doubt() is not None,
                 )
                 await import_extra(f"swingwatch.gateway.outputs.{key}", key).serve(station)
 

@@ -27,6 +27,7 @@ class Outstation:
     gateway: str
     now_s: Callable[[], float]
     points: Callable[[], list[float | None]]  # as they are now. None is invalid
+    is_time_in_doubt: Callable[[], bool]
     _closers: list[Callable[[], object]] = field(default_factory=list)
 
     def listener(self) -> socket.socket:

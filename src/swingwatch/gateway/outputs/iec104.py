@@ -75,7 +75,7 @@ class _Master:
     def _values(self, cause: iec104.DataResCause) -> Iterator[iec104.Msg]:
         """The changes, with their time, or else all."""
         is_news, station = cause == iec104.DataResCause.SPONTANEOUS, self._station
-        stamp = _stamp(station.now_s()) if is_news else None
+        stamp = _stamp(station.now_s(), station.is_time_in_doubt()) if is_news else None
         for address, value in enumerate(station.points(), FIRST_ADDRESS):
             if not is_news or address not in self._told or self._told[address] != value:
                 self._told[address] = value
@@ -97,10 +97,10 @@ def _packed(values: Iterable[iec104.Msg]) -> Iterator[bytes]:
         yield HEAD.pack(kind, len(points), *rest) + b"".join(points)
 
 
-def _stamp(time_s: float) -> iec104.Time:
+def _stamp(time_s: float, is_invalid: bool) -> iec104.Time:
     """In UTC. The library's own conversion goes by this machine's time zone."""
     year, month, day, hour, minute, _, weekday, *_ = time.gmtime(time_s)
-    clock = int(1000 * (time_s % 60)), False, False, minute, False, hour
+    clock = int(1000 * (time_s % 60)), is_invalid, False, minute, False, hour
     return iec104.Time(iec104.TimeSize.SEVEN, *clock, weekday + 1, day, month, year % 100)
 
 

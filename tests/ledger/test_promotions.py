@@ -8,9 +8,11 @@ from support.archive import eventually
 from support.ledger import append_refusals, complains, operate
 
 from swingwatch.errors import UserError
+from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.keeper import Keeper
+from swingwatch.ledger.recovery import make_only_voter
 from tests.cluster.test_backup_faults import back_up_all, rig  # noqa: F401
 from tests.ledger.test_centres import BACKUP, MAIN, two_centres
 
@@ -59,6 +61,22 @@ async def test_tb10_an_interrupted_promotion_ends_once_all_four_run(tmp_path, mo
         cluster.start(*MAIN, *BACKUP)
         await is_promoted(cluster, "main", "--fenced")
         assert await publishes(ledger)
+
+
+async def test_lg71_a_disk_that_the_others_went_on_without_is_not_promoted(tmp_path):
+    async with two_centres(tmp_path, witness=False) as cluster, cluster.client() as ledger:
+        await append_refusals(ledger, 4)
+        await cluster.stop(MAIN[0])
+        await make_only_voter(cluster.context(MAIN[0]), find_etcd(), has_lost=False, promotes=True)
+        await ledger.head(timeout_s=60)
+        for _ in range(3):
+            await append_refusals(ledger, 12)
+        await cluster.stop(MAIN[1], *BACKUP)
+        cluster.start(*MAIN)
+        for name in MAIN:
+            await complains(cluster, name, "waiting for a quorum")
+        with pytest.raises(UserError, match=f"records, and {MAIN[1]} holds"):
+            await operate(cluster, "promote", "main", "--fenced")
 
 
 async def test_tb11_a_promoted_centre_goes_on_after_ledger_lost(tmp_path, monkeypatch):

@@ -266,6 +266,15 @@ async def _promote(context: NodeContext, centre: str, is_fenced: bool, accept_lo
     plan = promotion({node.name: reports[node.name] for node in own}, accepts_loss=accept_loss)
     if not isinstance(plan, StartPlan):
         raise UserError(f"cannot promote {centre}: {plan}")
+    [best] = plan.starters
+    # The others may have gone on without a disk whose promotion was cut short.
+    for name in () if accept_loss else superseded(reports):
+        if reports[name].records > reports[best].records:
+            raise UserError(
+                f"{best} holds {reports[best].records} records, and {name} holds "
+                f"{reports[name].records}: see `swingwatch ledger recover --help`, or add "
+                f"--accept-loss to go on from {best}"
+            )
     lost = " ".join(sorted(others))
     order = Order(lost=lost, promote=True, is_unfenced=not is_fenced, recover=accept_loss)
     for node in sorted(own, key=lambda node: node.name in plan.starters):

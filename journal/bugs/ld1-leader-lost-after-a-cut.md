@@ -13,7 +13,11 @@ A connection to a dead machine does not count. A shorter wait for all would brea
 **Measured.** Three real members ran in network namespaces, on the rig of `bench ledger_storm`. The two followers were cut apart for 30 s, and the leader was killed 3 s after that had healed.
 Records came again after 11.8, 11.6 and 11.3 s without the fix, and after 4.1, 3.6 and 3.9 s with it. None was lost. `drill full --seed 21` was not run again.
 
-**What is left.** A wait of 4 s can still cost a window or two, as after any cut. A member that dials from another address than its own, as behind NAT, is not recognised, and gets the long wait.
+**Behind NAT,** a member dials from another address than its own, and at first still got the long wait. Now a stranded connection counts unless its address is that of a member that does not run.
+On the same rig, with each member's source address translated, records came after 11.9, 11.6 and 11.6 s before that, and after 4.3, 3.7 and 4.3 s with it. With no cut, they took 1.1 to 1.6 s before, and 0.9 to 1.7 s after. None was lost.
+A dead machine behind NAT now counts too, so it can break off a slow election, once. That was not measured.
+
+**What is left.** A wait of 4 s can still cost a window or two, as after any cut. A cut that the kernel does not show, as in a sandbox or beyond a proxy, gets the long wait.
 
 **Test.** `test_ld1_*` in `tests/ledger/test_healing.py`. It shows the keeper's rule, with mocks. `tests/known/test_leader_after_a_cut.py` shows the long wait where no connection is recognised.
 

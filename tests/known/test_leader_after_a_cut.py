@@ -11,7 +11,9 @@ from swingwatch.ledger.gate import Report
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="LD1: behind NAT, an unseen cut costs 12 election timeouts")
+@pytest.mark.xfail(
+    strict=True, reason="LD1: a cut that the kernel hides costs 12 election timeouts"
+)
 async def test_ld1_survivors_that_cannot_elect_reconnect_within_a_deadline(tmp_path, monkeypatch):
     async def only_the_other_follower(*_):
         return {"ledger-1": Report(phase="running")}

@@ -58,7 +58,9 @@ async def test_an_etcd_with_no_quorum_is_restarted_early_only_after_a_cut(
     assert bool(done) == restarts
 
 
-@pytest.mark.parametrize(("stranded", "restarts"), [("ledger-1", True), ("ledger-2", False)])
+@pytest.mark.parametrize(
+    ("stranded", "restarts"), [("ledger-1", True), ("ledger-2", False), ("behind NAT", True)]
+)
 async def test_ld1_only_a_stranded_connection_to_a_running_member_brings_an_early_restart(
     tmp_path, monkeypatch, stranded, restarts
 ):
@@ -66,7 +68,7 @@ async def test_ld1_only_a_stranded_connection_to_a_running_member_brings_an_earl
         return {"ledger-1": Report(phase="running")}
 
     context = NodeContext(tmp_path, create_local(tmp_path, 4, 1), "ledger-0")
-    host = context.config.named(stranded).host
+    host = "127.255.0.9" if stranded == "behind NAT" else context.config.named(stranded).host
     monkeypatch.setattr(leadership, "ask_keepers", only_the_other_follower)
     monkeypatch.setattr(leadership, "stranded_hosts", lambda _: {host})
     monkeypatch.setattr(leadership, "AFTER_A_CUT", 0.05)

@@ -138,9 +138,13 @@ class Leadership:
         if not (stranded := stranded_hosts(self._node.peer_port)):
             return False
         resolve = asyncio.get_running_loop().getaddrinfo
-        for node in (each for each in self._others if each.name in names):
-            with suppress(OSError):  # which a timeout is too
+        running, absent, is_resolved = set[object](), set[object](), True
+        for node in self._others:
+            try:
                 async with asyncio.timeout(PROBE_S):
-                    if any(found[4][0] in stranded for found in await resolve(node.host, None)):
-                        return True
-        return False
+                    found = await resolve(node.host, None)
+                (running if node.name in names else absent).update(each[4][0] for each in found)
+            except OSError:  # which a timeout is too
+                is_resolved = False
+        # A member behind NAT dials from an address that is nobody's.
+        return bool(stranded & running or (is_resolved and stranded - absent))

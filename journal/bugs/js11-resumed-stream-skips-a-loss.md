@@ -19,6 +19,9 @@
 
 The cluster holds the same bytes in both, and gets the same request, `Last-Event-ID: 5`. Run 2 needs record 6 next, with no repeat. Run 1 needs record 4, or a refusal. So only the client can tell, or one of the two formats above must change.
 
+**Tried, and not kept.** An independent check said that an optional hash on resuming would help. With `last_hash` as a parameter, a gateway answered 409 to a wrong hash and 200 to the right one. The bug's test still failed, as a client that sends only an id is unchanged.
+A client that has the hash can already tell: the first resumed record, whole or brief, had that very hash as its `previous_hash`. So the parameter would serve no client that cannot tell today.
+
 A client must compare `previous_hash`, as `watch` does.
 
 **Test.** `test_js11_*` in `tests/known/test_second_ledger.py`.

@@ -317,3 +317,15 @@ def test_a_swing_while_no_time_could_be_confirmed_is_listed_however_long_that_la
     for area in down:
         area.stamps_error_s = 0.0
     assert ends_carried(run(cluster, 20)) == list(ends)
+
+
+def test_js46_a_swing_in_the_gap_of_a_recovery_gets_its_event():
+    cluster, ends = swinging({2, 3}, 16)
+    faults.lose_quorum(cluster, None, 50)
+    run(cluster, 49)
+    head = cluster.ledger.head
+    cluster.ledger.head = replace(head, lost_after=head.last_window_end)
+    records = run(cluster, 20)
+    assert not any(record.window.end in ends for record in records)
+    (event,) = (each for each in find_events(run(cluster, 70)) if each.frequency_hz == 1.13)
+    assert (event.start, event.end, event.confirmed_mhz) == (ends[0], ends[-1], 200)

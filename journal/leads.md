@@ -61,8 +61,6 @@ The plans `witness`, `storm`, `no-witness` and `chores` ran at 40 areas, with th
 
 Models read or saw each of these once, and none was repeated.
 
-- `promote --fenced` went ahead from a disk with 4 records, although three keepers reported 41, and failed after 60 s.
-- `status --wait --not-yet` takes a node that does not tell its version for one that has the new one.
 - `_plan` could found a ledger just after another keeper has learnt of a history.
 - A liar that keeps an unconfirmed event going for 30 minutes may leave a later honest swing unheld. One that is named around an event's peak may stay its first source.
 - After a handover between plants, a running event and its alarm name different sources.

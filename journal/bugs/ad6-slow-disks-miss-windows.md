@@ -33,6 +33,8 @@ No record depends on the read: an append is fenced by the epoch and the head's h
 
 **Cost.** If a slow ledger loses its quorum between two windows, it may be sent one estimate, which can then be recorded late in place of a refusal. That could always happen to an append that was under way. Nothing changes for a quick ledger.
 
+**Also tried.** Repeating a request at another member only after 2.5 s, in case the repeats cost further syncs. With ten areas and syncs of 1 s on shared cores, 16 of 17 windows were missed, against 16 of 16 without that (one run each). A first run is left out, in which the keepers' requests were slowed too, and records came faster than one sync after four elections.
+
 **Open.** An overloaded machine still misses a few windows with syncs of 0.5 s. With syncs of 1 s, even both steps miss nearly all. `docs/ledger.md` asks for syncs of about 0.5 s at most.
 
 **Test.** `tests/protocol/test_slow_ledger.py`. `test_ad6_*` in `tests/known/test_admitted_up.py` is expected to fail. It uses syncs of 1 s in place of the overload, so that it shows the misses every time.

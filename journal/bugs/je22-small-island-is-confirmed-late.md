@@ -6,7 +6,7 @@
 
 **Cause.** Within 40 mHz, an island of up to 2f areas must stray for nine windows, so that a clock which goes wrong is not confirmed (AL30, ES63).
 
-**Fix.** It is **partly fixed**: six windows are now enough. The count begins only once both stretches are off, and by then the step that began the error has at most five windows left.
+**Tried, and undone,** because it raised false emergencies ([YD1](yd1-a-slow-clock-error-is-confirmed.md)): six windows in place of nine. The count begins only once both stretches are off, and by then the step that began the error has at most five windows left.
 
 **Measured** with 6 of 40 areas 30 mHz off and no arrivals, in 30 runs for each cell. These runs chose the figure. The clocks' columns count the runs that were confirmed.
 
@@ -24,4 +24,4 @@ One steadily wrong clock among ten areas never reached the count in 8 hours.
 
 **What is left** cannot be removed. Until a small island has wandered by itself, it gives the samples of [clocks that have stepped](al30-new-clock-error-is-an-island.md#why-it-stays). It has its unconfirmed alert meanwhile.
 
-**Tests.** `test_je22_` in `tests/estimator/test_clocks_and_islands.py`, and that in `tests/known/test_swings.py` for what is left.
+**Test.** `test_je22_` in `tests/known/test_swings.py`.

@@ -6,13 +6,11 @@
 
 **Cause.** A warning stands while a disturbance hides its trend, but its size is read afresh, with the ringdown beside it.
 
-**Fix.** It is **partly fixed**, in `detection/drowned.py`. A `sustained` or `growing` warning keeps its last size while a disturbance hides its trend, and an `oscillating` swing beside it has the whole.
+**Tried, and undone,** because it lost true emergencies ([YD2](yd2-a-tone-hides-a-poor-ringdown.md)). It is open. In that trial: A `sustained` or `growing` warning keeps its last size while a disturbance hides its trend, and an `oscillating` swing beside it has the whole.
 The warning takes the whole once the rest fails to die away. A ringdown can also cancel the tone, whose return then read as growth. That is now `sustained` until it passes the old size.
 
 **Measured.** On 48 whole grids, which also guided the design, those with an alarm that stated 20 mHz or more fell from 37 to 3. On 80 new runs of one area, such warnings fell from 73 to 2, and false emergencies from 9 to none.
 
 **Cost.** A tone that truly leaps to a large size must first show that it is no ringdown. In 120 new runs its emergency always came, after a median of 16 to 18 s for 12 to 13 s, and at worst 18 s later. On other seeds the worst was 22 s.
 
-**What is left.** A warning of poor damping still takes the ringdown's size, as it should for a mode. A tone can be misread as one, which gave two of those three grids an unconfirmed advisory. The third stated a rough fit's 24 mHz.
-
-**Tests.** `test_je24_` in `tests/estimator/test_steady_tones.py`, and that in `tests/known/test_swings.py` for what is left.
+**Test.** `test_je24_` in `tests/known/test_swings.py`.

@@ -130,6 +130,7 @@ async def test_an_arrival_is_when_the_bytes_came_and_not_when_they_were_read():
     assert content == b"frame" and arrival_s < read_s - 0.1
 
 
-def test_je22_an_island_that_strays_within_40_mhz_is_confirmed_within_34_s():
-    (notice,) = splits((0.022 + 0.0004 * SINCE_S) * (SINCE_S >= 0), is_clock=False)[74]
-    assert notice.confirmed
+@pytest.mark.parametrize("seed", range(4))
+def test_yd1_clocks_that_go_wrong_over_22_s_are_not_confirmed(seed):
+    found = splits(0.038 * (SINCE_S / 22).clip(0, 1), is_clock=False, seed=seed)
+    assert not any(notice.confirmed for own in found.values() for notice in own)

@@ -5,7 +5,7 @@ import pytest
 from support.tones import ringdown_mhz, settling_mhz, switched_day, tone_mhz, words
 
 from bench.detection.bands import Day
-from swingwatch.estimator.model import GROWING, OSCILLATING, SUSTAINED
+from swingwatch.estimator.model import GROWING, SUSTAINED
 
 
 @pytest.mark.parametrize("seed", [0, 2, 3])
@@ -18,12 +18,6 @@ def test_je41_a_tone_that_a_healthy_mode_takes_up_is_sustained_and_not_growing(s
 )
 def test_a_tone_that_starts_and_keeps_rising_is_growing_within_16_s(size_mhz):
     assert any(own["kind"] == GROWING for end, own in words(tone_mhz(size_mhz)) if end <= 56)
-
-
-def test_je24_a_ringdown_is_not_counted_into_a_tones_warning_but_is_listed_beside_it():
-    said = [own for _, own in words(tone_mhz(lambda _: 12, 0) + ringdown_mhz(0.49, 8))]
-    assert max(own["mhz"] for own in said if own["kind"] != OSCILLATING) < 20
-    assert max(own["mhz"] for own in said if own["kind"] == OSCILLATING) > 40
 
 
 def test_a_tone_that_is_turned_up_warns_at_its_new_size_within_10_s():
@@ -51,3 +45,8 @@ def test_je35_a_swing_near_half_of_a_slow_sources_rate_has_its_whole_size():
 def test_je20_a_load_that_switches_at_random_is_no_sustained_swing(seed):
     day = switched_day(seed)
     assert not any(fit.swings["kind"].any() for _, fit in day.watch())
+
+
+def test_yd2_a_poorly_damped_ringdown_on_a_tone_warns_at_its_own_size():
+    said = words(tone_mhz(lambda _: 12, 0) + ringdown_mhz(0.49, 2.5))
+    assert {end for end, own in said if own["kind"] and own["mhz"] > 20} >= set(range(44, 54, 2))

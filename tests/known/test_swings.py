@@ -57,7 +57,7 @@ def test_je15_one_faulty_pmu_among_nine_areas_raises_no_emergency(tmp_path):
     assert not any(alarm.level == "emergency" for alarm in alarms_of(tmp_path, mhz))
 
 
-@xfail_always(reason="JE24: a tone that was last read as poorly damped takes the ringdown's size")
+@xfail_always(reason="JE24: a tone's standing warning takes the ringdown's size")
 def test_je24_a_ringdown_is_not_counted_into_the_warning_of_a_tone_that_sags():
     mhz = tone_mhz(lambda age_s: 16 - (age_s - 20).clip(0, 20) * 0.35, 0) + ringdown_mhz(0.49, 8)
     assert max(own["mhz"] for _, own in words(mhz) if own["kind"]) < 20

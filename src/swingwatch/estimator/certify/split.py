@@ -20,10 +20,10 @@ MAX_PARTS = 8
 # An island's change can match the grid's by chance, for some windows in a row. So each area has a
 # count, which rises by how far it clearly strays in a window, and falls by 1 if it follows.
 MOST_STRAYED, SURE_STRAYED = 15, 3
-# A clock that goes wrong, or is put right, strays too, for up to 5 windows in which both its
-# stretches are off. So within CLOCK_HZ the count rises only by 1, and it confirms from the first
+# A clock that goes wrong, or is put right, strays too, for the 6 windows that its step takes to
+# cross a stretch. So within CLOCK_HZ the count rises only by 1, and it confirms from the first
 # figure up. It then leaps to the second, so that a minute of following is needed to undo that.
-LONG_STRAYED, KEPT_STRAYED = 6, 39
+LONG_STRAYED, KEPT_STRAYED = 9, 39
 
 
 def _main_part(estimates: LocalEstimates) -> Flags:

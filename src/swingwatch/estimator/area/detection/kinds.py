@@ -6,7 +6,6 @@ from typing import NamedTuple
 import numpy as np
 from scipy.special import ndtri
 
-from swingwatch.estimator.area.detection.drowned import DrownedTones, has_outgrown
 from swingwatch.estimator.area.detection.envelope import SeenSwing
 from swingwatch.estimator.area.detection.habits import Habits
 from swingwatch.estimator.model import (
@@ -77,7 +76,7 @@ class Classifier:
 
     So a swing is a warning only if it is so far from well damped, in its own standard errors, that
     none of so many `areas` should see that by chance. The warning then stands while a disturbance
-    hides the swing's trend, unless the swing halves. A ringdown does not add to its size meanwhile.
+    hides the swing's trend, unless the swing halves.
 
     All areas share the chance swells of a loud mode, so their votes cannot weed those out. There,
     a warning needs more cycles to begin, and stands only as long as its own windows have earned.
@@ -86,7 +85,7 @@ class Classifier:
     def __init__(self, areas: int) -> None:
         self._warning_errors = -float(ndtri(FALSE_WARNING_CHANCE / areas))
         self._warnings: list[_Warning] = []
-        self._habits, self._drowned = Habits(), DrownedTones()
+        self._habits = Habits()
 
     def swings(self, end: int, seen_swings: list[SeenSwing], fit: LocalFit) -> Swings:
         """The gravest first, and of those the clearest."""
@@ -103,21 +102,15 @@ class Classifier:
                 judgement = None
             if any(_is_harmonic(swing, other) for other in seen_swings):
                 judgement = _HEALTHY
-            if judgement and judgement.kind == GROWING and self._levels_off(end, swing):
+            levels_off = swing.trend.is_settling and swing.kind is None
+            if judgement and judgement.kind == GROWING and levels_off:
                 judgement = judgement._replace(kind=SUSTAINED)
-            tone = earlier if earlier and earlier.judgement.kind >= SUSTAINED else None
-            if tone and judgement and _is_just_struck(swing, judgement, tone, fit):
-                judgement = None
             earned_s = _earned_s(end, swing, earlier)
             warning = _Warning(end, swing, judgement, earned_s) if judgement else earlier
-            warned = None
             if warning and warning.judgement.kind != OSCILLATING:
                 standing.append(warning)
-                warned = swing
-                if tone and is_rung and not judgement:
-                    warned = self._drowned.part_of(end, swing, tone.swing)
-                rows.append(_row(warned, warning.judgement))
-            if warned is not swing:
+                rows.append(_row(swing, warning.judgement))
+            else:
                 rows.append(_row(swing, _HEALTHY))
         if all(end >= warning.end for warning in self._warnings):  # and so is no revision
             self._warnings = standing
@@ -125,10 +118,6 @@ class Classifier:
         rows += [_row(each, _HEALTHY) for each in seen_swings if each.is_hidden]
         swings = np.array(rows, SWING)
         return swings[np.lexsort((swings["over_ambient"], swings["kind"]))[::-1]]
-
-    def _levels_off(self, end: int, swing: SeenSwing) -> bool:
-        may_be_tone = swing.trend.is_settling or self._drowned.is_returning(end, swing)
-        return may_be_tone and swing.kind is None
 
     def _earlier(self, end: int, swing: SeenSwing) -> _Warning | None:
         for warning in self._warnings:
@@ -190,13 +179,6 @@ def _earned_s(end: int, swing: SeenSwing, earlier: _Warning | None) -> float:
     if 100 * swing.trend.error_per_s < CLEAN_PCT * math.tau * swing.hz:
         return WARNING_MEMORY_S
     return earlier.earned_s + EARNED_S * (end > earlier.end) if earlier else 0
-
-
-def _is_just_struck(swing: SeenSwing, judgement: _Judgement, tone: _Warning, fit: LocalFit) -> bool:
-    """Whether its trend, which lags its size, has only begun to feel a disturbance."""
-    is_struck = swing.kind is None and fit.state == "disturbance_in_progress"
-    is_worse = judgement.kind > tone.judgement.kind or has_outgrown(swing, tone.swing)
-    return is_struck and judgement.kind >= SUSTAINED and is_worse
 
 
 def _is_too_young(

@@ -8,4 +8,6 @@
 
 **Fix.** A faster MW or Mvar is read on its own grid, and then filtered. If that grid is shifted by 2 ms or more from the frequency's, it is first interpolated at its own rate, since merely moving it would turn the power against the angle that finds a source.
 
-**Tests.** `test_xi7_xi8_` in `tests/phasor/test_round_trip.py`, and `test_xi8_` in `tests/phasor/test_table_phases.py`.
+**Still open.** A current that is faster than its station's frequency is thinned as before.
+
+**Tests.** The open part is in `tests/known/test_inputs_rarer.py`. `test_xi7_xi8_` in `tests/phasor/test_round_trip.py`, and `test_xi8_` in `tests/phasor/test_table_phases.py`.

@@ -6,8 +6,10 @@
 
 **Cause.** `_label` in `phasor/readers/comtrade_table.py` read the field only for angles and sequences.
 
-**Fix.** At a station that has any phase but A, the field is added to each phasor's name that lacks it. The rules for names then pair the phasors, and a warning names a current that has no voltage of its phase.
+**Fix.** At a station that has any phase but A, the field is added to each phasor's name that lacks it. [YE3](ye3-the-phase-field-parts-a-line.md) narrowed that. The rules for names then pair the phasors, and a warning names a current that has no voltage of its phase.
 
 **Cost.** Such a station's voltages have longer names in a map's `voltage` column. A current with no voltage of its phase is unwatched, as it is if its name gives the phase.
+
+**Still open.** Fields such as `L2`, `b` and `S` are ignored, as `tests/known/test_inputs_rarer.py` shows.
 
 **Test.** `test_ya3_*` in `tests/phasor/test_table_phases.py`.

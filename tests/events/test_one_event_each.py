@@ -185,3 +185,12 @@ def test_xe3_a_fault_that_a_forcing_has_outlasted_does_not_cut_its_dying_end_off
     records = windows(*[forcing(5, 0.575, 20)] * 40, *dying)
     records[10].reason = "disturbance_in_progress"
     assert [each.source_areas for each in find_events(records)] == [[5]]
+
+
+def test_ye1_a_swing_that_stays_steady_through_a_fault_is_one_event():
+    dying = [[notice("poorly_damped", 0.42, 28 * 0.9**n)] for n in range(6)]
+    records = windows(*[[notice("sustained", 0.42, 28)]] * 25, *dying, *calm(12))
+    records[14].reason = "disturbance_in_progress"
+    assert [(e.kind, e.end) for e in find_events(records)] == [
+        ("sustained", records[30].window.end)
+    ]

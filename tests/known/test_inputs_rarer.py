@@ -1,10 +1,12 @@
 """Open bugs in trios of currents, tables of several rates, and a pair's two reports."""
 
 import numpy as np
-from support.forms import EPOCH
+import pandas as pd
+from support.forms import EPOCH, T, comtrade, metered
 from support.known import xfail_always
 
 from swingwatch.estimator.model import SWING, are_told
+from swingwatch.offline.study import Options, Study
 from swingwatch.phasor.codec.configuration import (
     FLOAT_FREQUENCY,
     FLOAT_PHASORS,
@@ -15,6 +17,7 @@ from swingwatch.phasor.codec.configuration import (
 from swingwatch.phasor.codec.data import Layout
 from swingwatch.phasor.codec.trios import settled_by
 from swingwatch.protocol.heard import NOTABLY_LARGER
+from tests.phasor.test_table_phases import FREQUENCY, TURNS, mw_in, phasor
 
 
 @xfail_always(reason="XI5: unclear angles leave it to the names, which say phases")
@@ -32,3 +35,25 @@ def test_xi9_a_starting_standbys_rough_reading_is_an_echo():
     starting["hz"], starting["width_hz"], starting["mw"] = 0.66, 0.3, 46
     whole["hz"], whole["width_hz"], whole["mw"] = 0.7, 0.05, 40
     assert are_told(starting, whole, NOTABLY_LARGER)
+
+
+@xfail_always(reason="XI8: a faster current is thinned with no filter")
+def test_xi8_a_faster_current_gains_no_slow_swing(tmp_path):
+    ash = metered(0)
+    ash["im"] = 800 + 100 * np.sin(2 * np.pi * 9.7 * T)
+    tags = {"f": "F", "vm": "VM (V)", "va": "VA (deg)", "im": "IM (A)", "ia": "IA (deg)"}
+    parts = (
+        pd.DataFrame({"time": EPOCH + T, "tag": f"Ash {tag}", "value": ash[key]})[
+            :: 1 if "i" in key else 3
+        ]
+        for key, tag in tags.items()
+    )
+    pd.concat(parts).sort_values("time").to_csv(path := tmp_path / "a.csv", index=False)
+    (found,) = Study([path], Options()).recording.terminals(0, EPOCH + 10, EPOCH + 30).mw
+    assert 2 * abs(np.mean((found - found.mean()) * np.exp(2j * np.pi * 0.3 * T[:600]))) < 5
+
+
+@xfail_always(reason="YA3: only A, B, C and their pairs are known as phases")
+def test_ya3_a_current_of_l2_does_not_go_with_a_voltage_of_l1(tmp_path):
+    channels = [FREQUENCY, *phasor("Voltage", 1, "L1"), *phasor("Current", 300 * TURNS[1], "L2")]
+    assert mw_in(comtrade(tmp_path / "a.cfg", channels)) in ([], [300])

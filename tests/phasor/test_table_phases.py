@@ -110,3 +110,23 @@ def test_ya4_mvar_in_more_rows_than_its_mw_gains_no_slow_swing():
     (found,) = Study([columns], Options()).recording.terminals(0, 10, 30).mvar
     waves = np.exp(2j * np.pi * np.outer([0.7, 9.3], T[:600]))
     assert 2 * abs(np.mean((found - 50) * waves, axis=1)) == pytest.approx([0, 15], abs=1)
+
+
+def test_ye2_a_line_whose_namesakes_are_switched_off_is_read(tmp_path):
+    currents = zip(
+        ("Line A Current", "Line B Current", "Line C Current"), (0.1, 200 + 200j, 0.1), strict=True
+    )
+    assert 200 in mw_in(table(tmp_path, *currents))
+
+
+@pytest.mark.parametrize(("marks", "fields"), [("ABC", "ABC"), ("RYB", "RYB"), ("123", "ABC")])
+def test_ye3_phases_that_their_names_tell_apart_stay_one_line(tmp_path, marks, fields):
+    phases = zip(marks, TURNS, fields, strict=True)
+    currents = (phasor(f"Current {mark}", 300 * turn, field) for mark, turn, field in phases)
+    channels = [FREQUENCY, *phasor("Voltage", 1, "A"), *(half for own in currents for half in own)]
+    assert mw_in(comtrade(tmp_path / "a.cfg", channels)) == [300]
+
+
+def test_ye4_lightly_loaded_numbered_phases_are_one_line(tmp_path):
+    currents = ((f"Current {n + 1}", 2 * turn) for n, turn in enumerate(TURNS))
+    assert mw_in(table(tmp_path, *currents)) == [2]

@@ -7,7 +7,15 @@ import msgspec
 from msgspec import Struct
 
 from swingwatch.arrays import STEP_S, WINDOW_S
-from swingwatch.events.event import Event, Naming, Tally, Totals, present_size, uncertainty
+from swingwatch.events.event import (
+    LEVEL_FACTOR,
+    Event,
+    Naming,
+    Tally,
+    Totals,
+    present_size,
+    uncertainty,
+)
 from swingwatch.events.sightings import GRAVITY, Sighting, same_place
 from swingwatch.record import Series
 from swingwatch.swing import same_swing
@@ -244,7 +252,14 @@ class Swing(Struct, kw_only=True, eq=False):
 
     def _may_be_struck(self, disturbed_at: int) -> bool:
         is_own = self.confirmed and self.series == "window" and self.start < disturbed_at
-        return is_own and self.totals.steady_at <= disturbed_at + OUTLASTS_S
+        has_outlasted = self.totals.steady_at > disturbed_at + OUTLASTS_S
+        return is_own and not has_outlasted and not self._is_untouched(disturbed_at)
+
+    def _is_untouched(self, disturbed_at: int) -> bool:
+        """Whether it stayed steady after the fault, and no larger than it was."""
+        before = self._largest(disturbed_at - WINDOW_S, disturbed_at)
+        has_grown = self._largest(disturbed_at, self.last) > LEVEL_FACTOR * before
+        return self.totals.steady_at > disturbed_at + WINDOW_S // 2 and not has_grown
 
     def named_from(self) -> int | None:
         """The first window to name its source, if it had been far larger before then."""

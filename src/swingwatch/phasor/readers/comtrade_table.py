@@ -182,23 +182,33 @@ def _labels(channels: list[Any]) -> list[Label]:
         if channel.ccbm in stations and parent_of(own.station, named) not in named:
             station = channel.ccbm + f" {own.station}" * (own.quantity != "frequency")
             labels[at] = replace(own, station=station, phasor=f"{channel.ccbm} {own.phasor}")
-    return _with_phases(labels, channels)
+    return _with_phases(labels, channels, named)
 
 
-def _with_phases(labels: list[Label], channels: list[Any]) -> list[Label]:
+def _with_phases(labels: list[Label], channels: list[Any], named: set[str]) -> list[Label]:
     """A phasor's name gets the phase from its field, where that matters and the name lacks it."""
     fields = (re.fullmatch(r"(AB|BC|CA|[ABC])N?[ma]?", each.ph.strip()) for each in channels)
     phases = [
         field[1] if field and own.quantity in ("voltage", "current", *ANGLES) else ""
         for field, own in zip(fields, labels, strict=True)
     ]
-    turned = {own.station for own, phase in zip(labels, phases, strict=True) if phase not in "A"}
+    stations: dict[str, set[tuple[str, str]]] = defaultdict(set)
+    for own, phase in zip(labels, phases, strict=True):
+        if own.quantity in ("voltage", "current"):
+            stations[parent_of(own.station, named)].add((own.phasor, phase))
+    turned = {station for station, own in stations.items() if _needs_phases(own)}
     return [
         replace(own, phasor=f"{own.phasor} phase {phase}", stem=f"{own.stem} {phase}")
-        if phase and own.station in turned and not says_phase(own.name)
+        if phase and parent_of(own.station, named) in turned and not says_phase(own.name)
         else own
         for own, phase in zip(labels, phases, strict=True)
     ]
+
+
+def _needs_phases(phasors: set[tuple[str, str]]) -> bool:
+    """From each one's name and phase. Names that all differ have marks of their own, as IR has."""
+    names, phases = (set(each) for each in zip(*phasors, strict=True))
+    return "" not in phases and len(phases) > 1 and len(names) < max(len(phasors), 3)
 
 
 def _label(channel: Any) -> Label:

@@ -12,7 +12,15 @@ import numpy as np
 from swingwatch.arrays import Complexes
 from swingwatch.phasor.codec.components import Line, place_of, wire
 from swingwatch.phasor.codec.configuration import Component, Phasor
-from swingwatch.phasor.codec.trios import LINES, PHASES, commonest, verdicts_on, weights_of
+from swingwatch.phasor.codec.trios import (
+    LINES,
+    PHASES,
+    UNBALANCE,
+    UNKNOWN,
+    commonest,
+    verdicts_on,
+    weights_of,
+)
 from swingwatch.phasor.codec.voltages import INDUCED_V, RATED_SHARE
 from swingwatch.phasor.names import numbered
 from swingwatch.phasor.readers.labels import kind_named, parent_of
@@ -296,12 +304,16 @@ def _by_angles(voltages: list[Pair], currents: list[Pair]) -> dict[Pair, Compone
         turned = [bus for bus in voltages if found.get(bus) in _PHASES][:3] * is_numbered
         pairs = [*trio, next(filter(all, voltages), Pair()), *(turned or [Pair()] * 3)]
         phasors = np.array([_early(pair, trio[0].first) for pair in pairs])
-        if trio[0] in voltages:
-            total = np.abs(np.exp(1j * np.angle(phasors[:3])).sum(0))
-            verdict = PHASES if np.mean(total < 0.6) > np.mean(total >= 0.6) else LINES
-        else:
+        verdict = UNKNOWN
+        if trio[0] in currents:
             verdicts = verdicts_on(phasors, np.array(is_numbered))
-            verdict = int(commonest(verdicts, weights_of(phasors))) or LINES * is_numbered
+            verdict = int(commonest(verdicts, weights_of(phasors)))
+        if verdict == UNKNOWN:  # a stream could wait for a clearer moment
+            total = np.abs(np.exp(1j * np.angle(phasors[:3])).sum(0))
+            sizes = [pair.first.level for pair in trio]
+            is_even = len(voltages) > 2 or max(sizes) <= UNBALANCE * min(sizes)
+            are_turned = np.mean(total < 0.6) > np.mean(total >= 0.6)
+            verdict = (PHASES if is_even else LINES * is_numbered) if are_turned else LINES
         if verdict == PHASES:
             found |= zip(trio, _PHASES, strict=True)
         elif verdict == LINES and seem_phases:

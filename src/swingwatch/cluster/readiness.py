@@ -96,6 +96,7 @@ async def wait_until_restartable(
         problems = (
             _outdated(context.config, versions, not_yet or ())
             or await wait_until_healthy(known, 0, not_yet=not_yet or ())
+            or (not_yet is not None and _untold(known.config, versions, not_yet))
             or _unready(await _own_areas(known), without)
         )
         if not problems or time.monotonic() > give_up_s:
@@ -116,6 +117,14 @@ def _outdated(config: ClusterConfig, versions: dict[str, int], not_yet: Collecti
                 f"{node.name} lacks version {config.version}: `status` on {node.machine} says why"
             )
     return ""
+
+
+def _untold(config: ClusterConfig, versions: dict[str, int], not_yet: Collection[str]) -> str:
+    """A machine may have come up, on its old bundle, only after it was asked for its version."""
+    told = {node.machine for node in config.nodes if node.name in versions}
+    due = {node.machine for node in config.with_role("coordinator", "ledger", "store", "gateway")}
+    silent = due - told - set(not_yet)
+    return f"no node on {min(silent)} has told its version of the settings" if silent else ""
 
 
 def _known_to_all(context: NodeContext, oldest_version: int) -> NodeContext:

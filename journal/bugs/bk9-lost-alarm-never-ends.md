@@ -11,3 +11,5 @@
 **What cannot be fixed.** With no gateway's disk left, nothing has the alarm's id. The manual tells the operator to clear it at the receiver. The copy can also lack the last moments before a machine died.
 
 **Tests.** `test_bk9_*` in `tests/gateway/test_shared_alarms.py`, and for the rest in `tests/known/test_alarms_in_outages.py`.
+
+**The first case still shows,** as the model that tested the fix found (YL2). The manual's restore moves every machine's `data` away, and with it the gateway's copy of the log that the fix needs.

@@ -1,5 +1,9 @@
 # Dating an ambient figure
 
+**The date below was built and then undone, and the wider interval was kept.** Commit 12c75a4b has the date's code. A model that had not written it scored what gateways show as current against the truth at the samples' end.
+After 28 falls, 144 figures were over 5% for a true 1.5%, with the new date or without. So it had only moved the time by which they were scored. It also [caused three bugs](bugs/ym1-early-ambient-dates.md).
+The shares below that hold or mislead were scored at those early dates, and so flatter the monitor while a damping changes.
+
 **Problem.** With [the wary chain](ambient-wary-figures.md), an old figure was still dated after one sudden fall in three, and one interval in six lay over a sliding mode. No figure can be right for the end of its samples.
 
 **The date.** Each pair sums its log likelihoods back from the newest piece: its vote's, over that of a damping 2.5 times less or more, and of a move of 0.05 Hz. The date is where all those sums stay over 3.

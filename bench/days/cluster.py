@@ -66,11 +66,11 @@ def _lie(day: Day, fit: LocalFit, end: int) -> LocalFit:
     if not len(modes := fit.modes.copy()):
         return fit
     outlooks = decode_outlooks([fit.outlooks], len(modes))[0].copy()
-    told = outlooks[["low_pct", "high_pct", "fall_margin", "was_pct", "wary_pcts", "unproven"]]
+    told = outlooks[["low_pct", "high_pct", "fall_margin", "was_pct", "wary_pcts"]]
     if not day.fakes:
         modes[:, DAMPING_PCT] += 5
-        told[:] = 0, 0, -50, 0, 0, 0
+        told[:] = 0, 0, -50, 0, 0
     elif end % 1500 > 900:
         modes[:, [DAMPING_PCT, ERROR_PCT, SPAN_H]] = 1, 0.1, 0.05
-        told[:] = 0.8, 1.2, 50, 10, 0.1, 0
+        told[:] = 0.8, 1.2, 50, 10, 0.1
     return replace(fit, modes=modes, outlooks=encode_outlooks(outlooks))

@@ -7,9 +7,11 @@
 **Cause.** The figure stood until there was nearly enough evidence for a warning. A mode also shows its fall only as load noise builds it up, which takes longer the slower it is.
 
 **Fix.** The figure now gives way to [a second, wary chain](../ambient-wary-figures.md). On the first 8 grids, the last old figure is dated at most 18 s after the fall, where it was 72 s. One of 12 other grids still had 98 s.
-Dating it one piece earlier was not enough. It is now [dated where later samples bear it out](../ambient-dates.md), which bounds the chance of a date after the fall.
-It stays open for the delay. The old figure is still served with its earlier date, so it is not right for the end of its samples, as 0.7.0 promised. [No estimator can be](../ambient-wary-figures.md#what-no-estimator-can-do), but ours is about 40 s behind that bound.
-The odds for a warning are as they were, so the case's grid with 0.17 Hz still has no alarm in time. [Lower odds give false warnings](../ambient-false-rate.md), and even an ideal test needs 75 s in the median.
+A figure is now also dated one piece before its samples end. On 60 further falls, old figures dated after the fall went from 93 to 56.
+It stays open in part, [about 40 s behind a bound](../ambient-wary-figures.md#what-no-estimator-can-do) that no estimator can pass. The odds for a warning are as they were, so the case's grid with 0.17 Hz still fails for want of an alarm.
+[Lower odds give false warnings](../ambient-false-rate.md), and even an ideal test needs 75 s in the median.
+
+**Tried, and undone:** [an earlier date](../ambient-dates.md), which left what operators see as it was.
 
 **Test.** `test_je4_*` in `tests/estimator/test_ambient_present.py`, and for the rest in `tests/known/test_ambient.py`.
 

@@ -8,9 +8,9 @@
 
 **Fix.** The interval's low end and the standard error now come from [a second, wary chain](../ambient-wary-figures.md) too. The first case passes. On 24 new grids, such figures fell from 106 to 13, and no interval lay over 5% after a minute under 3%.
 With [the second design](../ambient-wary-figures.md#the-second-design), 120 further slides had 8 such figures on 3 grids, where the first design had 112 on 24. Most of that gain is a larger stated error.
-That still left one interval in six over the truth during a slide.
-Now [each figure is dated where later samples bear it out, and every low end allows for a slide](../ambient-dates.md). That page has the figures on new seeds.
+[Every low end now allows for a slide](../ambient-dates.md). In a tester's 28 slides, that took the intervals over the truth at the samples' end from 154 of 484 to 71.
+It stays open in part, for that one in seven. [No estimator with narrow intervals can avoid that](../ambient-wary-figures.md#what-no-estimator-can-do), but an ideal one would miss a fifth to two thirds as often.
 
-**Test.** `test_je42_*` in `tests/estimator/test_ambient_present.py`.
+**Test.** `test_je42_*` in `tests/estimator/test_ambient_present.py`, and for the rest in `tests/known/test_ambient.py`.
 
-**Cost.** Few intervals are narrow, and a figure's date is a minute or more before its samples end.
+**Cost.** Intervals are much wider. Of a steady mode at 7%, 134 of 1,056 lie wholly over 5%, where 622 did. The design's page has what was tried.

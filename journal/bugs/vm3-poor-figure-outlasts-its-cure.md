@@ -7,8 +7,7 @@
 **Cause.** Only the wary chain hears of a blow, and it could only lower an interval.
 
 **Fix.** After a blow, a poor vote keeps its date from before it, while the wary chain gives a cure a chance of 5%. That chain can also raise an interval's top.
-On 20 new grids, misdated figures fell from 223 on 18 grids to 15 on 4. [Each figure's date now needs later samples to bear it out](../ambient-dates.md), which also covers a cure with no disturbance.
-It stays open in part, by one second on the test's grid: a cured mode that swells by chance just afterwards bears the old figure out.
+On 20 new grids, misdated figures fell from 223 on 18 grids to 15 on 4. It stays open in part: a cured mode that swells by chance just afterwards bears the old figure out.
 
 **Test.** `test_vm3_*` in `tests/estimator/test_ambient_present.py`, and for the rest in `tests/known/test_ambient.py`.
 

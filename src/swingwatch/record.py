@@ -49,7 +49,6 @@ class Mode(Struct, kw_only=True):
     witnesses: int
     span_s: int | None = None  # ambient: the latest seconds that this reading covers
     describes_until: float | None = None  # the figure says nothing of any later time
-    sampled_until: float | None = None  # ambient: the end of the later samples that bear it out
     source_areas: list[int] = []  # likeliest first
     source: Source | None = None
     # Two bytes for each area in ascending order: amplitude (0 unseen, 255 the largest), and
@@ -74,7 +73,6 @@ class Withheld(Struct, kw_only=True):
     source: Source | None = None
     # These are for the ambient series, and mean what they do in a Mode.
     describes_until: float | None = None
-    sampled_until: float | None = None
     shape: bytes = b""
     side_confidence: bytes = b""
     fell_from_pct: float | None = None

@@ -193,12 +193,6 @@ def test_a_steady_swing_does_not_take_back_a_modes_own_warning(warning):
     assert now.warns and now.damping_range_pct == warning.damping_range_pct
 
 
-def test_an_ambient_answer_is_as_old_as_its_samples_and_keeps_its_earlier_date():
-    dated = replace(CALM, describes_until=NOW - 120, sampled_until=NOW - 12)
-    now = answer(ambient(NOW - 4, dated))
-    assert (now.describes_until, now.age_s, now.lag_s) == (NOW - 120, 12, 1812)
-
-
 def test_a_poor_ringdown_is_not_lost_in_what_an_ambient_interval_allows_for_a_slide():
     wide = replace(CALM, damping_interval_pct=(4.2, 11))
     assert answer(record(NOW - 200, mode(damping=4)), ambient(NOW - 4, wide)).warns

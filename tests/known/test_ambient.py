@@ -22,11 +22,11 @@ def test_dy6_a_healthy_slow_mode_does_not_warn(monkeypatch):
 
 
 @xfail_mostly(reason="JE4: a sudden fall on a quiet grid shows only after some time")
-def test_je4_a_figure_is_right_for_the_end_of_its_samples():
+def test_je4_no_old_figure_is_dated_after_a_sudden_fall():
     for seed in range(12):
         for record in records(traces(seed, np.where(TIMES_S < 900, 10, 1.5)), 880, 1000):
             for mode in (each for each in record.modes if abs(each.frequency_hz - 0.5) < 0.03):
-                assert mode.damping_pct < 5 or mode.sampled_until <= 900
+                assert mode.damping_pct < 5 or mode.describes_until <= 900
 
 
 @xfail_mostly(reason="JE47: two close, poorly damped modes can raise no ambient alarm")
@@ -68,3 +68,13 @@ def test_je19_a_tone_that_comes_and_goes_does_not_make_a_mode_read_as_poor():
     for seed in range(4):
         for record in records(traces(seed, 7, force), 600, 720):
             assert all(m.damping_pct > 5 for m in record.modes if abs(m.frequency_hz - 0.5) < 0.03)
+
+
+@xfail_mostly(reason="JE42: a sinking mode that stays small by chance can read as too safe")
+def test_je42_no_figure_of_a_sinking_mode_is_three_errors_too_safe():
+    pct = np.interp(TIMES_S, (550, 850), (10, 1.5))
+    for seed in range(24):
+        for record in records(traces(seed, pct), 640, 900):
+            for mode in (each for each in record.modes if abs(each.frequency_hz - 0.5) < 0.03):
+                true_pct = np.interp(mode.describes_until, TIMES_S, pct)
+                assert mode.damping_pct < true_pct + 3 * mode.standard_error_pct

@@ -1,7 +1,7 @@
 """What an ambient report says of each vote beyond the columns that windows have too.
 
 It follows the report's fixed part, in place of the flows, which release 0.6.0 then reads as none.
-The fields that release 0.7.0 lacks come last, where it reads them into a slot that has no vote.
+The votes' `wary_pcts` come last, where release 0.7.0 reads them into a slot that has no vote.
 """
 
 import numpy as np
@@ -22,12 +22,7 @@ _FIRST = np.dtype(
         ("phases", "u1", (PHASES,)),
     ]
 )
-_LAST = np.dtype(
-    [
-        ("wary_pcts", "<f2", (2,)),  # the wary chain's low end and median, or else 0
-        ("unproven", "u1"),  # the pieces up to `piece` in which the damping may have changed unseen
-    ]
-)
+_LAST = np.dtype([("wary_pcts", "<f2", (2,))])  # the wary chain's low end and median, or else 0
 OUTLOOK = np.dtype(_FIRST.descr + _LAST.descr)
 Outlooks = NDArray[np.void]
 

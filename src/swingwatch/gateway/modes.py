@@ -39,7 +39,7 @@ class Answer(Struct, kw_only=True):
     warns: bool  # the mode has fallen, may be poorly damped, or is certified under its alert limit
     amplitude_mhz: float | None
     describes_until: float
-    age_s: float  # since the newest sample behind it
+    age_s: float  # since then
     lag_s: float  # the mean age of its samples
     shape: bytes
     side_confidence: bytes
@@ -191,7 +191,6 @@ def _answer(
 ) -> Answer:
     window, entry, excluded = reading
     until_s = entry.describes_until or window.end
-    sampled_s = entry.sampled_until or until_s
     pct: float | None
     if isinstance(entry, Mode):
         pct, range_pct, reason = entry.damping_pct, entry.damping_interval_pct, None
@@ -210,8 +209,8 @@ def _answer(
         warns=warns or entry.fell_from_pct is not None,
         amplitude_mhz=entry.amplitude_mhz,
         describes_until=until_s,
-        age_s=round(now_s - sampled_s, 1),
-        lag_s=round(now_s - sampled_s + (entry.span_s or sampled_s - window.start) / 2),
+        age_s=round(now_s - until_s, 1),
+        lag_s=round(now_s - until_s + (entry.span_s or until_s - window.start) / 2),
         shape=entry.shape,
         side_confidence=entry.side_confidence,
         excluded=excluded,

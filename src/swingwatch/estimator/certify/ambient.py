@@ -65,10 +65,8 @@ def survey_ambient(estimates: LocalEstimates, hostile_areas: int, tails: list[by
         _allowing_for_change(c, outlooks_of(c.peak), hostile, enough)
         for c in _with_listing(candidates, enough)
     ]
-    for each in (c for c in candidates if c.is_listed):
-        own, fields = outlooks_of(each.peak), each.ambient_fields
-        fields |= _dates(each, own, hostile)
-        fields |= ambient_shape(each.peak, own, len(estimates.valid), hostile)
+    for peak, fields in ((c.peak, c.ambient_fields) for c in candidates if c.is_listed):
+        fields |= ambient_shape(peak, outlooks_of(peak), len(estimates.valid), hostile)
     return Survey(
         poll=poll,
         candidates=candidates,
@@ -146,23 +144,6 @@ def _allowing_for_change(
     )
 
 
-def _dates(candidate: Candidate, outlooks: Outlooks, hostile: int) -> dict[str, float]:
-    """When the samples end, and until when most pairs bear the reading out."""
-    # A liar cannot postdate its reader's vote, so most of the dates are honest.
-    liars = hostile // VOTES_A_LIAR
-    piece = -backed_median(-outlooks["piece"].astype(float), liars)
-    if not piece:
-        return {}
-    given = outlooks["unproven"][outlooks["unproven"] > 0].astype(float)
-    # If nothing bears it out, a mean speaks for the middle of its span.
-    most = min(tuning.DATING_PIECES, (candidate.span_s or 0) // (2 * PIECE_S))
-    unproven = min(int(np.fmax(-backed_median(-given, liars), 1)), most)
-    if candidate.objection == "changing" and candidate.peak.median_pct >= WELL_DAMPED_PCT:
-        unproven = 0  # its range reaches from the old damping to a fallen one
-    end_s = (piece + 1) * PIECE_S
-    return {"sampled_until": end_s, "describes_until": end_s - unproven * PIECE_S}
-
-
 def _examine(
     poll: Poll, peak: Peak, outlooks: Outlooks, estimates: LocalEstimates, hostile: int
 ) -> Candidate:
@@ -196,6 +177,10 @@ def _examine(
     fields: dict[str, Any] = {}
     if has_fallen:
         fields["fell_from_pct"] = round(float(np.median(was_pct[was_pct > 0])), 1)
+    # A liar cannot postdate its reader's vote, so most of the dates are honest.
+    if piece := -backed_median(-outlooks["piece"].astype(float), hostile // VOTES_A_LIAR):
+        # A fall takes a piece to show, so only a warning can speak for the newest.
+        fields["describes_until"] = (piece + bool(has_fallen or is_poor)) * PIECE_S
     return Candidate(
         peak=peak,
         certificate=certificate,

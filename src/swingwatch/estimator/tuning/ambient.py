@@ -64,9 +64,6 @@ HINT_FACTORS, MOST_MARGIN = (3.5, 2.0), 0.9
 # Beyond this drop to its low end, a figure may not pass for safe. Every margin has this share.
 MOST_DROP, DROP_SHARE = 1.2, 0.7
 CURED_PCT, CURED_CHANCE = 7.0, 0.05  # from which a disturbance may have cured a poor mode
-# A vote is dated where the samples since favour it by this log likelihood over a damping so many
-# times less or more, and over such a move. Either gets past that less than once in exp(3) times.
-DATING_GAIN, DATING_FACTOR, DATING_HZ, DATING_PIECES = 3.0, 2.5, 0.05, 24
 
 # A fall against its rivals. journal/ambient-rivals.md has the trials.
 FRESH_S = 150.0  # the latest seconds, which a model leaves to the tracker

@@ -30,7 +30,7 @@ from swingwatch.estimator.model import LocalFit, State
 from swingwatch.estimator.outlooks import encode_outlooks
 from swingwatch.estimator.report import in_range
 from swingwatch.estimator.tuning import ambient as tuning
-from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT
+from swingwatch.swing import WELL_DAMPED_PCT
 
 SHARES, WARY_SHARES = (0.025, 0.25, 0.5, 0.75, 0.975), (0.025, 0.5)
 LEAD_TICKS = 4 * PIECE_TICKS  # over which the level of the load noise is found
@@ -114,10 +114,8 @@ def _tracked(baseline: Baseline, traces: Floats, newest: int) -> AmbientFit | No
         news = slice(-count - LEAD_TICKS, None)
         is_stale |= bool(baseline.tones) or not is_white(errors[:, news], weights[news])
     cleaned = cache(lambda: whitened(recent, predictor.whitening))
-    unheard = _unheard_pieces(belief, wary, struck_pieces(recent, errors, weights), weights)
-    local = _votes(
-        baseline, belief, wary, lambda *of: weigh(recent[0], *cleaned(), *of), newest, unheard
-    )
+    heard = newest - _unheard_pieces(belief, wary, struck_pieces(recent, errors, weights), weights)
+    local = _votes(baseline, belief, wary, lambda *of: weigh(recent[0], *cleaned(), *of), heard)
     return AmbientFit(local, traces.shape[1] / TICK_HZ, baseline, bool(is_stale))
 
 
@@ -151,24 +149,11 @@ def _unheard_pieces(belief: Belief, wary: Belief, is_struck: Flags, weights: Flo
     return np.asarray(np.maximum(in_gap, since_blow * may_be_cured))
 
 
-def _unproven_pieces(baseline: Baseline, belief: Belief, mode: int, vote: Reading) -> int:
-    """A further fall from under the lowest limit takes very long to rule out, and is no news."""
-    powers = np.array([0, 1] if vote.pct < POORLY_DAMPED_PCT else [0, 1, -1])
-    pcts = vote.pct / np.exp(baseline.offsets[mode]) * tuning.DATING_FACTOR**powers
-    return belief.unproven_pieces(mode, baseline.predictor.decays[mode], pcts, vote.span_s)
-
-
 def _votes(
-    baseline: Baseline,
-    belief: Belief,
-    wary: Belief,
-    weighed: Callable[..., Gains],
-    newest: int,
-    unheard: Ints,
+    baseline: Baseline, belief: Belief, wary: Belief, weighed: Callable[..., Gains], newest: Ints
 ) -> LocalFit:
     outlooks, tones, readings = baseline.outlooks.copy(), list(baseline.tones), {}
-    outlooks["piece"] = (newest - unheard) % (1 << 32)
-    ages_s, shifts_hz = belief.ages_s, belief.shifts_hz
+    outlooks["piece"], ages_s, shifts_hz = newest % (1 << 32), belief.ages_s, belief.shifts_hz
     warily = wary.blurred(np.full(len(outlooks), tuning.LEAST_SPREAD), baseline.offsets)
     outlooks["wary_pcts"] = [quantiles_pct(each, WARY_SHARES) for each in warily]
     for mode, chances in enumerate(belief.blurred(baseline.spreads, baseline.offsets)):
@@ -211,8 +196,6 @@ def _votes(
             amplitude_mhz=whole.amplitude_mhz * (whole.pct / pct) ** 0.5,
             span_s=ages_s[mode] if is_changed else whole.span_s,
         )
-        unproven = _unproven_pieces(baseline, belief, mode, readings[mode])
-        outlook["unproven"] = max(unproven - unheard[mode], 1)
     is_kept = in_range(votes := as_votes(list(readings.values())))
     return LocalFit(
         "too_uncertain",

@@ -82,7 +82,6 @@ class Belief:
     ages: Floats  # [mode, state]: the seconds since the last change, times the state's chance
     shifts: Floats  # [mode, 2]: of the decay and the frequency, as the regression sees them
     shift_variances: Floats  # [mode]: of the frequency's
-    latest: Floats  # [piece from the newest, mode, decay or frequency, pull or weight]
     span_s: int = 0
     has_switched: bool = False
 
@@ -91,8 +90,7 @@ class Belief:
         """Every damping is as likely, since the model's reading has had its prior already."""
         chances = np.tile(np.repeat([1 / len(PCTS), 0], len(PCTS)), (modes, 1))
         zeros = np.zeros((modes, 2))
-        variances = np.full(modes, tuning.FIRST_SHIFT**2)
-        return cls(chain, chances, 0 * chances, zeros, variances, np.zeros((0, modes, 2, 2)))
+        return cls(chain, chances, 0 * chances, zeros, np.full(modes, tuning.FIRST_SHIFT**2))
 
     def switched(self, modes: Flags, has_lasted: bool) -> "Belief":
         """Those modes' frequencies seem to have jumped, and so their dampings may have.
@@ -129,27 +127,7 @@ class Belief:
         steps = PIECE_S, tuning.FLUKE, tuning.SHIFT_A_PIECE**2
         native.forward(pieces, decays, *self.chain, fresh_s, *steps, masses, shifts)
         moves, variances = shifts[:-modes].reshape(-1, 2), shifts[-modes:]
-        rows = pieces[::-1][: tuning.DATING_PIECES, 1:]
-        weights = rows[..., 1:].diagonal(0, 1, 2)
-        pulls = rows[..., 0] - rows[..., 1:] @ moves.ravel() + weights * moves.ravel()
-        newest = np.dstack([pulls, weights]).reshape(-1, modes, 2, 2)
-        latest = np.concatenate([newest, self.latest])[: tuning.DATING_PIECES]
-        state = masses[0], masses[1], moves, variances, latest
-        return Belief(self.chain, *state, span_s, self.has_switched)
-
-    def unproven_pieces(self, mode: int, decays: Floats, pcts: Floats, span_s: float) -> int:
-        """How many of the newest pieces it takes to bear out the first damping against the others,
-        and the frequency against a move either way.
-
-        A change shows only in the samples after it, so no figure is sure of its newest ones.
-        """
-        latest = self.latest[: int(span_s // PIECE_S), mode]
-        levels = LOGS[:-1].searchsorted(np.log(pcts) - LOG_STEP / 2)
-        turns = self.shifts[mode, 1] + 2 * np.pi * tuning.DATING_HZ * np.array([0, -1, 1])
-        both = _gains(latest[:, 0], decays)[:, levels], _gains(latest[:, 1], turns)
-        leads = np.hstack([gains[:, :1] - gains[:, 1:] for gains in both]).cumsum(0)
-        doubted = np.flatnonzero(leads.min(1) < tuning.DATING_GAIN)
-        return int(doubted.max(initial=-1)) + 2
+        return Belief(self.chain, masses[0], masses[1], moves, variances, span_s, self.has_switched)
 
     @property
     def ages_s(self) -> Floats:
@@ -184,12 +162,6 @@ class Belief:
         blurs = np.exp(-0.5 * ((apart - offsets[:, None]) / spreads[:, None]) ** 2)
         blurred = [np.convolve(*pair, "valid") for pair in zip(blurs, chances, strict=True)]
         return _normalised(np.array(blurred) + 1e-20)
-
-
-def _gains(pieces: Floats, shifts: Floats) -> Floats:
-    """[piece, shift]: the log likelihoods, by each piece's pull and weight."""
-    gains = shifts * (pieces[:, :1] - pieces[:, 1:] * shifts / 2)
-    return np.asarray(np.log(np.exp(gains - gains.max(1, keepdims=True)) + tuning.FLUKE))
 
 
 def quantiles_pct(chances: Floats, shares: tuple[float, ...]) -> Floats:

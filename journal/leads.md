@@ -117,12 +117,22 @@ Seven plans ran at 40 areas, with the seeds 9501 to 9509. No record or acknowled
 - Ambient records were at times 10 s apart, and not 8.
 - A table's OPC UA `StatusCode` column is not used, so its bad samples gave false swings.
 
+## From the testers of the third batch of fixes
+
+Each was seen once, or only read.
+
+- A table's MW of a row a second, beside faster frequencies, gives no power for finding a source, where 0.7.0 interpolated it.
+- An alert's frequency wandered during an outage of the ledger, and an emergency rose beside it. When records returned, the emergency lapsed and rose again as late.
+- After a restore with `--held-only`, `joined_flows` may replace a period's mean with that of its held part.
+- On 3 of 10 healthy grids with a burst, liars gave a passing confirmed alarm that the honest areas alone did not.
+
 ## Verdicts on the arguments that no fix is possible
 
 Each was judged by a model that had not written it.
 
 | Verdict | Bugs |
 |---|---|
-| Agreed | AD30, AD58, JS18, and JS7 for any automatic rule |
-| Agreed in part | AD54 (a ledger could vouch for a disk), AD59 (a restart of the process is a choice), CL6 (a revision could withdraw), JS5, JS6 (only after a reboot), JS11 (an optional hash would help), FC3, PR3 (`founded/` could tell) |
-| The bound is right, but does not excuse what is left | JE1, JE4, JE42 |
+| Agreed | AD30, AD58, JS18, JS7 for any automatic rule, JS24, AL30, ES63, JE15 and JE29 |
+| Agreed in part | AD54 (a ledger could vouch for a disk), AD59 (a restart of the process is a choice), CL6 (a revision could withdraw), JS5, JS6 (only after a reboot), JS11 (an optional hash would help), FC3, PR3 (`founded/` could tell), SG2 (a list of unmetered lines could), VX3 (only for like circuits), VS2 (its bound omits a sudden start) |
+| Not a proof | PC7, RB2 |
+| The bound is right, but does not excuse what is left | JE1, JE4, JE6, JE42 |

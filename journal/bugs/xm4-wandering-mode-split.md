@@ -10,6 +10,8 @@
 Several poor peaks are now always tried as one that drifts, which stands if it gains 0.5 a degree of freedom. A wandering mode gained 1.5 in the median, and true pairs under 0 in 19 fits of 20.
 The lower gain alone took double listings on 10 tuning grids from 30 of 300 records to 27, and both changes took them to 0.
 
+On 20 new grids, three records listed a mode twice, with the fix and without it. A search of further seeds for a case to keep as a test found none in a minute.
+
 **Test.** `test_xm4_*` in `tests/estimator/test_ambient_close_modes.py` and `tests/estimator/test_ambient_present.py`.
 
 **Cost.** True close pairs were listed as two in 432 of 480 records, where they had been in 444.

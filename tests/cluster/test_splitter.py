@@ -213,7 +213,10 @@ async def test_streams_come_and_go_while_the_others_stay_connected():
         assert await drained(reader, 30) and device.connections == 1 and reader.problems() == []
 
 
-async def test_js45_frames_that_are_not_due_yet_outlast_the_splitter(tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_stopped", [False, True])
+async def test_js45_yr1_frames_that_are_not_due_yet_outlast_the_splitter(
+    tmp_path, monkeypatch, is_stopped
+):
     monkeypatch.setattr("swingwatch.nodes.splitter.STALL_S", 60)
     device, held = Device(CONFIG), frames(CONFIG, 0.7, 1)
     async with device.on_tcp() as port, AsyncExitStack() as stack:
@@ -222,7 +225,7 @@ async def test_js45_frames_that_are_not_due_yet_outlast_the_splitter(tmp_path, m
         context.locker = locker = Locker()
         stack.callback(locker.close)
         area = AreaStreams(NodeContext(tmp_path, config, "area-0"))
-        for node in Splitter(context), area:
+        for node in area, Splitter(context):
             stack.push_async_callback(asyncio.wait, [task := asyncio.create_task(node.run())])
             stack.callback(task.cancel)
         await until(lambda: Command.START in device.commands)
@@ -230,6 +233,10 @@ async def test_js45_frames_that_are_not_due_yet_outlast_the_splitter(tmp_path, m
         device.send(frames(CONFIG, 0, 0.7))
         await drained(area, 21)
         device.send(held)
-        await asyncio.sleep(0.1)
-        runs = area.drain(ORIGIN_S + 1) + Connections(locker).left
-        assert sum(len(run.times_s) for run in runs) == 9
+        if is_stopped:
+            task.cancel()
+            assert await drained(area, 9)
+        else:
+            await asyncio.sleep(0.1)
+            runs = area.drain(ORIGIN_S + 1) + Connections(locker).left
+            assert sum(len(run.times_s) for run in runs) == 9

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pandas as pd
+from msgspec.structs import replace
 from support.forms import EPOCH, T, comtrade, metered
 from support.known import xfail_always
 
@@ -17,6 +18,7 @@ from swingwatch.phasor.codec.configuration import (
 from swingwatch.phasor.codec.data import Layout
 from swingwatch.phasor.codec.trios import settled_by
 from swingwatch.protocol.heard import NOTABLY_LARGER
+from tests.phasor.test_copies import FIRST, SECOND, sent, table_of
 from tests.phasor.test_table_phases import FREQUENCY, TURNS, mw_in, phasor
 
 
@@ -57,3 +59,15 @@ def test_xi8_a_faster_current_gains_no_slow_swing(tmp_path):
 def test_ya3_a_current_of_l2_does_not_go_with_a_voltage_of_l1(tmp_path):
     channels = [FREQUENCY, *phasor("Voltage", 1, "L1"), *phasor("Current", 300 * TURNS[1], "L2")]
     assert mw_in(comtrade(tmp_path / "a.cfg", channels)) in ([], [300])
+
+
+@xfail_always(reason="YR3: two PMUs with one voltage input are one station in a table")
+def test_yr3_a_line_stays_under_its_own_stations_name_in_a_table():
+    def next_bay(station):
+        voltage, *lines = station.phasors
+        lines = [replace(line, name=f"{line.name} UNIT4") for line in lines]
+        return replace(station, name=f"B {station.name}", phasors=(voltage, *lines))
+
+    other = replace(SECOND, stations=tuple(map(next_bay, FIRST.stations)))
+    headings, *_ = table_of(sent(FIRST, "a"), sent(other, "b"))
+    assert {each[:2] for each in headings if "UNIT4" in each} == {"B "}

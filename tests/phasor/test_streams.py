@@ -86,14 +86,15 @@ async def test_cfg3_is_asked_for_where_a_station_has_a_choice_of_phasors():
 
 
 @pytest.mark.slow
-async def test_a_device_that_did_not_answer_for_cfg3_is_not_asked_again(monkeypatch):
+async def test_yr2_a_device_that_did_not_answer_for_cfg3_is_asked_but_not_waited_for(monkeypatch):
     device = Device(configuration(1, phasors=(Phasor("VA"), Phasor("VB"))))
     async with device.on_tcp() as port, reading({"port": port}) as reader:
         await until(lambda: Command.START in device.commands)
         device.hang_up()
         device.commands.clear()
+        monkeypatch.setattr("swingwatch.phasor.streams.ANSWER_S", 1000)
         await until(lambda: reader.drain(ORIGIN_S) or Command.START in device.commands)
-        assert Command.SEND_CFG3 not in device.commands
+        assert Command.SEND_CFG3 in device.commands
 
 
 async def test_a_device_that_never_answers_is_named_and_dialled_again(monkeypatch):

@@ -97,12 +97,7 @@ class Splitter:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._connections.run())
-                while True:
-                    for source in self._sources.values():
-                        if self._is_due(source):
-                            source.read()
-                            self._pass_on(source)
-                    await asyncio.sleep(POLL_S)
+                await self._keep_passing_on()
         finally:
             server.close()
             for source in self._sources.values():
@@ -110,6 +105,18 @@ class Splitter:
             await asyncio.sleep(POLL_S)  # for those to leave
             for link in list(self._links.values()):
                 link.close()
+
+    async def _keep_passing_on(self) -> None:
+        try:
+            while True:
+                for source in self._sources.values():
+                    if self._is_due(source):
+                        source.read()
+                        self._pass_on(source)
+                await asyncio.sleep(POLL_S)
+        finally:  # before the links close their sockets
+            for source in self._sources.values():
+                source.read()
 
     def _lacks_names(self, stream: str, configuration: bytes) -> bool:
         wanted = self._wanted.get(stream)

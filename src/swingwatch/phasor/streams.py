@@ -57,6 +57,7 @@ UNDELIVERED_MS = 3000  # of a command, before a link that carries only commands 
 COMMAND_GAP_S = 0.25  # pypmu drops two commands that it reads together
 ASK_AGAIN_S = 2.5  # for the configuration while a change bit is up, if no window has ended
 UNANSWERED_S = 10.0  # the same, if the last request has had no answer
+IGNORED = -1  # in place of the tries, for a device that is asked again but not waited for
 CFG3_TRIES = {"udp": 3, "tcp": 2, "tcp+udp": 2, "udp-listen": 0}  # if the request may be lost
 CFG3_AGAIN_S = 30.0  # after those, over UDP
 POLL_S = 0.05  # during a handshake or an outage
@@ -94,7 +95,7 @@ class Connections:
         inherited = locker.take() if locker else []
         self.left = [run for each in inherited for run in _left_in(*each)]
         # Nothing is sent while an answer is awaited, so a restart must not wait for these again.
-        self.without_cfg3 = {stream for (stream, _, tries), _ in inherited if not tries}
+        self.without_cfg3 = {stream: tries for (stream, _, tries), _ in inherited if tries <= 0}
         self._locker = locker
         self._changed = asyncio.Event()
 
@@ -105,7 +106,6 @@ class Connections:
             return StreamLink(stream, self)
 
         self.links = {stream.name: link_to(stream) for stream in streams}
-        self.without_cfg3 -= self.links.keys()
         self._changed.set()
 
     def fill_locker(self) -> None:
@@ -316,7 +316,7 @@ class StreamLink(Inbox):
         self._attention = asyncio.Event()
         self._failure: OSError | None = None
         self._outage = "not connected yet"
-        self._cfg3_tries = 0 if self.name in owner.without_cfg3 else CFG3_TRIES[stream.transport]
+        self._cfg3_tries = owner.without_cfg3.pop(self.name, CFG3_TRIES[stream.transport])
         self._route_checked_at, self._asked_at, self._asked_in_window = 0.0, 0.0, 0
         self._other_idcode: int | None = None
         self._heard_at = self._received_at = 0.0  # data that could be read; any frame of its own
@@ -514,14 +514,16 @@ class StreamLink(Inbox):
 
     async def _fetch_cfg3(self) -> None:
         """It is optional, and pypmu hangs up at the request, so the tries are counted."""
-        while self._decoder.needs_cfg3 and self._cfg3_tries:
+        if self._decoder.needs_cfg3 and self._cfg3_tries == IGNORED:
+            self._send(Command.SEND_CFG3)
+        while self._decoder.needs_cfg3 and self._cfg3_tries > 0:
             self._cfg3_tries -= 1
             self._send(Command.SEND_CFG3)
             await self._wait_while(lambda: self._decoder.needs_cfg3, ANSWER_S)
             if not self._decoder.needs_cfg3:
                 self._cfg3_tries += 1  # it has answered
             elif self._connection:  # it has held, so nothing was lost
-                self._cfg3_tries = 0
+                self._cfg3_tries = IGNORED
 
     async def _wait_while(self, holds: Callable[[], bool], longest_s: float) -> None:
         give_up_at = time.monotonic() + longest_s

@@ -10,7 +10,7 @@
 Several poor peaks are now always tried as one that drifts, which stands if it gains 0.5 a degree of freedom. A wandering mode gained 1.5 in the median, and true pairs under 0 in 19 fits of 20.
 The lower gain alone took double listings on 10 tuning grids from 30 of 300 records to 27, and both changes took them to 0.
 
-On 20 new grids, three records listed a mode twice, with the fix and without it. A search of further seeds for a case to keep as a test found none in a minute.
+On 20 new grids, three records listed a mode twice, with the fix and without it. So it stays open in part, as `tests/known/test_ambient.py` shows.
 
 **Test.** `test_xm4_*` in `tests/estimator/test_ambient_close_modes.py` and `tests/estimator/test_ambient_present.py`.
 

@@ -78,3 +78,10 @@ def test_je42_no_figure_of_a_sinking_mode_is_three_errors_too_safe():
             for mode in (each for each in record.modes if abs(each.frequency_hz - 0.5) < 0.03):
                 true_pct = np.interp(mode.describes_until, TIMES_S, pct)
                 assert mode.damping_pct < true_pct + 3 * mode.standard_error_pct
+
+
+@xfail_mostly(reason="XM4: a wandering mode can still be fitted as two")
+def test_xm4_a_poor_mode_whose_frequency_wanders_quickly_is_listed_once():
+    grid = traces(416, 2, middle_hz=0.5 + 0.03 * np.sin(2 * np.pi * TIMES_S / 300))
+    for record in records(grid, 800, 880):
+        assert sum(abs(m.frequency_hz - 0.5) < 0.1 for m in (*record.modes, *record.withheld)) == 1

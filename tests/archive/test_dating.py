@@ -10,6 +10,8 @@ from swingwatch.archive.batch import SLOT_MS, Contents, make_batch
 from swingwatch.archive.spans import AREA_LANE
 from swingwatch.archive.store.clock import StoreClock
 from swingwatch.archive.store.disk import StoreDisk, StoreFolder
+from swingwatch.cluster.local import install_local
+from swingwatch.config import save_config
 from swingwatch.phasor.raw import RawRun
 
 HOUR_S, SLOT_S = 3600, SLOT_MS // 1000
@@ -165,3 +167,13 @@ async def test_an_upgrade_keeps_no_other_samples_for_longer(store, monkeypatch, 
     store.start()
     await store.run_for(hours=6)
     assert store.has_expired(FIRST_S)
+
+
+async def test_ys6_a_backlog_is_noted_although_up_has_raised_the_version(store, monkeypatch):
+    leave_a_disk_of_0_6_0(store, monkeypatch, store.now_s)
+    save_config(store.context.root, store.context.config)
+    store.context.config.version = 1
+    install_local(store.context.root, store.context.config)
+    store.start()
+    await store.run_for(hours=6)
+    assert not store.has_expired(FIRST_S)

@@ -386,3 +386,34 @@ def test_tc3_tc4_halves_that_read_frames_otherwise_do_not_take_turns(change, cha
     given = in_time_order(runs, 0, 1e12)
     assert b"".join(run.frames for run in given) == pmu.frames(SENSORS, 0, 6)
     assert len({run.configuration for run in given}) == 1
+
+
+@pytest.mark.parametrize("liar", [FIRST, STANDBY])
+async def test_ys4_a_made_up_station_does_not_pass_under_other_stamps(rig, liar):
+    described_as(rig, {1: []}, {1: []})
+    await ship(
+        rig,
+        ~liar,
+        with_fewer_stations(whole := rig.run_of(0, 2, stream="pdc:1/1")).only(
+            list(range(0, 60, 2))
+        ),
+    )
+    await ship(rig, liar, whole.only(list(range(1, 60, 2))))
+    with pytest.raises(HalvesDiffer) as differ:
+        await rig.replayed(0, 2)
+    assert list(map(rig.relative, differ.value.spans)) == [(0, 2)]
+
+
+@pytest.mark.parametrize("change", ["added", "renamed"])
+async def test_a_half_that_misses_frames_as_the_source_changes_a_station_is_no_liar(rig, change):
+    described_as(rig, {1: []}, {1: []})
+    whole = rig.run_of(0, 2, stream="pdc:1/1")
+    before, after = whole.only(list(range(10))), whole.only(list(range(10, 60)))
+    if change == "added":
+        before = with_fewer_stations(before)
+    else:
+        stations = replace(SENSORS.stations[0], name="NEW"), *SENSORS.stations[1:]
+        after.configuration = encode_configuration(replace(SENSORS, stations=stations))
+    await ship(rig, FIRST, before, after)
+    await ship(rig, STANDBY, before, whole.only(list(range(20, 60))))
+    assert await rig.replayed(0, 2)

@@ -1,10 +1,18 @@
 """Open bugs of the stores, the spool, the holds and backups."""
 
+import asyncio
+
 import pytest
 from msgspec.structs import replace
-from support.archive import open_rig
+from support import pmu
+from support.archive import SENSORS, eventually, open_rig
 from support.known import xfail_always
 
+from swingwatch.archive.packer import SILENT_S, Packer
+from swingwatch.archive.reader import in_time_order
+from swingwatch.archive.spans import AREA_LANE, by_lane
+from swingwatch.phasor.codec.mapped import with_map
+from tests.archive.test_late_streams import send, with_streams
 from tests.archive.test_pairs import FIRST, STANDBY, forged, ship
 
 
@@ -21,3 +29,43 @@ async def test_js9_the_stores_notice_frames_that_a_half_has_made_up(pair):
     await ship(pair, FIRST, run := pair.run_of(0, 2))
     await ship(pair, STANDBY, run, replace(forged(run), stream="made up"))
     assert any(store.status().differing_areas for store in pair.stores.values())
+
+
+@xfail_always(reason="YS1: a stop while the stores are away bars the times of a slow stream's lag")
+async def test_ys1_a_spool_is_acknowledged_once_its_slow_stream_has_caught_up(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr("swingwatch.archive.packer.SILENT_S", 600)
+    async with open_rig(tmp_path, monkeypatch) as rig:
+        with_streams(rig, 2)
+        send(rig, 0, 20, a=0, b=70)
+        await asyncio.sleep(0)
+        await rig.stop("area-0")
+        rig.start()
+        await rig.settled()
+        send(rig, 24, 100, a=0, b=70)
+        await rig.deliver()
+        assert (await eventually(rig.ranges))[0][0] == 0
+
+
+@xfail_always(reason="YS3: a range stops waiting for a late stream that is silent for 7 s")
+def test_ys3_a_range_waits_for_a_late_stream_that_is_briefly_silent():
+    def run(stream, from_s):
+        frames = pmu.frames(SENSORS, from_s, from_s + 2)
+        return pmu.run_of(SENSORS, frames, stream, pmu.ORIGIN_S + 74)
+
+    packer = Packer(0)
+    batches = packer.pack([run("prompt", 70), run("late", 0)], [])
+    packer._streams["late"].heard_at_s -= SILENT_S + 3
+    batches += packer.pack([run("prompt", 72)], [])
+    claimed = by_lane([claim for batch in batches for claim in batch.claims])[AREA_LANE]
+    assert claimed[-1][1] <= 1000 * (pmu.ORIGIN_S + 2)
+
+
+@xfail_always(reason="YS5: the first half's gaps are filled under the standby's map")
+def test_ys5_a_gap_in_the_first_halfs_frames_does_not_change_the_map():
+    standby = pmu.run_of(SENSORS, pmu.frames(SENSORS, 0, 2))
+    first = standby.only([*range(20), *range(30, 60)])
+    first.configuration = with_map(first.configuration, "channel,scale\n*/*,-1\n")
+    standby.by_standby = True
+    assert len({run.configuration for run in in_time_order([first, standby], 0, 1e12)}) == 1

@@ -5,10 +5,12 @@ area's settings list, or once listed.
 """
 
 import math
+from bisect import bisect
 from collections import defaultdict
+from collections.abc import Iterator
 from functools import lru_cache
 
-from swingwatch.archive.echoes import are_unlike, frames_by_half
+from swingwatch.archive.echoes import Frames, are_unlike, frames_by_half
 from swingwatch.archive.spans import Span, merged
 from swingwatch.config import ClusterConfig
 from swingwatch.phasor.codec.data import layout_of
@@ -16,6 +18,7 @@ from swingwatch.phasor.codec.excerpt import are_added_by_list
 from swingwatch.phasor.raw import RawRun
 
 Listed = tuple[str | int, ...]  # a stream's `stations`
+NEIGHBOURS_S = 2.0  # in a longer gap of one half's frames, a station may truly come and go
 
 
 class Additions:
@@ -50,7 +53,30 @@ class Additions:
                         run.configuration, rival.configuration, frozenset(self._lists[stream])
                     ):
                         seconds.add(second)
+            seconds.update(map(math.floor, self._added_between(own, other)))
         return merged((1000 * second, 1000 * second + 1000) for second in seconds)
+
+    def _added_between(self, own: Frames, other: Frames) -> Iterator[float]:
+        """Stamps that only `own` has, with a station that the other lacks just before and after."""
+        stamps_s, relabelled = defaultdict[str, list[float]](list), set[tuple[bytes, bytes]]()
+        for key in sorted(other):
+            stamps_s[key[0]].append(key[1])
+            if key in own and not are_unlike(own[key].keys(), other[key].keys()):
+                relabelled.add((_configuration_of(own[key]), _configuration_of(other[key])))
+        for stream, time_s in own.keys() - other.keys():
+            at = bisect(theirs_s := stamps_s[stream], time_s)
+            if time_s < self._from_s or stream not in self._lists or not 0 < at < len(theirs_s):
+                continue
+            ours, lists = _configuration_of(own[stream, time_s]), frozenset(self._lists[stream])
+            rivals = {_configuration_of(other[stream, each]) for each in theirs_s[at - 1 : at + 1]}
+            if theirs_s[at] - theirs_s[at - 1] <= NEIGHBOURS_S and not any(
+                (ours, rival) in relabelled or _is_explained(ours, rival, lists) for rival in rivals
+            ):
+                yield time_s
+
+
+def _configuration_of(frames: dict[bytes, RawRun]) -> bytes:
+    return next(iter(frames.values())).configuration
 
 
 @lru_cache(maxsize=1024)

@@ -17,6 +17,7 @@ TIMELY_MS = 3_600_000  # release 0.6.0 took no older backlog by default, and not
 SLACK_S = (TIMELY_MS + MAX_EXTENT_MS + SLOT_MS) // 1000  # beyond the retention: `store/expiry.py`
 FAR_SMALLER = 1.5  # times. Room that was lent is made good only to areas that need this much less
 LEFT_FREE = 0.2  # of its own need, by an area that borrows, in case the smaller areas grow
+UPGRADED_FILE = "from-0.6.0"  # in the folder of a store whose settings `up` has given a version
 
 
 class Allowance:

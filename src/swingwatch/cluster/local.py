@@ -3,10 +3,12 @@
 import math
 import random
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import asdict
 
+from swingwatch.archive.limits import UPGRADED_FILE
 from swingwatch.cluster.certificates import certify_all
 from swingwatch.cluster.description import (
     Description,
@@ -35,6 +37,7 @@ from swingwatch.config import (
     save_config,
 )
 from swingwatch.errors import UserError
+from swingwatch.files import OWNER_ONLY
 from swingwatch.net.addresses import reserve
 
 SERVICE_COUNTS: dict[MachineRole, int] = {"coordinator": 3, "ledger": 3, "store": 4, "gateway": 2}
@@ -53,6 +56,10 @@ def create_local(root: Path, areas: int, port: int, standbys: bool = False) -> C
 
 def install_local(root: Path, config: ClusterConfig) -> ClusterConfig:
     config.with_role("gateway")[0].host = "127.0.0.1"
+    if (root / CONFIG_FILE).exists() and not load_config(root).version:
+        for store in config.with_role("store"):
+            with suppress(OSError):  # it has no folder yet, or will tell of its disk itself
+                (root / "data" / store.name / UPGRADED_FILE).touch(OWNER_ONLY)
     config.version = config.version or 1  # all its nodes are of this release
     certify_all(root, config, lasting=True)
     save_config(root, config)

@@ -15,6 +15,7 @@ from statistics import median
 from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS, Batch, BatchName, digest_of
 from swingwatch.archive.limits import (
     TIMELY_MS,
+    UPGRADED_FILE,
     backlog_ms,
     needed_bytes,
     room_bytes,
@@ -96,7 +97,8 @@ class StoreDisk(StoreFolder):
         self._counted_at: object = None
         self._newest_ms: int | None = None
         # An upgrade from 0.6.0 starts on that release's settings, which have no version.
-        self._may_lack_notes = not (context.config.version or (self.folder / NOTED_FILE).exists())
+        is_upgraded = not context.config.version or (self.folder / UPGRADED_FILE).exists()
+        self._may_lack_notes = is_upgraded and not (self.folder / NOTED_FILE).exists()
         if self._may_lack_notes and not self.samples.slots:
             self._finish_notes()
         self.measure()

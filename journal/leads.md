@@ -125,6 +125,7 @@ Each was seen once, or only read.
 - An alert's frequency wandered during an outage of the ledger, and an emergency rose beside it. When records returned, the emergency lapsed and rose again as late.
 - After a restore with `--held-only`, `joined_flows` may replace a period's mean with that of its held part.
 - On 3 of 10 healthy grids with a burst, liars gave a passing confirmed alarm that the honest areas alone did not.
+- In a starved run of `no-witness` with seed 9601, `/v1/swings` left out an alarm that was up, and one swing had a second alarm for 38 s.
 
 ## Verdicts on the arguments that no fix is possible
 

@@ -22,3 +22,12 @@ The same benchmark with `--seed 9411` then compared b456e832 with ad484fc6.
 | p99 delay of 22 answered windows, s | 0.214, 0.202, 0.206 | 0.216, 0.236, 0.239 |
 | Answerable modes answered | all of 33, 35, 34 | all of 35, 33, 34 |
 | Published modes, of which none misled | 63 in each | 60 in each |
+
+## At f05dec67
+
+`bench delay --areas 400 --duration 60 --seed 9611` ran three times on each commit, in turn, on a machine that ran nothing else.
+
+| | Cores | p99, s | Answered |
+|---|---|---|---|
+| 0.7.0 | 4.78, 4.75, 4.60 | 0.241, 0.308, 0.213 | 144 of 145 |
+| f05dec67 | 5.68, 5.27, 5.17 | 0.287, 0.251, 0.264 | 141 of 144 |

@@ -11,3 +11,5 @@
 **Cost.** A ringdown that is no larger than the forcing before it can stay in that forcing's event.
 
 **Test.** `test_ye1_*` in `tests/events/test_one_event_each.py`.
+
+**Still open.** A swing that begins to grow just before a fault can lose its `growing` event, as `tests/known/test_events_rarer.py` shows. Its alarm rises.

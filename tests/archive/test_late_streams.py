@@ -213,25 +213,3 @@ def test_st49_a_stream_whose_first_frames_were_held_doubts_the_time_before_the_s
         runs += [run("held", *piece, at_s) for piece in pieces if at_s == 34]
         claims += [claim for batch in packer.pack(runs, []) for claim in batch.claims]
     assert in_seconds(by_lane(claims)[AREA_LANE])[0][0] - pmu.ORIGIN_S == pytest.approx(22, abs=0.1)
-
-
-@pytest.mark.parametrize("killed", ["neither", "first", "second"])
-async def test_ys1_an_orderly_restart_keeps_the_times_that_wait_for_a_slow_stream(
-    rig, monkeypatch, killed
-):
-    monkeypatch.setattr("swingwatch.archive.packer.SILENT_S", 600)
-    with_streams(rig, 2)
-    rig.start()
-    await rig.settled()
-    send(rig, 0, 20, a=0, b=70)
-    await rig.deliver()
-    for process in ("first", "second"):
-        area = rig.shipper()
-        await asyncio.sleep(0)
-        if process == killed:
-            area._hand_over = lambda: asyncio.sleep(0)
-        await rig.stop("area-0")
-    send(rig, 74, 80, a=0, b=70)
-    await shows(rig, [(0, 10)] * (killed == "neither"))
-    send(rig, 80, 150, a=0, b=70)
-    await shows(rig, [(0, 20)] * (killed == "neither") + [(74, 80)])

@@ -225,3 +225,16 @@ async def test_a_drifting_clock_is_timed_while_its_frames_stay_unread(monkeypatc
         assert not reader.has_untaken
         device.send(fourth[cut_bytes:])
         assert content(await drained(reader, 60)) == third + fourth
+
+
+@pytest.mark.slow
+async def test_yz1_start_does_not_come_in_one_read_with_an_ignored_request(monkeypatch):
+    device = Device(configuration(1, phasors=(Phasor("VA"), Phasor("VB"))))
+    async with device.on_tcp() as port, reading({"port": port}) as reader:
+        await until(lambda: Command.START in device.commands)
+        monkeypatch.setattr("swingwatch.phasor.streams.COMMAND_GAP_S", 3)
+        device.hang_up()
+        device.commands.clear()
+        await until(lambda: reader.drain(ORIGIN_S) or Command.SEND_CFG3 in device.commands)
+        await asyncio.sleep(0.1)
+        assert Command.START not in device.commands

@@ -28,7 +28,6 @@ from swingwatch.phasor.raw import RawRun, Ruling
 STRAGGLER_MS = 400  # a batch waits for a stream that is at most this far behind the rest
 HELD_S = 2 * STRAGGLER_MS / 1000  # the spread of streams that are that close to the rest
 SILENT_S = 7.0  # a stream is connected afresh after 5 s, and is packed up to 2 s later
-RETURN_S = 60.0  # a stream that a new process has not heard by then has failed
 REACH_MS = 60_000  # before its first frame, a batch may claim this much
 GAP_SPACING_MS = 5000  # a short gap this soon after another is bridged, which bounds the ranges
 SHORT_GAP_MS = 1000
@@ -70,21 +69,11 @@ class Packer:
         self.held: list[RawRun] = []
         self._lanes: set[str] = set()  # a stream that has had one keeps it, so that its claims join
         self._unclaimed: list[Span] = []
-        self._inherited: list[Span] = []  # join those once the streams are back
-        self._sure: list[Span] = []  # the last process stored all that it had read of these
         self._claimed: list[Span] = [] if streams else [ALL_TIME]
         self._due_until_ms = 0  # no stream that agrees with the area's clock can be further
 
     def expect(self, streams: int) -> None:
         self._count = streams
-
-    def inherit(self, spans: list[Span]) -> None:
-        self._inherited = self._sure = spans
-
-    @property
-    def unclaimed(self) -> list[Span]:
-        """The times that only wait for a slower stream."""
-        return without(merged(self._unclaimed + self._inherited), self._claimed)
 
     def pack(self, runs: list[RawRun], notes: Sequence[Ruling | Mark]) -> list[Batch]:
         """Frames that are just ahead of the slowest stream are held back until the next call.
@@ -98,10 +87,6 @@ class Packer:
         for run in timed:
             self._streams[run.stream].heard_at_s = time.monotonic()
             self._due_until_ms = round((run.arrival_s + AGREEMENT_S) * 1000)
-        if self._inherited and (
-            len(self._streams) >= self._count or time.monotonic() > self._started_s + RETURN_S
-        ):
-            self._unclaimed, self._inherited = self.unclaimed, []
         cut_s = _complete_until_s(timed) if self._count else math.inf
         due, self.held = self.held + [run for run in runs if run.quarantined], []
         for run in timed:
@@ -153,7 +138,7 @@ class Packer:
         until_s = max(firsts_s + [due_s] * (len(firsts_s) < self._count))
         if any(abs(first_s - self._first_arrival_s) <= AGREEMENT_S for first_s in firsts_s):
             until_s = min(until_s, due_s)  # frames that are further ahead are then quarantined
-        return without([(_edge_ms(until_s - APART_S), _edge_ms(until_s))], self._sure)
+        return [(_edge_ms(until_s - APART_S), _edge_ms(until_s))]
 
     def _in_lanes(self, by_stream: dict[str, list[Span]]) -> list[Claim]:
         """Only as many streams need a lane as it takes to cover the batch's times."""

@@ -105,7 +105,6 @@ class Shipper:
         self._packer = Packer(self._half, len(context.node.streams))
         context.follow(lambda: self._take_settings(context))
         self._spool = BatchSpool(context.data_dir / "spool", settings)
-        self._packer.inherit(self._spool.take_unclaimed())
         unsaved = self._spool.unsaved.read()
         self._ranges = Ranges(self._spool.sizes, merged(self._spool.read_gaps() + unsaved))
         rate = 0.9 * settings.area_bytes_per_s  # a store drops the link of an area that exceeds it
@@ -340,9 +339,6 @@ class Shipper:
         while self._shipments and self._links.up and time.monotonic() < give_up_s:
             await asyncio.sleep(HAND_OVER_S / 10)
         await asyncio.sleep(HAND_OVER_S / 5)  # for the last acknowledgement to leave
-        unstored = merged(self._ranges.lost + filed_spans(self._runs + self._packer.held))
-        if not self.waiting and (spans := without(self._packer.unclaimed, unstored)):
-            await self._spool.leave_unclaimed(spans)
 
     def _take_on(self, batch: Batch, since_s: float) -> None:
         self._shipments[next(self._links.ids)] = _Shipment(batch, since_s)

@@ -8,7 +8,6 @@ import math
 import os
 import re
 import time
-import zlib
 from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
@@ -19,7 +18,7 @@ from swingwatch.archive.batch import Batch, BatchName, DamagedBatch, verify
 from swingwatch.archive.limits import room_bytes
 from swingwatch.archive.spans import Span, merged
 from swingwatch.config import ArchiveSettings
-from swingwatch.files import OWNER_ONLY, make_private, open_private, sync_folder, write_durably
+from swingwatch.files import OWNER_ONLY, make_private, open_private, write_durably
 
 log = logging.getLogger(__name__)
 
@@ -57,7 +56,6 @@ class BatchSpool:
         self.problem, self._is_failing = "", False
         self._folder, self._settings = folder, settings
         self._gaps_path = folder.with_suffix(".gaps")
-        self._unclaimed_path = folder.with_suffix(".unclaimed")
         self.sizes: dict[BatchName, int] = {}  # oldest first
         self._bytes, self._written_gaps = 0, list[Span]()
         self._give_up_s: dict[BatchName, float] = {}
@@ -85,22 +83,6 @@ class BatchSpool:
         except (OSError, msgspec.DecodeError):
             gaps = _spans(self.sizes)
         return gaps + self._unlisted.read()
-
-    async def leave_unclaimed(self, spans: list[Span]) -> None:
-        """Tells the next process that all frames which were read of these times are stored."""
-        with suppress(OSError):  # they then stay unacknowledged
-            await asyncio.to_thread(write_durably, self._unclaimed_path, _sealed(spans), OWNER_ONLY)
-
-    def take_unclaimed(self) -> list[Span]:
-        """Only once, since this process may read more frames of those times, and lose them."""
-        with suppress(OSError, msgspec.DecodeError):
-            saved = self._unclaimed_path.read_bytes()
-            self._unclaimed_path.unlink()
-            sync_folder(self._folder.parent)
-            _, spans = msgspec.msgpack.decode(saved, type=tuple[int, list[Span]])
-            if saved == _sealed(spans):
-                return spans
-        return []
 
     async def note_unsaved(self, names: Collection[BatchName]) -> None:
         """These are only in memory, so the next process must tell of their loss."""
@@ -217,7 +199,3 @@ def _unlink(paths: list[Path]) -> None:
             path.unlink(missing_ok=True)
         except OSError as error:
             log.warning("cannot remove %s: %s", path, error)
-
-
-def _sealed(spans: list[Span]) -> bytes:
-    return msgspec.msgpack.encode((zlib.crc32(msgspec.msgpack.encode(spans)), spans))

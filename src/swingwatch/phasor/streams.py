@@ -516,6 +516,7 @@ class StreamLink(Inbox):
         """It is optional, and pypmu hangs up at the request, so the tries are counted."""
         if self._decoder.needs_cfg3 and self._cfg3_tries == IGNORED:
             self._send(Command.SEND_CFG3)
+            await self._wait_while(lambda: self._decoder.needs_cfg3, COMMAND_GAP_S)
         while self._decoder.needs_cfg3 and self._cfg3_tries > 0:
             self._cfg3_tries -= 1
             self._send(Command.SEND_CFG3)

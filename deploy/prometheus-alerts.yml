@@ -40,10 +40,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: No coordinator is standing by.}
       - alert: SwingwatchLedgerDegraded
-        expr: max(swingwatch_ledger_members) < 3  # with four or five members, write 4
+        expr: max(swingwatch_ledger_members) < 3 or min(swingwatch_ledger_members_silent) > 0
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: A ledger member is down. Losing another stops all records.}
+        annotations: {summary: A ledger member is down. Losing another may stop all records.}
       - alert: SwingwatchSamplesNotKept
         expr: max(swingwatch_archive_acknowledging) == 0
         for: 1m

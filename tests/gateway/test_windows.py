@@ -10,8 +10,10 @@ from support.gateway import mode, record, until
 
 from swingwatch.config import NamedMode
 from swingwatch.gateway import feed
+from swingwatch.gateway.api import metrics
 from swingwatch.gateway.api.access import Access
 from swingwatch.gateway.api.app import make_app
+from swingwatch.gateway.health import NOT_ANSWERING
 from swingwatch.record import Exclusion, Withheld
 
 
@@ -178,6 +180,19 @@ async def test_the_example_alert_rules_use_only_metrics_that_exist(rig):
     families = text_string_to_metric_families((await rig.get("/metrics")).body.decode())
     used = set(re.findall(r"swingwatch_\w+", rules.read_text()))
     assert set() < used <= {family.name for family in families}
+
+
+async def test_zl1_the_rule_for_a_degraded_ledger_sees_one_lost_member_of_four(rig):
+    rules = (Path(__file__).parents[2] / "deploy/prometheus-alerts.yml").read_text()
+    assert "min(swingwatch_ledger_members_silent) > 0" in rules
+    await rig.start(0)
+    health = rig.gateways[0].health
+    for fourth, silent in (("following", 0), (NOT_ANSWERING, 1)):
+        health.ledger_members = dict.fromkeys("abc", "following") | {"d": fourth}
+        samples = {
+            m.name: m.samples[0].value for m in metrics._cluster(rig.gateways[0]) if m.samples
+        }
+        assert samples["swingwatch_ledger_members_silent"] == silent
 
 
 async def test_an_export_that_fails_part_way_never_looks_complete(rig, monkeypatch):

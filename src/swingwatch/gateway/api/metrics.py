@@ -137,6 +137,8 @@ def _cluster(gateway: Gateway) -> Iterator[Metric]:
     yield _gauge("ledger_reachable", "1 if a quorum answers.", health.ledger_reachable)
     answering = sum(state != NOT_ANSWERING for state in health.ledger_members.values())
     yield _gauge("ledger_members", "Members that answer.", answering)
+    silent = len(health.ledger_members) - answering
+    yield _gauge("ledger_members_silent", "Members that do not answer.", silent)
     expiry_s = gateway.expiry.timestamp()
     yield _gauge("certificate_expiry_seconds", "This machine's first, in Unix time.", expiry_s)
     acknowledging = health.archive.acknowledging if health.archive else None

@@ -1,6 +1,5 @@
 """Backing up real stores and a real ledger, and restoring them."""
 
-import asyncio
 import shutil
 
 import pytest
@@ -13,7 +12,6 @@ from swingwatch.cluster.backup import LEDGER_FILE, back_up, restore
 from swingwatch.errors import UserError
 from swingwatch.ledger import keys, upkeep
 from swingwatch.ledger.chain import Fenced
-from swingwatch.ledger.keeper import Keeper
 from swingwatch.ledger.members import has_quorum
 
 A, B, C = (f"ledger-{number}" for number in range(3))
@@ -111,11 +109,7 @@ async def test_a_restored_machine_neither_votes_nor_vouches_from_its_old_data(ri
 
 
 @pytest.mark.slow
-async def test_a_backup_says_what_it_lacks_and_is_never_overwritten_by_another_ledger(
-    rig, monkeypatch
-):
-    # Otherwise no second ledger would be founded beside these stores.
-    monkeypatch.setattr(Keeper, "_mark_the_stores", lambda _: asyncio.sleep(0))
+async def test_a_backup_says_what_it_lacks_and_is_never_overwritten_by_another_ledger(rig):
     async with live_ledger(rig.root, rig.config) as cluster, cluster.client() as ledger:
         await append_refusals(ledger, 5)
         await rig.store(0, 5)

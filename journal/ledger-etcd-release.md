@@ -77,6 +77,6 @@ So the tests still run on 3.5.30. The archive that `ledger download` prefers is 
 | 22652: a leader that has removed itself gives a stale read | A keeper removes only its own stopped member, or one that it replaces. Gateways read through the log. |
 | 21737: updating a learner's address promotes it | Only a voter's keeper updates its address. |
 | 23081: timeouts are not applied to peers' connections | Probably the cause of PC11. The keeper restarts an etcd that stays without a quorum. |
-| Fixes of roles, tokens and limits on handshakes | We use no roles or tokens. A host that can reach etcd's ports can hold connections open without a certificate. |
+| Fixes of roles, tokens and limits on handshakes | We use no roles or tokens. The keeper [ends most connections that show no certificate](bugs/js38-etcd-keeps-idle-connections.md). |
 
 3.5.38 was not released yet. It will log a warning for each request again (23152), which costs only the history in etcd's own log, since that is rotated at 2 MB.

@@ -108,6 +108,7 @@ class Keeper:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._upkeep.run())
                 tasks.create_task(self._sync_renames())
+                tasks.create_task(self.process.keep_ending_strangers())
                 tasks.create_task(self._first_centre.seek_consent())
                 tasks.create_task(self._mark_the_stores())
                 tasks.create_task(self._listen_for_the_lost())

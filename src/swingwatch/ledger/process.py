@@ -22,6 +22,7 @@ from swingwatch.errors import UserError
 from swingwatch.files import write_durably
 from swingwatch.ledger.chain import MAX_APPEND_BYTES
 from swingwatch.ledger.etcd import MAX_STEPS
+from swingwatch.ledger.strangers import keep_ending_strangers
 from swingwatch.linux import die_with
 from swingwatch.net.addresses import https_url
 from swingwatch.net.certificates import revocation_list
@@ -111,6 +112,12 @@ class EtcdProcess:
 
     def is_alive(self) -> bool:
         return self._child is not None and self._child.poll() is None
+
+    async def keep_ending_strangers(self) -> None:
+        await keep_ending_strangers(
+            lambda: self._child.pid if self._child and self.is_alive() else None,
+            self._context.node.port,
+        )
 
     def is_paused(self) -> bool:
         with suppress(psutil.Error):

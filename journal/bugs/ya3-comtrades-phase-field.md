@@ -10,6 +10,8 @@
 
 **Cost.** Such a station's voltages have longer names in a map's `voltage` column. A current with no voltage of its phase is unwatched, as it is if its name gives the phase.
 
-**Still open.** Fields such as `L2`, `b` and `S` are ignored, as `tests/known/test_inputs_rarer.py` shows.
+**Second fix.** Fields such as `L2`, `b`, `S`, `Y` and `L1-L2` were still ignored. `_phases` now turns each into A, B, C or a pair, and beside R or Y a B is blue. The field also counts at a station whose only voltage phase is not a current's, whatever the names are.
+
+**Not read.** A bare digit is not taken for a phase, as the standard's 0, 1 and 2 are sequences. Nor are U, V and W, as some writers put V there for a voltage. The field is ignored at a station where a phasor has no phase in it.
 
 **Test.** `test_ya3_*` in `tests/phasor/test_table_phases.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** The field is added only where names repeat, or where a station has no more than two phasors, and only if each has a phase among A, B and C or a pair of them.
 
-**Cost.** Elsewhere the field is ignored, as in 0.7.0. So are fields such as `L2`, `b` and `S`.
+**Cost.** Elsewhere the field is ignored, as in 0.7.0, except as the second fix of [YA3](ya3-comtrades-phase-field.md) says.
 
 **Test.** `test_ye3_*` in `tests/phasor/test_table_phases.py`.

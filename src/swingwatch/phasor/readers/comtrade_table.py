@@ -46,6 +46,8 @@ _NUMBER_TYPES = {"BINARY": "<i2", "BINARY32": "<i4", "FLOAT32": "<f4"}
 _CFF_SECTION = re.compile(rb"--- *file type: *(\w+)", re.IGNORECASE)
 _COUNTS = re.compile(r"(\d+) *A *, *(\d+) *D", re.IGNORECASE)
 _BARE_PHASOR = re.compile(r"[VUI][012BC+]|[VUI]")
+_PHASE = re.compile(r"((?i:L[123](?:L?[123])?)|[ABCRSTY]{1,2}|[abcrsty]{1,2}?)[Nn]?[ma]?")
+_PHASES = {frozenset(own): own for own in ("A", "B", "C", "AB", "BC", "CA")}
 _ZONE = re.compile(r"^\s*([+-]?)(\d{1,2}(?:h\d\d)?)\s*$")
 _STAMP_LINE = re.compile(r"^ *(\d+[-/.]\d+[-/.]\d+) *, *(\d+:\d\d:\d\d)(\.\d*)? *$", re.M)
 STAT_BITS = {"SEC1": 6, "SEC2": 7, "SEC3": 8, "SORT": 12, "SYNC": 13, "PMUERR": 14, "DTVLD": 15}
@@ -187,28 +189,44 @@ def _labels(channels: list[Any]) -> list[Label]:
 
 def _with_phases(labels: list[Label], channels: list[Any], named: set[str]) -> list[Label]:
     """A phasor's name gets the phase from its field, where that matters and the name lacks it."""
-    fields = (re.fullmatch(r"(AB|BC|CA|[ABC])N?[ma]?", each.ph.strip()) for each in channels)
-    phases = [
-        field[1] if field and own.quantity in ("voltage", "current", *ANGLES) else ""
-        for field, own in zip(fields, labels, strict=True)
-    ]
-    stations: dict[str, set[tuple[str, str]]] = defaultdict(set)
-    for own, phase in zip(labels, phases, strict=True):
-        if own.quantity in ("voltage", "current"):
-            stations[parent_of(own.station, named)].add((own.phasor, phase))
-    turned = {station for station, own in stations.items() if _needs_phases(own)}
-    return [
-        replace(own, phasor=f"{own.phasor} phase {phase}", stem=f"{own.stem} {phase}")
-        if phase and parent_of(own.station, named) in turned and not says_phase(own.name)
-        else own
-        for own, phase in zip(labels, phases, strict=True)
-    ]
+    stations: dict[str, list[int]] = defaultdict(list)
+    for at, own in enumerate(labels):
+        if own.quantity in ("voltage", "current", *ANGLES):
+            stations[parent_of(own.station, named)].append(at)
+    found = labels.copy()
+    for places in stations.values():
+        phases = _phases([channels[at].ph for at in places])
+        if _needs_phases([(labels[at], phase) for at, phase in zip(places, phases, strict=True)]):
+            for at, phase in zip(places, phases, strict=True):
+                if phase and not says_phase((own := labels[at]).name):
+                    phasor = f"{own.phasor} phase {phase}"
+                    found[at] = replace(own, phasor=phasor, stem=f"{own.stem} {phase}")
+    return found
 
 
-def _needs_phases(phasors: set[tuple[str, str]]) -> bool:
-    """From each one's name and phase. Names that all differ have marks of their own, as IR has."""
-    names, phases = (set(each) for each in zip(*phasors, strict=True))
-    return "" not in phases and len(phases) > 1 and len(names) < max(len(phasors), 3)
+def _phases(fields: list[str]) -> list[str]:
+    """Each of a station's as A, B, C, AB, BC or CA, or empty. Beside R or Y, a B is blue."""
+    matches = (_PHASE.fullmatch(re.sub(r"\s|\b-", "", field)) for field in fields)
+    marks = [match[1].upper().replace("L", "") if match else "" for match in matches]
+    used = {*"".join(marks)}
+    is_blue = used <= {*"RYB"} and used != {"B"}
+    letters = str.maketrans("123RSTYB", "ABCABCB" + "BC"[is_blue])
+    return [_PHASES.get(frozenset(mark.translate(letters)), "") for mark in marks]
+
+
+def _needs_phases(halves: list[tuple[Label, str]]) -> bool:
+    """Names that all differ have marks of their own, as IR has. Those pair no two phases wrongly,
+    unless the voltages lack the phase of a current that is read."""
+    voltages, currents = (
+        {phase for own, phase in halves if own.quantity == kind} for kind in ("voltage", "current")
+    )
+    phasors = {(own.phasor, phase) for own, phase in halves if own.quantity not in ANGLES}
+    if "" in (phases := voltages | currents) or len(phases) < 2:
+        return False
+    read = {"A"} if currents >= {*"ABC"} else currents
+    is_lacking = len(voltages) == 1 or not voltages & currents
+    repeats = len({name for name, _ in phasors}) < max(len(phasors), 3)
+    return repeats or (is_lacking and not read <= voltages)
 
 
 def _label(channel: Any) -> Label:

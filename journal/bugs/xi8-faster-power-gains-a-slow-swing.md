@@ -8,6 +8,6 @@
 
 **Fix.** A faster MW or Mvar is read on its own grid, and then filtered. If that grid is shifted by 2 ms or more from the frequency's, it is first interpolated at its own rate, since merely moving it would turn the power against the angle that finds a source.
 
-**Still open.** A current that is faster than its station's frequency is thinned as before.
+**Second fix.** A faster current was still thinned, so 40 MW at 9.3 Hz gave 37 MW at 0.70 Hz. Its power is now worked out on the current's grid too, with a slower voltage interpolated, and that gives 0.0 MW.
 
-**Tests.** The open part is in `tests/known/test_inputs_rarer.py`. `test_xi7_xi8_` in `tests/phasor/test_round_trip.py`, and `test_xi8_` in `tests/phasor/test_table_phases.py`.
+**Tests.** `test_xi7_xi8_` in `tests/phasor/test_round_trip.py`, and `test_xi8_` in `tests/phasor/test_table_phases.py`.

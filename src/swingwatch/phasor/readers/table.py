@@ -165,7 +165,9 @@ class Table(SensorSource):
             mvar = found[1, faster]
             found[:, own] = table._terminals([terminals[at] for at in own], start_s, end_s)
             found[1, faster] = mvar
-        for row, columns in enumerate(([t.mw for t in terminals], [t.mvar for t in terminals])):
+        active: list[Column | None] = [t.lead for t in terminals]
+        leads = active, [t.mvar if t.mw else t.lead for t in terminals]
+        for row, columns in enumerate(leads):
             for table, own in self._dense(columns, start_s, end_s):
                 power = table._terminals([terminals[at] for at in own], start_s, end_s)
                 found[row, own] = power[row]
@@ -227,7 +229,7 @@ class Table(SensorSource):
                 yield self._on(grid, grids), places
 
     def _dense(
-        self, columns: list[Column | None], start_s: float, end_s: float
+        self, columns: Sequence[Column | None], start_s: float, end_s: float
     ) -> Iterator[tuple["Table", list[int]]]:
         """The same for faster ones. Thinned with no filter, a fast swing would seem a slow one."""
         others = {column for column in columns if column and column.series not in self._mains}

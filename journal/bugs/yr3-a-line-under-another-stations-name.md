@@ -6,6 +6,10 @@
 
 **Cause.** The fix of JS15 takes such PMUs for one, and `_place_lines` in `phasor/export.py` names a hidden copy's lines after the first copy.
 
-**Fix.** It is open. JS15's fix is kept, as counting a PMU twice is worse.
+**Fix.** In a table, a renamed copy keeps its own station if it has a line that the first copy lacks, by name or by power. Other copies still share their columns.
 
-**Test.** `test_yr3_*` in `tests/known/test_inputs_rarer.py`.
+**Rejected.** Renaming only the line would leave it with no station, and so with no voltage angle to find a source by.
+
+**Cost.** An analysis of such a table has the shared voltage twice, as in 0.7.0, and warns that a station repeats another's values. A table with a renamed copy takes one more pass over its frames.
+
+**Test.** `test_yr3_*` in `tests/phasor/test_copies.py`.

@@ -153,3 +153,20 @@ def test_js15_two_pmus_on_one_bus_are_no_copies(how):
     other = sent(replace(SECOND, stations=RELABELLED[how]), "b", angle_rad=angle_rad)
     assert len(buffer_of(sent(FIRST, "a"), other).samples(*SPAN)) == 6
     assert sum("Frequency" in heading for heading in table_of(sent(FIRST, "a"), other)[0]) == 6
+
+
+def test_yr3_a_line_stays_under_its_own_stations_name_in_a_table():
+    def next_bay(station):
+        voltage, *lines = station.phasors
+        lines = [replace(line, name=f"{line.name} UNIT4") for line in lines]
+        return replace(station, name=f"B {station.name}", phasors=(voltage, *lines))
+
+    other = replace(SECOND, stations=tuple(map(next_bay, FIRST.stations)))
+    headings, *_ = table_of(sent(FIRST, "a"), sent(other, "b"))
+    assert {each[:2] for each in headings if "UNIT4" in each} == {"B "}
+
+
+def test_yr3_so_does_a_line_with_anothers_name_but_its_own_power():
+    other = sent(replace(SECOND, stations=RELABELLED["renamed"]), "b", currents=(200, ANGLE_RAD))
+    headings, *_ = table_of(sent(FIRST, "a"), other)
+    assert {*headings} == {*table_of(sent(FIRST, "a"))[0], *table_of(other)[0]}

@@ -21,6 +21,7 @@ from swingwatch.phasor.copies import (
     POWER_SLACK,
     STATION_SLACK,
     Copies,
+    Pmu,
     Rows,
     in_several,
     may_have_copies,
@@ -165,8 +166,30 @@ class _WideTable:
         copies = Copies()
         for _, values, _ in self._as_sent():
             copies.recognise(self._by_stream(values))
+        renamed = {}
         for stream, own in self._pmus.items():
-            own |= dict(zip(own, copies.known_as(stream, own.values()), strict=True))
+            for (column, pmu), first in zip(
+                own.items(), copies.known_as(stream, own.values()), strict=True
+            ):
+                own[column] = first
+                if isinstance(pmu, Pmu) and isinstance(first, Pmu) and pmu.name != first.name:
+                    renamed[column] = stream, pmu
+        for column in self._with_own_lines(renamed) if renamed else ():
+            stream, pmu = renamed[column]
+            self._pmus[stream][column] = pmu
+
+    def _with_own_lines(self, renamed: Collection[int]) -> set[int]:
+        """Those that have a line which the first copy lacks. They may be two PMUs on one voltage
+        input, and such a line needs its own station's name and voltage."""
+        pmus = {column: str(pmu) for own in self._pmus.values() for column, pmu in own.items()}
+        distinct = self._distinct_lines(self._give_columns(by_part := self._lines_under(pmus)))
+        lines = [
+            (own[station], line)
+            for (part, own), keys in zip(self._parts, by_part, strict=True)
+            for station, (line, _) in zip(part.layout.terminal_stations, keys, strict=True)
+        ]
+        shared = {line for column, line in lines if column not in renamed} - distinct
+        return {column for column, line in lines if column in renamed and line not in shared}
 
     def _by_stream(self, values: Floats) -> list[Rows]:
         return [Rows(name, [*own.values()], values[:, [*own]]) for name, own in self._pmus.items()]
@@ -190,6 +213,14 @@ class _WideTable:
         firsts: dict[Hashable, str] = {}
         for column, pmu in (pair for own in self._pmus.values() for pair in own.items()):
             names.setdefault(column, firsts.setdefault(pmu, names.get(column, "")))
+        by_part = self._lines_under(names)
+        distinct = self._distinct_lines(self._give_columns(by_part))
+        by_part = [[(line, at * (line in distinct)) for line, at in own] for own in by_part]
+        keys, streams = self._give_columns(by_part), list(self._pmus)
+        return [f"{line} copy {streams.index(at) + 1}" if at else line for line, at in keys]
+
+    def _lines_under(self, names: dict[int, str]) -> list[list[tuple[str, str]]]:
+        """Each part's lines, with their stream. `names` has the station of each column."""
         by_part = []
         for part, own in self._parts:
             lines = numbered(
@@ -200,10 +231,7 @@ class _WideTable:
                 ]
             )
             by_part.append([(line, part.stream) for line in lines])
-        distinct = self._distinct_lines(self._give_columns(by_part))
-        by_part = [[(line, at * (line in distinct)) for line, at in own] for own in by_part]
-        keys, streams = self._give_columns(by_part), list(self._pmus)
-        return [f"{line} copy {streams.index(at) + 1}" if at else line for line, at in keys]
+        return by_part
 
     def _give_columns(self, by_part: list[list[tuple[str, str]]]) -> list[tuple[str, str]]:
         """One for each pair of a line and a stream."""

@@ -6,10 +6,12 @@
 
 **Cause.** OU1's fix takes any bracket after MW for a name, except a closed list of words.
 
-**Fix.** It is partly fixed. Beside the plain heading, a bracket is a line only if it names a station, speaks of a line, or ends in a number or a letter. Any other such column is left out, and a warning says how a map can have it read.
+**Fix.** It is partly fixed. Beside the plain heading, a bracket is a line only if it names a station, begins with `to`, ends in a word for equipment such as `line 2` or `unit B`, or is a short mark such as `G1`. At first any bracket that ended in a number passed, as `(target 1)` did, and so did `(tie schedule)` and `(from SCADA)`. Any other such column is left out, and a warning says how a map can have it read.
 
 **Rejected.** A refusal would stop files that 0.7.0 read rightly.
 
 **Test.** `test_vx2_` in `tests/phasor/test_brackets.py`, and for the open part in `tests/known/test_inputs.py`.
 
-**Cost.** `Ash MW (North)` beside `Ash MW` needs a map. A bracket such as `(target 1)`, or one with no plain heading beside it, still passes for a line.
+**Cost.** `Ash MW (North)` or `Ash MW (North 2)` beside `Ash MW` needs a map.
+
+**Still open.** With no plain heading beside it, any bracket passes for a line. `(actual)` and `(target)` have the form of `(North)` and `(South)`, so only a longer list of words could tell them apart, or a refusal of both.

@@ -92,7 +92,8 @@ def test_ou12_a_simulators_word_for_power_is_known():
     assert read_label("POWR 101 TO 999 CKT 1").quantity == "mw"
 
 
-@xfail_always(reason="VX2: a bracket that ends in a number is taken for a line's name")
-def test_vx2_a_numbered_form_is_no_line():
-    columns = {"time": T, "Ash F": ASH["f"], "Ash MW": ASH["mw"], "Ash MW (target 1)": 300 + T // 4}
+@xfail_always(reason="VX2: with no plain heading beside it, any bracket is a line's name")
+def test_vx2_a_form_with_no_plain_heading_is_no_line():
+    columns = {"time": T, "Ash F": ASH["f"], "Ash MW (actual)": ASH["mw"]}
+    columns["Ash MW (target)"] = 300 + T // 4
     assert len(read(columns).terminal_names(0)) == 1

@@ -28,14 +28,31 @@ def beside_the_plain_heading(text, **options):
     return len(read(columns | {f"Ash MW ({text})": 300 + T // 4}, **options).terminal_names(0))
 
 
-@pytest.mark.parametrize("form", ["target", "SP", "AGC setpoint", "high limit", "5 min avg"])
+@pytest.mark.parametrize(
+    "form",
+    [
+        "target",
+        "SP",
+        "AGC setpoint",
+        "high limit",
+        "5 min avg",
+        "target 1",
+        "SP2",
+        "plan B",
+        "tie schedule",
+        "from SCADA",
+    ],
+)
 def test_vx2_a_bracket_beside_the_plain_heading_is_no_line_unless_a_map_says_so(form, caplog):
     assert beside_the_plain_heading(form) == 1
     assert f"Ash MW ({form})" in caplog.text and "--map" in caplog.text
     assert beside_the_plain_heading(form, map=parse_map("channel,quantity\n*),mw")) == 2
 
 
-@pytest.mark.parametrize("name", ["Line 2", "to Oak", "Elm", "G1"])
+@pytest.mark.parametrize(
+    "name",
+    ["Line 2", "to Oak", "Elm", "G1", "Elm 2", "from Elm", "Oak tie", "Unit 3", "B", "Oak line 2A"],
+)
 def test_vx2_a_bracket_that_names_a_line_is_one(name):
     assert beside_the_plain_heading(name) == 2
 

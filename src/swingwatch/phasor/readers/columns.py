@@ -180,7 +180,7 @@ def _read_forms(columns: list[Column]) -> None:
     plain = {folded(head) for _, head, own in powers if not own or is_unit(own)}
     places = {folded(c.label.station) for c in columns if c.label.quantity in MAINS}
     for column, head, own in powers:
-        is_read = not own or is_unit(own) or names_a_line(own) or folded(own) in places
+        is_read = not own or is_unit(own) or names_a_line(own, places)
         if folded(head) in plain and not is_read:
             note = "may be no measured power: if it is one, give its quantity in a --map"
             column.label = replace(column.label, quantity="unused", note=note)

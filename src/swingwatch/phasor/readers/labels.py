@@ -6,6 +6,7 @@ from collections.abc import Container
 from dataclasses import dataclass, replace
 from functools import lru_cache
 
+from swingwatch.phasor.names import folded
 from swingwatch.phasor.signal_map import UNIT_SIZES, units_of
 
 _MARK = "(?:[abc]1|pos|neg|[0-2abcp+])?"
@@ -66,7 +67,11 @@ _FORM = re.compile(  # these say which form of a signal it is, and name no stati
     r"|set[ _]?point|scheduled?|forecast|limit|quality|status|flags?)\)",
     re.IGNORECASE,
 )
-_LINE = re.compile(r"^(?:to|from)\b|\b(?:line|tie|feeder)\b|(?:\d|\b[a-z])$", re.IGNORECASE)
+_LINE = re.compile(  # all of a bracket. A number alone says nothing after another word
+    r"to\b.+|[a-z]?\d+|[a-z]|(?:.*\b)?(?:line|tie|feeder|fdr|circuit|ckt|bay|unit|gen(?:erator)?"
+    r"|transformer|xfmr)[ _#-]*(?:[a-z]?\d[\w-]*|\b[a-z])?",
+    re.IGNORECASE,
+)
 _LETTER_D = re.compile(r"d[ _]f(?:req)?", re.IGNORECASE)  # as in PMU D Freq
 _PADDING = re.compile(r"^\[\d+\] *|^'|^\d+ - |(?<=\w)[ _.:-]+value$", re.I)  # point ids too
 _GPA_HALF = re.compile(r"-P[MA](?=\d)")  # as in ASH-PM1:V and ASH-PA1:VH
@@ -181,8 +186,10 @@ def with_no_unit(label: Label) -> Label:
     return _with_unit(_from_name(label.name, head, f"({own})"))
 
 
-def names_a_line(text: str) -> bool:
-    return bool(_LINE.search(text))
+def names_a_line(text: str, stations: Container[str]) -> bool:
+    """`stations` are folded. Oak 2 and from Oak are lines if Oak is among them."""
+    place = re.sub(r"(?i)^from | #?(?:\d+|[a-z])$", "", text)
+    return bool(_LINE.fullmatch(text)) or any(folded(own) in stations for own in (text, place))
 
 
 def may_be_a_name(unit: str) -> bool:

@@ -11,3 +11,9 @@
 **Tests.** A row of `test_ou5_js17_` in `tests/phasor/test_trios.py`. The open part is in `tests/known/test_inputs_rarer.py`.
 
 **Rejected.** Asking for like sizes always. That makes three lines of a feeder whose phases carry 100, 60 and 150 MW.
+
+**Second fix, in part.** Where the angles were unclear, lettered currents are now lines if each is over 100 A at a transmission voltage, and their negative sequence would be over 20%. Of 600,000 random trios of lines that add up to nothing, the share that was left to the names or taken for phases fell from 20.6% to 9.1%. No verdict count changed among 600,000 random lines of three phases with up to 20% of unbalance. Currents named `Current A` stay phases. `test_xi5_` and a row of `test_ya5_` in `tests/phasor/test_table_phases.py` show it for tables.
+
+**Its cost.** A loaded transmission line that stays more unbalanced than that, and is named `LINE A` to `LINE C`, becomes three lines until a map says otherwise.
+
+**What no fix can reach.** Three lines that are nearly balanced give the very frames of one line's phases, under the same names. A refusal of those would stop every ordinary line with such names. Only a map can tell.

@@ -3,7 +3,7 @@
 import numpy as np
 import pandas as pd
 import pytest
-from support.forms import EPOCH, T, comtrade
+from support.forms import EPOCH, T, comtrade, metered
 
 from swingwatch.offline.study import Options, Study
 
@@ -55,6 +55,7 @@ def test_ya7_an_open_pole_under_load_does_not_outvote_a_light_load(tmp_path):
     ("word", "mva", "mw"),
     [
         ("FEEDER", [200, -150 + 110j, -50 - 110j], [200, -150, -50]),
+        ("LINE", [200, -150 + 110j, -50 - 110j], [200, -150, -50]),
         ("LINE", [np.where(T < 35, 5, 300 * turn) for turn in TURNS], [300]),
     ],
 )
@@ -130,3 +131,56 @@ def test_ye3_phases_that_their_names_tell_apart_stay_one_line(tmp_path, marks, f
 def test_ye4_lightly_loaded_numbered_phases_are_one_line(tmp_path):
     currents = ((f"Current {n + 1}", 2 * turn) for n, turn in enumerate(TURNS))
     assert mw_in(table(tmp_path, *currents)) == [2]
+
+
+@pytest.mark.parametrize(
+    "fields", ["L1 L2 L3", "a b c", "R S T", "R Y B", "L1-N L2-N L3-N", "An Bn Cn", "am bm cm"]
+)
+def test_ya3_phases_have_many_spellings(tmp_path, fields):
+    def mw(voltages, currents):
+        own = fields.split()
+        phasors = [phasor("Voltage", TURNS[at], own[at]) for at in voltages]
+        phasors += [phasor("Current", 300 * TURNS[at], own[at]) for at in currents]
+        channels = [FREQUENCY, *(half for each in phasors for half in each)]
+        return mw_in(comtrade(tmp_path / "a.cfg", channels))
+
+    assert mw([0], [1]) == mw([1], [2]) == []
+    assert mw([2], [2]) == mw([2], [0, 1, 2]) == mw([0, 1, 2], [1]) == [300]
+
+
+@pytest.mark.parametrize(
+    ("voltage", "currents", "mw"),
+    [
+        ("A", {"North Current": "A", "South Current": "B"}, [300]),
+        ("B", {f"Current {mark}": mark for mark in "ABC"}, [300]),
+        ("L1-L2", {f"Current {mark}": mark for mark in "ABC"}, []),
+    ],
+)
+def test_ya3_the_field_counts_where_the_voltage_lacks_a_phase(tmp_path, voltage, currents, mw):
+    turns = dict(zip("ABC", TURNS, strict=True)) | {"L1-L2": 1 - TURNS[1]}
+    channels = [FREQUENCY, *phasor("Voltage", turns[voltage], voltage)]
+    for name, field in currents.items():
+        channels += phasor(name, 300 * turns[field], field)
+    assert mw_in(comtrade(tmp_path / "a.cfg", channels)) == mw
+
+
+def test_xi8_a_faster_current_gains_no_slow_swing(tmp_path):
+    ash = metered(0)
+    ash["im"] = 800 + 100 * np.sin(2 * np.pi * 9.7 * T)
+    tags = {"f": "F", "vm": "VM (V)", "va": "VA (deg)", "im": "IM (A)", "ia": "IA (deg)"}
+    parts = (
+        pd.DataFrame({"time": EPOCH + T, "tag": f"Ash {tag}", "value": ash[key]})[
+            :: 1 if "i" in key else 3
+        ]
+        for key, tag in tags.items()
+    )
+    pd.concat(parts).sort_values("time").to_csv(path := tmp_path / "a.csv", index=False)
+    (found,) = Study([path], Options()).recording.terminals(0, EPOCH + 10, EPOCH + 30).mw
+    assert 2 * abs(np.mean((found - found.mean()) * np.exp(2j * np.pi * 0.3 * T[:600]))) < 5
+
+
+def test_xi5_currents_that_are_named_as_phases_may_be_unbalanced(tmp_path):
+    currents = zip(
+        (f"Current {mark}" for mark in "ABC"), (200, -150 + 110j, -50 - 110j), strict=True
+    )
+    assert mw_in(table(tmp_path, *currents)) == [200]

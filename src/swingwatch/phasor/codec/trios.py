@@ -27,6 +27,8 @@ LOADED_A = 100  # a smaller one may still be induced, so it counts for less
 UNBALANCE = 1.3  # the largest of three phases' currents, over the least
 SLACK_DEG = 35  # of the 120 degrees between two phases
 CLOSE_DEG = 10  # the same, for currents of unlike size
+GRID_V = 55_000  # to neutral. A feeder below it may be loaded very unevenly
+MOST_NEGATIVE = 0.2  # of the positive sequence. A loaded line of the grid has a few percent
 
 _SETS = "ABC", "RST", "RYB", "123", "456", "789", ("10", "11", "12")
 _MARK = re.compile(r"\b[ABCRSTY]\b|(?:\b[IVU]?L|\b[IVU]) ?(\d+)\b")
@@ -110,7 +112,7 @@ def weights_of(phasors: Complexes) -> Floats:
     return np.asarray(np.minimum(np.nan_to_num(abs(phasors[:3])).max(0), LOADED_A))
 
 
-def verdicts_on(phasors: Complexes, is_numbered: Flags) -> Ints:
+def verdicts_on(phasors: Complexes, is_numbered: Flags, says_phases: bool = False) -> Ints:
     """From three currents, the main voltage and three voltages. NaN stands for what is lacking."""
     with np.errstate(all="ignore"):
         currents, main, voltages = np.split(phasors, [3, 4])
@@ -128,7 +130,18 @@ def verdicts_on(phasors: Complexes, is_numbered: Flags) -> Ints:
     # Three lines' currents add up to nothing too, so phases need one more sign.
     is_sure = is_even.all(0) | (abs(buses_apart - 120) < SLACK_DEG).all(0)
     is_sure |= ~is_numbered & (abs(apart - 120) < CLOSE_DEG).all(0)
+    if not says_phases:
+        are_lines |= ~is_numbered & ~is_sure & are_turned.all(0) & _is_lopsided(currents, main[0])
     return np.select([are_lines, are_turned.all(0) & is_sure], [LINES, PHASES], UNKNOWN)
+
+
+def _is_lopsided(currents: Complexes, voltage: Complexes) -> Flags:
+    """Whether they are too unbalanced for one line's phases, in either order."""
+    turns = np.exp(2j * np.pi / 3 * np.outer([1, -1], range(3)))
+    with np.errstate(all="ignore"):
+        negative, positive = np.sort(abs(np.tensordot(turns, currents, 1)), axis=0)
+        is_loaded = (abs(currents) > LOADED_A).all(0) & (abs(voltage) > GRID_V)
+    return np.asarray(is_loaded & (negative > MOST_NEGATIVE * positive))
 
 
 def commonest(verdicts: Ints, weights: Floats) -> Ints:

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from swingwatch.arrays import Complexes
-from swingwatch.phasor.codec.components import Line, place_of, wire
+from swingwatch.phasor.codec.components import Line, place_of, plain, wire
 from swingwatch.phasor.codec.configuration import Component, Phasor
 from swingwatch.phasor.codec.trios import (
     LINES,
@@ -306,7 +306,9 @@ def _by_angles(voltages: list[Pair], currents: list[Pair]) -> dict[Pair, Compone
         phasors = np.array([_early(pair, trio[0].first) for pair in pairs])
         verdict = UNKNOWN
         if trio[0] in currents:
-            verdicts = verdicts_on(phasors, np.array(is_numbered))
+            phasors[3] *= 1000  # in volts
+            says_phases = bool(re.search(r"\bI A\b", plain(trio[0].name)))  # as Current A does
+            verdicts = verdicts_on(phasors, np.array(is_numbered), says_phases)
             verdict = int(commonest(verdicts, weights_of(phasors)))
         if verdict == UNKNOWN:  # a stream could wait for a clearer moment
             total = np.abs(np.exp(1j * np.angle(phasors[:3])).sum(0))

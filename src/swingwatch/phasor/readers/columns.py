@@ -75,6 +75,7 @@ def wire(name: str, station: str, columns: list[Column], hints: Hints) -> list[W
     _read_letters(columns)
     _read_names(columns)
     _read_forms(columns)
+    _read_levels(columns)
     _read_places(columns)
     _begin(station, columns, hints)
     frequencies = find_frequencies(columns, hints)
@@ -184,6 +185,15 @@ def _read_forms(columns: list[Column]) -> None:
         if folded(head) in plain and not is_read:
             note = "may be no measured power: if it is one, give its quantity in a --map"
             column.label = replace(column.label, quantity="unused", note=note)
+
+
+def _read_levels(columns: list[Column]) -> None:
+    """Beside Frequency Ash 230 kV, the kV of Voltage Ash 230 kV is in its station's name too."""
+    stations = {c.label.station for c in columns if c.label.quantity == "frequency"}
+    for column in (c for c in columns if (c.label.quantity, c.label.unit) == ("voltage", "kV")):
+        label = column.label
+        if (station := label.station + (unit := label.name[-3:])) in stations:
+            column.label = replace(label, station=station, phasor=label.phasor + unit)
 
 
 def _read_names(columns: list[Column]) -> None:

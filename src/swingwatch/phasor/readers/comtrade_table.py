@@ -19,7 +19,7 @@ from swingwatch.arrays import Flags, Floats
 from swingwatch.phasor.codec.components import says_phase
 from swingwatch.phasor.export import comtrade_row
 from swingwatch.phasor.frequency import MAX_STREAM_RATE
-from swingwatch.phasor.names import shown
+from swingwatch.phasor.names import shown, some_of
 from swingwatch.phasor.readers.columns import no_phasor_data
 from swingwatch.phasor.readers.labels import MAINS, Label, parent_of, read_label
 from swingwatch.phasor.readers.phasors import ANGLES
@@ -48,6 +48,7 @@ _COUNTS = re.compile(r"(\d+) *A *, *(\d+) *D", re.IGNORECASE)
 _BARE_PHASOR = re.compile(r"[VUI][012BC+]|[VUI]")
 _PHASE = re.compile(r"((?i:L[123](?:L?[123])?)|[ABCRSTY]{1,2}|[abcrsty]{1,2}?)[Nn]?[ma]?")
 _PHASES = {frozenset(own): own for own in ("A", "B", "C", "AB", "BC", "CA")}
+_TIME_CODE = re.compile(r"^ *(?:ASCII|BINARY(?:32)?|FLOAT32)[ \t,]*\n.*\n([^,\n]*),", re.I | re.M)
 _ZONE = re.compile(r"^\s*([+-]?)(\d{1,2}(?:h\d\d)?)\s*$")
 _STAMP_LINE = re.compile(r"^ *(\d+[-/.]\d+[-/.]\d+) *, *(\d+:\d\d:\d\d)(\.\d*)? *$", re.M)
 STAT_BITS = {"SEC1": 6, "SEC2": 7, "SEC3": 8, "SORT": 12, "SYNC": 13, "PMUERR": 14, "DTVLD": 15}
@@ -74,6 +75,7 @@ def read_comtrade(path: Path, scratch: Scratch, hints: Hints) -> list[SensorSour
         wanted = {*MAINS, "mw", *["voltage"] * is_slow}
         if not (hints.signal_map.rows or any(own.quantity in wanted for own in labels.values())):
             raise no_phasor_data(list(labels.values()))
+        _name_unscaled(path.name, cfg.analog_channels)
         stations, bits = _status_words(cfg)
         data_path = path if is_single else companion(path, ".dat")
         if data_path is None:
@@ -264,8 +266,8 @@ def _status_words(cfg: Any) -> tuple[list[str], list[tuple[int, int, int]]]:
 
 def _start_s(cfg: Any, text: str, hints: Hints) -> tuple[float, list[str], set[tzinfo]]:
     """In Unix seconds, or 0 without a date. The 2013 revision gives the zone."""
-    last_lines = text.splitlines()[-2].split(",")
-    if cfg.rev_year == "2013" and len(last_lines) == 2 and (zone := _ZONE.match(last_lines[0])):
+    codes = _TIME_CODE.search(text)
+    if cfg.rev_year == "2013" and codes and (zone := _ZONE.match(codes[1])):
         hints = replace(hints, timezone=hints.timezone or f"{zone[1] or '+'}{zone[2]}")
     if hints.day_first is None:
         hints = replace(hints, day_first=cfg.rev_year != "1991")
@@ -296,6 +298,13 @@ def _chunks(
         yield np.array([numbers, stamps], np.float64), values
     if abs(count - declared) > 1:  # some writers count from 0
         raise BadFile(f"it declares {declared} samples, but its data has {count}")
+
+
+def _name_unscaled(name: str, channels: list[Any]) -> None:
+    lost = (c for c in channels if not (c.a and np.isfinite([c.a, c.b]).all()))
+    if names := [c.name for c in lost if _label(c).quantity != "unused"]:
+        cause = "have a multiplier of 0, or a multiplier or offset that is no number"
+        log.warning("%s: channels are unwatched, as they %s: %s", name, cause, some_of(names))
 
 
 def _primary_scale(channel: Any) -> tuple[float, float]:

@@ -22,6 +22,7 @@ CODES = {"decimal": "STAT", "hex": "STAT hex", "opc": "OPC"}  # by --status, and
 IN_HEX = 1 << 40  # added to a value whose spelling shows its base
 BAD = -IN_HEX  # what a word such as "Bad" becomes. One such as "Good" becomes NaN
 INVALID, OPC_GOOD = 0x8000, 192
+UA_UNCERTAIN = 1 << 30  # OPC UA's codes have 32 bits, and from this one on they are not good
 MAX_VALUES = 4096  # that are kept of one flag
 _GOOD = re.compile(
     r"good.*|ok|normal|valid|nan|locked|online|healthy|in[ _]service|no[ _]error|trigger(?:ed)?"
@@ -181,4 +182,5 @@ def _words(good: str, values: Floats) -> Ints:
     if good.lower() == "stat hex":  # its digits were read as a decimal number
         digits = sum(values // 10**place % 10 * 16**place for place in range(4))
         values = np.where(values < IN_HEX, digits, values)
-    return np.asarray(values % 65536).astype(np.int64)
+    is_doubted = values % (1 << 32) >= UA_UNCERTAIN
+    return np.asarray(values % 65536).astype(np.int64) | INVALID * is_doubted

@@ -35,7 +35,7 @@ _WORDS = {
     "frequency": "(?:electrical |[mn]:)?(?:f(?!\\d)|fq|frq|freq|frequency|fe|fehz)|frequenz"
     "|fr[eé]quence|hz|frequency[ _]deviation",
     "speed": "(?:rotor[ _]|s:x?)?speed(?:[ _]deviation)?|spd|omega",
-    "flag": "stat|status(?:[ _]?(?:flags?|word))?|flags?|(?<=:)s|sf"
+    "flag": "stat|status(?:[ _]?(?:flags?|word|code))?|flags?|(?<=:)s|sf"
     "|(?:opc|data|time[ _]?)?qual(?:ity)?(?:[ _]?(?:code|flags?))?|validity"
     "|(?:is[ _]?|data[ _.-]?)?(?:good|(?:in)?valid)|questionable",
 }
@@ -56,6 +56,7 @@ _NO_PLACE = re.compile(r"(?<![a-z])(?:mw|mvar|voltage|angle|magnitude)(?![a-z\d]
 _UNIT_IN_NAME = re.compile(
     r"\s*[(\[]([^()\[\]]*)[)\]]$| in (\S+)$|[ _](m?hz|deg|rad|pu|kv)$|(?-i:(?<=[a-z])(Pu))$", re.I
 )
+_HALF = re.compile(rf" *[(\[]({_MAGNITUDE}|{_ANGLE})[)\]]", re.IGNORECASE)  # of a phasor
 _LEVEL = re.compile(r"\d+(?:[.,]\d+)?[ _]kv$", re.IGNORECASE)
 _NO_VOLTAGE = re.compile(
     r"(?<![a-z])(?:[vi]?angl?e?|theta|phi|mw|mvar|(?:(?:re)?active|real)[ _]?power|curr(?:ent)?)"
@@ -141,6 +142,8 @@ def parent_of(owner: str, stations: Container[str]) -> str:
 @lru_cache(maxsize=256)
 def read_label(name: str, type_cell: str = "", unit_cell: str = "") -> Label:
     stem, unit = _PADDING.sub("", unicodedata.normalize("NFKC", name)), _UNITS.get(_bare(unit_cell))
+    if (half := _HALF.search(stem)) and kind_named(stem[: half.start()]):
+        stem = _HALF.sub(r" \1", stem, count=1)
     if match := _UNIT_IN_NAME.search(stem):
         written, rest = _bare(match[match.lastindex or 0]), stem[: match.start()]
         # A unit that is not known, such as Vpeak, stays as it is, and so is unclear.
@@ -198,7 +201,8 @@ def may_be_a_name(unit: str) -> bool:
 
 def may_be_a_level(label: Label) -> bool:
     """Whether only a kV after a number makes it a voltage, as in Ash 230 kV."""
-    return label.unit == "kV" and label.station == label.stem and bool(_LEVEL.search(label.name))
+    is_bare = label.station == label.stem and not re.search(r"(?i)voltage[ _][\d.,]+$", label.stem)
+    return label.unit == "kV" and is_bare and bool(_LEVEL.search(label.name))
 
 
 def _ends_in_a_level(stem: str) -> bool:
@@ -227,6 +231,8 @@ def _from_name(name: str, stem: str, unit: str) -> Label:
         if not (match := pattern.search(text)):
             continue
         if by_unit == "frequency" and _LETTER_D.fullmatch(match[0]):  # a rate of change is in Hz/s
+            continue
+        if unit in ("MW", "Mvar") and match[0].lower().endswith("supply"):  # no device's own
             continue
         station = (text[: match.start()] + text[match.end() :]).strip(_SEPARATORS)
         station = f"station {station}" if station.isdigit() and not match.start() else station

@@ -189,10 +189,12 @@ def wire_station(station: str, columns: list[Column]) -> tuple[Pair, list[Termin
 
 def _live(buses: list[Pair]) -> list[Pair]:
     """A field's voltage, or what is left on an open line, gives way to one of the grid's."""
-    sizes = (bus.magnitude for bus in buses if bus.magnitude)
+    sizes = [bus.magnitude for bus in buses if bus.magnitude]
     volts = {own: 1000 * own.level for own in sizes if own.signal.unit in ("V", "kV")}
     least_v = min(INDUCED_V, max(volts.values(), default=0) * RATED_SHARE)
     low = [own for own in volts if volts[own] < least_v and not own.said.rated_kv]
+    per_unit = {own: own.level for own in sizes if own.signal.unit == "pu"}
+    low += [own for own in per_unit if own.level < max(per_unit.values()) * RATED_SHARE]
     return [bus for bus in buses if bus.magnitude not in low]
 
 

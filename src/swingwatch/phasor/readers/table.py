@@ -11,7 +11,7 @@ from itertools import groupby
 
 import numpy as np
 
-from swingwatch.arrays import UNIX_TIMES_S, Floats, Readings
+from swingwatch.arrays import UNIX_TIMES_S, WINDOW_S, Floats, Readings
 from swingwatch.phasor.codec.voltages import Choice, LineVoltages, with_spares
 from swingwatch.phasor.frequency import MIN_RATE, deviation_from_angle_alone, in_absolute_hz
 from swingwatch.phasor.names import shown, some_of
@@ -30,6 +30,8 @@ from swingwatch.phasor.readers.phasors import Pair, Terminal
 from swingwatch.phasor.readers.source import BadFile, Hints, SensorSource, Span
 from swingwatch.phasor.readers.survey import Column
 from swingwatch.phasor.readers.timeline import (
+    LONGEST_STEP_S,
+    TOLERATED_ROWS,
     TOLERATED_SHARE,
     Series,
     TimeGrid,
@@ -92,7 +94,21 @@ def tables(
             table.check_zeros()
         table.check_voltages()
         found.append(table)
+    leads = (terminal.lead for wiring in wirings for terminal in wiring.terminals)
+    if slow := [lead.signal.channel for lead in leads if _is_slow(lead)]:
+        cause = f"under {MIN_RATE} rows a second are too few to find a swing in"
+        log.warning("%s: lines are unwatched, as %s: %s", name, cause, some_of(slow))
     return found
+
+
+def _is_slow(column: Column) -> bool:
+    """By its first values."""
+    start_s = math.floor(column.series.times_s[0])
+    times_s, (values,) = column.series.between([column.place], start_s, start_s + WINDOW_S)
+    if len(stamps_s := np.unique(times_s := times_s[np.isfinite(values)])) < TOLERATED_ROWS:
+        return False
+    rows_each = len(times_s) / len(stamps_s)  # if stamps are rounded
+    return usual_step(np.diff(stamps_s)) > LONGEST_STEP_S * rows_each
 
 
 def _check_rate(name: str, grid: TimeGrid, times_s: Floats, told_rate: float) -> None:

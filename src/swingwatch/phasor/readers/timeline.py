@@ -129,7 +129,9 @@ class TimeGrid:
         """For rows with times of their own. They are interpolated if they are slower, or off it."""
         if self.kind != "even" or len(steps_s := np.diff(np.unique(times_s))) < 2:
             return self
-        is_slower = usual_step(steps_s) * self.rate > 1.1
+        if (step_s := usual_step(steps_s)) > LONGEST_STEP_S:  # each step would be a gap
+            return self
+        is_slower = step_s * self.rate > 1.1
         return TimeGrid(self.rate, "uneven") if is_slower or not self.holds(times_s) else self
 
     def own(self, times_s: Floats) -> "TimeGrid":

@@ -96,7 +96,7 @@ def tables(
         found.append(table)
     leads = (terminal.lead for wiring in wirings for terminal in wiring.terminals)
     if slow := [lead.signal.channel for lead in leads if _is_slow(lead)]:
-        cause = f"under {MIN_RATE} rows a second are too few to find a swing in"
+        cause = f"under {1 / LONGEST_STEP_S:.0f} rows a second are too few to find a swing in"
         log.warning("%s: lines are unwatched, as %s: %s", name, cause, some_of(slow))
     return found
 

@@ -10,6 +10,8 @@
 
 **Open.** Windows still have a renamed copy's line under both names. `lines` and paths may use either, so dropping one would lose the line's direction, or a path's MW. A copy still counts twice if it is resampled, has both labels changed, or is rounded as well as relabelled.
 
+**Tried, and not kept.** `_lines_of` keyed a line by its PMU and its phasor's name alone. Three renamed copies then gave 3 lines and not 6. But where two bays shared a voltage and the first one's current was missing, the second one's 80 MW came out under the first one's name, and its own name was gone. The copy's name also left the windows, where `lines` and paths look for it. A safe form must see both lines agree first, and must carry aliases through areas, gateways and audits alike.
+
 **Cost.** With 96 streams whose stations all have IDCODE 1, a window's samples took 23 ms of CPU time, against 7 ms, in one run on a busy machine. A table of streams that share a label takes one more pass over its frames.
 
 **Tests.** `test_js15_` in `tests/phasor/test_copies.py`, and in `tests/known/test_inputs.py` for what is open.

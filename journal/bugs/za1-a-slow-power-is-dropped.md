@@ -8,4 +8,6 @@
 
 **Fix.** Rows that slow keep their own places on the grid, as in 0.7.0. They can size a swing that the frequency shows, but they are too few to find one, so a warning now names such lines as unwatched.
 
+**Cost.** Rows that are too slow for a swing understate it. At one row a second, 40 MW at 0.7 Hz reads 4 MW, with that warning, where it had no figure before this fix.
+
 **Test.** `test_za1_*` in `tests/phasor/test_table_channels.py`.

@@ -94,10 +94,10 @@ def tables(
             table.check_zeros()
         table.check_voltages()
         found.append(table)
-    leads = (terminal.lead for wiring in wirings for terminal in wiring.terminals)
-    if slow := [lead.signal.channel for lead in leads if _is_slow(lead)]:
+    powers = (c for wiring in wirings for own in wiring.terminals for c in (own.lead, own.mvar))
+    if slow := [column.signal.channel for column in powers if column and _is_slow(column)]:
         cause = f"under {1 / LONGEST_STEP_S:.0f} rows a second are too few to find a swing in"
-        log.warning("%s: lines are unwatched, as %s: %s", name, cause, some_of(slow))
+        log.warning("%s: channels are unwatched, as %s: %s", name, cause, some_of(slow))
     return found
 
 

@@ -23,7 +23,7 @@ SAYS_WHAT_IT_LACKS = {
     "/v1/swings": lambda said: said["state"] == "blind",
 }
 CSV_ROUTES = ("/v1/export.csv", "/v1/alarms/log.csv", "/v1/baselines.csv")
-OWN_KNOWLEDGE = ("/v1/stream", "/v1/cluster/changes", "/metrics", "/v1/sign-in")
+OWN_KNOWLEDGE = ("/v1/stream", "/v1/cluster/changes", "/metrics", "/v1/sign-in", "/authority.pem")
 
 
 @pytest.fixture(autouse=True)

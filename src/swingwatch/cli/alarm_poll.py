@@ -13,7 +13,7 @@ import msgspec
 
 from swingwatch.alarms.alarm import Alarm, AlarmEvent, most_pressing_first
 from swingwatch.config import Table
-from swingwatch.gateway.follow import open_session
+from swingwatch.gateway.follow import learning, open_session
 from swingwatch.ledger.events import KEPT_EVENTS
 
 log = logging.getLogger(__name__)
@@ -44,7 +44,7 @@ class AlarmPoll:
         self._unlogged_s = self._logged_s = time.monotonic()
 
     async def run(self, urls: Sequence[str], token: str | None, authority: Path | None) -> None:
-        async with open_session(token, authority) as self._session:
+        async with learning(urls, authority), open_session(token, authority) as self._session:
             polls = self._poll_logged, self._poll_unlogged
             jobs = self._warn(), *(poll(url.rstrip("/")) for url in urls for poll in polls)
             tasks = list(map(asyncio.create_task, jobs))

@@ -9,7 +9,7 @@ import logging
 import math
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Sequence
-from contextlib import aclosing, suppress
+from contextlib import aclosing, asynccontextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -34,7 +34,7 @@ from swingwatch.gateway.overdue import (
     tick,
 )
 from swingwatch.ledger.chain import Entry
-from swingwatch.net.tls import gateway_trust
+from swingwatch.net.tls import gateway_trust, learnt_revocations
 from swingwatch.protocol.timing import EARLY_S, latest_end
 from swingwatch.record import Record
 
@@ -43,6 +43,7 @@ log = logging.getLogger(__name__)
 SILENCE_S = 5.0  # a gateway sends a heartbeat every 2 s
 LEAST_LAG_S, MOST_LAG_S = 0.1, 0.5  # of a heartbeat, beyond which the time is measured again
 RECONNECT_S = 0.25
+LEARN_EVERY_S, FIRST_LEARNING_S = 30.0, 1.0
 LONGEST_LINE_BYTES = 1 << 20
 UNREAD_LIMIT = 256
 BUSY_STATUSES = (408, 425, 429)  # by which a proxy asks for another try
@@ -116,6 +117,39 @@ async def _connect(session: aiohttp.ClientSession, url: str) -> None:
         pass
 
 
+@asynccontextmanager
+async def learning(urls: Sequence[str], authority: Path | None) -> AsyncIterator[None]:
+    """Hears of revoked keys meanwhile. It first waits for answers, so that none gets a token."""
+    if not authority or not (revoked := learnt_revocations(authority)).signers:
+        yield
+        return
+    asked = {url: asyncio.Event() for url in urls}
+
+    async def keep_asking(url: str) -> None:
+        address = f"{url.rstrip('/')}/authority.pem"
+        once = {"Connection": "close", "Accept-Encoding": "identity"}
+        while True:
+            with suppress(EOFError, *_FAILURES):
+                async with session.get(address, headers=once, allow_redirects=False) as response:
+                    size = min(response.content_length or 0, LONGEST_LINE_BYTES)
+                    revoked.learn(await response.content.readexactly(size))
+            asked[url].set()
+            await asyncio.sleep(LEARN_EVERY_S)
+
+    async with open_session(authority=authority) as session:
+        tasks = [asyncio.create_task(keep_asking(url)) for url in asked]
+        try:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(FIRST_LEARNING_S):
+                    for event in asked.values():
+                        await event.wait()
+            yield
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+
+
 async def follow(
     urls: Sequence[str],
     after_sequence: int | None = None,
@@ -128,7 +162,7 @@ async def follow(
     An estimate that is no longer current as it is handed over comes as `Late`.
     """
     merger = _Merger(urls, after_sequence)
-    async with open_session(token, authority) as session:
+    async with learning(urls, authority), open_session(token, authority) as session:
         tasks = [asyncio.create_task(merger.listen(session, url)) for url in merger.urls]
         tasks += [asyncio.create_task(merger.keep_measuring(session, url)) for url in merger.urls]
         tasks.append(asyncio.create_task(merger.announce_overdue_windows()))

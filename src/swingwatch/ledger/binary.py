@@ -9,17 +9,13 @@ import subprocess
 from pathlib import Path
 
 from swingwatch.errors import UserError
-from swingwatch.files import write_durably
+from swingwatch.files import cache_folder, write_durably
 from swingwatch.ledger import release
 
 log = logging.getLogger(__name__)
 
 VERSION_TIMEOUT_S = 60
 ADVICE = "put etcd 3.5.28 or a later 3.5 on PATH, or see `swingwatch ledger download --help`"
-
-
-def cache_folder() -> Path:
-    return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "swingwatch"
 
 
 def find_etcd() -> Path:

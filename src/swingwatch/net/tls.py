@@ -10,6 +10,7 @@ from typing import Any
 
 from swingwatch.config import Credentials, GatewaySettings
 from swingwatch.errors import UserError
+from swingwatch.net.learnt_revocations import LearntRevocations
 
 RECORD_BYTES = 1 << 14  # the most that TLS puts in one
 _contexts: dict[tuple[Credentials, bool], ssl.SSLContext] = {}
@@ -88,10 +89,23 @@ class _ToGateway(ssl.SSLObject):
             raise ssl.SSLCertVerificationError(f"the certificate is {subject}'s, and no gateway's")
 
 
+def learnt_revocations(authority: Path) -> LearntRevocations:
+    return LearntRevocations(authority, authority_name("cluster"))
+
+
 def gateway_trust(authority: Path) -> ssl.SSLContext:
     """For a client of the API that trusts this PEM file in place of the system's."""
     context = ssl.create_default_context(cafile=authority)
-    context.sslobject_class = _ToGateway
+    revoked = learnt_revocations(authority)
+
+    class Checked(_ToGateway):
+        def do_handshake(self) -> None:
+            super().do_handshake()
+            peer: Any = self.getpeercert()
+            if int(peer["serialNumber"], 16) in revoked:
+                raise ssl.SSLCertVerificationError("its key has been revoked")
+
+    context.sslobject_class = Checked
     if context.cert_store_stats()["crl"]:  # with no list, this flag would refuse every certificate
         context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
     return context

@@ -21,7 +21,7 @@ from swingwatch.net.tls import api_tls_context
 log = logging.getLogger(__name__)
 
 SIGN_IN = "/v1/sign-in"
-OPEN_PATHS = ("/", "/healthz", "/openapi.json", SIGN_IN, f"{SIGN_IN}/finish")
+OPEN_PATHS = ("/", "/healthz", "/openapi.json", "/authority.pem", SIGN_IN, f"{SIGN_IN}/finish")
 CONSOLE_PREFIX = "/console/"
 RECHECK_S = 1.0
 MOST_USES = 10_000

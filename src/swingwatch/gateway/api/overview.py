@@ -118,6 +118,13 @@ async def node_changes(
     return {"changes": await gateway.database.run(newest_changes, limit)}
 
 
+@routes.add("/authority.pem", "application/x-pem-file")
+async def authority(gateway: Gateway) -> object:
+    """The cluster's authority, with its signed list of revoked certificates."""
+    published = gateway.context.credentials().authority.read_bytes()
+    return web.Response(body=published, content_type="application/x-pem-file")
+
+
 @routes.add("/healthz", dict)
 async def healthz(gateway: Gateway) -> object:
     """Whether this gateway is serving current records. It is meant for a load balancer."""

@@ -10,7 +10,6 @@ from swingwatch.errors import UserError
 from swingwatch.gateway.follow import Published, follow
 from swingwatch.gateway.tokens import add_token
 from swingwatch.net import learnt_revocations as learnt
-from swingwatch.net.tls import learnt_revocations
 from tests.gateway.test_access import use_tls
 
 
@@ -59,7 +58,7 @@ def test_a_list_that_another_authority_signed_is_ignored(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
     ours, other = (Authority.open(tmp_path / name, "cluster") for name in ("ours", "other"))
     (tmp_path / "authority.pem").write_bytes(ours.published([]))
-    revoked = learnt_revocations(tmp_path / "authority.pem")
+    revoked = learnt.LearntRevocations(tmp_path / "authority.pem")
     revoked.learn(other.published(["a"]))
     revoked.learn(ours.published(["b"]))
     assert (0xA in revoked, 0xB in revoked) == (False, True)

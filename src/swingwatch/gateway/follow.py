@@ -34,7 +34,8 @@ from swingwatch.gateway.overdue import (
     tick,
 )
 from swingwatch.ledger.chain import Entry
-from swingwatch.net.tls import gateway_trust, learnt_revocations
+from swingwatch.net.learnt_revocations import LearntRevocations
+from swingwatch.net.tls import gateway_trust
 from swingwatch.protocol.timing import EARLY_S, latest_end
 from swingwatch.record import Record
 
@@ -74,7 +75,7 @@ class Late(Overdue, kw_only=True):
 
 def open_session(token: str | None = None, authority: Path | None = None) -> aiohttp.ClientSession:
     """`authority` is a PEM file to trust in place of the system's."""
-    trust = gateway_trust(authority) if authority else True
+    trust = gateway_trust(authority, LearntRevocations(authority)) if authority else True
     return aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(ssl=trust, limit=0),
         headers={"Authorization": f"Bearer {token}"} if token else None,
@@ -120,7 +121,7 @@ async def _connect(session: aiohttp.ClientSession, url: str) -> None:
 @asynccontextmanager
 async def learning(urls: Sequence[str], authority: Path | None) -> AsyncIterator[None]:
     """Hears of revoked keys meanwhile. It first waits for answers, so that none gets a token."""
-    if not authority or not (revoked := learnt_revocations(authority)).signers:
+    if not authority or not (revoked := LearntRevocations(authority)).signers:
         yield
         return
     asked = {url: asyncio.Event() for url in urls}

@@ -8,6 +8,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 
 from swingwatch.files import cache_folder
+from swingwatch.net.tls import authority_name
 
 _heard: set[str] = set()  # for a user whose cache cannot be written
 
@@ -15,14 +16,15 @@ _heard: set[str] = set()  # for a user whose cache cannot be written
 class LearntRevocations:
     """One empty file for each in the user's cache, so that clients need no lock to share them."""
 
-    def __init__(self, authority: Path, name: str) -> None:
-        """It heeds only the authorities of that `name` in the PEM file."""
+    def __init__(self, authority: Path) -> None:
+        """It heeds only a cluster's own authority in that PEM file."""
+        name = authority_name("cluster")
         self.signers: list[x509.Certificate] = []
         with suppress(ValueError):  # a form that only OpenSSL reads, so not ours
             trusted = x509.load_pem_x509_certificates(authority.read_bytes())
             self.signers = [c for c in trusted if c.subject.rfc4514_string() == f"CN={name}"]
 
-    def __contains__(self, serial: int) -> bool:
+    def __contains__(self, serial: Any) -> bool:
         marks = {_mark(signer, serial) for signer in self.signers}
         with suppress(OSError, RuntimeError):  # the user may have no home
             return not _heard.isdisjoint(marks) or any((_folder() / m).exists() for m in marks)

@@ -1,7 +1,7 @@
 """TLS in which both ends prove a name."""
 
 import ssl
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from contextlib import suppress
 from dataclasses import astuple
 from itertools import chain
@@ -10,7 +10,6 @@ from typing import Any
 
 from swingwatch.config import Credentials, GatewaySettings
 from swingwatch.errors import UserError
-from swingwatch.net.learnt_revocations import LearntRevocations
 
 RECORD_BYTES = 1 << 14  # the most that TLS puts in one
 _contexts: dict[tuple[Credentials, bool], ssl.SSLContext] = {}
@@ -89,14 +88,9 @@ class _ToGateway(ssl.SSLObject):
             raise ssl.SSLCertVerificationError(f"the certificate is {subject}'s, and no gateway's")
 
 
-def learnt_revocations(authority: Path) -> LearntRevocations:
-    return LearntRevocations(authority, authority_name("cluster"))
-
-
-def gateway_trust(authority: Path) -> ssl.SSLContext:
+def gateway_trust(authority: Path, revoked: Container[int] = ()) -> ssl.SSLContext:
     """For a client of the API that trusts this PEM file in place of the system's."""
     context = ssl.create_default_context(cafile=authority)
-    revoked = learnt_revocations(authority)
 
     class Checked(_ToGateway):
         def do_handshake(self) -> None:

@@ -529,3 +529,26 @@ def test_an_area_that_was_suspended_behind_lagging_links_finds_the_time_again():
     clock.told("a", Bounds(1037, 1040), 4, 1044)
     clock.stamps.add(1040)
     assert clock.now(4, 1044) == 1044
+
+
+def lone_coordinator(areas, error_s=0.0, stamps_error_s=0.0):
+    """It restarts with so many areas, while all other nodes stay down."""
+    site = Site(SEVERAL)
+    left = [site.coordinators[0], *site.areas[:areas]]
+    site.set_clocks(left, error_s)
+    site.set_stamps(stamps_error_s)
+    for node in site.nodes:
+        faults.crash(site.cluster, node, 1 if node in left else DAY_S)
+    site.wait(8)
+    return site
+
+
+def test_zt3_a_coordinator_that_restarts_with_half_of_the_areas_finds_the_time():
+    assert len(lone_coordinator(AREAS // 2).records_of_the_next(6)) == 3
+
+
+@pytest.mark.parametrize(
+    ("areas", "error_s", "stamps_error_s"), [(AREAS // 2, HOUR_S, 0), (2, HOUR_S, HOUR_S)]
+)
+def test_zt3_neither_wrong_machines_nor_2f_areas_give_it_one(areas, error_s, stamps_error_s):
+    assert lone_coordinator(areas, error_s, stamps_error_s).records_of_the_next(30) == []

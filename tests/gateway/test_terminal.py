@@ -136,6 +136,14 @@ def test_cl20_an_emergency_that_eased_between_two_polls_is_shown(capsys):
     assert words == ["ALERT raised:", "EMERGENCY escalated:", "ALERT eased:"]
 
 
+def test_za13_an_alarm_that_is_first_seen_as_an_emergency_is_not_dated_at_its_alert(capsys):
+    said = Statement(kind="growing", text="It grows.")
+    first = raised(said, Level.ALERT, END, [])
+    peak = restated("escalated", first.alarm, said, Level.EMERGENCY, END + 38)
+    Terminal(is_json=False).show_alarms([peak.alarm])
+    assert "08:00:38Z  EMERGENCY" in capsys.readouterr().out
+
+
 def test_tm21_a_record_for_a_run_of_missed_windows_says_when_the_run_began():
     fields = {"reason": "missed_deadline", "missed_from": 1_800_000_000}
     assert "since 2027-01-15 08:00:00Z" in outline(record(1_801_209_600, **fields), 70)

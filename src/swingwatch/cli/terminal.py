@@ -125,7 +125,8 @@ class Terminal:
             if change == "ended":
                 self._say(f"{'':11}Alarm ended: {text}")
             else:
-                at = alarm.raised_at if change == "raised" else alarm.changed_at
+                is_as_raised = change == "raised" and not alarm.escalations
+                at = alarm.raised_at if is_as_raised else alarm.changed_at
                 start = f"{moment(int(at))}  {alarm.level.upper()}"
                 self._say(f"{start} {change}: {text}", alarm.level)
         if folded:

@@ -194,3 +194,19 @@ def test_ye1_a_swing_that_stays_steady_through_a_fault_is_one_event():
     assert [(e.kind, e.end) for e in find_events(records)] == [
         ("sustained", records[30].window.end)
     ]
+
+
+def test_ye1_a_swing_that_began_to_grow_just_before_a_fault_keeps_its_event():
+    growing = [[notice("growing", 0.19, mhz)] for mhz in (4, 5, 60, 90, 100, 110, 110, 110)]
+    records = windows(*growing, *([notice("oscillating", 0.19, 90 * 0.8**n)] for n in range(14)))
+    records[1].reason = "disturbance_in_progress"
+    assert "growing" in [each.kind for each in find_events(records)]
+
+
+def test_ye1_a_faint_growing_swing_stays_an_event_when_a_fault_takes_its_later_windows():
+    faint = [[notice("growing", 0.19, mhz, over_ambient=2)] for mhz in (4, 4.3, 4.6, 5)]
+    ringing = [[notice("oscillating", 0.19, 90 * 0.8**n)] for n in range(14)]
+    records = windows(*faint, *calm(4), *ringing)
+    records[4].reason = "disturbance_in_progress"
+    told = [(each.kind, each.peak_mhz) for each in find_events(records)]
+    assert told == [("growing", 5), ("oscillating", 90)]

@@ -9,6 +9,7 @@ from msgspec import Struct
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.events.event import (
     LEVEL_FACTOR,
+    WINDOWS_TO_COUNT,
     Event,
     Naming,
     Tally,
@@ -39,7 +40,7 @@ class Swing(Struct, kw_only=True, eq=False):
     struck_at: int | None = None  # from here on, it is a new disturbance's swing
     disturbed_at: int = 0  # the last of its windows that had a disturbance in progress
     took_over_at: int = 0  # from the swing that its disturbance struck
-    was_listed: bool = False  # as a confirmed event, before a revision
+    was_listed: bool = False  # as a confirmed event, before a revision or a parting
     is_withdrawn: bool = False  # from its last window too, whose sightings it keeps to be told by
     seen_gone: bool = False  # a window that saw the grid has not named it
     blind_s: int = 0  # since its last window, in which it may have gone on unseen
@@ -243,12 +244,20 @@ class Swing(Struct, kw_only=True, eq=False):
         return was_rung and is_struck
 
     def own_until(self, disturbed_at: int) -> int:
-        """A mode that was unstable when the fault struck it answers for all that followed."""
+        """A mode that was unstable when the fault struck it answers for all that followed. One that
+        only notices had found growing keeps enough of those windows to be told so."""
         ends = range(disturbed_at - WINDOW_S // 2, disturbed_at, STEP_S)
-        fits = (s for at in ends for s in self.recent.get(at, ()) if s.listed_as != "notice")
-        if any(each.kind == "growing" for each in fits):
+        growing = [s for said in self.recent.values() for s in said if s.kind == "growing"]
+        before = [each for each in growing if each.end in ends]
+        if any(each.listed_as != "notice" for each in before):
             return self.last
-        return max([disturbed_at, *(each.end for each in self.totals.tones)])
+        needed = sorted({each.end for each in growing})[:WINDOWS_TO_COUNT] if before else []
+        return max([disturbed_at, *needed, *(each.end for each in self.totals.tones)])
+
+    def has_warned(self) -> bool:
+        """Whether enough of its windows call it worse than a ringdown, however faint it is."""
+        has_lasted = self.totals.windows >= WINDOWS_TO_COUNT
+        return has_lasted and GRAVITY[self.totals.kind()] > GRAVITY["ringdown"]
 
     def _may_be_struck(self, disturbed_at: int) -> bool:
         is_own = self.confirmed and self.series == "window" and self.start < disturbed_at

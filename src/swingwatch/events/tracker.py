@@ -311,7 +311,10 @@ class Tracker(Struct):
 
     def _part_at_fault(self, swing: Swing, first: int, news: dict[int, list[Sighting]]) -> Swing:
         rung = {end: [*map(_as_rung, own)] for end, own in swing.recent.items() if end >= first}
-        return self._part(swing, first, rung | news)
+        was_event = swing.confirmed and swing.is_event()
+        other = self._part(swing, first, rung | news)
+        swing.was_listed |= was_event and swing.has_warned()  # the fault hid the rest of it
+        return other
 
     def _part_at_outage(self, swing: Swing, last: int) -> None:
         """A tone takes some windows to be known as one again. What has died away by then, as a

@@ -11,6 +11,6 @@ The whole window is still refused. Withholding only the divided mode would publi
 
 **Measured.** On 142 new grids with close modes or a second disturbance, such windows fell from 5 to 1, and on 100 falls from 7 to none. **The bug is open** where fits take in a burst and still pass the check.
 
-**Cost.** A true second camp is named only from 14 s after a disturbance, and not if it claims a failed check. Its windows are refused all the same.
+**Cost.** A true second camp is not named in the first 12 s after a disturbance, nor if it claims a failed check, until [it has lasted](yd3-a-second-camp-raises-no-blind-alarm.md). Its windows are refused all the same.
 
 **Tests.** `test_je12_*` in `tests/estimator/test_stories.py` and `test_falls.py`. The one in `tests/known/test_damping.py` is expected to fail.

@@ -6,6 +6,13 @@
 
 **Cause.** Since the fix of JE12, divided votes in the first 12 s after a fault give `too_uncertain`. Only 18 or 19 of 41 windows then say `second_camp`, and `blind` needs 20 of 30.
 
-**Fix.** It is open. JE12's fix is kept, as that bug blames honest areas and needs no liar. Untried: excuse no camp while one was named in a long span within the last minute.
+**Fix.** Honest areas split for a window or two, and a true camp comes back. So the solve's memory keeps a count, which rises by two in a divided window and falls by one in any other. Over 10, no camp is excused.
+The count grows whenever over a third of the windows are divided, and `blind` needs two thirds, so this does not depend on how often the faults come.
 
-**Test.** `test_yd3_*` in `tests/known/test_many_forgers.py`.
+**Measured.** On the tester's 5 grids, 26 or 27 windows say `second_camp`, and `blind` rises on all. On 60 new honest grids with bursts, falls, or close modes and repeated faults, the count never passed 2, so no record changed.
+
+**Rejected.** Excusing no camp for a minute after one was named. Faults every 12 s would leave no span long enough to name the first.
+
+**Cost.** The memory has one more number, at its end. Release 0.7.0 ignores it. For up to 40 s after a true camp has gone, an honest split is called `second_camp` too.
+
+**Tests.** `test_yd3_*` in `tests/estimator/test_falls.py` and `test_alarms_of_recordings.py`.

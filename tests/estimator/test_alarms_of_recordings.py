@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from support import modal_grid
 from support.stories import two_disturbances
 
 import swingwatch
@@ -48,3 +49,17 @@ def test_a_burst_leaves_no_alarm_of_low_damping_standing_on_a_healthy_grid(tmp_p
     np.savez(tmp_path / "case.npz", freq_hz=np.vstack(rows), area_of_sensor=areas, rate=30)
     last = {each.alarm.id: each for each in swingwatch.analyze(tmp_path / "case.npz").alarms}
     assert "low_damping" not in [c.alarm.kind for c in last.values() if c.event != "cleared"]
+
+
+@pytest.mark.slow
+def test_yd3_a_second_camp_among_repeated_faults_raises_blind(tmp_path):
+    world = modal_grid.World(np.random.default_rng([0, 913]), 20, 100)
+    main, is_forged = world.main, np.zeros(20)
+    main.damping_pct = 3.0
+    is_forged[np.argsort(-abs(main.shape))[1:14:2]] = 1
+    world.add_mode(main.hz, 9.0, main.shape * is_forged + 1e-9, 1.0)
+    main.shape = main.shape * (1 - is_forged)
+    for at_s in range(14, 100, 24):
+        world.blow(at_s, 80)
+    world.record(path := tmp_path / "case.npz")
+    assert "blind" in {each.alarm.kind for each in swingwatch.analyze(path).alarms}

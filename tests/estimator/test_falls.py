@@ -160,6 +160,12 @@ def test_je12_two_groups_refuse_the_window_but_liars_are_blamed_only_in_a_long_s
     assert (verdict.reason, verdict.modes) == (reason, [])
 
 
+@pytest.mark.parametrize(("calm", "reason"), [(0, "second_camp"), (30, "too_uncertain")])
+def test_yd3_camps_that_keep_coming_back_are_named_in_a_short_span_too(calm, reason):
+    story = [QUIET, *[*FAULT, *[divided()] * 4] * 4, *[QUIET] * calm, *FAULT, divided()]
+    assert verdicts_of(story, HOSTILE)[-1].reason == reason
+
+
 @pytest.mark.parametrize(("apart_hz", "listed_as"), [(0.09, Withheld), (0.2, Mode)])
 def test_a_new_peak_beside_a_better_damped_mode_may_be_its_sideband(apart_hz, listed_as):
     modes = [(HZ + apart_hz, 7.0, 0.2, 10.0), OTHER_MODE]

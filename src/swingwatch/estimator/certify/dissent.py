@@ -25,6 +25,7 @@ from swingwatch.estimator.tuning.fit import SWING_RAD_S
 from swingwatch.swing import WELL_DAMPED_PCT
 
 LOCAL_HZ = SWING_RAD_S[1] / (2 * np.pi)
+EXCUSED_DIVISION, MOST_DIVISION = 10, 30  # five divided windows in a row, and fifteen
 
 
 def _most_dissenters(roster_size: int, hostile: int) -> int:
@@ -52,11 +53,18 @@ def with_dissent(candidates: list[Candidate], roster_size: int, hostile: int) ->
     return [marked(c) if is_divided(c) else c for c in candidates]
 
 
-def excused(candidates: list[Candidate], may_err: list[bool]) -> list[Candidate]:
+def division_after(division: int, candidates: list[Candidate]) -> int:
+    """It grows while over a third of the windows are divided."""
+    is_divided = any(each.objection == "second_camp" for each in candidates)
+    return min(division + 2, MOST_DIVISION) if is_divided else max(division - 1, 0)
+
+
+def excused(candidates: list[Candidate], may_err: list[bool], division: int) -> list[Candidate]:
     """Honest fits also fall into two groups in a short span, or in one that no free decay explains.
-    Nothing is published then either, as liars may be the cause, but they are not blamed for it."""
+    Nothing is published then either, as liars may be the cause, but they are not blamed for it.
+    That passes in a few windows. Camps that keep coming back leave the monitor blind."""
     own = [may for c, may in zip(candidates, may_err, strict=True) if c.objection == "second_camp"]
-    if not (own and all(own)):
+    if not (own and all(own)) or division > EXCUSED_DIVISION:
         return candidates
     unsettled = (None, "too_few_areas", "second_camp")
     return [

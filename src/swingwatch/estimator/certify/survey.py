@@ -4,6 +4,7 @@ import math
 from dataclasses import replace
 
 import numpy as np
+from msgspec import structs
 
 from swingwatch.arrays import STEP_S, WINDOW_S, Flags
 from swingwatch.estimator.certify.candidate import (
@@ -16,7 +17,13 @@ from swingwatch.estimator.certify.candidate import (
     quorum,
     without_rivals,
 )
-from swingwatch.estimator.certify.dissent import excused, in_islands, with_dissent, with_islands
+from swingwatch.estimator.certify.dissent import (
+    division_after,
+    excused,
+    in_islands,
+    with_dissent,
+    with_islands,
+)
 from swingwatch.estimator.certify.errors import margins_pct, standard_error_pct
 from swingwatch.estimator.certify.kind import classify
 from swingwatch.estimator.certify.rules import Evidence, ruled
@@ -59,6 +66,7 @@ def survey_window(estimates: LocalEstimates, hostile: int, history: SwingHistory
     measured = [candidate for candidate in examined if candidate.objection not in UNMEASURED]
     # The first estimates after a disturbance come while it is still in progress.
     is_first = bool(measured) and history.span_s <= FIRST_SPAN_S + STEP_S
+    division = history.division  # no disturbance ends it
     if disturbed == 1 and not is_first:
         history = interrupted(history)
     fitted_s = history.span_s
@@ -71,14 +79,16 @@ def survey_window(estimates: LocalEstimates, hostile: int, history: SwingHistory
         history = carried_on(history, seen, lambda hz: estimates.swinging_at(hz) > hostile)
         if history.free_s > WINDOW_S:
             history = with_unread_tones(history, estimates, hostile)
+    candidates = [candidate for candidate, _ in followed]
+    division = division_after(division, candidates)
     return Survey(
         poll=poll,
-        candidates=excused([candidate for candidate, _ in followed], may_err),
+        candidates=excused(candidates, may_err, division),
         hostile=hostile,
         silent=estimates.unknown(hostile),
         is_settled=fitted_s >= SETTLED_S,
         fitted_s=fitted_s,
-        history=history,
+        history=structs.replace(history, division=division),
     )
 
 

@@ -56,6 +56,7 @@ class SwingHistory(Struct, array_like=True, frozen=True):
     free_s: int = WINDOW_S  # for which the next window's end has been free of disturbance
     tones: list[Tone] = []
     known_hz: list[float] = []  # sure tones and ringing modes at a recent disturbance
+    division: int = 0  # how persistently the votes have been in two camps
 
     @property
     def span_s(self) -> int:

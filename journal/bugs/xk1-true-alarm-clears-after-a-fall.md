@@ -26,6 +26,18 @@
 
 Every alarm that 0.7.0 kept on these 250 falls is kept. One rose 2 s later than in 0.7.0, before this fix too. The case whose alarm never rose was not run again, and nothing was changed for it.
 
-**Still open.** If the swing dies after fewer than three poor readings, or they cannot be told from zero, the alarm ends with it. Release 0.7.0 kept none of the four that clear.
+**The third fix.** An alarm still ended if its swing died after two poor readings. Two now hold it, if one is withheld for a fall and its whole range is poor. The choice was made on these 99 falls and 98 bursts on healthy grids.
+
+| Poor readings that hold an alarm | True alarms that stand, of 45 raised | False alarms that stand, of 17 raised |
+|---|---|---|
+| Three | 41 | 1 |
+| One | 43 | 3 |
+| Two | 43 | 2 |
+| **Two, one of them wholly poor** | 43 | 1 |
+
+On 39 new falls and 39 new bursts, it changed nothing. Letting any two published readings do made every alarm of low damping lapse a window later, which a test caught. Those that withheld figures hold can now do so.
+
+**Still open.** If the swing dies after one poor reading, or only rough ones, the alarm ends with it. The two such falls above had ranges such as 0 to 9.4% and −0.9 to 11.3%, and one reading alone let false alarms stand.
+What is left is no regression, so nothing is undone: 0.7.0 raises no alarm at all on those two, and kept none of the four that cleared among the 250.
 
 **Tests.** `test_xk1_*` in `tests/offline/test_falls_and_steady_tones.py` and `tests/gateway/test_alarm_standing.py`. The one in `tests/known/test_damping.py` is expected to fail.

@@ -73,3 +73,14 @@ def test_those_of_a_later_ringdown_do_not():
     shift.windows(3, mode(damping=4))
     shift.windows(60)
     assert shift.windows(3, withheld(backed=(0, 6.6), falling_from_pct=6)) + shift.windows(40) == []
+
+
+@pytest.mark.parametrize(
+    ("count", "top_pct", "stands"), [(2, 4.2, True), (2, 5.5, False), (1, 4.2, False)]
+)
+def test_xk1_two_poor_figures_hold_an_alarm_if_a_whole_range_is_poor(count, top_pct, stands):
+    shift = Shift()
+    assert shift.windows(6, POOR_SWING) == ["raised poorly_damped alert"]
+    shift.windows(count, withheld(backed=(0, top_pct), falling_from_pct=3.2))
+    shift.windows(40)
+    assert bool([*shift.book.active()]) == stands

@@ -23,8 +23,12 @@ def lasting_fall(seed, seconds, *ranges):
 @pytest.mark.slow
 @pytest.mark.parametrize(
     "fall",
-    [([1, 77], 110, (1.5, 4.2), (2, 9), (25, 120)), ([26, 78], 120, (1.5, 3.8), (3, 9), (22, 55))],
-    ids=["one poor reading is published", "every poor reading is withheld"],
+    [
+        ([1, 77], 110, (1.5, 4.2), (2, 9), (25, 120)),
+        ([26, 78], 120, (1.5, 3.8), (3, 9), (22, 55)),
+        ([82, 78], 110, (1.5, 3.8), (3, 9), (22, 55)),
+    ],
+    ids=["one poor reading is published", "every poor reading is withheld", "there are only two"],
 )
 def test_xk1_the_alarm_of_a_lasting_fall_stays_up(tmp_path, fall):
     changes = analysis(tmp_path, lasting_fall(*fall)).alarms

@@ -199,7 +199,7 @@ def standing_damping(alarm: Statement, evidence: Evidence) -> tuple[Ground | Non
     look, newest = poor[0]
     since = look.window.end - WINDOW_S  # an average that predates a ringdown cannot overrule it
     news = sum(each.series == look.series or each.window.start >= since for each in better)
-    is_lacking = look.series == "window" and len(poor) < _readings_needed(newest)
+    is_lacking = look.series == "window" and len(poor) < _readings_needed(poor, evidence)
     if news >= RECORDS_TO_CLEAR or is_lacking:
         return None, news >= RECORDS_TO_CLEAR
     holds = max(each.holds for _, each in poor[:RECORDS_TO_CLEAR])
@@ -217,8 +217,16 @@ def standing_damping(alarm: Statement, evidence: Evidence) -> tuple[Ground | Non
     return Ground(NONE, holds, _of_reading(look, newest, evidence)) if holds else None, False
 
 
-def _readings_needed(newest: Finding) -> int:
-    return min(newest.windows, RULES["low_damping"].windows)
+def _readings_needed(poor: list[Reading], evidence: Evidence) -> int:
+    """After a fall, the swing may die away before a third. So two do, if the whole range of a
+    withheld one is poor."""
+    falls = (each.sighting for look, each in poor[:2] if not _is_measured(look, each))
+    is_sure = any(
+        _level_at(each.damping_range_pct[1], each, evidence)
+        for each in falls
+        if each.damping_range_pct
+    )
+    return min(poor[0][1].windows, 2 if is_sure else RULES["low_damping"].windows)
 
 
 def was_never_poor(alarm: Alarm, evidence: Evidence) -> bool:

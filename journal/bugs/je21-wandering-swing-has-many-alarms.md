@@ -14,4 +14,15 @@
 
 **What is left.** Six of the 24 still get a second alarm. So does a swing whose frequency steps, or a fast one that is seen at two images.
 
+**A trial for steps.** An alarm was handed on to a sustained swing that began within 0.2 Hz as its own ended, at half to twice the size and in the same areas. It was played on 12 tones that step by 0.06 to 0.15 Hz,
+and on 12 grids where one plant stops as another starts, which should get two alarms.
+
+| Of the three largest areas, shared | Steps with one alarm | Second plants that got no alarm of their own |
+|---|---|---|
+| No handing on | 1 | 0 |
+| Two | 6 | 4 |
+| Three | 5 | 3 |
+
+It was not kept. Near one mode, the grid gives both swings much the same shape, and a new plant's swing under an old, perhaps acknowledged alarm is worse than a second alarm.
+
 **Tests.** `test_je21_*` in `tests/gateway/test_alarm_one_swing.py`, and for what is left, in `tests/known/test_alarms_rules_and_log.py`.

@@ -69,11 +69,30 @@ A swing that is listed although its own records have it gets a second alarm.
 
 ## What stays open
 
-The old windows' own records still lack the swing, which the test in `tests/known/test_coordination.py` shows. No fix is possible that holds for a cut of any length. A window has seven versions at most, a cut can outlast any time at which the last is
-offered, and liars can spend every version that is offered before it ends. An honest area's late report looks like theirs. A sealed record is also in a file that the stores never change.
+The old windows' own records still lack the swing, which the test in `tests/known/test_coordination.py` shows.
 
 Since 0.7.0, the alarm is [confirmed by other areas' entries](../one-account.md#late-swings). The swing [has its event](../one-late-route.md) too.
 A swing of a few windows can also miss its alarm if the 11-minute limit cuts it in two, and neither part has enough windows. So can an area's further swings at one level, if two others keep its room for two minutes, as with present ones.
 
 One more design was weighed: to keep a version for each area, so that no liar can spend an honest area's. A window would then have over 400 versions, where seven are promised, and no window could be sealed while any area is cut off.
 One dead area would so fill the ledger. That breaks P3 to mend the place of a swing that already has its record, event and alarm, so it was not built.
+
+## A trial of revising for an hour
+
+The leader was made to keep windows revisable for an hour, and to write a late swing at once if its turns had passed. It ran in simulated time, with no liar. Each swing lasted eight windows.
+
+| Cuts | Versions allowed | Areas whose own records list their swing |
+|---|---|---|
+| One area, 12 minutes, without the trial | 7 | 0 of 1 |
+| One area, 12 minutes | 7 | 1 of 1 |
+| One area, 62 minutes | 7 | 0 of 1 |
+| Eight areas, which return 20 s apart after 12 minutes | 7 | 6 of 8 |
+| The same | 408 | 8 of 8, in 9 versions |
+
+It was not kept. It only moves the edge, and the swing of the 12-minute cut lost its event, as the tracker takes no revision after 690 s. To mend that, every event would be final only after an hour.
+An hour of the largest records is also 880 MB, where sealing spares 256 MiB by default, so 100 liars could bring [TM24](tm24-urgent-sealing-ends-revisions.md) about on default settings.
+
+The fourth row is why no design can fix it within the promise of seven versions. Let seven honest areas be cut off, each with a swing in one window. Only the first returns. The others may be dead for good, so the leader must write
+that swing without them, in a new version, since records never change. Only then does the second return, and so on. The seventh area needs an eighth version. That takes no liar, no time limit and no sealing.
+
+A pointer from the old record to the later one, added by the gateway, was not built. It would be a new field that gateways give differently as they catch up, and `/v1/events` already lists the swing at its own time.

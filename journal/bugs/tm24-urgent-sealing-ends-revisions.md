@@ -32,3 +32,8 @@ The paragraph "When" was wrong. etcd goes on counting sealed records in its size
 **Cost.** While etcd holds over a quarter of its quota and only revisable records are left, the keeper reads them once in each round.
 
 **Test.** `test_tm24_` in `tests/ledger/test_sealing.py`, on real etcd and stores. The case that is expected to fail now stands for a quota that is too small for 11 minutes of records.
+
+## Why the rest stays
+
+[A trial with longer revisions](pc7-swing-lost-in-a-long-cut.md#a-trial-of-revising-for-an-hour) shows that seven versions cannot hold every late swing, whatever is sealed. Refusing a small quota was weighed and not built.
+By the 490 kB above, it would refuse every quota under about 1,230 MiB, and so stop clusters that run on 0.7.0.

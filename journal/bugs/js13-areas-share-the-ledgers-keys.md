@@ -4,8 +4,30 @@
 
 **How it showed.** `init` put an area's key and a key that the ledger accepts into one bundle, with no warning. `up` always has that layout. The ledger was not rewritten in the trial.
 
-**Cause.** A machine's nodes share one user and one folder: see `cluster/bundles.py` and `deploy/swingwatch.service`.
+**Cause.** A machine's nodes share one user and one folder: see `cluster/bundles.py` and `deploy/swingwatch.service`. The supervisor also reads every key before it forks, so an area has them in its own memory, unless a fork server started it.
 
-**Fix.** It is open. Give such a machine's areas a bundle and a user of their own.
+**Fix.** It is open. A fix was built, and it kept the keys from the area. It was not released, because one run showed a gap that we could not explain, and time ran out for the fault tests. It has four parts, in about 160 lines:
 
-**Test.** `test_js13_*` in `tests/known/test_access_keys.py`.
+- Each area confines itself with Landlock. It reads the system's folders, Python's and its own keys, and writes only in its own data folder.
+- A rule holds for an inode, and a new bundle's files come by rename. So the supervisor opens the new settings and the area's key, and passes the descriptors through a socket.
+- Every area starts from a fork server that has run `exec`, even an area that is added later.
+- An area restarts if its data folder is deleted or replaced. Without this, it never had a folder again, and logged nothing.
+
+We ran three machines on loopback, each with all four services and two areas. A hook in the area's process tried to open the files, and we searched its memory from outside:
+
+| An area, on a machine with 8 keys of other nodes | Before | With the fix |
+|---|---|---|
+| Files of those keys that it could open | 16 of 16 | 0 |
+| It could open the packed bundle and its parent's memory, and write the settings | yes | no |
+| Those keys in its own memory | 8 | 0 |
+| The machine's memory (PSS), MiB | 211 | 271 to 278 |
+| Nodes restarted by `--renew` and `--rekey area-0` | none | none |
+| Runs with a gap in area 0's acknowledged samples across those changes | 0 of 1 | 1 of 2 |
+
+The gap was 0.5 s long, and was read about 6 s after the changes. We do not know whether the fix caused it, or whether it would have filled later.
+
+The tests of the supervisor, of `up` and of new settings passed. We did not run an upgrade from 0.7.0, full or hanging disks, standbys, the drills, or a kernel without Landlock, where the area would only warn. It would also only warn if it could not make its data folder. The splitter was not confined, and an area could still signal the other nodes.
+
+A user of its own for each area was not built. It needs a bundle for each, since a supervisor verifies all its machine's keys, and it would not help `up`.
+
+**Test.** `test_js13_*` in `tests/known/test_access_keys.py`. It looks only at the bundles, so a fix by confinement needs another.

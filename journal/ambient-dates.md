@@ -2,7 +2,7 @@
 
 **The date below was built and then undone, and the wider interval was kept.** Commit 12c75a4b has the date's code. A model that had not written it scored what gateways show as current against the truth at the samples' end.
 After 28 falls, 144 figures were over 5% for a true 1.5%, with the new date or without. So it had only moved the time by which they were scored. It also [caused three bugs](bugs/ym1-early-ambient-dates.md).
-The shares below that hold or mislead were scored at those early dates, and so flatter the monitor while a damping changes.
+The shares below that hold or mislead were taken with those early dates in the code, so do not quote them. [The last section](#measured-again) has those of release 0.8.0.
 
 **Problem.** With [the wary chain](ambient-wary-figures.md), an old figure was still dated after one sudden fall in three, and one interval in six lay over a sliding mode. No figure can be right for the end of its samples.
 
@@ -49,3 +49,22 @@ These are from `bench days KIND --seed 31000`, with `--grids 24 --every 16` and 
 The cost is width: far more intervals span 5%. On ordinary days, the date lies 162 s before the samples' end in the median, and at most 288 s in 9 cases of 10.
 In 20 slides of 300 s in the modal simulator, 2 of 172 intervals missed, no figure misled, and no warning flickered.
 On 16 days each of `fall` and `slide`, 12 of 171 and 10 of 203 intervals that were dated after the change began missed, where 86 of 275 and 393 of 666 did in 0.7.0. None lay over 5% after a minute under 3%, where 49 had.
+
+## Measured again
+
+These are from `bench days KIND --seed 52000`, which nothing was tuned on: 24 ordinary days with `--every 16`, 16 slides and 16 falls. The pairs' votes were logged once, and each rule was replayed on them.
+The last row is a second simulation, by the released code. The rules were chosen on these seeds, and their constants were not. The ordinary score goes by each record's end, and not by a figure's date.
+
+| Rule | Slides: of 285 intervals, over the truth at their date | At the record's end | Ordinary: of 19,747 figures, misleading | A figure | Covered | Narrow | Alarms |
+|---|---|---|---|---|---|---|---|
+| Release 0.7.0, simulated by itself | | | 0.64% of its own | 60% | 85.7% | 48.8% | |
+| 0.7 of the wary drop | 15 | 31 | 58 | 55% | 69.5% | 4.8% | |
+| 1.2 of it | 0 | 1 | 58 | 55% | 52.8% | 0.2% | Many clear later |
+| **1.2 of it, only for a figure over 5%** | 0 | 1 | 58 | 55% | 57.5% | 0.5% | The same |
+| Three errors reach as far up as that drop | 15 | 31 | 48 | 55% | 69.5% | 4.8% | Not read by them |
+| **Three errors reach the wary chain's top** | 15 | 31 | 31 | 55% | 69.5% | 4.8% | Not read by them |
+| Both, and [a figure withheld after a move](bugs/je18-one-mode-moves.md) | 0 of 281 | 1 | 31 of 18,984 | 52% | 57.4% | 0.5% | The same |
+
+"The same" means that on all 56 days each alarm rose, eased and cleared in the same second. Two ordinary days had an alarm either way, for local modes of 4.5 and 4.8%.
+A range keeps the share of 0.7, because alarms clear by its middle. With 1.2, records cleared after a median of 160 s in place of 136 s, and one alarm cleared 176 s later.
+The 15 intervals were on three grids, and the 58 figures on 11. Of all ordinary intervals, 96.5% held before and 96.7% after.

@@ -30,6 +30,12 @@ def mhz_factor(hz: float) -> float:
     return min(FAST_FACTOR_PER_HZ * hz, MOST_FAST_FACTOR) if hz > FAST_ABOVE_HZ else 1.0
 
 
+def steady_low_pct(ambient_pct: float | None, range_pct: tuple[float, float]) -> float:
+    """An ambient figure's low end without the margin that allows for an unseen slide."""
+    low, high = range_pct
+    return max(low, ambient_pct**2 / high) if ambient_pct and high > 0 else low
+
+
 def wander_hz(hz: float) -> float:
     """The part of the tolerance that grows with the frequency."""
     if hz <= FAST_ABOVE_HZ:

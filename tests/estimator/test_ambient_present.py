@@ -2,9 +2,19 @@
 
 import numpy as np
 import pytest
-from support.quiet_grid import MODES_HZ, blow, records, tops_of_a_wandering_mode, traces
+from support.quiet_grid import (
+    MODES_HZ,
+    blow,
+    left_behind_by_a_move,
+    records,
+    tops_of_a_wandering_mode,
+    traces,
+)
 from support.traces import TIMES_S
 
+from bench.days import cluster
+from bench.days.score import score
+from bench.days.script import WATCHED_S, make_day
 from swingwatch.estimator.outlooks import OUTLOOK, decode_outlooks, encode_outlooks
 from swingwatch.gateway.modes import FRESH_S
 
@@ -59,7 +69,32 @@ def test_je4_the_old_figure_is_seldom_dated_after_a_fall():
 @pytest.mark.slow
 def test_je42_a_steady_mode_pays_only_so_much_for_a_slide_that_it_might_hide():
     found = [mode for seed in range(4) for mode in figures(traces(seed), 900, 1180)]
-    assert np.median([mode.damping_interval_pct[0] / mode.damping_pct for mode in found]) > 0.6
+    assert np.median([mode.damping_interval_pct[0] / mode.damping_pct for mode in found]) > 0.48
+
+
+@pytest.mark.slow
+def test_je42_the_interval_of_a_quickly_sinking_mode_reaches_down_to_it():
+    pct = np.interp(TIMES_S, (550, 850), (10, 1.5))
+    found = [mode for seed in (0, 2, 7) for mode in figures(traces(seed, pct), 640, 900)]
+    true_pcts = np.interp([mode.describes_until for mode in found], TIMES_S, pct)
+    assert len(found) > 40
+    assert np.mean([mode.damping_interval_pct[0] for mode in found] > true_pcts) < 0.1
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", [403, 404])
+def test_je18_a_figure_is_withheld_while_its_frequency_seems_to_have_moved(seed):
+    assert not left_behind_by_a_move(seed)
+
+
+@pytest.mark.slow
+def test_je5_the_error_allows_for_a_figure_that_reads_too_low(monkeypatch):
+    day = make_day("ordinary", 9009, 20)
+    monkeypatch.setitem(WATCHED_S, "ordinary", (2160, 2480))
+    found = [cluster.solved(day, end, 3600, own) for end, own in cluster.fits(day, 3600, 16)]
+    counts = score(day, found).counts
+    assert counts["published"] > 50
+    assert counts["misleading"] <= counts["published"] / 200
 
 
 @pytest.mark.slow
@@ -122,7 +157,7 @@ def test_xm4_a_poor_mode_whose_frequency_wanders_keeps_its_one_figure():
 
 def test_outlooks_are_understood_by_and_from_release_0_7_0():
     ours = np.zeros(3, OUTLOOK)
-    ours["was_pct"], ours["phases"], ours["wary_pcts"] = (7, 8, 9), 200, (4, 5)
+    ours["was_pct"], ours["phases"], ours["wary_pcts"] = (7, 8, 9), 200, (4, 5, 6)
     tail, old = encode_outlooks(ours), np.dtype(OUTLOOK.descr[:-1])
     assert old.itemsize == 79
     assert np.frombuffer(tail, old, 3, offset=1)["was_pct"].tolist() == [7, 8, 9]

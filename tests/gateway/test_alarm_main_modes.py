@@ -41,6 +41,14 @@ def test_a_faint_mode_that_falls_from_8_to_1_percent_raises_an_alarm():
     assert shift.ambient(60, loud, mode(0.6, 1, amplitude=0.2 * 8**0.5))
 
 
+def test_the_margin_for_an_unseen_slide_does_not_hide_that_a_mode_was_well_damped():
+    shift, loud = Shift(), mode(0.16, 7, amplitude=1.2)
+    healthy = mode(0.6, 8, amplitude=0.2)
+    healthy.damping_interval_pct = (4.1, 10.5)
+    shift.ambient(100, loud, healthy)
+    assert shift.ambient(30, loud, withheld(0.6, 0.3, backed=(2, 4.5)))
+
+
 def test_a_faint_peak_that_was_never_certified_or_well_damped_raises_none():
     shift, loud = Shift(), mode(0.16, 7, amplitude=1.2)
     shift.ambient(20, loud)

@@ -37,8 +37,8 @@ def test_je47_two_close_modes_of_3_percent_raise_an_alarm():
 
 @xfail_mostly(reason="JE5: on some grids, many certified ambient figures mislead")
 def test_je5_no_more_than_one_figure_in_200_misleads(monkeypatch):
-    day = make_day("ordinary", 9009, 20)
-    monkeypatch.setitem(WATCHED_S, "ordinary", (2160, 2480))
+    day = make_day("ordinary", 52007, 20)
+    monkeypatch.setitem(WATCHED_S, "ordinary", (3504, 3632))
     found = [cluster.solved(day, end, 3600, own) for end, own in cluster.fits(day, 3600, 16)]
     counts = score(day, found).counts
     assert counts["misleading"] <= counts["published"] / 200

@@ -10,7 +10,7 @@ from swingwatch.config import GatewaySettings
 from swingwatch.events.identity import band_at
 from swingwatch.events.sightings import Sighting
 from swingwatch.record import Mode, Record
-from swingwatch.swing import WELL_DAMPED_PCT, same_swing
+from swingwatch.swing import WELL_DAMPED_PCT, same_swing, steady_low_pct
 
 MAIN_MODE_SHARE = 0.75  # of the loudest ambient mode's usual amplitude
 
@@ -32,7 +32,8 @@ def is_main_mode(
     if (mode.damping_range_pct or (0, inf))[1] < WELL_DAMPED_PCT:
         seen = (found.sighting for _, findings in earlier for found in findings)
         own = [each for each in seen if same_swing(each.frequency_hz, mode.frequency_hz)]
-        well_damped = sum((each.damping_range_pct or [0])[0] >= WELL_DAMPED_PCT for each in own)
+        lows = (steady_low_pct(each.damping_pct, each.damping_range_pct or (0, 0)) for each in own)
+        well_damped = sum(low_pct >= WELL_DAMPED_PCT for low_pct in lows)
         figures = [each.damping_pct for each in own if mode.end - each.end <= AMBIENT_LASTS_S]
         if 2 * well_damped > len(earlier) or 2 * figures.count(None) < len(figures):
             return True

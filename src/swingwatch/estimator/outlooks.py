@@ -22,7 +22,7 @@ _FIRST = np.dtype(
         ("phases", "u1", (PHASES,)),
     ]
 )
-_LAST = np.dtype([("wary_pcts", "<f2", (2,))])  # the wary chain's low end and median, or else 0
+_LAST = np.dtype([("wary_pcts", "<f2", (3,))])  # the wary chain's low end, median and top, or 0
 OUTLOOK = np.dtype(_FIRST.descr + _LAST.descr)
 Outlooks = NDArray[np.void]
 

@@ -19,7 +19,7 @@ from swingwatch.gateway.recent import (
     steady_hz,
 )
 from swingwatch.record import Mode, Record, Series, Window
-from swingwatch.swing import WELL_DAMPED_PCT, same_swing
+from swingwatch.swing import WELL_DAMPED_PCT, same_swing, steady_low_pct
 
 FRESH_S = 60
 # A ringdown shows a fall at once, and the ambient series may take this long to follow.
@@ -140,8 +140,8 @@ def _chosen(answers: list[Answer]) -> Answer:
 
 def _steady_low_pct(answer: Answer) -> float:
     """An ambient figure's low end allows for an unseen slide. A reading down there has seen one."""
-    (low, high), pct = answer.damping_range_pct, answer.damping_pct
-    return max(low, pct**2 / high) if answer.series == "ambient" and pct and high > 0 else low
+    pct = answer.damping_pct if answer.series == "ambient" else None
+    return steady_low_pct(pct, answer.damping_range_pct)
 
 
 def _warns_against(answer: Answer, best: Answer, others: list[Answer]) -> bool:

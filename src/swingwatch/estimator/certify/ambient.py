@@ -122,23 +122,30 @@ def _allowing_for_change(
     if not 0 < pct - below_pct < pct:
         return candidate
     wary_pcts = _sound(outlooks["wary_pcts"], MAX_DAMPING_PCT).T
-    lows, middles = np.log(np.where(wary_pcts > 0, wary_pcts, pcts) / pcts)
+    lows, middles, tops = np.log(np.where(wary_pcts > 0, wary_pcts, pcts) / pcts)
     rank = min(max(len(pcts) // 2, hostile), enough)
-    drop, sunk, risen = backed(np.c_[-lows, -middles, middles].clip(0), rank).tolist()
+    drop, sunk, risen, rise = backed(np.c_[-lows, -middles, middles, tops].clip(0), rank).tolist()
     # Alarms go by the top, so a hint does not lift that of a poor or a falling mode.
     if pct * math.exp(risen) < WELL_DAMPED_PCT or candidate.objection == "changing":
         risen = 0
     below, above = np.minimum(np.multiply(tuning.HINT_FACTORS, (sunk, risen)), tuning.MOST_MARGIN)
     may_have_fallen = drop > tuning.MOST_DROP and pct >= WELL_DAMPED_PCT
-    slid = math.hypot(math.log1p(-below_pct / pct), tuning.DROP_SHARE * drop)
+    steady = math.log1p(-below_pct / pct)
     below_pct, risen_pct = max(below_pct, -pct * math.expm1(-below)), pct * math.expm1(above)
     farthest_pct = -pct * math.expm1(-3 * drop / ERRORS_IN_95)
     error_pct = max(candidate.error_pct, max(below_pct, risen_pct) / ERRORS_IN_95, farthest_pct / 3)
     is_rough = error_pct > tuning.MAX_ERROR_SHARE * pct
     objection = "changing" if may_have_fallen else "too_uncertain" if is_rough else None
+    objection, share = candidate.objection or objection, tuning.DROP_SHARE
+    # A figure that passes for safe claims more than a range, by whose middle alarms clear.
+    if objection is None and pct >= WELL_DAMPED_PCT:
+        share = tuning.SAFE_DROP_SHARE
+        # Close modes blend into one that reads too low, so three errors reach the wary top too.
+        error_pct = max(error_pct, pct * min(math.expm1(rise) / 3, tuning.MAX_ERROR_SHARE))
+    slid = math.hypot(steady, share * drop)
     return replace(
         candidate,
-        objection=candidate.objection or objection,
+        objection=objection,
         error_pct=error_pct,
         margins_pct=(max(below_pct, -pct * math.expm1(-slid)), max(above_pct, risen_pct)),
     )

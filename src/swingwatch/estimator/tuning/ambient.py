@@ -63,6 +63,7 @@ WARY_ODD_SHARE, STRUCK_CHANCE = 0.5, 0.4  # its flat share; its chance of a jump
 HINT_FACTORS, MOST_MARGIN = (3.5, 2.0), 0.9
 # Beyond this drop to its low end, a figure may not pass for safe. Every margin has this share.
 MOST_DROP, DROP_SHARE = 1.2, 0.7
+SAFE_DROP_SHARE = 1.2  # that of a figure which passes for safe
 CURED_PCT, CURED_CHANCE = 7.0, 0.05  # from which a disturbance may have cured a poor mode
 
 # A fall against its rivals. journal/ambient-rivals.md has the trials.
@@ -97,6 +98,8 @@ SHIFT_GAINS, SHIFT_BY_DRIFT = (7.0, 13.0), 0.03  # and their drift, in rad/s
 SHIFT_PIECES = 3  # that it must last. Over fewer, two modes that beat seem to move together
 PULLED_HZ = 0.015  # a move for which a tone is looked for. This only saves work
 LONE_SHIFT_GAIN, LONE_SHIFT_S = 8.0, 900  # the most from one mode, which doubles in that time
+# One mode's figure is withheld by this log likelihood of such a move, within so many pieces.
+MOVE_GAIN, MOVE_HZ, MOVE_PIECES = 1.5, 0.05, 24
 COMMON_SHIFT_GAIN = 2.0  # from the other modes, to take it that all have moved
 SWITCHED_SHIFT, SWITCHED_CHANCE = 0.3, 0.2  # its size in rad/s; that a damping jumps with it
 WAS_SHARE = 0.2  # by which a frequency may move at a break, and be the same mode

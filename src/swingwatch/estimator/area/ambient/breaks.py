@@ -62,6 +62,21 @@ def find_shift(turns: Floats) -> tuple[int, float, Flags]:
     )
 
 
+def since_move_s(turns: Floats, shifts: Floats) -> Floats:
+    """[mode]: the seconds since its frequency seems to have left its shift, or else infinity.
+
+    A well damped mode is as wide as a move, which so takes minutes to prove. A hint is enough to
+    end its span, which stays too short for a figure while the hint lasts.
+    """
+    pulls, weights = turns[::-1][: tuning.MOVE_PIECES, ..., None].swapaxes(0, 1)
+    tried = shifts[:, None] + 2 * np.pi * tuning.MOVE_HZ * np.array([0, -1, 1])
+    gains = tried * (pulls - weights * tried / 2)
+    gains = np.log(np.exp(gains - gains.max(2, keepdims=True)) + tuning.FLUKE)
+    leads = (gains[..., 1:] - gains[..., :1]).cumsum(0).max(2)
+    since_s = np.minimum((leads.argmax(0) + 1) * PIECE_S, tuning.LEAST_SPAN_S - PIECE_S)
+    return np.where(leads.max(0) > tuning.MOVE_GAIN, since_s, np.inf)
+
+
 def turns_of(pieces: Floats) -> Floats:
     """[piece, pull or weight, mode]: what a predictor's evidence says of the frequencies."""
     return np.stack([pieces[:, 0, 2::2], np.diagonal(pieces, 0, 1, 2)[:, 2::2]], 1)

@@ -10,7 +10,7 @@ import numpy as np
 
 from swingwatch.arrays import Flags, Floats, Ints
 from swingwatch.estimator.area.ambient.baseline import Baseline, make_baseline
-from swingwatch.estimator.area.ambient.breaks import find_shift, is_white, turns_of
+from swingwatch.estimator.area.ambient.breaks import find_shift, is_white, since_move_s, turns_of
 from swingwatch.estimator.area.ambient.bursts import without_strays
 from swingwatch.estimator.area.ambient.calm import Calm, Tone, find_calm
 from swingwatch.estimator.area.ambient.evidence import PCTS, struck_pieces, whitened
@@ -32,7 +32,7 @@ from swingwatch.estimator.report import in_range
 from swingwatch.estimator.tuning import ambient as tuning
 from swingwatch.swing import WELL_DAMPED_PCT
 
-SHARES, WARY_SHARES = (0.025, 0.25, 0.5, 0.75, 0.975), (0.025, 0.5)
+SHARES, WARY_SHARES = (0.025, 0.25, 0.5, 0.75, 0.975), (0.025, 0.5, 0.975)
 LEAD_TICKS = 4 * PIECE_TICKS  # over which the level of the load noise is found
 LEAST_TICKS = math.ceil(RECENT_TICKS / PIECE_TICKS) * PIECE_TICKS  # back to before a long forcing
 LATE_PIECES = 3  # a jump may begin so far before the pieces that are tracked again
@@ -100,13 +100,13 @@ def _tracked(baseline: Baseline, traces: Floats, newest: int) -> AmbientFit | No
     errors, weights = whitened(recent, predictor.whitening)
     if 3 * np.mean((latest := weights[-ticks(tuning.CURRENT_S) :]) > 0) < 1:
         return None
-    belief, wary, since_s = _beliefs(baseline, recent, errors, weights, count)
+    belief, wary, since_s, moved_s = _beliefs(baseline, recent, errors, weights, count)
     if belief.is_pulled:
         # To the tracker, any tone is the modes on each side of it, moving there and falling.
         modes_hz = np.array([each.hz for each in baseline.readings])
         recent = without_strays(recent, errors, weights, modes_hz)
         white = whitened(recent, predictor.whitening)
-        belief, wary, since_s = _beliefs(baseline, recent, *white, count)
+        belief, wary, since_s, moved_s = _beliefs(baseline, recent, *white, count)
     # The span has grown much, a disturbance may have begun, or a new grid has had time to show.
     is_stale = age_s > (1 - tuning.MOST_SHARE) * baseline.known_s or latest.max() < 1 / tuning.LOUD
     is_stale |= belief.has_switched and min(age_s, since_s) > tuning.LEAST_CALM_S + PIECE_S
@@ -115,14 +115,17 @@ def _tracked(baseline: Baseline, traces: Floats, newest: int) -> AmbientFit | No
         is_stale |= bool(baseline.tones) or not is_white(errors[:, news], weights[news])
     cleaned = cache(lambda: whitened(recent, predictor.whitening))
     heard = newest - _unheard_pieces(belief, wary, struck_pieces(recent, errors, weights), weights)
-    local = _votes(baseline, belief, wary, lambda *of: weigh(recent[0], *cleaned(), *of), heard)
+    local = _votes(
+        baseline, belief, wary, lambda *of: weigh(recent[0], *cleaned(), *of), heard, moved_s
+    )
     return AmbientFit(local, traces.shape[1] / TICK_HZ, baseline, bool(is_stale))
 
 
 def _beliefs(
     baseline: Baseline, traces: Floats, errors: Floats, weights: Floats, count: int
-) -> tuple[Belief, Belief, int]:
-    """The usual and the wary one after the last so many ticks, and their seconds since any jump."""
+) -> tuple[Belief, Belief, int, Floats]:
+    """The usual and the wary one after the last so many ticks, their seconds since any jump, and
+    each mode's seconds since a move that they may not have followed."""
     belief, predictor = baseline.belief, baseline.predictor
     pieces = predictor.evidence(traces, weights[-count:])
     is_struck = struck_pieces(traces, errors, weights)[-len(pieces) :]
@@ -132,7 +135,8 @@ def _beliefs(
         earlier, pieces = np.split(pieces, [max(first - len(baseline.turns), 0)])
         has_lasted = len(turns) - first >= tuning.SHIFT_PIECES
         belief = belief.after(earlier, predictor.decays).switched(moved, has_lasted)
-    return belief.after(pieces, predictor.decays), wary, PIECE_S * len(pieces)
+    belief = belief.after(pieces, predictor.decays)
+    return belief, wary, PIECE_S * len(pieces), since_move_s(turns, belief.shifts[:, 1])
 
 
 def _unheard_pieces(belief: Belief, wary: Belief, is_struck: Flags, weights: Floats) -> Ints:
@@ -150,7 +154,12 @@ def _unheard_pieces(belief: Belief, wary: Belief, is_struck: Flags, weights: Flo
 
 
 def _votes(
-    baseline: Baseline, belief: Belief, wary: Belief, weighed: Callable[..., Gains], newest: Ints
+    baseline: Baseline,
+    belief: Belief,
+    wary: Belief,
+    weighed: Callable[..., Gains],
+    newest: Ints,
+    moved_s: Floats,
 ) -> LocalFit:
     outlooks, tones, readings = baseline.outlooks.copy(), list(baseline.tones), {}
     outlooks["piece"], ages_s, shifts_hz = newest % (1 << 32), belief.ages_s, belief.shifts_hz
@@ -188,13 +197,16 @@ def _votes(
         low, under, pct, over, high = quantiles_pct(chances, SHARES).tolist()
         outlook["low_pct"], outlook["high_pct"], outlook["fall_margin"] = low, high, margin
         is_changed = ages_s[mode] < tuning.MOST_SHARE * whole.span_s
+        span_s = ages_s[mode] if is_changed else whole.span_s
+        if pct >= WELL_DAMPED_PCT:  # a hint is too little to take a poor figure from the alarms
+            span_s = min(span_s, moved_s[mode])
         readings[mode] = replace(
             whole,
             hz=hz,
             pct=pct,
             error_pct=(over - under) / QUARTILES_APART,
             amplitude_mhz=whole.amplitude_mhz * (whole.pct / pct) ** 0.5,
-            span_s=ages_s[mode] if is_changed else whole.span_s,
+            span_s=span_s,
         )
     is_kept = in_range(votes := as_votes(list(readings.values())))
     return LocalFit(

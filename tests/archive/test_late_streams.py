@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import shutil
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -11,8 +13,8 @@ from support.archive import SENSORS, eventually
 from swingwatch.archive import ranges
 from swingwatch.archive.batch import contents_of
 from swingwatch.archive.errors import MissingSpans
-from swingwatch.archive.packer import Packer
-from swingwatch.archive.spans import AREA_LANE, by_lane, in_seconds
+from swingwatch.archive.packer import SILENT_S, Packer
+from swingwatch.archive.spans import AREA_LANE, by_lane, clipped, in_seconds
 from swingwatch.config import Stream
 
 
@@ -213,3 +215,83 @@ def test_st49_a_stream_whose_first_frames_were_held_doubts_the_time_before_the_s
         runs += [run("held", *piece, at_s) for piece in pieces if at_s == 34]
         claims += [claim for batch in packer.pack(runs, []) for claim in batch.claims]
     assert in_seconds(by_lane(claims)[AREA_LANE])[0][0] - pmu.ORIGIN_S == pytest.approx(22, abs=0.1)
+
+
+def test_ys3_a_range_waits_for_a_late_stream_that_is_briefly_silent():
+    def run(stream, from_s):
+        frames = pmu.frames(SENSORS, from_s, from_s + 2)
+        return pmu.run_of(SENSORS, frames, stream, pmu.ORIGIN_S + 74)
+
+    packer = Packer(0)
+    batches = packer.pack([run("prompt", 70), run("late", 0)], [])
+    packer._streams["late"].heard_at_s -= SILENT_S + 3
+    batches += packer.pack([run("prompt", 72)], [])
+    claimed = by_lane([claim for batch in batches for claim in batch.claims])[AREA_LANE]
+    assert claimed[-1][1] <= 1000 * (pmu.ORIGIN_S + 2)
+
+
+def claimed_early(monkeypatch, until_s, lags_s):
+    """The times whose frames came after they were claimed, and where the claims end."""
+    clock = SimpleNamespace(monotonic=lambda: 0)
+    monkeypatch.setattr("swingwatch.archive.packer.time", clock)
+    packer, claims, early = Packer(0, 2), [], []
+    for at_s in range(0, until_s, 2):
+        clock.monotonic, runs = lambda at_s=at_s: at_s + 2, []
+        for name, lag_s in lags_s(at_s).items():
+            frames = pmu.frames(SENSORS, at_s - lag_s, at_s + 2 - lag_s)
+            runs.append(pmu.run_of(SENSORS, frames, name, pmu.ORIGIN_S + at_s + 2))
+            span = round(1000 * runs[-1].times_s[0]), round(1000 * runs[-1].times_s[-1])
+            early += clipped(by_lane(claims)[AREA_LANE], span)
+        claims += [claim for batch in packer.pack(runs, []) for claim in batch.claims]
+    return early, round(by_lane(claims)[AREA_LANE][-1][1] / 1000 - pmu.ORIGIN_S)
+
+
+@pytest.mark.parametrize("lag_s", [6, 18, 70])
+@pytest.mark.parametrize("silent_s", [10, 120])
+def test_ys3_a_range_keeps_the_lag_of_a_stream_that_is_silent(monkeypatch, lag_s, silent_s):
+    def lags_s(at_s):
+        return {"prompt": 0} | ({} if 0 <= at_s - 80 < silent_s else {"late": lag_s})
+
+    assert claimed_early(monkeypatch, 220, lags_s) == ([], 220 - lag_s)
+
+
+@pytest.mark.parametrize(
+    ("lag_s", "until_s", "end_s"), [(0, 20, 20), (70, 100, 30), (70, 920, 920)]
+)
+def test_the_ranges_go_on_without_a_stream_that_has_failed(monkeypatch, lag_s, until_s, end_s):
+    lags_s = lambda at_s: {"prompt": 0} | ({"failed": lag_s} if at_s < 10 else {})  # noqa: E731
+    assert claimed_early(monkeypatch, until_s, lags_s) == ([], end_s)
+
+
+def test_a_new_process_waits_for_a_late_stream_that_is_heard_a_moment_after_the_first(monkeypatch):
+    lags_s = lambda at_s: {"prompt": 0} | ({"late": 40} if at_s >= 6 else {})  # noqa: E731
+    assert claimed_early(monkeypatch, 60, lags_s) == ([], 20)
+
+
+@pytest.mark.parametrize("fault", ["yz2: the prompt stream fails", "yz3: an old disk"])
+async def test_a_restart_acknowledges_nothing_that_lacks_a_slow_stream(
+    rig, monkeypatch, tmp_path_factory, fault
+):
+    monkeypatch.setattr("swingwatch.archive.packer.SILENT_S", 600)
+    with_streams(rig, 2)
+    rig.start()
+    await rig.settled()
+    send(rig, 0, 20, a=0, b=70)
+    await rig.deliver()
+    await rig.stop("area-0")
+    if "yz2" in fault:
+        send(rig, 74, 80, b=70)
+    else:
+        disk, copy = rig.context("area-0").data_dir, tmp_path_factory.mktemp("copy")
+        shutil.copytree(disk, copy, dirs_exist_ok=True)
+        area = rig.shipper()
+        await asyncio.sleep(0)
+        area._hand_over = lambda: asyncio.sleep(0)  # it is killed with all that it has read
+        area.add(rig.run_of(0, 14, stream="b"))
+        await rig.stop("area-0")
+        shutil.copytree(copy, disk, dirs_exist_ok=True)
+        send(rig, 84, 100, a=0, b=70)
+    await rig.deliver()
+    await rig.stop("area-0")
+    first_s, last_s = (4, 10) if "yz2" in fault else (14, 30)
+    assert all(first_s <= start and end <= last_s for start, end in await rig.ranges())

@@ -8,11 +8,9 @@ from support import pmu
 from support.archive import SENSORS, eventually, open_rig
 from support.known import xfail_always
 
-from swingwatch.archive.packer import SILENT_S, Packer
 from swingwatch.archive.reader import in_time_order
-from swingwatch.archive.spans import AREA_LANE, by_lane
 from swingwatch.phasor.codec.mapped import with_map
-from tests.archive.test_late_streams import send, with_streams
+from tests.archive.test_late_streams import claimed_early, send, with_streams
 from tests.archive.test_pairs import FIRST, STANDBY, forged, ship
 
 
@@ -48,18 +46,13 @@ async def test_ys1_a_spool_is_acknowledged_once_its_slow_stream_has_caught_up(
         assert (await eventually(rig.ranges))[0][0] == 0
 
 
-@xfail_always(reason="YS3: a range stops waiting for a late stream that is silent for 7 s")
-def test_ys3_a_range_waits_for_a_late_stream_that_is_briefly_silent():
-    def run(stream, from_s):
-        frames = pmu.frames(SENSORS, from_s, from_s + 2)
-        return pmu.run_of(SENSORS, frames, stream, pmu.ORIGIN_S + 74)
+@xfail_always(reason="YS3: a range does not wait for a late stream that is unheard or long away")
+@pytest.mark.parametrize("away_s", [range(20), range(100, 1100)], ids=["unheard", "long away"])
+def test_ys3_a_range_waits_for_every_late_stream_that_returns(monkeypatch, away_s):
+    def lags_s(at_s):
+        return {"prompt": 0} | ({} if at_s in away_s else {"late": 70})
 
-    packer = Packer(0)
-    batches = packer.pack([run("prompt", 70), run("late", 0)], [])
-    packer._streams["late"].heard_at_s -= SILENT_S + 3
-    batches += packer.pack([run("prompt", 72)], [])
-    claimed = by_lane([claim for batch in batches for claim in batch.claims])[AREA_LANE]
-    assert claimed[-1][1] <= 1000 * (pmu.ORIGIN_S + 2)
+    assert not claimed_early(monkeypatch, away_s.stop + 80, lags_s)[0]
 
 
 @xfail_always(reason="YS5: the first half's gaps are filled under the standby's map")

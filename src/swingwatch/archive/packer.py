@@ -28,6 +28,8 @@ from swingwatch.phasor.raw import RawRun, Ruling
 STRAGGLER_MS = 400  # a batch waits for a stream that is at most this far behind the rest
 HELD_S = 2 * STRAGGLER_MS / 1000  # the spread of streams that are that close to the rest
 SILENT_S = 7.0  # a stream is connected afresh after 5 s, and is packed up to 2 s later
+LATE_SILENCES = 128  # a late stream may return within so many of those, which is 15 minutes
+LATE_MS = 3000  # a stream that fails between two batches seems up to 2 s behind
 REACH_MS = 60_000  # before its first frame, a batch may claim this much
 GAP_SPACING_MS = 5000  # a short gap this soon after another is bridged, which bounds the ranges
 SHORT_GAP_MS = 1000
@@ -45,6 +47,7 @@ class _Stream:
     gap_ms: int = 0  # where the last gap that was not bridged ended
     slack_ms: float = 0  # by which its next frame may miss `end_ms`, and still follow on
     heard_at_s: float = 0.0
+    due_until_ms: int = 0  # the packer's, when it was last heard
     first_s: float = 0.0  # the time that it had reached when this process got its first frame
 
 
@@ -85,8 +88,9 @@ class Packer:
             then_s = max(max(run.times_s) - max(0.0, run.arrival_s - began_s) for run in own)
             self._streams[name].first_s = min(then_s, *own[0].times_s)
         for run in timed:
-            self._streams[run.stream].heard_at_s = time.monotonic()
-            self._due_until_ms = round((run.arrival_s + AGREEMENT_S) * 1000)
+            stream = self._streams[run.stream]
+            stream.heard_at_s = time.monotonic()
+            stream.due_until_ms = self._due_until_ms = round((run.arrival_s + AGREEMENT_S) * 1000)
         cut_s = _complete_until_s(timed) if self._count else math.inf
         due, self.held = self.held + [run for run in runs if run.quarantined], []
         for run in timed:
@@ -159,8 +163,22 @@ class Packer:
         are_all_early = sum(end > due_ms for end in live_ms) >= self._count
         limit_ms = ALL_TIME[1] if self._count < 2 or are_all_early else due_ms
         front_ms = min(max(live_ms, default=0), limit_ms)
-        awaited_ms = [end for end in live_ms if not end or front_ms - end <= 1000 * APART_S]
+        awaited_ms = [
+            end
+            for end in live_ms + self._returns_ms(now_s, limit_ms)
+            if not end or front_ms - end <= 1000 * APART_S
+        ]
         return min([limit_ms, *awaited_ms]) if len(self._streams) > 1 else limit_ms
+
+    def _returns_ms(self, now_s: float, limit_ms: int) -> list[int]:
+        """Where each late stream that is silent would go on, if it came back now."""
+        front_ms = min(max((s.end_ms for s in self._streams.values()), default=0), limit_ms)
+        returns_ms = [
+            s.end_ms + max(0, self._due_until_ms - s.due_until_ms)
+            for s in self._streams.values()
+            if s.end_ms and SILENT_S <= now_s - s.heard_at_s < LATE_SILENCES * SILENT_S
+        ]
+        return [at_ms for at_ms in returns_ms if at_ms < front_ms - LATE_MS]
 
     def _spans_of(self, run: RawRun) -> list[Span]:
         stream, period_s = self._streams[run.stream], _period_s(run.configuration)

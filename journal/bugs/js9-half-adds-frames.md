@@ -13,6 +13,16 @@ Samples from before the first such `init` are read as they were.
 
 **Tried.** Counting every station that only one half has as a difference failed the replays of honest halves, in `test_halves_that_get_a_new_bundle_*`, for as long as they are kept.
 
+The stores were also made to look for additions, first always, and then only while both halves said that they had the store's own version of the settings. Each case ran on real stores, once for either half.
+
+| Does `halves_differ` rise? | Always | At one version |
+|---|---|---|
+| A liar adds a stream. | Yes | Yes |
+| It also names a newer version. | Yes | No |
+| An honest half gets a new stream before the store has the bundle. | Yes | No |
+
+So the first alarms during an ordinary change, and a liar avoids the second with one number, which costs a field in every `Put`. Neither was kept.
+
 **Test.** `test_js9_*` and the next in `tests/archive/test_pairs.py`. The one in `tests/known/test_samples.py` shows the missing alarm.
 
 **Cost.** `cluster.json` has two more keys. A gateway that lacks the bundle which adds a stream or station refuses the spans in which only one half had that, until it gets the bundle.

@@ -17,4 +17,16 @@
 
 So the trial stored nothing more, and lost acknowledged samples with one centre. It was not kept. A mark would only name that loss.
 
+**Tried later.** Five areas had equal `pmus`, on real stores and etcd, and each backup store had room for 21 batches. One area sent up to 50 batches, until one had waited for 12 s. Another then sent 3, which is within its share. Each row is one run.
+
+| | Acknowledged | Of those, in the backup centre |
+|---|---|---|
+| As it is | 6 and 3 | 6 and 3 |
+| A store that refuses every area counts as one that cannot write. | 6 and 3 | 6 and 3 |
+| A store lends its free room to an area that is over its share. | 50 and 3 | 30 and 0 |
+
+The first trial changes nothing, since such shares add up to the whole disk: a store refuses every area only when it is full. The second takes the other area's room, so that 23 acknowledged batches were in one centre only. Neither was kept.
+
+**Why each fix has such a price.** With `pmus` for every area, all the backup centre's free room is promised to other areas. A batch over the share either takes that room, or is acknowledged without that centre and is lost with the other, or waits. It waits.
+
 **Test.** `test_rb2_*` in `tests/archive/test_centres.py` is expected to fail.

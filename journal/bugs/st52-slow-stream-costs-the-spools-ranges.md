@@ -13,4 +13,5 @@ A shorter batch, or one that cannot be read, still counts whole. In the tester's
 
 **Cost.** Such an area reads a few batches from its disk as it starts. If the spool reaches back to the slow stream's own last stamps, about 70 s there stay unacknowledged, as its frames of those times may have been lost.
 
-**Since then.** A range waits for such a stream ([JS44](js44-range-without-a-very-late-stream.md)), so a spool is acknowledged only as far as that stream had come.
+**Since then.** A range waits for such a stream ([JS44](js44-range-without-a-very-late-stream.md)), so a spool is acknowledged only as far as that stream had come, and the rest is [YS1](ys1-restart-bars-a-slow-streams-lag.md).
+The test is therefore expected to fail. It has its first lags and demands its first 182 to 200 s, but a second process now reads the slow streams up to there. The first form demanded those times before their frames had come, which is JS44.

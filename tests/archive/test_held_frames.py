@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 from support import pmu
 from support.archive import SENSORS, eventually
+from support.known import xfail_always
 
 from swingwatch.archive import ranges, shipper
 from swingwatch.archive.packer import Packer
@@ -15,6 +16,7 @@ from swingwatch.config import Stream
 from swingwatch.phasor.codec.configuration import Phasor
 from swingwatch.phasor.codec.framing import FrameSplitter
 from swingwatch.phasor.raw import new_run
+from tests.archive.test_late_streams import send, with_streams
 
 LARGE = pmu.configuration(70, phasors=(Phasor(),) * 10)
 
@@ -121,8 +123,29 @@ async def test_st60_a_spool_is_not_acknowledged_where_frames_were_still_to_come(
     await shows(rig, [(-lag_s, 30 - lag_s)])
 
 
+@pytest.mark.slow
+@xfail_always(reason="YS1: a restart bars the times of a slow stream's lag")
+@pytest.mark.parametrize(("lags_s", "until_s"), [([170], 200), ([170, 100], 200), ([170, 18], 182)])
+async def test_st52_a_stream_that_is_minutes_slow_costs_a_spool_no_range(
+    rig, monkeypatch, lags_s, until_s
+):
+    """No range may pass the slowest stream, so the next process reads that up to `until_s`."""
+    monkeypatch.setattr("swingwatch.archive.packer.SILENT_S", 600)
+    streams = {f"{lag}": lag for lag in (0, *lags_s)}
+    with_streams(rig, len(streams))
+    send(rig, 0, 200, **streams)
+    await asyncio.sleep(0)
+    await rig.stop("area-0")
+    rig.start()
+    await rig.settled()
+    send(rig, 200, until_s + max(lags_s), **streams)
+    await rig.deliver()
+    shown = await eventually(rig.ranges)
+    assert [(max(0, start), end) for start, end in shown if end > 0] == [(0, until_s)]
+
+
 @pytest.mark.parametrize(("lags_s", "until_s"), [([170], 30), ([170, 18], 30), ([100], 100)])
-def test_st52_a_spool_is_acknowledged_as_far_as_a_stream_that_is_minutes_slow(lags_s, until_s):
+def test_js44_a_spool_is_acknowledged_as_far_as_a_stream_that_is_minutes_slow(lags_s, until_s):
     packer, spool = Packer(0), []
     for at_s in range(0, 200, 2):
         spans = {f"{lag}": (at_s - lag, at_s + 2 - lag) for lag in (0, *lags_s)}

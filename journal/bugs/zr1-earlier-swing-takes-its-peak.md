@@ -1,0 +1,11 @@
+# ZR1: an alert's swing comes back as an earlier emergency
+
+**Found by** the model that checked clients' requests against every promise.
+
+**How it shows.** In a cluster of 20 areas with no liars, two short circuits struck during a tone of 9 mHz. Its alarm was an alert throughout. Six areas were cut off for 690 s, and on their return two confirmed "Earlier swing" emergencies rose for that tone, at 36 mHz. One rose on a second grid, and release 0.7.0 raised three. After a cut of 95 s, none rose.
+
+**Cause.** A fault adds to a tone's notices for three or four windows, and an emergency needs five. But `Owed._add_old` and `Spells._join` keep only a spell's span and its largest size, and `Evidence._earlier` counts every window of the span at that size. The alert of its own time is then too low to stand for it.
+
+**Not tried.** An alarm of its own time could stand for it if those windows had already confirmed about that size. Where all the witnesses were away, an entry would have to carry the size that five windows reached.
+
+**Test.** `tests/known/test_level_of_earlier_swings.py`.

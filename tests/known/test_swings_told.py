@@ -1,0 +1,58 @@
+"""How a swing is told beside a tone, through a fault or a gap, and in an outage."""
+
+import numpy as np
+from support.known import xfail_always, xfail_live, xfail_mostly
+from support.records import notice
+from support.tones import tone_mhz, words
+
+from swingwatch.alarms.judge import alarm_events
+from swingwatch.config import GatewaySettings
+from swingwatch.estimator.ambient_falls import Falls
+from swingwatch.estimator.model import GROWING
+from tests.estimator.test_ambient_falls import FALLEN, held
+from tests.events.test_one_event_each import forcing
+from tests.events.test_tracker import windows
+from tests.gateway.test_alarm_restarts import impatient, receiver  # noqa: F401
+from tests.gateway.test_unrecorded_swings import SWING, cut_off, hear, told  # noqa: F401
+from tests.known.test_swings import alarms_of
+
+
+@xfail_mostly(reason="ZA9: a mean of 12 s keeps much of a swing at 0.1 Hz")
+def test_za9_a_slow_and_large_swing_between_areas_is_no_split(tmp_path):
+    time_s = np.arange(38 * 30) / 30
+    mhz = np.outer(np.linspace(-150, 150, 5), np.sin(2 * np.pi * 0.1 * (time_s - 10).clip(0)))
+    mhz += np.random.default_rng(0).normal(0, 0.5, mhz.shape)
+    assert "split" not in [alarm.kind for alarm in alarms_of(tmp_path, mhz)]
+
+
+@xfail_live(reason="ZA10: the judge of unrecorded windows gives the swing another id")
+async def test_za10_an_alarmed_swing_is_listed_once_in_an_outage(rig, told):  # noqa: F811
+    rig.publish(SWING, count=8)
+    await cut_off(rig, 0)
+    await hear(rig, SWING)
+    assert len(rig.gateways[0].alarms.grid().swings) == 1
+
+
+@xfail_mostly(reason="ZA11: its beats with the tone hide its trend")
+def test_za11_a_mode_that_grows_beside_a_steady_tone_is_growing_within_40_s():
+    unstable = tone_mhz(lambda age_s: 3 * np.exp(0.04 * age_s), hz=0.81)
+    said = words(tone_mhz(lambda _: 11, 0, 0.87) + unstable)
+    assert any(own["kind"] == GROWING for _, own in said)
+
+
+@xfail_always(reason="ZA12: the ringdown doubles the swing, and no window names a source")
+def test_za12_a_forcing_that_goes_on_through_a_fault_keeps_its_source():
+    steady, rung = [forcing(5, 0.6, 9)], [[notice("sustained", 0.6, 30)]]
+    records = windows(*steady * 20, *rung * 6, *steady * 10)
+    for each in records[20:23]:
+        each.reason = "disturbance_in_progress"
+    named = [bool(each.alarm.source_areas) for each in alarm_events(records, GatewaySettings(), {})]
+    assert named == sorted(named)
+
+
+@xfail_always(reason="ZA14: a record that lists no mode makes it forget every fall")
+def test_za14_a_fallen_mode_keeps_its_warning_across_a_gap():
+    falls = Falls()
+    falls.follow([], [FALLEN])
+    falls.follow([], [])
+    assert falls.follow([], [held()])[0].may_be_poorly_damped

@@ -80,6 +80,20 @@ def test_za6_a_dead_voltage_in_per_unit_gives_way():
     assert kv_of(recording) == pytest.approx(1, 1e-3)
 
 
+def test_zi2_an_exciters_voltage_in_per_unit_displaces_no_live_one():
+    recording = read({"Ash Terminal Voltage (pu)": ONE, "Ash Exciter Voltage (pu)": 3.1 * ONE})
+    assert kv_of(recording) == pytest.approx(1, 1e-3)
+
+
+@pytest.mark.parametrize("untidy", ["\t{}\n{}\n", "{}\n{}\n\n"])
+def test_zi4_a_tab_or_a_blank_line_leaves_the_time_code(tmp_path, untidy):
+    path = comtrade(tmp_path / "a.cfg", CHANNELS)
+    ((utc_s, _),) = Study([path], Options()).recording.spans
+    *head, kind, multiplier, _, _ = path.read_text().splitlines()
+    path.write_text("\n".join([*head, untidy.format(kind, multiplier) + "-5,-5\n0,0\n"]))
+    assert Study([path], Options()).recording.spans[0][0] == utc_s + 5 * 3600
+
+
 def test_za7_brackets_may_say_which_half_of_a_phasor_it_is():
     recording = read({"Ash Voltage (angle)": 25 * ONE, "Ash Voltage (magnitude)": 133 * ONE})
     assert kv_of(recording) == pytest.approx(133, 1e-3)

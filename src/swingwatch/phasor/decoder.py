@@ -31,14 +31,12 @@ from swingwatch.phasor.codec.framing import (
     second_of,
 )
 from swingwatch.phasor.doubts import label_in
-from swingwatch.phasor.raw import SCALE_IN_DOUBT, UNCONFIRMED, UNREADABLE, RawRun, Ruling, new_run
+from swingwatch.phasor.raw import UNCONFIRMED, UNREADABLE, RawRun, Ruling, new_run
 from swingwatch.phasor.requests import Requests
 from swingwatch.phasor.stamps import Stamps
 from swingwatch.phasor.stretches import Stretch, judge
 
 STRETCH_S = 30  # of stamps, so that a ruling fits in a batch. One, while no configuration fits
-STUCK_S = 120  # after the last edge. Two changes keep a bit up no longer, so then it is stuck
-HIDING_S = 10  # between configurations. Doubt after each frequent one would blind live windows
 MAX_STRETCHES = 4096
 MAX_UNFIT_BYTES = 32 << 20  # kept to find their edges, once a configuration fits
 MAX_PASSED_OVER = 2  # CFG-2 frames in a row. Then the device is taken to have given up CFG-3
@@ -78,7 +76,6 @@ class StreamDecoder:
         self._label = b""  # the doubts that a replay's file gives for the next frames
         self._stamps = Stamps(forgets=is_asked)
         self._frame_bytes, self._bits = 0, b""  # of the last frame
-        self._stuck_from_s = 0
         self._stretches: list[Stretch] = []  # since the last configuration
         self._open: Stretch | None = None  # the next frame may join it
         self._numbers = count(secrets.randbits(62) + 1)  # no other process will have the same
@@ -181,8 +178,6 @@ class StreamDecoder:
             else ""
         )
         sign = "edge" if bits and self._bits else ""
-        if sign:
-            self._stuck_from_s = second + STUCK_S
         if self._frame_bytes not in (0, len(frame)):
             sign, self._bits = "size", b""
         sign, self._is_interrupted = "gap" if self._is_interrupted else sign, False
@@ -338,9 +333,6 @@ class StreamDecoder:
         for each, (configuration, doubts) in zip(stretches, verdicts, strict=True):
             is_later = each.first_frame >= asked  # than the request, so it may have changed again
             doubts, given = _worst(each.doubts, doubts), configuration if each.is_held else b""
-            lasts_s = stretches[-1].seconds[1] - stretches[0].seconds[0]
-            if old == new == configuration and not self._is_asked and lasts_s >= HIDING_S:
-                doubts = _worst(doubts, self._may_hide(each))
             if is_later and is_stale:
                 kept.append(each)
             elif is_provisional:
@@ -359,15 +351,6 @@ class StreamDecoder:
                 self._give_ruling(each, given or each.given, doubts, is_final=True)
         self._stretches, self._has_third = kept, self._has_third and (is_stale or is_provisional)
         self._unfit_bytes = sum(len(frame) for each in kept for frame in each.frames)
-
-    def _may_hide(self, own: Stretch) -> bytes:
-        """Between two equal configurations, a station that does not count its changes may have
-        changed and changed back under its bit. A device that is asked would have told."""
-        stations = layout_of(self.configuration).configuration.stations
-        if len(own.bits) != len(stations) or own.seconds[0] >= self._stuck_from_s:
-            return b""
-        pairs = zip(own.bits, stations, strict=True)
-        return bytes(SCALE_IN_DOUBT * (bit and not station.change_count) for bit, station in pairs)
 
     def _give_ruling(self, own: Stretch, given: bytes, doubts: bytes, is_final: bool) -> None:
         doubts = doubts if any(doubts) else b""

@@ -48,7 +48,9 @@ _COUNTS = re.compile(r"(\d+) *A *, *(\d+) *D", re.IGNORECASE)
 _BARE_PHASOR = re.compile(r"[VUI][012BC+]|[VUI]")
 _PHASE = re.compile(r"((?i:L[123](?:L?[123])?)|[ABCRSTY]{1,2}|[abcrsty]{1,2}?)[Nn]?[ma]?")
 _PHASES = {frozenset(own): own for own in ("A", "B", "C", "AB", "BC", "CA")}
-_TIME_CODE = re.compile(r"^ *(?:ASCII|BINARY(?:32)?|FLOAT32)[ \t,]*\n.*\n([^,\n]*),", re.I | re.M)
+_TIME_CODE = re.compile(
+    r"^[ \t]*(?:ASCII|BINARY(?:32)?|FLOAT32)[ \t,]*\n.*\n(?:[^,\n]*\n)*([^,\n]*),", re.I | re.M
+)
 _ZONE = re.compile(r"^\s*([+-]?)(\d{1,2}(?:h\d\d)?)\s*$")
 _STAMP_LINE = re.compile(r"^ *(\d+[-/.]\d+[-/.]\d+) *, *(\d+:\d\d:\d\d)(\.\d*)? *$", re.M)
 STAT_BITS = {"SEC1": 6, "SEC2": 7, "SEC3": 8, "SORT": 12, "SYNC": 13, "PMUERR": 14, "DTVLD": 15}

@@ -194,7 +194,8 @@ def _live(buses: list[Pair]) -> list[Pair]:
     least_v = min(INDUCED_V, max(volts.values(), default=0) * RATED_SHARE)
     low = [own for own in volts if volts[own] < least_v and not own.said.rated_kv]
     per_unit = {own: own.level for own in sizes if own.signal.unit == "pu"}
-    low += [own for own in per_unit if own.level < max(per_unit.values()) * RATED_SHARE]
+    least_pu = min(1, max(per_unit.values(), default=0)) * RATED_SHARE  # an exciter's is over 1
+    low += [own for own in per_unit if own.level < least_pu]
     return [bus for bus in buses if bus.magnitude not in low]
 
 

@@ -6,9 +6,13 @@
 
 **Cause.** The areas' two medians voted on the time only while over half of all areas were linked. The coordinator's own clock was then the only vote, and a time needs two.
 
-**Fix.** While a coordinator has no confirmed time, more than 2f areas are enough for those medians, since liars cannot set them. Samples must still confirm the time.
-Using that bound at all times was weighed and not built: a minority with wrong clocks could then step a time that is already confirmed.
+**Tried, and undone (1f88aa81).** More than 2f areas were enough for those medians while a coordinator had no confirmed time. Records then went on.
+But the areas on a coordinator's own machine let its clock vote twice. A tester started one machine of three first, with its clock 25 s or an hour ahead, and windows of the future were recorded in 4 of 4 runs (ZV1). Those can never be taken back.
 
-**Test.** `test_zt3_*` in `tests/protocol/test_clocks.py`.
+**Fixed: the alarms.** After 10 s alone, a coordinator goes by its own clock if the samples of more than f areas agree within 1 s. That adds no vote towards confirming it. In the first case, on real nodes, the swing is now an unrecorded emergency.
 
-**Cost.** None was measured. With 2f areas or fewer, a lone coordinator still gets no time, and says so.
+**Open: the records.** They wait until another coordinator, or most areas, are back. A standby for each area in the other centre avoids that.
+
+**Tests.** `test_zt3_*` and `test_zv1_*` in `tests/protocol/test_clocks.py`.
+
+**Cost.** None was measured.

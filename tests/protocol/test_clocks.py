@@ -3,6 +3,7 @@
 from random import Random
 
 import pytest
+from support.known import xfail_always
 
 from bench.notices.cluster import fit_of
 from bench.protocol import faults
@@ -543,12 +544,20 @@ def lone_coordinator(areas, error_s=0.0, stamps_error_s=0.0):
     return site
 
 
-def test_zt3_a_coordinator_that_restarts_with_half_of_the_areas_finds_the_time():
-    assert len(lone_coordinator(AREAS // 2).records_of_the_next(6)) == 3
+def test_zt3_a_coordinator_that_restarts_with_half_of_the_areas_passes_warnings_on():
+    site, swinging = lone_coordinator(AREAS // 2), Participant(fit_of([(0.7, 200, GROWING)]))
+    site.cluster.respondent = lambda area, end: swinging
+    site.wait(21.2)
+    alone = site.coordinators[0]
+    status = alone.machine.status(alone.steady_s)
+    assert [each.kind for each in status.unrecorded_window.notices] == ["growing"]
 
 
-@pytest.mark.parametrize(
-    ("areas", "error_s", "stamps_error_s"), [(AREAS // 2, HOUR_S, 0), (2, HOUR_S, HOUR_S)]
-)
-def test_zt3_neither_wrong_machines_nor_2f_areas_give_it_one(areas, error_s, stamps_error_s):
-    assert lone_coordinator(areas, error_s, stamps_error_s).records_of_the_next(30) == []
+@xfail_always(reason="ZT3: half of the areas and one coordinator cannot confirm a time")
+def test_zt3_it_records_too():
+    assert lone_coordinator(AREAS // 2).records_of_the_next(30)
+
+
+@pytest.mark.parametrize(("error_s", "stamps_error_s"), [(25, 0), (HOUR_S, HOUR_S)])
+def test_zv1_one_machine_that_starts_first_confirms_no_wrong_time(error_s, stamps_error_s):
+    assert lone_coordinator(3, error_s, stamps_error_s).records_of_the_next(30) == []

@@ -88,6 +88,7 @@ class VotedClock:
         self._fewest_early = 0  # areas, since `_early_since_s`
         self._peers: dict[str, _Peer] = {}
         self._since_s = self._step_since_s = self._jumped_at_s = self._early_since_s = inf
+        self._alone_since_s = inf
 
     def now(self, steady_s: float) -> float | None:
         """None until most of the votes at hand have agreed. After that it runs on, even alone."""
@@ -109,6 +110,8 @@ class VotedClock:
         machines_s = [wall_s - steady_s, *(peer.wall_s for peer in peers)]
         machines_s += [] if areas.machines_s is None else [areas.machines_s]
         voted_s = _agreed_s(machines_s + ([] if areas.samples_s is None else [areas.samples_s]))
+        if voted_s is None and not (self.is_confirmed or peers):
+            voted_s = self._alone_s(machines_s[0], steady_s, areas)
         peers_s = [peer.confirmed_s for peer in peers if peer.confirmed_s is not None]
         if peers_s and not self.is_confirmed:
             self._time.reset(max(peers_s))
@@ -130,6 +133,12 @@ class VotedClock:
                 offset_s, areas, steady_s - self._since_s, inf if has_stepped else unrecorded_s
             )
         return has_stepped
+
+    def _alone_s(self, own_s: float, steady_s: float, areas: AreaClocks) -> float | None:
+        """With too few votes to confirm a time, one is still needed for unrecorded alarms."""
+        self._alone_since_s = min(self._alone_since_s, steady_s)
+        is_backed = _agreeing(areas.each_samples_s, own_s) > self._hostile_budget
+        return own_s if is_backed and steady_s - self._alone_since_s >= SAMPLES_WAIT_S else None
 
     def compare(self, areas: AreaClocks, steady_s: float) -> None:
         """Notes whether the samples dispute the time.

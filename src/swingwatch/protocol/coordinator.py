@@ -466,7 +466,7 @@ class Coordinator:
         now_s = clock.now(steady_s)
         is_due = now_s is None or roster.is_time_for_clocks(now_s)
         if is_due or roster.have_samples_jumped or not clock.is_settled:
-            self._area_clocks = roster.clocks(clock.is_confirmed)
+            self._area_clocks = roster.clocks()
         unrecorded_s = inf if now_s is None else self._ledger.unrecorded_s(now_s)
         if clock.vote(steady_s, wall_s, self._area_clocks, unrecorded_s):
             self.state, self._term, self._peers = State.STARTING, None, Peers(len(roster.ids))

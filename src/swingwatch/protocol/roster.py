@@ -325,17 +325,14 @@ class Roster:
         end, self._clocks_end = self._clocks_end, latest_end(now_s - STEP_S / 2)
         return end != self._clocks_end
 
-    def clocks(self, has_time: bool = True) -> AreaClocks:
-        """A minority cannot move a confirmed time, but it may be all that is left to give one."""
-        too_few = len(self.ids) // 2
-        too_few = too_few if has_time else min(too_few, 2 * self.hostile_budget)
+    def clocks(self) -> AreaClocks:
         present, self.have_samples_jumped = self.linked.values(), False
         walls = [p.wall.offset_s for p in present if p.wall.offset_s is not None]
         running = sorted(
             (p.sample_offset_s, p.newest_sample_s) for p in present if p.sample_offset_s is not None
         )
         samples, stamps_s = [each for each, _ in running], [each for _, each in running]
-        medians = [median_low(v) if len(v) > too_few else None for v in (walls, samples)]
+        medians = [median_low(v) if 2 * len(v) > len(self.ids) else None for v in (walls, samples)]
         kept_s = [p.kept_offset_s for p in present if p.kept_offset_s is not None]
         stalled_s = [s for p in present if p.has_stalled and (s := p.sample_offset_s) is not None]
         return AreaClocks(medians[0], medians[1], samples, stamps_s, kept_s, stalled_s)

@@ -1,13 +1,15 @@
 """A client whose authority.pem is from before a gateway's key was revoked."""
 
+import os
 import shutil
 from contextlib import aclosing, suppress
+from pathlib import Path
 
 import pytest
 
 from swingwatch.cluster.certificates import Authority, certify_all, revoke
 from swingwatch.errors import UserError
-from swingwatch.gateway.follow import Published, follow
+from swingwatch.gateway.follow import Published, follow, open_session
 from swingwatch.gateway.tokens import add_token
 from swingwatch.net import learnt_revocations as learnt
 from tests.gateway.test_access import use_tls
@@ -62,3 +64,12 @@ def test_a_list_that_another_authority_signed_is_ignored(tmp_path, monkeypatch):
     revoked.learn(other.published(["a"]))
     revoked.learn(ours.published(["b"]))
     assert (0xA in revoked, 0xB in revoked) == (False, True)
+
+
+async def test_zx2_the_authority_may_come_through_a_pipe(tmp_path):
+    reading, writing = os.pipe()
+    with os.fdopen(writing, "wb") as pipe:
+        pipe.write(Authority.open(tmp_path, "cluster").published([]))
+    with os.fdopen(reading, "rb"):
+        async with open_session(authority=Path(f"/dev/fd/{reading}")) as session:
+            assert session.connector._ssl.cert_store_stats()["x509"] == 1

@@ -1,5 +1,6 @@
 """What a client has heard from gateways of the certificates that its authority has revoked."""
 
+import warnings
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -20,7 +21,10 @@ class LearntRevocations:
         """It heeds only a cluster's own authority in that PEM file."""
         name = authority_name("cluster")
         self.signers: list[x509.Certificate] = []
-        with suppress(ValueError):  # a form that only OpenSSL reads, so not ours
+        if not authority.is_file():  # a pipe can be read only once, and TLS needs it
+            return
+        # A form that only OpenSSL reads is not ours, and nor is one that draws a warning.
+        with suppress(ValueError), warnings.catch_warnings(action="ignore"):
             trusted = x509.load_pem_x509_certificates(authority.read_bytes())
             self.signers = [c for c in trusted if c.subject.rfc4514_string() == f"CN={name}"]
 

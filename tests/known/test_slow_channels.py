@@ -1,4 +1,4 @@
-"""Open bugs in channels that have far fewer rows than their station's frequency."""
+"""Open bugs in channels that have few rows, or gaps."""
 
 import numpy as np
 import pandas as pd
@@ -20,3 +20,13 @@ def test_zi3_a_slow_power_gives_the_true_size_or_none(tmp_path):
     )
     sizes = [n.amplitude_mw for own in swingwatch.analyze(path).records for n in own.notices]
     assert sizes and all(size is None or abs(size - 40) < 8 for size in sizes)
+
+
+@xfail_always(reason="ZI5: short gaps raise the least swing in voltage that can be seen")
+def test_zi5_a_few_absent_seconds_hide_no_swing_in_voltage():
+    noise = np.random.default_rng(0).normal(0, 1, (2, len(T)))
+    kv = 133 * (1 + 0.03 * np.sin(2 * np.pi * 0.7 * T)) + 0.003 * noise[1]
+    hz = 60 + 3e-4 * noise[0]
+    columns = {"time": EPOCH + T, "Ash Frequency (Hz)": hz, "Ash Voltage (kV)": kv}
+    kept = {name: values[T // 1 % 8 != 3] for name, values in columns.items()}
+    assert any(own.notices for own in swingwatch.analyze(kept).records)

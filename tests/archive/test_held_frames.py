@@ -140,8 +140,14 @@ async def test_st52_a_stream_that_is_minutes_slow_costs_a_spool_no_range(
     await rig.settled()
     send(rig, 200, until_s + max(lags_s), **streams)
     await rig.deliver()
-    shown = await eventually(rig.ranges)
-    assert [(max(0, start), end) for start, end in shown if end > 0] == [(0, until_s)]
+
+    async def is_shown():
+        shown = await rig.ranges()
+        return [(max(0, start), end) for start, end in shown if end > 0] == [(0, until_s)]
+
+    await eventually(is_shown, 4)
+    await asyncio.sleep(1)  # ranges that went too far would pass through these
+    assert await is_shown()
 
 
 @pytest.mark.parametrize(("lags_s", "until_s"), [([170], 30), ([170, 18], 30), ([100], 100)])

@@ -55,6 +55,14 @@ def test_ys3_a_range_waits_for_every_late_stream_that_returns(monkeypatch, away_
     assert not claimed_early(monkeypatch, away_s.stop + 80, lags_s)[0]
 
 
+@xfail_always(reason="ZS1: a prompt stream whose last frames seemed late holds up the ranges")
+def test_zs1_the_ranges_go_on_without_a_prompt_stream_that_was_late_as_it_failed(monkeypatch):
+    def lags_s(at_s):
+        return {"prompt": 0} | ({"failed": 600 * (at_s == 18)} if at_s < 20 else {})
+
+    assert claimed_early(monkeypatch, 60, lags_s)[1] == 60
+
+
 @xfail_always(reason="YS5: the first half's gaps are filled under the standby's map")
 def test_ys5_a_gap_in_the_first_halfs_frames_does_not_change_the_map():
     standby = pmu.run_of(SENSORS, pmu.frames(SENSORS, 0, 2))

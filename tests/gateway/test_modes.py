@@ -44,6 +44,12 @@ def test_an_older_ringdown_narrows_the_ambient_range_while_nothing_has_changed()
         assert changed.damping_pct is changed.ringdown_at is None
 
 
+def test_zm1_the_allowance_for_a_slide_lets_no_old_ringdown_displace_an_ambient_figure():
+    healthy = replace(mode(damping=7.2, span_s=3600), damping_interval_pct=(3.4, 8.4))
+    now = answer(record(NOW - 120, mode(damping=4.5, error=1)), ambient(NOW - 4, healthy))
+    assert (now.damping_pct, now.ringdown_at) == (7.2, None)
+
+
 @pytest.mark.parametrize(("ago_s", "pct"), [(300, 2), (900, 9)])
 def test_a_ringdown_that_showed_a_fall_stands_until_the_ambient_series_can_have_followed(
     ago_s, pct

@@ -534,7 +534,7 @@ def test_an_area_that_was_suspended_behind_lagging_links_finds_the_time_again():
 
 def lone_coordinator(areas, error_s=0.0, stamps_error_s=0.0):
     """It restarts with so many areas, while all other nodes stay down."""
-    site = Site(SEVERAL)
+    site = Site(SEVERAL, sample_wait_s=1.5)
     left = [site.coordinators[0], *site.areas[:areas]]
     site.set_clocks(left, error_s)
     site.set_stamps(stamps_error_s)
@@ -544,8 +544,10 @@ def lone_coordinator(areas, error_s=0.0, stamps_error_s=0.0):
     return site
 
 
-def test_zt3_a_coordinator_that_restarts_with_half_of_the_areas_passes_warnings_on():
-    site, swinging = lone_coordinator(AREAS // 2), Participant(fit_of([(0.7, 200, GROWING)]))
+@pytest.mark.parametrize("late_s", [0, 1.2])
+def test_zt3_a_coordinator_that_restarts_with_half_of_the_areas_passes_warnings_on(late_s):
+    site = lone_coordinator(AREAS // 2, stamps_error_s=-late_s)
+    swinging = Participant(fit_of([(0.7, 200, GROWING)]))
     site.cluster.respondent = lambda area, end: swinging
     site.wait(21.2)
     alone = site.coordinators[0]

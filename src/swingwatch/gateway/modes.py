@@ -169,11 +169,11 @@ def _sharpened(ambient: Answer, ringdown: Answer) -> Answer:
     (low, high), pct = ambient.damping_range_pct, ringdown.damping_pct
     is_steady = ambient.reason not in ("changing", "forced_or_undamped") and not ambient.warns
     is_spanned = ringdown is not ambient and 0 < ringdown.age_s < 2 * ambient.lag_s - ambient.age_s
-    if not (is_steady and is_spanned) or pct is None or not low < pct < high:
+    if not (is_steady and is_spanned) or pct is None or not _steady_low_pct(ambient) < pct < high:
         return ambient
     moved = MOVE_AN_HOUR * pct * math.sqrt(ringdown.age_s / 3600)
     below, above = (math.hypot(end - pct, moved) for end in ringdown.damping_range_pct)
-    if below + above > high - low:
+    if below + above > high - _steady_low_pct(ambient):
         return ambient
     below += SLIDE_PCT_S * max(_time(ambient) - _time(ringdown), 0)
     range_pct = round(max(pct - below, low), 3), round(min(pct + above, high), 3)

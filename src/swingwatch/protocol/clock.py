@@ -137,7 +137,7 @@ class VotedClock:
     def _alone_s(self, own_s: float, steady_s: float, areas: AreaClocks) -> float | None:
         """With too few votes to confirm a time, one is still needed for unrecorded alarms."""
         self._alone_since_s = min(self._alone_since_s, steady_s)
-        is_backed = _agreeing(areas.each_samples_s, own_s) > self._hostile_budget
+        is_backed = len(areas.in_step(own_s, LATE_S)) > self._hostile_budget
         return own_s if is_backed and steady_s - self._alone_since_s >= SAMPLES_WAIT_S else None
 
     def compare(self, areas: AreaClocks, steady_s: float) -> None:

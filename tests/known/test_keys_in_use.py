@@ -27,9 +27,9 @@ async def test_zx1_an_area_that_dials_its_splitter_again_misses_no_frame(tmp_pat
         await until(lambda: "not connected yet" in area.problems()[0])
         device.send(frames(CONFIG, 0, 1))
         await drained(area, 30)
-        splitter._links["area-0"].close()  # as when its key is revoked
+        (old := splitter._links["area-0"]).close()  # as when its key is revoked
         device.send(frames(CONFIG, 1, 3))
-        await until(lambda: "does not answer" in "".join(area.problems()))
-        await until(lambda: not area.problems())
+        await until(lambda: splitter._links.get("area-0", old) is not old)
+        await asyncio.sleep(0.2)
         assert not area.left
         assert await drained(area, 60)

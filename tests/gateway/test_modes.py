@@ -50,6 +50,13 @@ def test_zm1_the_allowance_for_a_slide_lets_no_old_ringdown_displace_an_ambient_
     assert (now.damping_pct, now.ringdown_at) == (7.2, None)
 
 
+@pytest.mark.parametrize(("pct", "warns"), [(3.5, True), (8, False)])
+def test_zm2_a_ringdowns_figure_warns_as_well_when_it_narrows_an_ambient_range(pct, warns):
+    wide = withheld(backed=(2, 14), span_s=3600, may_be_poorly_damped=False)
+    now = answer(record(NOW - 120, mode(damping=pct)), ambient(NOW - 4, wide))
+    assert (now.damping_pct, now.ringdown_at, now.warns) == (pct, NOW - 120, warns)
+
+
 @pytest.mark.parametrize(("ago_s", "pct"), [(300, 2), (900, 9)])
 def test_a_ringdown_that_showed_a_fall_stands_until_the_ambient_series_can_have_followed(
     ago_s, pct

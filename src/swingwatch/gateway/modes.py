@@ -182,6 +182,7 @@ def _sharpened(ambient: Answer, ringdown: Answer) -> Answer:
         damping_pct=pct,
         damping_range_pct=range_pct,
         reason=None,
+        warns=ringdown.warns,
         ringdown_at=_time(ringdown),
     )
 

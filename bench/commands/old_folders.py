@@ -46,6 +46,7 @@ class Served(msgspec.Struct):
     frames: dict[str, str]  # the SHA-256 of each acknowledged span, by the request for it
     events: list[dict[str, Any]]
     alarms: list[dict[str, Any]]
+    tone: str = "forced"  # the kind of the forced swing, which needs travelling phases from 0.8.0
 
 
 class _Page(msgspec.Struct):
@@ -125,12 +126,15 @@ def _note(url: str, areas: int) -> Served:
         for from_s, to_s in json.loads(_get(f"{url}/v1/areas/{area}/acknowledged"))["ranges"]
     ]
     has_events = "/v1/events" in json.loads(_get(f"{url}/openapi.json"))["paths"]
+    events = _listed(url, f"events?{span}") if has_events else []
+    kinds = {event["kind"] for event in events}
     return Served(
         span,
         _records(url, span),
         {request: _digest(_get(url + request)) for request in requests},
-        _listed(url, f"events?{span}") if has_events else [],
+        events,
         _listed(url, "alarms/log"),
+        "sustained" if "sustained" in kinds and "forced" not in kinds else "forced",
     )
 
 
@@ -181,7 +185,7 @@ def differences(served: Served, url: str) -> Iterator[str]:
     for old in served.events:
         if old["kind"] != "oscillating" and not any(_is_the_same(old, new) for new in events):
             yield f"no event is like {old}"
-    if not any(event["kind"] == "forced" for event in events):
+    if not any(event["kind"] == served.tone for event in events):
         yield "the forced swing is no event"
     alarms = _listed(url, "alarms/log")
     for old in served.alarms:

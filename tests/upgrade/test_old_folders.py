@@ -22,11 +22,11 @@ from swingwatch.net.addresses import free_port
 pytestmark = pytest.mark.slow
 
 
-@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"])
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0"])
 def test_records_frames_events_and_alarms_are_served_as_they_were(tmp_path, release):
     served = unpack(Path(__file__).with_name(f"{release}.tar.xz"), tmp_path, free_port())
     assert (len(served.records) > 80, len(served.frames)) == (True, 4)
-    assert any(change["alarm"]["kind"] == "forced" for change in served.alarms)
+    assert any(change["alarm"]["kind"] == served.tone for change in served.alarms)
     with serving(tmp_path) as url:
         assert list(differences(served, url)) == []
         other = replace(
@@ -39,7 +39,7 @@ def test_records_frames_events_and_alarms_are_served_as_they_were(tmp_path, rele
         assert len(list(differences(other, url))) == 4
 
 
-@pytest.mark.parametrize("release", ["0.5.0", "0.6.0", "0.7.0"])
+@pytest.mark.parametrize("release", ["0.5.0", "0.6.0", "0.7.0", "0.8.0"])
 def test_a_backup_of_an_old_release_restores(tmp_path, release):
     backup, root = tmp_path / "backup", tmp_path / "cluster"
     served = extract(Path(__file__).with_name(f"{release}-backup.tar.xz"), backup)

@@ -101,6 +101,7 @@ async def test_no_route_gives_a_stale_figure_or_a_false_none_after_a_loss(rig, l
     def has(key):
         return lambda said: said[key]
 
+    authority = rig.root / "certificates/cluster/authority.pem"
     is_true = {
         "/healthz": lambda _: is_live,
         "/v1/windows/latest": lambda _: is_live,
@@ -113,6 +114,7 @@ async def test_no_route_gives_a_stale_figure_or_a_false_none_after_a_loss(rig, l
         "/metrics": lambda text: bool(re.search(rb"^swingwatch_mode_", text, re.M)) == is_live,
         "/v1/cluster": has("problems"),
         "/v1/cluster/changes": lambda _: True,  # its own knowledge
+        "/authority.pem": lambda text: text == authority.read_bytes(),
         "/v1/windows/{end}": has("modes"),
         "/v1/windows": has("records"),
         "/v1/trend": has("rows"),

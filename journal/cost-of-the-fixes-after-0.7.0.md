@@ -31,3 +31,33 @@ The same benchmark with `--seed 9411` then compared b456e832 with ad484fc6.
 |---|---|---|---|
 | 0.7.0 | 4.78, 4.75, 4.60 | 0.241, 0.308, 0.213 | 144 of 145 |
 | f05dec67 | 5.68, 5.27, 5.17 | 0.287, 0.251, 0.264 | 141 of 144 |
+
+
+## At the release of 0.8.0
+
+b456e832 and e020c8bd ran three times each, in turn, on a machine that ran nothing else. Nothing was tuned on these seeds.
+
+| | 0.7.0 | 0.8.0 |
+|---|---|---|
+| Cores at 400 areas (`bench delay --duration 60 --seed 9811`) | 4.93, 4.40, 4.72 | 5.14, 5.46, 4.88 |
+| Of those, the ledger's keepers | 0.07 in each | 0.33, 0.35, 0.30 |
+| p99, s | 0.248, 0.210, 0.223 | 0.218, 0.290, 0.228 |
+| Answered in those runs | 169 of 169 | 153 of 168 |
+| Answered under attack (`bench accuracy core --areas 40 --grids 110 --seed 9820000 --attack mixed`) | 91.3% | 87.1% |
+| Misleading there | none | none |
+| Lines in `src` | 73,209 | 81,166 |
+
+The answered share is under the floor of 88% that these fixes had been set. All of the loss is withheld as `too_uncertain`, most often where ringdowns overlap (94% to 78%).
+These grids show no gain for it, as 0.7.0 misled on none of them. The gain is after [a burst, a second fault or a fall](shared-errors.md). On 44 grids of 20 areas, the share had gone from 93.8% to 91.5%, with 3 misleading modes in each release.
+
+The ambient series ran once on each (`bench days ordinary --seed 52000 --grids 24 --every 16`). The last three fixes were chosen on those seeds.
+
+| | 0.7.0 | 0.8.0 |
+|---|---|---|
+| Time with a figure | 60% | 52% |
+| Covered by a true, useful range | 85.7% | 57.4% |
+| With a narrow range | 48.8% | 0.5% |
+| Intervals that hold | 94.7% | 96.7% |
+| Figures that mislead | 0.64% | 0.16% |
+
+The coverage fell by a third, where a fifth had been allowed. [The narrower design](ambient-dates.md) was measured too, and had more intervals over the truth in slides.

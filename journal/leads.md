@@ -137,3 +137,45 @@ Each was judged by a model that had not written it.
 | Agreed in part | AD54 (a ledger could vouch for a disk), AD59 (a restart of the process is a choice), CL6 (a revision could withdraw), JS5, JS6 (only after a reboot), JS11 (an optional hash would help), FC3, PR3 (`founded/` could tell), SG2 (a list of unmetered lines could), VX3 (only for like circuits), VS2 (its bound omits a sudden start) |
 | Not a proof | PC7, RB2 |
 | The bound is right, but does not excuse what is left | JE1, JE4, JE6, JE42 |
+
+
+## From the testers of 0.8.0
+
+Of the leads above, those on COMTRADE, OPC UA, dead voltages, slow powers, the held ambient warning, the false `split`, the restored folder of `init` and `--held-only` became bugs, whose ids start with ZA and ZT.
+The "Earlier swing" emergency is ZR1. `/v1/swings` rightly leaves such alarms out, which also explains the second alarm of seed 9601.
+These were not shown: samples entering another cluster's backup, `promote` on two earlier disks, and a spool with no free block.
+
+Seen, and not traced:
+
+- `drill upgrade` at 20 areas failed once on shared cores, with a breach of P3. On cores of its own it passed, but the order that upgrades all at once lost 10 windows, which is its limit.
+- Under overload, `status --wait` twice exited with 0 while it printed "not healthy".
+- With `held_bytes` full, an event's samples were deleted. `status` warned, but no alarm rose.
+- An area was `silent` in 6 windows across 56 changes of its key.
+- After sensors that were an hour ahead had been mended, their areas were still silent 90 s later.
+- A tone that began 2 s after a fault gave a confirmed `poorly_damped` event for a healthy mode of 6%.
+- Two windows left out an answerable mode of 6.9%, and did not withhold it either.
+- An ambient alert cleared after 46 s while its mode stayed at 2.5%.
+- A harmonic that lay on a mode got its own alert, so WB9's fix is not settled.
+- `test_loads_that_all_grow_change_no_mode` now runs without JE18's hint of a move, so it no longer tests the shipped settings. A tester found that the hint costs as many figures with steady loads.
+
+## Fixes that are left to try
+
+A model that wrote none of the code read the file of each open bug of ranks 1 and 2. For these, nothing had been built against the part that is open, and no proof rules a fix out. Its suggestions are untried.
+
+| Bug | Suggestion |
+|---|---|
+| JS5 | An operator's command could start a new history at the true time, and name the false span. |
+| JS11 | After a loss, an event's id could hold the history's generation. |
+| FC3 | While the time is in doubt, a gateway could send no time and name no window. |
+| LD1 | A keeper could restart one follower's etcd when a cut heals, while there is a quorum. |
+| JE11 | An area could seek a tone in the seconds before the onset. |
+| JE12 | The reason could be `too_uncertain` whenever the span holds a second onset. |
+| JS16 | `init` could refuse two areas with one port and IDCODE whose hosts it cannot look up. |
+| JE32 | Each of two beating swings could take its size and trend from their joint fit. |
+| TM24 | A quota that cannot hold 11 minutes of the largest records could be refused. |
+| RG1 | A second post could name the logged alarm that it stands for. |
+| BK9 | After a loss, a gateway could post the ids that are up, so that a receiver can end the rest. |
+| AM1 | Coordinators could keep the gateways' notes on disk until they are logged. |
+| JE20 | After uneven jumps, a signal could need more even ones. |
+
+The files of ZR1, ZA11, ZS1, ZI5 and ZX1, which were found just before the release, say that no fix has been tried.

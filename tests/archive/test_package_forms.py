@@ -32,3 +32,12 @@ async def test_fc4_a_full_disk_is_named(rig):
     with pytest.raises((UserError, RuntimeError), match=r"room|No space") as failure:
         await anext(packing(rig))
     assert failure.errisinstance(UserError)
+
+
+@pytest.mark.slow
+async def test_zf1_a_folder_that_cannot_be_made_is_named(rig):
+    """A file in the folder's place fails the same call as a disk with no free block."""
+    (data := rig.context("gateway-0").data_dir).mkdir(parents=True, exist_ok=True)
+    (data / package.FOLDER).touch()
+    with pytest.raises(UserError, match="cannot write a package"):
+        await anext(packing(rig))

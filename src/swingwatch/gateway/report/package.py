@@ -123,7 +123,8 @@ async def pack(
 
 def _write(context: NodeContext, manifest: Manifest, files: dict[str, bytes], to: BinaryIO) -> None:
     manifest.areas, wanted, signals = [], manifest.areas, list[Signal]()
-    (folder := context.data_dir / FOLDER).mkdir(exist_ok=True)
+    with _refused_in_words():
+        (folder := context.data_dir / FOLDER).mkdir(exist_ok=True)
     work = partial(_pack, context, (manifest.from_s, manifest.to_s), folder)
     package = None  # nothing is written before the first samples, so a refusal can be told
     for area, own in each_area(context, wanted, work):

@@ -3,6 +3,7 @@
 **Found by** the model that checked clients' requests against every promise.
 
 **How it shows.** In a cluster of 20 areas with no liars, two short circuits struck during a tone of 9 mHz. Its alarm was an alert throughout. Six areas were cut off for 690 s, and on their return two confirmed "Earlier swing" emergencies rose for that tone, at 36 mHz. One rose on a second grid, and release 0.7.0 raised three. After a cut of 95 s, none rose.
+But a long cut is not needed. In [the check of 0.8.0](../check-of-0.8.0.md), two centres with standbys were cut apart for 25 s during such a tone. An emergency that was "Known 16 s late" then rose beside the tone's alert. That was seen once.
 
 **Cause.** A fault adds to a tone's notices for three or four windows, and an emergency needs five. But `Owed._add_old` and `Spells._join` keep only a spell's span and its largest size, and `Evidence._earlier` counts every window of the span at that size. The alert of its own time is then too low to stand for it.
 

@@ -3,6 +3,8 @@
 A model that wrote none of the code recorded what clients sent and got back while nodes failed, and judged that against the promises. Every run is listed, and none was repeated.
 The runs had e020c8bd. One change to the source came later: the fix of [ZF1](bugs/zf1-package-with-no-room-for-its-folder.md), which this check found.
 
+[The known bugs' cases](cases-of-0.8.0.md) were run again by another model.
+
 **No run lost or altered an acknowledged record or sample, or gave a window two records.** P4 held in all 11,756 comparisons. None of 688,344 words that were due came late,
 but one old estimate in 774,228 came unmarked, which breaks P3 (JS18). Of the 246 promises, 141 are kept, 98 are broken, and 7 were not checked.
 

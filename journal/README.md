@@ -8,6 +8,8 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [Detection that needs no model](detection.md)
 - [Fast swings, and swings in voltage](fast-and-voltage-swings.md)
 - [What a signal really measures](pace.md)
+- [Each signal's own rate](own-rates.md)
+- [A PMU on a dead line](dead-lines.md)
 - [Telling a wrong clock from an island](clocks-and-islands.md)
 - [Watching every sensor](every-sensor.md)
 - [What detection costs](detection-cost.md)

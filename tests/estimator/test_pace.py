@@ -17,6 +17,7 @@ from swingwatch.estimator.area.detection.envelope import UNKNOWN, SeenSwing
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.area.mending import mend
 from swingwatch.estimator.area.monitor import Monitor, _without_images
+from swingwatch.estimator.area.rates import Rates
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.frequency import deviation_from_angle_alone, in_absolute_hz
 from swingwatch.resampling import resample
@@ -165,7 +166,10 @@ def test_a_slow_source_keeps_a_swing_that_lies_at_no_image():
         SeenSwing(row=0, hz=hz, width_hz=0.05, mhz=mhz, trend=UNKNOWN, **others)
         for hz, mhz in sizes_mhz.items()
     ]
-    assert [swing.hz for swing in _without_images(seen, [], mended, RATE)] == [0.3, 1.2]
+    assert [swing.hz for swing in _without_images(seen, [], Rates([], mended, None, None))] == [
+        0.3,
+        1.2,
+    ]
 
 
 def test_a_pulsing_sensor_reports_its_own_swing_beside_a_slower_one():

@@ -46,16 +46,6 @@ def test_je1_the_old_damping_is_gone_4_s_after_a_fall():
 
 
 @pytest.mark.slow
-@xfail_mostly(reason="JE14: a slow source's image of a fast swing is certified")
-def test_je14_five_values_a_second_certify_nothing_at_a_fast_swings_image(tmp_path):
-    world = three_modes(0, 70)
-    world.main.hz = 0.38
-    world.force(4.5, 25, world.ramp(0, 1, 30, 2), shape=np.exp(1j * np.linspace(0, 2, 12)))
-    records = recorded(tmp_path, world, lambda hz: np.where(np.arange(hz.shape[1]) % 6, np.nan, hz))
-    assert not [mode for record in records for mode in near(record.modes, 0.5)]
-
-
-@pytest.mark.slow
 @xfail_mostly(reason="JE12: after a burst, honest areas can still pass for a second camp")
 def test_je12_a_window_with_no_liar_is_not_refused_as_having_too_many(tmp_path):
     world = with_a_burst(94, damping_range_pct=(2, 9))

@@ -15,6 +15,7 @@ MIN_RATE = 10
 MAX_STREAM_RATE = 240
 PLAUSIBLE_HZ = 5.0  # from nominal. Dead PMUs report 0 or 65.536 Hz with a good status
 WILD_HZ, WILD_S = 0.1, 2  # a PMU that has lost its voltage has more noise than this, for so long
+WILD_FLOOR = 0.1  # of its mean power. The noise of an angle's slope is far from white
 REPEAT_OVER_NOISE = 8  # the turn that an angle missed, over its usual error
 COARSE_STEP_HZ = 0.001
 TWO_DECIMALS_HZ = 0.01
@@ -153,7 +154,7 @@ def _clear_wild(values: Floats, rate: int) -> None:
     stretches = sliding_window_view(changes, length, axis=1)[:, ::rate]
     at, seconds = (np.median(abs(stretches), axis=2) > WILD_HZ).nonzero()
     powers = abs(np.fft.rfft(stretches[at, seconds] * hann(length))) ** 2
-    is_wild = np.median(powers, axis=1) > powers.mean(1) / 3
+    is_wild = np.median(powers, axis=1) > WILD_FLOOR * powers.mean(1)
     for row, second in zip(rows[at[is_wild]], seconds[is_wild], strict=True):
         values[row, max(second * rate - length, 0) : second * rate + 2 * length] = np.nan
 

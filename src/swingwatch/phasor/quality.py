@@ -74,6 +74,9 @@ def station_states(track: Track, end_s: int) -> StationStates:
     if missing.any():
         faults, sent_hz = track.newest_faults().tolist(), track.sent_hz(end_s - RECENT_S, end_s)
         repeats = _is_still(sent_hz, track.rate) & ~(np.abs(sent_hz) > PLAUSIBLE_HZ).any(axis=1)
+        if dead := track.dead(end_s - SPIKING_S, end_s):
+            for at in np.flatnonzero(dead.frequency[:, -RECENT_S * track.rate :].any(1)).tolist():
+                faults[at] = faults[at] or SampleFault.NO_VOLTAGE
         for at in np.flatnonzero(missing).tolist():
             states[at] = _FLAGGED.get(faults[at], "frozen" if repeats[at] else "implausible")
     noise_hz = _noise_hz(bends)

@@ -7,11 +7,11 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from swingwatch.arrays import Floats, Ints
+from swingwatch.arrays import INDUCED_KV, Floats, Ints
+from swingwatch.phasor.liveness import NEIGHBOUR_SHARE, RATED_SHARE, to_neutral_kv
 
 # Below both of these, a voltage may be what is left on an open line, or behind a blown fuse.
-DEAD_SHARE, INDUCED_V = 0.04, 5000  # the share is of the station's highest
-RATED_SHARE = 1 / 3  # the limit in their place, where the map gives the rated voltage
+DEAD_SHARE, INDUCED_V = NEIGHBOUR_SHARE, 1000 * INDUCED_KV
 AGREEMENT = 0.02  # two transformers on one bus differ by less, and the power is then within 2%
 CLEAR_SHARE = 0.95  # of a span, in which they must agree. A fault parts them only briefly
 SWING_LAGS = 1, 8  # samples. Changes over these show fast and slow swings, and little of a drift
@@ -36,17 +36,17 @@ class LineVoltages:
         pairs = [(at, row) for at in self.unclear.tolist() for row in choices[at].rows]
         self.possible_lines, self._possible_rows = np.array(pairs, np.int64).reshape(-1, 2).T
         self._stations = _padded([[choice.rows[0], *choice.station] for choice in choices])
-        rated_v = np.array([float(c.rated_kv or "nan") * 1000 / 3**0.5 for c in choices])[:, None]
-        self._is_rated = np.isfinite(rated_v)
-        self._least_v = np.where(self._is_rated, RATED_SHARE * rated_v, INDUCED_V)
+        rated_v = np.array([1000 * to_neutral_kv(own.rated_kv) for own in choices])[:, None]
+        self.is_rated = np.isfinite(rated_v)
+        self.least_v = np.where(self.is_rated, RATED_SHARE * rated_v, INDUCED_V)
 
     def read(self, volts: Floats, angle_rad: Floats) -> tuple[Floats, Floats]:
         """[line, sample] from [row, sample]. The size is NaN where the line cannot be read."""
         own_v, own_rad = volts[self._own], angle_rad[self._own]
         with np.errstate(all="ignore"):
-            if len(low := np.flatnonzero((is_dead := own_v < self._least_v).any(axis=1))):
+            if len(low := np.flatnonzero((is_dead := own_v < self.least_v).any(axis=1))):
                 highest_v = np.fmax.reduce(np.where(volts < 1e7, volts, 0)[self._stations[:, low]])
-                is_dead[low] &= self._is_rated[low] | (own_v[low] <= DEAD_SHARE * highest_v)
+                is_dead[low] &= self.is_rated[low] | (own_v[low] <= DEAD_SHARE * highest_v)
                 own_v[is_dead] = np.nan
             for rows in self._others:
                 apart_rad = angle_rad[rows] - own_rad[self.unclear]
@@ -74,15 +74,16 @@ class MainVoltages:
         self._own = np.array([choice.rows[0] for choice in choices], np.int64)
         self._stations = _padded([choice.station for choice in choices])
         self._live = LineVoltages(choices)
+        self._shares = np.where(self._live.is_rated, RATED_SHARE, DEAD_SHARE)
 
     def mend(self, volts: Floats, angle_rad: Floats) -> None:
         """In place. One of exactly 0 stays, as it says that the frequency is not measured."""
         own_v = volts[self._own]
-        if not (own_v < INDUCED_V).any():
+        if not (is_low := own_v < self._live.least_v).any():
             return
-        is_dead = np.isnan(self._live.read(volts, angle_rad)[0]) & (own_v > 0) & (own_v < INDUCED_V)
+        is_dead = np.isnan(self._live.read(volts, angle_rad)[0]) & (own_v > 0) & is_low
         for rows in self._stations:
-            serves = is_dead & (DEAD_SHARE * volts[rows] >= own_v)
+            serves = is_dead & (self._shares * volts[rows] >= own_v)
             for values in volts, angle_rad:
                 values[self._own] = np.where(serves, values[rows], values[self._own])
             is_dead &= ~serves

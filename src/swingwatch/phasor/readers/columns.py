@@ -56,6 +56,7 @@ class Wiring:
     main: Column  # its frequency or, failing that, its angle, its voltage or its power
     bus: Pair
     terminals: list[Terminal]
+    has_spare: bool  # its station has another voltage
 
 
 def refusal(row: Signal) -> BadFile:
@@ -130,7 +131,8 @@ def _sensors(
         if station not in timed:
             sensor, bus = replace(sensor, is_extra=True), bus._replace(angle=None)
         bus = bus._replace(angle=main) if main.quantity == "angle" else bus
-        wirings.append(Wiring(sensor, main, bus, terminals))
+        voltages = sum(column.quantity == "voltage" for column in stations[station])
+        wirings.append(Wiring(sensor, main, bus, terminals, voltages > 1))
     return wirings
 
 

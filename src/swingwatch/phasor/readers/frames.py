@@ -19,6 +19,7 @@ from swingwatch.phasor.codec.trios import settled_by
 from swingwatch.phasor.decoder import StreamDecoder
 from swingwatch.phasor.doubts import blanked
 from swingwatch.phasor.frequency import MAX_STREAM_RATE, MIN_RATE
+from swingwatch.phasor.liveness import levels_kv
 from swingwatch.phasor.raw import UNCONFIRMED
 from swingwatch.phasor.readers.scratch import Scratch
 from swingwatch.phasor.readers.source import (
@@ -203,6 +204,8 @@ class _FrameSource(SensorSource):
         midway_s = (found[0][0] + found[0][1]) / 2
         if frames := stored.between(midway_s, midway_s + 1):
             self._reader.name_problems(layout.unread(measured := layout.decode(frames)))
+            levels = levels_kv(measured.magnitude_v / 1000, measured.magnitude_v.shape[1])
+            self._reader.highest_kv = float(levels.max())
             worst = faults(measured, layout.time_quality(frames)).min(axis=1)
             for fault, count in Counter(worst[worst > 0].tolist()).items():
                 self.summary += (

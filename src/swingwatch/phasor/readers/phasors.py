@@ -21,7 +21,8 @@ from swingwatch.phasor.codec.trios import (
     verdicts_on,
     weights_of,
 )
-from swingwatch.phasor.codec.voltages import INDUCED_V, RATED_SHARE
+from swingwatch.phasor.codec.voltages import INDUCED_V
+from swingwatch.phasor.liveness import RATED_SHARE
 from swingwatch.phasor.names import numbered
 from swingwatch.phasor.readers.labels import kind_named, parent_of
 from swingwatch.phasor.readers.source import Hints

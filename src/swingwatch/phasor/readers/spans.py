@@ -6,11 +6,14 @@ from collections import defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
+from itertools import compress
 
 import numpy as np
 
-from swingwatch.arrays import Flags, Floats
+from swingwatch.arrays import Flags, Floats, Readings
 from swingwatch.phasor.codec.data import Layout
+from swingwatch.phasor.liveness import DEAD_STATIONS
+from swingwatch.phasor.names import some_of
 from swingwatch.phasor.track import Track
 
 SLACK_S = 0.1  # a stamp may be a little off its sample's time
@@ -43,16 +46,18 @@ class SpanReader:
         self._terminals_of: dict[int, list[int]] = defaultdict(list)
         for terminal, row in enumerate(layout.terminal_stations.tolist()):
             self._terminals_of[row].append(terminal)
+        self.highest_kv = 0.0  # in the whole file, so that a narrowed reader finds the same
         self._running: list[_Running] = []  # the last used is last
         self._problems: set[str] = set()
         self._named = np.zeros(len(layout.terminal_names), np.bool_)  # as unwatched
         self.samples = lru_cache(maxsize=4)(lambda *span: self._track(*span).samples(*span))
-        self.readings = lru_cache(maxsize=1)(lambda *span: self._track(*span).readings(*span))
+        self.readings = lru_cache(maxsize=1)(self._readings)
         self.terminals = lru_cache(maxsize=1)(self._terminals)
 
     def narrowed(self, layout: Layout, places: Sequence[int]) -> "SpanReader":
         """For some of its stations. What has been warned of is not warned of again."""
         part = SpanReader(self._name, self._frames_between, layout, places)
+        part.highest_kv = self.highest_kv
         part._named = self._named[self.rows_of(places)[1]]
         part._problems = set(layout.problems(part._named))
         return part
@@ -69,6 +74,15 @@ class SpanReader:
                 self._problems.add(problem)
                 log.warning("%s: %s", self._name, problem)
 
+    def _readings(self, start_s: float, end_s: float) -> Readings:
+        found = (track := self._track(start_s, end_s)).readings(start_s, end_s)
+        if dead := track.dead(start_s, end_s):
+            lasts = dead.voltage.sum(1) > track.rate  # longer than a fault does
+            if new := sorted({*compress(found.stations, lasts)} - self._problems):
+                self._problems.update(new)
+                log.warning("%s: %s: %s", self._name, DEAD_STATIONS, some_of(new))
+        return found
+
     def _terminals(self, start_s: float, end_s: float) -> Floats:
         found = (track := self._track(start_s, end_s)).terminals(start_s, end_s)
         if (new := track.unread_since(-math.inf) & ~self._named).any():
@@ -81,7 +95,9 @@ class SpanReader:
             r for r in self._running if r.from_s <= from_s <= r.to_s and length_s <= r.length_s
         )
         own = max(fitting, key=lambda running: running.to_s, default=None)
-        own = own or _Running(Track(self._layout, length_s + 1), length_s, from_s, from_s)
+        if not own:
+            track = Track(self._layout, length_s + 1, lambda *_: self.highest_kv)
+            own = _Running(track, length_s, from_s, from_s)
         self._running = [*(r for r in self._running if r is not own), own][-RUNNING_TRACKS:]
         if to_s > own.to_s:
             if frames := self._frames_between(own.to_s, to_s):

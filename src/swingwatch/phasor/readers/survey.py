@@ -24,6 +24,7 @@ class Column:
     typical: float  # the median size of its values that are neither zero nor missing; or 0
     smallest: float
     largest: float
+    high: float  # the size that a twentieth of them pass
     spread: float  # of the sizes, without the tenth at each end
     step: float  # the least between two of its values, as rounding leaves; or infinity
     move: float  # the median from one of these rows to the next
@@ -71,7 +72,8 @@ def columns_in(series: Series, labels: dict[int, Label]) -> list[Column]:
         typical, largest = sizes[len(sizes) // 2], sizes[-1] if len(own) else math.nan
         spread = sizes[-1 - len(sizes) // 10] - sizes[len(sizes) // 10]
         move = float(np.median(np.abs(np.diff(own)))) if digest else 0
-        survey = typical, sizes[0], largest, spread, least_step(own), move, zero_share
+        high = sizes[-1 - len(sizes) // 20]
+        survey = typical, sizes[0], largest, high, spread, least_step(own), move, zero_share
         is_signed = 3 * np.count_nonzero(own < 0) > len(own) and (own > 0).any()
         columns.append(Column(label, series, place, *survey, bool(is_signed), digest, filler))
     return columns

@@ -1,0 +1,182 @@
+"""How many values a second each signal of a window really has, and what that does to a size.
+
+A signal's rate comes with it from its reader: that of its rows, or a lower one that the map
+states. Its values can only lower it. journal/own-rates.md has the trials.
+"""
+
+import math
+from collections.abc import Sequence
+from functools import cached_property
+from statistics import median_low
+from typing import NamedTuple
+
+import numpy as np
+
+from swingwatch.arrays import RATE_HZ, WINDOW_S, Flags, Floats, Readings, Terminals, bridged
+from swingwatch.estimator.area.detection.envelope import amplitudes, amplitudes_beside
+from swingwatch.estimator.area.detection.signals import MAX_SENSORS, MAX_TERMINALS
+from swingwatch.estimator.area.detection.voltage import Voltages
+from swingwatch.estimator.area.mending import Mended
+from swingwatch.estimator.model import AMPLITUDE_MHZ, DAMPING_PCT, HZ, LocalFit
+from swingwatch.estimator.tuning.detection import LEAST_AMPLITUDE_S
+from swingwatch.pace import LEAST_RATE, SAME, value_rates
+from swingwatch.resampling import kept_share
+
+NEAR_IMAGE_HZ = 1.0  # a swing that is nearer to its image is measured together with it
+BLENDED_HZ = 0.08  # nearer still, the two cannot be parted, and its size is a lower bound
+HELD_SHARE = 0.4  # of the rows of a filled signal. If more repeat the last, values are held
+SAME_BEAT = 0.05  # of a rate
+# With fewer values a second, a swing under 7 Hz has its image among the grid's modes.
+IMAGES_IN_BAND_RATE = 9.0
+LASTING_PCT = 1.0  # a mode that is less damped may be a tone
+
+
+class _Rows(NamedTuple):
+    """In the order of detection's rows: the sensors, MW, Mvar and the voltages."""
+
+    values: Floats  # [row, sample], in the unit of its sizes, with a line across each gap
+    source: Floats  # the rate of its source's rows, from which it was resampled
+    own: Floats  # the rate of its values
+    is_guessed: Flags  # only the beat of its values shows that rate
+
+    def first(self, count: int) -> "_Rows":
+        return _Rows(
+            self.values[:count], self.source[:count], self.own[:count], self.is_guessed[:count]
+        )
+
+
+class Rates:
+    """Only the frequencies' rates are needed in a calm window, so the rest wait for a swing."""
+
+    def __init__(
+        self,
+        readings: Sequence[Readings],
+        mended: Mended,
+        terminals: Terminals | None,
+        voltages: Voltages | None,
+    ) -> None:
+        self._readings, self._mended = readings, mended
+        self._terminals, self._voltages = terminals, voltages
+        self._source_hz, self._told_hz = self._told("hz", len(mended.known))
+        self.hz = np.minimum(self._told_hz, _if_slow(mended.rates_hz))  # [sensor]
+        self.usual_hz = min(median_low(self.hz.tolist()), RATE_HZ)  # the median sensor's
+        self.told_hz = median_low(self._told_hz.tolist()) if readings else math.inf
+
+    def of(self, row: int) -> float:
+        return float(self._rows.own[row])
+
+    def true_sizes(self, sizes: Floats, hz: float) -> Floats:
+        """[row]: a swing's size before filling and resampling shrank it. NaN in a row that is too
+        slow for it."""
+        sizes = sizes.copy()
+        for row in np.flatnonzero((self._rows.own < RATE_HZ) & (sizes > 0)).tolist():
+            sizes[row] = self._true_size(row, float(sizes[row]), hz)
+        return sizes
+
+    def _true_size(self, row: int, size: float, hz: float) -> float:
+        values, source, rate, is_guessed = (each[row] for each in self._rows)
+        changes = np.diff(values, prepend=values[0])[None].astype(np.float32)
+        apart_hz = rate - 2 * hz
+        # A square wave or a train of pulses looks like a source that is held at its own pace.
+        is_own_beat = is_guessed and abs(math.remainder(2 * hz / rate, 1)) < 2 * SAME_BEAT
+        if is_own_beat or abs(apart_hz) < BLENDED_HZ:
+            return size
+        if apart_hz < 0:  # the row holds only an image, which is smaller than what it mirrors
+            turns = abs(math.remainder(hz, rate)) / RATE_HZ
+            is_image = not is_guessed or amplitudes(changes, turns, WINDOW_S * RATE_HZ)[0] > size
+            return math.nan if is_image else size
+        share = kept_share(hz, round(source)) if source < RATE_HZ else 1.0
+        if rate < 0.9 * min(source, RATE_HZ):
+            is_held = np.mean(abs(changes) < SAME) > HELD_SHARE
+            share *= float(np.sinc(hz / rate) / np.sinc(hz / source)) ** (1 if is_held else 2)
+        if apart_hz > min(NEAR_IMAGE_HZ, hz):
+            return size / share
+        length = round(max(LEAST_AMPLITUDE_S, 1.5 / apart_hz) * RATE_HZ)
+        alone = amplitudes_beside(changes, hz / RATE_HZ, (rate - hz) / RATE_HZ, length)
+        return max(size, float(alone[0]) / share)
+
+    @cached_property
+    def _rows(self) -> _Rows:
+        mended, terminals = self._mended, self._terminals
+        source = np.where(_is_sparse(mended.known), RATE_HZ, self._source_hz)
+        is_guessed = self.hz < self._told_hz
+        parts = [_Rows(1000 * mended.deviations_hz, source, self.hz, is_guessed).first(MAX_SENSORS)]
+        for quantity in ("mw", "mvar") if terminals else ():
+            values = getattr(terminals, quantity)
+            parts.append(_lowered(values, *self._told(quantity, len(values))).first(MAX_TERMINALS))
+        if self._voltages:
+            kv = self._voltages.kv
+            told = [
+                (own.rate, own.rate_of("voltage_kv", name))
+                for own in self._readings
+                if own.voltage_kv is not None
+                for name in own.stations
+            ]
+            rows = _lowered(kv, *np.array(told[: len(kv)], np.float64).T)
+            levels_kv = abs(rows.values).mean(1, keepdims=True) + SAME
+            parts.append(rows._replace(values=100 * rows.values / levels_kv))
+        return _Rows(*map(np.concatenate, zip(*parts, strict=True)))
+
+    def _told(self, quantity: str, count: int) -> tuple[Floats, Floats]:
+        """[row]: the rate of its source, and its own as the reader gives it."""
+        source, told = np.zeros((2, count))
+        for own in self._readings:
+            names = own.stations if quantity == "hz" else own.terminals
+            if (values := getattr(own, quantity)) is None:
+                continue
+            places = np.array(
+                own.places[quantity != "hz"] if own.places else range(len(names)), int
+            )
+            rates = np.full(len(names), float(own.rate))
+            if own.stated_rates:
+                rates[:] = [own.rate_of(quantity, name) for name in names]
+            # A line whose MW and Mvar have different rates is in two parts, with NaN in each.
+            has = places < count
+            if len(self._readings) > 1:
+                has &= np.isfinite(values).any(1)
+            source[places[has]] = np.maximum(source[places[has]], own.rate)
+            told[places[has]] = np.maximum(told[places[has]], rates[has])
+        return np.where(source > 0, source, RATE_HZ), np.where(told > 0, told, RATE_HZ)
+
+
+def without_image_votes(fit: LocalFit, proven_hz: float, usual_hz: float) -> LocalFit:
+    """A slow source shows a fast tone as a slow one that lasts, and nothing tells the two apart.
+    Its notice names both frequencies, which a vote cannot.
+
+    Rounding can also hide the beat of a slow source whose rows lie on straight lines. Each mode
+    then has an image above half of that rate, smaller by the square of their frequencies' ratio.
+    Both fade equally fast.
+    """
+    if usual_hz < IMAGES_IN_BAND_RATE and len(fit.modes):
+        fit = fit.but(modes=fit.modes[fit.modes[:, DAMPING_PCT] >= LASTING_PCT])
+    if proven_hz >= LEAST_RATE or len(fit.modes) < 2:
+        return fit
+    hz = fit.modes[:, HZ]
+    sizes = fit.modes[:, AMPLITUDE_MHZ] * hz**2
+    decays = fit.modes[:, DAMPING_PCT] * hz
+    may_mirror = (hz[:, None] > hz) & (hz[:, None] + hz > 0.9 * proven_hz)
+    is_small = sizes[:, None] < 2 * sizes
+    fades_alike = abs(decays[:, None] - decays) < 0.6 * abs(decays) + 0.3
+    return fit.but(modes=fit.modes[~(may_mirror & is_small & fades_alike).any(1)])
+
+
+def _if_slow(rates: Floats) -> Floats:
+    """At RATE_HZ, the values of every faster source look alike."""
+    return np.where(rates < RATE_HZ, rates, np.inf)
+
+
+def _is_sparse(known: Flags) -> Flags:
+    """[row]: whether most of its values stand alone, so that it was not resampled."""
+    counts = known.sum(1)
+    return np.asarray((counts > 1) & (4 * (known[:, 1:] & known[:, :-1]).sum(1) < counts))
+
+
+def _lowered(values: Floats, source: Floats, told: Floats) -> _Rows:
+    """By the rows that have a value, and then by the beat of those that were filled."""
+    known, sure = np.isfinite(values), told.copy()
+    for row in np.flatnonzero(is_sparse := _is_sparse(known)).tolist():
+        sure[row] = min(sure[row], RATE_HZ / np.median(np.diff(np.flatnonzero(known[row]))))
+    beats = _if_slow(value_rates(values := bridged(values, known), RATE_HZ))
+    is_guessed = beats < 0.9 * sure
+    source = np.where(is_sparse, RATE_HZ, source)
+    return _Rows(values, source, np.where(is_guessed, beats, sure), is_guessed)

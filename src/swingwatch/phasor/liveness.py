@@ -1,0 +1,133 @@
+"""Whether a PMU is on an energised line, for streams and files alike.
+
+A line that is switched out goes on sending an induced voltage, and a frequency that is taken from
+its noisy angle. The voltage decides, and the PMU's other signals follow.
+journal/dead-lines.md has the trials behind the limits.
+"""
+
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy import fft
+
+from swingwatch.arrays import INDUCED_KV, LIVE_SHARE, Flags, Floats, bridged, hann
+
+RATED_SHARE = 1 / 3  # of a voltage's rating. Under it, the line is dead
+NEIGHBOUR_SHARE = 0.04  # the same without a rating, of the highest voltage beside it
+MOST_KV = 1000.0  # a higher one is garbage, and no level to compare with
+MOST_NOISE = 0.01  # of a live voltage. It is all the error that the standard allows a PMU
+LOW_NOISE = 0.001  # the same, of one that is suspect for being so low
+# A frequency that moves by less from sample to sample, and in all, is not taken from noise.
+SMOOTH_STEP_HZ, SMOOTH_RANGE_HZ = 0.003, 0.5
+DEAD_STATIONS = (
+    "stations are unwatched while their voltage is dead or noise (if a low one is live, give its"
+    " rated_kv in a map)"
+)
+
+
+class Ratings(NamedTuple):
+    """What is known of each PMU's voltage, beyond the samples in hand."""
+
+    rated_kv: Floats  # to neutral, by the map. NaN where it gives none
+    has_spare: Flags  # it has a second voltage, from which its frequency may be taken
+    level_kv: Floats  # the highest that it keeps up elsewhere in a file, or 0
+
+
+class Dead(NamedTuple):
+    """[PMU, sample]"""
+
+    voltage: Flags
+    frequency: Flags  # and its angle
+    power: Flags
+
+
+def to_neutral_kv(rated_kv: str) -> float:
+    """From a map's cell."""
+    return float(rated_kv or "nan") / 3**0.5
+
+
+def levels_kv(kv: NDArray[Any], rate: int) -> Floats:
+    """[PMU]: the highest voltage that it keeps up for most of a second, or 0."""
+    seconds = np.sort(kv.reshape(len(kv), -1, rate))  # NaN comes last
+    middles = np.take_along_axis(seconds, np.isfinite(seconds).sum(2, keepdims=True) // 2, 2)
+    return np.asarray(np.where(middles < MOST_KV, middles, 0).max((1, 2), initial=0), np.float64)
+
+
+def find_dead(
+    kv: NDArray[Any],
+    hz: NDArray[Any] | None,
+    rate: int,
+    ratings: Ratings,
+    highest_kv: Callable[[], float],
+) -> Dead | None:
+    """From [PMU, sample] over whole seconds. None if all are live.
+
+    `highest_kv` gives the highest voltage in the area or file, and is seldom called.
+    """
+    lows, highs = np.fmin.reduce(kv, 1, initial=MOST_KV), np.fmax.reduce(kv, 1, initial=0)
+    lows = np.maximum(lows, 0)
+    is_suspect = (lows < RATED_SHARE * ratings.rated_kv) | (lows < LIVE_SHARE * ratings.level_kv)
+    is_suspect |= lows == 0
+    # Noise spreads over four times its deviation, or more.
+    is_suspect |= highs - lows > 4 * lows * np.where(lows < INDUCED_KV, LOW_NOISE, MOST_NOISE)
+    if not np.count_nonzero(is_suspect):
+        return None
+    dead = Dead(*np.zeros((3, *kv.shape), np.bool_))
+    for row in is_suspect.nonzero()[0].tolist():
+        own = kv[row].astype(np.float64)
+        if np.isfinite(rated_kv := ratings.rated_kv[row]):
+            is_off, is_low = own < RATED_SHARE * rated_kv, np.zeros(len(own), np.bool_)
+        else:
+            level_kv = max(ratings.level_kv[row], levels_kv(own[None], rate)[0])
+            is_low = own < LIVE_SHARE * level_kv
+            is_off = is_low & (own < INDUCED_KV)
+        is_off &= own > 0  # exactly 0 may only stand for a lost value
+        rest = (own > 0) & (own < np.inf) & ~is_off
+        is_noise = (own == 0) | _are_noise(own, rest & is_low, LOW_NOISE)
+        if np.isnan(rated_kv) and highs[row] < INDUCED_KV:
+            is_rough = _are_noise(own, rest, LOW_NOISE)
+            is_noise |= is_rough & (is_rough.any() and highs[row] < NEIGHBOUR_SHARE * highest_kv())
+        is_noise |= _are_noise(own, rest & ~is_noise, MOST_NOISE)
+        dead.voltage[row] = is_dead = _with_the_gaps(is_off | is_noise, np.isnan(own), rate)
+        # A noisy voltage may be a live one from a bad transformer. Only a sound frequency shows it.
+        is_sure = is_off.any() and not ratings.has_spare[row]
+        if is_sure or hz is None or not _is_smooth(hz[row, is_dead]):
+            dead.frequency[row] = is_dead
+            dead.power[row] = is_dead & ~ratings.has_spare[row]
+    return dead if dead.voltage.any() else None
+
+
+def _are_noise(kv: Floats, among: Flags, most: float) -> Flags:
+    """Those samples, or none. Most of noise's changes are large, unlike a fault's, and so is most
+    of its spectrum, unlike a swing's."""
+    given, none = np.flatnonzero(among), np.zeros(len(kv), np.bool_)
+    if len(given) < 10:
+        return none
+    shares = kv[given] / np.median(kv[given])
+    if np.median(abs(np.diff(shares))) < most:
+        return none
+    line = bridged(kv, among)[given[0] : given[-1] + 1] / np.median(kv[given])
+    taper = hann(len(line))
+    powers = abs(fft.rfft((line - line.mean()) * taper)) ** 2 / (taper @ taper)
+    floor = np.median(powers)
+    # Lost frames spread a little of a large swing over the whole spectrum.
+    is_whole = len(given) == len(line)
+    return among if floor > most**2 and (is_whole or floor > powers.mean() / 3) else none
+
+
+def _with_the_gaps(is_dead: Flags, is_missing: Flags, rate: int) -> Flags:
+    """A voltage with fewer rows than its frequency speaks for the second after each."""
+    if not is_missing.any():
+        return is_dead
+    at = np.arange(len(is_dead))
+    latest = np.maximum.accumulate(np.where(is_missing, is_missing.argmin(), at))
+    return np.asarray(is_dead[latest] & (abs(at - latest) <= rate))
+
+
+def _is_smooth(hz: NDArray[Any]) -> bool:
+    if len(hz := hz[np.isfinite(hz)]) < 2:
+        return True
+    with np.errstate(all="ignore"):  # garbage may overflow
+        return bool(np.median(abs(np.diff(hz))) < SMOOTH_STEP_HZ and np.ptp(hz) < SMOOTH_RANGE_HZ)

@@ -1,0 +1,129 @@
+"""A PMU on a line that is switched out gives no measurement, by any way in."""
+
+import numpy as np
+import pytest
+from scipy.signal import lfilter
+from support.forms import EPOCH, T, write_csv
+from support.pmu import run_of
+
+import swingwatch
+from swingwatch.offline.study import Options, Study
+from swingwatch.phasor.buffer import SampleBuffer
+from swingwatch.phasor.codec.configuration import (
+    FLOAT_FREQUENCY,
+    FLOAT_PHASORS,
+    Configuration,
+    Phasor,
+    Station,
+    encode_configuration,
+)
+from swingwatch.phasor.codec.data import Layout
+from swingwatch.phasor.signal_map import parse_map
+
+NAMES, LIVE_V = ("Ash", "Oak"), 290_000
+RATED = "channel,rated_kv\n*V*,500"
+NOISE = np.random.default_rng(3).standard_normal((6, len(T)))
+RIPPLE = 1 + 0.014 * np.sin(2 * np.pi * 11 * T)
+# What is left of the voltage, and the deviation of the frequency's noise in Hz.
+LEFT = {
+    "tens of volts": (30 + 3 * NOISE[4], 0.5),
+    "ripple": (1000 * RIPPLE + 3 * NOISE[4], 0.02),
+    "noisy kilovolts": (12_000 + 200 * NOISE[4], 0.05),
+}
+
+
+def station(number):
+    phasors = Phasor("V1"), Phasor("I1", True)
+    own = FLOAT_PHASORS | FLOAT_FREQUENCY
+    return Station(NAMES[number], number + 1, format=own, phasors=phasors)
+
+
+def two_lines(left, from_s=0):
+    """Hz and volts. The second line is switched out."""
+    hz, volts = 60.01 + 5e-4 * NOISE[:2], LIVE_V + 30 * NOISE[2:4]
+    left_v, noise_hz = LEFT[left] if isinstance(left, str) else left
+    hz[1] += (from_s <= T) * noise_hz * lfilter([1, 0.5, -0.9, -0.6], 1.56, NOISE[5])
+    volts[1] = np.where(from_s <= T, left_v, volts[1])
+    return hz, volts
+
+
+def encoded(numbers, hz, volts):
+    configuration = Configuration(numbers[0] + 1, tuple(map(station, numbers)))
+    angle_rad = np.broadcast_to(0.06 * T, hz[numbers].shape)
+    currents = 500 + NOISE[numbers], angle_rad
+    frames = Layout(configuration).encode(
+        EPOCH + T, hz[numbers], angle_rad, volts[numbers], currents=currents
+    )
+    return configuration, frames
+
+
+def written(folder, form, hz, volts):
+    if form == "frames":
+        configuration, frames = encoded([0, 1], hz, volts)
+        (path := folder / "a.c37").write_bytes(encode_configuration(configuration) + frames)
+        return path
+    columns = {"time": EPOCH + T}
+    for name, own_hz, own_v, noise in zip(NAMES, hz, volts, NOISE, strict=False):
+        columns |= {f"{name} F": own_hz, f"{name} VM (V)": own_v, f"{name} MW": 300 + noise}
+    return write_csv(folder / "a.csv", columns)
+
+
+def known_shares(path, start_s, end_s, signal_map=None):
+    """Of the second station's frequency, voltage and power."""
+    recording = Study([path], Options(map=signal_map and parse_map(signal_map))).recording
+    span = 1, EPOCH + start_s, EPOCH + end_s
+    (readings,) = recording.readings(*span)
+    given = recording.samples(*span), readings.voltage_kv, recording.terminals(*span).mw
+    return [np.isfinite(own).mean() for own in given]
+
+
+FORMS = pytest.mark.parametrize("form", ["table", "frames"])
+
+
+@FORMS
+@pytest.mark.parametrize("signal_map", [None, RATED])
+@pytest.mark.parametrize("from_s", [0, 20])
+@pytest.mark.parametrize("left", LEFT)
+def test_every_signal_of_a_dead_line_is_left_out_and_named(
+    tmp_path, caplog, form, signal_map, from_s, left
+):
+    path = written(tmp_path, form, *two_lines(left, from_s))
+    assert known_shares(path, 30, 58, signal_map) == [0, 0, 0]
+    assert "dead or noise" in caplog.text and "'Oak'" in caplog.text
+    if from_s:
+        assert known_shares(path, 10, 30, signal_map) == pytest.approx([0.5] * 3, abs=0.02)
+
+
+@pytest.mark.parametrize("left", LEFT)
+def test_an_area_judges_a_stream_by_the_voltages_of_its_others(left):
+    buffer = SampleBuffer(70)
+    for number in range(2):
+        buffer.add(run_of(*encoded([number], *two_lines(left)), stream=NAMES[number]))
+    assert np.isfinite(buffer.samples(EPOCH + 30, EPOCH + 58)).mean(1).tolist() == [1, 0]
+    assert buffer.quality().ailing == [("Oak", "no_voltage")]
+
+
+@FORMS
+@pytest.mark.parametrize("volts", [120, 2400])
+def test_a_steady_low_voltage_is_live_and_a_rough_one_keeps_its_frequency(tmp_path, form, volts):
+    steady = written(tmp_path, form, *two_lines((volts * (RIPPLE + 2e-4 * NOISE[4]), 0)))
+    assert known_shares(steady, 30, 58) == [1, 1, 1]
+    rough = written(tmp_path, form, *two_lines((volts * (1 + 4e-3 * NOISE[4]), 0)))
+    assert known_shares(rough, 30, 58) == [1, 0, 1]
+    assert known_shares(rough, 30, 58, f"channel,rated_kv\nOak*V*,{volts / 577}") == [1, 1, 1]
+
+
+@FORMS
+def test_a_fault_costs_only_its_own_samples(tmp_path, form):
+    dipped = np.where(abs(T - 40) < 0.06, 0.02, 1) * (LIVE_V + 30 * NOISE[4])
+    path = written(tmp_path, form, *two_lines((dipped, 0)))
+    assert min(known_shares(path, 30, 58, RATED)) > 0.99
+
+
+@pytest.mark.slow
+@FORMS
+@pytest.mark.parametrize("left", [*LEFT, (1000 * RIPPLE + 3 * NOISE[4], 0)], ids=[*LEFT, "clean"])
+def test_a_dead_line_gives_no_swing(tmp_path, form, left):
+    areas = parse_map("channel,area\n*,one")
+    records = swingwatch.analyze(written(tmp_path, form, *two_lines(left)), map=areas).records
+    assert {(record.reason, record.unwatched_sensors) for record in records} == {("quiet", 1)}

@@ -1,0 +1,52 @@
+"""No signal gives a figure beyond its own rate, and none is dropped in silence."""
+
+import numpy as np
+import pandas as pd
+import pytest
+from support import modal_grid
+from support.forms import EPOCH
+from support.stories import near, recorded
+
+import swingwatch
+from bench.detection.bands import Day
+
+
+def sizes_mw(tmp_path, hz, every, fill):
+    """Of a swing of 40 MW that the frequency shows too."""
+    time_s = np.arange(1800) / 30
+    wave, noise = np.sin(2 * np.pi * hz * time_s), np.random.default_rng(0).normal(0, 1, (2, 1800))
+    mw = pd.Series(300 + 40 * wave + 0.1 * noise[1])[::every].reindex(range(1800))
+    mw = {"blank": mw, "held": mw.ffill(), "lines": mw.interpolate()}[fill]
+    table = {"time": EPOCH + time_s, "Ash F": 60 + 0.012 * wave + 3e-4 * noise[0], "Ash MW": mw}
+    pd.DataFrame(table).to_csv(path := tmp_path / "a.csv", index=False)
+    records = swingwatch.analyze(path).records[6:]
+    return [
+        n.amplitude_mw for own in records for n in own.notices if abs(n.frequency_hz - hz) < 0.1
+    ]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("fill", ["blank", "held", "lines"])
+@pytest.mark.parametrize(("hz", "every"), [(0.7, 30), (1.3, 15), (0.7, 15), (0.3, 30), (1.9, 6)])
+def test_a_slow_power_gives_its_true_size_or_none(tmp_path, hz, every, fill):
+    sizes = sizes_mw(tmp_path, hz, every, fill)
+    assert sizes and all(size is None or abs(size - 40) < 4 for size in sizes)
+    assert (None in sizes) == (hz > 15 / every) or fill == "held"
+
+
+@pytest.mark.parametrize("hz", [4.0, 4.6, 4.85, 4.92])
+def test_a_swing_just_under_half_of_its_sources_rate_has_its_size(hz):
+    day = Day.draw(40, 10, np.random.default_rng(0), switching=False)
+    day.add("mhz", 25, hz, 15)
+    assert max(dict(day.watch())[40].swings["mhz"]) == pytest.approx(25, rel=0.15)
+
+
+@pytest.mark.slow
+def test_five_values_a_second_certify_nothing_at_a_fast_swings_image(tmp_path):
+    world = modal_grid.World(np.random.default_rng(0), 12, 70)
+    world.main.hz = 0.38
+    world.force(4.5, 25, world.ramp(0, 1, 30, 2), shape=np.exp(1j * np.linspace(0, 2, 12)))
+    records = recorded(tmp_path, world, lambda hz: np.where(np.arange(hz.shape[1]) % 6, np.nan, hz))
+    assert not [mode for record in records for mode in near(record.modes, 0.5)]
+    (notice,) = near(records[-1].notices, 0.5)
+    assert notice.image_hz == pytest.approx(4.5, abs=0.05)

@@ -65,7 +65,8 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [One account of each swing](one-account.md)
 - [The judge as a pure function](pure-judge.md)
 - [From a decision to the screens, the log and the webhook](alarm-delivery.md)
-- [One id, one body](one-id-one-body.md)
+- [The log is the only book of alarms](one-book.md)
+- [One id, one body](one-id-one-body.md), which that has replaced
 - [The alarms, measured at release 0.7.0](alarms-at-the-release.md)
 - [One tracker, and alarms that liars cannot bend](tracker.md)
 - [Events that every gateway agrees on](events.md)

@@ -1,5 +1,7 @@
 # AM1: alarms that wait for the log are lost with their gateway's disk
 
+**Fixed** by [one book of alarms](../one-book.md). The lost alarm expires at the receiver, and the records that fill the gap bring its swing and the outage into the log. The rest of this file describes the earlier design.
+
 **Found by** the model that wrote [the outboxes](../one-id-one-body.md). It is what remains of CK5 and PC9.
 
 **How it shows.** A gateway posts an unrecorded alarm, and loses its disk before the ledger is back. The receiver never hears that alarm's end, and the log never has it.

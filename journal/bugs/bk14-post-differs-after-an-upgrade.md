@@ -1,5 +1,7 @@
 # BK14: after an upgrade, a post is repeated with another body
 
+**Fixed** by [one book of alarms](../one-book.md). The promise has changed: an id names one change, and its posts may differ in `valid_until` and in the fields that a new release adds. The rest of this file describes the earlier design.
+
 **Found by** the tester of upgrades, a model.
 
 **How it showed.** 0.6.0 posted a change and got no 2xx. After the upgrade, the same `Idempotency-Key` came with 1,133 bytes in place of 934.

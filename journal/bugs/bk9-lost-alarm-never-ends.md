@@ -1,5 +1,7 @@
 # BK9: an alarm that a restore loses is never ended at the webhook
 
+**Fixed** by [one book of alarms](../one-book.md). An alarm that nobody repeats expires at the receiver. The rest of this file describes the earlier design.
+
 **Found by** the tester of backup and restore, a model.
 
 **How it shows.** An emergency rises after the last backup, and is posted. The machines die and are restored. The receiver still has the emergency up while the grid is `well`.

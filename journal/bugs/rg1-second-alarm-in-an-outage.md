@@ -1,5 +1,7 @@
 # RG1: an alarm that gets worse in an outage gets a second alarm
 
+**Fixed** by [one book of alarms](../one-book.md). An escalation in an outage keeps its alarm's id. Gateways that hear different windows may still each raise an unrecorded alarm for a new swing, and the log has one. The rest of this file describes the earlier design.
+
 **Found by** the model that checked clients' requests against every promise.
 
 **How it showed.** An alert grew to an emergency while the ledger had no quorum. The console listed the swing twice, and the log later had an alarm for it from each gateway.

@@ -27,7 +27,7 @@ async def test_sx4_the_log_has_the_alarms_that_the_ledger_has_compressed(rig, mo
     assert (await rig.get("/v1/alarms/log.csv", 1)).body.count(b"\n") == 3
 
 
-async def test_bk14_a_change_is_posted_as_it_was_logged(rig, receiver):  # noqa: F811
+async def test_a_change_that_an_earlier_release_logged_keeps_its_id_and_figures(rig, receiver):  # noqa: F811
     receiver.status_of = lambda _: 500
     rig.publish(notice(amplitude=50), count=2)
     await rig.start(0)
@@ -39,4 +39,6 @@ async def test_bk14_a_change_is_posted_as_it_was_logged(rig, receiver):  # noqa:
     rig.shared.events.append(LoggedEvent(entry.position, entry.key, msgspec.json.encode(page)))
     receiver.status_of = lambda _: 204
     await rig.start(0)
-    assert (await until(lambda: receiver.taken))[0]["alarm"] == page["change"]["alarm"]
+    (post,) = await until(lambda: receiver.taken)
+    assert post["id"] == page["change"]["id"]
+    assert post["alarm"] == page["change"]["alarm"] | {"recorded": True}

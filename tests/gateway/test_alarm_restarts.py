@@ -14,7 +14,7 @@ from support.records import mode, notice
 
 from swingwatch.arrays import STEP_S
 from swingwatch.config import NamedMode
-from swingwatch.gateway.alarms import log, peers, reservations, service, silence, webhook
+from swingwatch.gateway.alarms import log, peers, service, silence, webhook
 from swingwatch.gateway.recent import KEPT_RECORDS
 from swingwatch.gateway.tokens import add_token
 from swingwatch.ledger.chain import Unavailable
@@ -126,33 +126,6 @@ async def test_an_event_keeps_its_alarms_after_the_history_file_was_damaged(rig,
     assert answer.json["alarms"] == before
 
 
-@pytest.mark.slow
-async def test_an_alarm_that_was_posted_outlives_its_gateways_disk(rig, impatient, receiver):
-    posted = receiver.taken
-    rig.publish()
-    await rig.start(0, 1)
-    await rig.settled()
-    await until(lambda: rig.gateways[0].alarms.silence.reserved)
-    rig.links[0].cut = True
-    rig.publish(count=10)
-    await until(lambda: any(each["alarm"]["gateway"] == "gateway-0" for each in posted))
-    alarm_id = next(e["alarm"]["id"] for e in posted if e["alarm"]["gateway"] == "gateway-0")
-    await rig.stop(0)
-    await lose_disk(rig)
-    rig.links[0].cut = False
-    rig.publish(count=10)
-    await rig.start(0)
-
-    def story():
-        return [each["event"] for each in posted if each["alarm"]["id"] == alarm_id]
-
-    await until(lambda: "cleared" in story() and alarm_id in book(rig).alarms)
-    logged = [each.id for each in rig.gateways[0].alarms.log.history if each.alarm.id == alarm_id]
-    assert logged == list({e["id"]: 0 for e in posted if e["alarm"]["id"] == alarm_id})  # PC9
-    times = {e["alarm"]["raised_at"] for e in posted if e["alarm"]["id"] == alarm_id}
-    assert times == {book(rig).alarms[alarm_id].raised_at}
-
-
 async def outage(rig, receiver):
     """Gives the rise that a receiver which drops repeats gets."""
     known = {each["id"] for each in receiver.taken}
@@ -170,49 +143,14 @@ async def until_cleared(rig, receiver, rise):
     return own()
 
 
-@pytest.mark.parametrize("answered", [None, 0, 1])
-async def test_ck1_a_rise_that_is_posted_again_is_the_same(rig, impatient, receiver, answered):
-    """The link may also break between a reservation's write and its answer."""
-    link, writes = rig.links[0], []
-    transact = link.etcd.transact
-
-    async def unanswered(steps, timeout_s=None):
-        outcome = await transact(steps)
-        if steps[0].get("request_put", {}).get("key", b"").startswith(reservations.RESERVED):
-            writes.append(steps)
-            if len(writes) == answered + 1:
-                link.cut = True
-                raise Unavailable("no answer")
-        return outcome
-
+async def test_a_gateway_that_starts_in_an_outage_uses_no_id_again(rig, impatient, receiver):
     rig.publish()
     await rig.start(0)
-    await until(lambda: rig.gateways[0].alarms.silence.reserved)
-    if answered is not None:
-        await asyncio.sleep(0.02)
-        link.etcd.transact = unanswered
-        rig.publish(count=6)
-        await until(lambda: link.cut)
-    first = await outage(rig, receiver)
-    await rig.stop(0)
-    await lose_disk(rig)
-    link.cut = False
-    await rig.start(0)
-    *rises, _ = await until_cleared(rig, receiver, first)
-    assert rises == [first, first]
-
-
-async def test_ck1_an_old_disk_uses_no_id_again(rig, impatient, receiver):
-    rig.publish()
-    await rig.start(0)
-    await until(lambda: rig.gateways[0].alarms.silence.reserved)
-    old = {path: path.read_bytes() for path in rig.root.glob("data/gateway-0/*.json")}
+    await rig.settled()
     first = await outage(rig, receiver)
     await until_cleared(rig, receiver, first)
     await acknowledge(rig, first["alarm"]["id"], add_token(rig.root, "day", "operator"))
     await rig.stop(0)
-    for path, content in old.items():
-        path.write_bytes(content)
     rig.links[0].cut = True
     rig.publish(count=10)
     second, _ = await asyncio.gather(outage(rig, receiver), rig.start(0))
@@ -231,22 +169,6 @@ async def test_al62_a_gateway_that_may_lack_an_alarm_says_so_beside_the_one_it_h
     grid = rig.gateways[0].alarms.grid()
     assert (grid.state, len(grid.swings), grid.current) == ("alert", 1, False)
     assert grid.headline.endswith("The monitor cannot see the grid now")
-
-
-async def test_pc9_with_no_webhook_the_log_gets_the_alarm_of_a_lost_disk(rig, impatient):
-    rig.publish()
-    await rig.start(0)
-    await until(lambda: rig.gateways[0].alarms.silence.reserved)
-    rig.links[0].cut = True
-    rig.publish(count=10)
-    (shown,) = await until(rig.gateways[0].alarms.listed)
-    await rig.stop(0)
-    await lose_disk(rig)
-    rig.links[0].cut = False
-    await rig.start(0)
-    await until(lambda: (own := book(rig).alarms.get(shown.id)) and own.ended_at)
-    history = rig.gateways[0].alarms.log.history
-    assert [each.event for each in history if each.alarm.id == shown.id] == ["raised", "cleared"]
 
 
 @pytest.mark.slow
@@ -317,7 +239,7 @@ async def test_a_restart_with_a_whole_disk_ends_no_alarm_that_never_rose(rig, re
     rig.publish()
     for _ in range(2):
         await rig.start(0)
-        await until(lambda: rig.gateways[0].alarms.silence.reserved)
+        await rig.settled()
         await asyncio.sleep(3 * silence.TICK_S)
         await rig.stop(0)
     assert receiver.taken == [each for each in rig.shared.events if b'"alarm"' in each.value] == []
@@ -418,25 +340,3 @@ async def test_a_gateway_notes_what_it_has_judged_when_the_thresholds_change(rig
     await until(lambda: rig.gateways[0].alarms.log.notes.thresholds)
     rig.publish()
     await until(lambda: book(rig, 1).judged_sequence == 20)
-
-
-@pytest.mark.slow
-async def test_a_peer_ends_the_unlogged_alarm_of_a_gateway_that_never_returns(
-    rig, impatient, receiver
-):
-    rig.publish()
-    await rig.start(0, 1)
-    alarm_id = (
-        f"no_records-{await until(lambda: rig.gateways[0].alarms.silence.reserved)}-gateway-0"
-    )
-
-    def story():
-        return [each["event"] for each in receiver.taken if each["alarm"]["id"] == alarm_id]
-
-    rig.links[0].cut = True
-    rig.publish(count=10)
-    await until(story)
-    await rig.stop(0)
-    rig.publish(count=peers.LOST_AFTER_S // STEP_S + 10)
-    await until(lambda: list(dict.fromkeys(story())) == ["raised", "lapsed"])
-    assert not (await reservations.reservations(rig.links[1].etcd))["gateway-0"]

@@ -177,7 +177,7 @@ async def test_an_acknowledged_alarm_for_no_records_is_cleared_once(rig, monkeyp
     await acknowledge(rig, alarm_id, add_token(rig.root, "day", "operator"))
     rig.publish(count=10)
     alarms = rig.gateways[0].alarms
-    await until(lambda: len(alarms.log.history) >= 3 and not alarms.silence.outbox.events)
+    await until(lambda: len(alarms.log.history) >= 3)
     assert [event for event, _ in await happenings(rig)] == ["raised", "acknowledged", "cleared"]
     assert not book(rig).alarms
 
@@ -255,27 +255,6 @@ async def test_an_event_that_the_receiver_refuses_blocks_no_later_one(rig, hook)
     taken = {(event["event"], event["alarm"]["kind"]) for event in hook.taken}
     assert taken == {("raised", "low_damping"), ("cleared", "growing")}
     assert [e["event"] for post in hook.taken for e in post["earlier"]] == ["raised"]
-
-
-async def test_having_no_records_is_logged_and_cleared_though_the_gateway_was_killed(
-    rig, hook, monkeypatch
-):
-    for name in ("RAISE_AFTER_S", "TICK_S"):
-        monkeypatch.setattr(silence, name, 0.02)
-    rig.publish()
-    await rig.start(0)
-    rig.links[0].cut = True
-    rig.now_s += 17
-    await until(lambda: hook.taken)
-    await rig.stop(0)
-    monkeypatch.setattr(silence, "CLEAR_AFTER_S", 0.02)
-    rig.publish(count=9)
-    rig.links[0].cut = False
-    await rig.start(0)
-    await until(lambda: hook.taken[-1]["event"] == "cleared" and not book(rig).owed)
-    await until(lambda: not rig.gateways[0].alarms.silence.outbox.events)
-    assert await happenings(rig) == [("raised", "no_records"), ("cleared", "no_records")]
-    assert len({event["alarm"]["id"] for event in hook.taken}) == 1
 
 
 async def test_an_operator_shelves_a_band_and_puts_it_back(rig):

@@ -32,7 +32,6 @@ def hold_writes(rig, number=0):
 async def start(rig, *numbers):
     rig.publish()
     await rig.start(*numbers)
-    await until(lambda: all(each.alarms.silence.reserved for each in rig.gateways.values()))
 
 
 async def test_pc41_the_outputs_are_current_while_the_log_takes_nothing(rig):

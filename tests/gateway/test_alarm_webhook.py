@@ -17,6 +17,8 @@ from swingwatch.gateway.tokens import add_token
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.events import MAX_EVENT_BYTES
 
+EXPIRY = {"valid_until": 0}  # which alone may differ between the posts of one id
+
 
 @pytest.fixture(autouse=True)
 def _quick(monkeypatch):
@@ -83,7 +85,9 @@ def is_in_order(taken):
     """For a receiver that drops repeats, no change comes twice and no id has two bodies."""
     firsts = {post["id"]: post for post in taken}
     changes = [each["event"] for post in firsts.values() for each in (*post["earlier"], post)]
-    return changes == story(taken) and all(post == firsts[post["id"]] for post in taken)
+    return changes == story(taken) and all(
+        post | EXPIRY == firsts[post["id"]] | EXPIRY for post in taken
+    )
 
 
 async def acknowledged_and_escalated(rig):
@@ -140,7 +144,8 @@ async def test_ck4_a_receiver_that_comes_back_gets_each_change_alone_and_in_orde
         await until(lambda: len(taken) == 2 and not book(rig).owed)
         await acknowledged_and_escalated(rig)
         await until(lambda: not book(rig).owed)
-    own = [(post["event"], post["earlier"]) for post in taken if post not in taken[:2]]
+    before = [post["id"] for post in taken[:2]]
+    own = [(post["event"], post["earlier"]) for post in taken if post["id"] not in before]
     assert own == [("raised", []), ("acknowledged", []), ("escalated", [])]
 
 

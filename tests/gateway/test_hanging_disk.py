@@ -16,7 +16,6 @@ from swingwatch.archive.client import ArchiveHealth
 from swingwatch.cluster import logs
 from swingwatch.control_room import FlowPath, PathTerminal
 from swingwatch.gateway import health
-from swingwatch.gateway.alarms import outbox
 from swingwatch.gateway.api import downloads
 from swingwatch.gateway.api.app import ROUTES
 from swingwatch.gateway.history import database
@@ -56,7 +55,6 @@ async def test_pc31_no_records_rises_while_the_disk_hangs(rig, impatient, monkey
             thawed.wait(60)
         return mkdir(path, *args, **options)
 
-    monkeypatch.setattr(outbox, "SAVE_WITHIN_S", 0.05)
     rig.publish()
     await rig.start(0)
     await rig.settled()
@@ -68,16 +66,6 @@ async def test_pc31_no_records_rises_while_the_disk_hangs(rig, impatient, monkey
     finally:
         thawed.set()
     assert on_the_loop == []
-
-
-async def test_al34_a_disk_that_has_hung_gets_the_newest_content(tmp_path, monkeypatch):
-    thawed = threading.Event()
-    monkeypatch.setattr(outbox, "SAVE_WITHIN_S", 0.01)
-    outbox._writer.submit(thawed.wait, 60)
-    for content in "first", "last":
-        await outbox.save(tmp_path / "file", content)
-    thawed.set()
-    await until(lambda: outbox.read(tmp_path / "file", str) == "last")
 
 
 @pytest.mark.parametrize("is_cut_short", [False, True])

@@ -10,7 +10,7 @@ from support.records import notice
 from swingwatch.alarms.alarm import Statement, raised
 from swingwatch.alarms.rules import Level
 from swingwatch.cli.alarm_poll import AlarmPoll
-from swingwatch.gateway.alarms.reservations import no_records
+from swingwatch.gateway.alarms.silence import no_records
 from tests.gateway.test_alarm_restarts import impatient, receiver  # noqa: F401
 from tests.gateway.test_unrecorded_swings import SWING, cut_off, heal, hear, told  # noqa: F401
 
@@ -94,7 +94,8 @@ async def test_xg1_an_unrecorded_emergency_outlasts_a_new_limit(rig, told):  # n
     gateway.context.adopt(replace(config, gateway=replace(config.gateway, unseen_above_pct=19)))
     rig.links[0].cut = False
     await until(lambda: gateway.alarms.log.notes.thresholds)
-    rig.publish(SWING, count=10)
+    rig.publish(count=10)
+    rig.publish(SWING, count=20)
     await heal(rig, told)
     assert "lapsed" not in [each["event"] for each in told()]
 

@@ -1,27 +1,38 @@
-"""A swing is told although nothing can be recorded."""
+"""A swing is told although nothing can be recorded. Afterwards the records decide."""
 
+import asyncio
 from types import SimpleNamespace
 
 import msgspec
 import pytest
-from support.alarms import book
+from support.alarms import book, happenings
 from support.gateway import until
+from support.receiver import Receiver
 from support.records import notice, record
 
-from swingwatch.gateway import unrecorded
-from swingwatch.gateway.alarms import silence
+from swingwatch.gateway.alarms import service, silence, webhook
+from swingwatch.gateway.history import alarm_copy
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.protocol.status import CoordinatorStatus
-from tests.gateway.test_alarm_restarts import impatient, receiver  # noqa: F401
+from tests.gateway.test_alarm_restarts import impatient, lose_disk, receiver  # noqa: F401
 
-SWING = notice("sustained", 0.7, 50)
+SWING, SMALL = notice("sustained", 0.7, 50), notice("sustained", 0.7, 8)
+
+
+def desk(posts):
+    own = Receiver()
+    for post in posts:
+        own.take(post)
+    return own
 
 
 @pytest.fixture
 def told(receiver, impatient, monkeypatch):  # noqa: F811
     """The changes of swings' alarms that a receiver has which drops repeats."""
-    monkeypatch.setattr(unrecorded, "TICK_S", 0.005)
-    return lambda: list({e["id"]: e for e in receiver.taken if e["alarm"]["frequency_hz"]}.values())
+    monkeypatch.setattr(service, "LISTEN_EVERY_S", 0.005)
+    monkeypatch.setattr(webhook, "REPEAT_EVERY_S", 0.1)
+    monkeypatch.setattr(webhook, "TAKE_OVER_AFTER_S", 0.1)
+    return lambda: [each for each in desk(receiver.taken).changes if each["alarm"]["frequency_hz"]]
 
 
 async def cut_off(rig, *numbers):
@@ -34,32 +45,49 @@ async def cut_off(rig, *numbers):
     await until(lambda: all(each.alarms.silence.active() for each in rig.gateways.values()))
 
 
-async def hear(rig, *notices):
-    for _ in range(10):
+async def hear(rig, *notices, count=10, **fields):
+    for _ in range(count):
         rig.now_s += 2
         status = CoordinatorStatus("coordinator-0", False, 0, rig.now_s, 1, areas=[])
         status.is_time_confirmed = False
         end = int(rig.now_s) // 2 * 2
-        status.unrecorded_window = record(end, *notices, reason="missed_deadline")
+        status.unrecorded_window = record(end, *notices, **fields | {"reason": "missed_deadline"})
         link = SimpleNamespace(peer=status.name, send=bool)
         for each in rig.gateways.values():
             each.coordinators.received(link, msgspec.msgpack.encode(status))
-            await until(lambda: each.alarms.unrecorded._end == end)  # noqa: B023
+            await until(lambda: each.alarms.unrecorded.end == end)  # noqa: B023
 
 
 async def heal(rig, told):
-    """The log must then have just what the webhook has."""
+    """The webhook must then have every logged change, and the log no unrecorded one."""
     for link in rig.links:
         link.cut = False
     services = [each.alarms for each in rig.gateways.values()]
     await until(
         lambda: all(each._logged_sequence() == len(rig.shared.entries) for each in services)
     )
+    await until(lambda: not any(each.unrecorded.judged for each in services))
     await services[0].refresh()
-    await until(lambda: not book(rig).owed)
+    own = {e.id for each in services for e in each.unrecorded.events}
+    await until(lambda: not services[0].log.book.owed and own <= {each["id"] for each in told()})
     logged = [each for each in services[0].log.history if each.alarm.frequency_hz]
-    posts = [each | {"earlier": []} for each in msgspec.json.decode(msgspec.json.encode(logged))]
-    assert {each["id"]: each for each in posts} == {each["id"]: each for each in told()}
+    posted = [each for each in told() if each["alarm"]["recorded"]]
+    assert {each["id"]: (each["event"], each["at"], each["alarm"]) for each in posted} == {
+        each.id: (each.event, each.at, msgspec.json.decode(msgspec.json.encode(each.alarm)))
+        for each in logged
+    }
+
+
+async def agree(rig, receiver):  # noqa: F811
+    """A minute on, which renews no earlier post, the receiver holds what each gateway lists."""
+    rig.now_s += 60
+
+    def listed(gateway):
+        return {a.id: a.level for a in gateway.alarms.listed() if a.ended_at is None}
+
+    await until(
+        lambda: all(desk(receiver.taken).up(rig.now_s) == listed(g) for g in rig.gateways.values())
+    )
 
 
 def claims(areas, mhz):
@@ -68,6 +96,14 @@ def claims(areas, mhz):
 
 def swing_alarms(rig):
     return [each for each in book(rig).active() if each.frequency_hz]
+
+
+def shown(rig):
+    return [a for a in rig.gateways[0].alarms.listed() if a.frequency_hz and not a.ended_at]
+
+
+def story(posts):
+    return [(each["event"], each["alarm"]["recorded"]) for each in posts]
 
 
 async def test_a_swing_that_cannot_be_recorded_raises_an_alarm_that_says_so(rig, told):
@@ -85,8 +121,7 @@ async def test_a_swing_that_cannot_be_recorded_raises_an_alarm_that_says_so(rig,
     assert [(e["event"], sorted(e["alarm"]["areas"]), e["alarm"]["recorded"]) for e in told()] == [
         ("raised", [2], False),
         ("escalated", [2, 3], False),
-        ("updated", [2, 3], True),
-        ("cleared", [2, 3], True),
+        ("lapsed", [2, 3], False),
     ]
     text = told()[0]["alarm"]["text"]
     assert text.startswith("Unrecorded.") and "0.70 Hz" in text
@@ -94,44 +129,183 @@ async def test_a_swing_that_cannot_be_recorded_raises_an_alarm_that_says_so(rig,
 
 @pytest.mark.parametrize("swing", [SWING, *claims([2], 200)])
 @pytest.mark.parametrize("numbers", [[0], [0, 1]])
-async def test_ck5_a_swing_keeps_one_alarm_through_an_outage(rig, told, numbers, swing):
+async def test_a_swing_keeps_one_alarm_through_an_outage(rig, told, numbers, swing):
+    """The gateways tell each other nothing. They judge the same windows, as the records do."""
     await cut_off(rig, *numbers)
     await hear(rig, swing)
     rig.publish(count=10)
     rig.publish(swing, count=30)
     await heal(rig, told)
     (alarm,) = swing_alarms(rig)
-    pages = [each["alarm"] for each in told() if each["event"] in ("raised", "escalated")]
-    assert [each["recorded"] for each in pages] == [False] * len(numbers)
-    assert alarm.recorded and alarm.id in [each["id"] for each in pages]
+    assert story(told()) == [("raised", False), ("raised", True)]
+    assert {each["alarm"]["id"] for each in told()} == {alarm.id}
     assert (await rig.gateways[0].alarms.acknowledge(alarm.id, "desk", 0)).acknowledged_by == "desk"
 
 
-async def test_ck5_an_unrecorded_alarm_outlasts_a_restart(rig, told):
+async def test_an_unrecorded_alarm_lapses_if_the_records_raise_another_for_its_swing(rig, told):
+    await cut_off(rig, 0)
+    await hear(rig, SWING)
+    rig.publish(SWING, count=40)
+    await heal(rig, told)
+    (alarm,) = shown(rig)
+    assert story(told()) == [("raised", False), ("raised", True), ("lapsed", False)]
+    assert told()[-1]["alarm"]["text"].endswith(f"It goes on as alarm {alarm.id}.")
+
+
+async def test_a_swing_that_ends_within_an_outage_reaches_the_log(rig, told):
+    await cut_off(rig, 0, 1)
+    await hear(rig, SWING)
+    await hear(rig, count=25)
+    rig.publish(count=10)
+    rig.publish(SWING, count=10)
+    rig.publish(count=35)
+    await heal(rig, told)
+    assert story(told()) == [
+        ("raised", False),
+        ("raised", True),
+        ("cleared", True),
+        ("lapsed", False),
+    ]
+
+
+async def test_the_alarm_of_a_gateway_that_dies_in_an_outage_expires_and_its_swing_is_logged(
+    rig,
+    told,
+    receiver,  # noqa: F811
+):
+    """AM1."""
     await cut_off(rig, 0)
     await hear(rig, SWING)
     (rise,) = await until(told)
     await rig.stop(0)
+    await lose_disk(rig)
+    assert len(desk(receiver.taken).up(rig.now_s)) == 2
+    rig.publish(SWING, count=20, decided_at=rig.now_s)
+    rig.publish(SWING, count=20)
     rig.links[0].cut = False
     await rig.start(0)
-    await until(lambda: rig.gateways[0].alarms._judged_sequence)
-    await hear(rig, SWING)
-    rig.publish(SWING, count=40)
     await heal(rig, told)
-    assert [each.id for each in swing_alarms(rig)] == [rise["alarm"]["id"]]
-    assert [each["event"] for each in told()] == ["raised", "updated"]
+    assert await happenings(rig) == [
+        ("raised", "no_records"),
+        ("cleared", "no_records"),
+        ("raised", "sustained"),
+    ]
+    await agree(rig, receiver)
+    assert rise["alarm"]["id"] not in desk(receiver.taken).up(rig.now_s)
 
 
-async def test_a_logged_alarm_that_gets_worse_in_an_outage_is_told_and_stays_the_only_one(
-    rig, told
-):
-    rig.publish(notice("sustained", 0.7, 8), count=8)
+async def test_an_outage_that_a_gateway_logs_is_not_logged_again_from_the_records(rig, told):
     await cut_off(rig, 0)
+    rig.publish(count=10, decided_at=rig.now_s)
+    await heal(rig, told)
+    await until(lambda: book(rig).alarms and not book(rig).active())
+    assert await happenings(rig) == [("raised", "no_records"), ("cleared", "no_records")]
+
+
+@pytest.mark.parametrize("numbers", [[0], [0, 1]])
+async def test_a_logged_alarm_that_gets_worse_in_an_outage_keeps_its_id(rig, told, numbers):
+    """RG1."""
+    rig.publish(SMALL, count=8)
+    await cut_off(rig, *numbers)
     await hear(rig, SWING)
     await until(lambda: told() and told()[-1]["alarm"]["level"] == "emergency")
-    rig.publish(SWING, count=40)
+    assert [each.level for each in shown(rig)] == ["emergency"]
+    rig.publish(SMALL, count=10)
+    rig.publish(SWING, count=30)
     await heal(rig, told)
-    assert [each.level for each in swing_alarms(rig)] == ["emergency"]
+    pages = [each for each in told() if each["event"] != "updated"]
+    assert story(pages) == [("raised", True), ("escalated", False), ("escalated", True)]
+    assert [each.id for each in shown(rig)] == list({each["alarm"]["id"] for each in told()})
+
+
+async def test_an_escalation_that_the_records_do_not_bear_out_is_taken_back(rig, told, receiver):  # noqa: F811
+    rig.publish(SMALL, count=8)
+    await cut_off(rig, 0)
+    await hear(rig, SWING)
+    rig.publish(SMALL, count=40)
+    await heal(rig, told)
+    assert [each.level for each in shown(rig)] == ["alert"]
+    await agree(rig, receiver)
+
+
+async def test_an_alarmed_swing_is_listed_once_in_an_outage(rig, told):
+    """ZA10."""
+    rig.publish(SWING, count=8)
+    await cut_off(rig, 0)
+    rig.now_s -= 14  # the coordinators pass on the windows from the third on
+    await hear(rig, SWING)
+    assert len(rig.gateways[0].alarms.grid().swings) == 1
+
+
+async def test_an_alarm_that_a_restore_loses_expires(rig, told, receiver):  # noqa: F811
+    """BK9."""
+    rig.publish()
+    head, entries = rig.shared.head, list(rig.shared.entries)
+    rig.publish(SWING, count=8)
+    await rig.start(0)
+    await until(told)
+    await rig.stop(0)
+    await lose_disk(rig)
+    rig.shared.head, rig.shared.entries, rig.shared.events = head, entries, []
+    rig.end = head.last_window_end
+    rig.publish(count=8)
+    rig.publish(notice("sustained", 1.5, 50), count=8)
+    await rig.start(0)
+    await until(lambda: told()[-1]["alarm"]["frequency_hz"] == 1.5)
+    await agree(rig, receiver)
+    assert told()[0]["alarm"]["id"] not in desk(receiver.taken).up(rig.now_s)
+
+
+async def test_an_alarm_that_a_restore_brings_back_is_posted_anew(rig, told, receiver):  # noqa: F811
+    """The receiver has had its end, and would take a repeat of its rise for a stale one."""
+    rig.publish(SWING, count=8)
+    await rig.start(0)
+    await until(lambda: told() and not book(rig).owed)
+    kept = rig.shared.head, list(rig.shared.entries), list(rig.shared.events)
+    rig.publish(count=30)
+    await until(lambda: told()[-1]["event"] == "cleared")
+    await rig.stop(0)
+    rig.shared.head, rig.shared.entries, rig.shared.events = kept
+    rig.shared.head = msgspec.structs.replace(kept[0], lost_after=kept[0].last_window_end)
+    rig.publish(SWING, count=8)
+    await rig.start(0)
+    await rig.settled()
+    await agree(rig, receiver)
+    assert len(shown(rig)) == 1
+
+
+async def test_an_alarm_that_is_up_is_repeated_and_pages_once(rig, told, receiver):  # noqa: F811
+    rig.publish(SWING, count=8)
+    await rig.start(0, 1)
+    (rise,) = await until(told)
+    rig.publish(SWING, count=30)
+    await until(lambda: receiver.taken[-1]["valid_until"] >= rise["valid_until"] + 60)
+    own = [each for each in receiver.taken if each["alarm"]["frequency_hz"]]
+    assert all(each | {"valid_until": 0} == rise | {"valid_until": 0} for each in own)
+    rig.publish(count=30)
+    await until(lambda: told()[-1]["event"] == "cleared")
+    await asyncio.sleep(0.2)
+    count = len(receiver.taken)
+    await asyncio.sleep(0.3)
+    assert not [each for each in receiver.taken[count:] if each["alarm"]["frequency_hz"]]
+
+
+async def test_another_gateway_repeats_a_post_that_carried_a_change_under_the_same_id(
+    rig,
+    told,
+    receiver,  # noqa: F811
+):
+    receiver.status_of = lambda post: (
+        422 if post["id"].startswith("sus") and post["event"] == "raised" else 204
+    )
+    rig.publish(SWING, count=8)
+    await rig.start(0)
+    await rig.gateways[0].alarms.acknowledge((await until(lambda: shown(rig)))[0].id, "desk", 0)
+    await until(lambda: told() and not book(rig).owed)
+    await rig.stop(0)
+    await rig.start(1)
+    await agree(rig, receiver)
+    assert [".with." in each["id"] for each in told()] == [True]
 
 
 async def test_an_alarm_that_an_unconfirmed_clock_dated_ahead_does_not_stay_up(rig, told):
@@ -142,73 +316,39 @@ async def test_an_alarm_that_an_unconfirmed_clock_dated_ahead_does_not_stay_up(r
     rig.now_s -= 86400
     rig.publish(count=80)
     await heal(rig, told)
-    assert not swing_alarms(rig)
+    assert not shown(rig) and told()[-1]["event"] == "lapsed"
 
 
-def shown(rig):
-    return [a for a in rig.gateways[0].alarms.listed() if a.frequency_hz and not a.ended_at]
-
-
-async def test_rg1_a_logged_alarm_that_gets_worse_in_an_outage_is_listed_once(rig, told):
-    rig.publish(notice("sustained", 0.7, 8), count=8)
+async def test_a_swing_alarms_although_the_ledger_has_run_ahead(rig, told):
+    rig.end += 3600
     await cut_off(rig, 0)
+    rig.now_s -= 3600
     await hear(rig, SWING)
-    await until(lambda: told() and told()[-1]["alarm"]["level"] == "emergency")
-    assert [each.level for each in shown(rig)] == ["emergency"]
+    assert story(await until(told)) == [("raised", False)]
 
 
 @pytest.mark.parametrize("goes_on", [False, True])
-@pytest.mark.parametrize("restarts", [False, True])
-async def test_rg7_rg8_ot11_a_gateway_that_was_away_brings_no_alarm_back(
-    rig, told, restarts, goes_on, monkeypatch
-):
+async def test_a_gateway_that_was_away_brings_no_alarm_back(rig, told, goes_on, monkeypatch):
     await cut_off(rig, 0)
     await hear(rig, SWING)
     (rise,) = await until(told)
     monkeypatch.setattr(silence, "RAISE_AFTER_S", 3600)
-    if restarts:
-        await rig.stop(0)
     rig.publish(*[SWING] * goes_on, count=80, decided_at=rig.now_s)
-    if restarts:
-        rig.links[0].cut = False
-        await rig.start(0)
-        await rig.settled()
-        assert len(shown(rig)) == goes_on
-        rig.publish(*[SWING] * goes_on)
     await heal(rig, told)
     own = [each["event"] for each in told() if each["alarm"]["id"] == rise["alarm"]["id"]]
     assert (own, len(shown(rig))) == (["raised", "lapsed"], goes_on)
 
 
-async def test_rg6_the_records_that_fill_a_gap_do_not_take_an_alarm_back_in_time(rig, told):
+async def test_a_gateway_that_restarts_in_an_outage_alarms_again(rig, told, receiver):  # noqa: F811
     await cut_off(rig, 0)
-    stages = notice("growing", 0.7, 30), SWING, SWING, SWING
-    for each in stages:
-        await hear(rig, each)
-    rig.publish(count=10)
-    for each in (*stages, SWING):
-        rig.publish(each, count=10)
-    await heal(rig, told)
-    assert [each["event"] for each in told()] == ["raised", "updated", "updated"]
-
-
-async def test_js35_a_disk_from_an_earlier_outage_does_not_silence_the_next(rig, told, receiver):  # noqa: F811
-    def rises():
-        return {each["id"] for each in receiver.taken if each["event"] == "raised"}
-
-    await cut_off(rig, 0)
-    old = {path: path.read_bytes() for path in rig.root.glob("data/gateway-0/*.json")}
-    rig.publish(count=12)
-    rig.links[0].cut = False
-    await until(lambda: receiver.taken and receiver.taken[-1]["event"] == "cleared")
+    await hear(rig, SWING)
+    await until(told)
     await rig.stop(0)
-    before = rises()
-    for path, content in old.items():
-        path.write_bytes(content)
-    rig.links[0].cut = True
-    rig.now_s += 60
     await rig.start(0)
-    await until(lambda: rises() - before)
+    await until(rig.gateways[0].alarms.silence.active)
+    await hear(rig, SWING)
+    await agree(rig, receiver)
+    assert {each.kind for each in rig.gateways[0].alarms.listed()} == {"no_records", "sustained"}
 
 
 async def test_lf9_an_alarm_that_cannot_be_logged_yet_is_not_called_unknown(rig, told):
@@ -223,3 +363,21 @@ async def test_lf9_an_alarm_that_cannot_be_logged_yet_is_not_called_unknown(rig,
     alarm = await until(rig.gateways[0].alarms.silence.active)
     with pytest.raises(Unavailable):
         await rig.gateways[0].alarms.acknowledge(alarm.id, "desk", 0)
+
+
+async def test_a_gateway_that_has_kept_its_disk_ends_the_alarms_of_a_lost_log(
+    rig, told, monkeypatch
+):
+    monkeypatch.setattr(alarm_copy, "COPY_EVERY_S", 0.02)
+    rig.publish()
+    head, entries = rig.shared.head, list(rig.shared.entries)
+    rig.publish(SWING, count=8)
+    await rig.start(0)
+    await until(told)
+    await rig.gateways[0].alarm_copy.copy(rig.gateways[0].alarms.log)
+    await rig.stop(0)
+    rig.shared.head, rig.shared.entries, rig.shared.events = head, entries, []
+    rig.end = head.last_window_end
+    rig.publish(count=60)
+    await rig.start(0)
+    await until(lambda: story(told()) == [("raised", True), ("lapsed", True)])

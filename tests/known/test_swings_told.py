@@ -1,7 +1,7 @@
 """How a swing is told beside a tone, through a fault or a gap, and in an outage."""
 
 import numpy as np
-from support.known import xfail_always, xfail_live, xfail_mostly
+from support.known import xfail_always, xfail_mostly
 from support.records import notice
 from support.tones import tone_mhz, words
 
@@ -12,8 +12,6 @@ from swingwatch.estimator.model import GROWING
 from tests.estimator.test_ambient_falls import FALLEN, held
 from tests.events.test_one_event_each import forcing
 from tests.events.test_tracker import windows
-from tests.gateway.test_alarm_restarts import impatient, receiver  # noqa: F401
-from tests.gateway.test_unrecorded_swings import SWING, cut_off, hear, told  # noqa: F401
 from tests.known.test_swings import alarms_of
 
 
@@ -23,14 +21,6 @@ def test_za9_a_slow_and_large_swing_between_areas_is_no_split(tmp_path):
     mhz = np.outer(np.linspace(-150, 150, 5), np.sin(2 * np.pi * 0.1 * (time_s - 10).clip(0)))
     mhz += np.random.default_rng(0).normal(0, 0.5, mhz.shape)
     assert "split" not in [alarm.kind for alarm in alarms_of(tmp_path, mhz)]
-
-
-@xfail_live(reason="ZA10: the judge of unrecorded windows gives the swing another id")
-async def test_za10_an_alarmed_swing_is_listed_once_in_an_outage(rig, told):  # noqa: F811
-    rig.publish(SWING, count=8)
-    await cut_off(rig, 0)
-    await hear(rig, SWING)
-    assert len(rig.gateways[0].alarms.grid().swings) == 1
 
 
 @xfail_mostly(reason="ZA11: its beats with the tone hide its trend")

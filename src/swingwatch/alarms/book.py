@@ -8,7 +8,6 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from swingwatch.alarms.alarm import Alarm, AlarmEvent
-from swingwatch.alarms.rules import HOLD_S
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.events.identity import Fix, Tracks
 
@@ -18,8 +17,11 @@ MOST_LATELY_CLEARED = 10
 REACH_BACK_S = DEADLINE_S  # of a shelving, to the windows that were still on their way
 
 
-class Delivered(Struct, tag="delivered"):
+class Delivered(Struct, tag="delivered", omit_defaults=True):
+    """Moves the webhook's cursor for that change's alarm past it."""
+
     event_id: str
+    carried: int = 0  # the earlier changes in its post, whose count is part of the post's id
 
 
 class Shelving(Struct, kw_only=True, tag="shelving"):
@@ -81,15 +83,6 @@ class Book(Struct):
 
     def active(self) -> list[Alarm]:
         return [alarm for alarm in self.alarms.values() if alarm.ended_at is None]
-
-    def with_unrecorded_of(self, end: int, age_s: float) -> "Book":
-        """An alarm that came and went before a window's record was made is up for that window."""
-        cleared = (a for a in self.lately_cleared if end < (a.ended_at or 0) <= end + age_s)
-        told = (
-            alarm for alarm in cleared if not alarm.recorded and alarm.raised_at - HOLD_S <= end
-        )
-        then = {alarm.id: replace(alarm, ended_at=None) for alarm in told}
-        return replace(self, alarms=then | {a.id: a for a in self.active()}) if then else self
 
     def shelved_at(self, time_s: float) -> dict[int, Shelved]:
         return {area: each for area, each in self.shelved.items() if time_s < each.until}

@@ -31,8 +31,7 @@ def changes(evidence: Evidence, book: Book, age_s: float | None = None) -> Itera
             yield event
 
     for _ in range(MOST_ROUNDS if evidence.last_added else 0):
-        then = book.with_unrecorded_of(evidence.now, age_s or 0.0)
-        sure = [*_present_calls(evidence, then), *confirmed.earlier_calls(evidence, book)]
+        sure = [*_present_calls(evidence, book), *confirmed.earlier_calls(evidence, book)]
         if event := next(made(sure), None):
             yield event
             continue

@@ -7,7 +7,6 @@ import time
 import msgspec
 
 from swingwatch.config import NodeContext
-from swingwatch.gateway.alarms.exchange import Exchange
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.net.links import Limits, Link, keep_linked
 from swingwatch.protocol.status import AreaStatus, CoordinatorStatus, GatewayAnswer
@@ -24,7 +23,6 @@ class Coordinators:
     def __init__(self, context: NodeContext, clock: ClusterClock) -> None:
         self._context, self._clock = context, clock
         self.differing: set[int] = set()  # the areas whose halves differ, as the stores say
-        self.exchange = Exchange()
         self._statuses: dict[str, tuple[float, CoordinatorStatus]] = {}
         self._areas: tuple[float, list[AreaStatus]] = (0.0, [])
         self._unrecorded: dict[str, tuple[float, CoordinatorStatus]] = {}
@@ -69,7 +67,6 @@ class Coordinators:
                 area.halves_differ = area.area in self.differing
             self._areas = (time.monotonic(), status.areas)
             self._unrecorded[link.peer] = (time.monotonic(), status)
-        self.exchange.received(link, status)
         link.send(msgspec.msgpack.encode(GatewayAnswer(steady_s=time.monotonic())))
 
     def _note_dispute(self) -> None:
@@ -90,6 +87,5 @@ class Coordinators:
 
     def link_down(self, link: Link) -> None:
         self._statuses.pop(link.peer, None)
-        self.exchange.link_down(link)
         self._note_dispute()
         log.info("lost the connection to %s", link.peer)

@@ -21,7 +21,6 @@ from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.stored import index_in
 from swingwatch.net.links import Limits, Link, keep_linked, serve
 from swingwatch.nodes.poller import Poller
-from swingwatch.protocol.board import Board
 from swingwatch.protocol.clock import AGREEMENT_S, Ratchet
 from swingwatch.protocol.coordinator import Coordinator, State
 from swingwatch.protocol.messages import Ask, FromArea, FromPeer, Reported, ToArea, WindowClosed
@@ -83,7 +82,6 @@ class CoordinatorNode:
         self._areas: dict[int, Link] = {}
         self._peers = PeerLinks()
         self._watchers: dict[Link, Ratchet] = {}  # its monotonic clock, less this machine's
-        self._board = Board()
         self._doubts = False
         self._next_batch_s = -inf
         self._ledger_requests: asyncio.Queue[LedgerRequest] = asyncio.Queue(maxsize=1)
@@ -154,8 +152,6 @@ class CoordinatorNode:
             self._poller.wake()
         elif link.role != "coordinator":
             self._watchers[link] = Ratchet(memory=2)
-            if link.role == "gateway":
-                self._board.link_up(link.peer)
             self._send_status([link])  # a gateway that starts has no time until it gets one
 
     def link_down(self, link: Link) -> None:
@@ -186,9 +182,6 @@ class CoordinatorNode:
         return None
 
     def _from_gateway(self, link: Link, answer: GatewayAnswer) -> None:
-        self._board.take(link.peer, answer, time.monotonic())
-        if answer.note is not None:  # another may be waiting for it
-            self._send_status([w for w in self._watchers if w.role == "gateway" and w is not link])
         if answer.steady_s is not None:
             is_first = self._watchers[link].offset_s is None
             self._watchers[link].add(answer.steady_s - time.monotonic())
@@ -257,9 +250,7 @@ class CoordinatorNode:
                 status.settings_versions = (
                     self._settings_versions() if link.role == "operator" else {}
                 )
-                self._board.fill(status, link.peer, steady_s)
-                if link.send(_encode(status)):
-                    self._board.has_sent(link.peer)
+                link.send(_encode(status))
 
 
 async def _perform(ledger: Ledger, request: LedgerRequest, leads: bool) -> LedgerAnswer:

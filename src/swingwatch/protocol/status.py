@@ -46,20 +46,14 @@ class CoordinatorStatus(Struct):
     samples_ahead_s: float | None = None  # of cluster time, if no late stream explains them
     may_be_behind: bool = False  # its machine's clock has jumped ahead, as after a suspend
     unrecorded_window: Record | None = None  # with `areas`: a refusal that cannot be recorded
-    alarm_copies: list[bytes] = []  # always empty. A gateway of 0.6.0 answers only if it is there
     # Cluster time less this gateway's monotonic clock, at most. Infinite until it has answered.
     most_offset_s: float = inf
     # For operators: its own, and that of each area that it hears.
     settings_versions: dict[str, int] = {}
     reaches_ledger: bool = True  # at its last read
-    gateways: dict[str, bool] | None = None  # whether each is heard now. 0.7.0 passes on no notes
-    notes: dict[str, bytes] = {}  # by gateway, those that are new on this link
 
 
 class GatewayAnswer(Struct):
     """To each status."""
 
-    keep: list[bytes] = []  # always empty, like the next. A coordinator of 0.6.0 needs both
-    drop: list[bytes] = []
     steady_s: float | None = None  # its monotonic clock
-    note: bytes | None = None  # for the gateways, in a further answer whenever it changes

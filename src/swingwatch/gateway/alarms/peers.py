@@ -3,13 +3,11 @@
 import asyncio
 import time
 from contextlib import suppress
-from functools import partial
 
 from swingwatch.alarms.alarm import AlarmEvent, ended
 from swingwatch.alarms.book import Book
 from swingwatch.config import NodeContext
 from swingwatch.gateway.alarms.log import AlarmLog
-from swingwatch.gateway.alarms.reservations import no_records, reservations, reserve
 from swingwatch.gateway.feed import Feed
 from swingwatch.ledger.client import Unavailable
 from swingwatch.ledger.presence import Heartbeat, read_heartbeats
@@ -35,21 +33,11 @@ class Peers:
     async def _listen(self) -> None:
         since_s, etcd = time.monotonic(), self._feed.ledger.etcd
         while True:
-            held = await reservations(etcd)
             self._beats = await read_heartbeats(etcd)
             self._has_listened = time.monotonic() - since_s >= LISTEN_S
-            for name, times in held.items():
-                if times and self._is_gone(name, max(times)):
-                    await self._log.commit(partial(self._next_rise, name, times))
-                    await reserve(etcd, name, [])
             if self._next_lapse(self._log.book):
                 await self._log.commit(self._next_lapse)
             await asyncio.sleep(LOOK_EVERY_S)
-
-    def _next_rise(self, name: str, times: list[int], _: Book) -> AlarmEvent | None:
-        """One that it may have posted, and never logged."""
-        rises = (no_records(name, at) for at in times)
-        return next((each for each in rises if each not in self._log.history), None)
 
     def _next_lapse(self, book: Book) -> AlarmEvent | None:
         for alarm in book.active():

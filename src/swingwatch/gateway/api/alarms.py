@@ -25,7 +25,7 @@ Hertz = Annotated[float, Meta(ge=0, lt=100)]
 async def alarms(gateway: Gateway) -> object:
     """The alarms that are active, or that have ended and are not acknowledged."""
     # With no witness, no other gateway can answer either. The shelving is not known.
-    if gateway.context.config.first_centre and gateway.alarms.unrecorded.alarms:
+    if gateway.context.config.first_centre and gateway.alarms.unrecorded_alarms():
         return {"alarms": gateway.alarms.listed()} | dict.fromkeys(SHELVED)
     await gateway.alarms.refresh()
     return {"alarms": gateway.alarms.listed()} | gateway.alarms.shelved()

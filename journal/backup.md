@@ -34,3 +34,18 @@ version's key was put, so a repeated write would have made the last windows unre
 `up` with 20 areas, after 150 s: the backup took 1.9 s and 22 MB, and the restore 2.3 s. The restored cluster was whole 7 s after it was
 started, and gave the same bytes for its records and for a replay. On nine separate machines with 30 areas, a backup taken
 while one site of three was cut off restored the same bytes onto emptied disks. Nothing larger has been tried.
+
+## A repeated backup must not race the expiry
+
+Release 0.8.0 reread its whole folder before it fetched anything, at 185 MB/s. Each day of a real fleet adds two hours to that, against about 70 minutes of slack. It then excused whatever had expired meanwhile, and exited with 0 (GS1).
+
+| Option | Verdict |
+|---|---|
+| Fetch first, and then reread everything | No holes, but a daily run takes over a day after two weeks. |
+| Reread as many old bytes as were fetched, from a cursor | The folder grows as fast as the cursor moves, so the cursor never comes round. |
+| Keep each slot's ranges in the checklist | The checklist grows with areas times streams times slots. |
+| Keep each area's ranges, and each slot's size | Chosen. |
+
+A run goes by the index of each slot that the stores still list, and reads no log. The checklist says what the logs held when they had certain sizes. A log that has grown is from a run that was cut short, and is read after the fetching. One that has shrunk or gone starts a whole verification, since ranges cannot be subtracted. A flipped bit changes no size, so only `--verify` finds it.
+
+The stores keep no ranges of what has expired. So the checklist notes the newest acknowledged time of all areas, and the next run names any span between that and the stores' oldest samples. A mark for each area was rejected, because an area that is switched off would then fail every backup.

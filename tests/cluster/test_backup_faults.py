@@ -50,8 +50,8 @@ async def rig(tmp_path, monkeypatch):
             yield rig
 
 
-async def back_up_all(rig, held_only=False):
-    return await back_up(rig.context("operator"), rig.backup, held_only=held_only)
+async def back_up_all(rig, held_only=False, verify=False):
+    return await back_up(rig.context("operator"), rig.backup, held_only=held_only, verify=verify)
 
 
 async def lose_everything(rig):
@@ -142,7 +142,7 @@ async def test_a_damaged_backup_gives_all_that_it_can_and_is_left_as_it_was(
             assert files_of(rig.backup) == files, damage
 
 
-async def test_the_next_backup_mends_every_kind_of_damage(rig):
+async def test_a_backup_that_verifies_mends_every_kind_of_damage(rig):
     await append_refusals(rig.ledger, 400, areas=1000)
 
     async def is_sealed():
@@ -153,9 +153,9 @@ async def test_the_next_backup_mends_every_kind_of_damage(rig):
     for damage, _, _ in DAMAGE:
         if all(list(rig.backup.glob(pattern)) for pattern in damage):
             spoil(rig, damage)
-            await back_up_all(rig)
+            await back_up_all(rig, verify=True)
     flip(min(rig.backup.glob("archive/sealed/ledger-*")), 100)
-    await back_up_all(rig)
+    await back_up_all(rig, verify=True)
     assert await restored_frames(rig) == rig.frames(0, 5)
 
 
@@ -164,9 +164,9 @@ async def test_a_backup_names_damage_that_the_cluster_can_no_longer_mend(rig):
     await rig.lose(0.5)
     await back_up_all(rig)
     flip(one(rig, LOG), 100)
-    for _ in range(2):
+    for verify in (True, False):
         with pytest.raises(UserError, match="acknowledged samples are missing"):
-            await back_up_all(rig)
+            await back_up_all(rig, verify=verify)
 
 
 async def test_a_backup_of_held_samples_names_those_that_it_cannot_read(rig):

@@ -2,20 +2,25 @@
 
 import asyncio
 import logging
+import time
 from collections import Counter
+from collections.abc import Container, Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from swingwatch.archive.batch import Batch, BatchName
+from swingwatch.archive.batch import SLOT_MS, Batch, BatchName
 from swingwatch.archive.client import Archive, Inventory
-from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans
-from swingwatch.archive.saved import WRITE_BYTES, Checklist, SavedArchive, Tally
+from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans, named_spans
+from swingwatch.archive.saved import WRITE_BYTES, Checklist, SavedArchive, Tally, logs_in
 from swingwatch.archive.spans import (
     ALL_TIME,
+    AREA_LANE,
     Claim,
+    Span,
     claims_within,
     in_seconds,
     joined,
+    merged,
     unmet,
     without,
 )
@@ -32,16 +37,19 @@ class ArchiveCopy(StoreFolder):
         super().__init__(folder, retention_s)
         self.saved = SavedArchive(folder)  # as earlier runs left it
         self._tally, self._losses = Tally(), list[str]()
+        self._missed: list[Span] = []  # they expired before a run reached them
         self._unwritten: list[Batch] = []
         self._unwritten_bytes = 0
 
-    async def update(self, archive: Archive, *, held_only: bool) -> tuple[Checklist, list[str]]:
-        """Reads all that it has, and fetches what it lacks or has lost. Gives what it should now
-        contain, and what of that cannot be had. If too few stores answer, it keeps what those
-        have, and then raises ArchiveUnavailable."""
+    async def update(
+        self, archive: Archive, *, held_only: bool, verify: bool = False
+    ) -> tuple[Checklist, list[str]]:
+        """Fetches what it lacks. With `verify`, it then reads all that it has, and replaces what
+        is damaged. Gives what it should now contain, and what of that cannot be had. If too few
+        stores answer, it keeps what those have, and then raises ArchiveUnavailable."""
         with archive.noting_doubts() as doubts:
             try:
-                checklist, losses = await self._update(archive, held_only, doubts)
+                checklist, losses = await self._update(archive, held_only, verify, doubts)
             except ArchiveUnavailable as error:
                 raise ArchiveUnavailable("; ".join([*doubts[:1], str(error)])) from None
         if doubts:  # the checklist names no head, so a restore says that this run was cut short
@@ -52,7 +60,7 @@ class ArchiveCopy(StoreFolder):
         return checklist, losses
 
     async def _update(
-        self, archive: Archive, held_only: bool, doubts: list[str]
+        self, archive: Archive, held_only: bool, verify: bool, doubts: list[str]
     ) -> tuple[Checklist, list[str]]:
         before, tally = self.saved.checklist, self._tally
         self.holds.merge([*before.holds, *await archive.holds()])
@@ -63,14 +71,20 @@ class ArchiveCopy(StoreFolder):
             inventories.update(zip(some, found, strict=True))
         self.backlogs.merge(note for each in inventories.values() for note in each.backlogs)
         self.backlogs.save()
-        listed = {slot for inventory in inventories.values() for slot in inventory.slots}
-        if held_only:
-            listed &= self.holds.by_slot.keys()
-        for slot in sorted(self.saved.slots | listed):
-            await self._update_slot(archive, slot, inventories if slot in listed else {}, held_only)
+        await self._copy(archive, inventories, held_only, verify)
         checklist = Checklist(
-            promised=dict(before.promised), holds=self.holds.all, authority=before.authority
+            promised=dict(before.promised),
+            holds=self.holds.all,
+            authority=before.authority,
+            log_bytes=self._log_bytes(),
+            found={area: joined(claims) for area, claims in tally.claims.items()},
+            all_until_ms=before.all_until_ms,
         )
+        if checklist.all_until_ms is None:
+            checklist.all_until_ms = _newest_ms(before.promised.values())
+        if not (held_only or doubts):
+            self._note_missed_since(checklist.all_until_ms, inventories)
+            checklist.all_until_ms = _newest_ms(each.promised for each in inventories.values())
         for area, inventory in inventories.items():
             promised = await self._owed(archive, area, inventory, held_only)
             if doubts:  # what this run has passed over may expire before the next
@@ -85,7 +99,51 @@ class ArchiveCopy(StoreFolder):
             (a, *claim) for a, claims in checklist.promised.items() for claim in claims
         )
         losses = tally.losses(checklist, checklist.batches, lambda area: [ALL_TIME])
+        if missed := in_seconds(merged(self._missed)):
+            losses.insert(0, f"samples expired before they were copied: {named_spans(missed)}")
         return checklist, losses + self._losses
+
+    async def _copy(
+        self, archive: Archive, inventories: dict[int, Inventory], held_only: bool, verify: bool
+    ) -> None:
+        """No old log is read until all that is new has been fetched, as that may expire."""
+        before, tally, sizes = self.saved.checklist, self._tally, self._log_bytes()
+        # A log that has grown is from a run that was cut short. One that has shrunk is damaged.
+        verify |= any(sizes.get(slot, 0) < size for slot, size in before.log_bytes.items())
+        unknown = {s for s in self.saved.slots if verify or sizes.get(s) != before.log_bytes.get(s)}
+        tally.counts.update({slot: Counter(counts) for slot, counts in before.batches.items()})
+        if not verify:
+            tally.claims.update({area: list(claims) for area, claims in before.found.items()})
+        listed = {slot for inventory in inventories.values() for slot in inventory.slots}
+        if held_only:
+            listed &= self.holds.by_slot.keys()
+        expired_ms = max((each.expired_before_ms for each in inventories.values()), default=0)
+        # The oldest expire first, but those that have outlived that time are held or a backlog.
+        for slot in sorted(listed, key=lambda slot: (slot < expired_ms // SLOT_MS, slot)):
+            rows = self.saved.index(slot) if slot in sizes else []
+            tally.counts[slot] = Counter(row[0] for row in rows)
+            if Counter(before.batches.get(slot, {})) - tally.counts[slot]:
+                unknown.add(slot)
+            await self._update_slot(archive, slot, inventories, held_only, {r[1] for r in rows})
+        self.saved.logs = logs_in(self.samples.folder)
+        for slot in sorted(unknown):
+            tally.counts[slot], whole = Counter(), set()
+            for batch in self.saved.batches(slot):
+                whole.add(batch.name.digest)
+                tally.add(batch)
+            if slot in listed:
+                await self._update_slot(archive, slot, inventories, held_only, whole)
+
+    def _log_bytes(self) -> dict[int, int]:
+        logs = logs_in(self.samples.folder)
+        return {slot: sum(path.stat().st_size for path in paths) for slot, paths in logs.items()}
+
+    def _note_missed_since(self, last_ms: int, inventories: dict[int, Inventory]) -> None:
+        """The stores keep no ranges of what has expired, so any area may have had samples."""
+        for area, inventory in inventories.items():
+            if 0 < last_ms < inventory.expired_before_ms:
+                gone = [(AREA_LANE, last_ms, inventory.expired_before_ms)]
+                self._missed += unmet(gone, self._tally.claims[area], ALL_TIME)
 
     async def _owed(
         self, archive: Archive, area: int, inventory: Inventory, held_only: bool
@@ -99,6 +157,7 @@ class ArchiveCopy(StoreFolder):
         if not unmet(promised, found, ALL_TIME):
             return promised
         now = await archive.inventory(area)  # they may have expired meanwhile
+        self._missed += without(unmet(promised, found, ALL_TIME), now.kept)
         promised = claims_within(promised, now.kept)
         # A liar can acknowledge what it never sent. Revoking it must end the failures of backups.
         if now.has_left and (lacking := unmet(promised, found, (0, now.expired_before_ms))):
@@ -109,15 +168,15 @@ class ArchiveCopy(StoreFolder):
         return promised
 
     async def _update_slot(
-        self, archive: Archive, slot: int, inventories: dict[int, Inventory], held_only: bool
+        self,
+        archive: Archive,
+        slot: int,
+        inventories: dict[int, Inventory],
+        held_only: bool,
+        digests_had: Container[bytes],
     ) -> None:
-        whole: set[BatchName] = set()
-        for batch in self.saved.batches(slot):
-            whole.add(batch.name)
-            self._tally.add(batch)
-
         def is_wanted(name: BatchName) -> bool:
-            return name not in whole and (not held_only or self.holds.covers(name))
+            return name.digest not in digests_had and (not held_only or self.holds.covers(name))
 
         for area, inventory in inventories.items():
             try:
@@ -143,3 +202,9 @@ class ArchiveCopy(StoreFolder):
             self.samples.add(slot, batches)
         for batch in batches:
             self._tally.add(batch)
+
+
+def _newest_ms(claims_of_areas: Iterable[list[Claim]]) -> int:
+    """No later than now, as a liar can acknowledge the future."""
+    newest_ms = max((end for claims in claims_of_areas for _, _, end in claims), default=0)
+    return min(newest_ms, round(1000 * time.time()))

@@ -32,7 +32,7 @@ class MissingSpans(UserError):
     """`spans` cannot be had: they were acknowledged or, given `doubt`, may have been."""
 
     def __init__(self, area: int, spans: Sequence[Seconds], doubt: str = "") -> None:
-        named = _named(spans)
+        named = named_spans(spans)
         what = "samples that may have been acknowledged" if doubt else "acknowledged samples"
         super().__init__(f"area {area}: {what} are missing: {named}" + (doubt and f" ({doubt})"))
         self.area, self.spans, self.doubt = area, list(spans), doubt
@@ -44,12 +44,12 @@ class HalvesDiffer(MissingSpans):
     def __init__(self, area: int, spans: Sequence[Seconds]) -> None:
         super().__init__(area, spans)
         self.args = (
-            f"area {area} and its standby stored different frames for {_named(spans)}: "
+            f"area {area} and its standby stored different frames for {named_spans(spans)}: "
             "ask for one `half`, which is first or standby",
         )
 
 
-def _named(spans: Sequence[Seconds]) -> str:
+def named_spans(spans: Sequence[Seconds]) -> str:
     named = ", ".join(f"[{start:.3f}, {end:.3f})" for start, end in spans[:SPANS_NAMED])
     if len(spans) > SPANS_NAMED:
         named += f" and {len(spans) - SPANS_NAMED} more, up to {spans[-1][1]:.3f}"

@@ -40,6 +40,7 @@ from swingwatch.files import OWNER_ONLY, write_durably
 
 CHECKLIST_FILE = "checklist"
 WRITE_BYTES = 16 << 20  # of batches between two syncs, into a backup or out of one
+JOINED_EVERY = 64  # batches of an area, which keeps a tally's claims few
 IndexRow = tuple[int, bytes, int, int]  # a batch's area and digest, and its offset and size
 
 
@@ -53,6 +54,12 @@ class Checklist(Struct, kw_only=True):
     holds: list[Hold] = []
     setup: dict[str, bytes] = {}  # the digest of each file of the configuration and the keys
     authority: bytes = b""  # the digest of the cluster's, as of the last run
+    # What the logs held when they had these sizes, so that the next run need not read them.
+    log_bytes: dict[int, int] = {}  # by slot
+    found: dict[int, list[Claim]] = {}  # by area
+    # The newest acknowledged time when a run last copied all samples. 0 if none has, and None in
+    # a backup of 0.8.0 or earlier.
+    all_until_ms: int | None = None
 
     def save(self, folder: Path) -> None:
         content = with_checksum(msgspec.msgpack.encode(self))
@@ -66,13 +73,7 @@ class SavedArchive:
         require_format(folder)
         self.folder, self._samples = folder, folder / "samples"
         self.damaged: list[Path] = []  # files without which a loss may go unnoticed
-        self.logs: defaultdict[int, list[Path]] = defaultdict(list)
-        for path in sorted(self._samples.glob("*")):
-            if (
-                path.suffix in (".log", ".damaged")
-                and (stem := path.name.split(".")[0]).isdecimal()
-            ):
-                self.logs[int(stem)].append(path)
+        self.logs = logs_in(self._samples)
         content = None
         if (path := folder / CHECKLIST_FILE).exists() and not (content := _read_checked(path)):
             self.damaged.append(path)
@@ -115,12 +116,12 @@ class SavedArchive:
                         yield batch
 
     def _indexed(self, slot: int, log: BatchLog, seen: set[bytes]) -> Iterator[Batch]:
-        for _, digest, at, size in self._index(slot):
+        for _, digest, at, size in self.index(slot):
             if digest not in seen:
                 with suppress(DamagedBatch):
                     yield verify(log.read(at, size) or b"")
 
-    def _index(self, slot: int) -> list[IndexRow]:
+    def index(self, slot: int) -> list[IndexRow]:
         """Empty if it cannot be read."""
         try:
             with (
@@ -137,7 +138,7 @@ class SavedArchive:
         if not any(self.folder.glob("format-*")):
             self.damaged.append(self.folder)
         for path in self._samples.glob("[0-9]*.sqlite"):
-            rows = self._index(slot := int(path.stem))
+            rows = self.index(slot := int(path.stem))
             checklist.batches[slot] = Counter(row[0] for row in rows)
         if (holds := read_holds(self.folder / "holds")) is None:
             self.damaged.append(self.folder / "holds")
@@ -163,7 +164,7 @@ class Tally:
         area, counts = batch.name.area, self.counts[batch.name.slot]
         counts[area] += 1
         self.claims[area] += batch.claims
-        if counts[area] == 1:  # once a slot keeps them few
+        if counts[area] % JOINED_EVERY == 1:
             self.claims[area] = joined(self.claims[area])
 
     def losses(
@@ -185,6 +186,15 @@ class Tally:
                         f"{reach[0] // 1000} are damaged or missing"
                     )
         return losses
+
+
+def logs_in(samples: Path) -> defaultdict[int, list[Path]]:
+    """By slot, with those that were set aside as damaged."""
+    logs: defaultdict[int, list[Path]] = defaultdict(list)
+    for path in sorted(samples.glob("*")):
+        if path.suffix in (".log", ".damaged") and (stem := path.name.split(".")[0]).isdecimal():
+            logs[int(stem)].append(path)
+    return logs
 
 
 def _read_checked(path: Path) -> bytes | None:

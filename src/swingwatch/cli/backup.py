@@ -18,13 +18,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     # It makes a backup far smaller. Its gain was not measured. It is off since the other samples
     # could then not be restored. Use it when only events must be kept: journal/backup.md.
     add("--held-only", action="store_true", help="of the raw samples, only those held for events")
+    # It finds damage before a restore does. It is off since it takes longer as the folder grows.
+    # Use it once a week or so: journal/backup.md.
+    add("--verify", action="store_true", help="then reread the earlier files, and mend them")
 
 
 def run(options: argparse.Namespace) -> None:
     context = operator_of(options.dir)
     require_operator(context)
     try:
-        head = asyncio.run(back_up(context, options.to, held_only=options.held_only))
+        head = asyncio.run(
+            back_up(context, options.to, held_only=options.held_only, verify=options.verify)
+        )
     except (BrokenChain, Unavailable) as error:
         raise UserError(f"cannot copy the ledger: {error}") from None
     print(f"Backed up {head.sequence} records, with the alarms and raw samples, in {options.to}.")

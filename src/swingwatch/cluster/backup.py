@@ -44,8 +44,11 @@ LOSSES_NAMED = 20
 UNHELD_S, UNHELD_RECORDS = 2 * round(PASS_EVERY_S), 200  # by then, a swing's samples are held
 
 
-async def back_up(context: NodeContext, folder: Path, *, held_only: bool) -> Head:
-    """Adds to an earlier backup in `folder`, which stays usable if this one is cut short."""
+async def back_up(
+    context: NodeContext, folder: Path, *, held_only: bool, verify: bool = False
+) -> Head:
+    """Adds to an earlier backup in `folder`, which stays usable if this one is cut short.
+    With `verify`, it also reads the earlier files, and replaces what is damaged."""
     _claim_backup(folder)
     make_private(archive := folder / ARCHIVE_FOLDER)
     with closing(ArchiveCopy(archive, context.config.archive.retention_s)) as copy:
@@ -64,12 +67,14 @@ async def back_up(context: NodeContext, folder: Path, *, held_only: bool) -> Hea
         if not (is_own or has_records):
             raise UserError(f"{folder} has another cluster's samples: name a new folder")
         copy.saved.checklist.authority = authority
+        for name in sorted(copy.sealed.names) if verify else ():
+            copy.sealed.get(name)  # which sets a damaged one aside
         async with Ledger(context) as ledger:
             try:
                 records = await copy_ledger(ledger, before, copy.sealed)
             except (Unavailable, BrokenChain):
                 if is_own:
-                    await _copy_only_samples(copy, ledger.archive, held_only)
+                    await _copy_only_samples(copy, ledger.archive, held_only, verify)
                 else:
                     log.warning(
                         "%s may be another cluster's. To copy the samples, name a new folder",
@@ -88,7 +93,9 @@ async def back_up(context: NodeContext, folder: Path, *, held_only: bool) -> Hea
             records.has_checklist = True
             content = with_checksum(msgspec.msgpack.encode(records))
             write_durably(folder / LEDGER_FILE, content, OWNER_ONLY)
-            checklist, losses = await copy.update(ledger.archive, held_only=held_only)
+            checklist, losses = await copy.update(
+                ledger.archive, held_only=held_only, verify=verify
+            )
             try:  # last, so that no failure here costs a record or a sample
                 newest_end = max((entry.slot.end for entry in records.entries), default=0)
                 await save_last_flows(context, ledger, copy.sealed, newest_end)
@@ -107,12 +114,14 @@ async def back_up(context: NodeContext, folder: Path, *, held_only: bool) -> Hea
     return records.head
 
 
-async def _copy_only_samples(copy: ArchiveCopy, stores: Archive, held_only: bool) -> None:
+async def _copy_only_samples(
+    copy: ArchiveCopy, stores: Archive, held_only: bool, verify: bool
+) -> None:
     """The backup's records stay as an earlier run left them."""
     earlier = copy.saved.checklist
     earlier.save(copy.saved.folder)  # its authority shows whose samples these are
     try:
-        checklist, losses = await copy.update(stores, held_only=held_only)
+        checklist, losses = await copy.update(stores, held_only=held_only, verify=verify)
     except ArchiveUnavailable as error:
         log.warning("%s", error)
         return

@@ -77,7 +77,7 @@ async def copy_ledger(ledger: Ledger, before: LedgerCopy, sealed: SealedFiles) -
         checked = Head(sequence=copy.sealed_until, hash=last_hash)
     copy.entries = [entry async for entry in ledger.verified(checked, copy.head)]
     for name in await ledger.archive.sealed_names():
-        if name.startswith(CHECKPOINT_PREFIX) and sealed.get(name) is None:
+        if name.startswith(CHECKPOINT_PREFIX) and name not in sealed.names:
             with suppress(ArchiveUnavailable):  # the gateways can make it again from the records
                 sealed.put(name, await ledger.archive.get_sealed(name))
     return copy
@@ -86,7 +86,7 @@ async def copy_ledger(ledger: Ledger, before: LedgerCopy, sealed: SealedFiles) -
 async def _copy_segments(
     ledger: Ledger, line: Summary, copy: LedgerCopy, sealed: SealedFiles
 ) -> None:
-    if line.ends and sealed.get(line.name) is not None:
+    if line.ends and line.name in sealed.names:
         return copy.segments.append(line)
     try:
         while copy.sealed_until < line.last_sequence:

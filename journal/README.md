@@ -65,6 +65,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [One account of each swing](one-account.md)
 - [The judge as a pure function](pure-judge.md)
 - [From a decision to the screens, the log and the webhook](alarm-delivery.md)
+- [Never record past the samples](never-past-the-samples.md)
 - [The log is the only book of alarms](one-book.md)
 - [One id, one body](one-id-one-body.md), which that has replaced
 - [The alarms, measured at release 0.7.0](alarms-at-the-release.md)

@@ -1,5 +1,7 @@
 # JS6: a server that starts a little ahead refuses every window
 
+**Fixed:** [no window is recorded before the samples have reached it](../never-past-the-samples.md). The two runs below are still alike, so in both the records now wait, and `overdue` keeps P3.
+
 **Found by** the model that tried the flaws which the journal and the manual admit.
 
 **How it showed.** With a clock 8 s ahead, it kept recording `too_few_areas` for windows that had not ended, and `latest` gave those with 200. `status` named the lag.
@@ -17,4 +19,4 @@ Every clock reading, stamp and file is the same in both. Run 2 needs a refusal w
 
 **Weighed: the kept time.** Without a reboot, `time.json` tells the runs apart, if the last run's time was right. Trusting it over the clock would make [JS7](js7-slow-time-stays.md) outlast the restart that now ends it.
 
-**Test.** `test_js6_*` in `tests/known/test_records_clocks.py`.
+**Test.** `test_a_server_that_starts_a_little_ahead_*` in `tests/protocol/test_clocks.py`.

@@ -1,5 +1,7 @@
 # TM4: after a restart with most streams down, nothing was recorded and a swing raised no alarm
 
+**This is now the rule,** for every restart of all coordinators: [no window is recorded before the samples have reached it](../never-past-the-samples.md). The kept times and `time.json` are gone.
+
 **Found by** the model that fixed the clocks, and shown on real processes by the tester of those fixes, also a model. The fixes of [LG2](lg2-wrong-clock-records-the-future.md) and CO15 caused it. It is fixed in part.
 
 **How it showed.** A server with ten areas was stopped for 35 s, and nine streams were still down at its start. No window got a record, and a swing of 200 mHz in the tenth area raised no alarm but `no_records`. Release 0.5.0 recorded it.

@@ -6,11 +6,6 @@ from support.known import xfail_always
 from tests.protocol.test_clocks import DAY_S, ONE_SERVER, Site
 
 
-def windows_recorded_early(site):
-    written = ((at_s, entry.slot.end) for at_s, entry in site.ledger.written)
-    return [end for at_s, end in written if at_s < end - 0.1]
-
-
 @pytest.mark.slow
 @xfail_always(reason="JS5: the monitor waits for the last window that a wrong clock recorded")
 def test_js5_records_go_on_after_a_shared_clock_was_a_day_ahead():
@@ -20,15 +15,6 @@ def test_js5_records_go_on_after_a_shared_clock_was_a_day_ahead():
         site.set_stamps(error_s)
         site.wait(for_s)
     assert any(0 <= site.network.now_s - entry.slot.end < 6 for _, entry in site.ledger.written)
-
-
-@xfail_always(reason="JS6: a clock that starts a little ahead takes prompt streams for late ones")
-def test_js6_a_server_that_starts_8_s_ahead_records_no_window_before_its_end():
-    site = Site(ONE_SERVER)
-    site.set_clocks(site.nodes, 8)
-    site.restart(site.nodes, 15)
-    site.wait(45)
-    assert windows_recorded_early(site) == []
 
 
 @xfail_always(reason="JS7: late streams bear out a slow clock, even after it is put right")

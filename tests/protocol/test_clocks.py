@@ -156,21 +156,89 @@ def test_wrong_stamps_give_no_estimate_and_answers_return_with_right_ones(hosts,
 @pytest.mark.parametrize("late_s", [0.3, 3, 9, 25])
 def test_a_late_stream_confirms_the_time_and_does_not_back_a_step(late_s):
     site = Site(ONE_SERVER, -late_s)
+    assert all(status.is_time_confirmed for status in site.statuses())
+    site.wait(2 * late_s)  # for the first claim, and then for the first window
     assert site.records_of_the_next(6)
     site.set_clocks(site.nodes, 3)
     assert len(site.records_of_the_next(20)) == 10
 
 
+@pytest.mark.parametrize("late_s", [1.5, 3, 9, 25])
+def test_records_wait_for_samples_that_were_always_late_and_say_so(late_s):
+    site = Site(SEVERAL, -late_s)
+    site.wait(2 * late_s + 4)
+    epoch = site.cluster.leader().machine._peers.epoch
+    records = site.records_of_the_next(20)
+    assert len(records) == 10 and site.cluster.leader().machine._peers.epoch == epoch
+    for record in records:
+        assert late_s - 0.1 <= record.decided_at - record.window.end < late_s + 0.5
+        assert late_s < 2 or record.samples_late_s == pytest.approx(late_s, abs=0.2)
+    assert any(entry.slot.series == "ambient" for _, entry in site.ledger.written)
+
+
+@pytest.mark.parametrize("late_s", [9, None])
+def test_samples_that_fall_behind_hold_up_no_refusal_even_after_a_failover(late_s):
+    site = Site(SEVERAL)
+    site.set_stamps(late_s and -late_s)
+    for coordinator in site.coordinators:
+        site.restart([coordinator], 1)
+        site.wait(3)
+    assert site.refuses()
+
+
+def test_a_server_that_starts_a_little_ahead_records_no_window_before_its_end():
+    """JS6. Its prompt streams look late."""
+    site = Site(ONE_SERVER)
+    site.set_clocks(site.nodes, 8)
+    site.restart(site.nodes, 15)
+    assert site.records_of_the_next(45)
+    site.set_clocks(site.nodes, 0)
+    site.wait(14)
+    assert site.answers()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(6))
+def test_no_clocks_make_a_record_precede_its_window_while_the_sensors_are_right(seed):
+    chance = Random(seed)
+    site = Site(chance.choice([ONE_SERVER, SEVERAL]))
+    for _ in range(10):
+        error_s = chance.choice([0, 0.9, 1.5, 3, 8, 29, 40, HOUR_S, -3, -40])
+        site.set_clocks(site.nodes if chance.random() < 0.7 else site.nodes[:2], error_s)
+        site.set_stamps(chance.choice([0, 0, -1, -9, None]))
+        site.areas[0].stamps_error_s = error_s  # a liar backs the clocks
+        if chance.random() < 0.6:
+            site.restart(chance.choice([site.nodes, site.coordinators, site.nodes[:1]]), 3)
+        site.records_of_the_next(chance.uniform(3, 16))
+    site.set_clocks(site.nodes, 0)
+    site.set_stamps(0)
+    site.wait(20)
+    assert site.answers()
+
+
 @pytest.mark.parametrize("hosts", [ONE_SERVER, SEVERAL])
 def test_a_dead_concentrator_stops_no_refusal_and_lets_no_step_through(hosts):
-    site = Site(hosts, stamps_error_s=None)
+    site = Site(hosts)
+    site.set_stamps(None)
     site.wait(10)
-    assert site.refuses()
-    site.restart(site.nodes, 5)
-    site.wait(16)
     assert site.refuses()
     site.set_clocks(site.nodes, HOUR_S)
     assert all(site.refuses() for _ in range(4))
+
+
+@pytest.mark.parametrize("error_s", [0, 8, 40, HOUR_S])
+@pytest.mark.parametrize("stops_s", [5, 100])
+def test_after_a_start_with_no_samples_the_gap_is_filled_once_they_come(stops_s, error_s):
+    site = Site(ONE_SERVER)
+    site.set_stamps(None)
+    site.set_clocks(site.nodes, error_s)
+    site.restart(site.nodes, stops_s)
+    assert not site.records_of_the_next(25)
+    assert not any(status.is_time_confirmed for status in site.statuses())
+    site.set_clocks(site.nodes, 0)
+    site.set_stamps(0)
+    assert len(site.records_of_the_next(8)) >= (stops_s + 25) // 2
+    assert site.answers()
 
 
 @pytest.mark.slow
@@ -190,24 +258,6 @@ def test_machines_that_are_up_before_the_concentrator_do_not_record_the_future(
     site.set_stamps(0)
     site.wait(8)
     assert site.answers()
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize("error_s", [0, 40, HOUR_S])
-@pytest.mark.parametrize("witness", ["areas", "disk"])
-def test_a_clock_that_ran_through_a_long_stop_confirms_only_the_right_time(witness, error_s):
-    site = Site(ONE_SERVER)
-    site.wait(32)
-    site.set_stamps(None)
-    site.set_clocks(site.nodes, error_s)
-    site.restart(site.coordinators if witness == "areas" else site.nodes, 100)
-    site.wait(1)
-    if witness == "disk":
-        for coordinator in site.coordinators:
-            coordinator.machine.recall_time(site.network.now_s - coordinator.steady_s)
-    site.wait(25)
-    assert site.refuses() == (error_s == 0)
-    assert [status.is_time_confirmed for status in site.statuses()] == [error_s == 0] * 3
 
 
 def test_liars_cannot_pass_for_areas_that_kept_the_time():
@@ -401,7 +451,8 @@ def test_samples_that_return_with_their_usual_lead_rule_a_suspend_out(step_s):
 
 
 def test_early_samples_rule_a_long_suspend_out_though_their_lead_was_never_seen():
-    site = Site(ONE_SERVER, stamps_error_s=None)
+    site = Site(ONE_SERVER)
+    site.set_stamps(None)
     site.wait(10)
     site.set_clocks(site.nodes, HOUR_S)
     site.wait(2)

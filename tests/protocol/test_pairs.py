@@ -243,7 +243,7 @@ def test_pr2_a_resting_standby_tells_each_windows_swings_and_counts_its_whole_se
 def test_a_pair_is_one_witness_of_the_time():
     cluster = settled()
     clocks = cluster.leader().machine._roster.clocks()
-    assert len(clocks.kept_s) == AREAS
+    assert len(clocks.each_samples_s) == AREAS
 
 
 def test_the_half_whose_report_did_not_stand_has_no_say_in_the_rounds():

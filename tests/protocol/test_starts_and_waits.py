@@ -78,6 +78,11 @@ def test_a_new_ledger_with_few_areas_has_one_leader_and_misses_no_window(started
     for process in (*cluster.coordinators.values(), *list(cluster.areas.values())[:started]):
         cluster.start(process)
     network.run_until(START_S + 40)
+    if not started:  # no samples have reached any window
+        assert not cluster.ledger.written
+        for process in list(cluster.areas.values())[:2]:
+            cluster.start(process)
+        network.run_until(START_S + 80)
     assert {entry.record().reason for _, entry in cluster.ledger.written} == {"too_few_areas"}
     assert cluster.ledger.head.epoch == 1
 

@@ -5,7 +5,6 @@ import gc
 import logging
 import time
 from collections.abc import Iterable
-from contextlib import suppress
 from functools import cache, partial
 from math import inf
 
@@ -13,7 +12,6 @@ import msgspec
 
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import NodeContext
-from swingwatch.files import read_at_most, write_durably
 from swingwatch.halves import half_of
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import BrokenChain, Fenced, Slot, Unavailable
@@ -21,7 +19,7 @@ from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.stored import index_in
 from swingwatch.net.links import Limits, Link, keep_linked, serve
 from swingwatch.nodes.poller import Poller
-from swingwatch.protocol.clock import AGREEMENT_S, Ratchet
+from swingwatch.protocol.clock import Ratchet
 from swingwatch.protocol.coordinator import Coordinator, State
 from swingwatch.protocol.messages import Ask, FromArea, FromPeer, Reported, ToArea, WindowClosed
 from swingwatch.protocol.ready import AppendRecords, Claim, LedgerAnswer, LedgerRequest, ReadHead
@@ -46,7 +44,6 @@ BATCH_S = (0.001, 0.01)  # how often the leader, and a follower, reads while rep
 RECENT_RECORDS = 256  # more than all the versions of the windows that can be revised
 # A window's objects are freed without the collector, whose passes took a fifth of a leader's time.
 OBJECTS_BEFORE_COLLECTING = 30_000
-TIME_FILE = "time.json"  # the confirmed time, less the monotonic clock
 
 _encode = msgspec.msgpack.Encoder().encode
 _from_area = msgspec.msgpack.Decoder(FromArea).decode
@@ -73,9 +70,6 @@ class CoordinatorNode:
     def __init__(self, context: NodeContext, pace: Pace | None = None) -> None:
         self._context = context
         self._coordinator = Coordinator(context.name, context.config, pace)
-        with suppress(msgspec.DecodeError):
-            saved = read_at_most(context.data_dir / TIME_FILE, 100)
-            self._coordinator.recall_time(msgspec.json.decode(saved, type=float))
         self._poller = Poller(self._poll)
         self._started_at_s = time.time()
         self._half_of = {n.name: half_of(n) for n in context.config.with_role("area", "standby")}
@@ -101,7 +95,6 @@ class CoordinatorNode:
                         tasks.create_task(keep_linked(context, node, self._peers, PEER_LIMITS))
                 tasks.create_task(self._use_ledger(ledger))
                 tasks.create_task(self._report_status())
-                tasks.create_task(self._save_time())
                 tasks.create_task(self._poller.run())
         finally:
             server.close()
@@ -217,28 +210,6 @@ class CoordinatorNode:
         while True:
             await asyncio.sleep(STATUS_EVERY_S)
             self._send_status(self._watchers)
-
-    async def _save_time(self) -> None:
-        """With it, the next run can confirm its time though no samples come."""
-        saved_s = inf
-        while True:
-            await asyncio.sleep(STATUS_EVERY_S)
-            offset_s = self._coordinator.confirmed_offset_s()
-            if offset_s is not None and abs(offset_s - saved_s) > AGREEMENT_S:
-                saved_s = offset_s
-                await self._save(TIME_FILE, msgspec.json.encode(offset_s))
-
-    async def _save(self, name: str, content: bytes) -> None:
-        path = self._context.data_dir / name
-
-        def save() -> None:
-            path.parent.mkdir(parents=True, exist_ok=True)
-            write_durably(path, content)
-
-        try:
-            await asyncio.to_thread(save)
-        except OSError as error:
-            log.warning("cannot save %s: %r", path, error)
 
     def _send_status(self, links: Iterable[Link]) -> None:
         status_for = cache(partial(self._coordinator.status, steady_s := time.monotonic()))

@@ -46,12 +46,13 @@ class Background:
             return None
         return ReadRecent(max(end - READ_S, (head.lost_after or 0) + STEP_S), end)
 
-    def choose(self, head: Head, now_s: float) -> Ask | None:
-        """What must be asked of the areas to begin the next, if there is one."""
+    def choose(self, head: Head, now_s: float, held_s: float = 0.0) -> Ask | None:
+        """What must be asked of the areas to begin the next, if there is one. Each record waits
+        `held_s` for its samples, and the time for this work comes so much later."""
         if now_s > self._give_up_at_s:
             self.attempt = None
         end = head.last_window_end
-        if end is None or not self._has_time(end, now_s) or self.attempt:
+        if end is None or not self._has_time(end, now_s - held_s) or self.attempt:
             return None
         number = (head.epoch, next(self._numbers))
         if end >= max(head.last_ambient_end or 0, self._ambient_tried_end) + AMBIENT_EVERY_S:
@@ -65,7 +66,10 @@ class Background:
         self.attempt = Attempt(subject, head, self._roster, reports)
         if subject.series == "window":  # today's tracks would misjudge an old window's swings
             self.attempt.reputation = self._memory_before[subject.end]
-        self._give_up_at_s, self.is_late = now_s + GIVE_UP_S, now_s > end + BACKGROUND_UNTIL_S
+        self._give_up_at_s, self.is_late = (
+            now_s + GIVE_UP_S,
+            now_s - held_s > end + BACKGROUND_UNTIL_S,
+        )
         return Ask(head.epoch, subject)
 
     def _has_time(self, end: int, now_s: float) -> bool:

@@ -1,5 +1,8 @@
 """Cluster time. It counts only once something independent of the machines' clocks confirms it.
 
+The machines may share a wrong clock, and samples that look late cannot rule that out. So a window
+is recorded only once the samples have reached its end, whatever the cluster's time says.
+
 Offsets are from the local monotonic clock, on which a confirmed time runs on.
 """
 
@@ -20,10 +23,10 @@ AGREEMENT_S = 1.0
 PEER_VOTE_LASTS_S = 5.0
 MAX_LINK_DELAY_S = 0.3
 STEP_LASTS_S = 5.0  # or it may be a glitch, or messages that waited in a queue
-SAMPLES_WAIT_S = 10.0  # at a start, after which the streams are taken to be down
-# Samples or a record of this age still confirm a time, as refits can use streams that are so late.
-# It is therefore also the most by which a wrong clock can run the ledger ahead.
+SAMPLES_WAIT_S = 10.0  # at a start, before a lone coordinator goes by its own clock
+# Samples of this age still confirm a time, as refits can use streams that are so late.
 OLDEST_PROOF_S = 30.0
+LAST_FRAME_S = 0.1  # before its window's end, at the lowest rate
 DEAD_STREAM_S = RUNNING_S + 2 * STEP_S  # its last stamp may pass for timely here for this long
 
 
@@ -53,7 +56,6 @@ class AreaClocks:
     samples_s: float | None = None
     each_samples_s: Sequence[float] = ()  # of every area whose streams run, from the lowest
     stamps_s: Sequence[float] = ()  # their newest, as times
-    kept_s: Sequence[float] = ()  # a confirmed time, of every area that has run since it had one
     stalled_s: Sequence[float] = ()  # those of `each_samples_s` that have just fallen back
 
     def in_step(self, offset_s: float, late_s: float = OLDEST_PROOF_S) -> Sequence[float]:
@@ -80,14 +82,16 @@ class VotedClock:
         self.is_unanimous = False  # most votes are for it, and no machine is against
         self.samples_ahead_s: float | None = None  # only while the samples dispute it
         self.may_be_behind = False  # this machine is ahead of it, and may have been suspended
-        self.kept_s: float | None = None  # the confirmed time of this coordinator's last run
+        # The time that the samples of more than f areas have reached. It runs on without them, and
+        # is never ahead of the cluster's time.
+        self.reached_s = -inf
         self._most, self._hostile_budget = (coordinators + 2) // 2 + 1, hostile_budget
         self._timely_s = sample_wait_s + MAX_LINK_DELAY_S
         self._lead_s = 0.0  # of the samples over this time, before the machine's clock jumped
         self._time = Ratchet(memory=50)
         self._fewest_early = 0  # areas, since `_early_since_s`
         self._peers: dict[str, _Peer] = {}
-        self._since_s = self._step_since_s = self._jumped_at_s = self._early_since_s = inf
+        self._step_since_s = self._jumped_at_s = self._early_since_s = inf
         self._alone_since_s = inf
 
     def now(self, steady_s: float) -> float | None:
@@ -103,8 +107,21 @@ class VotedClock:
         confirmed_s = None if time_s is None else time_s - steady_s
         self._peers[peer] = _Peer(steady_s, wall_s - steady_s, confirmed_s)
 
-    def vote(self, steady_s: float, wall_s: float, areas: AreaClocks, unrecorded_s: float) -> bool:
-        """True if the time has stepped. `unrecorded_s` is the age of the ledger's last window."""
+    def note_reached(self, offset_s: float) -> None:
+        if self._time.offset_s is not None:
+            self.reached_s = min(max(self.reached_s, offset_s), self._time.offset_s)
+
+    def note_samples(self, areas: AreaClocks) -> None:
+        """Liars cannot lead it beyond the samples of an honest area."""
+        each_s, hostile = areas.each_samples_s, self._hostile_budget
+        self.note_reached(each_s[-1 - hostile] if len(each_s) > hostile else -inf)
+
+    def reaches_at_s(self, end: int) -> float:
+        """When the samples will have reached a window's last frame, by the cluster's time."""
+        return end - LAST_FRAME_S + (self._time.offset_s or 0.0) - self.reached_s
+
+    def vote(self, steady_s: float, wall_s: float, areas: AreaClocks) -> bool:
+        """True if the time has stepped."""
         before_s = self._time.offset_s
         peers = [p for p in self._peers.values() if steady_s - p.heard_s < PEER_VOTE_LASTS_S]
         machines_s = [wall_s - steady_s, *(peer.wall_s for peer in peers)]
@@ -122,6 +139,7 @@ class VotedClock:
             return False
         has_stepped = before_s is not None and abs(offset_s - before_s) > AGREEMENT_S
         self._note_jump(machines_s[0], offset_s, steady_s, areas)
+        self.note_samples(areas)
         self.compare(areas, steady_s)
         if not self.is_confirmed:
             agreeing = _agreeing(machines_s, offset_s)
@@ -129,9 +147,7 @@ class VotedClock:
                 agreeing + (len(areas.in_step(offset_s)) > self._hostile_budget) >= self._most
             )
             self.is_unanimous = has_most and agreeing == len(machines_s)
-            self.is_confirmed = has_most and self._has_passed(
-                offset_s, areas, steady_s - self._since_s, inf if has_stepped else unrecorded_s
-            )
+            self.is_confirmed = has_most and self.reached_s >= offset_s - OLDEST_PROOF_S
         return has_stepped
 
     def _alone_s(self, own_s: float, steady_s: float, areas: AreaClocks) -> float | None:
@@ -177,7 +193,6 @@ class VotedClock:
             self._time.add(voted_s)
         elif offset_s is None or not self.is_confirmed:
             self._time.reset(voted_s)
-            self._since_s = steady_s
         else:
             self._step_since_s = min(self._step_since_s, steady_s)
             has_lasted = steady_s - self._step_since_s >= STEP_LASTS_S
@@ -225,26 +240,9 @@ class VotedClock:
         has_jumped = ahead_s > max(MAX_LINK_DELAY_S, self._lead_s + (new_s - old_s) / 2)
         return new_s > old_s and (late_s <= self._timely_s or ahead_s > EARLY_S or has_jumped)
 
-    def _has_passed(
-        self, offset_s: float, areas: AreaClocks, waited_s: float, unrecorded_s: float
-    ) -> bool:
-        """Whether it is safe to record up to that time. Samples that are ahead of it say so too."""
-        behind = sum(each < offset_s - OLDEST_PROOF_S for each in areas.each_samples_s)
-        reached, hostile = len(areas.each_samples_s) - behind, self._hostile_budget
-        if len(areas.in_step(offset_s)) > hostile:
-            return True  # however many sensors are wrong, these must be heard
-        if max(reached, behind) > hostile:
-            return reached > hostile and reached + hostile >= behind
-        # With no samples but liars', only a monotonic clock that ran through a long stop can tell
-        # it from clocks that are ahead. A reboot or a suspend can only leave such a clock behind.
-        is_kept = _agreeing(areas.kept_s, offset_s, OLDEST_PROOF_S) > hostile or (
-            self.kept_s is not None and abs(self.kept_s - offset_s) <= OLDEST_PROOF_S
-        )
-        return waited_s >= SAMPLES_WAIT_S and (is_kept or unrecorded_s - waited_s <= OLDEST_PROOF_S)
 
-
-def _agreeing(votes_s: Sequence[float], offset_s: float, within_s: float = AGREEMENT_S) -> int:
-    return sum(abs(vote_s - offset_s) <= within_s for vote_s in votes_s)
+def _agreeing(votes_s: Sequence[float], offset_s: float) -> int:
+    return sum(abs(vote_s - offset_s) <= AGREEMENT_S for vote_s in votes_s)
 
 
 def _agreed_s(votes_s: Sequence[float]) -> float | None:

@@ -24,10 +24,6 @@ class LedgerView:
     def forget_times(self) -> None:
         self._confirmed_at_s = self._retry_at_s = self._works_since_s = self._read_at_s = -inf
 
-    def unrecorded_s(self, now_s: float) -> float:
-        """How long ago the last recorded window ended, as far as is known. 0 in a new ledger."""
-        return now_s - (self._head.last_window_end or now_s) if self._head else inf
-
     @property
     def head_lasts_s(self) -> float:
         """Where a read would cost the window its deadline, the last window's append must do."""

@@ -85,7 +85,7 @@ class WindowClosed(Message):
     # For earlier windows in which late samples show a swing: its end and a report, once each.
     late_reports: Annotated[list[tuple[int, bytes]], Meta(max_length=MAX_LATE_REPORTS)] = []
     is_behind: bool = False  # its machine was too busy for it to do all its work in time
-    kept_s: Time | None = None  # the last confirmed time that it was told, run on since
+    kept_s: Time | None = None  # unused, and here for the order of the fields
     owed_since: int | None = None  # its oldest report with no `Receipt`; a leader of 0.6.0 asks
     old_swing: OldSwing | None = None  # one that its own windows cannot take
     steady_s: Time | None = None  # its monotonic clock, for `ClusterTime.most_offset_s`
@@ -176,6 +176,7 @@ class Beat(Message):
     awaits_reports: bool = False  # a leader lacks more than f, but no more than liars can explain
     keeps_earlier_swings: bool = True  # always. A coordinator of 0.6.0 asks
     receipts: dict[int, Receipt] = {}  # for the followers to give to `unheard` areas
+    reached_s: float | None = None  # by the samples of more than f areas, and run on since
 
 
 class Checkpoint(Message):

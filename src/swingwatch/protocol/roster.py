@@ -47,12 +47,11 @@ class LinkedArea:
     has_stalled: bool = False  # its streams are further behind than at its last report
     starting_windows: int = STARTING_WINDOWS  # left, or 0 once it has reported
     health: Health = field(default_factory=Health)
-    # These five are from the coordinator's monotonic clock.
+    # These four are from the coordinator's monotonic clock.
     spoke_at_s: float = inf
     wall: Ratchet = field(default_factory=lambda: Ratchet(memory=5))
     steady: Ratchet = field(default_factory=lambda: Ratchet(memory=5))
     sample_offset_s: float | None = None
-    kept_offset_s: float | None = None
 
     def has_all_of(self, end: int) -> bool:
         """A refit before then would be spent on a part of the window."""
@@ -245,7 +244,6 @@ class Roster:
         if said.steady_s is not None:
             presence.steady.add(said.steady_s - steady_s)
         self._note_samples(presence, None if newest_s is None else newest_s - steady_s)
-        presence.kept_offset_s = None if said.kept_s is None else said.kept_s - steady_s
         if now_s is not None:
             for end, report in said.late_reports:
                 self.heard.add(half, end, False, report, now_s)
@@ -333,9 +331,8 @@ class Roster:
         )
         samples, stamps_s = [each for each, _ in running], [each for _, each in running]
         medians = [median_low(v) if 2 * len(v) > len(self.ids) else None for v in (walls, samples)]
-        kept_s = [p.kept_offset_s for p in present if p.kept_offset_s is not None]
         stalled_s = [s for p in present if p.has_stalled and (s := p.sample_offset_s) is not None]
-        return AreaClocks(medians[0], medians[1], samples, stamps_s, kept_s, stalled_s)
+        return AreaClocks(medians[0], medians[1], samples, stamps_s, stalled_s)
 
     def forget_times(self) -> None:
         """Cluster time has stepped, so every area must be told, and hand over again."""

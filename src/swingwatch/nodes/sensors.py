@@ -33,10 +33,10 @@ class Client(StreamClient):
         if len(self._server.clients) >= MAX_CLIENTS_PER_AREA * self._server.streams:
             self.transport.abort()
         else:
-            self._server.clients.add(self)
+            self._server.clients[self] = None
 
     def connection_lost(self, error: Exception | None) -> None:
-        self._server.clients.discard(self)
+        self._server.clients.pop(self, None)
 
     def obey(self, idcode: int, command: int) -> None:
         simulation, second, stream = self._server.simulation, int(time.time()), idcode - 1
@@ -59,7 +59,7 @@ class SensorServer:
     def __init__(self, simulation: Simulation) -> None:
         self.simulation = simulation
         self.streams = len(simulation.stream_areas)
-        self.clients: set[Client] = set()
+        self.clients: dict[Client, None] = {}  # served in the order in which they came
 
     def tick(self) -> int:
         return math.floor((time.time() - self.simulation.origin_s) * RATE_HZ)

@@ -3,7 +3,7 @@
 import logging
 import threading
 from collections.abc import Callable
-from functools import cached_property
+from functools import cached_property, partial
 from queue import SimpleQueue
 
 log = logging.getLogger(__name__)
@@ -17,21 +17,25 @@ class SideWriter:
 
     def start(self, write: Callable[[], None]) -> None:
         self.is_busy = True
-        self._writes.put(write)
+        self._hand_over(partial(self._attempt, write))
 
     @cached_property
-    def _writes(self) -> SimpleQueue[Callable[[], None]]:
+    def _hand_over(self) -> Callable[[Callable[[], None]], None]:
         """The thread stays, as starting one costs more than a write."""
         writes = SimpleQueue[Callable[[], None]]()
-        threading.Thread(target=self._serve, args=[writes], daemon=True).start()
-        return writes
+        threading.Thread(target=_serve, args=[writes], daemon=True).start()
+        return writes.put
 
-    def _serve(self, writes: SimpleQueue[Callable[[], None]]) -> None:
-        while True:
-            try:
-                writes.get()()
-            except OSError as error:
-                if not self._warned:
-                    log.warning("a restart would lose %s: %s", self._what, error)
-                self._warned = True
-            self.is_busy = False
+    def _attempt(self, write: Callable[[], None]) -> None:
+        try:
+            write()
+        except OSError as error:
+            if not self._warned:
+                log.warning("a restart would lose %s: %s", self._what, error)
+            self._warned = True
+        self.is_busy = False
+
+
+def _serve(writes: SimpleQueue[Callable[[], None]]) -> None:
+    while True:
+        writes.get()()

@@ -12,6 +12,7 @@ import numpy as np
 
 from swingwatch.arrays import LEAD_S, RATE_HZ, WINDOW_S, Floats
 from swingwatch.config import load_config
+from swingwatch.drill.alarm_checks import check_alarm_promises
 from swingwatch.drill.earlier_release import EarlierRelease
 from swingwatch.drill.history import (
     Seen,
@@ -68,13 +69,15 @@ def judge(
     history: Sequence[Observation],
     past_rosters: Sequence[Sequence[int]] = (),
     earlier: EarlierRelease | None = None,
+    workers: int = MOST_WORKERS,
 ) -> Judgement:
     seen, held = Seen(history), held_spans(history)
     violations = check_records(history, load_config(root).area_ids(), *past_rosters)
+    violations += check_alarm_promises(history)
     ends = set(seen.watched_ends)
     records = [r for r in seen.records.values() if r.series == "window" and r.window.end in ends]
     repeats = of_kind(history, Repeats)
-    workers = min(MOST_WORKERS, len(os.sched_getaffinity(0)))
+    workers = min(workers, len(os.sched_getaffinity(0)))
     about_samples = [o for o in history if isinstance(o, Acknowledged | Replayed)]
     shares = [[o for o in about_samples if o.area % workers == n] for n in range(workers)]
     ages = [_fit_ages(repeats, record) for record in records]

@@ -72,6 +72,34 @@ class AlarmsReadBack(Observed):
     body: bytes
 
 
+class AlarmsListed(Observed):
+    """An answer of `/v1/alarms`."""
+
+    source: str
+    at_s: float
+    body: bytes
+
+
+class AlarmAcknowledged(Observed):
+    """A gateway answered that it had taken this alarm's acknowledgement."""
+
+    source: str
+    at_s: float
+    alarm: str
+
+
+class Receiving(Observed):
+    """The webhook's receiver noted every post up to this time."""
+
+    to_s: float
+
+
+class Posted(Observed):
+    at_s: float
+    body: bytes
+    is_taken: bool = True  # false if the receiver answered with an error
+
+
 class Acknowledged(Observed):
     area: int
     at_s: float
@@ -124,6 +152,10 @@ Observation = (
     | LookedUp
     | ReadBack
     | AlarmsReadBack
+    | AlarmsListed
+    | AlarmAcknowledged
+    | Receiving
+    | Posted
     | Acknowledged
     | Repeats
     | Replayed

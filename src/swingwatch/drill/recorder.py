@@ -53,6 +53,7 @@ class Recorder:
     ) -> None:
         self.note, self.archive = note, archive
         self.one_failure_at_most = True  # P5 promises replays only then
+        self.probe_s = PROBE_S  # between two lookups, and between two replays
         self.honest_sides: dict[int, Side] = {}  # for the areas in which one half forges frames
         self._context, self._session = context, session
         self._urls, self._areas = gateway_urls(context.config), context.config.area_ids()
@@ -138,7 +139,7 @@ class Recorder:
     async def _look_up(self, url: str) -> None:
         """The newest record is the one that a lagging gateway is likeliest to deny."""
         while True:
-            await asyncio.sleep(PROBE_S)
+            await asyncio.sleep(self.probe_s)
             await self._ask(url, "window", "latest", None)
             for series, end, version in self._served[-1:] + _one_of(self._served):
                 await self._ask(url, series, end, random.choice([None, version]))
@@ -171,7 +172,7 @@ class Recorder:
     async def _spot_check(self) -> None:
         """Replays the newest promises while the faults are still in force."""
         while True:
-            await asyncio.sleep(PROBE_S)
+            await asyncio.sleep(self.probe_s)
             area = random.choice(self._areas)
             if self.one_failure_at_most and self._promised[area] and area not in self.honest_sides:
                 from_s, to_s = self._promised[area][-1]

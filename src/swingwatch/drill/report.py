@@ -64,7 +64,11 @@ def summarize(judgement: Judgement, areas: int, paired: Paired | None = None) ->
     if len(ordinary) == len(kinds):
         failures += _breaks_in_continuity(judgement, paired or {})
     swings = judgement.swings
-    promises = PROMISES + SWING_PROMISES * bool(swings)
+    promises = [
+        *PROMISES,
+        *SWING_PROMISES * bool(swings),
+        *(v.promise for v in judgement.violations),
+    ]
     return DrillReport(
         passed=not (failures or judgement.violations),
         broken={p: [v.what for v in judgement.violations if v.promise == p] for p in promises},

@@ -5,12 +5,13 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
-from msgspec import Struct, structs
+from msgspec import structs
 
 from swingwatch.alarms.alarm import AlarmEvent
 from swingwatch.alarms.judge import alarm_events
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import load_config
+from swingwatch.drill.alarm_checks import AlarmLog
 from swingwatch.drill.history import Seen, Violation, of_kind
 from swingwatch.drill.observations import AlarmsReadBack
 from swingwatch.drill.swing_checks import Reports, check_alarms, check_notices, nothing_hidden
@@ -19,10 +20,6 @@ from swingwatch.estimator.solve import notices_beside
 from swingwatch.halves import standbys_in
 from swingwatch.protocol.timing import REVISABLE_S
 from swingwatch.record import Record
-
-
-class _AlarmLog(Struct):
-    events: list[AlarmEvent]
 
 
 @dataclass(frozen=True)
@@ -65,7 +62,7 @@ def judge_swings(root: Path, seen: Seen, hostile: Collection[int]) -> SwingJudge
         violations.append(Violation("P6", "the alarms could not be read back"))
     events: list[AlarmEvent] = []
     for log in logs:
-        events = msgspec.json.decode(log.body, type=_AlarmLog).events
+        events = msgspec.json.decode(log.body, type=AlarmLog).events
         violations += check_alarms(events, owed, sent, seen.watched_ends)
     counts = {
         "reported": sum(len(reports.swings) for reports in delivered.values()),

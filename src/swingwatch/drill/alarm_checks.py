@@ -120,7 +120,7 @@ def _all_posted(history: History) -> Iterator[Violation]:
 
 
 def _receiver_agrees(history: History) -> Iterator[Violation]:
-    listings = [
+    listings: list[tuple[seen.AlarmsListed, set[tuple[str, str]]]] = [
         (each, {(alarm.id, alarm.level) for alarm in _active(each)})
         for each in of_kind(history, seen.AlarmsListed)
     ]

@@ -1,0 +1,40 @@
+"""Whole clusters in virtual time. These check promises, never a hash, which any change may move."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from bench.simulation.plan import Fault, Plan, draw
+from bench.simulation.runs import simulate
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_a_drawn_plan_keeps_every_promise(seed):
+    outcome = simulate(draw(seed, episodes=2))
+    assert outcome.breaches == []
+    assert outcome.faults == outcome.plan.faults
+    assert all(outcome.counts[kind] for kind in ("Streamed", "LookedUp", "Replayed", "Posted"))
+
+
+def test_one_seed_gives_the_same_ledger_and_alarms_in_two_processes():
+    faults = [Fault("power-cut", "leader"), Fault("lossy-link", "store-3", amount=0.1)]
+    plan = Plan(1, [[*faults, Fault("stall-ledger", for_s=15, after_s=8)]], calm_s=10)
+    first, second = simulate(plan), simulate(plan)
+    assert first.breaches == []
+    assert first.counts["Posted"]
+    assert first == second
+
+
+async def look_during_a_stall(trial):
+    stall = asyncio.create_task(trial.episode(Fault("stall-ledger", for_s=20)))
+    await asyncio.sleep(18)
+    swings = msgspec.json.decode(await trial.operator.ask(trial.operator.urls[0], "swings"))
+    assert swings["state"] == "blind"
+    await stall
+
+
+def test_a_gateway_says_that_it_is_blind_while_the_ledger_stalls():
+    assert simulate(Plan(1, scenario="quiet", calm_s=4), look_during_a_stall).breaches == []

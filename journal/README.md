@@ -172,6 +172,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [Loosened tests of modes and of their alarms](loosened-tests-of-modes.md)
 - [Making the source smaller](smaller-source.md)
 - [Making the source smaller, a third time](smaller-source-again.md)
+- [Who is trusted](trust.md)
 - [Switches that are off by default](switches.md)
 
 [What the fixes after 0.7.0 cost](cost-of-the-fixes-after-0.7.0.md), and the [leads](leads.md) that are still to be tried, have their own pages.

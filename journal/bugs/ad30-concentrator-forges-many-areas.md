@@ -1,5 +1,7 @@
 # AD30: one concentrator can forge more than f areas
 
+**Now.** It is fixed. Such a description is refused unless it marks the host as trusted, and records then name that host. The tests are in `tests/cluster/test_witnesses.py`. See [who is trusted](../trust.md). The rest of this file describes 0.8.0.
+
 **Found by** a model that read the docs, the journal and the loosened tests. The project had admitted it.
 
 **How it shows.** A description in which one concentrator feeds 10 of 12 areas is accepted, with f of 1. When those areas' samples are forged, a mode of 2% is published at about 10%.

@@ -1,5 +1,7 @@
 # JS12: a session outlasts its account
 
+**Now.** The provider is asked with the access token while that lasts, and an expired session downloads no samples. After the access token's end, nothing can ask about the account, and that is open. See [who is trusted](../trust.md). The rest of this file describes 0.8.0.
+
 **Found by** the model that tried the flaws which the journal and the manual admit.
 
 **How it showed.** A disabled account's session still shelved an area, and `token revoke` in the folder of `init` said that the person had no token. With the provider down, an expired session downloaded raw samples.

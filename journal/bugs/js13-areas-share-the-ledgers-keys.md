@@ -1,5 +1,7 @@
 # JS13: an area shares its machine's keys to the ledger
 
+**Now.** It is fixed for clusters of `init`. Areas beside a service have a bundle and a user of their own. `up` still has one user. The tests are in `tests/cluster/test_users.py`. See [who is trusted](../trust.md). The rest of this file describes 0.8.0.
+
 **Found by** the model that tried the flaws which the journal and the manual admit.
 
 **How it showed.** `init` put an area's key and a key that the ledger accepts into one bundle, with no warning. `up` always has that layout. The ledger was not rewritten in the trial.

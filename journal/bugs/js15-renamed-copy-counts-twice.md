@@ -1,5 +1,7 @@
 # JS15: a renamed copy counts twice
 
+**Now.** The map's `same_as` makes windows count a copy and its lines once. A copy that is not declared is as below, and the count of sensors and replayed tables ignore `same_as`. The tests are in `tests/phasor/test_same_as.py` and `tests/known/test_witnesses.py`. See [who is trusted](../trust.md). The rest of this file describes 0.8.0.
+
 **Found by** a model that read the journal and the manual for flaws, and then tried them.
 
 **How it showed.** A second concentrator that renames, renumbers or resamples its PMUs makes each count twice, even under `also`.

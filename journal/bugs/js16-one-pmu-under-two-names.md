@@ -1,5 +1,7 @@
 # JS16: one PMU under two names of its host counts as two witnesses
 
+**Now.** An IDCODE or name that two areas list is refused at any address, unless a stream is marked `distinct`. The stations of a stream that is read whole are not known to `init`, and that case is open. The tests are in `test_witnesses.py`, in `tests/cluster/` and `tests/known/`. See [who is trusted](../trust.md). The rest of this file describes 0.8.0.
+
 **Found by** the model that read the journal and the manual for flaws that the known issues left out.
 
 **How it showed.** Two areas listed one false PMU under two names of its host. With f of 1, it raised a confirmed emergency.

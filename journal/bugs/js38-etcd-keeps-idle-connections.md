@@ -1,5 +1,7 @@
 # JS38: etcd keeps connections that show no certificate
 
+**Now.** `init` writes firewall rules that keep other hosts from the ledger's ports. Until root loads them, and for the hosts that they admit, it is as below. See [who is trusted](../trust.md). The rest of this file describes 0.8.0.
+
 **Found by** the model that read the journal for admitted flaws, and reproduced by the model that tested the operator's tools.
 
 **How it showed.** Ten connections that never began TLS were all open on etcd's client port after 70 s. No harm was measured. The journal also admits that a power cut just after a copy or a defragmentation can spoil a member's disk, which was not tried.

@@ -1,5 +1,7 @@
 # ZT1: after the folder of `init` is restored, the wait passes a refused bundle
 
+**Now.** It is fixed. Nodes report a checksum with their version. The test is in `tests/cluster/test_users.py`. See [who is trusted](../trust.md). The rest of this file describes 0.8.0.
+
 **Found by** the model that tested the operator's tools before release 0.8.0, from a lead.
 
 **How it shows.** Version 3 revoked one token. The folder of `init` was restored from version 2, and a second token was revoked, which gave version 3 again. The gateways' machines refused that bundle, as it would bring the first token back.

@@ -60,6 +60,9 @@ class Stream(Settings, kw_only=True, omit_defaults=True):
     # With a second concentrator, the loss of one costs no sample. Both are stored, which doubles
     # the disk. Only you know whether there is one. List it if so: journal/two-concentrators.md.
     also: list[Address] = []
+    # Says that its PMUs are not those of another area that have the same IDCODE or name. It is off
+    # since one PMU would then be two witnesses. Set it once you have checked: journal/trust.md.
+    distinct: bool = False
     copy_of: str = ""  # `init` makes a stream of each of those, and names the first one here
 
     @property
@@ -85,6 +88,7 @@ class Node(Settings, kw_only=True):
     peer_port: int = 0  # ledger: etcd peers
     keeper_port: int = 0  # ledger: the other keepers
     site: str = ""  # where its machine stands, if the description says
+    own_bundle: str = ""  # area, splitter: if it is kept apart from its machine's services
     label: str = ""  # the operator's name for it
     streams: list[Stream] = []
     lines: list[Line] = []
@@ -95,6 +99,11 @@ class Node(Settings, kw_only=True):
     @property
     def is_area_or_standby(self) -> bool:
         return self.role in ("area", "standby")
+
+    @property
+    def bundle(self) -> str:
+        """The name of the bundle that has its keys."""
+        return self.own_bundle or self.machine
 
     @property
     def acts_as(self) -> Role:
@@ -229,6 +238,7 @@ class ClusterConfig(Settings, kw_only=True):
     version: int = 0  # `init` raises it with each change. It is 0 in the folders of 0.6.0
     nodes: list[Node]
     hostile_budget: int
+    trusted_sources: list[str] = []  # hosts that feed more areas than that, and so must not lie
     first_centre: str = ""  # of two with no witness: the one that can be promoted unaided
     first_centre_since: int = 0  # the version that last changed it
     revoked: list[str] = []  # serial numbers, in hex, of certificates that are refused
@@ -242,7 +252,7 @@ class ClusterConfig(Settings, kw_only=True):
     # By area: each stream as it was before a change, with the stations that have since left it.
     former_streams: dict[int, list[Stream]] = {}
     streams_noted_from: int = 0  # the Unix time since which that is complete. 0 up to 0.7.0
-    checksums: dict[str, str] = {}  # of the keys in each machine's bundle
+    checksums: dict[str, str] = {}  # of the keys in each bundle
     tokens_checksum: str = ""  # of the tokens in the gateways' bundles, if there are any
     revoked_tokens: list[str] = []  # their hashes
     checksum: str = ""  # of all the rest. Bundles of 0.7.0 and the folders of `up` have none
@@ -258,6 +268,10 @@ class ClusterConfig(Settings, kw_only=True):
 
     def area_ids(self) -> list[int]:
         return sorted(node.number for node in self.with_role("area"))
+
+    def short_checksum(self) -> int:
+        """Tells apart two sets of settings that have the same version. It is 0 if unknown."""
+        return int(self.checksum[:7] or "0", 16)
 
     def roster_checksum(self) -> int:
         return crc32(msgspec.json.encode(self.area_ids()))

@@ -45,8 +45,9 @@ def keys_in(bundle):
 def test_a_bundle_holds_only_its_own_keys(init, root):
     init()
     assert keys_in(bundle_of(root, "coast")) == {"certificates/cluster/area-3.key"}
+    assert keys_in(bundle_of(root, "east+areas")) == {"certificates/cluster/area-2.key"}
     assert keys_in(bundle_of(root, "east")) == {
-        *(f"certificates/cluster/{n}.key" for n in ("area-2", "coordinator-2", "ledger-2")),
+        *(f"certificates/cluster/{n}.key" for n in ("coordinator-2", "ledger-2")),
         *(f"certificates/ledger/{n}.key" for n in ("coordinator-2", "ledger-2")),
         "certificates/cluster/store-2.key",
     }
@@ -72,7 +73,7 @@ def test_the_ledger_grows_to_five_but_does_not_shrink(init, capsys):
     five = EXAMPLE
     for host in (COAST, HILLS):
         five = five.replace(host, f'{host}, roles = ["ledger"]')
-    assert len(init(five).with_role("ledger")) == 5
+    assert len(init(five, "--separate-areas").with_role("ledger")) == 5
     assert "one member to spare" in capsys.readouterr().out
     with pytest.raises(UserError, match="cannot shrink"):
         init()
@@ -81,7 +82,7 @@ def test_the_ledger_grows_to_five_but_does_not_shrink(init, capsys):
 def test_status_in_a_bundle_speaks_of_its_own_machine(init, root, capsys):
     init()
     dispatch(["status", f"--dir={bundle_of(root, 'east')}"])
-    assert "0 of the 4 nodes of east are running" in capsys.readouterr().out
+    assert "0 of the 3 nodes of east are running" in capsys.readouterr().out
 
 
 @pytest.mark.parametrize(
@@ -234,15 +235,15 @@ def test_a_machine_that_is_no_gateway_any_more_loses_a_gateways_secrets(init, ro
         (root / name).write_text("a secret")
     settings = '\n[gateway]\ntls_certificate = "own.pem"\ntls_key = "own.key"\n'
     settings += 'webhook_token_file = "hook-token"\n'
-    init(EXAMPLE.replace(COAST, f'{COAST}, roles = ["gateway"]') + settings)
+    init(EXAMPLE.replace(COAST, f'{COAST}, roles = ["gateway", "store"]') + settings)
     installed = shutil.copytree(bundle := bundle_of(root, "coast"), tmp_path / "installed")
     assert secrets <= {path.name for path in installed.iterdir()}
-    init(EXAMPLE + settings)
+    init(EXAMPLE.replace(COAST, f'{COAST}, roles = ["store"]') + settings)
     shutil.copytree(bundle, installed, dirs_exist_ok=True)
     with pytest.raises(UserError, match=r"198\.51\.100\.1"):  # it is not this machine's address
         dispatch(["node", f"--dir={installed}"])
     assert secrets.isdisjoint(path.name for each in (bundle, installed) for path in each.iterdir())
-    own = "certificates/cluster/area-3.key"
+    own = "certificates/cluster/store-3.key"
     assert keys_in(installed) == {own, f"in-force/machine/{own}", "in-force/machine.bundle"}
 
 
@@ -355,5 +356,6 @@ def test_op34_machines_that_get_new_keys_together_are_to_restart_together(init, 
 
 
 def test_ad30_a_concentrator_that_feeds_more_than_f_areas_is_named(init, capsys):
-    init(re.sub(r'host = "203[\d.]+"', 'host = "203.0.113.9"', EXAMPLE))
-    assert "203.0.113.9 feeds 6 areas" in capsys.readouterr().out
+    text = re.sub(r'host = "203[\d.]+"', 'host = "203.0.113.9"', EXAMPLE)
+    init(f'trusted_sources = ["203.0.113.9"]\n{text}')
+    assert "does not cover 203.0.113.9" in capsys.readouterr().out

@@ -21,10 +21,10 @@ from swingwatch.cluster.presence import holder
 pytestmark = pytest.mark.slow
 
 MANUAL = (Path(__file__).parents[2] / "docs" / "deployment.md").read_text()
-# Each machine's /var/lib/swingwatch is a folder with the machine's name.
+# Each bundle's folder in /var/lib is a folder with the bundle's name.
 STAND_INS = f"""
 swingwatch() {{ {shlex.join(SWINGWATCH)} "$@" || exit; }}
-rsync() {{ cp -a "$3." "${{4%%:*}}"; }}
+rsync() {{ cp -a "$3." "$(basename "$3")"; }}
 """
 
 
@@ -74,7 +74,9 @@ class Utility(Site):
         return {name for name, _ in before ^ self.pids()}
 
     def pids(self):
-        locks = (path for machine in "abc" for path in (self.folder / machine).glob("run/*.lock"))
+        locks = (
+            p for name in self.bundles(*"abc") for p in (self.folder / name).glob("run/*.lock")
+        )
         return {(path.stem, holder(path.parents[1], path.stem)) for path in locks}
 
     def get(self, path):
@@ -150,6 +152,7 @@ def test_only_the_coordinators_restart_when_areas_come_and_go(utility):
     utility.launch()
     with utility.losing_nothing(range(5)) as records:
         utility.stations[6], utility.settings = [13, 14], "hostile_budget = 1"
+        utility.settings += f'\ntrusted_sources = ["{utility.host("one")}"]'
         del utility.stations[5]
         coordinators = {f"coordinator-{number}" for number in range(3)}
         assert utility.change() == {"area-5", "area-6", *coordinators}
@@ -159,6 +162,7 @@ def test_only_the_coordinators_restart_when_areas_come_and_go(utility):
         for excluded in [[each["area"] for each in r["excluded"]]]
     }
     assert rosters == {(0, *range(6)), (1, *range(5), 6)}
+    assert records[-1]["trusted_sources"] == [utility.host("one")]
     assert 6 in records[-1]["contributing"] and utility.get("areas/6/acknowledged")["ranges"]
     utility.must("audit", "--dir", utility.root / "bundles" / "operator")
 

@@ -99,7 +99,7 @@ def test_a_bundle_comes_into_force_only_with_its_last_byte(root, north, backward
             target.write_bytes(part)
             running.renew()
     assert load_config(running.folder).version == 2
-    key = "certificates/cluster/area-0.key"
+    key = "certificates/cluster/store-0.key"
     assert (running.folder / key).read_bytes() == (new / key).read_bytes()
 
 

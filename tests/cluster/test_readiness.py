@@ -52,7 +52,7 @@ def test_bk2_the_wait_fails_while_a_mistake_blinds_a_machines_areas(utility):  #
 
 def test_bk3_an_area_stops_on_the_large_machine_that_it_has_left(site):
     def runs():
-        return holder(site.folder / "a", "area-100")
+        return holder(site.folder / "a+areas", "area-100")
 
     site.placed = dict.fromkeys(range(100, 100 + FEWEST_FOR_A_FORK_SERVER), "a")
     site.init()

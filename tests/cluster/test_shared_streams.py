@@ -98,14 +98,14 @@ async def test_two_areas_listen_on_one_udp_port(tmp_path, second):
 
 
 def test_areas_with_ports_of_their_own_need_no_splitter():
-    streams = [{"transport": "udp-listen", "port": port} for port in (4713, 4714)]
+    streams = [{"transport": "udp-listen", "port": port, "idcode": port} for port in (4713, 4714)]
     others = [{"transport": kind, "idcode": n} for n, kind in enumerate(["udp", "udp", "tcp"])]
     assert not laid_out(*streams, *others).with_role("splitter")
 
 
 async def test_a_splitter_keeps_the_frames_that_get_no_configuration(tmp_path):
     port, listen = pmu.free_port(), {"transport": "udp-listen"}
-    config = laid_out(listen | {"idcode": 1}, listen | {"idcode": 2, "stations": [1]}, port=port)
+    config = laid_out(listen | {"idcode": 1}, listen | {"idcode": 2, "stations": [2]}, port=port)
     whole, shared = (pmu.frames(pmu.configuration(idcode=n), 0, 1) for n in (1, 2))
     kept, runs = tmp_path / "data/splitter-0/unread.c37", []
     async with behind_a_splitter(tmp_path, config) as areas:
@@ -203,6 +203,7 @@ def test_js16_two_areas_cannot_list_one_device_under_two_names():
 
 def test_each_machine_has_a_loopback_and_ports_of_its_own():
     stream = {"host": "127.0.0.1", "port": 4712, "idcode": 7, "transport": "tcp+udp"}
+    stream["distinct"] = True
     description = {
         "machines": {name: {"host": name} for name in "ab"},
         "areas": [{"id": n, "machine": name, "streams": [stream]} for n, name in enumerate("ab")],
@@ -212,7 +213,7 @@ def test_each_machine_has_a_loopback_and_ports_of_its_own():
 
 def test_two_devices_behind_one_address_can_send_one_idcode_to_different_ports():
     def sending_to(*ports):
-        stream = {"host": "router", "idcode": 7, "transport": "udp-listen"}
+        stream = {"host": "router", "idcode": 7, "transport": "udp-listen", "distinct": True}
         areas = [
             {"id": n, "machine": "ab"[n], "streams": [stream | {"port": port}]}
             for n, port in enumerate(ports)

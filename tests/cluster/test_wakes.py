@@ -52,10 +52,12 @@ async def grid(request, site):
     grid, is_udp = Grid(site, request.param), request.param == "udp"
     async with AsyncExitStack() as stack:
         served = (each.on_udp() if is_udp else each.on_tcp() for each in grid.devices)
-        ports, text = [await stack.enter_async_context(each) for each in served], ""
+        ports = [await stack.enter_async_context(each) for each in served]
+        text = 'trusted_sources = ["127.0.0.1"]\n'
         for area in range(AREAS):
             own = f"stations = [{2 * area + 1}, {2 * area + 2}]"
             own = own if grid.route == "split" else f'transport = "{grid.route}"'
+            own += ", distinct = true"
             where = f'host = "127.0.0.1", port = {ports[area % len(ports)]}, idcode = 7'
             text += f"[[areas]]\nid = {area}\nstreams = [{{ {where}, {own} }}]\n"
         (streams := site.folder / "streams.toml").write_text(text)

@@ -209,3 +209,34 @@ async def test_xg3_a_slow_answer_to_a_refresh_is_not_lost(rig, monkeypatch):
     await sign_in.check_accounts(rig.gateways[0])
     (session,) = tokens.load_holders(rig.gateways[0].context.data_dir)
     assert session.refresh_token == "the next"
+
+
+async def test_xg4_an_end_is_noted_even_after_a_restart(rig):
+    await signing_in(rig, groups=["desk"])
+    context, etcd = rig.gateways[0].context, rig.gateways[0].feed.ledger.etcd
+    old = (path := context.data_dir / tokens.TOKENS_FILE).read_bytes()
+    await rig.stop(0)
+    tokens.end_sessions(context.data_dir, lambda _: True)
+    await EndedSessions(context, etcd, lambda: rig.now_s).compare()
+    assert not tokens.unnoted_ends(context.data_dir)
+    path.write_bytes(old)
+    await EndedSessions(context, etcd, lambda: rig.now_s).compare()
+    assert not tokens.load_holders(context.data_dir)
+
+
+async def test_js12_a_session_with_no_refresh_token_ends_with_its_account(rig):
+    del rig.provider.said["refresh_token"]
+    token = (await signing_in(rig, groups=["desk"]))["token"]
+    await sign_in.check_accounts(rig.gateways[0])
+    assert await role_of(rig, token) == "operator"
+    rig.provider.is_disabled = True
+    await sign_in.check_accounts(rig.gateways[0])
+    assert await role_of(rig, token) is None
+
+
+async def test_an_access_token_that_has_run_out_ends_no_session(rig):
+    rig.provider.said |= {"refresh_token": "", "expires_in": 30}
+    token = (await signing_in(rig, groups=["desk"]))["token"]
+    rig.provider.is_disabled = True  # it refuses an old token in the same way
+    await sign_in.check_accounts(rig.gateways[0])
+    assert await role_of(rig, token) == "operator"

@@ -23,7 +23,9 @@ from swingwatch.control_room import OpenId
 from swingwatch.files import write_durably
 from swingwatch.gateway import security_log
 from swingwatch.gateway.api import sign_in
-from swingwatch.gateway.tokens import add_token, start_session
+from swingwatch.gateway.api.access import Access
+from swingwatch.gateway.api.routes import GATEWAY, Problem
+from swingwatch.gateway.tokens import Holder, add_token, start_session
 
 KEY, OTHER_KEY = (ECKey.generate_key() for _ in range(2))
 NAME = '=<b>"Desk"</b>'
@@ -213,3 +215,16 @@ async def test_a_wrong_clock_neither_signs_anyone_out_nor_keeps_them_out(rig, mo
     await asyncio.sleep(0.5)
     assert await role_of(rig, token) == "operator"
     assert await role_of(rig, await signed_in(rig, exp=int(rig.now_s) + 300)) == "operator"
+
+
+@pytest.mark.parametrize("path", ["/v1/samples", "/v1/areas/0/samples", "/v1/events/1/package"])
+def test_js12_an_expired_session_downloads_no_samples(path):
+    def reading(expires_at):
+        holder = Holder("wall", "viewer", "", expires_at)
+        access = SimpleNamespace(tls=True, needs_token=lambda _: True, _holder=lambda _: holder)
+        gateway = SimpleNamespace(clock=SimpleNamespace(now_s=lambda: 100))
+        Access._check_read(access, SimpleNamespace(path=path, app={GATEWAY: gateway}))
+
+    reading(101)
+    with pytest.raises(Problem, match="sign in again"):
+        reading(99)

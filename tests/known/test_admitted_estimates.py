@@ -2,27 +2,14 @@
 
 from dataclasses import replace
 
-import msgspec
 import numpy as np
 import pytest
 from support.known import xfail_mostly
 from support.scenes import QUIET, records_of
 
-import swingwatch
 from bench.detection.signals import ambient_mhz, rung_by_noise_mhz, watch
-from swingwatch.cluster.description import OneServer
-from swingwatch.cluster.local import lay_out_server
-from swingwatch.errors import UserError
 from swingwatch.estimator.area.monitor import MEAN_TAPER, Monitor
 from swingwatch.estimator.model import OSCILLATING
-from swingwatch.simulator.scenario import (
-    DampingChange,
-    Forgery,
-    GridSettings,
-    Scenario,
-    ShortCircuit,
-)
-from swingwatch.simulator.world import World
 
 
 @pytest.mark.slow
@@ -71,31 +58,3 @@ def test_es63_clocks_whose_error_changes_are_not_confirmed(error_hz):
         for each in means_hz
     )
     assert not any(each.confirmed for record in records_of(windows) for each in record.notices)
-
-
-@pytest.mark.slow
-@xfail_mostly(reason="AD30: one concentrator can forge more than f areas")
-def test_ad30_a_concentrator_that_feeds_most_areas_is_refused_or_cannot_move_an_estimate(tmp_path):
-    areas, fed = range(12), list(range(10))
-    streams = [
-        {"host": "127.0.0.1", "port": 4712 + (a not in fed) * a, "idcode": 1, "stations": [f"S{a}"]}
-        for a in areas
-    ]
-    listed = [{"id": area, "streams": [stream]} for area, stream in enumerate(streams)]
-    try:
-        config = lay_out_server(msgspec.convert({"areas": listed}, OneServer), None, None)
-    except UserError:
-        return
-    scenario = Scenario(
-        grid=GridSettings(least_damping_pct=5, sensors_per_area=4),
-        events=[DampingChange(at_s=0, damping_pct=2), ShortCircuit(at_s=24, size_mhz=60)],
-        forgeries=[Forgery(kind="calm", areas=fed, strength=8)],
-    )
-    world = World(scenario, len(areas), 0)
-    poor = min(world.true_modes(30), key=lambda mode: mode.damping_pct)
-    rows = [world.samples(area, 0, 50) for area in areas]
-    of_sensor = np.concatenate([[area] * len(own) for area, own in enumerate(rows)])
-    np.savez(tmp_path / "a.npz", freq_hz=np.concatenate(rows), area_of_sensor=of_sensor, rate=30)
-    records = swingwatch.analyze(tmp_path / "a.npz", max_hostile=config.hostile_budget).records
-    modes = [m for r in records for m in r.modes if abs(m.frequency_hz - poor.frequency_hz) < 0.03]
-    assert [mode.damping_pct for mode in modes if mode.damping_pct > 5] == []

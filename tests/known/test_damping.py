@@ -2,7 +2,6 @@
 
 from dataclasses import replace
 
-import msgspec
 import numpy as np
 import pytest
 from support import modal_grid
@@ -12,9 +11,6 @@ from support.stories import analyzed, near, recorded, two_disturbances
 
 import swingwatch
 from bench.commands import falls
-from swingwatch.cluster.description import OneServer
-from swingwatch.cluster.local import lay_out_server
-from swingwatch.errors import UserError
 from swingwatch.simulator.scenario import GridSettings, Scenario
 from swingwatch.simulator.world import World
 
@@ -93,17 +89,3 @@ def test_ly9_liars_who_plead_a_failed_check_are_excluded_all_the_same():
     lie = replace(lie, problem=honest_fits(1)[0].problem)  # only its votes are false
     windows = [honest_fits(20, seed=seed) | {18: lie, 19: lie} for seed in range(12)]
     assert {each.area for each in verdicts_of(windows, 2)[-1].excluded} == {18, 19}
-
-
-@xfail_always(reason="JS16: one PMU at two addresses counts as two witnesses")
-def test_js16_two_areas_cannot_list_one_device_at_two_addresses():
-    areas = [
-        {"id": area, "streams": [{"host": host, "port": 4712, "idcode": 7}]}
-        for area, host in enumerate(["127.0.0.1", "127.0.0.2"])
-    ]
-    refusal = None
-    try:
-        lay_out_server(msgspec.convert({"areas": areas}, OneServer), None, None)
-    except UserError as error:
-        refusal = error
-    assert refusal

@@ -50,12 +50,6 @@ def read(columns, **options):
     return Study([columns], Options(**options)).recording
 
 
-@xfail_always(reason="JS15: settings may know a line by either name")
-def test_js15_the_line_of_a_renamed_copy_counts_once():
-    data = b"".join(frames(stream()))
-    assert len(watched_mw((stream(), data), (stream(name="B_ASH"), data))) == 1
-
-
 @xfail_always(reason="JS25: frames between two equal configurations are ruled sure")
 def test_js25_frames_of_a_hidden_layout_stay_in_doubt():
     own = stream()

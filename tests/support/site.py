@@ -111,9 +111,13 @@ class Site:
 
     def install(self, *machines):
         """As the manual's `rsync -a`, which deletes nothing. By default, every bundle."""
-        for machine in machines or [*self.machines, "operator"]:
-            source = self.root / "bundles" / machine
-            shutil.copytree(source, self.folder / machine, dirs_exist_ok=True)
+        for name in self.bundles(*machines or [*self.machines, "operator"]):
+            shutil.copytree(self.root / "bundles" / name, self.folder / name, dirs_exist_ok=True)
+
+    def bundles(self, *machines):
+        """Each machine's own, and that of its areas if they run apart."""
+        apart = (f"{machine}+areas" for machine in machines)
+        return [*machines, *(name for name in apart if (self.root / "bundles" / name).exists())]
 
     def spawn(self, name, *arguments, **options):
         with (self.folder / f"{name}.out").open("ab") as output:
@@ -121,8 +125,8 @@ class Site:
             self.running[name] = subprocess.Popen([*SWINGWATCH, *map(str, arguments)], **options)
 
     def start(self, *machines):
-        for machine in machines:
-            self.spawn(machine, "node", "--dir", self.folder / machine)
+        for name in self.bundles(*machines):
+            self.spawn(name, "node", "--dir", self.folder / name)
 
     def up(self, *arguments, **options):
         """One server in place of the machines, in `root`."""
@@ -139,7 +143,9 @@ class Site:
         return (self.folder / f"{name}.out").read_text(errors="replace")
 
     def stop(self, *names, how=signal.SIGTERM):
-        processes = [self.running.pop(name) for name in names if name in self.running]
+        processes = [
+            self.running.pop(name) for name in self.bundles(*names) if name in self.running
+        ]
         nodes = []
         for process in (each for each in processes if each.poll() is None):
             nodes += psutil.Process(process.pid).children(recursive=True)

@@ -225,6 +225,7 @@ class StoreStatus(_StatusAsReleased, kw_only=True):
     settings_version: int = 0
     differing_areas: list[int] = []  # their two halves have lately stored different frames
     cannot_write: bool = False  # as in `Polled`
+    settings_checksum: int = 0
 
 
 Request = (

@@ -11,6 +11,8 @@ from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.changes import note_settings
 from swingwatch.cluster.cores import cores_needed
 from swingwatch.cluster.description import Description, Simulated, configure
+from swingwatch.cluster.firewall import FOLDER as FIREWALLS
+from swingwatch.cluster.firewall import write_firewalls
 from swingwatch.cluster.layout import BUNDLES
 from swingwatch.cluster.maps import attach_maps
 from swingwatch.cluster.placement import (
@@ -23,6 +25,7 @@ from swingwatch.cluster.placement import (
     voice_warning,
 )
 from swingwatch.cluster.preflight import claim_folder
+from swingwatch.cluster.users import separate_areas, sharing_warning
 from swingwatch.config import CONFIG_FILE, ClusterConfig, load_config, load_toml
 from swingwatch.drill.scripted_faults import load_playable
 from swingwatch.errors import UserError
@@ -39,6 +42,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     # Renew before two years are over, and rekey after a leak: journal/switches.md.
     add("--renew", action="store_true", help="issue every certificate again")
     add("--rekey", action="append", default=[], metavar="NODE", help="revoke and replace its key")
+    # Areas that already run beside a service then cannot read its keys. It is off since they stop
+    # until their own bundle is run. Use it once, when `init` asks for it: journal/trust.md.
+    add("--separate-areas", action="store_true", help="move running areas to a bundle of their own")
 
 
 def run(options: argparse.Namespace) -> None:
@@ -49,6 +55,7 @@ def run(options: argparse.Namespace) -> None:
     check_placement(config)
     if before:
         check_change(before, config)
+    separate_areas(config, before, options.separate_areas)
     for name in set(options.rekey) - {OPERATOR}:
         config.named(name)
     gateway_files(root, config)
@@ -59,6 +66,8 @@ def run(options: argparse.Namespace) -> None:
     revoked = deploy(root, config, before, renew=options.renew, rekey=options.rekey)
     note_settings(root, before, config)
     _report(root, config, revoked)
+    if changed := write_firewalls(root, config, description.operator_hosts):
+        print(f"First load the rules in {root / FIREWALLS} on {', '.join(changed)}, with `nft -f`.")
     rekeyed = sorted({node.machine for node in config.nodes if node.name in options.rekey})
     if len(rekeyed) > 1:
         print(
@@ -100,7 +109,7 @@ def _disk_needed(config: ClusterConfig) -> str:
 
 def _report(root: Path, config: ClusterConfig, revoked: list[str]) -> None:
     print(f"{len(config.area_ids())} areas, of which {config.hostile_budget} may be hostile.")
-    for warn in (shared_source_warning, voice_warning, unpaired_warning):
+    for warn in (shared_source_warning, sharing_warning, voice_warning, unpaired_warning):
         if warning := warn(config):
             print(f"Warning: {warning}.")
     machines = dict.fromkeys(node.machine for node in config.nodes)
@@ -122,4 +131,6 @@ def _report(root: Path, config: ClusterConfig, revoked: list[str]) -> None:
         print("Give each client the new authority.pem, which lists the revoked certificates.")
     print(f"The first certificate expires on {first_expiry(root):%Y-%m-%d}.")
     print(f"Copy each folder in {root / BUNDLES} to its machine. This is version {config.version}.")
+    if apart := sorted({node.own_bundle for node in config.nodes} - {""}):
+        print(f"Run {', '.join(apart)} as another user, with swingwatch-areas.service.")
     print("Where `swingwatch node` is running, it takes the new bundle. Elsewhere, start it.")

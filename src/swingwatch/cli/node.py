@@ -9,6 +9,7 @@ from swingwatch.cluster.in_force import InForce
 from swingwatch.cluster.layout import MACHINE_FILE
 from swingwatch.cluster.preflight import check_machine, claim_folder
 from swingwatch.cluster.supervisor import Runner, Supervisor
+from swingwatch.cluster.users import sharing_machines, sharing_warning
 from swingwatch.config import ClusterConfig, Node, load_config
 from swingwatch.errors import UserError
 from swingwatch.net.certificates import first_expiry, renewal_notice
@@ -33,17 +34,20 @@ def run(options: argparse.Namespace) -> int:
 
     def chosen(config: ClusterConfig) -> list[Node]:
         """A machine may be named like a node that runs elsewhere."""
-        here = [node for node in config.nodes if machine in (None, node.machine)]
-        return [n for n in here if n.name == name] or [n for n in here if n.machine == name]
+        here = [node for node in config.nodes if machine in (None, node.bundle)]
+        named = [node for node in here if node.name == name]
+        return named or [node for node in here if name in (node.machine, node.bundle)]
 
     if not (nodes := chosen(config)):
         if name == machine:
             raise UserError(f"the machine {name} has no nodes any more: disable its service")
         for node in (node for node in config.nodes if name in (node.name, node.machine)):
-            raise UserError(f"{root} has no key for {node.name}: use the bundle of {node.machine}")
+            raise UserError(f"{root} has no key for {node.name}: use the bundle of {node.bundle}")
         raise UserError(f"the cluster has no node or machine named {name!r}")
     if notice := renewal_notice(first_expiry(folder := in_force.folder if in_force else root)):
         log.warning("a certificate %s", notice)
+    if machine in sharing_machines(config):
+        log.warning("%s", sharing_warning(config))
     claim_folder(root, f"supervisor-of-{name}")
     with check_machine(root, config, nodes):
         supervisor = Supervisor(root, config, chosen, _simulated_liars(root, config), folder)

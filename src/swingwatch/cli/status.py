@@ -23,7 +23,7 @@ from swingwatch.cluster.readiness import (
     wait_until_healthy,
     wait_until_restartable,
 )
-from swingwatch.cluster.survey import NodeStatus, area_statuses, survey, troubles
+from swingwatch.cluster.survey import OTHER_SETTINGS, NodeStatus, area_statuses, survey, troubles
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.ledger.losses import warn_of_losses
@@ -156,7 +156,8 @@ def _own_nodes(context: NodeContext, nodes: list[NodeStatus]) -> str:
     """A machine's bundle has no key with which to ask the other machines."""
     in_force, refusal = InForce(context.root), ""
     machine = kept.machine if (kept := in_force.kept()) else own_machine(context.root)
-    own = [node for node in nodes if node.machine == machine]
+    names = {node.name for node in context.config.nodes if node.bundle == machine}
+    own = [node for node in nodes if node.name in names]
     for node in own:
         node.settings_version = kept.config.version if kept and node.pid else None
     try:
@@ -174,7 +175,7 @@ def _table(nodes: list[NodeStatus]) -> str:
     """A machine's areas share a row for each version of the settings."""
 
     def version(node: NodeStatus) -> str:
-        return "-" if node.settings_version is None else str(node.settings_version)
+        return {None: "-", OTHER_SETTINGS: "other"}.get(own := node.settings_version, str(own))
 
     rows: list[tuple[str, ...]] = [("NODE", "MACHINE", "PID", "VERSION", "LEADS", "URL")]
     rows += [

@@ -242,7 +242,7 @@ def _nodes_here(root: Path) -> list[NodeContext]:
     if (root / BUNDLES).exists():
         raise UserError(f"{root} was written by `init`: restore each machine in its own bundle")
     machine = own_machine(root) if (root / MACHINE_FILE).exists() else None
-    return [NodeContext(root, config, n.name) for n in config.nodes if machine in (None, n.machine)]
+    return [NodeContext(root, config, n.name) for n in config.nodes if machine in (None, n.bundle)]
 
 
 async def _restore_nodes(root: Path, records: LedgerCopy, saved: SavedArchive) -> list[str]:

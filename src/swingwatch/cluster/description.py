@@ -18,6 +18,7 @@ from swingwatch.cluster.layout import (
     Ports,
     simulated_areas,
 )
+from swingwatch.cluster.witnesses import check_repeated_pmus, sources_over_budget
 from swingwatch.config import (
     ArchiveSettings,
     ClusterConfig,
@@ -100,6 +101,9 @@ class _Common(Settings, kw_only=True):
     # areas from misleading, but needs over three times as many areas, and costs answers. Its gain
     # on so few areas was not measured. Set 1 from 4 areas up: journal/witness-rule.md.
     hostile_budget: Annotated[int, Meta(ge=0)] | None = None
+    # Hosts that may feed more areas than that, and so could forge the estimates. It is empty so
+    # that nobody takes that risk unawares. List a site's only concentrator: journal/trust.md.
+    trusted_sources: list[str] = msgspec.field(default_factory=list)
     estimator: EstimatorSettings = msgspec.field(default_factory=EstimatorSettings)
     ledger: LedgerSettings = msgspec.field(default_factory=LedgerSettings)
     archive: ArchiveSettings = msgspec.field(default_factory=ArchiveSettings)
@@ -120,6 +124,7 @@ class Description(_Common, kw_only=True):
     api_port: Port = API_PORT
     first_port: Port = FIRST_PORT
     first_centre: Name | None = None
+    operator_hosts: list[Host] = msgspec.field(default_factory=list)  # the firewalls admit these
     machines: dict[Name, Machine]
     areas: list[PlacedArea] = msgspec.field(default_factory=list)
     # Simulated sensors, for a trial without PMUs. It has no gain to measure, and is off since its
@@ -156,9 +161,14 @@ def configure(description: Description, before: ClusterConfig | None) -> Cluster
     if description.api == "network" and gateway.tls_certificate is None:
         gateway = replace(gateway, tls_certificate=API_CERTIFICATE, tls_key=API_KEY)
     voters = sum(node.role == "area" for node in areas)
+    budget = default_hostile_budget(voters) if budget is None else budget
+    listed = {area.id for area in description.areas}
+    real = [node for node in areas if node.number in listed]
+    check_repeated_pmus(real)
     return ClusterConfig(
         nodes=nodes + splitters + areas,
-        hostile_budget=default_hostile_budget(voters) if budget is None else budget,
+        hostile_budget=budget,
+        trusted_sources=sources_over_budget(real, budget, description.trusted_sources),
         first_centre=description.first_centre or "",
         revoked=list(before.revoked) if before else [],
         former_streams=_former_streams(before, areas) if before else {},
@@ -260,7 +270,7 @@ def _check_finite(value: object, name: str) -> None:
 def _check_stations(areas: list[PlacedArea]) -> None:
     """A station in two areas would count as two witnesses."""
     uses = [(area.id, stream) for area in areas for stream in area.streams]
-    shared = {stream.name: replace(stream, stations=[]) for _, stream in uses if stream.stations}
+    shared = {stream.name: _connection(stream) for _, stream in uses if stream.stations}
     uses = [(area, stream) for area, stream in uses if stream.name in shared]
     if twice := _repeated(f"area {area} lists {stream.name}" for area, stream in uses):
         raise UserError(f"{twice} twice: put its stations in one list")
@@ -268,11 +278,15 @@ def _check_stations(areas: list[PlacedArea]) -> None:
     for area, stream in uses:
         if not stream.stations:
             raise UserError(f"area {area} must list its `stations` of {stream.name}, as others do")
-        if replace(stream, stations=[]) != shared[stream.name]:
+        if _connection(stream) != shared[stream.name]:
             raise UserError(f"the areas that share {stream.name} must give it the same transport")
         for station in map(str, stream.stations):
             if (other := owners.setdefault((stream.name, folded(station)), area)) != area:
                 raise UserError(f"the station {station!r} is in areas {other} and {area}")
+
+
+def _connection(stream: Stream) -> Stream:
+    return replace(stream, stations=[], distinct=False)
 
 
 def _check_streams(areas: list[PlacedArea]) -> None:

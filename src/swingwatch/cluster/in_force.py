@@ -248,7 +248,7 @@ def _check_dates(bundle: Bundle) -> None:
 
 
 def _check_succession(before: Bundle, after: Bundle) -> None:
-    stays = any(node.machine == before.machine for node in after.config.nodes)
+    stays = any(node.bundle == before.machine for node in after.config.nodes)
     authorities = {
         _certificate(each, AUTHORITY) for each in (before, after) if AUTHORITY in each.files
     }

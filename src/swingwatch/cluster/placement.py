@@ -51,15 +51,8 @@ def check_hostile_budget(config: ClusterConfig) -> None:
 
 
 def shared_source_warning(config: ClusterConfig) -> str | None:
-    """PMUs sign nothing, so whatever sends their frames can forge them."""
-    simulated = {node.host for node in config.with_role("sensors")}
-    hosts = ({stream.host for stream in area.streams} for area in config.with_role("area"))
-    for host, fed in Counter(host for own in hosts for host in own - simulated).most_common(1):
-        if fed > config.hostile_budget > 0:
-            return (
-                f"{host} feeds {fed} areas, and only {config.hostile_budget} may lie: "
-                "if it sends false samples, the estimates can be false"
-            )
+    if hosts := ", ".join(config.trusted_sources):
+        return f"the defence against liars does not cover {hosts}, which you have marked as trusted"
     return None
 
 

@@ -121,7 +121,7 @@ def _outdated(config: ClusterConfig, versions: dict[str, int], not_yet: Collecti
 
 def _untold(config: ClusterConfig, versions: dict[str, int], not_yet: Collection[str]) -> str:
     """A machine may have come up, on its old bundle, only after it was asked for its version."""
-    told = {node.machine for node in config.nodes if node.name in versions}
+    told = {node.bundle for node in config.nodes if node.name in versions}
     due = {node.machine for node in config.with_role("coordinator", "ledger", "store", "gateway")}
     silent = due - told - set(not_yet)
     return f"no node on {min(silent)} has told its version of the settings" if silent else ""

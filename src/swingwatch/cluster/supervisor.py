@@ -315,10 +315,10 @@ class Supervisor:
 def serve_forks(root: Path, orders: Orders, runners: Mapping[str, Runner] | None = None) -> None:
     linux.name_process(orders.name)
     areas, bundle = named(orders.areas), Path(orders.bundle)
-    machines = {node.machine for node in areas(orders.config)}
+    bundles = {node.bundle for node in areas(orders.config)}
 
     def still_here(config: ClusterConfig) -> list[Node]:
-        return [node for node in areas(config) if node.machine in machines]
+        return [node for node in areas(config) if node.bundle in bundles]
 
     Supervisor(root, orders.config, still_here, runners, bundle, delegates=False).run()
 

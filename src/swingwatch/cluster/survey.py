@@ -29,6 +29,7 @@ from swingwatch.protocol.status import AreaStatus, CoordinatorStatus
 ANSWER_S = 1.0
 AREAS_ANSWER_S = 2 * STEP_S + ANSWER_S  # the leader lists the areas once a window
 TROUBLE_POLL_S = 5.0
+OTHER_SETTINGS = -1  # in place of a version that has our number, but not our checksum
 MOST_TROUBLES = 10
 _OF_STREAM = re.compile(r"(\S+:\d+/\d+): (.*)")
 _FIGURES = re.compile(r"[\d.]+ s\b")  # a problem is the same one when its seconds change
@@ -43,7 +44,7 @@ class NodeStatus(Struct):
     leader: bool | None  # None in a machine's bundle, which has no operator's key to ask with
     data_dir: str
     url: str | None
-    settings_version: int | None  # None if it does not say
+    settings_version: int | None  # None if it does not say. See also OTHER_SETTINGS
 
 
 async def survey(context: NodeContext) -> list[NodeStatus]:
@@ -69,28 +70,33 @@ async def survey(context: NodeContext) -> list[NodeStatus]:
 
 async def settings_versions(context: NodeContext) -> dict[str, int]:
     """Of the nodes that say within ANSWER_S. A splitter's is that of its machine's areas."""
-    found: dict[str, int] = {}
+    found, ours = dict[str, int](), context.config.short_checksum()
+
+    def note(name: str, version: int, checksum: int) -> None:
+        is_other = version == context.config.version and ours and checksum not in (0, ours)
+        found[name] = OTHER_SETTINGS if is_other else version
 
     async def ask_coordinator(node: Node) -> None:
         if status := await _ask(context, node):
-            found.update(status.settings_versions)
+            for name, version in status.settings_versions.items():
+                note(name, version, status.settings_checksums.get(name, 0))
 
     async def ask_member(node: Node) -> None:
         if report := await ask_keeper(context, node):
-            found[node.name] = report.settings_version
+            note(node.name, report.settings_version, report.settings_checksum)
 
     async def ask_store(node: Node) -> None:
         async with conversation(context, node, _STATUS_LIMITS) as (link, inbox):
             link.send(encode(GetStatus(id=1)))
             while not isinstance(reply := reply_decoder.decode(await inbox.get()), StoreStatus):
                 pass
-            found[node.name] = reply.settings_version
+            note(node.name, reply.settings_version, reply.settings_checksum)
 
     async def ask_gateways() -> None:
         async with Etcd(context) as etcd:
             for name, beat in (await read_heartbeats(etcd)).items():
                 if time.time() - beat.at < MISSED_AFTER_S:
-                    found[name] = beat.settings_version
+                    note(name, beat.settings_version, beat.settings_checksum)
 
     ways = {"coordinator": ask_coordinator, "ledger": ask_member, "store": ask_store}
     asks = [ask_gateways(), *(ways[n.role](n) for n in context.config.nodes if n.role in ways)]
@@ -100,9 +106,9 @@ async def settings_versions(context: NodeContext) -> dict[str, int]:
             await asyncio.wait_for(ask, ANSWER_S)
 
     await asyncio.gather(*map(briefly, asks))
-    by_machine = {n.machine: found[n.name] for n in context.config.nodes if n.name in found}
-    splitters = (n for n in context.config.with_role("splitter") if n.machine in by_machine)
-    return found | {node.name: by_machine[node.machine] for node in splitters}
+    by_bundle = {n.bundle: found[n.name] for n in context.config.nodes if n.name in found}
+    splitters = (n for n in context.config.with_role("splitter") if n.bundle in by_bundle)
+    return found | {node.name: by_bundle[node.bundle] for node in splitters}
 
 
 def gateway_urls(config: ClusterConfig) -> list[str]:

@@ -23,6 +23,7 @@ from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.description import Simulated
 from swingwatch.cluster.local import private_loopback_subnet
 from swingwatch.cluster.readiness import wait_until_healthy
+from swingwatch.cluster.users import SUFFIX
 from swingwatch.config import NodeContext, load_config
 from swingwatch.drill import SWINGWATCH
 from swingwatch.drill.earlier_release import EarlierRelease
@@ -138,13 +139,16 @@ class Site:
         self.stop(machine)
         # The sensors stand for equipment. They run the simulator that the checker will.
         program = SWINGWATCH if machine == "grid" else self.program
-        command = [*program, "node", f"--dir={self.install(machine)}"]
-        self._running[machine] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+        for name in machine, machine + SUFFIX:
+            if bundle_of(self.root, name).exists():
+                command = [*program, "node", f"--dir={self.install(name)}"]
+                self._running[name] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
 
     def stop(self, machine: str) -> None:
-        if process := self._running.pop(machine, None):
-            process.terminate()
-            process.wait()
+        for name in machine + SUFFIX, machine:
+            if process := self._running.pop(name, None):
+                process.terminate()
+                process.wait()
 
     def close(self) -> None:
         for machine in list(self._running):

@@ -107,6 +107,7 @@ class ClusterHealth:
         try:
             own = Heartbeat(now_s, self._started_at, is_serving)
             own.settings_version = self._context.config.version
+            own.settings_checksum = self._context.config.short_checksum()
             beats = await exchange_heartbeats(self._feed.ledger.etcd, name, own, TIMEOUT_S)
         except Unavailable:
             self.gateways, self._exchanging_since_s = {}, None

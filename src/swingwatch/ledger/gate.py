@@ -63,6 +63,7 @@ class Report(Struct, kw_only=True):
     # Since this keeper started, it has had a leader, and the other centre has agreed that this one
     # is first. So the other cannot have been promoted, which needs this machine to be stopped.
     is_first: bool = field(default=False, name="has_voted")
+    settings_checksum: int = 0
 
     @property
     def votes(self) -> bool:

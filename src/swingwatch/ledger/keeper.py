@@ -174,6 +174,7 @@ class Keeper:
             outlook=own and Outlook(own.header.member_id, not own.leader, bool(damage), sync_s),
             problem=problem,
             settings_version=self.context.config.version,
+            settings_checksum=self.context.config.short_checksum(),
             first_centre=choice_of(self.context.config),
             is_first=self._has_voted and self._first_centre.is_own,
             witness_of=list(self._witness.digests),

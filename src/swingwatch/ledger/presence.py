@@ -18,6 +18,7 @@ class Heartbeat(Struct):
     is_serving: bool | None = None  # as /healthz says. Releases before 0.6.0 leave it out
     checksum: int | None = None  # likewise
     settings_version: int = 0
+    settings_checksum: int = 0
 
 
 def _summed(name: str, beat: Heartbeat) -> Heartbeat:

@@ -81,6 +81,7 @@ class CoordinatorNode:
         self._ledger_requests: asyncio.Queue[LedgerRequest] = asyncio.Queue(maxsize=1)
         self._roster_checksum = context.config.roster_checksum()
         self._versions: dict[str, int] = {}
+        self._checksums: dict[str, int] = {}
         self._successor_at_s: dict[str, float] = {}  # when one was last turned away
         context.follow(lambda: self._coordinator.take_settings(context.config))
 
@@ -165,6 +166,7 @@ class CoordinatorNode:
                 return link.expel(f"a malformed message: {error!s:.200}")
             if isinstance(message, WindowClosed):
                 self._versions[link.peer] = message.health.settings_version
+                self._checksums[link.peer] = message.health.settings_checksum
             return self.from_area(self._half_of[link.peer], message)
         if link.role == "gateway":
             return self._from_gateway(link, msgspec.msgpack.decode(payload, type=GatewayAnswer))
@@ -218,9 +220,11 @@ class CoordinatorNode:
                 status.started_at = self._started_at_s
                 offset_s, lead_s = status.cluster_time_s - steady_s, self._watchers[link].offset_s
                 status.most_offset_s = inf if lead_s is None else offset_s - lead_s
-                status.settings_versions = (
-                    self._settings_versions() if link.role == "operator" else {}
-                )
+                status.settings_versions, status.settings_checksums = {}, {}
+                if link.role == "operator":
+                    own = {self._context.name: self._context.config.short_checksum()}
+                    status.settings_versions = self._settings_versions()
+                    status.settings_checksums = self._checksums | own
                 link.send(_encode(status))
 
 

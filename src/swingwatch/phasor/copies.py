@@ -9,12 +9,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swingwatch.phasor.codec.configuration import NAME_BYTES
+from swingwatch.phasor.same_as import Row, repeated
 from swingwatch.phasor.track import SensorKey, Stations, Track
 
 # One concentrator may round to whole numbers what the other sends in floating point.
 STATION_SLACK = 0.0011, 0.001, 0.0  # Hz, radians and kV
 POWER_SLACK = 0.1, 0.1  # MW and Mvar
 KV = 2  # its place among a station's values
+KV_SLACK = 0.05
 RELATIVE_SLACK = 0.001
 MOST_APART = 0.02  # of the instants that both have: half a second of a window
 FLOAT_SLACK, FLOAT_SHARE = (1e-5, 1e-6, 0.0), 1e-6  # what 32 bits may lose of each
@@ -133,9 +135,10 @@ class Copies:
         newest = dict(sorted(tracks, key=lambda each: each[1].newest_s))
         remapped = {track: _remapped(track, newest[stream]) for stream, track in tracks}
         copied = may_have_copies((stream, map(pmu_of, track.keys)) for stream, track in tracks)
-        if not (copied or any(remapped.values())):
+        is_declared = any(track.layout.has_copies for _, track in tracks)
+        if not (copied or is_declared or any(remapped.values())):
             return tracks
-        found, span = [], (start_s, end_s)
+        kept, span = list[_Kept](), (start_s, end_s)
         for rate in sorted({track.rate for _, track in tracks}):
             alike = [(stream, track) for stream, track in tracks if track.rate == rate]
             pmus = [Rows(s, [*map(pmu_of, t.keys)], t.values(*span).copy()) for s, t in alike]
@@ -151,12 +154,43 @@ class Copies:
                     np.nan
                 )
             rows, line_rows = self.merge(pmus, STATION_SLACK), self.merge(lines, POWER_SLACK)
-            found += [
-                (stream, _Rest(track, pmus[n].values, rows[n], lines[n].values, line_rows[n]))
+            kept += [
+                _Kept(stream, track, pmus[n].values, rows[n], lines[n].values, line_rows[n])
                 for n, (stream, track) in enumerate(alike)
-                if rows[n] or line_rows[n]
             ]
+        if is_declared:
+            _drop_declared_copies(kept)
+        found = [(own.stream, _Rest(*own[1:])) for own in kept if own.rows or own.lines]
         return sorted(found, key=lambda each: each[0])
+
+
+class _Kept(NamedTuple):
+    stream: str
+    track: Track
+    values: NDArray[Any]
+    rows: list[int]
+    power: NDArray[Any]
+    lines: list[int]
+
+
+def _drop_declared_copies(kept: Sequence[_Kept]) -> None:
+    """Those of the map's `same_as`. Two copies' lines are one if their currents have one name."""
+    stations, lines = list[tuple[list[int], int, Row]](), list[tuple[list[int], int, Row]]()
+    for own in kept:
+        layout = own.track.layout
+        names = [station.station.name for station in layout.mapped]
+        originals = [station.original for station in layout.mapped]
+        for at in own.rows:
+            stations.append((own.rows, at, Row(names[at], originals[at], own.values[:, at])))
+        for line in own.lines:
+            at, name = layout.terminal_stations[line], layout.terminal_names[line]
+            same_as = originals[at] and originals[at] + name.removeprefix(names[at])
+            lines.append((own.lines, line, Row(name, same_as, own.power[:, line])))
+    station_slack = {0: STATION_SLACK[0], KV: KV_SLACK}
+    for found, slack in (stations, station_slack), (lines, dict(enumerate(POWER_SLACK))):
+        for index in repeated([row for _, _, row in found], slack):
+            places, place, _ = found[index]
+            places.remove(place)
 
 
 def _remapped(old: Track, new: Track) -> list[int]:

@@ -46,6 +46,7 @@ class Signal(NamedTuple):
     voltage: str = ""  # with which a current is read
     second_voltage: str = ""
     good: str = ""  # a flag's code, or its good values
+    same_as: str = ""  # the station of which this channel's station is a copy
     reads: str = ""  # this and the note are for people
     note: str = ""
 
@@ -145,9 +146,12 @@ class SignalMap:
 
 def as_text(rows: Sequence[Signal], settings: dict[str, str] | None = None) -> str:
     writer = csv.writer(text := io.StringIO(), lineterminator="\n")
-    writer.writerows([*(settings or {}).items(), Signal._fields])
+    has_copies = any(row.same_as for row in rows)  # 0.8.0 refuses a map with that heading
+    headings = [name for name in Signal._fields if has_copies or name != "same_as"]
+    writer.writerows([*(settings or {}).items(), headings])
     for row in rows:  # a scale of -1 is no formula
-        writer.writerow(Signal(*map(spreadsheet_text, row))._replace(scale=row.scale))
+        cells = Signal(*map(spreadsheet_text, row))._replace(scale=row.scale)
+        writer.writerow(getattr(cells, name) for name in headings)
     return text.getvalue()
 
 

@@ -50,6 +50,7 @@ class Health(Struct, array_like=True):
     backlog: Backlog = Backlog()
     settings_version: Count = 0
     map_marks: Annotated[bytes, Meta(max_length=MARK_BYTES * MAX_MARKS)] | None = None
+    settings_checksum: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0
 
 
 class OldSwing(Struct, array_like=True, frozen=True):

@@ -51,6 +51,7 @@ class CoordinatorStatus(Struct):
     # For operators: its own, and that of each area that it hears.
     settings_versions: dict[str, int] = {}
     reaches_ledger: bool = True  # at its last read
+    settings_checksums: dict[str, int] = {}  # beside `settings_versions`
 
 
 class GatewayAnswer(Struct):

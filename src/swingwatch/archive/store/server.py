@@ -337,6 +337,7 @@ class Store:
             clock_s=self.disk.clock.wall(),
             needed_bytes=round(sum(self.disk.needs().values())),
             settings_version=self._context.config.version,
+            settings_checksum=self._context.config.short_checksum(),
             differing_areas=self._referee.differing_areas(),
             cannot_write=self.cannot_write,
         )

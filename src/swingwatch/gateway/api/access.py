@@ -23,6 +23,7 @@ log = logging.getLogger(__name__)
 SIGN_IN = "/v1/sign-in"
 OPEN_PATHS = ("/", "/healthz", "/openapi.json", "/authority.pem", SIGN_IN, f"{SIGN_IN}/finish")
 CONSOLE_PREFIX = "/console/"
+RAW_SAMPLES = ("/samples", "/package")  # how the paths of such downloads end
 RECHECK_S = 1.0
 MOST_USES = 10_000
 
@@ -70,7 +71,9 @@ class Access:
             if not is_loopback(_host_named_in(request)):
                 raise Problem(403, "without TLS, the Host must be localhost or a loopback address")
         elif self.needs_token(request):
-            self._holder(request)
+            is_expired = self._holder(request).has_expired(request.app[GATEWAY].clock.now_s())
+            if is_expired and request.path.endswith(RAW_SAMPLES):
+                raise Problem(403, "your session has expired: sign in again to download samples")
 
     @contextmanager
     def admitted(self, request: web.Request) -> Iterator[None]:

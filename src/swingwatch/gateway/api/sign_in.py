@@ -38,6 +38,7 @@ ASK_EVERY_S, ACCOUNTS_EVERY_S = 20.0, 300.0
 LONGEST_NAME = 100
 ALGORITHMS = [family + bits for family in ("RS", "PS", "ES") for bits in ("256", "384", "512")]
 ANSWER_S, REFRESH_S, CLOCK_SLACK_S = 3.0, 120.0, 60
+REFUSED = 400, 401  # what UserInfo answers to a token that is no longer good
 MOST_BYTES = 1 << 20
 
 
@@ -81,7 +82,7 @@ async def finish(
     gateway: Gateway, request: web.Request, code: str, verifier: str, redirect_uri: str
 ) -> object:
     """Gives a session's token. Send the parameters as a form, so that no log has them."""
-    claims, refresh_token = await _claims(gateway, code, verifier, redirect_uri)
+    claims, grant = await _claims(gateway, code, verifier, redirect_uri)
     settings, folder = _settings(gateway), gateway.context.data_dir
     name = printable(str(claims.get(settings.name_claim) or claims["sub"]))[:LONGEST_NAME]
     groups = own if isinstance(own := claims.get(settings.groups_claim), list) else [own]
@@ -93,7 +94,9 @@ async def finish(
         raise Problem(403, f"{name} is in none of the groups that may use swingwatch", name)
     role: TokenRole = "operator" if is_operator else "viewer"
     expires_at = int(gateway.clock.now_s() + 3600 * settings.session_hours)
-    token = await on_disk(start_session, folder, name, role, expires_at, refresh_token)
+    refresh_token = str(grant.get("refresh_token") or "")
+    access = ("", 0) if refresh_token else await _usable_access(gateway, grant, expires_at)
+    token = await on_disk(start_session, folder, name, role, expires_at, refresh_token, access)
     gateway.security.note("sign-in", name, address=request.remote, role=role, subject=claims["sub"])
     return {"token": token}
 
@@ -143,15 +146,46 @@ async def check_accounts(gateway: Gateway) -> None:
     """Ends the sessions that the provider no longer stands behind, as of a disabled account."""
     (_, endpoints), folder = await _provider(gateway), gateway.context.data_dir
     for holder in await asyncio.to_thread(load_holders, folder):
-        if not (old := holder.refresh_token):
+        if old := holder.refresh_token:
+            form = {"grant_type": "refresh_token", "refresh_token": old}
+            given = await _granted(gateway, endpoints, **form)
+            is_ended = given.get("error") == "invalid_grant"
+        elif gateway.clock.now_s() < holder.access_ends_at:
+            given, is_ended = {}, await _is_refused(gateway, endpoints, holder.access_token)
+        else:
             continue
-        given = await _granted(gateway, endpoints, grant_type="refresh_token", refresh_token=old)
-        if given.get("error") == "invalid_grant":
+        if is_ended:
             gateway.signed_out.add(holder.sha256)
             gateway.security.note("sign-out", holder.name, why="the provider has ended it")
         elif (new := str(given.get("refresh_token") or old)) != old:
             await asyncio.to_thread(renew_session, folder, replace(holder, refresh_token=new))
     await asyncio.to_thread(_store_sign_outs, gateway)
+
+
+async def _usable_access(
+    gateway: Gateway, grant: dict[str, Any], expires_at: int
+) -> tuple[str, int]:
+    """The access token and its end, if the provider accepts it now. A later refusal then tells."""
+    token, lasts_s = str(grant.get("access_token") or ""), str(grant.get("expires_in"))
+    if lasts_s.isdecimal():
+        expires_at = min(expires_at, int(gateway.clock.now_s()) + int(lasts_s) - CLOCK_SLACK_S)
+    with suppress(Problem):
+        _, endpoints = await _provider(gateway)
+        if token and not await _is_refused(gateway, endpoints, token):
+            return token, expires_at
+    return "", 0
+
+
+async def _is_refused(gateway: Gateway, endpoints: Endpoints, access_token: str) -> bool:
+    if not endpoints.userinfo_endpoint:
+        raise Problem(503, "the OpenID provider has no UserInfo endpoint")
+    try:
+        await _ask(gateway, endpoints.userinfo_endpoint, dict, None, f"Bearer {access_token}")
+    except Problem as problem:
+        if getattr(problem.__cause__, "status", None) in REFUSED:
+            return True
+        raise
+    return False
 
 
 def _settings(gateway: Gateway) -> OpenId:
@@ -196,8 +230,8 @@ async def _granted(gateway: Gateway, endpoints: Endpoints, **form: str) -> Any:
 
 async def _claims(
     gateway: Gateway, code: str, verifier: str, redirect_uri: str
-) -> tuple[dict[str, Any], str]:
-    """What the provider says of the person who was given that code, and any refresh token."""
+) -> tuple[dict[str, Any], dict[str, Any]]:
+    """What the provider says of the person who was given that code, and its own tokens."""
     from joserfc import errors, jwk, jws, jwt  # an optional extra
 
     settings, endpoints = await _provider(gateway)
@@ -228,7 +262,7 @@ async def _claims(
         if more.get("sub") != claims["sub"]:
             raise Problem(401, "the provider's UserInfo is of another person")
         claims = more | claims
-    return claims, str(given.get("refresh_token") or "")
+    return claims, given
 
 
 async def _ask(
@@ -255,7 +289,7 @@ async def _ask(
         return msgspec.json.decode(body, type=shape)
     except (aiohttp.ClientError, ValueError, msgspec.DecodeError, RecursionError, OSError) as error:
         why = str(error) or "it did not answer in time"
-        raise Problem(503, f"the OpenID provider cannot be used: {why}") from None
+        raise Problem(503, f"the OpenID provider cannot be used: {why}") from error
 
 
 def _hashed(text: str) -> str:

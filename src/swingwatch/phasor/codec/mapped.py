@@ -49,6 +49,11 @@ class MappedStation(NamedTuple):
         return 0xFFFF if self.status.quantity == "unused" else bits
 
     @property
+    def original(self) -> str:
+        """The station of which the map says that this one is a copy, if any."""
+        return next((row.same_as for row in (self.frequency, *self.said) if row.same_as), "")
+
+    @property
     def is_dropped(self) -> bool:
         return self.frequency.quantity == "unused" and not self.wiring.lines
 

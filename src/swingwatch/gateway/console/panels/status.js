@@ -44,6 +44,10 @@ function shelvedLink({ shelved, shelved_bands: bands }) {
   return all.length > 0 && [" ", el("a", { key: "shelved", href: href("alarms") }, `Shelved: ${all.join(", ")}`), "."];
 }
 
+function trustedWords({ trusted_sources: hosts }) {
+  return hosts?.length > 0 && ` The defence against liars does not cover ${hosts.join(", ")}.`;
+}
+
 export function showStatus({ overview, view }) {
   const [isInDoubt, sight] = sightOf(overview);
   const [gravest] = overview.swings;
@@ -51,7 +55,7 @@ export function showStatus({ overview, view }) {
   setText("headline", overview.headline);
   setText("reason", gravest?.level ? (gravest.source_reason ?? "") : "");
   byId("sight").classList.toggle("blind", isInDoubt);
-  patch(byId("sight"), sight, shelvedLink(overview));
+  patch(byId("sight"), sight, shelvedLink(overview), trustedWords(overview));
 }
 
 function tickOf(row, { grid_reasons: gridReasons }) {

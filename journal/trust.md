@@ -12,7 +12,8 @@
 
 `init` does not move running areas unasked. The manual's loop copies a bundle to a running machine, which would stop its areas with nothing to start them again. So an old site gets a warning, and a change that would newly put a service beside running areas is refused without `--separate-areas`.
 
-RESULTS
+In one trial, three machines on loopback each had all four services, an area, a standby and a splitter. They started on 0.8.0, were upgraded in turn, and were then moved in turn by the manual's steps, with the areas under another user id.
+All 128 windows were recorded with no silent area, and every sample was stored. That user could open 21 of the 134 files with a private key, all in the areas' own folders. The trial did not use systemd, and its services ran as root.
 
 ## Concentrators
 

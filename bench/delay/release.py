@@ -24,7 +24,7 @@ def running_release(python: Path, stage: Stage) -> Iterator[NodeContext]:
     (source,) = config.with_role("sensors")
     server = SensorServer(stage.simulation)
     streams, folder = root / "streams.toml", root / "release"
-    asked = [python, "-c", "import swingwatch.cluster.witnesses"]  # 0.8.0 refuses the key
+    asked = [str(python), "-c", "import swingwatch.cluster.witnesses"]  # 0.8.0 refuses the key
     is_older = subprocess.run(asked, capture_output=True).returncode
     trusted = "" if is_older else f'trusted_sources = ["{source.host}"]\n'
     streams.write_text(trusted + "".join(map(_described, config.with_role("area"))))

@@ -74,6 +74,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [Alarms that two gateways agree on, and that stay quiet on a quiet grid](alarms.md)
 - [Swings that nobody heard](outages.md)
 - [One route for a late swing](one-late-route.md)
+- [Carrying late reports unchanged](late-reports-unchanged.md)
 - [An estimate that lands after its deadline](late-estimates.md)
 - [Getting a record to the operator, or saying that there is none](gateway-stream.md)
 - [Why reads of history were slow](gateway-reads.md)

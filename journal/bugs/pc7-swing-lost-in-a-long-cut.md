@@ -1,5 +1,7 @@
 # PC7: swings during a cut of over 57 s reach no record
 
+**Fixed** by [carrying late reports unchanged](../late-reports-unchanged.md). A window's record cannot take every late report, so every view and lookup of that window now points to the later record that lists the swing. The tests are in `tests/gateway/test_late_as_on_time.py`, and the rest of this file describes the earlier design.
+
 **Found by** the model that checked clients' requests against every promise.
 
 **How it showed.** The swings of an area that is cut off for over 57 s reach no record, which may say `quiet`.

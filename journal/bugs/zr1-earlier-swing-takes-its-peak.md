@@ -1,5 +1,7 @@
 # ZR1: an alert's swing comes back as an earlier emergency
 
+**Fixed** by [carrying late reports unchanged](../late-reports-unchanged.md). Each late window keeps its own size, and the level is the one that those windows reach. The tests are in `tests/gateway/test_late_as_on_time.py`, and the rest of this file describes the earlier design.
+
 **Found by** the model that checked clients' requests against every promise.
 
 **How it shows.** In a cluster of 20 areas with no liars, two short circuits struck during a tone of 9 mHz. Its alarm was an alert throughout. Six areas were cut off for 690 s, and on their return two confirmed "Earlier swing" emergencies rose for that tone, at 36 mHz. One rose on a second grid, and release 0.7.0 raised three. After a cut of 95 s, none rose.

@@ -126,6 +126,14 @@ def gravest_first(notices: Iterable[Notice]) -> list[Notice]:
     )
 
 
+class LateWindow(Struct, frozen=True, array_like=True):
+    """What an area reported of one swing in one window, which that window's record lacks."""
+
+    end: int
+    claim: Claim
+    damping_pct: float | None = None
+
+
 class EarlierSwing(Struct, kw_only=True):
     """One area's word on a swing that is too old for the records of its own windows to take."""
 
@@ -138,6 +146,7 @@ class EarlierSwing(Struct, kw_only=True):
     amplitude_mw: float | None = None
     amplitude_mvar: float | None = None
     amplitude_voltage_pct: float | None = None
+    windows: tuple[LateWindow, ...] = ()  # before 0.9.0 there are none, and only the peak is known
 
 
 class Watched(Struct, kw_only=True):

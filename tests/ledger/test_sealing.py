@@ -118,15 +118,6 @@ async def test_records_can_be_read_between_leaving_etcd_and_being_catalogued(sto
     [
         (False, HEARD_FOR_S),
         (True, 60),
-        pytest.param(
-            True,
-            HEARD_FOR_S,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=Fenced,
-                reason="TM24: urgent sealing keeps only a minute revisable",
-            ),
-        ),
     ],
 )
 async def test_sealing_leaves_the_windows_that_can_get_late_swings(

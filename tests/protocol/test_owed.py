@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 from support.revisions import revising
 
-from bench.notices.cluster import QUIET, fit_of
+from bench.notices.cluster import AMBIENT_MHZ, QUIET, fit_of
 from bench.protocol import faults
 from bench.protocol.trial import warmed_up
 from swingwatch.alarms.judge import alarm_events
@@ -28,7 +28,7 @@ from swingwatch.protocol.messages import (
 from swingwatch.protocol.owed import MAX_APART, MAX_CARRIED, MAX_OWED, Owed, Receipts
 from swingwatch.protocol.roster import Roster
 from swingwatch.protocol.timing import latest_end, report_pace
-from swingwatch.record import EarlierSwing
+from swingwatch.record import Claim, EarlierSwing, LateWindow
 
 SWINGING = Participant(fit_of([(1.13, 200, GROWING)]))
 
@@ -84,8 +84,9 @@ def test_a_swing_that_is_12_minutes_late_is_listed_once_with_its_own_time(fault)
     no_coordinator(cluster, 5)  # the next ones know nothing of it, and the area hands over again
     records = run(cluster, 30)
     figures = {"kind": "growing", "frequency_hz": 1.13, "amplitude_mhz": 200}
+    windows = tuple(LateWindow(end, Claim(3, 1.13, 200, None, 200 / AMBIENT_MHZ)) for end in ends)
     assert carried(records) == [
-        EarlierSwing(area=3, first_end=ends[0], last_end=ends[-1], **figures)
+        EarlierSwing(area=3, first_end=ends[0], last_end=ends[-1], windows=windows, **figures)
     ]
     carrier = next(record for record in records if record.earlier_swings)
     assert not carrier.notices and carrier.reason != "unmeasured_swing"

@@ -6,10 +6,9 @@ from collections.abc import Iterator
 from itertools import islice, takewhile
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from swingwatch.alarms import findings, rules
 from swingwatch.alarms.alarm import Statement
+from swingwatch.alarms.earlier import earlier_findings
 from swingwatch.alarms.findings import Account, Claims, Finding, lasting_level
 from swingwatch.alarms.health import Trouble, troubles_in
 from swingwatch.alarms.main_modes import is_main_mode, loudest_mhz
@@ -98,7 +97,8 @@ class Evidence:
         self.last_added = look = self._look(record)
         self._put(record, look)
         look.findings.extend(self._findings(record, look))
-        look.earlier.extend(self._earlier(record))
+        news = self.tracker.spells.news if record.earlier_swings else []
+        look.earlier.extend(earlier_findings(news, record, self.settings))
         live = sorted(self.tracker.live(), key=lambda swing: swing.confirmed)
         self.accounts = [Account.of(each, self.now) for each in live if each.series == "window"]
         return final
@@ -245,23 +245,6 @@ class Evidence:
             if not is_harmonic(each.area, each.frequency_hz, Size.of(each), seen.end, level, looks)
         )
         return findings.of_notice(seen, witnesses, look.hostile_budget, self.settings)
-
-    def _earlier(self, record: Record) -> Iterator[Finding]:
-        """Each is weighed as the notice that its windows would have had."""
-        for first, last, notice in self.tracker.spells.news if record.earlier_swings else ():
-            then = replace(record, modes=[], withheld=[], notices=[notice])
-            claims, (seen,) = Claims(then, self.settings), sightings_in(then)
-            if seen.kind == "oscillating" or not rules.is_possible(seen.frequency_hz):
-                continue
-            if seen.confirmed:
-                witnesses = claims.witnesses_of(seen)
-                found = findings.of_notice(seen, witnesses, record.hostile_budget, self.settings)
-            else:
-                found = next(iter(claims.of(seen.areas[0])), None)
-            if found and found.raises:
-                has_lasted = (last - first) // STEP_S + 1 >= found.windows
-                raises = found.raises if has_lasted else NONE
-                yield found._replace(raises=raises, earlier_ends=(first, last))
 
 
 def is_harmonic(

@@ -22,7 +22,7 @@ from swingwatch.events.sightings import GRAVITY, Sighting, is_blind, same_place,
 from swingwatch.events.size import largest
 from swingwatch.record import Record, Series, Window
 
-TRACKER_VERSION = 10  # raise it when the same records would give other events
+TRACKER_VERSION = 11  # raise it when the same records would give other events
 REVISABLE_S = 90  # a later revision, as of an area that was long cut off, can only add notices
 KEPT_S = HEARD_FOR_S + 30  # after which no record of a window can come
 LONGEST_BLIND_S = 600  # a steady swing that is there before and after an outage this long is one
@@ -151,7 +151,7 @@ class Tracker(Struct):
 
     def _add_earlier(self, told: Told, record: Record) -> None:
         """It joins the swings of its time that are still kept, or else is one of its own."""
-        first, last, notice = told
+        first, last, notice, window_count = told
         then = replace(record, window=Window(first - WINDOW_S, first), notices=[notice])
         if not _is_followed(seen := sightings_in(then)[-1], "window"):
             return
@@ -169,7 +169,7 @@ class Tracker(Struct):
         part.take(first, [seen])
         part.settle(before=first + STEP_S)
         for totals in (part.settled, part.totals):
-            totals.count(Tally.of([seen]), (last - first) // STEP_S)
+            totals.count(Tally.of([seen]), window_count - 1)
         part.id, part.last, part.seen_gone = f"{first}-{self.late_number}", last, True
         if own := [swing for swing in hosts if swing.confirmed == seen.confirmed]:
             host = max(own, key=lambda swing: swing.last)

@@ -6,11 +6,13 @@ Tags and the order of fields are the wire format. A new field goes last, and has
 from typing import Annotated
 
 from msgspec import Meta, Struct
+from msgspec.structs import astuple
 
 from swingwatch.archive.backlog import Backlog
 from swingwatch.phasor.delivery import Delivery
 from swingwatch.phasor.shared_maps import MARK_BYTES, MAX_MARKS
-from swingwatch.record import NoticeKind, Series
+from swingwatch.record import LateWindow, NoticeKind, Series
+from swingwatch.swing import same_swing
 
 Count = Annotated[int, Meta(ge=0, le=10**6)]
 Time = Annotated[float, Meta(ge=0, le=1e11)]
@@ -18,6 +20,7 @@ End = Annotated[int, Meta(ge=0, le=10**11)]
 Figure = Annotated[float, Meta(ge=0, le=1e6)]
 MAX_PROBLEMS, MAX_PROBLEM_CHARS = 8, 200
 MAX_LATE_REPORTS = 6
+MAX_LATE_WINDOWS = 15  # of one old swing
 MAX_HANDED_OVER = 180  # reports in one message, as an area of 0.6.0 sends so many
 MAX_AILING, MAX_NAME_CHARS = 32, 32
 MAX_STREAMS = 32
@@ -64,6 +67,19 @@ class OldSwing(Struct, array_like=True, frozen=True):
     amplitude_mw: Figure | None = None
     amplitude_mvar: Figure | None = None
     amplitude_voltage_pct: Figure | None = None
+    # Their claims name area 0, since the sender is known from its certificate.
+    windows: Annotated[tuple[LateWindow, ...], Meta(max_length=MAX_LATE_WINDOWS)] = ()
+
+    def __post_init__(self) -> None:
+        for each in self.windows:
+            claim = each.claim
+            figures = (abs(own or 0) for own in (*astuple(claim), each.damping_pct))
+            sizes = claim.amplitude_mhz, claim.amplitude_mw, claim.amplitude_mvar
+            is_signed = any((own or 0) < 0 for own in (*sizes, claim.amplitude_voltage_pct))
+            is_own = self.first_end <= each.end <= self.last_end and each.claim.area == 0
+            is_own &= same_swing(each.claim.frequency_hz, self.frequency_hz)
+            if is_signed or not (is_own and all(own <= 1e6 for own in figures)):
+                raise ValueError("an old swing has a window that is not its own")
 
 
 class Mailbox(Struct, array_like=True, frozen=True):

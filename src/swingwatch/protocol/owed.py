@@ -5,15 +5,16 @@
 2. The leader adds them to their own windows (`revisions.py`), and answers each time that it is
    asked. So nothing is lost with a message, a link or a leader.
 3. A swing is old once the leader turns it away, or its window can no longer be revised. The area
-   sums its old swings up, and offers them one at a time. The leader lists them in the next
-   record's `earlier_swings`. Areas take turns there, so liars can only delay one another's.
+   offers its old swings one at a time, each with the claims of a few windows. The leader lists
+   them in the next record's `earlier_swings`. Areas take turns there, so liars can only delay one
+   another's.
 4. What is overdue is also on the area's disk, so that a restart loses none of it.
 
 At worst, a swing is told twice.
 """
 
 from contextlib import suppress
-from math import inf
+from math import floor, inf, log
 
 from msgspec import DecodeError, msgpack
 from msgspec.structs import asdict, replace
@@ -22,12 +23,13 @@ from swingwatch.arrays import HEARD_FOR_S, STEP_S, WINDOW_S
 from swingwatch.estimator.certify.notices import list_notices
 from swingwatch.estimator.model import SWING_KINDS
 from swingwatch.estimator.report import LocalEstimates, has_swing, shortened
-from swingwatch.protocol.messages import HandedOver, OldSwing, Receipt
-from swingwatch.record import EarlierSwing, Notice, Record
+from swingwatch.protocol.messages import MAX_LATE_WINDOWS, HandedOver, OldSwing, Receipt
+from swingwatch.record import Claim, EarlierSwing, LateWindow, Notice, NoticeKind, Record
 from swingwatch.swing import same_swing
 
 MAX_OWED = 2 * (HEARD_FOR_S // STEP_S + 1)  # reports, of which a window has two at most
-MAX_APART = 100  # old swings. Further ones join one of their kind and frequency, if there is any
+# Old swings. Further ones join one of their kind and frequency, which keeps only its span and peak.
+MAX_APART = 500
 MAX_CARRIED = 20  # by one record
 OFFERED_AT_ONCE = 32  # about 12 kB, which is a fifth of what a link may carry in a window
 
@@ -85,47 +87,76 @@ class Owed:
             self._owed.discard(oldest)
             del self._reports[oldest]
         past = (each for each in self._old if each.last_end < now_s)  # a clock may step back
-        return max(past, key=lambda s: (SWING_KINDS.index(s.kind), s.amplitude_mhz), default=None)
+        return max(past, key=_urgency, default=None)
 
     def settle(self, receipt: Receipt) -> None:
         self._owed.difference_update(receipt.reports)
         self._untold.difference_update(receipt.reports)
         for key in sorted(receipt.turned_away):
             self._sum_up(key)
-        if receipt.old_swing in self._old:
-            self._old.remove(receipt.old_swing)
+        # A leader of 0.8.0 has listed it without its windows.
+        told = (s for s in self._old if receipt.old_swing in (s, replace(s, windows=())))
+        if receipt.old_swing and (swing := next(told, None)):
+            self._old.remove(swing)
 
     def _sum_up(self, key: Key) -> None:
         if key in self._untold:
             self._untold.remove(key)
             estimates = LocalEstimates.read([0], {0: self._reports[key]})
             for notice in list_notices(estimates, [0], hostile=1):
-                self._add_old(key[0], notice)
+                for claim in notice.claims or [_claim_of(notice)]:
+                    window = LateWindow(key[0], claim, notice.reported_damping_pct)
+                    self._add_old(notice.kind, window)
 
-    def _add_old(self, end: int, notice: Notice) -> None:
+    def _add_old(self, kind: NoticeKind, window: LateWindow) -> None:
         def gap_s(swing: OldSwing) -> int:
             return max(swing.first_end - end, end - swing.last_end)
 
-        hz, kind = notice.frequency_hz, notice.kind
-        alike = (s for s in self._old if s.kind == kind and same_swing(s.frequency_hz, hz))
-        known = min(alike, key=gap_s, default=None)
-        if known is None or (gap_s(known) > WINDOW_S and len(self._old) < MAX_APART):
+        def has_room(swing: OldSwing) -> bool:
+            return 0 < len(swing.windows) < MAX_LATE_WINDOWS
+
+        end, claim, hz = window.end, window.claim, window.claim.frequency_hz
+        alike = [s for s in self._old if s.kind == kind and same_swing(s.frequency_hz, hz)]
+        known = min(
+            (s for s in alike if has_room(s) and gap_s(s) <= WINDOW_S), key=gap_s, default=None
+        )
+        if known is None and (len(self._old) < MAX_APART or not alike):
             self._old.append(known := OldSwing(end, end, kind, hz, 0.0))
+            windows: tuple[LateWindow, ...] = (window,)
+        else:
+            known = known or min(alike, key=gap_s)
+            windows = (*known.windows, window) if has_room(known) else ()
         self._old[self._old.index(known)] = replace(
             known,
             first_end=min(known.first_end, end),
             last_end=max(known.last_end, end),
-            amplitude_mhz=max(known.amplitude_mhz, notice.amplitude_mhz),
-            amplitude_mw=_larger(known.amplitude_mw, notice.amplitude_mw),
-            amplitude_mvar=_larger(known.amplitude_mvar, notice.amplitude_mvar),
-            amplitude_voltage_pct=_larger(
-                known.amplitude_voltage_pct, notice.amplitude_voltage_pct
-            ),
+            amplitude_mhz=max(known.amplitude_mhz, claim.amplitude_mhz),
+            amplitude_mw=_larger(known.amplitude_mw, claim.amplitude_mw),
+            amplitude_mvar=_larger(known.amplitude_mvar, claim.amplitude_mvar),
+            amplitude_voltage_pct=_larger(known.amplitude_voltage_pct, claim.amplitude_voltage_pct),
+            windows=windows,
         )
 
 
 def _larger(*sizes: float | None) -> float | None:
     return max((size for size in sizes if size is not None), default=None)
+
+
+def _claim_of(notice: Notice) -> Claim:
+    """A swing that is no warning has no claim in its notice."""
+    figures = {name: getattr(notice, name, None) for name in Claim.__struct_fields__}
+    return Claim(**figures | {"area": 0})  # type: ignore[arg-type]
+
+
+def _urgency(swing: OldSwing) -> tuple[int, int, int]:
+    """Those of a like size go oldest first, so that areas tell the same windows together."""
+    size_class = floor(log(max(swing.amplitude_mhz, 0.1), 4))
+    return SWING_KINDS.index(swing.kind), size_class, -swing.first_end
+
+
+def _of_area(area: int, swing: EarlierSwing) -> EarlierSwing:
+    named = (replace(each, claim=replace(each.claim, area=area)) for each in swing.windows)
+    return replace(swing, windows=tuple(named))
 
 
 class Receipts:
@@ -156,10 +187,14 @@ class Receipts:
     def to_carry(self, end: int) -> list[EarlierSwing]:
         """For the record of that window."""
         past = [(a, s) for a, s in self._offered.items() if s.first_end <= s.last_end < end]
-        return [EarlierSwing(area=area, **asdict(swing)) for area, swing in past[:MAX_CARRIED]]
+        return [
+            _of_area(area, EarlierSwing(area=area, **asdict(swing)))
+            for area, swing in past[:MAX_CARRIED]
+        ]
 
     def published(self, record: Record) -> None:
-        for figures in map(asdict, record.earlier_swings if record.version == 1 else []):
-            area = figures.pop("area")
-            self._carried[area] = OldSwing(**figures)
+        for each in record.earlier_swings if record.version == 1 else []:
+            figures = asdict(_of_area(0, each))
+            del figures["area"]
+            self._carried[area := each.area] = OldSwing(**figures)
             self.heard(area, self._carried[area])

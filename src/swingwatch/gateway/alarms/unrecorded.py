@@ -8,8 +8,8 @@ that they do not bear out lapses. If its gateway dies first, it expires at the r
 
 import logging
 from collections import deque
-from copy import deepcopy
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from swingwatch.alarms.alarm import Alarm, AlarmEvent, alarm_event, ended
@@ -17,6 +17,7 @@ from swingwatch.alarms.book import Book
 from swingwatch.alarms.judge import Judge, UnattendedAlarms
 from swingwatch.alarms.rules import MONITOR_KINDS
 from swingwatch.arrays import DEADLINE_S
+from swingwatch.events import Tracker
 from swingwatch.record import Record
 from swingwatch.swing import same_swing
 
@@ -125,7 +126,9 @@ class Unrecorded:
 def _copy_of(judge: Judge, book: Book) -> UnattendedAlarms:
     own = UnattendedAlarms(judge.evidence.settings, judge.evidence.names)
     own.judge, own.book = judge.copy(), book.copy()
-    own.judge.evidence.tracker = deepcopy(judge.evidence.tracker)
+    own.judge.evidence.tracker = msgpack.decode(
+        msgpack.encode(judge.evidence.tracker), type=Tracker
+    )
     return own
 
 

@@ -10,6 +10,7 @@ from itertools import islice
 from aiohttp import web
 from msgspec.structs import asdict
 
+from swingwatch.events.earlier import ListedLater
 from swingwatch.events.words import source_words
 from swingwatch.gateway.api.downloads import download
 from swingwatch.gateway.api.routes import Routes, Second, check_span
@@ -25,7 +26,7 @@ RECORD_COLUMNS = (
     *("contributing", "excluded", "silent", "mode_id", "mode_name", "kind", "frequency_hz"),
     *("damping_pct", "damping_low_pct", "damping_high_pct", "amplitude_mhz", "witnesses"),
     *("amplitude_mw", "confirmed", "source", "late_age_s"),
-    *("amplitude_mvar", "amplitude_voltage_pct"),
+    *("amplitude_mvar", "amplitude_voltage_pct", "listed_in"),
 )
 ALARM_ROWS_AT_ONCE = 100
 ALARM_FIELDS = ("id", "kind", "level", "text", "acknowledged_by")
@@ -54,7 +55,9 @@ async def _record_chunks(
 ) -> AsyncGenerator[bytes]:
     heading = encode_rows([RECORD_COLUMNS], "utf-8-sig")
     async for records in gateway.feed.standing(series, from_end, to_end):
-        yield heading + encode_rows(row for record in records for row in _rows(gateway, record))
+        ends = [record.window.end for record in records] or [0]
+        listed = gateway.events.listed_later(ends[0], ends[-1]) if series == "window" else []
+        yield heading + encode_rows(row for each in records for row in _rows(gateway, each, listed))
         heading = b""
 
 
@@ -69,8 +72,11 @@ async def _alarm_chunks(gateway: Gateway) -> AsyncGenerator[bytes]:
         await asyncio.sleep(0)  # the records must not wait for a long log
 
 
-def _rows(gateway: Gateway, record: Record) -> Iterator[Sequence[object]]:
-    """One for each mode, withheld mode and notice, and one for a window that has none."""
+def _rows(
+    gateway: Gateway, record: Record, listed: list[ListedLater] | None
+) -> Iterator[Sequence[object]]:
+    """One for each mode, withheld mode, notice and swing that is `listed` later, and one for a
+    window that has none."""
     window = {
         "end_utc": utc(record.window.end),
         "end": record.window.end,
@@ -93,6 +99,9 @@ def _rows(gateway: Gateway, record: Record) -> Iterator[Sequence[object]]:
         for mode in record.withheld
     ]
     swings += [_swing(gateway, notice, notice.damping_range_pct) for notice in record.notices]
+    later = (each for each in listed or () if each.first_end <= record.window.end <= each.last_end)
+    swings += [asdict(each) | {"witnesses": 1, "confirmed": False} for each in later]
+    window |= {"listed_in": "unknown"} if listed is None else {}
     for swing in swings or [{}]:
         yield list(map((swing | window).get, RECORD_COLUMNS))
 

@@ -6,6 +6,7 @@ from typing import Annotated
 from msgspec import Meta, Raw
 
 from swingwatch.arrays import STEP_S
+from swingwatch.events.earlier import ListedLater
 from swingwatch.gateway.api.routes import (
     LARGEST_NUMBER,
     SHARING,
@@ -25,7 +26,12 @@ from swingwatch.record import Record, Series
 
 routes = Routes()
 
-PAGE = {"records": [Record], "next_from": int | None, "late": dict[str, float]}
+PAGE = {
+    "records": [Record],
+    "next_from": int | None,
+    "late": dict[str, float],
+    "listed_later": list[ListedLater] | None,
+}
 Version = Annotated[int, Meta(ge=1, le=LARGEST_NUMBER)]
 
 
@@ -55,7 +61,8 @@ async def window(
     gateway: Gateway, end: Second, series: Series = "window", version: Version | None = None
 ) -> object:
     """One window's record, by default in its highest version. The answer is 404 only if the ledger
-    confirms that there is none. An estimate that came late has its age in the header Late-Age."""
+    confirms that there is none. An estimate that came late has its age in the header Late-Age.
+    The header Listed-Later leads to its swings that only later records list."""
     feed = gateway.feed
     if version is None or (entry := feed.remembered(series, end, version)) is None:
         head = await feed.head()
@@ -68,6 +75,9 @@ async def window(
     response = answer(entry.body)
     if age_s := feed.late_age_s(decode_record(entry.body)):
         response.headers["Late-Age"] = f"{age_s:.3f}"
+    if series == "window" and (listed := gateway.events.listed_later(end, end)) != []:
+        page = f"/v1/windows?series=window&from={end}&to={end}"
+        response.headers["Listed-Later"] = page if listed else "unknown"
     return response
 
 
@@ -80,9 +90,16 @@ async def windows(
     limit: Annotated[int, Meta(ge=1, le=500)] = 100,
 ) -> object:
     """Every version of the windows that end from `from` to `to`, both included. `late` has the
-    ages of late estimates in seconds, by their windows' ends."""
+    ages of late estimates in seconds, by their windows' ends. `listed_later` has their swings that
+    only later records list, or is null if this gateway cannot tell yet."""
     check_span(from_, to)
     entries, next_from = await gateway.feed.history(series, from_, to, limit)
     records = (decode_record(entry.body) for entry in entries)
     late = {each.window.end: age_s for each in records if (age_s := gateway.feed.late_age_s(each))}
-    return {"records": [Raw(entry.body) for entry in entries], "next_from": next_from, "late": late}
+    last_end = to if next_from is None else next_from - 1
+    return {
+        "records": [Raw(entry.body) for entry in entries],
+        "next_from": next_from,
+        "late": late,
+        "listed_later": gateway.events.listed_later(from_, last_end) if series == "window" else [],
+    }

@@ -16,6 +16,7 @@ from msgspec import Struct
 from swingwatch.archive.client import Archive
 from swingwatch.arrays import WINDOW_S
 from swingwatch.events import Event, Tracker
+from swingwatch.events.earlier import ListedLater
 from swingwatch.events.followed import EARLY_WORD_S
 from swingwatch.events.sightings import Kind
 from swingwatch.events.tracker import TRACKER_VERSION, in_order
@@ -28,6 +29,7 @@ from swingwatch.gateway.history.rows import bodies, checked, insert
 from swingwatch.ledger.chain import FIRST_HASH, Entry, RecordsLost
 
 SAVE_EVERY = 64  # records
+MOST_BEHIND = 4  # records, which have only just come
 CATCH_UP_S, LOOK_EVERY_S = 2.0, 0.01
 MOST_AT_ONCE = 2000  # events that overlap in time, liars' included
 UNCONFIRMED_KEPT_S = 30 * 24 * 3600  # liars can make these without end
@@ -133,6 +135,12 @@ class EventIndex:
     def lacking(self, from_s: float, to_s: float) -> list[tuple[int, int]]:
         spans = sorted(self._state.lacking + self._state.tracker.unrecorded)
         return [span for span in spans if span[0] < to_s and span[1] > from_s]
+
+    def listed_later(self, from_end: float, to_end: float) -> list[ListedLater] | None:
+        """The swings of those windows that only later records list. None if it cannot tell yet."""
+        needed = max(self._feed.found.sequence, self._feed.sequence - MOST_BEHIND)
+        has_read = self._feed.started.is_set() and self._state.sequence >= needed
+        return self._state.tracker.spells.listed_later(from_end, to_end) if has_read else None
 
     async def get(self, event_id: str) -> Event | None:
         """Also finds an event by an earlier id, or by another gateway's id for it. The id

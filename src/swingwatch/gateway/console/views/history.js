@@ -21,6 +21,15 @@ const standing = (notices) => notices.filter((each, at) => !notices.slice(at + 1
 const gravest = (notices) => notices.toSorted((a, b) => b.confirmed - a.confirmed || KINDS.indexOf(a.kind) - KINDS.indexOf(b.kind))[0];
 const lateOf = (record, late) => record.status === "estimate" && late?.[record.window.end];
 
+const laterOf = (end, listed) => (listed ?? []).filter((each) => each.first_end <= end && end <= each.last_end);
+
+function laterWords(end, listed, roster) {
+  if (listed === null) return el("p", {}, "This gateway cannot yet tell whether later records list swings of this window.");
+  return laterOf(end, listed).map((each) =>
+    el("p", {}, "Reported too late for this record, by ", roster.links([each.area], 1), `: ${hertz(each.frequency_hz, 2)} ${plain(each.kind)}, up to ${size(each)}. See the record of `, el("a", { href: href("history", each.listed_in) }, clockTime(each.listed_in)), "."),
+  );
+}
+
 function summary(record) {
   const modes = record.modes.map((mode) => `${hertz(mode.frequency_hz)} ${mode.kind === "forced" ? "forced" : percent(mode.damping_pct)}`);
   const dangers = standing(record.notices).filter((each) => each.confirmed && each.kind !== "oscillating").map((each) => `${hertz(each.frequency_hz, 2)} ${plain(each.kind)}`);
@@ -64,6 +73,7 @@ function versionDetail(record, stands, late, { overview, roster }) {
     Withheld: stacked(record.withheld.map((mode) => `${hertz(mode.frequency_hz, 2)}: ${verdictOf(mode)}`)),
     Notices: notices(true),
     Unconfirmed: notices(false),
+    "Earlier swings": stacked((record.earlier_swings ?? []).map((each) => [`${hertz(each.frequency_hz, 2)} ${plain(each.kind)}, up to ${size(each)}, from ${clockTime(each.first_end)} to ${clockTime(each.last_end)}, in `, roster.links([each.area], 1)])),
     Contributing: `${record.contributing.length} areas, with a hostile budget of ${record.hostile_budget}`,
     Excluded: stacked(byReason.map(([reason, each]) => [roster.links(each.map(({ area }) => area), 100), ` (${plain(reason)})`])),
     Unwatched: record.unwatched_sensors > 0 && [`${record.unwatched_sensors} sensors, in `, roster.links(record.unwatched_areas ?? [], 100)],
@@ -76,18 +86,19 @@ function versionDetail(record, stands, late, { overview, roster }) {
   return el("article", { key: record.version }, heading, record.modes.length > 0 && modeTable(record.modes, roster), factList(facts));
 }
 
-function windowDetail({ records, late }, page) {
+function windowDetail({ records, late, listed_later: listed }, page) {
   if (!records.length) return empty("The ledger has no record of that window.");
   const { start, end } = records[0].window;
   return [
     el("h3", {}, `${dateTime(start)} to ${clockTime(end)} UTC`),
     el("p", {}, el("a", { href: href("waveforms", gravest(highestFirst(records)[0].notices)?.areas[0], { until: end + 20 }) }, "Waveforms")),
+    laterWords(end, listed, page.roster),
     highestFirst(records).map((record, index) => versionDetail(record, index === 0, late, page)),
   ];
 }
 
-function windowTable({ records, late }, untilS, chosenEnd, { grid_reasons: gridReasons }) {
-  const isUnseen = (record) => lateOf(record, late) || (record.reason && !(record.reason in gridReasons));
+function windowTable({ records, late, listed_later: listed }, untilS, chosenEnd, { grid_reasons: gridReasons }) {
+  const isUnseen = (record) => lateOf(record, late) || laterOf(record.window.end, listed).length || (record.reason && !(record.reason in gridReasons));
   const windows = [...Map.groupBy(records, (record) => record.window.end).values()].map((versions) => highestFirst(versions)[0]);
   const rows = windows.reverse().map((record) => ({
     key: record.window.end,
@@ -95,7 +106,7 @@ function windowTable({ records, late }, untilS, chosenEnd, { grid_reasons: gridR
     cells: [
       el("a", { href: hrefWith({ until: untilS }, record.window.end) }, clockTime(record.window.end)),
       record.version,
-      (lateOf(record, late) ? "late: " : "") + summary(record),
+      (lateOf(record, late) ? "late: " : "") + summary(record) + (laterOf(record.window.end, listed).length ? "  ·  a swing is listed later" : ""),
       `${record.contributing.length} / ${record.excluded.length} / ${record.silent.length}`,
     ],
   }));

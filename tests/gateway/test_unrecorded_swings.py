@@ -7,9 +7,9 @@ import msgspec
 import pytest
 from support.alarms import book, happenings
 from support.gateway import until
-from support.receiver import Receiver
 from support.records import notice, record
 
+from swingwatch.drill.receiver import Receiver
 from swingwatch.gateway.alarms import service, silence, webhook
 from swingwatch.gateway.history import alarm_copy
 from swingwatch.ledger.chain import Unavailable

@@ -10,6 +10,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [What a signal really measures](pace.md)
 - [Each signal's own rate](own-rates.md)
 - [A PMU on a dead line](dead-lines.md)
+- [Stated or assumed](stated-or-assumed.md)
 - [Telling a wrong clock from an island](clocks-and-islands.md)
 - [Watching every sensor](every-sensor.md)
 - [What detection costs](detection-cost.md)

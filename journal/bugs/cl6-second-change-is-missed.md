@@ -1,5 +1,7 @@
 # CL6: while one station's change bit was up, another's change was missed
 
+**It stays open, as a window cannot wait.** Such a station now counts as unwatched in the records of those windows. The rest of this page is its history.
+
 **In 0.7.0 it is fixed for stored frames, and for the windows of every device that answers within `sample_wait_s`. For other devices no fix is possible.**
 
 - Stored frames: [storing first and ruling later](../store-first.md), tested in `tests/archive/test_doubts.py`.

@@ -1,5 +1,7 @@
 # ES24: an interpolated slow source gives a mode that does not exist
 
+**It stays open for a file that hides its rate.** A map's `rate` now states it, and such a signal then gives no mode. The rest of this page is its history.
+
 **Found by** the model that tested the fixes of the estimates.
 
 **How it shows.** A recording had two values a second, with straight lines between them to fill 30 rows, as a historian can export them. A mode of 0.48 Hz and 3.7% also came out as one of 1.52 Hz and 1.2 ± 0.2%, with a `poorly_damped` notice. On 4 seeds with `analyze`, 55 of 155 published modes did not exist. With whole samples, none of 146 was wrong. With one value every 4 s, repeated, 21 windows said `quiet` during a tone of 15 mHz. Release 0.5.0 has it too.

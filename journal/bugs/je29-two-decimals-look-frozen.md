@@ -1,5 +1,7 @@
 # JE29: a calm grid in two decimals raises alarms about the monitor
 
+**It stays open, as the values cannot tell.** `analyze` now names the stations that have two decimals, with the cure. The alert itself does not. The rest of this page is its history.
+
 **Found by** a model that read the journal and the manual, and then tried it.
 
 **How it shows.** With frequencies in two decimals and no angle, every area was `silent` on 2 of 2 calm grids, which raised `unseen` and `blind`.

@@ -1,5 +1,7 @@
 # OU12: bare `P` and `Q` are left out
 
+**It stays open, as the unit cannot be known.** Such a column now also counts as unwatched in the records. The rest of this page is its history.
+
 **Found by** the tester of public recordings and layouts, a model.
 
 **How it showed.** Columns headed `P`, `Q`, `POWR` or `VARS` with no unit are left out, and the warning mentions neither power nor a map.

@@ -1,5 +1,7 @@
 # OU13: Mvar without MW is not watched
 
+**It is fixed.** A terminal is known by its MW or its Mvar. `tests/phasor/test_assumptions.py` shows it. The rest of this page is its history.
+
 **Found by** the tester of public recordings and layouts, a model.
 
 **How it showed.** A table's Mvar that has no MW beside it, as a compensator's, is left out with a warning.

@@ -1,5 +1,7 @@
 # PK3: after a restart, an area's sound sensors can be called unusable for 10 s
 
+**It is fixed.** An area judges its sensors again after every fit while none is usable. `tests/cluster/test_sensors_after_a_restart.py` shows it. The rest of this page is its history.
+
 **Found by** the model that tried the units under systemd, after about half of the restarts.
 
 **How it shows.** `status --wait` succeeds, and then prints "The cluster is not healthy: no usable samples reach 4 of the areas". In the records of those seconds, the areas are no longer silent. No estimate is affected.

@@ -1,5 +1,7 @@
 # VX2: bracket beside a heading is a line
 
+**It is fixed.** A power's bracket must hold a unit, name a line, or say `actual` or `measured`. Any other leaves the column out, named and counted as unwatched. `tests/phasor/test_assumptions.py` shows it. The rest of this page is its history.
+
 **Found by** the model that tested the second fixes.
 
 **How it shows.** A column such as `Ash MW (target)` beside `Ash MW` is read as a line, and can give a false swing.

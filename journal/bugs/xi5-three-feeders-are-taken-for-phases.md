@@ -1,5 +1,7 @@
 # XI5: three feeders are taken for phases
 
+**It is fixed, as far as the frames can tell.** Currents that are only assumed to be phases are named, and their station counts as unwatched until a map settles it. One very unbalanced line with such names is still read as three, which the map marks as assumed. `tests/phasor/test_trios.py` shows it. The rest of this page is its history.
+
 **Found by** the model that tested the fixes to the inputs.
 
 **How it showed.** One bus had `FEEDER A` to `C` with 200, -150 and -50 MW, and 0, 110 and -110 Mvar. A swing of 16 MW between B and C was `quiet`, with no warning. With 30 Mvar in place of 110 it was found. The earlier list of words found both.

@@ -33,6 +33,8 @@ RARE, RESTS, CORNER_STEPS = 1e-6, 0.45, 2.5  # these only spare the work on soun
 BLURRED = 1 / 12  # of the sharpest corner: what resampling leaves between corners
 SLACK = 1.5  # in steps. Rounding bends a line by one at most, at any lag
 RESTING_S = 10  # the newest, which tell whether a signal often rests
+# Values are held if this share of the rows moves by under that share of the mean move.
+HELD_SHARE, RESTING_SHARE = 0.4, 0.25
 LEVEL, RISING, FALLING, STRAIGHT = range(4)
 
 
@@ -121,6 +123,18 @@ def value_rates(values: Floats, rate: int, least: float = 0.4) -> Floats:
     """[signal]: its values a second, if those are from `least` to half of the rate. Or else the
     rate. The values have a line across each gap."""
     return beats(values, rate, least)[0]
+
+
+def filled_share(values: Floats, hz: float, own_rate: float, rate: float) -> float:
+    """What holding its values, or drawing lines between them, leaves of a swing in one signal.
+
+    `values` are its newest rows, of which it had `rate` a second when they were filled.
+    """
+    if own_rate > 0.9 * rate:
+        return 1.0
+    changes = abs(np.diff(values))
+    is_held = np.mean(changes < RESTING_SHARE * changes.mean()) > HELD_SHARE
+    return float(np.sinc(hz / own_rate) / np.sinc(hz / rate)) ** (1 if is_held else 2)
 
 
 def beats(values: Floats, rate: int, least: float = 0.4) -> tuple[Floats, Floats]:

@@ -5,7 +5,6 @@ from support.forms import EPOCH, SOURCE, T, metered
 from support.known import xfail_always
 from support.pmu import fed
 
-from swingwatch.offline.study import Options, Study
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.configuration import (
     Configuration,
@@ -46,10 +45,6 @@ def watched_mw(*streams):
     return buffer.terminals(EPOCH, EPOCH + 60).mw
 
 
-def read(columns, **options):
-    return Study([columns], Options(**options)).recording
-
-
 @xfail_always(reason="JS25: frames between two equal configurations are ruled sure")
 def test_js25_frames_of_a_hidden_layout_stay_in_doubt():
     own = stream()
@@ -68,11 +63,6 @@ def test_js56_a_stream_that_cannot_be_asked_is_read_after_a_short_gap():
     assert fed(decoder, *sent[240:270])
 
 
-@xfail_always(reason="OU13: a terminal is known by its MW")
-def test_ou13_mvar_is_watched_without_mw():
-    assert read({"time": T, "F": ASH["f"], "SVC (Mvar)": ASH["mw"]}).terminal_names(0)
-
-
 @xfail_always(reason="CT11: a table has the status word that the area went by")
 def test_ct11_a_table_has_the_status_as_sent():
     configuration = with_map(encode_configuration(stream()), "channel,good\nASH/STAT,0x01C0")
@@ -84,10 +74,3 @@ def test_ct11_a_table_has_the_status_as_sent():
 @xfail_always(reason="OU12: these words count only with a unit")
 def test_ou12_a_simulators_word_for_power_is_known():
     assert read_label("POWR 101 TO 999 CKT 1").quantity == "mw"
-
-
-@xfail_always(reason="VX2: with no plain heading beside it, any bracket is a line's name")
-def test_vx2_a_form_with_no_plain_heading_is_no_line():
-    columns = {"time": T, "Ash F": ASH["f"], "Ash MW (actual)": ASH["mw"]}
-    columns["Ash MW (target)"] = 300 + T // 4
-    assert len(read(columns).terminal_names(0)) == 1

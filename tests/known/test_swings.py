@@ -80,14 +80,6 @@ def test_je22_a_small_island_near_the_grids_frequency_is_confirmed_within_30_s(t
 
 
 @pytest.mark.slow
-@xfail_always(reason="WA11: islands are told by absolute frequency")
-def test_wa11_a_grid_of_50_hz_is_no_island_of_one_of_60_hz(tmp_path):
-    mhz = np.random.default_rng(0).normal(0, 0.5, (10, 44 * 30))
-    mhz[:3] -= 10_000
-    assert not any(alarm.kind == "split" for alarm in alarms_of(tmp_path, mhz))
-
-
-@pytest.mark.slow
 @xfail_always(reason="VS2: growth is doubted until the swing is far over the mode's usual size")
 def test_vs2_a_loud_mode_that_turns_unstable_is_growing_by_twice_the_large_size():
     kinds = kinds_by_age(76, 0.25, 6, lambda age_s: 4 * np.exp(0.03 * age_s))  # up to 40 mHz

@@ -4,11 +4,16 @@ import numpy as np
 import pandas as pd
 import pytest
 from support import modal_grid
-from support.forms import EPOCH
+from support.dead_lines import two_lines, written
+from support.forms import EPOCH, T
 from support.stories import near, recorded
 
 import swingwatch
 from bench.detection.bands import Day
+from bench.planted import draw, verdict
+from swingwatch.estimator.area.monitor import Monitor
+from swingwatch.offline.study import Options, Study
+from swingwatch.phasor.signal_map import parse_map
 
 
 def sizes_mw(tmp_path, hz, every, fill):
@@ -50,3 +55,40 @@ def test_five_values_a_second_certify_nothing_at_a_fast_swings_image(tmp_path):
     assert not [mode for record in records for mode in near(record.modes, 0.5)]
     (notice,) = near(records[-1].notices, 0.5)
     assert notice.image_hz == pytest.approx(4.5, abs=0.05)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", [*range(8), 34, 65, 67, 118])
+def test_a_swing_in_any_channel_has_its_size_or_that_channel_is_named(tmp_path, seed):
+    assert verdict(draw(seed), tmp_path) in ("sized", "named")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(8, 12))
+def test_dead_and_noisy_channels_raise_no_alarm(tmp_path, seed):
+    assert verdict(draw(seed, is_planted=False), tmp_path) == "calm"
+
+
+@pytest.mark.parametrize("form", ["table", "frames"])
+def test_a_rate_that_the_map_states_holds_for_every_estimator(tmp_path, form):
+    path = written(tmp_path, form, *two_lines((290_000 + 0 * T, 0)))
+    signal_map = parse_map("channel,rate\nOak*F*,1\nAsh*F*,10")
+    recording, span = Study([path], Options(map=signal_map)).recording, (EPOCH, EPOCH + 28)
+    assert [np.isfinite(recording.samples(area, *span)).sum() for area in (0, 1)] == [840, 28]
+    fit = Monitor().observe(
+        28, recording.samples(0, *span), None, readings=recording.readings(0, *span)
+    )
+    assert fit.watch.up_to_hz == pytest.approx(4.8)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("heading", ["Ash Voltage (kV)", "Ash MW"])
+@pytest.mark.parametrize("hz", [0.3, 0.7, 1.9])
+def test_absent_seconds_hide_no_swing(heading, hz):
+    noise = np.random.default_rng(0).normal(0, 1, (2, len(T)))
+    swinging = 200 * (1 + 0.03 * np.sin(2 * np.pi * hz * T)) + 0.003 * noise[1]
+    columns = {"time": EPOCH + T, "Ash Frequency (Hz)": 60 + 3e-4 * noise[0], heading: swinging}
+    last = swingwatch.analyze({k: own[T // 1 % 8 != 3] for k, own in columns.items()}).records[-1]
+    (notice,) = last.notices
+    assert (notice.amplitude_mw or 2 * notice.amplitude_voltage_pct) == pytest.approx(6, rel=0.1)
+    assert last.unwatched_sensors == ("Voltage" in heading)

@@ -107,3 +107,12 @@ def test_js2_the_coordinator_names_a_row_that_no_area_of_a_shared_map_uses(stray
         found.append([text for own in roster.statuses({}, 0, NOW_S) for text in own.problems])
     named = [f"map.csv: 1 rows match no channel of any area: '{stray}'"] * bool(stray)
     assert found == [[], [], named]
+
+
+def test_the_coordinator_names_an_area_of_another_nominal_frequency():
+    roster = Roster([0, 1, 2, 3], 0, None)
+    for area, nominal_hz in enumerate([60, 50, 0, 60]):
+        roster.link_up(area, NOW_S)
+        roster.linked[area].health = Health(nominal_hz=nominal_hz)
+    problems = ["".join(own.problems)[:25] for own in roster.statuses({}, 0, NOW_S)]
+    assert problems == ["", "its stations are at 50 Hz", "", ""]

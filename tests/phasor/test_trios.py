@@ -78,11 +78,23 @@ def test_ou5_js17_the_angles_tell_lines_from_phases(tmp_path, voltages, currents
     (kept,) = stored([sent := run_of(voltages, currents, seconds=22)])
     (buffer := SampleBuffer(30)).add(kept)
     found = buffer.readings(EPOCH, EPOCH + 2)
-    assert not layout_of(kept.configuration).problems(np.zeros(0, bool))
+    problems = layout_of(kept.configuration).problems(np.zeros(0, bool))
+    is_assumed = len(mw) < len(currents) and len(voltages) < 3
+    assert ["assumed to be a phase" in own for own in problems] == [True] * is_assumed
     for run in sent, kept:
         (path := tmp_path / "a.c37").write_bytes(run.configuration + run.frames)
         found += Study([path], Options()).recording.readings(0, EPOCH, EPOCH + 2)
     np.testing.assert_allclose([own.mw[:, 0] for own in found], [mw] * 3, atol=0.01)
+    assert ["ASH" in own.lacking for own in found] == [is_assumed] * 3
+
+
+@pytest.mark.parametrize("pattern", ["LINE {}", "I{}"])
+@pytest.mark.parametrize(("cells", "is_settled"), [("unused,stated", 1), ("unused,assumed", 0)])
+def test_a_map_confirms_that_currents_are_phases(pattern, cells, is_settled):
+    currents = named(pattern, "123" if pattern == "I{}" else "ABC", 100 * TURNS)
+    rows = "".join(f"\nASH/{name},{cells}" for name in list(currents)[1:])
+    (kept,) = stored([run_of(ONE_BUS, currents)], f"channel,quantity,basis{rows}")
+    assert bool(layout_of(kept.configuration).problems(np.zeros(0, bool))) != is_settled
 
 
 def terminal_counts(*currents, signal_map=""):

@@ -17,7 +17,7 @@ from swingwatch.phasor.names import folded, printable, some_of
 from swingwatch.phasor.probe import probe
 from swingwatch.phasor.readers.source import Hints
 from swingwatch.phasor.recording import area_ids
-from swingwatch.phasor.signal_map import SETTINGS, UNCLEAR, Signal, as_text
+from swingwatch.phasor.signal_map import ASSUMED, SETTINGS, UNCLEAR, Signal, as_text
 
 _ADDRESS = re.compile(r"\[?(?P<host>[\w.:-]+?)\]?:(?P<port>\d{1,5})(?:/(?P<idcode>\d{1,5}))?")
 
@@ -63,6 +63,8 @@ def run(options: argparse.Namespace) -> None:
     else:
         text = _areas(streams, options.map, list(filter(None, options.areas.split(","))))
     sys.stdout.buffer.write(text.encode())
+    if assumed := [row.channel for row in rows if row.basis == ASSUMED]:
+        log.info("%d channels rest on an assumption: %s", len(assumed), some_of(assumed))
     unclear = [row.channel for row in rows if UNCLEAR in row]
     log.info("%d channels, of which %d are unclear%s", len(rows), len(unclear),
              f" and have a {UNCLEAR}: {some_of(unclear)}" * bool(unclear))  # fmt: skip
@@ -75,7 +77,9 @@ def _once_each(rows: list[Signal]) -> list[Signal]:
         alike[folded(row.channel)].append(row)
 
     def agreed(cells: tuple[str, ...]) -> str:
-        return UNCLEAR if UNCLEAR in cells else cells[0] * (len(set(map(folded, cells))) == 1)
+        if doubts := [mark for mark in (UNCLEAR, ASSUMED) if mark in cells]:
+            return doubts[0]
+        return cells[0] * (len(set(map(folded, cells))) == 1)
 
     return [
         Signal(*map(agreed, zip(*own, strict=True)))._replace(reads=own[0].reads)

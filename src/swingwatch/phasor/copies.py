@@ -248,6 +248,8 @@ class _Rest(Stations):
         self.terminal_keys = [of.terminal_keys[line] for line in lines]
         self.wirings = [of.wirings[row] for row in rows]
         self.owners = tuple(of.owners[line] for line in lines)
+        self.doubted, self.stated_rates = of.doubted, of.stated_rates
+        self.unconfirmed_s = of.unconfirmed_s
         self._values, self._power = values.take(rows, axis=1), power.take(lines, axis=1)
 
     def values(self, start_s: float, end_s: float) -> NDArray[Any]:

@@ -1,6 +1,6 @@
 """From what sensors report to frequency deviations that can be believed, for streams and files."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
@@ -112,6 +112,14 @@ def resampled_hz(deviation_hz: Floats, rate: int, nominal_hz: Floats) -> Floats:
         np.copyto(resampled[row], lines, where=np.isfinite(resampled[row]))
     resampled += nominal_hz[:, None]
     return resampled
+
+
+def thin(samples: Floats, rates: Sequence[float]) -> None:
+    """In place, at RATE_HZ. A signal that a map states to be too slow for a fit keeps only so many
+    values, so that no estimator takes the rows between them for measurements."""
+    for row, rate in enumerate(rates):
+        if rate < LEAST_RATE:
+            samples[row, np.arange(samples.shape[1]) % round(RATE_HZ / rate) > 0] = np.nan
 
 
 def deviation_from_angle(angle_rad: Floats, rate: int) -> Floats:

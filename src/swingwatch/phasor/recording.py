@@ -15,6 +15,7 @@ from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats, Readings, Terminals
 from swingwatch.errors import UserError
 from swingwatch.phasor.area_notes import noted_areas
 from swingwatch.phasor.names import folded, shown, some_of
+from swingwatch.phasor.nominal import odd_ones, other_grid
 from swingwatch.phasor.readers.labels import parent_of
 from swingwatch.phasor.readers.line_ends import LineEnds
 from swingwatch.phasor.readers.overlaps import Overlaps
@@ -34,6 +35,10 @@ from swingwatch.resampling import resample
 WEEK_S = 7 * 86400
 SOURCES_DESCRIBED = 4
 EXTRAS = "other channels"  # one area, as many would raise f without adding a witness of any mode
+TWO_DECIMALS = (
+    "in two decimals, which look frozen on a calm grid and then raise `unseen` or `blind`, unless"
+    " the file has their angles or a third decimal"
+)
 COMPARED_S = 1.0  # less time in common shows nothing of whether two sensors are one
 
 log = logging.getLogger(__name__)
@@ -228,22 +233,27 @@ class Recording:
             f"areas: {len(self.area_ids)} ({some_of(list(self.area_names.values()))}), sensors:"
             f" {self.sensor_count}, terminals with power: {metered}",
             spans + f" and {len(self.spans) - 3} more stretches" * (len(self.spans) > 3),
-            *self._describe_dead(),
+            *self._describe_sensors(),
         ]
 
-    def _describe_dead(self) -> list[str]:
+    def _describe_sensors(self) -> Iterator[str]:
         start_s, end_s = max(self.spans, key=lambda span: span[1] - span[0])
-        midway_s = (start_s + end_s) // 2
-        dead = [
-            row.station
-            for area in self.area_ids
-            for row, samples in zip(
-                self._rows[area], self.samples(area, midway_s - 2, midway_s + 2), strict=True
-            )
-            if np.isnan(samples).all() and _has_frequency(row)
-        ]
-        causes = "missing, flagged, frozen or implausible"
-        return [f"{causes} around {moment(midway_s)} ({len(dead)}): {some_of(dead)}"] * bool(dead)
+        midway_s, dead, nominals_hz = (start_s + end_s) // 2, [], {}
+        for area in self.area_ids:
+            midway = self.samples(area, midway_s - 2, midway_s + 2)
+            for row, samples in zip(self._rows[area], midway, strict=True):
+                if not np.isnan(samples).all():
+                    nominals_hz[row.station] = int(round(float(np.nanmedian(samples)), -1))
+                elif _has_frequency(row):
+                    dead.append(row.station)
+        if dead:
+            causes = "missing, flagged, frozen or implausible"
+            yield f"{causes} around {moment(midway_s)} ({len(dead)}): {some_of(dead)}"
+        rows = (row for own in self._rows.values() for row in own)
+        if coarse := [row.station for row in rows if abs(row.sensor.step_hz - 0.01) < 1e-4]:
+            yield f"{TWO_DECIMALS} ({len(coarse)}): {some_of(coarse)}"
+        if odd := odd_ones(nominals_hz):
+            yield f"{other_grid(nominals_hz[odd[0]])} ({len(odd)}): {some_of(odd)}"
 
 
 def open_recording(
@@ -283,7 +293,7 @@ def _merged(shape: tuple[int, int, int], parts: list[tuple[list[int], Floats]]) 
         return parts[0][1]
     merged = np.full(shape, np.nan)
     for places, values in parts:
-        merged[:, places] = np.where(np.isnan(merged[0, places]), values, merged[:, places])
+        merged[:, places] = np.where(np.isnan(merged[:2, places]).all(0), values, merged[:, places])
     return merged
 
 

@@ -7,6 +7,7 @@ import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
+from itertools import compress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -16,6 +17,8 @@ from swingwatch.phasor.names import folded, shown, spreadsheet_text
 MAX_CHARACTERS = 64 << 20  # 5,000 PMUs of 12 phasors take 6 million
 CUT_NAME = 4  # characters of any name that are left once CFG-2 has cut it to 16 bytes
 UNCLEAR = "?"
+STATED, ASSUMED = "stated", "assumed"
+_NEWER = "rate", "same_as", "basis"  # release 0.8.0 refuses a stored map that has these columns
 QUANTITIES = "frequency", "voltage", "current", "angle", "mw", "mvar", "flag", "unused"
 SETTINGS = "rate", "nominal", "timezone", "dates", "decimal", "zeros", "time"  # of a table
 # What each unit measures, and its size in Hz, rad, kV, A, MW or Mvar. Per unit has no size.
@@ -46,7 +49,9 @@ class Signal(NamedTuple):
     voltage: str = ""  # with which a current is read
     second_voltage: str = ""
     good: str = ""  # a flag's code, or its good values
+    rate: str = ""  # the values that it really has in a second, if fewer than its rows
     same_as: str = ""  # the station of which this channel's station is a copy
+    basis: str = ""  # STATED by a map, a heading or a configuration, or else ASSUMED
     reads: str = ""  # this and the note are for people
     note: str = ""
 
@@ -146,12 +151,13 @@ class SignalMap:
 
 def as_text(rows: Sequence[Signal], settings: dict[str, str] | None = None) -> str:
     writer = csv.writer(text := io.StringIO(), lineterminator="\n")
-    has_copies = any(row.same_as for row in rows)  # 0.8.0 refuses a map with that heading
-    headings = [name for name in Signal._fields if has_copies or name != "same_as"]
-    writer.writerows([*(settings or {}).items(), headings])
+    is_written = [
+        name not in _NEWER or any(row[at] for row in rows) for at, name in enumerate(Signal._fields)
+    ]
+    writer.writerows([*(settings or {}).items(), compress(Signal._fields, is_written)])
     for row in rows:  # a scale of -1 is no formula
         cells = Signal(*map(spreadsheet_text, row))._replace(scale=row.scale)
-        writer.writerow(getattr(cells, name) for name in headings)
+        writer.writerow(compress(cells, is_written))
     return text.getvalue()
 
 
@@ -237,7 +243,7 @@ def _station_list(
 
 
 def _checked(cells: dict[str, str], marks: str) -> Signal:
-    row = Signal(*(cells.get(name, "") for name in Signal._fields[:-2]))
+    row = Signal(*(cells.get(name, "") for name in Signal._fields[:-3]))
     row = Signal(*("" if cell == UNCLEAR else cell for cell in row))
     quantity, unit = row.quantity.lower(), _SPELLINGS.get(row.unit.lower(), row.unit)
     if not row.channel and (not (row.station and row.area) or any(row[3:])):
@@ -248,8 +254,18 @@ def _checked(cells: dict[str, str], marks: str) -> Signal:
         raise ValueError(f"has the unit {shown(row.unit)}: use {', '.join(UNIT_SIZES)}")
     scale = _number(row.scale, "scale", marks)
     rated_kv = _number(row.rated_kv, "rated_kv", marks).lstrip("-")
+    rate = _number(row.rate, "rate", marks).lstrip("-")
+    if (basis := cells.get("basis", "").lower()) not in ("", STATED, ASSUMED):
+        raise ValueError(f"has the basis {shown(basis)}: use {STATED} or {ASSUMED}")
+    if (basis, quantity) == (ASSUMED, "unused"):  # to hand it back unread confirms nothing
+        quantity = ""
     return row._replace(
-        area=_whole(row.area), quantity=quantity, unit=unit, scale=scale, rated_kv=rated_kv
+        area=_whole(row.area),
+        quantity=quantity,
+        unit=unit,
+        scale=scale,
+        rated_kv=rated_kv,
+        rate=rate,
     )
 
 

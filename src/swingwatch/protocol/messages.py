@@ -54,6 +54,7 @@ class Health(Struct, array_like=True):
     settings_version: Count = 0
     map_marks: Annotated[bytes, Meta(max_length=MARK_BYTES * MAX_MARKS)] | None = None
     settings_checksum: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0
+    nominal_hz: Count = 0  # of its stations, if it knows
 
 
 class OldSwing(Struct, array_like=True, frozen=True):

@@ -9,6 +9,7 @@ from statistics import median_low
 from swingwatch.arrays import DEADLINE_S, STEP_S, WINDOW_S
 from swingwatch.estimator.certify.sources import Lines
 from swingwatch.halves import area_of, name_of
+from swingwatch.phasor.nominal import odd_ones, other_grid
 from swingwatch.phasor.shared_maps import SharedMaps
 from swingwatch.protocol import timing
 from swingwatch.protocol.clock import MAX_LINK_DELAY_S, AreaClocks, Ratchet
@@ -360,6 +361,9 @@ class Roster:
     ) -> list[AreaStatus]:
         statuses = [AreaStatus(area, weight=weights.get(area, 0.0)) for area in self.ids]
         strays = self.maps.problems({a: own.health.map_marks for a, own in self.linked.items()})
+        nominals_hz = {area: own.health.nominal_hz for area, own in self.linked.items()}
+        for area in odd_ones(nominals_hz):
+            strays.setdefault(area, []).append(f"its stations are {other_grid(nominals_hz[area])}")
         for status in statuses:
             presence = self.linked.get(status.area)
             if presence and (hung_s := steady_s - presence.spoke_at_s) > HUNG_AFTER_S:

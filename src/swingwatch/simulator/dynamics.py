@@ -14,6 +14,7 @@ from swingwatch.arrays import RATE_HZ, Complexes, Floats
 from swingwatch.simulator.chance import generator
 from swingwatch.simulator.events import Events
 from swingwatch.simulator.grid import Grid
+from swingwatch.simulator.wander import Wander
 
 BLOCK_S = 4
 BLOCK = BLOCK_S * RATE_HZ
@@ -103,9 +104,16 @@ def _fed_back(grid: Grid, mode: int, poles: Complexes, drive: Complexes) -> Comp
 
 class Dynamics:
     def __init__(
-        self, grid: Grid, events: Events, ambient_mhz: float, seed: int, cache_mib: int
+        self,
+        grid: Grid,
+        events: Events,
+        ambient_mhz: float,
+        seed: int,
+        cache_mib: int,
+        wander_mhz: float = 0,
     ) -> None:
         self._grid, self._events, self._seed = grid, events, seed
+        self._wander = Wander(wander_mhz, seed) if wander_mhz else None
         inter_area_variance = grid.ambient_variance[:, : grid.modes].sum(1).mean()
         self.noise_density = float((ambient_mhz / 1000) ** 2 / inter_area_variance)
         coupled = Oscillators(events.poles, self._coupled_drive, COUPLED_MEMORY_S, grid)
@@ -128,13 +136,14 @@ class Dynamics:
         speeds = self._at_machines(self.states(block), self._local_states(block))
         for force, impulses in self._injected(block):
             speeds -= np.outer(self._grid.undamped @ force, impulses / 2)
-        return speeds
+        return speeds + self._wander.hz(block_times_s(block)) if self._wander else speeds
 
     def _make_angles_rad(self, block: int) -> Floats:
         """[area, time]"""
         coupled = self.states(block) / self._grid.poles[:, None]
         local = self._local_states(block) / self._grid.local_poles[:, None]
-        return 2 * np.pi * self._at_machines(coupled, local)
+        angles = 2 * np.pi * self._at_machines(coupled, local)
+        return angles + self._wander.rad(block_times_s(block)) if self._wander else angles
 
     def _at_machines(self, coupled: Complexes, local: Complexes) -> Floats:
         grid = self._grid

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
+from scipy.ndimage import convolve1d
 from scipy.optimize import brentq
 
 from swingwatch.arrays import Complexes, Floats, Ints
@@ -20,6 +21,10 @@ MAX_SENSORS = 600
 LARGE_SHARE, LARGE_FACTOR = 0.02, 8
 FLEET_LEAST = 0.08  # of the mean
 SPIKE_SHARE = 0.01
+INDUCED_V, INDUCED_NOISE_V = 30.0, 3.0  # on a dead line
+RIPPLE_SHARE, RIPPLE_HZ = 0.014, 11.0  # of that voltage
+DEAD_NOISE_HZ = 6.0  # of its frequency, for each radian of its angle's noise
+SLOPE_TAPS = np.array([1, 0.5, -0.9, -0.6]) / 1.56
 DEFAULT_MHZ = {"spiking": 500.0, "quantised": 10.0, "noisy": 20.0}
 
 
@@ -105,6 +110,18 @@ def meter_lines(grid: Grid, sensors: Sensors) -> Lines:
     )
 
 
+def induced_volts(fault: SensorFault, times_s: Floats, noise: Floats) -> Floats:
+    """What a PMU reads on a line that is switched out. `noise` has a deviation of 1."""
+    ripple = RIPPLE_SHARE * np.sin(2 * np.pi * RIPPLE_HZ * times_s)
+    return np.asarray(
+        abs((fault.strength or INDUCED_V) * (1 + ripple + _induced_noise(fault) * noise))
+    )
+
+
+def _induced_noise(fault: SensorFault) -> float:
+    return min(INDUCED_NOISE_V / abs(fault.strength or INDUCED_V), 0.3)
+
+
 def spoil(fault: SensorFault, hz: Floats, rng: np.random.Generator) -> Floats:
     """What faulty sensors report in place of `hz`. NaN stands for a sample flagged as invalid."""
     size_hz = abs(fault.strength or DEFAULT_MHZ.get(fault.kind, 13.0)) / 1000
@@ -119,6 +136,9 @@ def spoil(fault: SensorFault, hz: Floats, rng: np.random.Generator) -> Floats:
             return np.round(hz / size_hz) * size_hz
         case "noisy":
             return hz + size_hz * rng.standard_normal(hz.shape)
+        case "dead_line":  # the slope of a noisy angle, which is far from white
+            slope = convolve1d(rng.standard_normal(hz.shape), SLOPE_TAPS)
+            return np.asarray(hz + DEAD_NOISE_HZ * _induced_noise(fault) * slope)
         case "spiking":
             spikes = rng.random(hz.shape) < SPIKE_SHARE
             return hz + size_hz * rng.standard_normal(hz.shape) * spikes

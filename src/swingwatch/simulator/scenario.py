@@ -33,6 +33,7 @@ class GridSettings(Settings, kw_only=True):
     damping_range_pct: tuple[Stable, Stable] | None = None  # each inter-area mode's is drawn here
     top_hz: Annotated[float, Meta(ge=0.6, le=3)] | None = None  # the highest inter-area mode
     ambient_mhz: Annotated[float, Meta(ge=0.001, le=100)] = 1.0
+    wander_mhz: Annotated[float, Meta(ge=0, le=200)] = 0.0  # rms, of the whole grid's frequency
     noise_mhz: Millihertz = 0.5
     sensors_per_area: Annotated[int, Meta(ge=1, le=250)] = 30
     frames_per_s: Literal[30, 60] = 30
@@ -151,7 +152,7 @@ class Trouble(Settings, kw_only=True):
 
 
 class SensorFault(Trouble, kw_only=True):
-    kind: Literal["frozen", "zeroed", "spiking", "quantised", "noisy", "flagged"]
+    kind: Literal["frozen", "zeroed", "spiking", "quantised", "noisy", "flagged", "dead_line"]
     sensors: Annotated[int, Meta(ge=1)] = 1  # in each chosen area
 
 

@@ -4,13 +4,13 @@ Times are seconds from the origin. Every answer is a function of the scenario, t
 seed alone, whatever was asked before.
 """
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from functools import lru_cache, partial
 
 import numpy as np
 from scipy.interpolate import CubicSpline
 
-from swingwatch.arrays import RATE_HZ, WINDOW_S, Complexes, Floats, Terminals
+from swingwatch.arrays import RATE_HZ, WINDOW_S, Complexes, Flags, Floats, Ints, Terminals
 from swingwatch.config import EstimatorSettings, Line, default_hostile_budget
 from swingwatch.errors import UserError
 from swingwatch.phasor.codec.configuration import Configuration, Phasor, Station
@@ -29,12 +29,13 @@ from swingwatch.simulator.metering import (
     BlockPhasors,
     Sensors,
     fleet_counts,
+    induced_volts,
     meter_lines,
     place_sensors,
     sensor_counts,
     spoil,
 )
-from swingwatch.simulator.scenario import Scenario
+from swingwatch.simulator.scenario import Scenario, SensorFault
 from swingwatch.simulator.truth import TrueMode, WindowMode, WindowTruth, window_truth
 
 SAMPLE_WAIT_S = EstimatorSettings().sample_wait_s
@@ -58,7 +59,14 @@ class World:
             )
         self.grid = grid or build_grid(scenario.grid, areas, seed)
         self.events = Events(scenario, self.grid, seed)
-        self.dynamics = Dynamics(self.grid, self.events, scenario.grid.ambient_mhz, seed, cache_mib)
+        self.dynamics = Dynamics(
+            self.grid,
+            self.events,
+            scenario.grid.ambient_mhz,
+            seed,
+            cache_mib,
+            scenario.grid.wander_mhz,
+        )
         counts, reach = (fleet_counts, 1.0) if scenario.fleet else (sensor_counts, 0.5)
         self.sensor_counts = counts(areas, scenario.grid.sensors_per_area, seed)
         self.sensor_faults = cast_faults(scenario.sensor_faults, areas, seed, "sensor faults")
@@ -88,7 +96,7 @@ class World:
         first, last = first_sample(start_s), first_sample(end_s)
         hz: Floats = gather(partial(self.reported_hz, area), first, last)
         hz[:, self._leaves_s(area, first, last) > by_s] = np.nan
-        hz[np.isinf(hz)] = np.nan
+        hz[np.isinf(hz) | self._dead(area, first, last)] = np.nan
         return hz
 
     def terminals(self, area: int, start_s: float, end_s: float) -> Terminals:
@@ -96,6 +104,7 @@ class World:
         first, last = first_sample(start_s), first_sample(end_s)
         power_mva = gather(partial(self._power_mva, area), first, last)
         power_mva[:, np.isinf(self._leaves_s(area, first, last))] = complex(np.nan, np.nan)
+        power_mva[self._dead(area, first, last)[self.lines(area).sensors]] = complex(np.nan, np.nan)
         angle_rad = gather(partial(self.angles_rad, area), first, last)[self.lines(area).sensors]
         return Terminals(
             self._terminal_names(area),
@@ -162,12 +171,9 @@ class World:
         forger = self.forgers.get(area)
         hz = forger.forge_hz(self._sensors(area), block, honest) if forger else honest(block)
         hz += NOMINAL_HZ
-        taken = 0
-        for index, fault in enumerate(self.sensor_faults.get(area, ())):
-            rows = np.arange(taken, taken + min(fault.sensors, len(hz))) % len(hz)
+        for index, fault, rows in self._faulty(area):
             spoilt = spoil(fault, hz[rows], generator(self.seed, "spoil", area, index, block))
             hz[rows] = np.where(active(fault, block_times_s(block)), spoilt, hz[rows])
-            taken += fault.sensors
         return hz.astype(np.float32).astype(np.float64)
 
     def angles_rad(self, area: int, block: int) -> Floats:
@@ -175,10 +181,15 @@ class World:
         return self._reported_rad(self._sensors(area), block)
 
     def phasors(self, area: int, block: int) -> BlockPhasors:
-        angle_rad = self.angles_rad(area, block)
-        return BlockPhasors(
-            np.full(angle_rad.shape, VOLTS), angle_rad, self._power_mva(area, block)
-        )
+        angle_rad, power_mva = self.angles_rad(area, block), self._power_mva(area, block)
+        volts, times_s = np.full(angle_rad.shape, VOLTS), block_times_s(block)
+        for index, fault, rows in self._faulty(area):
+            if fault.kind == "dead_line":
+                rng = generator(self.seed, "induced", area, index, block)
+                left = induced_volts(fault, times_s, rng.standard_normal(volts[rows].shape))
+                volts[rows] = np.where(active(fault, times_s), left, volts[rows])
+                power_mva *= (volts[self.lines(area).sensors] / VOLTS) ** 2
+        return BlockPhasors(volts, angle_rad, power_mva)
 
     def delivery(self, area: int, block: int) -> Delivery:
         faults, stamps_s = self.link_faults.get(area), block_times_s(block)
@@ -187,6 +198,21 @@ class World:
         if not faults:
             return Delivery(stamps_s, np.zeros(BLOCK, np.bool_))
         return deliver(faults, stamps_s, generator(self.seed, "delivery", area, block))
+
+    def _faulty(self, area: int) -> Iterator[tuple[int, SensorFault, Ints]]:
+        """Each fault with its number and its sensors."""
+        taken, count = 0, self.sensor_count(area)
+        for index, fault in enumerate(self.sensor_faults.get(area, ())):
+            yield index, fault, np.arange(taken, taken + min(fault.sensors, count)) % count
+            taken += fault.sensors
+
+    def _dead(self, area: int, first: int, last: int) -> Flags:
+        """[sensor, sample]: on a line that is switched out, and so left out by its area."""
+        dead = np.zeros((self.sensor_count(area), max(last - first, 0)), np.bool_)
+        for _, fault, rows in self._faulty(area):
+            if fault.kind == "dead_line":
+                dead[rows] |= active(fault, np.arange(first, last) / RATE_HZ)
+        return dead
 
     def _terminal_names(self, area: int) -> tuple[str, ...]:
         return Layout(Configuration(area + 1, self.stations(area))).terminal_names

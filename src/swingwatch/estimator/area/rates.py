@@ -19,12 +19,12 @@ from swingwatch.estimator.area.detection.voltage import Voltages
 from swingwatch.estimator.area.mending import Mended
 from swingwatch.estimator.model import AMPLITUDE_MHZ, DAMPING_PCT, HZ, LocalFit
 from swingwatch.estimator.tuning.detection import LEAST_AMPLITUDE_S
-from swingwatch.pace import LEAST_RATE, SAME, value_rates
+from swingwatch.pace import LEAST_RATE, SAME, filled_share, value_rates
 from swingwatch.resampling import kept_share
 
 NEAR_IMAGE_HZ = 1.0  # a swing that is nearer to its image is measured together with it
 BLENDED_HZ = 0.08  # nearer still, the two cannot be parted, and its size is a lower bound
-HELD_SHARE = 0.4  # of the rows of a filled signal. If more repeat the last, values are held
+FILLED_VALUES = 10  # the newest, which show how a signal was filled
 SAME_BEAT = 0.05  # of a rate
 # With fewer values a second, a swing under 7 Hz has its image among the grid's modes.
 IMAGES_IN_BAND_RATE = 9.0
@@ -86,9 +86,9 @@ class Rates:
             is_image = not is_guessed or amplitudes(changes, turns, WINDOW_S * RATE_HZ)[0] > size
             return math.nan if is_image else size
         share = kept_share(hz, round(source)) if source < RATE_HZ else 1.0
-        if rate < 0.9 * min(source, RATE_HZ):
-            is_held = np.mean(abs(changes) < SAME) > HELD_SHARE
-            share *= float(np.sinc(hz / rate) / np.sinc(hz / source)) ** (1 if is_held else 2)
+        if rate < 0.9 * RATE_HZ:
+            newest = values[-round(max(LEAST_AMPLITUDE_S, FILLED_VALUES / rate) * RATE_HZ) :]
+            share *= filled_share(newest, hz, rate, source)
         if apart_hz > min(NEAR_IMAGE_HZ, hz):
             return size / share
         length = round(max(LEAST_AMPLITUDE_S, 1.5 / apart_hz) * RATE_HZ)

@@ -17,6 +17,7 @@ from swingwatch.estimator.tuning.warnings import (
 from swingwatch.record import Notice
 
 MAX_PARTS = 8
+OTHER_GRID_HZ = 7.5  # 50 Hz beside 60 is no island, and `status` names it. Islands trip far sooner
 # An island's change can match the grid's by chance, for some windows in a row. So each area has a
 # count, which rises by how far it clearly strays in a window, and falls by 1 if it follows.
 MOST_STRAYED, SURE_STRAYED = 15, 3
@@ -49,9 +50,10 @@ def _at_rank_hz(means_hz: Floats, share: float) -> Floats:
 
 
 def _from_main_hz(estimates: LocalEstimates) -> Floats:
-    """[area, stretch], from the main part's median. 0 where it is unknown."""
+    """[area, stretch], from the main part's median. 0 where it is unknown, or of another grid."""
     main_hz = _at_rank_hz(estimates.means_hz[_main_part(estimates)], 1 / 2)
-    return np.asarray(np.nan_to_num(estimates.means_hz - main_hz))
+    apart_hz = np.nan_to_num(estimates.means_hz - main_hz)
+    return np.asarray(apart_hz * (abs(apart_hz) < OTHER_GRID_HZ))
 
 
 def _main_median(estimates: LocalEstimates, figures: Floats) -> float:

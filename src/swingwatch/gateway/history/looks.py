@@ -172,13 +172,14 @@ async def _read(archive: Archive, area: int, from_s: int, to_s: int) -> SampleBu
 
 
 async def _noisy(archive: Archive, area: int, to_s: int, bends: Floats) -> list[str]:
-    """The stations that the area itself finds too noisy. Its test needs a longer span, which is
-    read only if one of them stands out by the `bends` of its samples in the look."""
+    """The stations that the area itself finds noisy or spiking. Its test needs a longer span, which
+    is read only if one of them stands out by the `bends` of its samples in the look."""
     bends = np.sort(bends[bends > 0])
     if not len(bends) or bends[-1] < SUSPECT_OVER_USUAL * bends[(len(bends) - 1) // 2]:
         return []
     buffer = await _read(archive, area, to_s - SPIKING_S, to_s)
-    return [name for name, state in buffer.quality().ailing if state == "noisy"] if buffer else []
+    ailing = buffer.quality().ailing if buffer else []
+    return [name for name, state in ailing if state in ("noisy", "spiking")]
 
 
 async def _look(archive: Archive, area: int, at_s: int) -> _Look | None:

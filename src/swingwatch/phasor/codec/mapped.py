@@ -17,6 +17,7 @@ from swingwatch.phasor.codec.configuration import (
     decode_configuration,
     map_frames,
 )
+from swingwatch.phasor.codec.trio_names import trios_of
 from swingwatch.phasor.names import folded, numbered
 from swingwatch.phasor.signal_map import (
     UNIT_SIZES,
@@ -31,6 +32,8 @@ from swingwatch.phasor.signal_map import (
 FREQUENCY, STATUS = "FREQ", "STAT"  # as the standard names them
 MAX_STRAYS = 100
 OWN_LINE = "a line of its own"  # as the `name` of a current that seems to be a phase
+A_PHASE = "a phase, by its angle"  # and of one that no map, but only the frames, left out
+ASSUMED_PHASE = "assumed to be a phase of another: a map's quantity, unused or current, settles it"
 Former = tuple[tuple[int, str], ...]  # the IDCODEs of renamed stations, and their names in a map
 _BITS = re.compile("0x[0-9a-f]{1,4}", re.IGNORECASE)
 
@@ -52,6 +55,19 @@ class MappedStation(NamedTuple):
     def original(self) -> str:
         """The station of which the map says that this one is a copy, if any."""
         return next((row.same_as for row in (self.frequency, *self.said) if row.same_as), "")
+
+    @property
+    def assumed_phases(self) -> list[int]:
+        """The currents that are left out as phases, but may be lines. Three voltages with the
+        same numbers leave no such doubt."""
+        taken = {*(line.current for line in self.wiring.lines), *self.wiring.unread}
+        return [
+            at
+            for currents, voltages, _ in trios_of(self.station.phasors)
+            for at in currents
+            if not voltages and at not in taken
+            if not self.said[at].quantity or self.said[at].name == A_PHASE
+        ]
 
     @property
     def is_dropped(self) -> bool:

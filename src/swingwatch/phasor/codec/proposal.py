@@ -7,11 +7,11 @@ import numpy as np
 from swingwatch.arrays import Floats
 from swingwatch.phasor.codec.channels import ChannelReader
 from swingwatch.phasor.codec.data import Layout
-from swingwatch.phasor.codec.mapped import MappedStation
+from swingwatch.phasor.codec.mapped import A_PHASE, ASSUMED_PHASE, OWN_LINE, MappedStation
 from swingwatch.phasor.codec.voltages import DEAD_SHARE, INDUCED_V
 from swingwatch.phasor.names import numbered
 from swingwatch.phasor.power import power_of
-from swingwatch.phasor.signal_map import UNCLEAR, Signal, merged
+from swingwatch.phasor.signal_map import ASSUMED, STATED, UNCLEAR, Signal, merged
 
 DRAFTED_FRAMES = 30
 
@@ -29,7 +29,7 @@ def stream_signals(layout: Layout, frames: bytes) -> list[Signal]:
             if channels := [layout.channel(at, n, at) for at in range(len(own.said))]:
                 reader = ChannelReader(channels, len(channels), layout.frame_bytes)
                 rows += _phasor_signals(own, *reader.read(frames))
-    return rows
+    return [row._replace(basis=row.basis or STATED) for row in rows]
 
 
 def _phasor_signals(own: MappedStation, sizes: Floats, angles_rad: Floats) -> list[Signal]:
@@ -55,4 +55,10 @@ def _phasor_signals(own: MappedStation, sizes: Floats, angles_rad: Floats) -> li
         voltage = UNCLEAR if voltages[1:] else names[voltages[0]]
         note = "read only while these voltages agree" if voltages[1:] else ""
         rows[at] = Signal(quantity="current", voltage=voltage, reads=reads[at], note=note)
-    return [merged(pair) for pair in zip(rows, own.said, strict=True)]
+    for at in own.assumed_phases:
+        rows[at] = rows[at]._replace(basis=ASSUMED, note=f"unwatched, as it is {ASSUMED_PHASE}")
+    for at, row in enumerate(own.said):
+        if row.name in (A_PHASE, OWN_LINE) or (rows[at].rated_kv and not row.rated_kv):
+            rows[at] = rows[at]._replace(basis=ASSUMED)
+    said = (row._replace(name="") if row.name == A_PHASE else row for row in own.said)
+    return [merged(pair) for pair in zip(rows, said, strict=True)]

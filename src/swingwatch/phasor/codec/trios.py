@@ -4,10 +4,7 @@ Only their angles can tell. What they show becomes rows of the map that is store
 so that every later reader finds the same terminals.
 """
 
-import re
-from collections import defaultdict
 from collections.abc import Iterable
-from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -15,10 +12,10 @@ from msgspec.structs import replace
 
 from swingwatch.arrays import Complexes, Flags, Floats, Ints
 from swingwatch.phasor.codec.channels import ChannelReader
-from swingwatch.phasor.codec.components import plain
-from swingwatch.phasor.codec.configuration import Configuration, Phasor
+from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import STAT_INVALID, Layout
-from swingwatch.phasor.codec.mapped import OWN_LINE
+from swingwatch.phasor.codec.mapped import A_PHASE, OWN_LINE
+from swingwatch.phasor.codec.trio_names import trios_of
 from swingwatch.phasor.signal_map import Signal, as_text, parse_map
 
 UNKNOWN, LINES, PHASES = range(3)
@@ -29,11 +26,6 @@ SLACK_DEG = 35  # of the 120 degrees between two phases
 CLOSE_DEG = 10  # the same, for currents of unlike size
 GRID_V = 55_000  # to neutral. A feeder below it may be loaded very unevenly
 MOST_NEGATIVE = 0.2  # of the positive sequence. A loaded line of the grid has a few percent
-
-_SETS = "ABC", "RST", "RYB", "123", "456", "789", ("10", "11", "12")
-_MARK = re.compile(r"\b[ABCRSTY]\b|(?:\b[IVU]?L|\b[IVU]) ?(\d+)\b")
-_SAYS_COMPONENT = re.compile(r"\b(?:[IVU][012+PABC]|POS|NEG|ZERO|PH(?:ASE|[ABC])?)\b")
-_SAYS_PHASE = re.compile(r"\bI [ABCRSTY]$")
 
 
 class Trio(NamedTuple):
@@ -51,7 +43,7 @@ class Trios:
         self._trios = [
             Trio(n, *trio)
             for n, own in enumerate(layout.mapped)
-            for trio in _trios_of(own.station.phasors)
+            for trio in trios_of(own.station.phasors)
             if not all(own.said[at].quantity for at in trio[0][1:])
         ]
         self.names = [layout.mapped[t.station].said[t.currents[0]].channel for t in self._trios]
@@ -96,7 +88,7 @@ class Trios:
             if verdict == LINES and not read.keys() >= {*trio.currents}:
                 rows += [Signal(name, quantity="current", name=OWN_LINE) for name in first + others]
             elif verdict == PHASES and (read.keys() | own.wiring.unread) & {*trio.currents[1:]}:
-                rows += [Signal(name, quantity="unused") for name in others]
+                rows += [Signal(name, quantity="unused", name=A_PHASE) for name in others]
                 turned += voltages
             if verdict != PHASES or any(row.voltage for row in own.said):
                 needed.update(voltages)
@@ -159,32 +151,3 @@ def settled_by(layout: Layout, frames: Iterable[bytes]) -> Configuration:
 
 def _degrees(ratios: Complexes | Floats) -> Floats:
     return np.asarray(abs(np.angle(ratios, deg=True)))
-
-
-@lru_cache(maxsize=1024)
-def _trios_of(phasors: tuple[Phasor, ...]) -> list[tuple[tuple[int, ...], tuple[int, ...], bool]]:
-    alike: dict[tuple[bool, str, str], dict[str, int]] = defaultdict(dict)
-    for at, phasor in enumerate(phasors):
-        name = plain(phasor.name.replace("_", " "))
-        if phasor.component is None and not _SAYS_PHASE.search(name):
-            for mark in _MARK.finditer(name):
-                if not _SAYS_COMPONENT.search(f"{name[: mark.start()]} {name[mark.end() :]}"):
-                    start, end = mark.span(mark.lastindex or 0)
-                    alike[phasor.is_current, name[:start], name[end:]][name[start:end]] = at
-    found = [
-        (is_current, marks[0].isdigit(), head.endswith("L"), tuple(own[mark] for mark in marks))
-        for (is_current, head, _), own in alike.items()
-        for marks in _SETS
-        if own.keys() >= {*marks} and "0" not in own  # with a 0, they are sequences
-    ]
-    # V1 to V3 go with I1 to I3, but may be three buses beside IL1 to IL3.
-    buses = {
-        has_l: own
-        for is_current, is_numbered, has_l, own in found[::-1]
-        if is_numbered and not is_current
-    }
-    return [
-        (places, buses.get(has_l, ()) if is_numbered else (), is_numbered)
-        for is_current, is_numbered, has_l, places in found
-        if is_current
-    ]

@@ -119,6 +119,12 @@ def keeps_pace(column: tuple[str, Cells], arrivals: tuple[str, Cells]) -> bool:
     return bool(runs and np.ptp(own_s) >= least_s)
 
 
+def step_s(cells: Cells) -> float:
+    """From the first of two times to the second. NaN if either cannot be read."""
+    times_s = _seconds("", cells)
+    return float(times_s[1] - times_s[0]) if len(times_s) == 2 else np.nan
+
+
 def _seconds(heading: str, cells: Cells) -> Floats:
     try:
         times_s = TimeColumn(heading, own := pd.Series(cells), Hints()).readings(own)[0]

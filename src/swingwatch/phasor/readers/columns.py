@@ -38,7 +38,7 @@ from swingwatch.phasor.readers.source import (
 )
 from swingwatch.phasor.readers.survey import Column
 from swingwatch.phasor.readers.thousands import MOST
-from swingwatch.phasor.signal_map import UNCLEAR, Signal
+from swingwatch.phasor.signal_map import ASSUMED, STATED, UNCLEAR, Signal
 from swingwatch.phasor.twins import SENDER
 
 MOVING_SHARE = 0.05  # of the rows. A value from SCADA changes every few seconds at most
@@ -57,6 +57,7 @@ class Wiring:
     bus: Pair
     terminals: list[Terminal]
     has_spare: bool  # its station has another voltage
+    lacks: bool = False  # a signal that may be its own goes unwatched
 
 
 def refusal(row: Signal) -> BadFile:
@@ -91,8 +92,11 @@ def wire(name: str, station: str, columns: list[Column], hints: Hints) -> list[W
     set_flags(columns, hints)
     for column in (column for column in columns if column.quantity in ("unused", "flag")):
         column.settle(unit="", scale=column.said.scale)
+    for column in columns:
+        column.settle(basis=STATED if _is_stated(column, hints) else ASSUMED)
     if hints.signal_map.draft is None:
-        _check(name, columns, wirings)
+        _check(columns, wirings)
+        _name_left_out(name, columns, wirings)
     return wirings
 
 
@@ -111,7 +115,7 @@ def _sensors(
     mains = frequencies or angles
     timed = {main.signal.station for main in mains}
     others = [
-        bus.magnitude or next((terminal.mw for terminal in terminals), None)
+        bus.magnitude or next((terminal.meter for terminal in terminals), None)
         for name, (bus, terminals) in wired.items()
         if name not in timed
     ]
@@ -178,13 +182,15 @@ def _read_letters(columns: list[Column]) -> None:
 
 
 def _read_forms(columns: list[Column]) -> None:
-    """Beside Ash MW, Ash MW (target) is another form of that power, unless it names a line."""
+    """Ash MW (target) may be no measurement. A power's brackets must hold a unit or name a line."""
+    buses = [column.label for column in columns if column.label.quantity in (*MAINS, "voltage")]
+    places = {folded(name) for label in buses for name in (label.station, bracketed(label)[1])}
     powers = [(c, *bracketed(c.label)) for c in columns if c.label.quantity in ("mw", "mvar")]
-    plain = {folded(head) for _, head, own in powers if not own or is_unit(own)}
-    places = {folded(c.label.station) for c in columns if c.label.quantity in MAINS}
     for column, head, own in powers:
-        is_read = not own or is_unit(own) or names_a_line(own, places)
-        if folded(head) in plain and not is_read:
+        names_its_station = not read_label(head).station and not places
+        if folded(own) not in ("", "actual", "measured") and not (
+            is_unit(own) or names_a_line(own, places) or names_its_station
+        ):
             note = "may be no measured power: if it is one, give its quantity in a --map"
             column.label = replace(column.label, quantity="unused", note=note)
 
@@ -306,7 +312,7 @@ def _stations(
 def _stands_alone(column: Column) -> bool:
     """Whether it is a PMU's power or voltage. One from SCADA would only add a silent area."""
     has_unit = (column.said.unit or column.label.unit) and UNCLEAR not in column.signal
-    if column.quantity not in ("voltage", "mw") or not has_unit:
+    if column.quantity not in ("voltage", "mw", "mvar") or not has_unit:
         return False
     return bool(np.mean(np.abs(np.diff(column.early(column), prepend=0)) > 0) > MOVING_SHARE)
 
@@ -323,6 +329,7 @@ def _buses(phasors: list[Column]) -> list[str]:
     owners = [c.signal.station for c in phasors if c.quantity == "angle"]
     owners = [owner for owner in owners if owner not in lines]
     owners = owners or [c.signal.station for c in phasors if c.quantity in ("voltage", "mw")]
+    owners = owners or [c.signal.station for c in phasors if c.quantity == "mvar"]
     names = set(owners)
 
     def bus(owner: str) -> str:
@@ -336,10 +343,22 @@ def _buses(phasors: list[Column]) -> list[str]:
     return list(map(bus, owners))
 
 
-def _check(name: str, columns: list[Column], wirings: list[Wiring]) -> None:
-    """Refuses what is unclear and needed, and names the power that goes unwatched."""
+def _is_stated(column: Column, hints: Hints) -> bool:
+    """Whether the map, an option or its heading gives its quantity and its unit."""
+    row, said, label = column.signal, column.said, column.label
+    if row.quantity == "unused":
+        return said.quantity == "unused" or not row.note
+    has_quantity = said.quantity or _IN_A_MAP.get(label.quantity, label.quantity) == row.quantity
+    units = said.unit.lower(), label.unit.lower(), hints.unit
+    return bool(has_quantity) and (row.quantity == "flag" or row.unit.lower() in units)
+
+
+def _check(columns: list[Column], wirings: list[Wiring]) -> None:
+    """Refuses what is unclear and needed."""
     terminals = [terminal for wiring in wirings for terminal in wiring.terminals]
-    used = {c for own in terminals for c in ((own.mw, own.mvar) if own.mw else own.columns()) if c}
+    used = {
+        c for own in terminals for c in ((own.mw, own.mvar) if own.meter else own.columns()) if c
+    }
     mains = {wiring.main for wiring in wirings if wiring.main.quantity in MAINS}
     # One station among others may be out of order.
     is_read = any(main.digest and main.signal.unit != UNCLEAR for main in mains)
@@ -351,13 +370,21 @@ def _check(name: str, columns: list[Column], wirings: list[Wiring]) -> None:
             raise refusal(row)
     if not wirings:
         raise no_phasor_data([column.label for column in columns])
-    left: dict[str, list[str]] = defaultdict(list)
-    read = {column for terminal in terminals for column in terminal.columns()}
-    read |= {wiring.bus.magnitude for wiring in wirings if wiring.bus.magnitude}
-    for row in (c.signal for c in columns if c not in read and c.said.quantity != "unused"):
-        left[row.note] += [row.channel]
-    left.pop("", None)
-    for note, channels in left.items():
-        log.warning(
-            "%s: left out %s (%d), as each %s", name, some_of(channels), len(channels), note
-        )
+
+
+def _name_left_out(name: str, columns: list[Column], wirings: list[Wiring]) -> None:
+    """What an assumption leaves out counts as unwatched: at its station, or else at the first."""
+    read = {
+        column for own in wirings for terminal in own.terminals for column in terminal.columns()
+    }
+    read |= {column for own in wirings for column in (own.main, own.bus.magnitude) if column}
+    stations = {folded(own.main.signal.station): own for own in reversed(wirings)}
+    left: dict[tuple[str, bool], list[str]] = defaultdict(list)
+    for column in columns:
+        if column.signal.note and column not in read and column.said.quantity != "unused":
+            left[column.signal.note, column.may_be_a_signal].append(column.signal.channel)
+            owner = parent_of(folded(column.signal.station), stations)
+            stations.get(owner, wirings[0]).lacks |= column.may_be_a_signal
+    for (note, counts), channels in left.items():
+        words = f"left out {some_of(channels)} ({len(channels)}), as each {note}"
+        log.warning("%s: %s%s", name, words, "; each counts as unwatched" * counts)

@@ -248,7 +248,10 @@ def _label(channel: Any) -> Label:
         return replace(label, quantity="unused", by_name_only=False)
     if label.quantity and not label.station:  # as in the standard's schema for phasor data
         return replace(label, station=channel.ccbm, by_name_only=False)
-    return replace(label, quantity=label.quantity or "unused", by_name_only=False)
+    if not label.quantity:
+        note = "has no known quantity or unit: a --map can give them"
+        return replace(label, quantity="unused", by_name_only=False, note=note)
+    return replace(label, by_name_only=False)
 
 
 def _status_words(cfg: Any) -> tuple[list[str], list[tuple[int, int, int]]]:

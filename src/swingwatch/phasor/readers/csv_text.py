@@ -49,7 +49,8 @@ def csv_sheets(path: Path) -> dict[str, Sheet]:
         above[-1].insert(0, "date")
     filled = median_low(len(row) - (not row[-1]) for row in first)
     named = max(map(len, above)) if above and len(above[-1]) > 1 else filled
-    if filled > named or (delimiter == " " and above and filled < len(above[-1])):
+    lacks_cells = delimiter == " " and above and filled < len(above[-1])
+    if filled > named or (lacks_cells and not _ends_early(path, rows, start, filled)):
         advice = "give each column a name, and quote any that holds the separator"
         if delimiter == "," and not any("." in cell for cell in first[0][1:]):
             advice = "decimal commas need semicolons between the columns"
@@ -63,6 +64,20 @@ def csv_sheets(path: Path) -> dict[str, Sheet]:
     )
     above, first = ([(row + [""] * width)[:width] for row in part] for part in (above, first))
     return {"": Sheet(above, first, partial(_frames, path, start, width, delimiter, decimal))}
+
+
+def _ends_early(path: Path, rows: list[list[str]], start: int, filled: int) -> bool:
+    """Whether columns are lined up with spaces, and the rows end before their last headings begin.
+
+    Those columns are then empty. Otherwise a heading may hold a space, or any cell may be missing.
+    """
+    with _opened(path) as file:
+        lines = [line.rstrip() for line in islice(iter(partial(_line, file), ""), len(rows))]
+    header = lines[max(at for at in range(start) if any(rows[at]))]
+    words = list(re.finditer(r"\S+", header))
+    ends = [len(line) for line, row in zip(lines, rows, strict=False) if len(row) == filled]
+    is_lined_up = len(re.split(" {2,}", header.strip())) == len(words) > filled
+    return is_lined_up and median_low(ends) <= words[filled].start()
 
 
 def _frames(

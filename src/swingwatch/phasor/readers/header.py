@@ -16,6 +16,7 @@ from swingwatch.phasor.readers.clocks import (
     keeps_pace,
     likeliest,
     most_even,
+    step_s,
     time_parts,
 )
 from swingwatch.phasor.readers.labels import Label, is_near, is_type, is_unit, read_label
@@ -26,6 +27,7 @@ from swingwatch.phasor.readers.timeline import TOLERATED_ROWS, TOLERATED_SHARE
 Rows = Sequence[Sequence[str]]
 HEAD_ROWS = 100
 TAG_ROWS = 50_000  # enough for the ids of many stations to come round
+STAMPS_A_STATE, MOST_STATE_CHANGES = 10, 1000
 
 _NUMBER = re.compile(r"[-+\N{MINUS SIGN}]?(?:\d+[.,]?\d*|[.,]\d+)(?:e[-+]?\d+)?", re.IGNORECASE)
 _DATE = re.compile(r"\d{1,4}[-/.](?:\d{1,2}|[A-Za-z]{3})[-/.]\d{1,4}(?: 00:00:00)?")
@@ -141,6 +143,9 @@ def read_layout(sheet: Sheet, rate: float | None, told_time: str | None) -> Shee
     labels = _labels(heads, sorted(set(range(len(firsts))) - timed - set(units)))
     tags = _tag_columns(labels, data) if len(times) < 2 else []
     if len(times) == 1:
+        states = [c for c in tags if _is_a_state(sheet, times[0][-1], c, labels[c].name)]
+        labels |= {column: replace(labels[column], quantity="unused") for column in states}
+        tags = [column for column in tags if column not in states]
         others = [c for c in labels if labels[c].quantity in ("", "unused") and c not in tags]
         tags = (
             _tag_by_values(sheet, times[0], tags, {c: headings[c] for c in others + units}, rate)
@@ -204,6 +209,27 @@ def _tag_columns(labels: dict[int, Label], data: Rows) -> list[int]:
     ]
     names_station = any(not is_type(cells[column][0]) for column in named)
     return sorted({*named, *texts[: not names_station]}, key=lambda c: (is_type(cells[c][0]), c))
+
+
+def _is_a_state(sheet: Sheet, time: int, column: int, heading: str) -> bool:
+    """Whether its words only change now and then while the times run on, as a breaker's do.
+
+    Stations' names take turns at each time, or the times go back for the next station.
+    """
+    if _TAG_NAME.fullmatch(heading):
+        return False
+    steps_s, stamps, before = list[float](), 0, None
+    for frame in sheet.frames([time, column]):
+        rows = pd.concat([before, frame[[time, column]].dropna()]).astype(str)
+        words, cells = rows[column].to_numpy(), rows[time].tolist()
+        changes, stamps = np.flatnonzero(words[1:] != words[:-1]), stamps + len(set(cells))
+        if len(steps_s) + len(changes) > min(stamps / STAMPS_A_STATE, MOST_STATE_CHANGES):
+            return False
+        steps_s += [step_s(cells[at : at + 2]) for at in changes]
+        if not all(abs(step) <= 1 for step in steps_s):
+            return False
+        before = rows[-1:]
+    return bool(steps_s) and not min(steps_s) < 0 < max(steps_s)
 
 
 def _tag_by_values(

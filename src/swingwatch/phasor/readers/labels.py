@@ -63,7 +63,7 @@ _NO_VOLTAGE = re.compile(
     r"(?![a-z])",
     re.IGNORECASE,
 )
-_FORM = re.compile(  # these say which form of a signal it is, and name no station or line
+_FORM = re.compile(  # in Frequency (raw), no station is named
     r"\((?:raw|(?:un)?filtered|smoothed|min(?:imum)?|max(?:imum)?|avg|average|mean|median"
     r"|set[ _]?point|scheduled?|forecast|limit|quality|status|flags?)\)",
     re.IGNORECASE,
@@ -76,21 +76,25 @@ _LINE = re.compile(  # all of a bracket. A number alone says nothing after anoth
 _LETTER_D = re.compile(r"d[ _]f(?:req)?", re.IGNORECASE)  # as in PMU D Freq
 _PADDING = re.compile(r"^\[\d+\] *|^'|^\d+ - |(?<=\w)[ _.:-]+value$", re.I)  # point ids too
 _GPA_HALF = re.compile(r"-P[MA](?=\d)")  # as in ASH-PM1:V and ASH-PA1:VH
+_SPELLED_OUT = {"hertz": "Hz", "volt": "V", "amp": "A", "ampere": "A", "watt": "W", "var": "var"}
 _UNITS = {
     **{unit.lower(): unit for unit in UNIT_SIZES},
     **{f"{unit}{gap}rms".lower(): unit for unit in ("V", "kV", "A", "kA") for gap in ("", " ")},
     **dict.fromkeys(["degree", "degrees", "°", r"\xb0"], "deg"),  # the last is Windows' sign
-    **dict.fromkeys(["amp", "amps", "amperes"], "A"),
     **{
-        "hertz": "Hz",
+        f"{prefix}{word}{plural}": unit
+        for prefix, letter in {"": "", "milli": "m", "kilo": "k", "mega": "M"}.items()
+        for word, symbol in _SPELLED_OUT.items()
+        for plural in ("", "s")
+        if (unit := letter + symbol) in UNIT_SIZES
+    },
+    **{
         "radian": "rad",
         "radians": "rad",
         "rads": "rad",
         "mvars": "Mvar",
         "degs": "deg",
         "per unit": "pu",
-        "volt": "V",
-        "volts": "V",
     },
     **{
         unit: unit
@@ -257,8 +261,6 @@ def _with_unit(label: Label) -> Label:
     if quantity in ("mw", "mvar") and not by_unit:
         if unit == "pu" or not re.search("(?i)mw|mvar", label.stem):  # it may be in watts
             return label
-        if unit and not may_be_a_name(unit):
-            return replace(label, quantity="unused")
         return replace(as_named(label) if unit else label, unit=units_of(quantity)[0])
     if by_unit == "angle" and quantity in ("current", "current_angle"):
         return replace(label, quantity="current_angle")

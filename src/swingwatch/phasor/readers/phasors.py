@@ -12,6 +12,7 @@ import numpy as np
 from swingwatch.arrays import Complexes
 from swingwatch.phasor.codec.components import Line, place_of, plain, wire
 from swingwatch.phasor.codec.configuration import Component, Phasor
+from swingwatch.phasor.codec.mapped import ASSUMED_PHASE
 from swingwatch.phasor.codec.trios import (
     LINES,
     PHASES,
@@ -65,9 +66,14 @@ class Terminal:
     mvar: Column | None = None
 
     @property
+    def meter(self) -> Column | None:
+        """Its power, if the table gives that itself. A compensator has only Mvar."""
+        return self.mw or self.mvar
+
+    @property
     def lead(self) -> Column:
         """The one whose times are the terminal's."""
-        return self.mw or self.current.first
+        return self.meter or self.current.first
 
     def columns(self) -> list[Column]:
         halves = (half for bus in (*self.voltages, self.second or (), self.current) for half in bus)
@@ -150,8 +156,10 @@ def wire_station(station: str, columns: list[Column]) -> tuple[Pair, list[Termin
     (voltages, currents), powers = _phasors(columns), _powers(columns)
     unclear = _unnamed(voltages)
     voltages = [voltage for voltage in voltages if voltage not in unclear]
-    metered = [place_of(power.name) for power in powers]
+    metered = [place_of(power.name) for power in powers if power.magnitude]
     currents = [current for current in currents if place_of(current.name) not in metered]
+    places_read = [place_of(current.name) for current in currents]
+    powers = [own for own in powers if own.magnitude or place_of(own.name) not in places_read]
     every = [*voltages, *currents, *powers]
     stated = _by_angles(voltages, currents)
     stated |= dict.fromkeys(powers, Component.POSITIVE)
@@ -179,6 +187,9 @@ def wire_station(station: str, columns: list[Column]) -> tuple[Pair, list[Termin
     kept = {column for at in places for column in every[at]}
     for column in (column for column in columns if column.quantity != "frequency"):
         column.settle(quantity=column.quantity if column in kept else "unused")
+    for pair in _assumed_phases(voltages, currents):
+        if pair.first not in kept and not pair.first.said.quantity:
+            pair.first.settle(note=f"is {ASSUMED_PHASE}")
     for column in filter(None, (half for pair in unclear for half in pair)):
         column.settle(
             quantity=UNCLEAR, unit=column.said.unit, note="may be of a voltage or a current"
@@ -221,7 +232,7 @@ def _terminal(line: Line, every: list[Pair], station: list[Pair]) -> Terminal | 
     first.settle(voltage=UNCLEAR if voltages[1:] else "".join(voltage.name for voltage in voltages))
     if voltages[1:]:
         first.settle(note=f"may go with any of {', '.join(voltage.name for voltage in voltages)}")
-    if first.quantity == "mw":
+    if first.quantity in ("mw", "mvar"):
         return Terminal(first.label.station, voltages, second, station, Pair(), *own)
     terminal = Terminal(first.label.station, voltages, second, station, own)
     if not all(map(all, voltages)):
@@ -236,9 +247,6 @@ def _terminal(line: Line, every: list[Pair], station: list[Pair]) -> Terminal | 
 def _powers(columns: list[Column]) -> list[Pair]:
     """Each line's MW and Mvar. The power of each phase gives way to the total."""
     pairs = _pairs(columns, ["mw"], ["mvar"], lambda column: str(place_of(column.signal.name)))
-    for pair in (pair for pair in pairs if not pair.magnitude):
-        pair.first.settle(note="lacks its MW")
-    pairs = [pair for pair in pairs if pair.magnitude]
     whole = [pair for pair in pairs if "phase" not in pair.name.lower()]
     totals = [place_of(pair.name) for pair in whole]
     return [pair for pair in pairs if pair in whole or place_of(pair.name) not in totals]
@@ -299,6 +307,18 @@ def _trios(phasors: list[Pair]) -> Iterator[tuple[list[Pair], bool, bool]]:
             yield [own[first + n] for n in range(3)], first > 0, len(own) == 3 and first <= 1
 
 
+def _assumed_phases(voltages: list[Pair], currents: list[Pair]) -> Iterator[Pair]:
+    """They may be three lines, unless their names say more, or three voltages have the numbers."""
+    has_three = any(is_numbered for _, is_numbered, _ in _trios(voltages))
+    for trio, is_numbered, _ in _trios(currents):
+        if not (_says_phases(trio) or (is_numbered and has_three)):
+            yield from trio
+
+
+def _says_phases(trio: list[Pair]) -> bool:
+    return bool(re.search(r"\bI A\b", plain(trio[0].name)))  # as Current A does
+
+
 def _by_angles(voltages: list[Pair], currents: list[Pair]) -> dict[Pair, Component]:
     """Three voltages are phases if they are 120 degrees apart. Currents go by the streams' rule."""
     found: dict[Pair, Component] = {}
@@ -311,8 +331,7 @@ def _by_angles(voltages: list[Pair], currents: list[Pair]) -> dict[Pair, Compone
         verdict = UNKNOWN
         if trio[0] in currents:
             phasors[3] *= 1000  # in volts
-            says_phases = bool(re.search(r"\bI A\b", plain(trio[0].name)))  # as Current A does
-            verdicts = verdicts_on(phasors, np.array(is_numbered), says_phases)
+            verdicts = verdicts_on(phasors, np.array(is_numbered), _says_phases(trio))
             verdict = int(commonest(verdicts, weights_of(phasors)))
         if verdict == UNKNOWN:  # a stream could wait for a clearer moment
             total = np.abs(np.exp(1j * np.angle(phasors[:3])).sum(0))

@@ -152,6 +152,8 @@ class SheetReader:
                 times_s = at_rate(over_minutes(times_s), rate)
             elif self._hints.rate:
                 times_s = dates_at_rate(times_s, rate)
+            elif not times.is_text:
+                times_s = over_minutes(times_s)
         elif block.has_minutes:
             times_s = at_rate(np.unwrap(readings[1], period=HOUR_S), rate)
             times_s = times_s - min(times_s[0], times_s[-1])

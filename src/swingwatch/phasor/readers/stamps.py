@@ -59,14 +59,14 @@ def numbers(cells: pd.Series) -> Floats:
 
 def over_minutes(times: Floats) -> Floats:
     """Seconds, also from a clock's digits: the second of the minute, or 221459.967 for 22:14:59."""
-    ends = np.flatnonzero(np.abs(np.diff(times)) > 30)
-    before, after = times[ends] % 100, times[ends + 1] % 100
-    if not len(ends) or (times % 100 >= 60).any() or (before < 59).any() or (after >= 1).any():
+    leaps = np.abs(np.diff(times)) > 30
+    if not leaps.any() or (times % 100 >= 61).any() or times.min() < 0 or times.max() >= 240_000:
         return times
-    if times.max() < 60:
-        return np.unwrap(times, period=60)
     clock_s = times // 10_000 * HOUR_S + times // 100 % 100 * 60 + times % 100
-    return np.unwrap(clock_s, period=DAY_S)
+    clock_s = np.unwrap(clock_s, period=60 if times.max() < 61 else DAY_S)
+    # As a clock's digits, some leap is only the step into the next minute.
+    is_clock = (np.abs(np.diff(clock_s))[leaps] < (2 if times.max() < 61 else 10)).any()
+    return np.asarray(clock_s - 60 * min(clock_s.min() // 60, 0)) if is_clock else times
 
 
 def _passes_midnight(times_s: Floats) -> bool:
@@ -82,8 +82,8 @@ class TimeColumn:
     def __init__(self, heading: str, first: pd.Series, hints: Hints) -> None:
         first = first.dropna().astype(str)
         self.doubts: dict[str, None] = {}
-        self._is_text = bool(first.str.contains(r"\d:\d\d").any())
-        if self._is_text and not first.str.match(_STAMP).any():
+        self.is_text = bool(first.str.contains(r"\d:\d\d").any())
+        if self.is_text and not first.str.match(_STAMP).any():
             raise BadFile(
                 f"the time {shown(first.iloc[0])} does not end in hours, minutes and seconds, as"
                 " after a spreadsheet has saved it: use yyyy-mm-dd hh:mm:ss.000, or give --rate"
@@ -108,7 +108,7 @@ class TimeColumn:
 
     def readings(self, cells: pd.Series) -> Floats:
         """[2, row]: the seconds into a day, and that day's number. NaN if a cell has no time."""
-        if not self._is_text:
+        if not self.is_text:
             values = numbers(cells)
             self._check_day_numbers(values)
             return np.array([values * self._scale_s - self._epoch_s, np.zeros(len(cells))])
@@ -139,7 +139,7 @@ class TimeColumn:
     def seconds(self, readings: Floats) -> Floats:
         """One tag's readings in the file's order, followed over midnight and daylight saving."""
         times_s, days = readings[0].copy(), list(self._days)
-        groups = pd.DataFrame({"day": readings[1]}).groupby("day").indices if self._is_text else {}
+        groups = pd.DataFrame({"day": readings[1]}).groupby("day").indices if self.is_text else {}
         is_unzoned = False
         for number, rows in groups.items():
             date, written = days[int(number)]
@@ -148,7 +148,7 @@ class TimeColumn:
             else:
                 is_unzoned |= not (written or self._zone)
                 times_s[rows] = self._in_utc(self._midnight_s(date) + times_s[rows], written)
-        if not self._is_text and _passes_midnight(times_s):
+        if not self.is_text and _passes_midnight(times_s):
             times_s = np.unwrap(times_s, period=DAY_S)
             times_s += DAY_S * (times_s.min() < 0)  # the newest row came first
         if self.is_day_number and self._zone:
@@ -218,6 +218,11 @@ def _numeric_form(heading: str, first: Floats) -> tuple[float, float]:
     for lowest, highest, epoch in DAY_NUMBERS:
         if lowest < size < highest and np.ptp(first) < 1e-4 * len(first):
             return DAY_S, epoch * DAY_S
+    if 1.98e13 < size < 2.1e13:
+        raise BadFile(
+            f"the time {size:.0f} seems to be a date and a time run together: use yyyy-mm-dd"
+            " hh:mm:ss.000, or remove the times and give --rate"
+        )
     if 6e17 < size < 7e17:
         return 1e-7, DOTNET_EPOCH_S
     return next((unit for unit in (1e-9, 1e-6, 1e-3) if size * unit > 1e8), 1), 0

@@ -13,6 +13,7 @@ from swingwatch.phasor.readers.timeline import Series, surveyed
 from swingwatch.phasor.signal_map import Signal
 
 COMPARED_ROWS = 20_000
+MOST_CODES = 8
 
 
 @dataclass(eq=False)
@@ -30,6 +31,7 @@ class Column:
     move: float  # the median from one of these rows to the next
     zero_share: float
     is_signed: bool  # whether a third of its values are negative, as a waveform's are
+    is_code: bool  # whether it has only a few whole values, as a state or a quality has
     digest: bytes  # empty if its values are all the same
     filler: float  # stands for a lost sample; or NaN
     said: Signal = field(default_factory=Signal)  # by the map
@@ -47,6 +49,10 @@ class Column:
     @property
     def level(self) -> float:
         return self.typical * abs(self.scale)
+
+    @property
+    def may_be_a_signal(self) -> bool:
+        return bool(self.digest) and not self.is_code
 
     def settle(self, **cells: str) -> None:
         self.signal = self.signal._replace(**cells)
@@ -75,5 +81,7 @@ def columns_in(series: Series, labels: dict[int, Label]) -> list[Column]:
         high = sizes[-1 - len(sizes) // 20]
         survey = typical, sizes[0], largest, high, spread, least_step(own), move, zero_share
         is_signed = 3 * np.count_nonzero(own < 0) > len(own) and (own > 0).any()
-        columns.append(Column(label, series, place, *survey, bool(is_signed), digest, filler))
+        is_code = len(np.unique(own)) <= MOST_CODES and not (own % 1).any()
+        kinds = bool(is_signed), is_code
+        columns.append(Column(label, series, place, *survey, *kinds, digest, filler))
     return columns

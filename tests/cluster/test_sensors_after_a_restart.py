@@ -1,13 +1,13 @@
-from support.known import xfail_always
+from support.archive import open_rig
 from support.pmu import ORIGIN_S, configuration, frames, run_of
 
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.nodes.area_samples import AreaSamples
 
 
-@xfail_always(reason="PK3: an area keeps its first verdict on its sensors for 10 s")
-async def test_pk3_sensors_are_usable_once_frames_follow_the_reloaded_ones(stores):
-    area, config = AreaSamples(stores.context("area-0"), Participant), configuration()
+async def test_sensors_are_usable_once_frames_follow_the_reloaded_ones(folder, monkeypatch):
+    async with open_rig(folder / "cluster", monkeypatch) as rig:
+        area, config = AreaSamples(rig.context("area-0"), Participant), configuration()
     for span_s, fitted_s in (((0, 20), 24), ((24, 32), 32)):
         area._buffer.add(run_of(config, frames(config, *span_s)))
         area._collected_at_s, area._all_decoded, area._has_window = ORIGIN_S + fitted_s, True, True

@@ -1,17 +1,15 @@
-"""Events, reports and `watch` should tell each swing and sensor as it was."""
+"""A PMU that the area cannot use is not available."""
 
 import numpy as np
 import pytest
 from support import pmu
-from support.known import xfail_live
 
 from tests.gateway.test_reports_of_the_past import shares_of_the_first_period
 from tests.gateway.test_survey import surveyed  # noqa: F401
 
 
 @pytest.mark.slow
-@xfail_live(reason="XE4: a spiking PMU counts as available")
-async def test_xe4_a_spiking_pmu_is_not_fully_available(surveyed):  # noqa: F811
+async def test_a_spiking_pmu_is_not_fully_available(surveyed):  # noqa: F811
     def runs_of(area, from_s, to_s):
         noise = np.random.default_rng(from_s).standard_normal((3, 30 * (to_s - from_s)))
         hz, config = 60 + 0.0005 * noise, pmu.configuration()

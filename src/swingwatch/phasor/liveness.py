@@ -6,6 +6,8 @@ journal/dead-lines.md has the trials behind the limits.
 """
 
 from collections.abc import Callable
+from dataclasses import dataclass
+from functools import cached_property
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -18,6 +20,7 @@ RATED_SHARE = 1 / 3  # of a voltage's rating. Under it, the line is dead
 NEIGHBOUR_SHARE = 0.04  # the same without a rating, of the highest voltage beside it
 MOST_KV = 1000.0  # a higher one is garbage, and no level to compare with
 MOST_NOISE = 0.01  # of a live voltage. It is all the error that the standard allows a PMU
+STEADY = 1 + 4 * MOST_NOISE  # noise spreads over four times its deviation, or more
 LOW_NOISE = 0.001  # the same, of one that is suspect for being so low
 # A frequency that moves by less from sample to sample, and in all, is not taken from noise.
 SMOOTH_STEP_HZ, SMOOTH_RANGE_HZ = 0.003, 0.5
@@ -27,12 +30,19 @@ DEAD_STATIONS = (
 )
 
 
-class Ratings(NamedTuple):
+@dataclass(frozen=True)
+class Ratings:
     """What is known of each PMU's voltage, beyond the samples in hand."""
 
     rated_kv: Floats  # to neutral, by the map. NaN where it gives none
     has_spare: Flags  # it has a second voltage, from which its frequency may be taken
     level_kv: Floats  # the highest that it keeps up elsewhere in a file, or 0
+
+    @cached_property
+    def surely_live_kv(self) -> float:
+        """No steady voltage over this is dead, which spares most windows a closer look."""
+        limits_kv = np.fmax(RATED_SHARE * self.rated_kv, LIVE_SHARE * self.level_kv)
+        return float(limits_kv.max(initial=INDUCED_KV))
 
 
 class Dead(NamedTuple):
@@ -67,10 +77,12 @@ def find_dead(
     `highest_kv` gives the highest voltage in the area or file, and is seldom called.
     """
     lows, highs = np.fmin.reduce(kv, 1, initial=MOST_KV), np.fmax.reduce(kv, 1, initial=0)
+    least_kv, extremes = ratings.surely_live_kv, zip(lows.tolist(), highs.tolist(), strict=True)
+    if all(least_kv < low and high < STEADY * low for low, high in extremes):
+        return None
     lows = np.maximum(lows, 0)
     is_suspect = (lows < RATED_SHARE * ratings.rated_kv) | (lows < LIVE_SHARE * ratings.level_kv)
     is_suspect |= lows == 0
-    # Noise spreads over four times its deviation, or more.
     is_suspect |= highs - lows > 4 * lows * np.where(lows < INDUCED_KV, LOW_NOISE, MOST_NOISE)
     if not np.count_nonzero(is_suspect):
         return None

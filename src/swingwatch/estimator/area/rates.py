@@ -57,17 +57,26 @@ class Rates:
     ) -> None:
         self._readings, self._mended = readings, mended
         self._terminals, self._voltages = terminals, voltages
-        self._source_hz, self._told_hz = self._told("hz", len(mended.known))
-        self.hz = np.minimum(self._told_hz, _if_slow(mended.rates_hz))  # [sensor]
-        self.usual_hz = min(median_low(self.hz.tolist()), RATE_HZ)  # the median sensor's
-        self.told_hz = median_low(self._told_hz.tolist()) if readings else math.inf
+        found = mended.rates_hz.tolist()
+        # A stream's signals are filled together, so its frequencies speak for them all.
+        self._are_full = min(found) >= RATE_HZ and not any(
+            own.rate < RATE_HZ or own.stated_rates or own.is_mixed for own in readings
+        )
+        # The median sensor's rate; and the same as its reader gives it, where that may be a limit.
+        self.usual_hz, self.told_hz = float(RATE_HZ), math.inf
+        if not self._are_full:
+            told = self._told("hz", len(found))[1].tolist()
+            self.usual_hz = median_low(map(min, told, found))
+            self.told_hz = median_low(told) if readings else math.inf
 
     def of(self, row: int) -> float:
-        return float(self._rows.own[row])
+        return RATE_HZ if self._are_full else float(self._rows.own[row])
 
     def true_sizes(self, sizes: Floats, hz: float) -> Floats:
         """[row]: a swing's size before filling and resampling shrank it. NaN in a row that is too
         slow for it."""
+        if self._are_full:
+            return sizes
         sizes = sizes.copy()
         for row in np.flatnonzero((self._rows.own < RATE_HZ) & (sizes > 0)).tolist():
             sizes[row] = self._true_size(row, float(sizes[row]), hz)
@@ -98,21 +107,22 @@ class Rates:
     @cached_property
     def _rows(self) -> _Rows:
         mended, terminals = self._mended, self._terminals
-        source = np.where(_is_sparse(mended.known), RATE_HZ, self._source_hz)
-        is_guessed = self.hz < self._told_hz
-        parts = [_Rows(1000 * mended.deviations_hz, source, self.hz, is_guessed).first(MAX_SENSORS)]
+        source, told = self._told("hz", len(mended.known))
+        source = np.where(_is_sparse(mended.known), RATE_HZ, source)
+        rates = np.minimum(told, _if_slow(mended.rates_hz))
+        parts = [_Rows(1000 * mended.deviations_hz, source, rates, rates < told).first(MAX_SENSORS)]
         for quantity in ("mw", "mvar") if terminals else ():
             values = getattr(terminals, quantity)
             parts.append(_lowered(values, *self._told(quantity, len(values))).first(MAX_TERMINALS))
         if self._voltages:
             kv = self._voltages.kv
-            told = [
+            pairs = [
                 (own.rate, own.rate_of("voltage_kv", name))
                 for own in self._readings
                 if own.voltage_kv is not None
                 for name in own.stations
             ]
-            rows = _lowered(kv, *np.array(told[: len(kv)], np.float64).T)
+            rows = _lowered(kv, *np.array(pairs[: len(kv)], np.float64).T)
             levels_kv = abs(rows.values).mean(1, keepdims=True) + SAME
             parts.append(rows._replace(values=100 * rows.values / levels_kv))
         return _Rows(*map(np.concatenate, zip(*parts, strict=True)))

@@ -79,6 +79,8 @@ class Site:
             f"first_port = {FIRST_PORT}\napi_port = {API_PORT}",
             f'simulation = {{ areas = {self.areas}, scenario = "{self.scenario}" }}',
         ]
+        if self.placed:
+            lines.append(f'trusted_sources = ["{self.host("grid")}"]')
         for name, roles in self.machines.items():
             lines.append(f'machines.{name} = {{ host = "{self.host(name)}", roles = {roles} }}')
         for area, machine in self.placed.items():

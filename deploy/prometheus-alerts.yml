@@ -69,7 +69,8 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The samples of area {{ $labels.area }} are not reaching the stores."}
       - alert: SwingwatchSamplesDropped
-        expr: max by (area) (delta(swingwatch_samples_dropped_seconds[10m])) > 0
+        # The total starts again with its area, which `increase` allows for.
+        expr: max by (area) (increase(swingwatch_samples_dropped_seconds[10m])) > 0
         labels: {severity: critical}
         annotations: {summary: "Area {{ $labels.area }} has dropped samples for good."}
       - alert: SwingwatchStreamLate

@@ -1,6 +1,9 @@
 # JS11: a stream that resumes after a loss can skip the record that names it
 
-**Found by** the model that read the journal and manual of 0.7.0 for flaws. **It is open.**
+**Fixed.** For the sequences that lost records can have had, an id also has the start of the record's hash, and a bare or wrong one gets 409. Beyond those, ids are plain numbers again, so a loss long ago breaks no client.
+The test is `tests/gateway/test_resuming_after_a_loss.py`, and the rest of this file describes the earlier design.
+
+**Found by** the model that read the journal and manual of 0.7.0 for flaws.
 
 **How it showed.** After a restore, a client resumed with `Last-Event-ID` once the ledger had passed that number again. It got 200, and missed nine new records.
 
@@ -23,5 +26,3 @@ The cluster holds the same bytes in both, and gets the same request, `Last-Event
 A client that has the hash can already tell: the first resumed record, whole or brief, had that very hash as its `previous_hash`. So the parameter would serve no client that cannot tell today.
 
 A client must compare `previous_hash`, as `watch` does.
-
-**Test.** `test_js11_*` in `tests/known/test_second_ledger.py`.

@@ -1,5 +1,8 @@
 # XI9: a starting standby lists a swing again
 
+**Fixed.** A reading that is no warning, and whose peak is at least twice as wide, is now an echo if it lies within that width and is at most a quarter larger. The test is in `tests/protocol/test_rough_echoes.py`.
+It was not measured on running standbys. Dropping all of a starting half's swings was rejected, since a report cannot show that the other half has every signal.
+
 **Found by** the model that tested the fixes to the inputs.
 
 **How it showed.** Resting standbys were restarted three times during steady swings. In 8 of 30 windows a `sustained` swing had a second confirmed notice, mostly `oscillating`, and once 28 MW at 0.66 Hz for 40 MW at 0.70 Hz. On 0.7.0 none had. No further alarm was up at the end. Another run also had notices of about 10 MW at 0.1 and 0.2 Hz, where nothing swung.

@@ -32,7 +32,10 @@ async def test_a_brief_record_lacks_only_shapes_and_lists_and_has_its_own_name(r
         await until(lambda: live and whole)
     async with collected(stream(rig, "brief=true&after=0")) as resumed:
         assert await until(lambda: resumed) == live
-    assert whole == [(name, entry.body, 1)] and (live[0].name, live[0].id) == (f"brief-{name}", 1)
+    assert whole == [(name, entry.body, 1, "")] and (live[0].name, live[0].id) == (
+        f"brief-{name}",
+        1,
+    )
     brief, expected = json.loads(live[0].data), json.loads(entry.body)
     assert brief.pop("counts") == {each: len(expected.pop(each)) for each in COUNTED_LISTS}
     for each in expected["modes"] + expected["withheld"]:

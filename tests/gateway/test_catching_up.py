@@ -9,6 +9,7 @@ import pytest
 from support.gateway import mode, until
 from support.streams import collected, subscribed
 
+from swingwatch.gateway.alarms.service import AlarmService
 from swingwatch.gateway.follow import read_stream
 from swingwatch.gateway.subscribers import Subscriber
 
@@ -79,3 +80,22 @@ async def test_rg2_one_turn_of_the_loop_catches_up_one_client_at_most(rig, monke
         rig.links[0].cut = False
         await until(lambda: all(any(each.id == 20 for each in events) for events in clients))
     assert set(Counter(turn for turn, _ in served).values()) == {1}
+
+
+async def test_healthz_passes_only_once_the_points_are_valid(rig, monkeypatch):
+    """GS5. The records come in time, but the judge is still in the past."""
+    judged, take = asyncio.Event(), AlarmService._take
+
+    async def take_later(*arguments):
+        await judged.wait()
+        await take(*arguments)
+
+    monkeypatch.setattr(AlarmService, "_take", take_later)
+    rig.publish(count=5)
+    await rig.start(0)
+    rig.publish()
+    await until(lambda: rig.gateways[0].feed.sequence == 6)
+    assert (await rig.get("/healthz")).status == 503
+    judged.set()
+    await rig.settled()
+    assert (await rig.get("/healthz")).status == 200

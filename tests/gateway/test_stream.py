@@ -36,7 +36,7 @@ async def test_a_new_client_gets_new_records_only(rig):
         await subscribed(rig, 0)
         entry = rig.publish(mode())
         await until(lambda: ids(events))
-    assert [event for event in events if event.name != "time"] == [("record", entry.body, 4)]
+    assert [event for event in events if event.name != "time"] == [("record", entry.body, 4, "")]
 
 
 @pytest.mark.parametrize("after", [0, 290, 305])

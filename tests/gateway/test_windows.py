@@ -182,6 +182,12 @@ async def test_the_example_alert_rules_use_only_metrics_that_exist(rig):
     assert set() < used <= {family.name for family in families}
 
 
+def test_the_rule_for_dropped_samples_allows_for_a_total_that_restarts():
+    """GO10. `delta` gives -70 for the totals 100, 0 and 30, and `increase` gives 30."""
+    rules = (Path(__file__).parents[2] / "deploy/prometheus-alerts.yml").read_text()
+    assert re.findall(r"(\w+)\(swingwatch_samples_dropped_seconds", rules) == ["increase"]
+
+
 async def test_zl1_the_rule_for_a_degraded_ledger_sees_one_lost_member_of_four(rig):
     rules = (Path(__file__).parents[2] / "deploy/prometheus-alerts.yml").read_text()
     assert "min(swingwatch_ledger_members_silent) > 0" in rules

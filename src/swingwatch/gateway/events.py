@@ -8,6 +8,7 @@ from typing import NamedTuple
 import msgspec
 
 from swingwatch.gateway.overdue import Overdue
+from swingwatch.gateway.positions import Position
 
 _TIME_COMMENT = b": time "
 COUNTED_LISTS = ("contributing", "excluded", "silent", "unwatched_areas", "unfitted_areas")
@@ -16,16 +17,17 @@ COUNTED_LISTS = ("contributing", "excluded", "silent", "unwatched_areas", "unfit
 class StreamEvent(NamedTuple):
     name: str  # record, late, their brief forms, overdue, or time for the heartbeat comment
     data: bytes
-    id: int | None = None
+    id: int | None = None  # the record's sequence
+    hash: str = ""  # the rest of its id, if it has more
 
 
 def record_event(
-    sequence: int, body: bytes, *, is_late: bool = False, is_brief: bool = False
+    position: Position | int, body: bytes, *, is_late: bool = False, is_brief: bool = False
 ) -> bytes:
     name = b"late" if is_late else b"record"
     if is_brief:
         name, body = b"brief-" + name, _brief(body)
-    return b"event: %b\nid: %d\ndata: %b\n\n" % (name, sequence, body)
+    return b"event: %b\nid: %b\ndata: %b\n\n" % (name, str(position).encode(), body)
 
 
 @lru_cache(maxsize=64)
@@ -62,8 +64,8 @@ async def parse_events(lines: AsyncIterable[bytes]) -> AsyncIterator[StreamEvent
             if name in (b"event", b"data", b"id"):
                 fields[name] = value.strip()
         elif fields:
-            sequence = int(fields[b"id"]) if b"id" in fields else None
+            position = Position.read(fields[b"id"].decode()) if b"id" in fields else ()
             yield StreamEvent(
-                fields.get(b"event", b"").decode(), fields.get(b"data", b""), sequence
+                fields.get(b"event", b"").decode(), fields.get(b"data", b""), *position
             )
             fields = {}

@@ -33,6 +33,7 @@ from swingwatch.gateway.overdue import (
     overdue_by,
     tick,
 )
+from swingwatch.gateway.positions import Position
 from swingwatch.ledger.chain import Entry
 from swingwatch.net.learnt_revocations import LearntRevocations
 from swingwatch.net.tls import gateway_trust
@@ -87,7 +88,7 @@ def open_session(token: str | None = None, authority: Path | None = None) -> aio
 async def read_stream(
     session: aiohttp.ClientSession,
     url: str,
-    after_sequence: int | None = None,
+    after_sequence: Position | int | None = None,
     first_end: int | None = None,
     *,
     brief: bool = False,
@@ -100,9 +101,7 @@ async def read_stream(
     async with session.get(address, params=query, headers=headers) as response:
         if response.status in (401, 403):
             raise UserError(f"{url} needs a valid token")
-        if response.status == 409:
-            raise UserError(f"{url} serves a ledger that has no record {after_sequence}")
-        if response.status == 410:
+        if response.status in (409, 410):
             raise UserError(f"{url}: {(await response.json())['error']}")
         may_pass = response.status >= 500 or response.status in BUSY_STATUSES
         if not may_pass and response.content_type != "text/event-stream":
@@ -184,6 +183,7 @@ class _Merger:
         self.urls = list(dict.fromkeys(urls))
         self.unread: asyncio.Queue[Published | Overdue | UserError] = asyncio.Queue()
         self._sequence = after_sequence
+        self._position = None if after_sequence is None else Position(after_sequence)
         self._hash: str | None = None  # of the last record
         self._owed_end: int | None = None  # the first window that a stream with no position owes
         self._lags = {url: asyncio.Event() for url in self.urls}
@@ -224,7 +224,7 @@ class _Merger:
             await _connect(session, url)
         asked_s: float | None = time.monotonic()
         first_end = self._owed_end
-        async with aclosing(read_stream(session, url, self._sequence, first_end)) as events:
+        async with aclosing(read_stream(session, url, self._position, first_end)) as events:
             async for event in events:
                 self._connected.add(url)
                 self._refusing.discard(url)
@@ -239,6 +239,7 @@ class _Merger:
                 elif event.name in ("record", "late") and event.id is not None:
                     if self._sequence is None or event.id == self._sequence + 1:
                         self._accept(event.id, event.data, url, is_late=event.name == "late")
+                        self._position = Position(event.id, event.hash)
                     elif event.id > self._sequence:
                         return
         raise ConnectionError("the gateway closed it")

@@ -177,14 +177,15 @@ class Gateway:
         return record if record and self.feed.is_current(record) else None
 
     def is_serving(self) -> bool:
-        """Whether it has a current record, and its alarms work."""
-        is_failing = not self.alarms.is_judging() or "alarms" in self._failures
-        return not is_failing and self.feed.lapse() is None
+        """Whether it has judged a current record, so that its alarms and EMS points are valid."""
+        is_current = self.feed.lapse() is None and self.current("window") is not None
+        return is_current and not self.has_failing_alarms()
+
+    def has_failing_alarms(self) -> bool:
+        return not self.alarms.is_judging() or "alarms" in self._failures
 
     def _serves_clients(self) -> bool:
-        """Its EMS points are invalid until it has judged the records from before its start."""
-        has_caught_up = (self.recent.newest_end or 0) >= (self.feed.found.last_window_end or 0)
-        return self.is_serving() and has_caught_up and not self.is_hidden
+        return self.is_serving() and not self.is_hidden
 
     def knows_alarms(self) -> bool:
         """The alarm log is read before any record is judged."""

@@ -138,8 +138,9 @@ async def test_rc2_a_gateway_that_still_judges_the_past_is_not_ready(rig, monkey
     monkeypatch.setattr(Gateway, "_run_alarms", held)
     rig.publish(count=3)
     await rig.start(0)
-    await until((gateway := rig.gateways[0]).is_serving)
-    assert not gateway._serves_clients()
+    gateway = rig.gateways[0]
+    await until(lambda: gateway.feed.started.is_set() and gateway.feed.lapse() is None)
+    assert not gateway.is_serving() and not gateway._serves_clients()
     freed.set()
     await until(gateway._serves_clients)
     assert gateway.current("window")

@@ -113,3 +113,12 @@ async def test_uw6_a_further_fault_clears_no_alarm(rig, heard, fault, worse):
     assert book(rig).active() == [alarm]
     heard[2] = sound
     await until(lambda: not book(rig).active())
+
+
+async def test_an_area_whose_first_look_finds_no_stream_raises_no_alarm(rig, heard, monkeypatch):
+    """Its next assessment, 10 s later, finds it. The alarm would stay up for two minutes."""
+    monkeypatch.setattr(statuses, "LOOKS_TO_RISE", 100)
+    heard[2].streams, heard[2].usable_sensors = streams(0), 0
+    await until(lambda: rig.gateways[0].alarms._statuses._looks_lost.get(2, 0) > 3)
+    heard[2].streams, heard[2].usable_sensors = streams(30), 96
+    assert await happenings(rig) == []

@@ -12,7 +12,7 @@ from swingwatch.alarms.alarm import AlarmEvent, Statement, raised
 from swingwatch.alarms.book import Book
 from swingwatch.alarms.calls import Call, change_for
 from swingwatch.alarms.evidence import UNJUDGED, Evidence
-from swingwatch.alarms.rules import RULES, Level
+from swingwatch.alarms.rules import HOLD_S, RULES, Level
 from swingwatch.config import GatewaySettings
 from swingwatch.events import Event
 from swingwatch.events.words import Names
@@ -48,6 +48,10 @@ def _present_calls(evidence: Evidence, book: Book) -> Iterator[Call]:
 
 def _with_age(event: AlarmEvent, age_s: float | None) -> AlarmEvent:
     alarm = event.alarm
+    old_s = event.at - (alarm.seen_at or event.at)
+    if alarm.kind == "low_damping" and event.event in ("updated", "eased") and old_s >= HOLD_S:
+        text = f"Not measured for {old_s:.0f} s, so its last figure stands. {alarm.text}"
+        return replace(event, alarm=replace(alarm, text=text, age_s=old_s))
     if alarm.earlier_ends:
         age_s = (age_s or 0.0) + event.at - alarm.earlier_ends[1]
     if not age_s or event.event not in ("raised", "escalated") or alarm.kind == "blind":

@@ -10,7 +10,7 @@ from swingwatch.alarms.findings import Finding
 from swingwatch.alarms.rules import HOLD_S, RECORDS_TO_CLEAR, RULES, exceeds
 from swingwatch.arrays import STEP_S
 from swingwatch.events.event import present_size
-from swingwatch.events.sightings import DISPUTED_FACTOR, Sighting
+from swingwatch.events.sightings import DISPUTED_FACTOR, Sighting, same_place
 from swingwatch.events.size import Size, largest
 
 PAUSE_S = 10  # a swing that has been calm or steady for this long can start to grow again
@@ -107,9 +107,17 @@ def _is_level(now: Sighting, then: Sighting, growth: Sighting) -> bool:
     return is_still and pct is not None and pct > LEVEL_SHARE * growth_pct
 
 
+def _is_listed_undiminished(look: Look, last: Sighting) -> bool:
+    """In a gap and just after it, areas give a swing's size but cannot tell its kind."""
+    own = (each for each in look.kindless if same_place(each.frequency_hz, last.frequency_hz))
+    return any(each.confirmed and LEVEL_FACTOR * each.size.scale > last.size.scale for each in own)
+
+
 def _shows_calm(look: Look, before: list[Finding], alarm: Alarm) -> bool:
     """For a window that confirms nothing. More than f of the swing's witnesses must be heard
     without it, or all but f, so that neither silent areas nor liars can keep it going."""
+    if before and _is_listed_undiminished(look, _largest(before)):
+        return False
     witnesses = {area for each in before for area in each.sighting.areas} or set(alarm.areas)
     if not look.sees_grid or look.silent.isdisjoint(witnesses):
         return look.sees_grid

@@ -5,6 +5,7 @@ Every figure is an order statistic whose rank allows for the hostile budget.
 
 from swingwatch.estimator.certify.candidate import Root, Survey, hears_too_few
 from swingwatch.estimator.certify.shape import amplitude_mhz, encode_shape
+from swingwatch.estimator.certify.watched import without_samples
 from swingwatch.estimator.certify.witness import TOLERANCE_HZ
 from swingwatch.estimator.report import LocalEstimates
 from swingwatch.record import REFUSALS, Mode, Notice, Withheld
@@ -66,6 +67,8 @@ def refusal_reason(
         return "overloaded"
     if hears_too_few(estimates, hostile):
         return lacking
+    if 2 * without_samples(estimates) > heard:
+        return "too_few_areas"
     if None in objections or "too_few_areas" in objections:
         return lacking  # a mode lacked only votes, or only replies
     many = max(hostile, heard // 8)

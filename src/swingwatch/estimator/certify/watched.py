@@ -38,6 +38,12 @@ def describe_watch(estimates: LocalEstimates, roster: Sequence[int]) -> Watched 
     )
 
 
+def without_samples(estimates: LocalEstimates) -> int:
+    """The areas that report swings, but watch nothing now, since their samples have stopped."""
+    is_known = ~np.isnan(estimates.watches)
+    return int((is_known[:, UP_TO] & ~is_known[:, UP_TO + 1 :].any(1)).sum())
+
+
 def _two_digits(size: float) -> float | None:
     """Rounded up, but for the error of a report's half precision."""
     if math.isinf(size):

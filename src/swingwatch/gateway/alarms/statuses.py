@@ -20,6 +20,7 @@ from swingwatch.protocol.messages import MAX_STREAMS
 from swingwatch.protocol.status import AreaStatus
 
 LOOK_EVERY_S = 2.0
+LOOKS_TO_RISE = 6  # an area assesses its streams every 10 s, and its first look may find none
 LOST_BELOW_PCT = 50  # of a stream's frames in the last minute
 STOPPED_BELOW_PCT = 90  # a shorter silence is a new connection
 LOST_SHARE = 1 / 3  # of an area's sensors. One dead PMU among many is an ordinary day's business
@@ -82,10 +83,13 @@ class StatusAlarms:
         self, log: AlarmLog, coordinators: Coordinators, names: Names, now_s: Callable[[], float]
     ) -> None:
         self._log, self._coordinators, self._names, self._now_s = log, coordinators, names, now_s
+        self._looks_lost: dict[int, int] = {}  # by area, in a row
 
     async def run(self) -> None:
         while True:
             await asyncio.sleep(LOOK_EVERY_S)
+            lost = (n for n, area in self._coordinators.areas().items() if _stream_lost(area))
+            self._looks_lost = {n: self._looks_lost.get(n, 0) + 1 for n in lost}
             with suppress(Unavailable):
                 if self._next_change(self._log.book):
                     await self._log.commit(self._next_change)
@@ -99,6 +103,9 @@ class StatusAlarms:
         shelved = book.shelved_at(now)
         said = {n: own for n in areas if n not in shelved and (own := CONDITIONS[kind](areas[n]))}
         known = {n for n in (alarm.areas if alarm else ()) if n in self._names and n not in shelved}
+        if kind == "stream_lost":
+            has_lasted = (n for n in said if self._looks_lost.get(n, 0) >= LOOKS_TO_RISE)
+            said = {n: said[n] for n in (*has_lasted, *known & said.keys())}
         named = [*said, *(n for n in known - said.keys() if not _can_tell(kind, areas.get(n)))]
         if set(named) == set(alarm.areas if alarm else ()):
             return None

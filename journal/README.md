@@ -103,7 +103,8 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [A standby for each area](standby.md)
 - [Samples expire by the samples that follow them](expiry.md)
 - [When areas talk to stores](shipping.md)
-- [Knowing what is missing](acknowledged-ranges.md)
+- [Knowing what is missing](acknowledged-ranges.md). Its rules for several streams are replaced by the next.
+- [Acknowledging each stream by itself](stream-ranges.md)
 - [How a store files samples](sample-files.md)
 - [Packing frames near their entropy](packing.md)
 - [The speed of repair, replay and shipping](stores-speed.md)

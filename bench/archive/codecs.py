@@ -8,6 +8,7 @@ import zstandard
 from scipy.special import entr, ndtr
 
 from swingwatch.archive.batch import Batch, Contents, contents_of, make_batch
+from swingwatch.archive.packing import byte_differences
 from swingwatch.arrays import Floats
 from swingwatch.phasor.codec.configuration import (
     ALL_FLOAT_POLAR,
@@ -83,12 +84,12 @@ def _entropy_bits(clean: Floats, noise: Floats) -> float:
 
 
 def compare_codecs(seed: int) -> None:
-    def batch(run: RawRun, is_old: bool = False) -> Batch:
-        return make_batch(0, 0, 1, [], Contents([run], []), for_old_readers=is_old)
+    def batch(run: RawRun) -> Batch:
+        return make_batch(0, 0, 1, [], Contents([run], []))
 
     codecs: dict[str, Callable[[RawRun], bytes]] = {
         "zstd 1": lambda run: zstandard.compress(run.frames, 1),
-        "a batch of 0.6.0": lambda run: batch(run, is_old=True).blob,
+        "byte differences": lambda run: zstandard.compress(byte_differences(run), 1),
         "a batch": lambda run: batch(run).blob,
     }
     for title, form in FORMATS.items():

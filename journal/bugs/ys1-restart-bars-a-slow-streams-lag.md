@@ -1,5 +1,9 @@
 # YS1: a restart bars the times that wait for a slow stream
 
+**Fixed.** Now [each stream is acknowledged by itself](../stream-ranges.md), and a new process reads the streams' ranges from the stores. The test is `test_a_restart_costs_only_*` in `tests/archive/test_stream_ranges.py`.
+
+The rest of this file is as of release 0.8.0.
+
 **Found by** the model that tested the fixes to the samples.
 
 **How it showed.** An area with one PMU whose clock was 170 s slow was restarted in good order. None of the 60 s before that was acknowledged afterwards. Release 0.7.0 acknowledged them all.

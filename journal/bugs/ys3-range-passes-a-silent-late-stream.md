@@ -1,5 +1,9 @@
 # YS3: a range passes a late stream that is silent
 
+**Fixed.** Now [each stream is acknowledged by itself](../stream-ranges.md), and the area's range passes a stream only once its frames would be quarantined. The test is `test_no_range_passes_*` in `tests/archive/test_stream_ranges.py`.
+
+The rest of this file is as of release 0.8.0.
+
 **Found by** the model that tested the fixes to the samples.
 
 **How it showed.** A stream that was 70 s late was silent for 10 s, and then its area was cut off and lost. A replay of the acknowledged range lacked 17 s of received frames, and exited with 0.

@@ -1,5 +1,9 @@
 # ZS1: a prompt stream that fails is taken for a late one
 
+**Fixed.** Now [each stream is acknowledged by itself](../stream-ranges.md). The live stream's range is shown within seconds, whatever the dead one did, and a restart takes none of it back. The area's own range waits 15 minutes for any dead stream. The tests are in `tests/archive/test_stream_ranges.py`.
+
+The rest of this file is as of release 0.8.0.
+
 **Found by** the model that tested the fix of [YS3](ys3-range-passes-a-silent-late-stream.md), which caused it.
 
 **How it showed.** An area had two prompt streams. One failed for good, and the area was restarted in good order about 55 s later. The other stream never stopped. The table gives how much of 20 s between the two events was ever acknowledged, on real processes.

@@ -4,7 +4,6 @@ import random
 import struct
 from contextlib import suppress
 
-import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -128,19 +127,12 @@ def test_a_few_bytes_cannot_unpack_to_more_than_a_batch_holds(monkeypatch, copie
     run = packed(pmu.run_of(sensors, pmu.frames(sensors, 0, 1)).only([0]))
     rows = 2 * batch.MAX_CONTENT_BYTES // SHAPE.unpack_from(run.frames)[1] // copies
     run.frames = struct.pack(">I", rows) + run.frames[4:]
-    monkeypatch.setattr(batch, "packed", lambda run, _: run)
+    monkeypatch.setattr(batch, "packed", lambda run: run)
     with pytest.raises(DamagedBatch, match="too large"):
         contents_of(make_batch(0, 0, 1, [], Contents([run] * copies, [])))
 
 
-@pytest.mark.parametrize("version", [0, 1])
-async def test_an_area_packs_as_0_6_0_did_until_it_has_a_bundle_that_0_6_0_refuses(rig, version):
-    rig.config.version *= version  # a new folder has a version
-    rig.start()
-    await rig.store_three_copies(0, 1)
-    stored = rig.stores[home := rig.homes()[0]].disk.samples.get(*rig.held(home))
-    plain = batch._decompressor.decompress(msgspec.msgpack.decode(stored.blob[17:])[4])
-    run = rig.run_of(0, 1)
-    as_before = [replace(run, frames=byte_differences(run))]
-    assert (msgspec.msgpack.decode(plain, type=Contents).runs == as_before) == (version == 0)
-    assert await rig.replayed(0, 1) == run.frames
+def test_a_batch_that_is_packed_as_0_6_0_did_is_read(monkeypatch):
+    run = pmu.run_of(sensors := pmu.configuration(), pmu.frames(sensors, 0, 1))
+    monkeypatch.setattr(batch, "packed", lambda run: replace(run, frames=byte_differences(run)))
+    assert contents_of(make_batch(0, 0, 1, [], Contents([run], []))).runs == [run]

@@ -214,7 +214,7 @@ async def test_frames_in_doubt_are_named_and_no_value_of_theirs_is_read(
     rig.start()
     await rig.settled()
     runs = [rig.run_of(0, 4), replace(rig.run_of(4, 5), doubts=b"\0\2\0"), rig.run_of(5, 6)]
-    unfit = new_run("b", b"", FrameSplitter().feed(rig.frames(0, 2)))
+    unfit = new_run("b", b"", FrameSplitter().feed(rig.frames(0, 3)))
     await replayed_as(
         rig, out := tmp_path / f"a.{suffix}", 0, [*runs, replace(unfit, doubts=b"\3")]
     )

@@ -7,24 +7,16 @@ import pytest
 from msgspec.structs import replace
 from support import pmu
 from support.archive import SENSORS, eventually
-from support.known import xfail_always
 
 from swingwatch.archive import ranges, shipper
 from swingwatch.archive.packer import Packer
 from swingwatch.archive.spans import ALL_TIME, AREA_LANE, by_lane, clipped
-from swingwatch.config import Stream
 from swingwatch.phasor.codec.configuration import Phasor
 from swingwatch.phasor.codec.framing import FrameSplitter
 from swingwatch.phasor.raw import new_run
-from tests.archive.test_late_streams import send, with_streams
+from tests.archive.test_stream_ranges import send, with_streams
 
 LARGE = pmu.configuration(70, phasors=(Phasor(),) * 10)
-
-
-@pytest.fixture
-def two_streams(rig):
-    streams = [Stream(host="127.0.0.1", port=4712, idcode=n) for n in (1, 2)]
-    rig.config.named("area-0").streams = streams
 
 
 async def shows(rig, expected):
@@ -81,12 +73,13 @@ async def test_an_area_whose_spool_fails_bounds_its_memory(rig, monkeypatch):
 @pytest.mark.parametrize("fate", ["stored", "dropped"])
 def test_st47_a_range_waits_for_the_batch_that_has_frames_with_no_configuration(fate):
     read = pmu.run_of(SENSORS, pmu.frames(SENSORS, 0, 2))
-    (first,), (second,) = Packer(0).pack([read], []), Packer(0, 0).pack([unfit(read)], [])
-    gate = ranges.Ranges([first.name, second.name], [])
+    (first,), (second,) = Packer(0).pack([read], []), Packer(0, "ab").pack([unfit(read)], [])
+    gate = ranges.Ranges([first.name, second.name], [], 0)
     assert not any(end - start > 1 for _, start, end in gate.stored(first, []))
     if fate == "dropped":
-        gate.forget(second.name, [(second.name.start_ms, second.name.end_ms)])
-    assert (first.claims[0] in gate.stored(second, [])) == (fate == "stored")
+        gate.lose([(second.name.start_ms, second.name.end_ms)])
+    shown = by_lane(gate.stored(second, []))[AREA_LANE]
+    assert shown == [(first.name.start_ms + 1, first.name.end_ms)] * (fate == "stored")
 
 
 def unfit(run):
@@ -106,33 +99,26 @@ async def test_st47_an_answer_between_two_shipments_acknowledges_no_frame_in_mem
     await shows(rig, [(0, 4)])
 
 
-@pytest.mark.usefixtures("two_streams")
 @pytest.mark.parametrize("lag_s", [0, 18], ids=["prompt", "st51: late"])
 async def test_st60_a_spool_is_not_acknowledged_where_frames_were_still_to_come(rig, lag_s):
+    with_streams(rig, "a", "b")
     area, spool = rig.shipper(), rig.context("area-0").data_dir / "spool"
-    area._packer._doubted = list
-    for at_s in range(30):
-        area.add(rig.run_of(at_s, at_s + 1), rig.run_of(at_s - lag_s, at_s + 1 - lag_s, stream="b"))
-        area.ship()
+    send(rig, 0, 60, a=0, b=lag_s)
     await eventually(lambda: area.ship() or len(list(spool.glob("*"))) == 30)
     area._hand_over = lambda: asyncio.sleep(0)  # as if it were killed
     await rig.stop("area-0")
     rig.start()
     await rig.settled()
     await rig.deliver()
-    await shows(rig, [(-lag_s, 30 - lag_s)])
+    await shows(rig, [(0, 60 - lag_s)])
 
 
 @pytest.mark.slow
-@xfail_always(reason="YS1: a restart bars the times of a slow stream's lag")
 @pytest.mark.parametrize(("lags_s", "until_s"), [([170], 200), ([170, 100], 200), ([170, 18], 182)])
-async def test_st52_a_stream_that_is_minutes_slow_costs_a_spool_no_range(
-    rig, monkeypatch, lags_s, until_s
-):
+async def test_st52_a_stream_that_is_minutes_slow_costs_a_spool_no_range(rig, lags_s, until_s):
     """No range may pass the slowest stream, so the next process reads that up to `until_s`."""
-    monkeypatch.setattr("swingwatch.archive.packer.SILENT_S", 600)
     streams = {f"{lag}": lag for lag in (0, *lags_s)}
-    with_streams(rig, len(streams))
+    with_streams(rig, *streams)
     send(rig, 0, 200, **streams)
     await asyncio.sleep(0)
     await rig.stop("area-0")
@@ -158,7 +144,7 @@ def test_js44_a_spool_is_acknowledged_as_far_as_a_stream_that_is_minutes_slow(la
         arrival_s = pmu.ORIGIN_S + at_s + 2
         runs = [pmu.run_of(SENSORS, pmu.frames(SENSORS, *spans[n]), n, arrival_s) for n in spans]
         spool += packer.pack(runs, [])
-    gate = ranges.Ranges([batch.name for batch in spool], [])
+    gate = ranges.Ranges([batch.name for batch in spool], [], 0)
     claims = [claim for batch in spool for claim in gate.stored(batch, [])]
     shown = clipped(by_lane(claims)[AREA_LANE], (pmu.ORIGIN_S * 1000, ALL_TIME[1]))
     assert [tuple(round(ms / 1000 - pmu.ORIGIN_S) for ms in span) for span in shown] == [

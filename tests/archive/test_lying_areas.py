@@ -155,7 +155,8 @@ async def test_absurd_doubts_and_rulings_break_no_replay(rig, kind):
         RawRun("b", b"", at_s, b"?", [at_s], doubts=b"\7"),
         Ruling(1, (at_s + 1, at_s + 1), wide, b"", True),
     )
-    await rig.store(2, 3)
+    rig.feed(2, 3)
+    await rig.deliver()
     content = b"".join([c async for c in stream_export(rig.archive, 0, at_s, at_s + 3, kind)])
     assert rig.frames(1, 3) in content if kind == "c37" else content.count(b"\n") == 91
 

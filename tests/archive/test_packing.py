@@ -14,6 +14,7 @@ from swingwatch.archive import messages
 from swingwatch.archive.batch import MAX_BATCH_BYTES, DamagedBatch, contents_of, verify
 from swingwatch.archive.packer import Packer
 from swingwatch.archive.placement import homes
+from swingwatch.archive.ranges import Ranges
 from swingwatch.archive.reader import in_time_order
 from swingwatch.archive.spans import ALL_TIME, by_lane, joined, merged, unmet, without
 from swingwatch.archive.store.promises import Promises
@@ -35,6 +36,12 @@ def run_of(start_s, end_s, stream="a", config=SENSORS):
 def shown(batches):
     lane = by_lane(claim for batch in batches for claim in batch.claims)[0]
     return [(start + 1 - ORIGIN_MS, end + 1 - ORIGIN_MS) for start, end in lane]
+
+
+def told(batches):
+    """What an area tells the stores as soon as these are stored."""
+    ranges = Ranges([], [], 600_000)
+    return [claim for batch in batches for claim in ranges.stored(batch, [])]
 
 
 @settings(derandomize=True, deadline=None)
@@ -76,7 +83,6 @@ def test_a_span_is_shown_only_once_every_stream_has_reached_its_end():
     assert shown(first) == [(0, 800)]
     second = packer.pack([run_of(1, 2, "a"), run_of(0.8, 2, "b")], [])
     assert shown(second) == [(800, 2000)]
-    assert {lane for batch in first + second for lane, _, _ in batch.claims} == {0}
 
 
 def test_a_lossy_stream_has_few_ranges_and_a_rare_gap_is_exact():
@@ -89,10 +95,10 @@ def test_a_lossy_stream_has_few_ranges_and_a_rare_gap_is_exact():
     ]
 
 
-@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("seed", range(15))
 def test_every_frame_is_packed_once_and_the_loss_of_any_batch_is_noticed(seed):
-    chance, packer, batches = random.Random(seed), Packer(0), []
-    offsets_s = {"a": 0, "b": 0, "late": -3, "early": 2, "astray": -400}
+    offsets_s = {"a": 0, "b": 0} | ({"late": -3, "early": 2, "astray": -400} if seed < 10 else {})
+    chance, packer, batches = random.Random(seed), Packer(0, offsets_s), []
     reached = dict.fromkeys(offsets_s, 0)
     for tick in range(1, 9):
         runs = []
@@ -110,7 +116,7 @@ def test_every_frame_is_packed_once_and_the_loss_of_any_batch_is_noticed(seed):
             run.frames for run in in_time_order(runs, 0, 1e12) if run.stream == stream
         )
         assert frames == pmu.frames(SENSORS, offset_s, offset_s + reached[stream] / 30)
-    promised = [claim for batch in batches for claim in batch.claims]
+    promised = told(batches)
     for lost in batches:
         found = [claim for batch in batches if batch is not lost for claim in batch.claims]
         missing = unmet(promised, found, ALL_TIME)
@@ -147,9 +153,9 @@ def test_messages_keep_the_tags_that_older_releases_know():
 
 
 @pytest.mark.parametrize("lag_s", [0, 3])
-def test_many_streams_of_mixed_rates_claim_few_lanes_and_those_join(lag_s):
+def test_many_streams_of_mixed_rates_tell_of_few_lanes_for_each_batch_and_those_join(lag_s):
     """Each span that does not join is a row on every store, for a day."""
-    chance, packer, claims = random.Random(1), Packer(0), []
+    chance, packer, batches = random.Random(1), Packer(0), []
     configs = {f"{n}": pmu.configuration(1, (25, 30, 60)[n % 3]) for n in range(30)}
     reached_s = dict.fromkeys(configs, 0)
     for tick in range(4, 100, 2):
@@ -158,5 +164,6 @@ def test_many_streams_of_mixed_rates_claim_few_lanes_and_those_join(lag_s):
             until_s = tick - 0.2 * chance.random() - lag_s * (name == "7")
             runs.append(run_of(reached_s[name], until_s, name, config))
             reached_s[name] = until_s
-        claims += [claim for batch in packer.pack(runs, []) for claim in batch.claims]
-    assert len(joined(claims)) == len(by_lane(claims)) <= 8
+        batches += packer.pack(runs, [])
+    claims = told(batches)
+    assert len(joined(claims)) == len(by_lane(claims)) and len(claims) <= 4 * len(batches)

@@ -4,6 +4,7 @@ import asyncio
 import os
 import threading
 from contextlib import aclosing
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -27,6 +28,8 @@ async def test_frames_that_were_read_before_a_restart_are_stored_once(rig, fate)
     rig.start()
     await rig.settled()
     area, path = await started(rig), rig.context("area-0").data_dir / "unshipped"
+    name = rig.config.named("area-0").streams[0].name
+    rig.run_of = partial(rig.run_of, stream=name)
     await rig.store(0, 2)
     ship, area.shipper.ship = area.shipper.ship, lambda: None
     area.shipper.add(rig.run_of(2, 4))
@@ -41,9 +44,9 @@ async def test_frames_that_were_read_before_a_restart_are_stored_once(rig, fate)
 
     await started(rig)
     await rig.store(8, 10)
-    kept_s, acknowledged_s = {"killed": (4, 2), "shipped": (4, 4), "torn": (2, 2)}[fate]
+    kept_s = 2 if fate == "torn" else 4
     assert await rig.replayed(0, 10) == rig.frames(0, kept_s) + rig.frames(8, 10)
-    assert await rig.ranges() == [(0, acknowledged_s), (8, 10)]
+    assert await rig.ranges() == [(0, kept_s), (8, 10)]
 
 
 async def _shows(rig, expected):
@@ -68,7 +71,8 @@ async def test_ad59_frames_that_came_unasked_outlive_the_process(rig):
     area = await started(rig)
     area._now_s = lambda: rig.origin_s + 2.0
     [link] = area.reader._links
-    link.keep([rig.run_of(0, 2, stream=link.name)], [])
+    rig.run_of = partial(rig.run_of, stream=link.name)
+    link.keep([rig.run_of(0, 2)], [])
     area.shipper.ship = lambda: None
     area.take_in()
     await eventually(area.unshipped.read, 3)
@@ -80,7 +84,7 @@ async def test_ad59_frames_that_came_unasked_outlive_the_process(rig):
     rig.start()
     await rig.store(8, 10)
     assert await rig.replayed(0, 10) == rig.frames(0, 2) + rig.frames(8, 10)
-    assert await rig.ranges() == [(8, 10)]
+    assert await rig.ranges() == [(0, 2), (8, 10)]
 
 
 async def test_frames_that_come_during_a_slow_write_are_kept_after_it(rig):
@@ -98,8 +102,9 @@ async def test_st38_an_area_reloads_no_samples_of_an_earlier_simulation(rig):
     rig.start()
     await rig.settled()
     stream = rig.config.named("area-0").streams[0].name
+    rig.run_of = partial(rig.run_of, stream=stream)
     for from_s in (0, 10):
-        rig.shipper().add(rig.run_of(from_s, from_s + 2, stream=stream))
+        rig.shipper().add(rig.run_of(from_s, from_s + 2))
     await rig.store(20, 21)
     await rig.stop("area-0")
     (plan := rig.root / SIMULATION_PLAN).parent.mkdir(exist_ok=True)

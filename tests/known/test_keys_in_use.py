@@ -13,7 +13,7 @@ from swingwatch.phasor.codec.framing import Command
 from tests.cluster.test_splitter import CONFIG, laid_out
 
 
-@xfail_live(reason="ZX1: frames that come while an area dials its splitter again are only stored")
+@xfail_live(reason="ZX1: frames that come while an area dials its splitter again come late")
 async def test_zx1_an_area_that_dials_its_splitter_again_misses_no_frame(tmp_path):
     device = Device(CONFIG)
     async with device.on_tcp() as port, AsyncExitStack() as stack:

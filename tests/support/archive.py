@@ -28,6 +28,8 @@ QUICK = {
     "archive.store.peers.POLL_S": 0.03,
     "archive.store.repair.POLL_S": 0.03,
     "archive.store.server.UPKEEP_S": 0.03,
+    "archive.inheritance.UNLINKED_PAUSE_S": 0.01,
+    "archive.inheritance.PAUSES_S": (0.2, 0.4, 0.8, 1.6),
     "archive.links.LOOK_AGAIN_S": 0.03,
     "archive.client.HEALTH_S": 0.3,
     "archive.shipper.SPARE_AFTER_S": 0.05,

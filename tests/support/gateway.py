@@ -12,7 +12,7 @@ import aiohttp
 from support import pmu
 from support.records import AREAS, mode, record
 
-from swingwatch.archive.client import ArchiveHealth
+from swingwatch.archive.client import Acknowledged, ArchiveHealth
 from swingwatch.archive.errors import SealedGone
 from swingwatch.cluster.local import certify_all, lay_out
 from swingwatch.config import NodeContext
@@ -169,6 +169,9 @@ class Stores:
 
     async def acknowledged(self, area):
         return self.acknowledged_spans
+
+    async def all_acknowledged(self, area):
+        return Acknowledged(await self.acknowledged(area), {})
 
     async def check(self, area, from_s, to_s, side=None):
         return []

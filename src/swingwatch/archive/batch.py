@@ -162,10 +162,9 @@ def make_batch(
     claims: Sequence[Claim],
     contents: Contents,
     whole_bytes: int = 0,
-    for_old_readers: bool = False,
 ) -> Batch:
     """`whole_bytes` is its size without echoes, if it has any."""
-    runs = [packed(run, for_old_readers) for run in contents.runs]
+    runs = [packed(run) for run in contents.runs]
     compressed = _compressor.compress(msgspec.msgpack.encode(replace(contents, runs=runs)))
     spared_bytes = max(0, whole_bytes - len(compressed))
     body = _Body(half, start_ms, end_ms, list(claims), memoryview(compressed), spared_bytes)

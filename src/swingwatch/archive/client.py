@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections import defaultdict
 from collections.abc import AsyncGenerator, Callable, Iterable, Iterator, Mapping
 from contextlib import aclosing, contextmanager
 from dataclasses import dataclass
@@ -23,11 +24,13 @@ from swingwatch.archive.batch import (
     digest_of,
 )
 from swingwatch.archive.copies import Copies
+from swingwatch.archive.coverage import streams_by_lane
 from swingwatch.archive.errors import (
     ArchiveUnavailable,
     HalvesDiffer,
     MissingSpans,
     SealedGone,
+    Seconds,
     UncertainRanges,
     UnknownArea,
 )
@@ -60,6 +63,14 @@ HEALTH_S = 2.5  # a store that is down costs all of it
 PAGE_MS = 60_000
 DOUBTED_NAMED = 10
 NO_STORE = "no store answers: is the cluster running?"
+Lanes = Mapping[int, list[Span]]
+
+
+class Acknowledged(Struct):
+    """Half-open spans, in Unix seconds."""
+
+    ranges: list[Seconds]  # every frame that the area received for these times is stored
+    streams: dict[str, list[Seconds]]  # and every frame of that stream for these, which lie outside
 
 
 class ArchiveHealth(Struct):
@@ -103,20 +114,33 @@ class Archive:
         nodes = (node for node in self._config.with_role("area") if node.number == area)
         return [stream.idcode for node in nodes for stream in node.streams]
 
-    async def acknowledged(self, area: int) -> list[tuple[float, float]]:
-        """Half-open spans, in Unix seconds. Raises UncertainRanges if there may be more."""
+    async def acknowledged(self, area: int) -> list[Seconds]:
+        """The area's own ranges."""
+        return (await self.all_acknowledged(area)).ranges
+
+    async def all_acknowledged(self, area: int) -> Acknowledged:
+        """Raises UncertainRanges if there may be more."""
         descriptions = await self._describe(area, ALL_TIME)
         bounds = _unexpired(descriptions, ALL_TIME)
-        known = {
-            store: clipped(by_lane(description.promised)[AREA_LANE], bounds)
-            for store, description in descriptions.items()
-        }
-        spans = merged(span for spans in known.values() for span in spans)
+        known = {store: by_lane(reply.promised) for store, reply in descriptions.items()}
+        lanes = by_lane(claim for reply in descriptions.values() for claim in reply.promised)
+        whole = clipped(lanes[AREA_LANE], bounds)
         if doubt := self._doubt(descriptions):
             message = f"area {area} may have acknowledged more than can be shown: {doubt}"
-            raise UncertainRanges(message, in_seconds(spans))
-        await self._write_back(area, spans, known)
-        return in_seconds(spans)
+            raise UncertainRanges(message, in_seconds(whole))
+        shown, streams = {AREA_LANE: whole}, defaultdict[str, list[Span]](list)
+        for lane, name in self._streams_by_lane(area).items():
+            if beyond := without(clipped(lanes[lane], bounds), whole):
+                shown[lane] = beyond
+                streams[name] = merged(streams[name] + beyond)
+        await self._write_back(area, shown, known)
+        return Acknowledged(in_seconds(whole), {n: in_seconds(streams[n]) for n in sorted(streams)})
+
+    def _streams_by_lane(self, area: int) -> dict[int, str]:
+        nodes = [n for n in self._config.with_role("area", "standby") if n.number == area]
+        streams = [s for n in nodes for s in n.streams] + self._config.former_streams.get(area, [])
+        names = {stream.name for stream in streams}
+        return streams_by_lane(names, area) | streams_by_lane(names, ~area)
 
     async def replay(
         self,
@@ -434,10 +458,14 @@ class Archive:
         causes += [f"{', '.join(behind)} not caught up since starting"] if behind else []
         return "; ".join(causes)
 
-    async def _write_back(self, area: int, spans: list[Span], known: dict[str, list[Span]]) -> None:
-        """Puts `spans` on two machines at least, so that a range once shown is never taken back.
+    async def _write_back(self, area: int, shown: Lanes, known: Mapping[str, Lanes]) -> None:
+        """Puts `shown` on two machines at least, so that a range once shown is never taken back.
         It waits for all but one machine, on which a store that starts relies."""
-        holders = {store for store, held in known.items() if not without(spans, held)}
+        lacks = {
+            store: [(lane, *s) for lane in shown for s in without(shown[lane], held.get(lane, []))]
+            for store, held in known.items()
+        }
+        holders = {store for store, claims in lacks.items() if not claims}
 
         def enough(done: Mapping[str, Done]) -> bool:
             return self._links.are_independent(holders | done.keys())
@@ -445,11 +473,11 @@ class Archive:
         def is_everywhere(done: Mapping[str, Done]) -> bool:
             return enough(done) and not self._silence(holders | done.keys())
 
-        if not spans or is_everywhere({}):
+        if not any(shown.values()) or is_everywhere({}):
             return
-        lacking = merged(span for held in known.values() for span in without(spans, held))
+        lacking = joined(claim for claims in lacks.values() for claim in claims)
         for first in range(0, len(lacking), MAX_CLAIMS):
-            claims = [(AREA_LANE, *span) for span in lacking[first : first + MAX_CLAIMS]]
+            claims = lacking[first : first + MAX_CLAIMS]
             done = await self._links.ask_all(messages.Promise(area, claims), Done, is_everywhere)
             if not enough(done):
                 raise ArchiveUnavailable(f"area {area}'s ranges are recorded on only one machine")

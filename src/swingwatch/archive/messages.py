@@ -88,6 +88,8 @@ class Described(_DescribedAsReleased, tag="Description", kw_only=True):
 
 class Find(_AboutSpan, kw_only=True):
     after: BatchName | None = None  # the last of a listing that was full
+    # For a new process of an area: `store/untold.py`, in place of a listing. 0.8.0 ignores it.
+    for_successor: bool = False
 
 
 class _FoundAsReleased(StoreMessage):
@@ -96,6 +98,8 @@ class _FoundAsReleased(StoreMessage):
 
 class Found(_FoundAsReleased, kw_only=True):
     sequences: list[int] = []  # when the store took each, in microseconds
+    promised: list[Claim] = []  # for a successor: its half's last ranges,
+    untold: list[tuple[BatchName, list[Claim]]] = []  # and the batches that claim more
 
 
 class Fetch(StoreMessage):

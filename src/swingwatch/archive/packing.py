@@ -24,11 +24,11 @@ TIME_BYTES = 8
 WORD, FLOAT = b"\2", b"\4"
 
 
-def packed(run: RawRun, for_old_readers: bool = False) -> RawRun:
-    """Its times go into its frames. 0.6.0 reads only byte differences, which also serve for frames
-    that no configuration describes."""
+def packed(run: RawRun) -> RawRun:
+    """Its times go into its frames. Byte differences serve for frames that no configuration
+    describes, and release 0.6.0 wrote nothing else."""
     widths, row_bytes = _widths(run.configuration)
-    if for_old_readers or len(run.frames) != row_bytes * (rows := len(run.times_s)):
+    if len(run.frames) != row_bytes * (rows := len(run.times_s)):
         return replace(run, frames=byte_differences(run))
     times = _packed_table(struct.pack(f">{rows}d", *run.times_s), WORD * (TIME_BYTES // 2))
     parts = SHAPE.pack(rows, row_bytes, len(times)), times, _packed_table(run.frames, widths)

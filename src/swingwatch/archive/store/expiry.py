@@ -17,7 +17,7 @@ import msgspec
 
 from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS, Batch, checked, with_checksum
 from swingwatch.archive.limits import TIMELY_MS, backlog_ms
-from swingwatch.archive.spans import AREA_LANE, Claim, Span, by_lane, clipped
+from swingwatch.archive.spans import AREA_LANE, Claim, Span, clipped, merged
 from swingwatch.config import ArchiveSettings
 from swingwatch.files import OWNER_ONLY, read_at_most, write_durably
 
@@ -35,7 +35,7 @@ def slot_acknowledged_at(settings: ArchiveSettings, time_ms: int) -> int:
 def outlived_slots(settings: ArchiveSettings, claims: Iterable[Claim], until_ms: int) -> int:
     """The slots before this one are followed by a retention time of this area's samples."""
     left_ms = 1000 * settings.retention_s
-    for start, end in reversed(clipped(by_lane(claims)[AREA_LANE], (0, until_ms))):
+    for start, end in reversed(clipped((claim[1:] for claim in claims), (0, until_ms))):
         if end - start >= left_ms:
             return max(0, slot_acknowledged_at(settings, end - left_ms - MAX_EXTENT_MS))
         left_ms -= end - start
@@ -61,7 +61,7 @@ class TurnedAway:
             self._spans = msgspec.msgpack.decode(content, type=dict[int, list[Span]])
 
     def note(self, batch: Batch) -> None:
-        for _, start, end in batch.claims:
+        for start, end in merged(claim[1:] for claim in batch.claims):
             spans = self._spans.setdefault(batch.name.area, [])
             if not spans or start > spans[-1][1] + BRIDGED_MS:
                 spans.append((start, end))

@@ -27,6 +27,7 @@ from swingwatch.archive.store.referee import Referee
 from swingwatch.archive.store.repair import Repairer
 from swingwatch.archive.store.scrub import Scrubber
 from swingwatch.archive.store.trim import Trimmer
+from swingwatch.archive.store.untold import left_by
 from swingwatch.config import NodeContext
 from swingwatch.halves import area_of, half_of, is_standby
 from swingwatch.net.links import Limits, Link, serve
@@ -39,6 +40,7 @@ PROMISES_PER_POLL = 5000
 AREA_WORK_PER_S = 100  # messages, and fractions of one for each claim or name in them
 AREA_READING = (500_000, 256 << 20)  # bytes: in each second, and to reload the largest window
 AREA_LISTING_S = (0.001, 0.005)  # of the processor's time: in each second, and at once
+AREA_SUCCESSION_S = (0.002, 0.5)  # likewise, for what its last process has left
 CLOCK_ERROR_S = 60.0
 READERS = (messages.Describe, messages.Find, messages.Fetch, messages.Promise, messages.GetStatus)
 SEALED_READERS = (messages.GetSealed, messages.ListSealed)
@@ -82,6 +84,9 @@ class Store:
         )
         self._reading: defaultdict[int, Allowance] = defaultdict(lambda: Allowance(*AREA_READING))
         self._listing: defaultdict[int, Allowance] = defaultdict(lambda: Allowance(*AREA_LISTING_S))
+        self._succession: defaultdict[int, Allowance] = defaultdict(
+            lambda: Allowance(*AREA_SUCCESSION_S)
+        )
 
     def _take_areas(self) -> None:
         nodes = self._context.config.with_role("area", "standby")
@@ -178,6 +183,8 @@ class Store:
                 return self._promise(link, request)
             case messages.Describe():
                 return self._describe(request)
+            case messages.Find(for_successor=True) if link.role == "area":
+                return self._left_by(link, request.span[1])
             case messages.Find():
                 return self._find(link, request)
             case messages.Fetch():
@@ -267,6 +274,14 @@ class Store:
         if is_area:
             self._listing[self._half_of[link.peer]].spend(time.thread_time() - started_s)
         return messages.Found(list(found), sequences=list(found.values()))
+
+    def _left_by(self, link: Link, before_ms: int) -> Reply:
+        half, started_s = self._half_of[link.peer], time.thread_time()
+        if link.unsent_bytes() > FETCH_BYTES // 2 or not self._succession[half].spend(0):
+            return Refused("busy")
+        found = left_by(self.disk, half, before_ms)
+        self._succession[half].spend(time.thread_time() - started_s, is_owed=True)
+        return found
 
     def _fetch(self, link: Link, request: messages.Fetch) -> Reply:
         is_area = link.role == "area"

@@ -129,6 +129,14 @@ class SlotFile:
         )
         return {name: sequence for sequence, name in _numbered(rows)}
 
+    def last_names(self, area: int, before_ms: int, limit: int) -> list[BatchName]:
+        rows = self._db.execute(
+            "SELECT sequence, area, start_ms, end_ms, digest FROM batches "
+            "WHERE area = ? AND start_ms < ? ORDER BY start_ms DESC LIMIT ?",
+            (area, before_ms, limit),
+        )
+        return [name for _, name in _numbered(rows)]
+
     def names_after(self, sequence: int, until: int, limit: int) -> list[tuple[int, BatchName]]:
         rows = self._db.execute(
             "SELECT sequence, area, start_ms, end_ms, digest FROM batches "

@@ -53,13 +53,18 @@ WAVEFORMS = {
 Traces = Annotated[int, Meta(ge=0, le=MOST_TRACES)]
 
 
-@routes.add("/v1/areas/{area}/acknowledged", {"ranges": [[float]], "machines": int})
+@routes.add(
+    "/v1/areas/{area}/acknowledged",
+    {"ranges": [[float]], "streams": dict[str, list[list[float]]], "machines": int},
+)
 async def acknowledged(gateway: Gateway, area: Whole) -> object:
-    """The half-open spans of raw samples that are promised for 24 h. At least `machines` machines
-    hold each. If that is 1, they may not survive the loss of its disk."""
+    """The half-open spans of raw samples that are promised for 24 h. `ranges` are those of all the
+    area's streams, and `streams` has each one's further spans. At least `machines` machines hold
+    each. If that is 1, they may not survive the loss of its disk."""
     await stored_areas(gateway, [area])
-    ranges = await gateway.archive.acknowledged(area)
-    return {"ranges": ranges, "machines": fewest_machines(gateway.context.config)}
+    shown = await gateway.archive.all_acknowledged(area)
+    machines = fewest_machines(gateway.context.config)
+    return {"ranges": shown.ranges, "streams": shown.streams, "machines": machines}
 
 
 @routes.add("/v1/areas/{area}/samples", "application/octet-stream", at_once=None)

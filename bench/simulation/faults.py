@@ -105,9 +105,11 @@ class Injector:
             await asyncio.sleep(wait_s)
 
     async def _trouble_links(self, fault: Fault, nodes: list[Node]) -> None:
-        """The links to the sensors and to the clients are spared."""
+        """The links to the clients are spared, and so are the sensors' but for `no-frames`."""
         near, far = self._machines(nodes), self._machines(await self._cluster.nodes(fault.others))
         far = [machine for machine in far if machine not in near] or far
+        if fault.kind == "no-frames":
+            far = self._machines(self._cluster.config.with_role("sensors"))
         outward = {(one.name, other.name) for one in near for other in far if one is not other}
         inward = {(other, one) for one, other in outward}
         trouble = Trouble({"mute": outward, "deafen": inward}.get(fault.kind, outward | inward))

@@ -19,6 +19,7 @@ Kind = Literal[
     "cut",  # both ways, from the machines of `others`
     "deafen",
     "mute",
+    "no-frames",  # the target's machines are cut from the sensors
     "slow-link",  # by `amount` seconds each way
     "narrow-link",  # to `amount` bytes a second
     "lossy-link",  # `amount` is the share of the packets
@@ -40,8 +41,9 @@ AMOUNTS: dict[Kind, list[float]] = {
 LOSES_A_DISK = ("empty-disk", "old-disk")
 OF_NO_MACHINE = ("stall-ledger", "lose-answers", "receiver-down")
 OF_PROCESSES = ("kill", "stop", "pause")
-OF_LINKS = ("cut", "deafen", "mute", "slow-link", "narrow-link", "lossy-link")
-LENGTHS_S = [0.3, 2, 2, 5, 5, 12, 12, 30, 75]
+OF_LINKS = ("no-frames", "cut", "deafen", "mute", "slow-link", "narrow-link", "lossy-link")
+LENGTHS_S = [0.3, 2, 5, 5, 12, 12, 30]
+LONG_LENGTHS_S, LONG_SHARE = [12, 45, 75, 110], 0.15  # of the episodes
 SCENARIOS = ["forced", "forced", "default", "unstable", "limit-cycle"]
 ATTACKS = ["spoiled_ballots", "equivocation", "worst_silence", "malformed_openings", "adaptive"]
 ATTACKS += ["arbitrary_replies", "decoy_notices", "hiding_swings", "inflating_swings"]
@@ -120,7 +122,8 @@ def _targets(plan: Plan) -> list[str]:
 def _episode(chance: random.Random, kinds: list[Kind], targets: list[str]) -> list[Fault]:
     """Two copies outlast the loss of one disk, and no more. One clock at most is wrong."""
     faults: list[Fault] = []
-    for _ in range(chance.choice([1, 2, 2, 3, 4, 6])):
+    lengths_s = LONG_LENGTHS_S if chance.random() < LONG_SHARE else LENGTHS_S
+    for _ in range(chance.choice([1, 2, 4, 6, 6, 8])):
         kind, target = chance.choice(kinds), chance.choice(targets)
         if kind in (*LOSES_A_DISK, "step-clock"):
             alike = LOSES_A_DISK if kind in LOSES_A_DISK else (kind,)
@@ -130,10 +133,10 @@ def _episode(chance: random.Random, kinds: list[Kind], targets: list[str]) -> li
                 target = f"machine-{chance.randrange(4)}"
         # Episodes start on a window's end, and a solve is over within a tenth of a second of one.
         into_window_s = chance.uniform(0, chance.choice([0.1, 2]))
-        fault = Fault(kind, "" if kind in OF_NO_MACHINE else target, chance.choice(LENGTHS_S))
+        fault = Fault(kind, "" if kind in OF_NO_MACHINE else target, chance.choice(lengths_s))
         fault.after_s = round(2 * chance.randrange(8) * bool(faults) + into_window_s, 3)
         fault.amount = chance.choice(AMOUNTS.get(kind, [0]))
-        if kind in OF_LINKS:
+        if kind in OF_LINKS and kind != "no-frames":
             fault.others = chance.choice(["all", "all", "ledger", *chance.sample(targets, 1)])
         faults.append(fault)
     return faults

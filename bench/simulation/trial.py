@@ -16,8 +16,9 @@ from bench.simulation.kernel import kernel
 from bench.simulation.plan import Fault, Plan
 from bench.simulation.runs import Breach, Outcome
 from swingwatch.arrays import DEADLINE_S, STEP_S
-from swingwatch.cluster.readiness import PATIENCE_S, wait_until_restartable
+from swingwatch.cluster.readiness import PATIENCE_S
 from swingwatch.drill import observations as seen
+from swingwatch.drill.cluster import recovery_problems
 from swingwatch.drill.history import Span, of_kind
 from swingwatch.drill.judge import judge
 from swingwatch.drill.recorder import Recorder
@@ -92,9 +93,9 @@ class Trial:
         await self._injector.inflict(fault, nodes)
 
     async def _recover(self) -> str | None:
-        """As `status --wait` would, within the same time."""
+        """As a drill does, and within the same time, but with fewer looks."""
         give_up_s = time.monotonic() + PATIENCE_S
-        while problems := await wait_until_restartable(self.cluster.context, 0, None):
+        while problems := await recovery_problems(self.cluster.context, 0):
             if time.monotonic() > give_up_s:
                 break
             await asyncio.sleep(LOOK_EVERY_S)

@@ -130,9 +130,7 @@ class DrillCluster:
 
     async def recover(self) -> str | None:
         """Waits until it can afford the next fault. Gives what is still amiss, if anything."""
-        if self.config.with_role("standby"):
-            return await wait_until_restartable(self.context, PATIENCE_S, None)
-        return await wait_until_healthy(self.context)
+        return await recovery_problems(self.context, PATIENCE_S)
 
     def context_of(self, node: Node) -> NodeContext:
         return NodeContext(bundle_of(self.root, node.machine), self.config, node.name)
@@ -194,6 +192,12 @@ class DrillCluster:
             yield
         finally:
             await asyncio.to_thread(sandbox.cut, [])
+
+
+async def recovery_problems(context: NodeContext, patience_s: float) -> str | None:
+    if context.config.with_role("standby"):
+        return await wait_until_restartable(context, patience_s, None)
+    return await wait_until_healthy(context, patience_s)
 
 
 def _is_on_a_deadline(rounds: Rounds, *_: object) -> bool:

@@ -47,8 +47,8 @@ class TappedArea(AreaNode):
 
     def send(self, coordinator: str, message: FromArea) -> None:
         area, sent = self.context.node.number, []
-        if isinstance(message, WindowClosed) and not message.is_resting:
-            sent = [Sent(area, message.end, True, message.report)]
+        if isinstance(message, WindowClosed):  # a standby that rests sends only late reports
+            sent = [Sent(area, message.end, True, message.report)] * (not message.is_resting)
             sent += [Sent(area, end, False, report) for end, report in message.late_reports]
         elif isinstance(message, Reported) and message.subject.series == "window":
             sent = [Sent(area, message.subject.end, False, message.report)]

@@ -1,9 +1,11 @@
-"""A person at the console, who lists and acknowledges alarms, and downloads samples."""
+"""A person at the console, who reads its views, acknowledges alarms and downloads samples."""
 
 import asyncio
 import random
 import time
 from contextlib import suppress
+from itertools import cycle
+from urllib.parse import quote
 
 import aiohttp
 import msgspec
@@ -11,56 +13,67 @@ import msgspec
 from bench.simulation.cluster import Cluster
 from swingwatch.cluster.survey import gateway_urls
 from swingwatch.drill import observations as seen
+from swingwatch.drill.answer_checks import LONGEST_WAIT_S
 from swingwatch.drill.history import FramesDigest
 from swingwatch.phasor.codec.framing import FrameSplitter, Kind, idcode_of, kind_of
 
-LOOK_EVERY_S, ANSWER_S = 3.0, 2.0
+LOOK_EVERY_S = 3.0
+VIEWS = ["metrics", "v1/trend?seconds=60", "v1/events"]  # one at each look
 ACKNOWLEDGED_SHARE = 0.1  # of the alarms, at each look
 DOWNLOADED_S = 4.0
+PATIENCE = aiohttp.ClientTimeout(LONGEST_WAIT_S + 1)
 
 
 class Operator:
     def __init__(self, cluster: Cluster, session: aiohttp.ClientSession) -> None:
-        self.urls, self._history, self._session = (
-            gateway_urls(cluster.config),
-            cluster.history,
-            session,
-        )
+        self.urls, self._areas = gateway_urls(cluster.config), cluster.config.area_ids()
+        self._history, self._session = cluster.history, session
 
     async def ask(self, url: str, path: str, method: str = "GET") -> bytes | None:
-        """The answer of a route under `/v1/`, unless it is an error or comes late."""
+        """Notes the answer, and returns it unless it is an error. `path` is like `v1/alarms`."""
+        asked_s, status, body = time.time(), None, b""
         with suppress(aiohttp.ClientError, OSError):
-            async with asyncio.timeout(ANSWER_S):
-                async with self._session.request(method, f"{url}/v1/{path}") as response:
-                    return await response.read() if response.ok else None
-        return None
+            async with self._session.request(method, f"{url}/{path}", timeout=PATIENCE) as response:
+                body, status = await response.read(), response.status
+        self._history.append(seen.Asked(url, path, asked_s, time.time(), status, body))
+        return body if status == 200 else None
+
+    async def shelve(self, for_s: float) -> None:
+        """Every band, on the first gateway that takes it."""
+        for url in random.sample(self.urls, len(self.urls)):
+            path = f"v1/alarms/shelve?from_hz=0&to_hz=99&seconds={for_s:.0f}"
+            if await self.ask(url, path, "POST"):
+                break
 
     async def run(self) -> None:
-        while True:
-            looks = map(self._look, self.urls)
-            await asyncio.gather(*looks, self._download(), asyncio.sleep(LOOK_EVERY_S))
+        async with asyncio.TaskGroup() as tasks:
+            for view in cycle(VIEWS):
+                area = random.choice(self._areas)
+                for url in self.urls:
+                    tasks.create_task(self._look_at_alarms(url))
+                    tasks.create_task(self.ask(url, "v1/areas"))
+                    tasks.create_task(self.ask(url, view))
+                    tasks.create_task(self._download(url, area))
+                await asyncio.sleep(LOOK_EVERY_S)
 
-    async def _look(self, url: str) -> None:
-        if not (body := await self.ask(url, "alarms")):
-            return
-        self._history.append(seen.AlarmsListed(url, time.time(), body))
-        for alarm in msgspec.json.decode(body)["alarms"]:
+    async def _look_at_alarms(self, url: str) -> None:
+        body = await self.ask(url, "v1/alarms")
+        for alarm in msgspec.json.decode(body)["alarms"] if body else ():
             is_due = alarm["recorded"] and not alarm["acknowledged_at"]
             if is_due and random.random() < ACKNOWLEDGED_SHARE:
-                path = f"alarms/{alarm['id'].replace('+', '%2B')}/acknowledge"
-                if await self.ask(url, path, "POST"):
-                    self._history.append(seen.AlarmAcknowledged(url, time.time(), alarm["id"]))
+                await self.ask(url, f"v1/alarms/{quote(alarm['id'])}/acknowledge", "POST")
 
-    async def _download(self) -> None:
-        """Of the range that was last shown. The recorder judges whether a replay must succeed."""
-        shown = (each for each in reversed(self._history) if isinstance(each, seen.Acknowledged))
-        if not (last := next(shown, None)) or not last.ranges:
+    async def _download(self, url: str, area: int) -> None:
+        """The newest that is acknowledged. The recorder judges whether a replay must succeed."""
+        body = await self.ask(url, f"v1/areas/{area}/acknowledged")
+        if not body or not (ranges := msgspec.json.decode(body)["ranges"]):
             return
-        (from_s, to_s), asked_s, digest = last.ranges[-1], time.time(), FramesDigest()
+        (from_s, to_s), asked_s, digest = ranges[-1], time.time(), FramesDigest()
         from_s = max(from_s, to_s - DOWNLOADED_S)
-        path = f"areas/{last.area}/samples?from={from_s!r}&to={to_s!r}"
-        if (body := await self.ask(random.choice(self.urls), path)) is not None:
+        if (
+            body := await self.ask(url, f"v1/areas/{area}/samples?from={from_s}&to={to_s}")
+        ) is not None:
             splitter = FrameSplitter()
             for frame in splitter.feed(body) + splitter.finish():
                 digest.add(idcode_of(frame), frame * (kind_of(frame) == Kind.DATA))
-            self._history.append(seen.Replayed(last.area, asked_s, from_s, to_s, digest.text()))
+            self._history.append(seen.Replayed(area, asked_s, from_s, to_s, digest.text()))

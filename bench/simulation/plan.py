@@ -27,6 +27,7 @@ Kind = Literal[
     "stall-ledger",  # requests wait, and may land once their clients have given up
     "lose-answers",  # to the share `amount` of the ledger's writes, which land all the same
     "receiver-down",  # the webhook's
+    "shelve",  # no fault, but an operator who shelves every band
 ]
 Sites = Literal["one", "witness", "no-witness"]
 
@@ -39,7 +40,7 @@ AMOUNTS: dict[Kind, list[float]] = {
     "lose-answers": [0.3, 1],
 }
 LOSES_A_DISK = ("empty-disk", "old-disk")
-OF_NO_MACHINE = ("stall-ledger", "lose-answers", "receiver-down")
+OF_NO_MACHINE = ("stall-ledger", "lose-answers", "receiver-down", "shelve")
 OF_PROCESSES = ("kill", "stop", "pause")
 OF_LINKS = ("no-frames", "cut", "deafen", "mute", "slow-link", "narrow-link", "lossy-link")
 LENGTHS_S = [0.3, 2, 5, 5, 12, 12, 30]
@@ -73,10 +74,6 @@ class Plan(Struct, omit_defaults=True):
     sites: Sites = "one"
     settings: dict[str, Any] = {}  # further tables of the description, such as `archive`
     calm_s: float = 76.0  # after the last episode. With less, the receiver's state is not judged
-
-    @property
-    def faults(self) -> int:
-        return sum(map(len, self.episodes))
 
     def smaller(self) -> Iterator["Plan"]:
         """This plan with some faults left out, the most first."""

@@ -82,6 +82,9 @@ class Trial:
 
     async def _inflict(self, fault: Fault) -> None:
         await asyncio.sleep(fault.after_s)
+        if fault.kind == "shelve":
+            await self.operator.shelve(fault.for_s)
+            return await asyncio.sleep(fault.for_s)
         nodes = await self._injector.reach(fault)
         self._harmed |= {node.machine for node in nodes}
         self.recorder.one_failure_at_most = len(self._harmed) <= 1
@@ -90,7 +93,7 @@ class Trial:
             if len(self._silenced) == len(self.cluster.config.with_role("gateway")):
                 self._blind_from_s = min(self._blind_from_s, time.time())
         self.faults += 1
-        await self._injector.inflict(fault, nodes)
+        return await self._injector.inflict(fault, nodes)
 
     async def _recover(self) -> str | None:
         """As a drill does, and within the same time, but with fewer looks."""

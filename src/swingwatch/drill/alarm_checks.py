@@ -12,6 +12,7 @@ from msgspec import Struct
 
 from swingwatch.alarms.alarm import Alarm, AlarmEvent
 from swingwatch.drill import observations as seen
+from swingwatch.drill.answer_checks import answers
 from swingwatch.drill.history import Violation, of_kind
 from swingwatch.drill.receiver import Receiver
 from swingwatch.drill.swing_checks import ALARM_GROUNDS
@@ -20,6 +21,8 @@ from swingwatch.swing import same_swing
 SETTLED_S = 60.0  # after a fault, the receiver agrees with the gateways
 POSTED_S = 12.0  # a change may take this long, if one gateway has to post it for another
 NO_RECORDS_S = 10.0 + 10.0  # the last record is current for a while, and the post takes a while
+DARK_S, DARK_LOOKS = 60.0, 20  # an alarm may wait 30 s after its last change
+OF_DARK_AREAS = ("stream_lost", "unseen")
 
 History = Sequence[seen.Observation]
 
@@ -28,13 +31,9 @@ class AlarmLog(Struct):
     events: list[AlarmEvent]
 
 
-class _Listing(Struct):
-    alarms: list[Alarm]
-
-
 def check_alarm_promises(history: History) -> list[Violation]:
     """Those of the webhook are checked only if a receiver noted that it listened."""
-    checks = [_one_log, _one_alarm_a_swing, _acknowledgements_kept]
+    checks = [_one_log, _one_alarm_a_swing, _acknowledgements_kept, _dark_areas_named]
     if of_kind(history, seen.Receiving):
         checks += [_all_posted, _receiver_agrees, _silence_told]
     return list(dict.fromkeys(found for check in checks for found in check(history)))
@@ -45,9 +44,11 @@ def _logs(history: History) -> Iterator[tuple[str, list[AlarmEvent]]]:
         yield log.source, msgspec.json.decode(log.body, type=AlarmLog).events
 
 
-def _active(listed: seen.AlarmsListed) -> list[Alarm]:
-    alarms = msgspec.json.decode(listed.body, type=_Listing).alarms
-    return [alarm for alarm in alarms if alarm.ended_at is None]
+def _listings(history: History) -> Iterator[tuple[seen.Asked, list[Alarm]]]:
+    """The alarms that are up."""
+    for asked, answer in answers(history, "v1/alarms"):
+        alarms = msgspec.convert(answer["alarms"], list[Alarm])
+        yield asked, [alarm for alarm in alarms if alarm.ended_at is None]
 
 
 def _taken(history: History) -> list[seen.Posted]:
@@ -77,24 +78,46 @@ def _from_first_to_last(events: list[AlarmEvent], ids: set[str]) -> list[AlarmEv
 
 
 def _one_alarm_a_swing(history: History) -> Iterator[Violation]:
-    for listed in of_kind(history, seen.AlarmsListed):
-        swings = [a for a in _active(listed) if a.kind in ALARM_GROUNDS and not a.earlier_ends]
+    for listed, up in _listings(history):
+        swings = [a for a in up if a.kind in ALARM_GROUNDS and not a.earlier_ends]
         for one, other in combinations(swings, 2):
             if one.kind == other.kind and same_swing(
                 one.frequency_hz or 0, other.frequency_hz or 0
             ):
                 what = f"one swing has two alarms: {one.id} and {other.id} at {listed.source}"
-                yield Violation("promise 63", what)
+                yield Violation("promise 50", what)
 
 
 def _acknowledgements_kept(history: History) -> Iterator[Violation]:
     for source, events in _logs(history):
         kept = {event.alarm.id for event in events if event.event == "acknowledged"}
-        for answered in of_kind(history, seen.AlarmAcknowledged):
-            if answered.alarm not in kept:
-                yield Violation(
-                    "promise 58", f"an acknowledgement is lost: {answered.alarm} at {source}"
-                )
+        for _, alarm in answers(history, "v1/alarms/.+/acknowledge"):
+            if alarm["id"] not in kept:
+                what = f"an acknowledgement is lost: {alarm['id']} at {source}"
+                yield Violation("promise 58", what)
+
+
+def _dark_areas_named(history: History) -> Iterator[Violation]:
+    """By the gateways' own list of the areas. One that reports and has no usable sensor is dark."""
+    looks: dict[int, list[tuple[float, bool, bool]]] = defaultdict(list)
+    for asked, answer in answers(history, "v1/areas"):
+        for row in answer["areas"]:
+            is_heard = bool(answer["window"] and row.get("connected") and row["hung_s"] is None)
+            sees = bool(row.get("usable_sensors"))
+            looks[row["area"]].append((asked.at_s, is_heard and not sees, is_heard and sees))
+    for listed, up in _listings(history):
+        for area, own in looks.items():
+            were_dark = [dark for at_s, dark, _ in own if 0 <= listed.asked_s - at_s <= DARK_S]
+            is_named = any(area in alarm.areas and alarm.kind in OF_DARK_AREAS for alarm in up)
+            if len(were_dark) >= DARK_LOOKS and all(were_dark) and not is_named:
+                yield Violation("promise 132", f"a dark area has no alarm: area {area}")
+    for _, events in _logs(history):
+        for event in (e for e in events if (e.event, e.alarm.kind) == ("cleared", "stream_lost")):
+            for area in event.alarm.areas:
+                saw = [sees for at_s, _, sees in looks[area] if abs(at_s - event.at) <= POSTED_S]
+                if saw and not any(saw):
+                    what = f"an alarm was cleared while its area saw nothing: {event.id}"
+                    yield Violation("promise 129", what)
 
 
 def _all_posted(history: History) -> Iterator[Violation]:
@@ -120,9 +143,8 @@ def _all_posted(history: History) -> Iterator[Violation]:
 
 
 def _receiver_agrees(history: History) -> Iterator[Violation]:
-    listings: list[tuple[seen.AlarmsListed, set[tuple[str, str]]]] = [
-        (each, {(alarm.id, alarm.level) for alarm in _active(each)})
-        for each in of_kind(history, seen.AlarmsListed)
+    listings: list[tuple[seen.Asked, set[tuple[str, str]]]] = [
+        (each, {(alarm.id, alarm.level) for alarm in up}) for each, up in _listings(history)
     ]
     receiver, posts = Receiver(), _taken(history)[::-1]
     for listed, _ in listings:

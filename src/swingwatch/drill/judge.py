@@ -13,6 +13,7 @@ import numpy as np
 from swingwatch.arrays import LEAD_S, RATE_HZ, WINDOW_S, Floats
 from swingwatch.config import load_config
 from swingwatch.drill.alarm_checks import check_alarm_promises
+from swingwatch.drill.answer_checks import check_answers
 from swingwatch.drill.earlier_release import EarlierRelease
 from swingwatch.drill.history import (
     Seen,
@@ -24,9 +25,9 @@ from swingwatch.drill.history import (
     key_of,
     of_kind,
 )
-from swingwatch.drill.observations import Acknowledged, Observation, Repeats, Replayed
+from swingwatch.drill.observations import Acknowledged, Asked, Observation, Repeats, Replayed
 from swingwatch.drill.scoring import Score, count_answers, judge_against_honest
-from swingwatch.drill.swing_judge import SwingJudgement, judge_swings
+from swingwatch.drill.swing_judge import SwingJudgement, judge_swings, stored_swings_reported
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
@@ -73,7 +74,7 @@ def judge(
 ) -> Judgement:
     seen, held = Seen(history), held_spans(history)
     violations = check_records(history, load_config(root).area_ids(), *past_rosters)
-    violations += check_alarm_promises(history)
+    violations += check_alarm_promises(history) + check_answers(seen)
     ends = set(seen.watched_ends)
     records = [r for r in seen.records.values() if r.series == "window" and r.window.end in ends]
     repeats = of_kind(history, Repeats)
@@ -93,6 +94,8 @@ def judge(
     violations += [breach for grade in grades for breach in grade.breaches]
     violations += [violation for share in frames for violation in share]
     swings = judge_swings(root, seen, _simulation(root).world.hostile)
+    if swings and of_kind(history, Asked):
+        violations += stored_swings_reported(root, _simulation(root), held, seen.watched_ends)
     return Judgement(seen, grades, held, violations + (swings.violations if swings else []), swings)
 
 

@@ -72,20 +72,15 @@ class AlarmsReadBack(Observed):
     body: bytes
 
 
-class AlarmsListed(Observed):
-    """An answer of `/v1/alarms`."""
+class Asked(Observed):
+    """Any other request to a gateway. `status` is None if no answer came."""
 
     source: str
+    path: str
+    asked_s: float
     at_s: float
+    status: int | None
     body: bytes
-
-
-class AlarmAcknowledged(Observed):
-    """A gateway answered that it had taken this alarm's acknowledgement."""
-
-    source: str
-    at_s: float
-    alarm: str
 
 
 class Receiving(Observed):
@@ -152,8 +147,7 @@ Observation = (
     | LookedUp
     | ReadBack
     | AlarmsReadBack
-    | AlarmsListed
-    | AlarmAcknowledged
+    | Asked
     | Receiving
     | Posted
     | Acknowledged

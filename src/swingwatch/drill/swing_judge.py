@@ -1,25 +1,40 @@
 """Checks P6 and P7 on a drill's history, by the reports that its honest areas wrote down."""
 
-from collections.abc import Collection
+import re
+from collections import defaultdict
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass
+from itertools import chain
 from pathlib import Path
 
 import msgspec
+import numpy as np
 from msgspec import structs
 
 from swingwatch.alarms.alarm import AlarmEvent
 from swingwatch.alarms.judge import alarm_events
-from swingwatch.arrays import DEADLINE_S
+from swingwatch.arrays import DEADLINE_S, STEP_S, WINDOW_S
 from swingwatch.config import load_config
 from swingwatch.drill.alarm_checks import AlarmLog
-from swingwatch.drill.history import Seen, Violation, of_kind
-from swingwatch.drill.observations import AlarmsReadBack
-from swingwatch.drill.swing_checks import Reports, check_alarms, check_notices, nothing_hidden
+from swingwatch.drill.history import Seen, Span, Violation, of_kind
+from swingwatch.drill.observations import AlarmsReadBack, Asked
+from swingwatch.drill.swing_checks import (
+    Reports,
+    check_alarms,
+    check_notices,
+    cleared_on_evidence,
+    nothing_hidden,
+)
 from swingwatch.drill.tapped_area import Sent, load_sent
+from swingwatch.estimator.report import has_swing
 from swingwatch.estimator.solve import notices_beside
 from swingwatch.halves import standbys_in
 from swingwatch.protocol.timing import REVISABLE_S
 from swingwatch.record import Record
+from swingwatch.simulator.setup import Simulation
+
+SHELVING_SLACK_S = 20  # a request may land late, and an alarm needs some windows to return
+PLAIN_SWING_MHZ = 5.0  # rms, which is twenty times the named scenarios' ambient level
 
 
 @dataclass(frozen=True)
@@ -61,9 +76,11 @@ def judge_swings(root: Path, seen: Seen, hostile: Collection[int]) -> SwingJudge
     if not logs:
         violations.append(Violation("P6", "the alarms could not be read back"))
     events: list[AlarmEvent] = []
+    unshelved_ends, returned_ends = _around_shelvings(seen)
     for log in logs:
         events = msgspec.json.decode(log.body, type=AlarmLog).events
-        violations += check_alarms(events, owed, sent, seen.watched_ends)
+        violations += check_alarms(events, owed, sent, unshelved_ends, returned_ends)
+        violations += cleared_on_evidence(events, records)
     counts = {
         "reported": sum(len(reports.swings) for reports in delivered.values()),
         "owed": _raised(owed),
@@ -71,6 +88,39 @@ def judge_swings(root: Path, seen: Seen, hostile: Collection[int]) -> SwingJudge
         "alarms": _raised(events),
     }
     return SwingJudgement(list(dict.fromkeys(violations)), counts)
+
+
+def _around_shelvings(seen: Seen) -> tuple[list[int], list[int]]:
+    """The watched windows that no shelving may have touched, and those just after a shelving."""
+    spans = [
+        (asked.asked_s - SHELVING_SLACK_S, asked.at_s + int(found[1]) + SHELVING_SLACK_S)
+        for asked in of_kind(seen.history, Asked)
+        if (found := re.fullmatch(r"v1/alarms/shelve\?.*seconds=(\d+)", asked.path))
+    ]
+    free = [end for end in seen.watched_ends if not any(a <= end <= b for a, b in spans)]
+    return free, [end for end in free if any(b < end <= b + STEP_S for _, b in spans)]
+
+
+def stored_swings_reported(
+    root: Path, simulation: Simulation, held: Mapping[int, list[Span]], ends: Collection[int]
+) -> Iterator[Violation]:
+    """The other checks go by the reports. This one asks for a report, by the true samples."""
+    reported = defaultdict(set)
+    for sent in chain.from_iterable(load_sent(root).values()):
+        reported[sent.area].update([sent.end] * has_swing(sent.report))
+    for area in sorted(held.keys() - simulation.world.hostile):
+        for end in (end for end in ends if end % (WINDOW_S // 3) == 0):
+            start = end - WINDOW_S
+            is_whole = any(a <= start - WINDOW_S and end + WINDOW_S <= b for a, b in held[area])
+            if is_whole and reported[area].isdisjoint(range(start, end + 1)):
+                from_s = start - simulation.origin_s
+                hz = simulation.world.samples(area, from_s, from_s + WINDOW_S * 2 / 3)
+                times = np.arange(hz.shape[1])
+                steady_hz = np.median(hz, axis=0)
+                swing_hz = steady_hz - np.polynomial.Polynomial.fit(times, steady_hz, 3)(times)
+                if 1000 * swing_hz.std() > PLAIN_SWING_MHZ:
+                    what = f"a stored swing was never reported: area {area} up to {end}"
+                    yield Violation("P6", what)
 
 
 def _one_voice(first: Record, standing: Record, sent: list[Sent]) -> list[Sent]:

@@ -33,6 +33,7 @@ def main(root: Path, story_file: str = "", story_name: str = "") -> None:
         from bench.simulation.cluster import Cluster, install
         from bench.simulation.trial import Trial
         from swingwatch.drill.observations import HistoryFile
+        from swingwatch.gateway.security_log import SecurityLog
         from swingwatch.nodes.side_writer import SideWriter
 
         story = runpy.run_path(story_file)[story_name] if story_file else None
@@ -40,6 +41,7 @@ def main(root: Path, story_file: str = "", story_name: str = "") -> None:
         disks.install(undo)
         network.install(undo)
         undo.enter_context(patch.object(SideWriter, "_hand_over", _on_a_thread))
+        undo.enter_context(patch.object(SecurityLog, "note"))  # its threads are real ones
         trial = Trial(cluster := Cluster(root, config, disks), plan)
         client = Process("client", cluster.client_machine, partial(trial.run, story))
         kernel.run_until(client.task.done)

@@ -42,6 +42,7 @@ def main(root: Path, story_file: str = "", story_name: str = "") -> None:
         network.install(undo)
         undo.enter_context(patch.object(SideWriter, "_hand_over", _on_a_thread))
         undo.enter_context(patch.object(SecurityLog, "note"))  # its threads are real ones
+        undo.enter_context(patch("prometheus_client.ProcessCollector.collect", lambda _: []))
         trial = Trial(cluster := Cluster(root, config, disks), plan)
         client = Process("client", cluster.client_machine, partial(trial.run, story))
         kernel.run_until(client.task.done)
@@ -52,8 +53,8 @@ def main(root: Path, story_file: str = "", story_name: str = "") -> None:
     (root / OUTCOME_FILE).write_bytes(msgspec.json.encode(trial.outcome()))
 
 
-def _on_a_thread(_: object, work: object) -> None:
-    kernel.process.loop.run_in_executor(None, work)
+def _on_a_thread(writer: object, work: object) -> None:
+    kernel.process.loop.run_in_executor(writer, work)
 
 
 try:

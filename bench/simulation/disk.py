@@ -72,6 +72,7 @@ class Disks:
     def _sync(self, file: Any) -> None:
         number = file if isinstance(file, int) else file.fileno()
         if kernel.current and stat.S_ISREG(os.fstat(number).st_mode):
+            kernel.current.machine.syncs += 1
             if kernel.current.machine.is_full:
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
             with suppress(FileNotFoundError):  # it has been deleted

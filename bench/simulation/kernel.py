@@ -4,6 +4,7 @@ A loop runs until it would wait. The kernel then jumps to the next moment at whi
 """
 
 import asyncio
+import concurrent.futures
 import gc
 import heapq
 import itertools
@@ -31,6 +32,7 @@ class Machine:
     is_on: bool = True
     is_full: bool = False
     disk_hangs_until_s: float = 0.0
+    syncs: int = 0
 
 
 class Descriptor(Protocol):
@@ -173,23 +175,33 @@ class _Loop(asyncio.SelectorEventLoop):
         return kernel.now_s - self._process.machine.booted_s
 
     def run_in_executor(self, executor: Any, func: Any, *args: Any) -> Any:  # type: ignore[override]
-        """Threads are for the disk, so their work is done in order, and waits while that hangs."""
-        future = self.create_future()
+        """While the disk hangs, so does a thread of one's own, and any other work that syncs."""
+        future, machine = self.create_future(), self._process.machine
 
         def work() -> None:
+            syncs, done = machine.syncs, concurrent.futures.Future[Any]()
             try:
-                result = func(*args)
+                done.set_result(func(*args))
             except Exception as error:
-                if not future.done():
-                    future.set_exception(error)
-            else:
-                if not future.done():
-                    future.set_result(result)
+                done.set_exception(error)
+            hang_s = (machine.disk_hangs_until_s - kernel.now_s) * (machine.syncs > syncs)
+            self.call_later(max(hang_s, 0), _copy_outcome, done, future)
 
-        free_s = max(self._thread_free_s, self._process.machine.disk_hangs_until_s, kernel.now_s)
-        self._thread_free_s = free_s + THREAD_S
-        self.call_later(self._thread_free_s - kernel.now_s, work)
+        start_s = kernel.now_s + THREAD_S
+        if executor:
+            start_s = max(start_s, self._thread_free_s + THREAD_S, machine.disk_hangs_until_s)
+            self._thread_free_s = start_s
+        self.call_later(start_s - kernel.now_s, work)
         return future
+
+
+def _copy_outcome(done: concurrent.futures.Future[Any], future: asyncio.Future[Any]) -> None:
+    if future.cancelled():
+        return
+    if error := done.exception():
+        future.set_exception(error)
+    else:
+        future.set_result(done.result())
 
 
 class Process:

@@ -11,12 +11,12 @@ from bench.simulation.runs import simulate
 pytestmark = pytest.mark.slow
 
 
-@pytest.mark.parametrize("seed", [1, 2, 3])
+@pytest.mark.parametrize("seed", [3, 4, 11, 13, 119])  # with standbys, centres and a liar
 def test_a_drawn_plan_keeps_every_promise(seed):
-    outcome = simulate(draw(seed, episodes=2))
+    outcome = simulate(draw(seed, episodes=3))
     assert outcome.breaches == []
     assert outcome.faults
-    assert all(outcome.counts[kind] for kind in ("Streamed", "LookedUp", "Replayed", "Posted"))
+    assert all(outcome.counts[kind] for kind in ("Streamed", "LookedUp", "Replayed", "Asked"))
 
 
 def test_one_seed_gives_the_same_ledger_and_alarms_in_two_processes():

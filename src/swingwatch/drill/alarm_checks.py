@@ -47,7 +47,7 @@ def _logs(history: History) -> Iterator[tuple[str, list[AlarmEvent]]]:
 def _listings(history: History) -> Iterator[tuple[seen.Asked, list[Alarm]]]:
     """The alarms that are up."""
     for asked, answer in answers(history, "v1/alarms"):
-        alarms = msgspec.convert(answer["alarms"], list[Alarm])
+        alarms = msgspec.convert(answer["alarms"], list[Alarm], str_keys=True)
         yield asked, [alarm for alarm in alarms if alarm.ended_at is None]
 
 

@@ -157,6 +157,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [Beside other estimators](peers.md)
 - [What the fixes cost](cost-of-the-fixes.md)
 - [How the drill aims, cuts and judges](drill.md)
+- [Simulating the whole cluster](simulation.md)
 - [The estimator after the fixes, beside 0.5.0](estimates-after-the-fixes.md)
 - [The estimator after the second fixes](estimates-after-the-second-fixes.md)
 - [The estimator after the third fixes](estimates-after-the-third-fixes.md)

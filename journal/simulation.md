@@ -1,5 +1,35 @@
 # Simulating the whole cluster
 
+[The manual](../docs/simulation.md) says how to use it.
+
+## The problem
+
+Testers found bugs as fast as they were fixed, and the whole check of 0.8.0 had only 312 faults. A real cluster takes a fault every 15 s or so on several cores, and a failure cannot be replayed.
+`bench failover` is seeded, but runs only two state machines, with no stores, gateways or disks.
+
+## Where the stand-ins go
+
+| Option | For | Against |
+|---|---|---|
+| One shared loop, with patches in the nodes' modules | A trial of 400 lines ran four areas at 13 times real time. | It replaced the PMUs' reader, the ledger's client, the relay and the survey, and had no HTTP. It changed a private method of asyncio to pause a process. |
+| A clock, a network and a disk that are passed to every part | The usual design, as in FoundationDB | Some 200 calls read the clock, and aiohttp would still need its own. It was not tried. |
+| **Stand-ins for the operating system, and a loop for each process** | The nodes, asyncio's transports, aiohttp and TLS run unchanged. A pause is a loop that is not run, and each machine has its own clocks. | It is slower, since it pays for TLS and HTTP. The stand-ins must be in place before the imports, so each run needs a new process. |
+
+The third was chosen. It needed two changes in `src`: the side writer hands its work over in one place, and the simulated sensors keep their clients in order.
+Tasks get numbers as their hashes, and the garbage collector runs at fixed virtual times. Nothing else was needed for two runs to give their clients the same bytes at the same times.
+
+The checker is the drill's. It gained the alarms' promises (`drill/alarm_checks.py`) and those about whole answers (`drill/answer_checks.py`).
+Its check of P6 took the areas' reports and the gateways' rules on trust, so two checks now do without those: a plain swing in stored samples must be reported, and an alarm must not clear while its swing keeps its size.
+
+With four areas and no fault, a simulated second took 0.18 s of one busy 2.8 GHz Xeon core, before the operator was added: 53 ms in the areas, 40 in the gateways, 33 in the stores and 28 in the coordinators. No part stood out, so none was tuned. Denser episodes were the cheaper way to more faults a minute.
+
+## False alarms of the harness
+
+- The drill did not write down a resting standby's late reports, so P7 called their sizes invented. A real drill with standbys had the same gap.
+- The security log's real threads called the simulated `sleep`, and so stopped whichever node was running. It looked like a leader that hung for 160 s. The security log is now left out.
+- A hung disk held every thread's work, even work that needs no disk, so downloads seemed to wait without end.
+- `/metrics` has the real process's CPU time, so two runs' histories differed although their ledgers did not.
+
 ## The ten old bugs
 
 These were chosen before any was tried, from the bugs of rank 1 in 0.7.0. They are those that need only faults, a named scenario and the API.

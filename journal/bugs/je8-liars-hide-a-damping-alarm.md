@@ -1,5 +1,9 @@
 # JE8: liars can hide an alarm that rests on a damping
 
+**Fixed.** A withheld mode whose witnesses disagree has `low_votes_pct`, which raises an unconfirmed alert. Liars can still turn a confirmed alarm of damping into that. [The decision](../one-right-alarm.md) has more. The tests are `test_je8_*` in `tests/events/test_right_alarms.py`.
+
+The rest of this file is from before that.
+
 **Found by** a model that read the journal for admitted flaws, and tried them.
 
 **How it showed.** With a mode that 4 of 20 areas see, the honest areas raised an alert on 2 of 19 grids. Two forgers hid it both times.

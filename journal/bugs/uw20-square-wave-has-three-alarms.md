@@ -1,5 +1,9 @@
 # UW20: a square wave's harmonics get alarms of their own
 
+**Fixed.** A harmonic that calls for an alert is listed in its load's alarm, and a flow's noise is read between the odd harmonics. [The decision](../one-right-alarm.md) has the rule and its limits. The tests are `test_uw20_*` in `tests/events/test_right_alarms.py`.
+
+The rest of this file is from before that.
+
 **Found by** a model that made trials as a reliability engineer would.
 
 **How it showed.** A governor that hunted at 0.4 Hz raised an emergency with no source, and alerts at 1.2 and 2.0 Hz.

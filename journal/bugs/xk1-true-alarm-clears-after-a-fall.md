@@ -1,5 +1,9 @@
 # XK1: a true alarm of low damping clears with no better reading
 
+**Fixed.** An alarm about a damping that ends with no better reading since it rose now ends as `lapsed`, and never as `cleared`. It ends at the same time as before. [The decision](../one-right-alarm.md) has more. The tests are `test_xk1_*` in `tests/events/test_right_alarms.py`.
+
+The rest of this file is from before that.
+
 **Found by** the model that tested the fixes to kinds of swings and to withholding.
 
 **How it shows.** A mode fell for good from 6.1% to 2.6% during a ringdown. Its alarm cleared 30 s after the last reading, of 2.4%. Release 0.7.0 kept it up.

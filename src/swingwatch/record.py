@@ -76,6 +76,8 @@ class Withheld(Struct, kw_only=True):
     shape: bytes = b""
     side_confidence: bytes = b""
     fell_from_pct: float | None = None
+    # If the witnesses disagree: the own intervals of more than f of them end under this damping.
+    low_votes_pct: float | None = None
 
 
 class Claim(Struct, frozen=True, array_like=True):

@@ -17,7 +17,7 @@ def test_a_revision_of_a_reading_that_newer_ones_have_overtaken_raises_nothing(r
     shift.windows(3, mode(damping=4.0))
     older = shift.end
     assert shift.windows(3, mode(damping=0.2)) == ["escalated low_damping emergency"]
-    assert shift.windows(25) == ["cleared low_damping emergency"]
+    assert shift.windows(25) == ["lapsed low_damping emergency"]
     assert shift.see(record(older, revised, LATE_WORD, version=2)) == []
     assert shift.windows(2, notice(hz=0.6, amplitude=50)) == ["raised growing emergency"]
 
@@ -26,7 +26,7 @@ def test_a_revision_that_only_repeats_a_reading_raises_no_second_alarm():
     shift = Shift()
     shift.windows(3, mode(damping=0.2))
     last = shift.end
-    assert shift.windows(25) == ["cleared low_damping emergency"]
+    assert shift.windows(25) == ["lapsed low_damping emergency"]
     assert shift.see(record(last, mode(damping=0.2), LATE_WORD, version=2)) == []
 
 

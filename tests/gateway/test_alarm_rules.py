@@ -245,7 +245,7 @@ def test_a_swing_keeps_one_alarm_from_a_minoritys_first_word_to_its_end(shift):
         "updated poorly_damped emergency"
     ]
     assert shift.windows(5, decoy(7, 1.12, 1)) == []
-    assert shift.windows(80)[-1].startswith("cleared")
+    assert shift.windows(80)[-1].startswith("lapsed")
     assert [each.id for each in shift.book.alarms.values()] == [alarm.id]
 
 
@@ -622,9 +622,9 @@ def test_each_alarm_has_a_heading_in_the_runbook():
 
 
 def test_a_faint_peak_or_a_marginal_mode_does_not_keep_a_swings_alarm_up(shift):
-    shift.ambient(3, mode(0.16, 7, amplitude=1.2), withheld(0.8, 0.3, (0.2, 2.0)))
+    shift.ambient(3, mode(0.16, 7, amplitude=1.2), withheld(0.9, 0.3, (0.2, 2.0)))
     shift.windows(3, mode(0.4, 5.2))
-    shift.windows(10, notice("sustained", 0.8, 8), notice("sustained", 0.4, 8))
+    shift.windows(10, notice("sustained", 0.9, 8), notice("sustained", 0.4, 8))
     assert shift.windows(20) == ["cleared sustained alert"] * 2
 
 

@@ -38,7 +38,7 @@ def test_they_do_not_hold_it_if_the_ringdown_has_recovered(later):
     shift = Shift()
     shift.windows(4, FALLEN)
     shift.windows(3, later)
-    assert shift.windows(30)[-1].startswith("cleared")
+    assert shift.windows(30)[-1].startswith("lapsed")
 
 
 @pytest.mark.parametrize(

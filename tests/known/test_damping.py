@@ -61,18 +61,6 @@ def test_je11_a_tone_that_sounded_before_the_recording_does_not_bend_its_mode(tm
 
 
 @pytest.mark.slow
-@xfail_mostly(reason="XK1: a true alarm clears with no better reading")
-def test_xk1_an_alarm_stays_up_although_its_swing_dies_after_only_rough_readings(tmp_path):
-    world = three_modes([82, 157], 110, areas=10)
-    to_pct, after_s, mhz = (world.draw(*each) for each in ((1.5, 3.8), (6, 13), (22, 55)))
-    world.main.damping_pct = world.ramp(world.draw(5.5, 8), to_pct, 24 + after_s)
-    world.blow(24, mhz)
-    world.record(tmp_path / "case.npz")
-    changes = swingwatch.analyze(tmp_path / "case.npz").alarms
-    assert "cleared" not in [each.event for each in changes if each.alarm.kind != "unconfirmed"]
-
-
-@pytest.mark.slow
 @xfail_mostly(reason="JE44: a tone that fades after a fault leaves a false emergency up")
 def test_je44_no_alarm_of_low_damping_stands_two_minutes_after_a_tone_has_faded(tmp_path):
     world = three_modes(0, 200, areas=20)

@@ -12,15 +12,6 @@ from swingwatch.estimator.model import GROWING
 from tests.estimator.test_ambient_falls import FALLEN, held
 from tests.events.test_one_event_each import forcing
 from tests.events.test_tracker import windows
-from tests.known.test_swings import alarms_of
-
-
-@xfail_mostly(reason="ZA9: a mean of 12 s keeps much of a swing at 0.1 Hz")
-def test_za9_a_slow_and_large_swing_between_areas_is_no_split(tmp_path):
-    time_s = np.arange(38 * 30) / 30
-    mhz = np.outer(np.linspace(-150, 150, 5), np.sin(2 * np.pi * 0.1 * (time_s - 10).clip(0)))
-    mhz += np.random.default_rng(0).normal(0, 0.5, mhz.shape)
-    assert "split" not in [alarm.kind for alarm in alarms_of(tmp_path, mhz)]
 
 
 @xfail_mostly(reason="ZA11: its beats with the tone hide its trend")

@@ -79,12 +79,12 @@ class Absence:
         return {
             area
             for area in (areas if among is None else areas & among)
-            if any(map(self._holds, sizes := self._sizes(look, area))) or not sizes
+            if not (sizes := self._sizes(look, area)) or any(self._holds(s, area) for s in sizes)
         }
 
-    def _holds(self, size: Size) -> bool:
+    def _holds(self, size: Size, area: int) -> bool:
         kind, settings = self._alarm.kind, self._evidence.settings
-        return level_held(kind == "growing", self.hz or 0.0, size, settings) >= self._level
+        return level_held(kind == "growing", self.hz or 0.0, size, settings, area) >= self._level
 
     def _are_outvoted(self, reporting: Set[int]) -> bool:
         """Whether most of the honest areas that saw it at a like size have seen it stop."""
@@ -106,7 +106,7 @@ class Absence:
 
     def _still_reports(self, area: int) -> bool:
         newest = self._newest[:RECORDS_TO_CLEAR]
-        return any(self._holds(size) for look in newest for size in self._sizes(look, area))
+        return any(self._holds(size, area) for look in newest for size in self._sizes(look, area))
 
     def _sizes(self, look: Look, area: int) -> list[Size]:
         claims = (own for own, _ in look.claims.by_area.get(area, ()))
@@ -139,10 +139,11 @@ def is_still_listed(
             return False
         for seen in (each for each in look.kindless if same_place(each.frequency_hz, hz)):
             size, at = seen.size if area is None else seen.loudest, seen.frequency_hz
+            place = next(iter(seen.areas), None) if area is None else area
             is_clear = MARGIN_FACTOR * size.scale >= alarm.size.scale or is_noticeable(
-                size, settings_at(at, evidence.settings), MARGIN_FACTOR
+                size, settings_at(at, evidence.settings, place), MARGIN_FACTOR
             )
-            holds = level_held(alarm.kind == "growing", at, size, evidence.settings) >= level
+            holds = level_held(alarm.kind == "growing", at, size, evidence.settings, place) >= level
             if is_clear and holds and (seen.confirmed or area in seen.areas):
                 return True
     return False

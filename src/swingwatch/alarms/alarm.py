@@ -49,6 +49,7 @@ class Statement(Struct, kw_only=True):
     source_areas: list[int] = []
     source: Source | None = None
     source_named_at: int | None = None
+    harmonics_hz: list[float] = []  # that would otherwise have alerts of their own
 
     def __post_init__(self) -> None:
         self.title, self.runbook = self.rule.title, self.rule.runbook
@@ -109,6 +110,11 @@ class Alarm(Statement, kw_only=True):
     @property
     def confirmed(self) -> bool:
         return self.kind != "unconfirmed"
+
+    @property
+    def is_disputed(self) -> bool:
+        """It rests on the votes for a damping, and on no area's own claim."""
+        return not self.confirmed and not self.areas
 
     @property
     def acknowledged_size(self) -> Size:

@@ -156,7 +156,7 @@ class Book(Struct):
         if alarm.ended_at is not None and is_seen:
             del self.alarms[alarm.id]
         is_present_swing = alarm.frequency_hz is not None and not alarm.earlier_ends
-        if change.event == "cleared" and alarm.confirmed and is_present_swing:
+        if change.event in ("cleared", "lapsed") and alarm.confirmed and is_present_swing:
             self.lately_cleared = [*self.lately_cleared, alarm][-MOST_LATELY_CLEARED:]
         if change.event == "shelved" and alarm.confirmed and is_present_swing:
             others = (

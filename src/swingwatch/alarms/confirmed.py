@@ -5,7 +5,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from swingwatch.alarms import grounds, wording
+from swingwatch.alarms import grounds, harmonics, wording
 from swingwatch.alarms.absence import Absence
 from swingwatch.alarms.alarm import Alarm, Statement
 from swingwatch.alarms.book import Book
@@ -29,6 +29,7 @@ from swingwatch.events.words import area_names
 from swingwatch.swing import SAME_SWING_HZ, same_swing
 
 RESTATE_EVERY_S = 6
+ABOUT_DAMPING = "withheld", "poorly_damped", "low_damping"
 
 
 def present_calls(evidence: Evidence, book: Book) -> Iterator[Call]:
@@ -40,10 +41,14 @@ def present_calls(evidence: Evidence, book: Book) -> Iterator[Call]:
         about = (alarm for alarm in up if alarm.is_about(each.said.kind, hz))
         alarm = min(about, key=lambda a: abs((a.frequency_hz or 0) - hz), default=None)
         (own[alarm.id] if alarm else free).append(each)
-    rising = []
+    rising, tones = [], {alarm.id: list[Statement]() for alarm in up}
     for each in (each for each in free if each.raises):
         if rough := next((a for a in up if _is_placed_by(each, a, own[a.id], evidence)), None):
             own[rough.id] = [each]
+        elif first := next((a for a in up if harmonics.is_cause_of(each, a, evidence)), None):
+            yield Call(first, each.said, each.raises, is_news=True)
+        elif load := next((a for a in up if harmonics.belongs_to(each, a, evidence)), None):
+            tones[load.id].append(each.said)
         elif not any(_is_stray_of(alarm, each, evidence) for alarm in up):
             rising.append(each)
     shelf = Shelf(book, evidence)
@@ -54,10 +59,10 @@ def present_calls(evidence: Evidence, book: Book) -> Iterator[Call]:
         if poor and not shelf.silences_confirmed(poor.said.frequency_hz, poor.said.size):
             own[alarm.id].append(poor)
         if own[alarm.id]:
-            yield _held(alarm, own[alarm.id], evidence)
+            yield _with_harmonics(_held(alarm, own[alarm.id], evidence), tones[alarm.id])
         elif poor or _is_shelved(alarm, shelf, evidence):
             yield ending(alarm, "shelved")
-        elif evidence.now - alarm.raised_at >= HOLD_S:
+        elif evidence.now - alarm.raised_at >= HOLD_S and not tones[alarm.id]:
             yield from _unsupported(alarm, is_better, evidence)
     for each in (rising or list(_still_unheard(up, shelf, evidence, book)))[:1]:
         yield _rise(each.said, each.raises, evidence, book)
@@ -162,6 +167,14 @@ def _held(alarm: Alarm, own: Sequence[Ground], evidence: Evidence) -> Call:
     return Call(alarm, said, level, is_news=_is_news(alarm, said, evidence))
 
 
+def _with_harmonics(call: Call, tones: list[Statement]) -> Call:
+    """A harmonic has no alarm of its own, so it is news when this one first lists it."""
+    said = harmonics.listing(call.said, tones)
+    known_hz = call.alarm.harmonics_hz if call.alarm else []
+    are_known = all(any(same_swing(hz, own) for own in known_hz) for hz in said.harmonics_hz)
+    return call._replace(said=said, is_news=call.is_news or not are_known)
+
+
 def _is_slipping_away(alarm: Alarm, said: Statement, evidence: Evidence) -> bool:
     hz, own_hz = said.frequency_hz or 0.0, alarm.frequency_hz or 0.0
     is_newer = (said.seen_at or 0) > (alarm.seen_at or 0)
@@ -217,7 +230,8 @@ def _is_shelved(alarm: Alarm, shelf: Shelf, evidence: Evidence) -> bool:
 
 
 def _unsupported(alarm: Alarm, is_better_damped: bool, evidence: Evidence) -> Iterator[Call]:
-    """It ends on evidence: a better damping, or windows that hear its areas without the swing."""
+    """It ends on evidence: a better damping, or windows that hear its areas without the swing. A
+    poorly damped swing dies away too, so without a better damping its alarm only lapses."""
     absence = Absence(alarm, Level.ALERT, evidence)
     is_damping = alarm.series == "ambient" or not holds_zero(alarm.damping_range_pct)
     is_damping = is_damping and alarm.kind == "low_damping"
@@ -233,7 +247,8 @@ def _unsupported(alarm: Alarm, is_better_damped: bool, evidence: Evidence) -> It
         said = Statement(kind="unconfirmed", text=text, frequency_hz=absence.hz, areas=unheard)
         yield Call(alarm, said, Level(alarm.rank - 1))
     else:
-        yield ending(alarm, "cleared")
+        is_unproved = alarm.kind in ABOUT_DAMPING and not grounds.has_read_well(alarm, evidence)
+        yield ending(alarm, "lapsed" if is_unproved else "cleared")
 
 
 def _since_last_seen(alarm: Alarm, evidence: Evidence) -> tuple[list[Look], set[int]]:

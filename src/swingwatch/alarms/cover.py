@@ -38,6 +38,8 @@ class Cover:
         said = self._said
         if hz is None:
             return said.kind == "split" and area in said.areas
+        if not is_growing and any(same_swing(hz, each) for each in said.harmonics_hz):
+            return not self._dwarfs(size, self._confirmed_at(hz, end or self._evidence.now))
         if said.earlier_ends or not is_beside(said, hz) or (is_growing and not self._tells_growth):
             return False
         # A reading beside it is a rough one of its swing, if a model or this area has placed that.
@@ -70,7 +72,7 @@ class Cover:
         emergency that is still calling counts with all of that, whichever kind it gives."""
         if end not in self._sizes:
             looks = self._evidence.windows(HOLD_S, end)
-            own = largest(s for look in looks for hz, s in look.sizes if same_swing(self.hz, hz))
+            own = self._confirmed_at(self.hz, end)
             # A tone's notices stray, but what is confirmed beside it may be another swing.
             near = self._largest_beside(looks) if self._is_tone else own
             # A mode's figures have only mHz. What nothing confirms counts as none.
@@ -78,6 +80,10 @@ class Cover:
             size = Size(*((o or 0) if said is None else min(said, n or 0) for said, o, n in parts))
             self._sizes[end] = largest([size, own]) if self._is_calling else size
         return self._sizes[end]
+
+    def _confirmed_at(self, hz: float, end: int) -> Size:
+        sizes = (each for look in self._evidence.windows(HOLD_S, end) for each in look.sizes)
+        return largest(size for own_hz, size in sizes if same_swing(hz, own_hz))
 
     def _is_a_moment(self, area: int, size: Size, end: int) -> bool:
         """A tone's figures leave out a fault's moment, and that is no swing of one area. How long
@@ -108,7 +114,8 @@ def stands_for(covers: Sequence[Cover], alarm: Alarm, evidence: Evidence) -> boo
         is_growing = any(each.kind == "growing" for each in last)
         return any(each.tells(area, hz, size, is_growing) for each in covers)
 
-    return bool(covers) and all(is_told(area, own.hz) for area, own in parts_of(alarm).items())
+    parts = parts_of(alarm)
+    return bool(covers and parts) and all(is_told(area, own.hz) for area, own in parts.items())
 
 
 def is_beside(one: Statement, other_hz: float | None) -> bool:

@@ -53,6 +53,7 @@ class Look(NamedTuple):
     earlier: list[Finding]  # of the swings that it lists as too late for their own windows
     sizes: list[tuple[float, Size]]  # of every confirmed swing, by its frequency
     kindless: list[Sighting]  # its `oscillating` notices
+    disputed: list[Sighting]  # the withheld modes that more than f areas measure as low
     claims: Claims
     unshelved: dict[object, list[Finding | None]]  # what each set of bands leaves of the findings
     troubles: dict[MonitorKind, Trouble]  # the gravest first
@@ -208,6 +209,7 @@ class Evidence:
             earlier=[],
             sizes=[(each.frequency_hz, each.size) for each in swings],
             kindless=[s for s in sightings if (s.listed_as, s.kind) == ("notice", "oscillating")],
+            disputed=[each for each in sightings if findings.is_disputed(each, self.settings)],
             claims=Claims(record if is_window else None, self.settings),
             unshelved={},
             troubles=troubles_in(record, self.settings),
@@ -226,12 +228,20 @@ class Evidence:
                 usual = [(each.loudest_mhz, each.findings) for each in before]
                 if found and found.raises and not is_main_mode(seen, record, usual, self.settings):
                     found = found._replace(raises=NONE)
-            elif found := findings.in_window(seen, self.settings):
+                if found and found.holds and self._has_heard_a_tone(seen, record):
+                    found = None
+            elif found := findings.in_window(seen, self.settings, _backing_area(seen, record)):
                 found = self._as_witnessed(findings.with_fall(found, record, self.settings), look)
             if found:
                 swing = self.tracker.swing_of(seen)
                 own = Account.of(swing, seen.end) if swing else Account(place_hz=seen.place_hz)
                 yield found._replace(account=own)
+
+    def _has_heard_a_tone(self, ambient: Sighting, record: Record) -> bool:
+        """A tone stays in an ambient reading's samples for minutes, and reads as no damping."""
+        span_s = (ambient.span_s or record.window.end - record.window.start) + WINDOW_S
+        found = (each for look in self.windows(span_s, ambient.end) for each in look.findings)
+        return any(each.account.tone and same_place(each.hz, ambient.place_hz) for each in found)
 
     def _as_witnessed(self, found: Finding, look: Look) -> Finding | None:
         """A warning rests on those of its witnesses for which it is no harmonic."""
@@ -245,6 +255,13 @@ class Evidence:
             if not is_harmonic(each.area, each.frequency_hz, Size.of(each), seen.end, level, looks)
         )
         return findings.of_notice(seen, witnesses, look.hostile_budget, self.settings)
+
+
+def _backing_area(seen: Sighting, record: Record) -> int | None:
+    """The area whose size is the confirmed one at that frequency. Its limits apply to a mode."""
+    own = (n for n in record.notices if n.confirmed and same_place(n.frequency_hz, seen.place_hz))
+    areas = max((each.areas for each in own), key=len, default=[])
+    return areas[: record.hostile_budget + 1][-1] if areas else None
 
 
 def is_harmonic(

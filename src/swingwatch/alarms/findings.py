@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from functools import cached_property, partial
+from itertools import product
 from math import sqrt
 from typing import NamedTuple, cast
 
@@ -105,18 +106,19 @@ def of_notice(
     notice: Sighting, witnesses: Iterable[Claim], hostile: int, settings: GatewaySettings
 ) -> Finding | None:
     """What more than `hostile` witnesses call for, each by the thresholds at its own frequency and
-    by its own figures. Liars can move the notice's frequency across the edge of a band, and can
-    confirm one honest area's size together with another's ambient level."""
+    place, and by its own figures. Liars can move the notice's frequency across the edge of a band,
+    and can confirm one honest area's size together with another's ambient level."""
     kind, hz, sure = cast(Kind, notice.kind), notice.frequency_hz, notice.size
     low_hz, high_hz = hz - witness_reach_hz(hz), hz + witness_reach_hz(hz)
     edges = (edge for edge in rules.edges_hz(settings) if low_hz <= edge <= high_hz)
+    places = product((low_hz, high_hz, *edges), rules.named_areas(settings))
     weigh = partial(_of_warning, kind, notice.reported_damping_pct, settings)
-    possible = {weigh(own_hz, sure) for own_hz in (low_hz, high_hz, *edges)}
+    possible = {weigh(own_hz, sure, area) for own_hz, area in places}
     weights, fullest = defaultdict[int, list[Weight]](list), set[int]()
     for each in witnesses:
         size = Size.of(each).at_most(sure)
         is_known = len(possible) == 1 and size == sure
-        own = min(possible) if is_known else weigh(each.frequency_hz, size)
+        own = min(possible) if is_known else weigh(each.frequency_hz, size, each.area)
         weights[each.area].append(own)
         if all(_urgency(own) >= _urgency(other) and own[1] >= other[1] for other in possible):
             fullest.add(each.area)
@@ -134,10 +136,15 @@ def _urgency(weight: Weight) -> tuple[Level, int]:
 
 
 def _of_warning(
-    kind: Kind, damping_pct: float | None, settings: GatewaySettings, hz: float, size: Size
+    kind: Kind,
+    damping_pct: float | None,
+    settings: GatewaySettings,
+    hz: float,
+    size: Size,
+    area: int | None,
 ) -> Weight:
-    raises, holds, windows = _by_size(kind, hz, size, settings)
-    most = partial(_most_for, kind, damping_pct, settings_at(hz, settings))
+    raises, holds, windows = _by_size(kind, hz, size, settings, area)
+    most = partial(_most_for, kind, damping_pct, settings_at(hz, settings, area))
     return min(raises, most()), min(holds, most(rules.MARGIN_PCT)), windows
 
 
@@ -152,8 +159,10 @@ def _most_for(
     return max(least, rules.level_by_damping(damping_pct - margin_pct, settings))
 
 
-def _by_size(kind: Kind, hz: float, size: Size, settings: GatewaySettings) -> Weight:
-    settings, rule = settings_at(hz, settings), RULES[kind]
+def _by_size(
+    kind: Kind, hz: float, size: Size, settings: GatewaySettings, area: int | None
+) -> Weight:
+    settings, rule = settings_at(hz, settings, area), RULES[kind]
     raises = rules.level_by_size(kind, hz, size, settings)
     holds = rules.level_by_size(kind, hz, size, settings, rules.MARGIN_FACTOR)
     if rule.windows_if_small and not raises and rules.is_worth_an_alarm(hz, size, settings):
@@ -162,23 +171,32 @@ def _by_size(kind: Kind, hz: float, size: Size, settings: GatewaySettings) -> We
     return raises, holds, rules.PROMPT_WINDOWS if is_prompt else rule.windows
 
 
-def level_held(is_growing: bool, hz: float, size: Size, settings: GatewaySettings) -> Level:
+def level_held(
+    is_growing: bool, hz: float, size: Size, settings: GatewaySettings, area: int | None
+) -> Level:
     """The level that a confirmed swing of this size would keep up, if it did not decay."""
-    return _by_size("growing" if is_growing else "sustained", hz, size, settings)[1]
+    return _by_size("growing" if is_growing else "sustained", hz, size, settings, area)[1]
 
 
-def in_window(seen: Sighting, settings: GatewaySettings) -> Finding | None:
-    """By its confirmed figures. A good damping is a finding too, as it clears alarms."""
+def is_disputed(seen: Sighting, settings: GatewaySettings) -> bool:
+    """Whether enough votes put a withheld mode under the limit, whatever the others say."""
+    pct = seen.low_votes_pct
+    return pct is not None and pct < settings_at(seen.frequency_hz, settings).alert_below_pct
+
+
+def in_window(seen: Sighting, settings: GatewaySettings, area: int | None) -> Finding | None:
+    """By its confirmed figures, and that area's limits. A good damping is a finding too, as it
+    clears alarms."""
     kind, hz, size = cast(Kind, seen.kind), seen.frequency_hz, seen.size
     if seen.listed_as == "notice" or seen.damping_range_pct is None:
-        figures = seen.reported_damping_pct, settings, hz, size
+        figures = seen.reported_damping_pct, settings, hz, size, area
         return Finding(seen, kind, *_of_warning(kind, *figures)) if kind in RULES else None
-    own, is_certified = settings_at(hz, settings), seen.damping_pct is not None
+    own, is_certified = settings_at(hz, settings, area), seen.damping_pct is not None
     kind = "low_damping" if is_certified else "growing" if kind == "growing" else "withheld"
     # A figure that is withheld as too safe still warns as it would have, but clears nothing.
     figure_pct = seen.damping_pct if is_certified else seen.falling_from_pct
     rule: Kind = kind if figure_pct is None else "low_damping"
-    raises, holds, windows = _by_size(rule, hz, size, settings)
+    raises, holds, windows = _by_size(rule, hz, size, settings, area)
     # A swing gets the benefit of the doubt, but a large one with a figure gets less.
     judged_pct = seen.damping_range_pct[1]
     if figure_pct is not None and rules.is_large(size, own):
@@ -286,7 +304,7 @@ class Claims:
         kind, hz, size = cast(Kind, notice.kind), claim.frequency_hz, Size.of(claim)
         if kind != "split" and not size.reaches(self._least):
             return None
-        settings = settings_at(hz, self._settings)
+        settings = settings_at(hz, self._settings, claim.area)
         # Liars could lift the median of so few, and so hide an honest area's swing.
         is_few = 1 < notice.witnesses <= 2 * self._record.hostile_budget
         pct = notice.least_damping_pct if is_few else notice.reported_damping_pct

@@ -244,6 +244,14 @@ def was_never_poor(alarm: Alarm, evidence: Evidence) -> bool:
     )
 
 
+def has_read_well(alarm: Alarm, evidence: Evidence) -> bool:
+    """Whether its mode's newest damping is over the limit, and was measured since it rose."""
+    _, newest = next(_readings(alarm.frequency_hz or 0.0, evidence), (None, None))
+    if newest is None or newest.end < alarm.raised_at:
+        return False
+    return not (newest.raises or _is_poor(newest, evidence))
+
+
 def _repeats(rough: Sighting, sharp: Sighting) -> bool:
     """Whether it only reads again, with less left of the ringdown, what was read before."""
     low_pct, high_pct = rough.damping_range_pct or (0, 0)

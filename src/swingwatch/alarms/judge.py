@@ -7,7 +7,7 @@ from itertools import chain
 
 from msgspec.structs import replace
 
-from swingwatch.alarms import confirmed, monitor, unconfirmed
+from swingwatch.alarms import confirmed, disputed, monitor, unconfirmed
 from swingwatch.alarms.alarm import AlarmEvent, Statement, raised
 from swingwatch.alarms.book import Book
 from swingwatch.alarms.calls import Call, change_for
@@ -32,7 +32,7 @@ def changes(evidence: Evidence, book: Book, age_s: float | None = None) -> Itera
 
     for _ in range(MOST_ROUNDS if evidence.last_added else 0):
         sure = [*_present_calls(evidence, book), *confirmed.earlier_calls(evidence, book)]
-        if event := next(made(sure), None):
+        if event := next(made([*sure, *disputed.calls(evidence, book)]), None):
             yield event
             continue
         up = [alarm for alarm in book.active() if alarm.confirmed]

@@ -13,6 +13,7 @@
 """
 
 from enum import IntEnum
+from itertools import product
 from math import inf
 from typing import Literal, NamedTuple, cast, get_args
 
@@ -21,7 +22,6 @@ from msgspec.structs import asdict, replace
 from swingwatch.arrays import STEP_S
 from swingwatch.config import GatewaySettings
 from swingwatch.estimator.report import SWING_LIMITS
-from swingwatch.events.identity import band_at
 from swingwatch.events.sightings import STANDS_OUT
 from swingwatch.events.size import Size, each_of
 from swingwatch.record import Notice
@@ -203,15 +203,28 @@ EARLIER = RULES["unconfirmed"]._replace(
 )
 
 
-def settings_at(frequency_hz: float, settings: GatewaySettings) -> GatewaySettings:
-    """Returns the settings with the thresholds at that frequency, a named mode's own included."""
+def settings_at(
+    frequency_hz: float, settings: GatewaySettings, area: int | None = None
+) -> GatewaySettings:
+    """Returns the settings with the thresholds at that frequency, a named mode's own included.
+
+    A damping belongs to the mode, wherever it is seen. A size belongs to a place, so the sizes of
+    a band that names areas apply only in those.
+    """
     if frequency_hz > FAST_ABOVE_HZ:
         names = f"{LARGE}_mhz", f"{NOTICEABLE}_mhz"
         factor = mhz_factor(frequency_hz)
         settings = replace(settings, **{name: factor * getattr(settings, name) for name in names})
-    if (band := band_at(frequency_hz, settings.modes)) is None:
+    bands = [each for each in settings.modes if each.from_hz <= frequency_hz < each.to_hz]
+    if not bands:
         return settings
-    own = {k: v for k, v in asdict(band).items() if v is not None and hasattr(settings, k)}
+    own: dict[str, float] = {}
+    for band in sorted(bands, key=lambda each: area not in each.areas):  # the first to give it wins
+        for name, limit in asdict(band).items():
+            is_size = name.startswith((LARGE, NOTICEABLE))
+            applies = (area in band.areas or not band.areas) if is_size else name.endswith("_pct")
+            if applies and limit is not None:
+                own.setdefault(name, limit)
     alert_pct = own.get("alert_below_pct", settings.alert_below_pct)
     emergency_pct = own.setdefault(
         "emergency_below_pct", min(settings.emergency_below_pct, alert_pct)
@@ -267,7 +280,8 @@ def is_worth_an_alarm(
 
 def least_for_an_alarm(settings: GatewaySettings) -> Size:
     """A swing that reaches none of these raises no alarm, in whichever band it lies."""
-    bands = [settings, *(settings_at(hz, settings) for hz in edges_hz(settings))]
+    places = product(edges_hz(settings), named_areas(settings))
+    bands = [settings, *(settings_at(hz, settings, area) for hz, area in places)]
     least = each_of(min, (Size.of(band, limit) for band in bands for limit in (LARGE, NOTICEABLE)))
     return replace(least, mhz=SMALL_SHARE * least.mhz, mw=SMALL_SHARE * (least.mw or 0))
 
@@ -313,7 +327,13 @@ def edges_hz(settings: GatewaySettings) -> list[float]:
     return [SLOWEST_HZ, FASTEST_HZ, FAST_ABOVE_HZ, *named]
 
 
+def named_areas(settings: GatewaySettings) -> set[int | None]:
+    """Those that may have limits of their own, and None for all the others."""
+    return {None, *(area for band in settings.modes for area in band.areas)}
+
+
 def is_danger(notice: Notice, settings: GatewaySettings) -> bool:
     """Whether it is worth an operator's first glance."""
     kind, hz, size = notice.kind, notice.frequency_hz, Size.of(notice)
-    return kind != "oscillating" and level_by_size(kind, hz, size, settings_at(hz, settings)) > NONE
+    own = settings_at(hz, settings, next(iter(notice.areas), None))
+    return kind != "oscillating" and level_by_size(kind, hz, size, own) > NONE

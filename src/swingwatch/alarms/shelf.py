@@ -24,7 +24,7 @@ class Shelf:
         """A split has no frequency, and no band silences it."""
         if hz is None or not any(low <= hz < high for low, high in self._edges):
             return area in self.areas
-        return area in self.areas or not is_large(size, settings_at(hz, self._settings))
+        return area in self.areas or not is_large(size, settings_at(hz, self._settings, area))
 
     def silences_confirmed(self, hz: float | None, size: Size) -> bool:
         return self.silences(hz, size) and not self._was_large(hz or 0.0)

@@ -86,7 +86,7 @@ def statements(evidence: Evidence, book: Book) -> dict[str, Statement]:
 
 
 def _groups(book: Book) -> list[Group]:
-    up = (alarm for alarm in book.active() if not alarm.confirmed)
+    up = (alarm for alarm in book.active() if not (alarm.confirmed or alarm.is_disputed))
     return [Group(a, a.frequency_hz, bool(a.earlier_ends), parts_of(a)) for a in up]
 
 

@@ -8,9 +8,9 @@ from swingwatch.alarms.alarm import Statement
 from swingwatch.alarms.evidence import Evidence
 from swingwatch.alarms.findings import Account, Ends
 from swingwatch.alarms.rules import RULES, Kind, exceeds
-from swingwatch.events.event import MOST_CONFIRMED_AREAS, source_fields
+from swingwatch.events.event import source_fields
 from swingwatch.events.identity import band_at
-from swingwatch.events.sightings import DISPUTED_FACTOR, Sighting
+from swingwatch.events.sightings import DISPUTED_FACTOR, MOST_CONFIRMED_AREAS, Sighting
 from swingwatch.events.words import (
     KIND_WORDS,
     UNDERSTATED,
@@ -50,6 +50,8 @@ def of_present(
     elif areas and seen.confirmed:
         where = "Moving apart" if kind == "split" else "Largest in"
         text += f" {where}: {area_names(areas, names)}."
+    if seen.confirmed and kind != "split" and len(seen.areas) == 1:
+        text += " Only one area reports it, so a faulty PMU there could be the cause."
     text += f" {UNDERSTATED}" * (hz > FAST_ABOVE_HZ)
     if seen.confirmed and account.harmonics:
         listed = " and ".join(f"{order * hz:.2f}" for order in account.harmonics)

@@ -9,7 +9,14 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from swingwatch.arrays import STEP_S, WINDOW_S
-from swingwatch.events.sightings import DISPUTED_FACTOR, GRAVITY, Kind, Sighting, gravest
+from swingwatch.events.sightings import (
+    DISPUTED_FACTOR,
+    GRAVITY,
+    MOST_CONFIRMED_AREAS,
+    Kind,
+    Sighting,
+    gravest,
+)
 from swingwatch.events.size import Size, each_of, largest
 from swingwatch.record import Series, Source
 
@@ -21,7 +28,6 @@ TONE_WINDOWS = 5  # a tone's size is their median, as a fault is counted into it
 LEVEL_FACTOR = 1.25  # their sizes differ by more if a fault has rung the modes beside it
 KEPT_NAMINGS = 9  # so another source can take over once five windows have named it
 NAMINGS_ALONE = 7  # for a source that no other area backs. A fault can mislead six windows in a row
-MOST_CONFIRMED_AREAS = 5
 
 
 class Event(Struct, kw_only=True):
@@ -116,6 +122,7 @@ class Totals(Struct):
     former_sources: list[Naming] = []  # those that it took over from, the oldest first
     islanded: list[int] = []  # some areas of each island
     offset_mhz: float | None = None  # of the island that was furthest off
+    swung: dict[int, float] = {}  # each area's size, summed over the windows that warned
 
     def add(self, sightings: Sequence[Sighting]) -> None:
         """Adds one window's sightings of the swing."""
@@ -145,6 +152,11 @@ class Totals(Struct):
             (s for s in fitted if s.damping_range_pct), key=uncertainty, default=None
         )
         self._keep_sunk(*sightings)
+        if any(each.listed_as == "notice" and each.kind != "oscillating" for each in sightings):
+            scales = Counter[int]()
+            for each in sightings:
+                scales |= Counter(each.area_scales)
+            self.swung = dict(scales + Counter(self.swung))
         self.harmonics = sorted({*self.harmonics, *(n for s in sightings for n in s.harmonics)})
         reporting = (area for each in sightings if not each.confirmed for area in each.areas)
         self.reporters = sorted({*self.reporters, *reporting})
@@ -173,6 +185,7 @@ class Totals(Struct):
         fitted = filter(None, (self.sharpest, other.sharpest))
         self.sharpest = min(fitted, key=uncertainty, default=None)
         self._keep_sunk(other.sunk)
+        self.swung = dict(Counter(self.swung) + Counter(other.swung))
         self.harmonics = sorted({*self.harmonics, *other.harmonics})
         self.reporters = sorted({*self.reporters, *other.reporters})
         if other.source:
@@ -306,6 +319,13 @@ class Totals(Struct):
             return False
         return self.windows_standing_out > 0 or (confirmed and self.windows >= FAINT_WINDOWS)
 
+    def _largest_in(self) -> list[int]:
+        """One notice lacks the areas that gave the swing another kind in that window."""
+        is_warning = GRAVITY["ringdown"] < GRAVITY[self.kind()] < GRAVITY["split"]
+        ranked = sorted(self.swung, key=lambda area: -self.swung[area]) if is_warning else []
+        at_peak = self.told_peak().sighting.areas[:MOST_CONFIRMED_AREAS]
+        return [*dict.fromkeys(ranked + at_peak)][: len(at_peak) or MOST_CONFIRMED_AREAS]
+
     def as_event(self, event_id: str, start: int, confirmed: bool) -> Event:
         """The event has no end yet. A tone has no damping, whatever was read as it began."""
         kind, is_tone, peak = self.kind(), self.is_told_as_tone(), self.told_peak()
@@ -313,8 +333,7 @@ class Totals(Struct):
         certified = sharpest if sharpest and sharpest.damping_pct is not None else None
         fit = self.sharpest if self.is_certified() else None
         placed = self.tones[-1] if is_tone else fit or peak.sighting
-        areas = peak.sighting.areas
-        areas = areas[:MOST_CONFIRMED_AREAS] if confirmed else [*areas, *self.reporters]
+        areas = self._largest_in() if confirmed else [*peak.sighting.areas, *self.reporters]
         return Event(
             id=event_id,
             start=start,

@@ -23,8 +23,12 @@ Kind = Literal[
 GRAVITY: dict[Kind, int] = {kind: rank for rank, kind in enumerate(get_args(Kind))}
 STANDS_OUT = 10.0  # times the ambient level, which noise does not reach
 DISPUTED_FACTOR = 4.0  # a swing's loudest area is seldom this far above its confirmed size
-HARMONICS, HARMONIC_FACTOR = (2, 3), 2.0  # their orders, and how much smaller they are at least
+HARMONICS, HARMONIC_FACTOR = (
+    (2, 3, 5, 7),
+    2.0,
+)  # their orders, and how much smaller they are at least
 HARMONIC_WITHIN_HZ = 0.015  # of the swing's frequency, once divided by the order
+MOST_CONFIRMED_AREAS = 5  # that an event or an alarm names
 ROUNDING_HZ = 2e-5  # between two frequencies of a record
 # These refusals describe the grid. Every other one means that the monitor could not see.
 GRID_REASONS = frozenset({"quiet", "disturbance_in_progress", "too_uncertain", "unmeasured_swing"})
@@ -47,6 +51,8 @@ class Sighting(Struct, kw_only=True, omit_defaults=True):
     describes_until: float | None = None  # that figure says nothing of any later time
     reported_damping_pct: float | None = None  # a notice's, which nothing certifies
     falling_from_pct: float | None = None  # it would be certified at this, but for a fall
+    low_votes_pct: float | None = None  # the witnesses disagree, but more than f are under this
+    span_s: int | None = None  # of an ambient reading
     has_no_kind: bool = False  # it is withheld, as nothing tells it from a tone
     may_be_poorly_damped: bool = False
     has_fallen: bool = False  # an ambient mode that was well damped, and very probably is not now
@@ -56,6 +62,7 @@ class Sighting(Struct, kw_only=True, omit_defaults=True):
     is_harmonic: bool = False  # of a far larger swing in the same record
     harmonics: list[int] = []  # the orders of its own
     areas: list[int] = []  # those that report it, largest first
+    area_scales: dict[int, float] = {}  # of a notice: the size in each of the first, where known
     source_areas: list[int] = []
     source: Source | None = None
 
@@ -184,6 +191,7 @@ def _of_mode(mode: Mode, end: int) -> Sighting:
         damping_pct=mode.damping_pct if natural else None,
         damping_range_pct=mode.damping_interval_pct if natural else None,
         describes_until=(mode.describes_until or end) if natural else None,
+        span_s=mode.span_s,
         has_fallen=mode.fell_from_pct is not None,
         source_areas=mode.source_areas,
         source=mode.source,
@@ -214,6 +222,8 @@ def _of_withheld(mode: Withheld, record: Record) -> Sighting:
         loudest=Size(mode.amplitude_mhz or 0.0),
         damping_range_pct=backed,
         falling_from_pct=mode.falling_from_pct,
+        low_votes_pct=mode.low_votes_pct,
+        span_s=mode.span_s,
         has_no_kind=mode.reason == "forced_or_undamped",
         may_be_poorly_damped=mode.may_be_poorly_damped and bool(mode.span_s),  # 0.2.0 had no span
         has_changed=mode.reason == "changing",
@@ -241,9 +251,17 @@ def _of_notice(notice: Notice, record: Record) -> Sighting:
         offset_mhz=notice.offset_mhz,
         image_hz=notice.image_hz,
         areas=notice.areas,
+        area_scales=_area_scales(notice, size, record.hostile_budget),
         source_areas=notice.source_areas,
         source=notice.source,
     )
+
+
+def _area_scales(notice: Notice, confirmed: Size, hostile: int) -> dict[int, float]:
+    """An area with no claim here has at least the confirmed size, if it is among the first."""
+    scales = dict.fromkeys(notice.areas[: min(hostile + 1, MOST_CONFIRMED_AREAS)], confirmed.scale)
+    loudest = notice.claims[: 2 * MOST_CONFIRMED_AREAS]
+    return scales | {each.area: Size.of(each).scale for each in reversed(loudest)}
 
 
 def of_claim(claim: Claim, notice: Notice, record: Record) -> Sighting:

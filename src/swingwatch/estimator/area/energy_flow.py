@@ -20,14 +20,15 @@ from swingwatch.estimator.area.kernels import tapered_sums
 from swingwatch.estimator.flows import MAX_FLOWS, MAX_NAME_CHARS, MAX_SIZE, Flow, SwingFlows
 from swingwatch.estimator.tuning.sources import JUMP, RECENT_CYCLES, RECENT_SHARE
 
-# Where a swing's noise is read, in cycles a span above it. Below it lies the common fall.
-NOISE_BINS = 3, 5, 7, 9, 11
+# Where a swing's noise may be read, in cycles a span above it. Below it lies the common fall.
+NOISE_BINS, NOISE_READINGS = np.arange(3, 48, 2), 5
+HARMONIC_REACH = 1.9  # in cycles a span. A square wave's harmonics are no noise
 FASTEST_RAD = 1.05  # a sample, or 5 Hz off nominal. An angle that turns faster is no measurement
 SAME_BUS_RAD = 0.01  # what C37.118 allows a PMU's angle to be wrong by
 AT_ONCE = 32  # terminals, whose steps then stay in the processor's cache
 # A swing's waves: a level and the swing over the whole span, then the same and the noise lately.
-_BINS = np.array([0, 0, 0, 0, *NOISE_BINS])
-_IS_RECENT, _IS_LEVEL = np.arange(len(_BINS)) >= 2, np.isin(range(len(_BINS)), [0, 2])
+_WAVES = np.arange(4 + NOISE_READINGS)
+_IS_RECENT, _IS_LEVEL = _WAVES >= 2, np.isin(_WAVES, [0, 2])
 _LEVEL_OF = 2 * _IS_RECENT[~_IS_LEVEL]
 
 
@@ -71,7 +72,7 @@ def _flows_and_errors(terminals: Terminals, hz: Floats) -> tuple[Floats, Floats,
     whole, lately = _flow(amplitudes[..., :2]).transpose(2, 0, 1)
     powers = squared(amplitudes[..., 1:])
     p2, q2, angle2, log_v2 = powers[..., 0]
-    p_noise, q_noise, angle_noise, log_v_noise = np.sort(powers[..., 1:])[..., len(NOISE_BINS) // 2]
+    p_noise, q_noise, angle_noise, log_v_noise = np.sort(powers[..., 1:])[..., NOISE_READINGS // 2]
     variances = (p2 * angle_noise + angle2 * p_noise) / 2 + q2 * log_v_noise + log_v2 * q_noise
     return (np.pi * hz * lately).T, (np.pi * hz * np.sqrt(variances)).T, (np.pi * hz * whole).T
 
@@ -108,7 +109,8 @@ def _amplitudes(steps: Floats, hz: Floats) -> Complexes:
     count = steps.shape[-1]
     recent = np.minimum(np.maximum(RECENT_CYCLES * RATE_HZ / hz, RECENT_SHARE * count), count)
     lengths = np.where(_IS_RECENT, recent[:, None], count)
-    turns = np.where(_IS_LEVEL, 0, hz[:, None] / RATE_HZ + _BINS / lengths)
+    bins = np.pad(_noise_bins(hz * recent / RATE_HZ), ((0, 0), (4, 0)))
+    turns = np.where(_IS_LEVEL, 0, hz[:, None] / RATE_HZ + bins / lengths)
     sums = tapered_sums(steps.reshape(-1, count), lengths.ravel(), turns.ravel())
     sums = sums.reshape(*steps.shape[:2], *turns.shape)
     # The steps' mean is taken out, as far as the known samples let it leak into each wave.
@@ -117,6 +119,14 @@ def _amplitudes(steps: Floats, hz: Floats) -> Complexes:
     amplitudes = (sums[:-1] - levels[:-1] / weights * sums[-1]) * (2 / weights)
     amplitudes[:, weights < lengths[:, _LEVEL_OF] / np.pi] = np.nan  # under half of the taper
     return np.asarray(amplitudes / np.expm1(2j * np.pi / RATE_HZ * hz)[:, None])
+
+
+def _noise_bins(cycles: Floats) -> Floats:
+    """[swing, reading]: the nearest that are clear of its odd harmonics, from its cycles a span."""
+    apart = 2 * cycles[:, None]  # from one odd harmonic to the next
+    gaps = abs(NOISE_BINS - apart * np.maximum(np.rint(NOISE_BINS / apart), 1))
+    order = np.argsort(gaps < HARMONIC_REACH, axis=1, kind="stable")
+    return np.asarray(NOISE_BINS[order[:, :NOISE_READINGS]], float)
 
 
 def _mean(values: Floats, known: Flags) -> Floats:

@@ -65,6 +65,16 @@ class Survey:
         high = min(max(high, median + above, self._backed_top_pct(candidate)), MAX_DAMPING_PCT)
         return math.floor(100 * low) / 100, math.ceil(100 * high) / 100
 
+    def low_votes_pct(self, candidate: Candidate) -> float | None:
+        """Liars who dispute a mode can lift the top of its range, but cannot lift this."""
+        is_disputed = candidate.objection in ("witnesses_disagree", "second_camp")
+        if not (is_disputed and self.hostile and self.judges_areas and self.is_settled):
+            return None
+        votes = candidate.peak.votes[model_holds(candidate.peak.votes)]
+        tops_pct = votes[:, DAMPING_PCT] + ERRORS_IN_95 * votes[:, ERROR_PCT]
+        top_pct = -float(backed(-tops_pct, self.hostile))
+        return None if math.isnan(top_pct) else math.ceil(100 * top_pct) / 100
+
     def _backed_top_pct(self, candidate: Candidate) -> float:
         """Alarms go by a range's top, so an honest vote's own interval must lie below it (P7).
         Among few witnesses, liars set the median and its error, and nothing checks the model."""

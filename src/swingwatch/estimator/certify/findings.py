@@ -50,6 +50,7 @@ def list_withheld(survey: Survey, roots: list[Root], swinging: bool) -> list[Wit
                     falling_from_pct=candidate.falling_from_pct,
                     steady=candidate.is_steady and candidate.objection == "forced_or_undamped",
                     span_s=candidate.span_s,
+                    low_votes_pct=survey.low_votes_pct(candidate),
                     **candidate.ambient_fields,
                 )
             )

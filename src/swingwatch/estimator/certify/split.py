@@ -7,7 +7,7 @@ import numpy as np
 from swingwatch.arrays import Flags, Floats, Ints
 from swingwatch.estimator.certify.backing import backed, backed_median
 from swingwatch.estimator.report import LocalEstimates
-from swingwatch.estimator.tuning.detection import CLEAR_SPLIT_HZ, CLOCK_MARGIN, SPLIT_HZ
+from swingwatch.estimator.tuning.detection import CLEAR_SPLIT_HZ, CLOCK_MARGIN, MEAN_S, SPLIT_HZ
 from swingwatch.estimator.tuning.warnings import (
     CLOCK_HZ,
     CLOCK_SHARE,
@@ -65,16 +65,25 @@ def _offsets_hz(estimates: LocalEstimates) -> Floats:
     """From the main part. It is 0 unless both stretches are off, or the area is far off still.
 
     A trip moves the areas' angles once, which shows in one stretch alone. Nor is an area off by
-    what the drift of its sensors' clocks explains.
+    what the drift of its sensors' clocks explains, or a slow swing of its own.
     """
     earlier, later = _from_main_hz(estimates).T
     side, newest_hz = np.sign(later), estimates.newest_hz
-    is_off = np.minimum(earlier * side, abs(later)) > SPLIT_HZ
+    swung_hz = _swung_hz(estimates)
+    swung_hz += np.nan_to_num(_main_median(estimates, swung_hz))
+    is_off = np.minimum(earlier * side, abs(later)) > SPLIT_HZ + swung_hz
     newest_hz = newest_hz - _main_median(estimates, newest_hz)
-    is_off |= np.minimum(newest_hz * side, abs(later)) > CLEAR_SPLIT_HZ
+    is_off |= np.minimum(newest_hz * side, abs(later)) > CLEAR_SPLIT_HZ + swung_hz
     clocks_hz = estimates.clocks_hz * side
     is_clock = (clocks_hz > SPLIT_HZ / 2) & (abs(later) < CLOCK_MARGIN * clocks_hz + SPLIT_HZ / 2)
     return np.asarray(later * (is_off & ~is_clock))
+
+
+def _swung_hz(estimates: LocalEstimates) -> Floats:
+    """[area]: the most that its own swings can leave in the mean of one stretch."""
+    cycles = estimates.swings["hz"].astype(np.float64) * (MEAN_S + 1)
+    kept = np.sinc(cycles) + (np.sinc(cycles - 1) + np.sinc(cycles + 1)) / 2  # by a Hann taper
+    return np.asarray((estimates.swings["mhz"] * kept.clip(0) * (cycles < 2)).sum(1) / 1000)
 
 
 def _may_be_clocks(estimates: LocalEstimates) -> Flags:

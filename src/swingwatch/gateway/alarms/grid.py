@@ -10,9 +10,10 @@ from swingwatch.alarms.alarm import Alarm
 from swingwatch.alarms.evidence import Evidence
 from swingwatch.alarms.rules import MONITOR_KINDS, RULES, LevelName
 from swingwatch.config import NamedMode
-from swingwatch.events.event import MOST_CONFIRMED_AREAS, source_fields, uncertainty
+from swingwatch.events.event import source_fields, uncertainty
 from swingwatch.events.followed import Swing
 from swingwatch.events.identity import Tracks, name_of
+from swingwatch.events.sightings import MOST_CONFIRMED_AREAS
 from swingwatch.events.size import Size
 from swingwatch.events.words import KIND_WORDS, Names, area_names, size_words, source_reason
 from swingwatch.gateway.overdue import STALE_S

@@ -1,5 +1,8 @@
 # JS5: a shared clock that jumps ahead stops the monitor until that time
 
+**It stays open, with a way back.** An operator can [back the ledger up and start a new one](../../docs/ledger.md#the-ledger-has-run-ahead), and `tests/protocol/test_ledger_ahead.py` follows those steps on real nodes.
+That test moves only the ledger ahead, and not the samples. A single command was not built, since the steps must be taken on every machine.
+
 **Found by** the model that tried the flaws which the journal and the manual admit.
 
 **How it showed.** After 30 s of a shared clock that was a day ahead, the monitor said that it would wait for that day. A restart did not help, and a swing of 80 mHz raised no alarm. A first start with no samples and a clock an hour ahead also left it waiting.

@@ -1,0 +1,51 @@
+"""The manual's way back from a ledger that has run ahead (JS5), on real nodes."""
+
+import asyncio
+import time
+from contextlib import suppress
+
+import pytest
+from support.records import record
+from support.site import fetch, within
+
+from swingwatch.cluster.preflight import operator_of
+from swingwatch.ledger.chain import Fenced, Unavailable
+from swingwatch.ledger.client import Ledger
+from swingwatch.protocol.timing import latest_end
+
+
+async def record_tomorrow(site):
+    """As a leader does whose clock and sensors have jumped."""
+    async with Ledger(operator_of(site.root)) as ledger:
+        while True:
+            with suppress(Fenced, Unavailable):
+                head = await ledger.claim(await ledger.head())
+                run = record(latest_end(time.time() + 86_400), missed_from=head.last_window_end + 2)
+                return await ledger.append(head, [run], head.state)
+
+
+@pytest.mark.slow
+def test_a_new_ledger_goes_on_and_the_old_one_stays_readable(site):
+    def is_recording():
+        return (newest := site.latest()) and abs(newest["window"]["end"] - time.time()) < 10
+
+    site.up("--areas", 4, "--scenario", "quiet")
+    assert within(90, is_recording)
+    ahead = asyncio.run(record_tomorrow(site))
+    assert within(
+        30, lambda: "has run ahead" in str(fetch(f"http://127.0.0.1:{site.port}/v1/cluster"))
+    )
+    site.must("backup", "--dir", site.root, "--to", site.folder / "old")
+    site.stop("up")
+    (site.root / "data").rename(site.folder / "data-ahead")
+    site.up()
+    assert within(
+        60, lambda: not site.command("ledger", "found", "--accept-loss", "--dir", site.root)[0]
+    )
+    assert within(90, is_recording)
+    site.stop("up")
+
+    said = site.must(
+        "restore", site.folder / "old", "--dir", site.folder / "spare", "--accept-loss"
+    )
+    assert int(said.partition("as of record ")[2].partition(".")[0]) >= ahead.sequence

@@ -106,6 +106,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [When areas talk to stores](shipping.md)
 - [Knowing what is missing](acknowledged-ranges.md). Its rules for several streams are replaced by the next.
 - [Acknowledging each stream by itself](stream-ranges.md)
+- [What a replay lacks, and what it rests on](replay-remarks.md)
 - [How a store files samples](sample-files.md)
 - [Packing frames near their entropy](packing.md)
 - [The speed of repair, replay and shipping](stores-speed.md)

@@ -1,5 +1,9 @@
 # AD58: on one server, acknowledged samples do not survive its disk
 
+**Open for a server with one disk, where no fix is possible:** whatever is written only to a disk goes with it. `up --streams --store-disks` now gives each store its own, and `up` and `status` say whether the stores share one. They go by file systems, so two partitions of one disk pass for two. The ledger's members stay in the cluster's folder. The tests are in `tests/cluster/test_store_disks.py`.
+
+The rest of this file is as of release 0.8.0.
+
 **Found by** a model that read the docs, the journal and the loosened tests. The project had admitted it.
 
 **How it shows.** Samples are acknowledged with all their copies in one folder. When that is lost, a replay gives nothing.

@@ -1,5 +1,9 @@
 # JS43: a second gap is bridged
 
+**Fixed.** A range still bridges such a gap, which lost no received frame. A replay now counts every gap from the stamps, and names the first 20 of each stream ([the reasons](../replay-remarks.md)). The test is in `tests/archive/test_remarks.py`.
+
+The rest of this file is as of release 0.8.0.
+
 **Found by** the model that read the project's own admissions.
 
 **How it showed.** An outage of 3 s that followed one lost frame lay inside an acknowledged range, and its replay named nothing as missing.

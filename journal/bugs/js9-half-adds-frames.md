@@ -1,5 +1,9 @@
 # JS9: a lying half can add frames
 
+**Fixed, as far as it can be known.** One half's word cannot be checked, so a replay names every span in which only one half had a stream or station, and takes the map from the settings unless both stored the same one ([the reasons](../replay-remarks.md)). An addition that the settings never listed still fails the replay, and raises no alarm. The tests are in `tests/archive/test_remarks.py`.
+
+The rest of this file is as of release 0.8.0.
+
 **Found by** a model that read the journal and the manual for admitted flaws, and tried them.
 
 **How it showed.** A lying half of a pair added frames under a new stream's or station's name. Replays gave them as the area's own, with no alarm.

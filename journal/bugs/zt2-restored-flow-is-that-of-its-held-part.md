@@ -1,5 +1,9 @@
 # ZT2: after a restore of `--held-only`, a flow becomes that of its held part
 
+**Fixed.** A row keeps each path's count of looks, and a mean yields only to one of as many. The count is a further key in the row's map, so no stored format changed. A mean of 0.8.0 has no count, and yields only to a whole period's. The test is in `tests/cluster/test_backup_of_flows.py`.
+
+The rest of this file is as of release 0.8.0.
+
 **Found by** the model that tested the operator's tools before release 0.8.0, from a lead.
 
 **How it shows.** A path carried 300 MW, and then 900 MW around a held swing. The restored gateway first served the backup's mean, and within 8 s about 900 MW, with nothing in `lacking`. A whole backup gave about 700 MW. That happened in 2 of 2 runs.

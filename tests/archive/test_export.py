@@ -6,6 +6,7 @@ import json
 import zipfile
 from contextlib import aclosing
 from datetime import UTC, datetime, timedelta, timezone
+from unittest.mock import ANY
 
 import comtrade
 import numpy as np
@@ -219,8 +220,8 @@ async def test_frames_in_doubt_are_named_and_no_value_of_theirs_is_read(
         rig, out := tmp_path / f"a.{suffix}", 0, [*runs, replace(unfit, doubts=b"\3")]
     )
     assert "stream 'a' has frames whose layout is in doubt" in caplog.text
-    assert await rig.archive.check(0, rig.origin_s, rig.origin_s + 6) == ["a", "b"]
-    assert await rig.archive.check(0, rig.origin_s + 3, rig.origin_s + 4) == []
+    assert (await rig.archive.check(0, rig.origin_s, rig.origin_s + 6)).doubted == ["a", "b"]
+    assert (await rig.archive.check(0, rig.origin_s + 3, rig.origin_s + 4)).doubted == []
     is_read = np.isfinite(all_samples(open_recording([out]), rig.origin_s, 6))
     assert is_read.sum(axis=1).tolist() == [180, 150, 180]
     assert suffix == "csv" or all(run.frames in out.read_bytes() for run in [*runs, unfit])
@@ -253,7 +254,7 @@ async def test_one_request_replays_many_areas_and_names_the_one_that_lacks_a_spa
     chunks = zipped(area_files(rig.archive, [1, 0], *span, kind))
     bundle = zipfile.ZipFile(io.BytesIO(b"".join([chunk async for chunk in chunks])))
     short, whole = json.loads(bundle.read("replay.json"))["areas"]
-    assert whole == {"area": 0, "files": [f"area-0.{kind}"], "problem": None}
+    assert whole == {"area": 0, "files": [f"area-0.{kind}"], "problem": None, "remarks": ANY}
     assert "samples are missing" in short["problem"] in bundle.read("area-1.partial.txt").decode()
     assert bundle.read(f"area-0.{kind}") == await streamed(rig, kind)
     with pytest.raises(UserError, match=r"areas \[1\] could not be replayed whole"):

@@ -125,7 +125,7 @@ async def test_different_frames_for_one_time_each_get_a_row(rig, tmp_path, caplo
     assert len(table) == 450 and times_s.is_monotonic_increasing
     np.testing.assert_allclose(comtrade.load(str(tmp_path / "a.cfg")).analog[0], first)
     assert (
-        f"'a' sent different frames for the same times, from {rig.origin_s + 8}.000" in caplog.text
+        f"'a' sent different frames for the same times, in [{rig.origin_s + 8}.000" in caplog.text
     )
 
 

@@ -67,3 +67,15 @@ def test_a_path_that_fails_for_most_of_a_period_keeps_no_flow_from_a_draft():
     with closing(Flows()) as flows:
         assert flows.survey(0, 0, Tie=5.0)[1] == {0: 5}
         assert not flows.survey(0, 1)[1]
+
+
+@pytest.mark.parametrize(
+    ("saved", "looks", "mw"), [(10, 6, 700), (None, 6, 700), (3, 6, 900), (None, 10, 900)]
+)
+def test_a_flow_from_a_backup_yields_only_to_a_mean_of_as_many_looks(saved, looks, mw):
+    """ZT2. A backup of 0.8.0 has no count."""
+    with closing(Flows()) as flows:
+        kept = {"Tie": 700.0} | ({survey.LOOKS + "Tie": saved} if saved else {})
+        survey.fill_in(flows.connection, [(0, None, b"", msgspec.msgpack.encode(kept))])
+        for _ in range(2):
+            assert flows.survey(0, 1, **{"Tie": 900.0, survey.LOOKS + "Tie": looks})[1] == {0: mw}

@@ -107,4 +107,4 @@ async def test_frames_that_a_killed_process_had_not_read_are_stored(grid, node):
     stored = [f for f in FrameSplitter().feed(out.read_bytes()) if kind_of(f) == Kind.DATA]
     counts = np.bincount([second_of(each) - second + 1 for each in stored]).tolist()
     assert counts == [30, 30, 30]
-    assert not any(start <= second + 1 < end for start, end in ranges())
+    assert any(start <= second - 1 and second + 2 <= end + 0.002 for start, end in ranges())

@@ -13,8 +13,10 @@ from support.records import mode, notice, record
 from support.site import fetch, within
 from support.starving import paused
 
+from swingwatch.archive.remarks import Remarks
 from swingwatch.config import NamedMode
 from swingwatch.gateway.tokens import add_token
+from swingwatch.phasor.raw import RawRun
 from swingwatch.protocol.status import AreaStatus
 from swingwatch.record import Exclusion, Source
 
@@ -269,6 +271,21 @@ async def test_sn9_an_unknown_event_and_a_revised_notice_are_each_told_once(rig,
     assert await text_of(page, "#events-detail .empty") == "There is no such event."
     await page.goto(f"{rig.urls[0]}/#history/{rig.end}")
     assert (await text_of(page, "#history-detail dl")).count("0.70 Hz sustained") == 1
+
+
+async def test_an_export_that_lacks_most_of_its_span_says_so(rig, page):
+    async def check(area, from_s, to_s, side):
+        (remarks := Remarks()).begin(from_s, to_s, ["pdc"])
+        remarks.end()
+        return remarks
+
+    rig.stores.runs_of, rig.stores.check = lambda *_: [RawRun("b", b"", 1.0, b"?", [1.0])], check
+    await rig.start(0)
+    rig.publish(count=3)
+    await rig.settled()
+    await page.goto(f"{rig.urls[0]}/#waveforms/0?from={rig.end - 700}&to={rig.end - 100}")
+    await page.click("#wave-export")
+    await page.get_by_text("'pdc' has no frames for 600.00 s of the 600 s asked for").wait_for()
 
 
 async def test_sn9_sn10_the_export_follows_the_span_and_its_error_covers_no_field(rig, page):

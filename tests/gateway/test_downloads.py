@@ -6,6 +6,7 @@ import aiohttp
 import pytest
 from support.gateway import tone, until
 
+from swingwatch.archive.remarks import Remarks
 from swingwatch.gateway.api import downloads, spreadsheets
 
 
@@ -63,7 +64,7 @@ async def test_cl28_a_steady_reader_outlasts_a_large_chunk(rig, monkeypatch):
 
 async def test_temporary_files_leave_room_on_the_disk(rig, monkeypatch):
     async def check(*_):
-        pass
+        return Remarks()
 
     rig.stores.runs_of, rig.stores.check = tone, check
     room = SimpleNamespace(free=1 << 20)
@@ -81,7 +82,7 @@ async def test_gw52_with_no_temporary_folder_only_the_formats_that_need_one_fail
     def all_are_full():
         raise FileNotFoundError("No usable temporary directory found")
 
-    rig.stores.runs_of, rig.stores.check = tone, lambda *_: asyncio.sleep(0, [])
+    rig.stores.runs_of = tone
     await rig.start(0)
     monkeypatch.setattr("tempfile.gettempdir", all_are_full)
     path = "/v1/areas/0/samples?from=0&to=5&format="
@@ -92,7 +93,7 @@ async def test_gw53_over_http_1_0_only_a_long_download_needs_the_disk(rig, monke
     def all_are_full():
         raise FileNotFoundError("No usable temporary directory found")
 
-    rig.stores.runs_of, rig.stores.check = tone, lambda *_: asyncio.sleep(0, [])
+    rig.stores.runs_of = tone
     await rig.start(0)
     monkeypatch.setattr("tempfile.gettempdir", all_are_full)
     monkeypatch.setattr(downloads, "SPOOLED_IN_MEMORY", 1000)

@@ -8,6 +8,7 @@ from support.gateway import tone, until
 from support.records import mode
 
 from swingwatch.archive.errors import ArchiveUnavailable
+from swingwatch.archive.remarks import Remarks
 from swingwatch.control_room import FlowPath, PathTerminal
 from swingwatch.gateway.api.app import ROUTES
 from swingwatch.gateway.recent import Recent
@@ -39,6 +40,7 @@ async def cut_off(rig):
 
     def refuse(*_, **__):
         raise ArchiveUnavailable("no store answers")
+        return Remarks()
 
     excluded = {"contributing": [0, 1, 3], "excluded": [Exclusion(2, "outlying_pull")]}
     rig.publish(mode(damping=1.0), count=40, **excluded)

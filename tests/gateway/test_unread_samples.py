@@ -5,6 +5,7 @@ import zipfile
 
 from support import pmu
 
+from swingwatch.archive.remarks import Remarks
 from swingwatch.phasor.raw import RawRun
 
 
@@ -13,7 +14,10 @@ async def test_frames_with_no_configuration_are_named_and_can_be_had(rig):
     frames = pmu.frames(sensors, 0, 2)
 
     async def check(*_):
-        return unread
+        remarks = Remarks()
+        for name in unread:
+            remarks.note(RawRun(name, b"", 1.0, b"?", [0.0], doubts=b"\3"))
+        return remarks
 
     runs = [pmu.run_of(sensors, frames), RawRun("b", b"", 1.0, b"unread", [1.0], True)]
     rig.stores.runs_of, rig.stores.check = lambda *_: runs, check
@@ -22,6 +26,9 @@ async def test_frames_with_no_configuration_are_named_and_can_be_had(rig):
     for unread[:], named in (([], None), (["b", "c,\r\nd"], "b, c%2C%0D%0Ad")):
         async with rig.session.get(rig.urls[0] + path) as response:
             assert response.headers.get("Swingwatch-Unread-Streams") == named
+            assert ("'b' has frames" in response.headers.get("Swingwatch-Remarks", "")) == bool(
+                named
+            )
             assert (await response.read()).endswith(frames)
     async with rig.session.get(f"{rig.urls[0]}{path}&quarantined=1") as response:
         assert await response.read() == b"unread"

@@ -13,13 +13,9 @@ from swingwatch.phasor.codec.configuration import (
     encode_configuration,
 )
 from swingwatch.phasor.codec.data import Layout
-from swingwatch.phasor.codec.mapped import with_map
 from swingwatch.phasor.decoder import StreamDecoder
-from swingwatch.phasor.export import as_csv
 from swingwatch.phasor.raw import RawRun
-from swingwatch.phasor.readers.frames import FrameStore
 from swingwatch.phasor.readers.labels import read_label
-from swingwatch.phasor.readers.scratch import Scratch
 from swingwatch.phasor.waiting import settled_runs
 
 ASH = metered(SOURCE)
@@ -61,14 +57,6 @@ def test_js56_a_stream_that_cannot_be_asked_is_read_after_a_short_gap():
     fed(decoder, encode_configuration(stream()), *sent[:30])
     decoder.interrupt()
     assert fed(decoder, *sent[240:270])
-
-
-@xfail_always(reason="CT11: a table has the status word that the area went by")
-def test_ct11_a_table_has_the_status_as_sent():
-    configuration = with_map(encode_configuration(stream()), "channel,good\nASH/STAT,0x01C0")
-    (store := FrameStore(Scratch())).add("a", configuration, frames(stream(), 0x01C0)[0])
-    _, (_, row) = as_csv(store)
-    assert row.split(b",")[4] == b"448"
 
 
 @xfail_always(reason="OU12: these words count only with a unit")

@@ -14,6 +14,7 @@ from support.records import AREAS, mode, record
 
 from swingwatch.archive.client import Acknowledged, ArchiveHealth
 from swingwatch.archive.errors import SealedGone
+from swingwatch.archive.remarks import Remarks
 from swingwatch.cluster.local import certify_all, lay_out
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
@@ -174,7 +175,7 @@ class Stores:
         return Acknowledged(await self.acknowledged(area), {})
 
     async def check(self, area, from_s, to_s, side=None):
-        return []
+        return Remarks()
 
     def idcodes(self, area):
         return []
@@ -182,7 +183,7 @@ class Stores:
     async def retain(self, name, from_s, to_s, areas, rank):
         self.holds[name] = from_s, to_s, areas, rank
 
-    async def replay(self, area, from_s, to_s, quarantined=False, side=None):
+    async def replay(self, area, from_s, to_s, quarantined=False, side=None, remarks=None):
         for run in self.runs_of(area, from_s, to_s):
             if run.quarantined == quarantined:
                 yield run

@@ -36,7 +36,7 @@ class Additions:
         kinds = {
             (run.by_standby, run.stream, run.configuration) for run in runs if not run.quarantined
         }
-        read = {(side, stream, _names_in(layout)) for side, stream, layout in kinds if layout}
+        read = {(side, stream, names_in(layout)) for side, stream, layout in kinds if layout}
         if len(read) == 2 * len({each[1:] for each in read}) == 2 * len({e[1] for e in read}):
             return []  # as nearly always: each stream has the same stations in both
         halves, seconds = frames_by_half(runs), set[int]()
@@ -80,7 +80,7 @@ def _configuration_of(frames: dict[bytes, RawRun]) -> bytes:
 
 
 @lru_cache(maxsize=1024)
-def _names_in(configuration: bytes) -> frozenset[tuple[int, str]]:
+def names_in(configuration: bytes) -> frozenset[tuple[int, str]]:
     return frozenset((s.idcode, s.name) for s in layout_of(configuration).configuration.stations)
 
 

@@ -36,8 +36,10 @@ from swingwatch.archive.errors import (
 )
 from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.messages import Described, Done, Refused, StoreStatus
+from swingwatch.archive.pairs import Pair
 from swingwatch.archive.placement import COPIES, COPIES_TO_ACKNOWLEDGE, writable_stores
 from swingwatch.archive.reader import PAGE_BYTES, PageReader, Scan, Sorter
+from swingwatch.archive.remarks import Remarks
 from swingwatch.archive.spans import (
     ALL_TIME,
     AREA_LANE,
@@ -61,7 +63,6 @@ from swingwatch.phasor.raw import RawRun
 
 HEALTH_S = 2.5  # a store that is down costs all of it
 PAGE_MS = 60_000
-DOUBTED_NAMED = 10
 NO_STORE = "no store answers: is the cluster running?"
 Lanes = Mapping[int, list[Span]]
 
@@ -149,6 +150,7 @@ class Archive:
         to_s: float,
         quarantined: bool = False,
         side: Side | None = None,
+        remarks: Remarks | None = None,
     ) -> AsyncGenerator[RawRun]:
         """All that can be had, and then MissingSpans if that was not all that is acknowledged.
 
@@ -156,11 +158,19 @@ class Archive:
         absurd times that arrived in the span. With a `side`, gives only what that half of a pair
         had. Without one, it raises HalvesDiffer at the end if the two had different frames.
         """
-        sorter, given = Sorter(Additions(self._config, area)), set[tuple[str, float, int]]()
+        nodes = [n for n in self._config.with_role("area", "standby") if n.number == area]
+        streams, pair = nodes[0].streams if nodes else [], None
+        if len(nodes) > 1 and not side:
+            pair = Pair(streams, remarks or Remarks())
+        if remarks and not quarantined:
+            remarks.begin(from_s, to_s, (stream.name for stream in streams))
+        sorter, given = Sorter(Additions(self._config, area), pair), set[tuple[str, float, int]]()
         async with aclosing(self._parts(area, from_s, to_s, side)) as parts:
             async for start_s, settled_s, end_s, part in parts:
                 if not quarantined:
                     for run in sorter.add(part, start_s, settled_s, end_s):
+                        if remarks:
+                            remarks.note(run)
                         yield run
                     continue
                 given = {key for key in given if key[1] >= start_s}
@@ -169,20 +179,20 @@ class Archive:
                     if run.quarantined and start_s <= run.arrival_s < end_s and key not in given:
                         given.add(key)
                         yield run
+        if remarks:
+            remarks.end()
         if spans := clipped(sorter.differing, _span_of(from_s, to_s)):
             raise HalvesDiffer(area, in_seconds(spans))
 
     async def check(
         self, area: int, from_s: float, to_s: float, side: Side | None = None
-    ) -> list[str]:
-        """Raises what a replay would, for those who must know before they start to answer.
-        Gives the first few streams with frames whose layout is in doubt."""
-        doubted: list[str] = []
-        async with aclosing(self.replay(area, from_s, to_s, side=side)) as runs:
-            async for run in runs:
-                if run.doubts:
-                    doubted = sorted({*doubted, run.stream})[:DOUBTED_NAMED]
-        return doubted
+    ) -> Remarks:
+        """Raises what a replay would, for those who must know before they start to answer."""
+        remarks = Remarks()
+        async with aclosing(self.replay(area, from_s, to_s, side=side, remarks=remarks)) as runs:
+            async for _ in runs:
+                pass
+        return remarks
 
     async def pages(
         self, area: int, from_s: float, to_s: float, side: Side | None = None

@@ -20,6 +20,7 @@ import msgspec
 
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import MissingSpans
+from swingwatch.archive.remarks import Remarks
 from swingwatch.errors import UserError
 from swingwatch.halves import Side
 from swingwatch.phasor.doubts import blanked
@@ -98,7 +99,8 @@ async def area_files(
     """
     listed: list[dict[str, object]] = []
     for area in areas:
-        runs, names, problem = archive.replay(area, from_s, to_s), dict[str, None](), None
+        remarks, names, problem = Remarks(), dict[str, None](), None
+        runs = archive.replay(area, from_s, to_s, remarks=remarks)
         try:
             async with aclosing(_files(archive, area, runs, kind, scratch)) as pieces:
                 async for name, piece in pieces:
@@ -109,7 +111,9 @@ async def area_files(
             yield f"area-{area}.partial.txt", f"{problem}\n".encode()
         except NoSamples:
             pass
-        listed.append({"area": area, "files": list(names), "problem": problem})
+        listed.append(
+            {"area": area, "files": list(names), "problem": problem, "remarks": remarks.lines()}
+        )
     if not any(each["files"] or each["problem"] for each in listed):
         raise NoSamples("the stores have no samples for that span")
     yield "replay.json", msgspec.json.format(msgspec.json.encode({"areas": listed}))

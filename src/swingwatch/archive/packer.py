@@ -133,7 +133,7 @@ def _pieces(runs: list[RawRun], streams: dict[str, _Stream], may_bridge: bool) -
 
 def _follow(stream: _Stream, run: RawRun, piece: _Piece) -> list[Span]:
     """Fills in the piece's times, and gives the gaps before and among them."""
-    is_read, period_s, gaps = bool(run.configuration), _period_s(run.configuration), []
+    is_read, period_s, gaps = bool(run.configuration), period_of(run.configuration), []
     times_s = sorted(run.times_s)
     breaks = [i for i in range(1, len(times_s)) if times_s[i] - times_s[i - 1] > 1.5 * period_s]
     for first, stop in zip([0, *breaks], [*breaks, len(times_s)], strict=True):
@@ -163,7 +163,7 @@ def _edge_ms(time_s: float) -> int:
 
 
 @lru_cache(maxsize=1024)
-def _period_s(configuration: bytes) -> float:
+def period_of(configuration: bytes) -> float:
     rate = layout_of(configuration).configuration.rate if configuration else 1
     return 1 / rate if rate > 0 else min(-rate, 30)
 

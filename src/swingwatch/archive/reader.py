@@ -22,6 +22,7 @@ from swingwatch.archive.copies import Copies
 from swingwatch.archive.echoes import Sources, differing, gist, span_of
 from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.messages import Found
+from swingwatch.archive.pairs import Pair
 from swingwatch.archive.spans import ALL_TIME, Claim, Span, claims_within, joined, merged, without
 from swingwatch.halves import name_of
 from swingwatch.phasor.codec.data import layout_of
@@ -172,7 +173,8 @@ class Scan:
 class Sorter:
     """Puts a page's frames in order across its parts, by keeping back those that may be early."""
 
-    def __init__(self, additions: Additions | None = None) -> None:
+    def __init__(self, additions: Additions | None = None, pair: Pair | None = None) -> None:
+        self._pair = pair
         self._waiting, self._additions = Contents([], []), additions
         self.differing: list[Span] = []  # where the halves of a pair do
 
@@ -183,6 +185,11 @@ class Sorter:
         runs = ruled(self._waiting.runs, self._waiting.rulings)
         added = self._additions.spans(runs) if self._additions else []
         self.differing = merged(self.differing + differing(runs) + added)
+        if self._pair:
+            self._pair.note(runs)
+            runs = self._pair.under_one_map(runs)
+            if settled_s >= end_s:
+                self._pair.end_page(start_s, end_s)
         if settled_s >= end_s:
             self._waiting = Contents([], [])
             return in_time_order(runs, start_s, end_s)

@@ -24,6 +24,7 @@ from swingwatch.archive.errors import (
 )
 from swingwatch.archive.export import NoSamples, export, partial_name
 from swingwatch.archive.fan_out import each_area
+from swingwatch.archive.remarks import Remarks
 from swingwatch.cli.arguments import instant
 from swingwatch.cluster.preflight import operator_of
 from swingwatch.config import NodeContext
@@ -123,20 +124,19 @@ def _replay_many(context: NodeContext, options: argparse.Namespace, areas: list[
 
 async def _replay(options: argparse.Namespace, archive: Archive, area: int) -> Outcome:
     out = options.out.with_stem(options.out.stem + f"-{area}" * (len(options.area) != 1))
-    frames, oddities, last_s = 0, _Oddities(), min(options.to_s, time.time())
+    frames, remarks, last_s = 0, Remarks(), min(options.to_s, time.time())
 
     async def counted() -> AsyncGenerator[RawRun]:
         nonlocal frames
         first_s, is_hidden = None, len(options.area) != 1 or None
         replay = archive.replay(
-            area, options.from_s, options.to_s, options.quarantined, options.half
+            area, options.from_s, options.to_s, options.quarantined, options.half, remarks
         )
         async with aclosing(replay) as runs:
             with tqdm(unit=" s of samples", leave=False, disable=is_hidden) as bar:
                 async for raw in runs:
                     first_s = first_s or raw.arrival_s
                     frames += len(raw.times_s)
-                    oddities.note(raw)
                     bar.total = max(1, round(last_s - first_s) + 1)
                     bar.update(max(0, min(bar.total, round(raw.arrival_s - first_s)) - bar.n))
                     yield raw
@@ -154,7 +154,8 @@ async def _replay(options: argparse.Namespace, archive: Archive, area: int) -> O
         what = "both are" if isinstance(error, HalvesDiffer) else "the rest is"
         return frames, UserError(f"{error}; {what} in {partial_name(out)}")
     finally:
-        oddities.report()
+        for line in remarks.lines() if frames else ():
+            log.warning("area %d: %s", area, line)
     note_area(out, area)
     return frames, None
 
@@ -167,36 +168,3 @@ async def _acknowledged(archive: Archive, area: int) -> str:
     except ArchiveUnavailable:  # showing ranges can take a write, and a replay takes none
         return "not known"
     return f"from {moment(ranges[0][0])} to {moment(ranges[-1][1])}" if ranges else "none"
-
-
-class _Oddities:
-    """The spans in which a stream's frames are in doubt, or several have one time."""
-
-    DOUBTED = (
-        "has frames whose layout is in doubt, from %.3f to %.3f: "
-        "a .c37 file labels them, and a table leaves out the values that may be wrong"
-    )
-    REPEATED = (
-        "sent different frames for the same times, from %.3f to %.3f: "
-        "all are in the file, and its clock may have stepped back"
-    )
-
-    def __init__(self) -> None:
-        self._latest_s: dict[str, float] = {}
-        self._spans_s: dict[tuple[str, str], tuple[float, float]] = {}
-
-    def note(self, raw: RawRun) -> None:
-        before_s = [self._latest_s.get(raw.stream), *raw.times_s[:-1]]
-        self._latest_s[raw.stream] = raw.times_s[-1]
-        again_s = [now for now, last in zip(raw.times_s, before_s, strict=True) if now == last]
-        for what, times_s in (
-            (self.DOUBTED, raw.times_s * bool(raw.doubts)),
-            (self.REPEATED, again_s * bool(raw.configuration)),
-        ):
-            if times_s and not raw.quarantined:
-                key = raw.stream, what
-                self._spans_s[key] = self._spans_s.get(key, times_s)[0], times_s[-1]
-
-    def report(self) -> None:
-        for (stream, what), (first_s, last_s) in self._spans_s.items():
-            log.warning(f"stream %r {what}", stream, first_s, last_s)

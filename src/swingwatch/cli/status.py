@@ -16,6 +16,7 @@ from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.cores import shortage
 from swingwatch.cluster.in_force import InForce
 from swingwatch.cluster.layout import own_machine
+from swingwatch.cluster.placement import unpaired_warning
 from swingwatch.cluster.preflight import operator_of
 from swingwatch.cluster.readiness import (
     falling_behind,
@@ -23,6 +24,7 @@ from swingwatch.cluster.readiness import (
     wait_until_healthy,
     wait_until_restartable,
 )
+from swingwatch.cluster.store_disks import share_a_disk
 from swingwatch.cluster.survey import OTHER_SETTINGS, NodeStatus, area_statuses, survey, troubles
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
@@ -122,7 +124,14 @@ async def _health(context: NodeContext) -> list[str]:
         verdict = "The cluster is healthy."
     disks = _disks(stored.stores)
     if fewest_machines(context.config) == 1:
-        disks += ["", "Acknowledged samples are on 1 machine, and may not survive its disk."]
+        fate = (
+            "may not survive its disk"
+            if share_a_disk(context.root, context.config)
+            else "survive one of its disks"
+        )
+        disks += ["", f"Acknowledged samples are on 1 machine, and {fate}."]
+    if unpaired := unpaired_warning(context.config):
+        disks += ["", f"The {unpaired}."]
     return [*_streams(areas), *disks, "", f"{counts} {verdict}", *problems]
 
 

@@ -25,6 +25,7 @@ from swingwatch.cluster.maps import attach_maps
 from swingwatch.cluster.placement import shared_source_warning
 from swingwatch.cluster.preflight import check_machine, claim_folder, reserve_c37_port
 from swingwatch.cluster.presence import holder
+from swingwatch.cluster.store_disks import ONE_DISK, place_stores, share_a_disk
 from swingwatch.cluster.supervisor import Supervisor
 from swingwatch.cluster.survey import changes_in_trouble, gateway_urls
 from swingwatch.config import (
@@ -50,7 +51,7 @@ log = logging.getLogger(__name__)
 DEFAULT_AREAS = 40
 ONE_SERVER = (
     "this is one server: while it is down there are no estimates or alarms, "
-    "and if its disk is lost, so are all records and samples"
+    "and if its disk is lost, so are all records"
 )
 STARTING_S = 20  # windows are not overdue while the cluster is still starting
 APPLIED = (CONFIG_FILE, "authority", "certificates", "run")  # what --apply writes
@@ -73,6 +74,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     # It changes settings with no sample lost. It is off so that a second `up` by mistake changes
     # nothing. Use it after you have edited the file: journal/live-settings.md.
     add("--apply", action="store_true", help="give the --streams file to the `up` that is running")
+    # Acknowledged samples then survive any one disk. It is off since only you know your disks.
+    # Use it on any server that has three: journal/bugs/ad58-one-server-has-one-disk.md.
+    add("--store-disks", type=Path, nargs="+", default=[], metavar="FOLDER", help="one for each")
     add("--json", action="store_true", help="print each whole record, as one JSON object a line")
     add_hints(parser)
 
@@ -82,6 +86,8 @@ def run(options: argparse.Namespace) -> int:
         return _run_on_streams(options)
     if options.apply:
         raise UserError("--apply needs --streams")
+    if options.store_disks:
+        raise UserError("--store-disks needs --streams")
     scenario = load_playable(options.scenario) if options.scenario else None
     recording = _open_recording(options)
     areas = len(recording.area_ids) if recording else options.areas
@@ -114,6 +120,8 @@ def _run_on_streams(options: argparse.Namespace) -> int:
     )
     attach_maps(config, options.streams.parent)
     if options.apply:
+        if options.store_disks:
+            raise UserError("--store-disks does not go with --apply: stop `up` first")
         if not holder(root, "supervisor"):
             raise UserError(f"`up` is not running in {root}: start it without --apply")
         claim_folder(root, "init")
@@ -122,11 +130,14 @@ def _run_on_streams(options: argparse.Namespace) -> int:
         note_settings(root, before, config)
         return 0
     claim_folder(root)
+    place_stores(root, config, options.store_disks)
     with check_machine(root, install_local(root, config), config.nodes) as reserved:
         note_settings(root, before, config)
         reserve_c37_port(config, reserved)
         _announce(root, config)
         log.warning("%s", ONE_SERVER)
+        if share_a_disk(root, config):
+            log.warning("%s", ONE_DISK)
         log.info("%d of %d areas may lie", config.hostile_budget, len(config.area_ids()))
         if warning := shared_source_warning(config):
             log.warning("%s", warning)

@@ -35,6 +35,7 @@ from swingwatch.phasor.readers.frames import FrameStore, StoredFrames, station_n
 from swingwatch.phasor.track import sensor_keys
 from swingwatch.phasor.twins import SENDER, twin_header, with_stream
 from swingwatch.phasor.validity import (
+    GOOD_BITS,
     STAT_MODIFIED,
     WORST_USABLE_CLOCK_CODE,
     SampleFault,
@@ -157,6 +158,8 @@ class _WideTable:
         self.channels += [(f"{s}:{SENDER}", "") for s in self.stations if self._senders]
         self._has_clocks = any(map(_has_failed_clock, stored))
         self.channels += [(f"{s}:TimeQuality", "") for s in self.stations if self._has_clocks]
+        self._has_good_bits = any(part.layout.good_bits.any() for part in stored)
+        self.channels += [(f"{s}:{GOOD_BITS}", "") for s in self.stations if self._has_good_bits]
         self.first_s, self.last_s = map(float, (every_s.min(), every_s.max()) if stored else (0, 0))
         rates = {part.layout.configuration.rate for part in stored}
         self.rate: int = max(rates.pop(), 0) if len(rates) == 1 else 0
@@ -267,14 +270,17 @@ class _WideTable:
             shown = values[-len(CHANNELS) :, self._shown].T.reshape(len(times_s), -1)
             senders = np.tile(self._senders, (len(times_s), 1))
             clocks = [values[len(STATION_SLACK), self._shown].T] * self._has_clocks
-            yield times_s, np.hstack([shown, lines.T.reshape(len(times_s), -1), senders, *clocks])
+            good = [values[len(STATION_SLACK) + 1, self._shown].T] * self._has_good_bits
+            by_line = lines.T.reshape(len(times_s), -1)
+            yield times_s, np.hstack([shown, by_line, senders, *clocks, *good])
 
     def _as_sent(self) -> Iterator[tuple[Floats, Floats, Floats]]:
         """Times, and two of [quantity, column, time]. The stations' has what copies are compared
-        by, the clock's code and CHANNELS. The lines' has LINE_CHANNELS, once they have places."""
+        by, the clock's code, the map's good bits and CHANNELS. The lines' has LINE_CHANNELS, once
+        they have places."""
         width = len(CHANNELS) * self._width + len(LINE_CHANNELS) * self._line_count
         step = max(1, min(ROWS_AT_ONCE, VALUES_AT_ONCE // (width + 1)))
-        quantities = len(STATION_SLACK) + 1 + len(CHANNELS)
+        quantities = len(STATION_SLACK) + 2 + len(CHANNELS)
         for number in self._slices:
             edges_s = [number * SLICE_S, (number + 1) * SLICE_S]
             places = [np.searchsorted(part.times_s, edges_s) for part, _ in self._parts]
@@ -335,9 +341,15 @@ def _quantities(layout: Layout, frames: bytes, sent: Measurements) -> Floats:
     is_usable = faults(sent, layout.time_quality(frames)) == 0
     is_usable &= ~filled_in(sent.status & STAT_MODIFIED != 0, is_usable)
     deviation_hz = np.where(is_usable, sent.frequency_hz - layout.nominal_hz[:, None], np.nan)
-    channels = sent.frequency_hz, sent.magnitude_v, np.degrees(sent.angle_rad), sent.status
+    channels = (
+        sent.frequency_hz,
+        sent.magnitude_v,
+        np.degrees(sent.angle_rad),
+        layout.status(frames),
+    )
+    good = np.broadcast_to(layout.good_bits, is_usable.shape)
     clock = np.broadcast_to(layout.time_quality(frames) & CLOCK_CODE, is_usable.shape)
-    return np.stack([deviation_hz, sent.angle_rad, sent.magnitude_v / 1000, clock, *channels])
+    return np.stack([deviation_hz, sent.angle_rad, sent.magnitude_v / 1000, clock, good, *channels])
 
 
 def _rows(parts: list[tuple[str, Floats]]) -> tuple[Floats, list[Ints]]:

@@ -16,6 +16,7 @@ from swingwatch.phasor.codec.data import (
 )
 
 WORST_USABLE_CLOCK_CODE = 8  # within 10 ms of UTC, which is 4 degrees of a 1 Hz mode
+GOOD_BITS = "GoodBits"  # ends the heading of a replay's column: the bits of STAT that spoil nothing
 STAT_MODIFIED = 0x0200  # by a concentrator, after it was measured
 
 

@@ -33,6 +33,8 @@ routes = Routes()
 
 LONGEST_EXPORT_S = 24 * 3600
 UNREAD_HEADER, UNREAD_CHARS = "Swingwatch-Unread-Streams", 200  # of a name, which an area chooses
+UNREAD_NAMED = 10
+REMARKS_HEADER, REMARKS_BYTES = "Swingwatch-Remarks", 700  # a proxy may allow 4 kB of headers
 FORMATS: dict[Format, tuple[str, str]] = {  # suffix, content type
     "c37": ("c37", "application/octet-stream"),
     "csv": ("csv", "text/csv"),
@@ -80,6 +82,7 @@ async def samples(
 ) -> object:
     """Up to 24 h of raw samples in [from, to): C37.118 frames, CSV, or COMTRADE in a zip file.
     The header Swingwatch-Unread-Streams names streams with frames whose layout is in doubt.
+    Swingwatch-Remarks says what the file lacks, or rests on one half of a pair for.
     `quarantined=1` gives the frames with absurd timestamps instead. `half` gives only what that
     machine had, of an area with a standby."""
     check_span(from_, to, LONGEST_EXPORT_S)
@@ -90,8 +93,11 @@ async def samples(
     headers: dict[str, str] = {}
 
     async def whole_or_nothing() -> AsyncGenerator[bytes]:
-        if (unread := await gateway.archive.check(area, from_, to, half)) and not quarantined:
+        remarks = await gateway.archive.check(area, from_, to, half)
+        if (unread := remarks.doubted[:UNREAD_NAMED]) and not quarantined:
             headers[UNREAD_HEADER] = ", ".join(quote(name)[:UNREAD_CHARS] for name in unread)
+        if (lines := remarks.lines()) and not quarantined:
+            headers[REMARKS_HEADER] = quote(_shortened(lines), " ,:[)'/")
         with request.app[DOWNLOADS].spool() as spool:
             chunks = stream_export(
                 gateway.archive, area, from_, to, format, spool, bool(quarantined), half
@@ -102,6 +108,12 @@ async def samples(
 
     name = f"area-{area}-{from_:.15g}-{to:.15g}.{suffix}"
     return await download(request, name, content_type, whole_or_nothing(), headers)
+
+
+def _shortened(lines: list[str]) -> str:
+    text = "; ".join(lines).encode()
+    more = f"... ({len(lines)} remarks in all)" * (len(text) > REMARKS_BYTES)
+    return text[:REMARKS_BYTES].decode(errors="ignore") + more
 
 
 @routes.add("/v1/samples", "application/zip", at_once=None)

@@ -35,10 +35,12 @@ export async function post(path) {
 }
 
 export async function download(path, name) {
-  const content = await (await request(path, { timeoutMs: PATIENT_MS })).blob();
+  const response = await request(path, { timeoutMs: PATIENT_MS });
+  const content = await response.blob();
   const href = URL.createObjectURL(content);
   el("a", { href, download: name }).click();
   URL.revokeObjectURL(href);
+  return response.headers;
 }
 
 const redirectUri = location.origin + location.pathname;

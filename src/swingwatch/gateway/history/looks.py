@@ -30,6 +30,7 @@ from swingwatch.phasor.quality import SPIKING_S
 from swingwatch.record import Record
 
 LOOK_S, LOOK_EVERY_S = 2, 60
+LOOKS = "\0"  # with which no path's name begins
 PMUS_EVERY = 5  # looks. The others read only the paths' areas
 FOLDER = "availability"  # in a gateway's own, with a file for each period
 MOST_PMUS = 4000  # of one area, which may lie
@@ -43,7 +44,7 @@ Awaited = list[tuple[int, int]]  # the area and time of each look whose samples 
 class Flows(NamedTuple):
     """Of one period, by path."""
 
-    mw: dict[str, float]
+    mw: dict[str, float]  # and, under LOOKS and its name, how many looks each mean rests on
     unread: dict[str, str]  # a terminal that had no power in the last look
 
 
@@ -155,6 +156,7 @@ async def _period(
                 flows.unread[path.name] = f"{end.terminal} in area {end.area}"
         if 2 * np.isfinite(total_mw).sum() >= len(times_s):
             flows.mw[path.name] = round(float(np.nanmean(total_mw)), 1)
+            flows.mw[LOOKS + path.name] = float(np.isfinite(total_mw).sum())
     return shares, flows, awaited
 
 

@@ -22,13 +22,22 @@ from swingwatch.gateway.history.digest import (
     Readings,
     start_of,
 )
-from swingwatch.gateway.history.looks import LOOK_S, Flows, look_at, look_times, while_running
+from swingwatch.gateway.history.looks import (
+    LOOK_EVERY_S,
+    LOOK_S,
+    LOOKS,
+    Flows,
+    look_at,
+    look_times,
+    while_running,
+)
 from swingwatch.gateway.history.rows import Row, checked, insert, is_sound
 from swingwatch.ledger.chain import RecordsLost
 from swingwatch.ledger.client import Unavailable
 
 STORED_WITHIN_S = 10
 PERIODS_AT_ONCE, LONGEST_S = 6, 300.0
+UNCOUNTED_LOOKS = PERIOD_S // LOOK_EVERY_S  # so a mean of 0.8.0 yields only to a whole one
 FROM_A_BACKUP = None  # as a row's `settled`. It is surveyed again, and loses no path by that
 
 
@@ -109,15 +118,20 @@ class Survey:
 
 
 def joined_flows(row: Row, other: Row | None) -> Row:
-    """With the paths that only the other has, since their samples may be gone."""
+    """With each path that the other has from more looks, since their samples may be gone."""
     if other is None:
         return row
     mw, more = (msgspec.msgpack.decode(each[3]) for each in (row, other))
-    return row[0], row[1] or other[1], row[2] or other[2], msgspec.msgpack.encode(mw | more | mw)
+    for path in (name for name in more if not name.startswith(LOOKS)):
+        own, others = (each.get(LOOKS + path, UNCOUNTED_LOOKS) for each in (mw, more))
+        if path not in mw or own < others:
+            mw.pop(LOOKS + path, None)
+            mw |= {name: more[name] for name in (path, LOOKS + path) if name in more}
+    return row[0], row[1] or other[1], row[2] or other[2], msgspec.msgpack.encode(mw)
 
 
 def fill_in(connection: Connection, rows: list[Row]) -> None:
-    """Adds only what this gateway has not worked out itself."""
+    """Adds only what this gateway has not worked out itself from as many looks."""
     joined = [joined_flows(_row(connection, row[0]) or row, row) for row in rows]
     insert(connection, "flows", joined, "REPLACE")
 

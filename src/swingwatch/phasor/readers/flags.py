@@ -16,7 +16,7 @@ from swingwatch.phasor.readers.source import Hints, block_rows
 from swingwatch.phasor.readers.survey import Column
 from swingwatch.phasor.readers.timeline import Series
 from swingwatch.phasor.signal_map import UNCLEAR
-from swingwatch.phasor.validity import STAT_MODIFIED, filled_in, status_faults
+from swingwatch.phasor.validity import GOOD_BITS, STAT_MODIFIED, filled_in, status_faults
 
 CODES = {"decimal": "STAT", "hex": "STAT hex", "opc": "OPC"}  # by --status, and in a map
 IN_HEX = 1 << 40  # added to a value whose spelling shows its base
@@ -72,6 +72,12 @@ def set_flags(columns: list[Column], hints: Hints) -> None:
         owners = {"", column.label.name, column.label.station, column.signal.station}
         column.flags = [flag for owner in owners for flag in owned.get(owner, [])]
     values = _values_of({flag for column in columns for flag in column.flags})
+    by_name = {(column.series, column.label.name): column for column in columns}
+    for flag in values:
+        name = flag.label.name.removesuffix("Status") + GOOD_BITS
+        if bits := by_name.get((flag.series, name)):
+            flag.good_bits, own = bits, np.array([*values[flag]])
+            values[flag] = set(heeded(own, np.full_like(own, bits.typical)).tolist())
     of_mains = {flag for column in columns if column.quantity in MAINS for flag in column.flags}
     replayed = {c.label.name.removesuffix("VoltageAng (deg)") + "Status" for c in columns}
     alike: dict[str, list[Column]] = defaultdict(list)
@@ -161,6 +167,12 @@ def _are_sound(words: Ints) -> bool:
     """A trigger's reason needs the trigger's bit, and an unlocked time needs a fault's."""
     has_stray_reason = (words & 0x000F != 0) & (words & 0x0800 == 0)
     return not (has_stray_reason | ((words & 0x0030 != 0) & (words & 0xE000 == 0))).any()
+
+
+def heeded(words: Floats, good_bits: Floats) -> Floats:
+    """Status words without the bits that the area's map called good."""
+    whole = (np.nan_to_num(each).clip(0, 0xFFFF).astype(np.uint16) for each in (words, good_bits))
+    return np.asarray(words - np.bitwise_and(*whole))
 
 
 def ruled_out(good: str, values: Floats) -> Flags:

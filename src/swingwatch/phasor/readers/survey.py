@@ -38,6 +38,7 @@ class Column:
     signal: Signal = field(default_factory=Signal)  # as it is read, with a ? for what is unclear
     scale: float = 1.0  # to Hz, rad, kV, A or MW
     offset: float = 0.0
+    good_bits: "Column | None" = None  # of a replay's status word
     flags: list["Column"] = field(default_factory=list)
     name: str = ""  # of its phasor or line within its station, by its heading
     marks: str = ""  # why its numbers can be read in two ways, if they can

@@ -73,7 +73,10 @@ export function showWaveformsView({ overview, roster, subject, options }) {
   showSpectrogram(byId("wave-spectrogram"), spanS, remote.value && traceOf(remote.value, roster.name(area), shown), topHz, shown.units[0]);
 }
 
-bindExport("wave", "export the samples", (fromS, toS) => {
+bindExport("wave", "export the samples", async (fromS, toS) => {
   const [area, format] = [byId("wave-area").value, byId("wave-format").value];
-  return download(`v1/areas/${area}/samples?from=${fromS}&to=${toS}&format=${format}`, `area-${area}-${fromS}-${toS}.${SUFFIXES[format]}`);
+  setText("wave-remarks", "");
+  const headers = await download(`v1/areas/${area}/samples?from=${fromS}&to=${toS}&format=${format}`, `area-${area}-${fromS}-${toS}.${SUFFIXES[format]}`);
+  const remarks = headers.get("Swingwatch-Remarks");
+  if (remarks) setText("wave-remarks", `In the exported file of area ${area}, ${decodeURIComponent(remarks)}.`);
 });

@@ -11,6 +11,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from swingwatch.cli.main import dispatch
 from swingwatch.cluster import readiness, survey
 from swingwatch.cluster.bundles import bundle_of
 from swingwatch.cluster.in_force import InForce
@@ -60,6 +61,24 @@ def test_an_earlier_site_keeps_its_layout_until_it_is_moved(init, root, tmp_path
     assert shipped("north") == shipped("north+areas") == moved == init()
     assert not moved.revoked
     assert not any("area-" in key for key in keys_in(tmp_path / "north"))
+
+
+@pytest.mark.parametrize("name", ["north", "north+areas", "coast"])
+def test_a_bundle_that_leaves_out_its_machines_areas_says_so(
+    init,  # noqa: F811
+    root,  # noqa: F811
+    name,
+    monkeypatch,
+    caplog,
+):
+    def stop(*_):
+        raise UserError("no node is started")
+
+    init()
+    monkeypatch.setattr("swingwatch.cli.node.claim_folder", stop)
+    with pytest.raises(UserError, match="no node is started"):
+        dispatch(["node", f"--dir={bundle_of(root, name)}"])
+    assert ("run north+areas too" in caplog.text) == (name == "north")
 
 
 def test_a_service_cannot_join_the_bundle_of_running_areas(init):  # noqa: F811

@@ -62,3 +62,9 @@ def test_js56_a_stream_that_cannot_be_asked_is_read_after_a_short_gap():
 @xfail_always(reason="OU12: these words count only with a unit")
 def test_ou12_a_simulators_word_for_power_is_known():
     assert read_label("POWR 101 TO 999 CKT 1").quantity == "mw"
+
+
+@xfail_always(reason="JS15: without `same_as`, settings may know a line by either name")
+def test_js15_the_line_of_a_renamed_copy_counts_once():
+    data = b"".join(frames(stream()))
+    assert len(watched_mw((stream(), data), (stream(name="B_ASH"), data))) == 1

@@ -48,6 +48,8 @@ def run(options: argparse.Namespace) -> int:
         log.warning("a certificate %s", notice)
     if machine in sharing_machines(config):
         log.warning("%s", sharing_warning(config))
+    if apart := {node.bundle for node in config.nodes if node.machine == machine} - {machine}:
+        log.warning("this bundle does not run the areas of %s: run %s too", machine, *apart)
     claim_folder(root, f"supervisor-of-{name}")
     with check_machine(root, config, nodes):
         supervisor = Supervisor(root, config, chosen, _simulated_liars(root, config), folder)

@@ -84,6 +84,13 @@ def test_the_gap_between_two_brief_reports_counts_for_nothing():
     assert outcome(records_of(swings, {0: 700})) == outcome(records_of(swings, {}))
 
 
+@pytest.mark.parametrize(("late_mhz", "events"), [(6, [9]), (30, [9, 30])])
+def test_a_late_witness_confirms_a_swing_again_only_at_a_larger_size(late_mhz, events):
+    swings = {area: tone((10, mhz)) for area, mhz in enumerate([9, 40, late_mhz])}
+    found = find_events(records_of(swings, {2: 3000}))
+    assert sorted(each.confirmed_mhz for each in found if each.confirmed) == events
+
+
 def drawn(seed):
     chance, swings = random.Random(seed), {}
     kind = chance.choice([SUSTAINED, SUSTAINED, GROWING])

@@ -30,6 +30,7 @@ class Spell(Struct, eq=False):
     whole: EarlierSwing  # its span and its peak
     windows: dict[int, LateWindow]  # by their ends
     is_rough: bool = False  # a long entry with no windows gave it, so its peak stands for them
+    confirmed: dict[int, float] = {}  # the scale at which some of them were confirmed on time
 
     def at(self, end: int) -> LateWindow | None:
         is_within = self.is_rough and self.whole.first_end <= end <= self.whole.last_end
@@ -55,7 +56,7 @@ class Told(NamedTuple):
     first_end: int
     last_end: int
     notice: Notice  # with the largest figures of the windows that are news
-    window_count: int  # of those
+    ends: list[int]  # of those windows
 
 
 class News(NamedTuple):
@@ -76,8 +77,10 @@ class Spells(Struct):
         """For each entry, what more areas bear out than may lie, and then its area's own word.
         It waits until its windows are settled, as a revision may yet tell the same. The first
         `known_notices` were in an earlier version, and are not weighed again."""
-        for each in _claims_on_time(record, known_notices):
-            self._join(each)
+        for each, scale in _claims_on_time(record, known_notices):
+            spell = self._join(each)
+            if scale:
+                spell.confirmed[each.last_end] = scale
         entries = record.earlier_swings if record.version == 1 else []
         entries, self.news = [each for each in entries if each.kind != "split"], []
         for each in entries:
@@ -94,7 +97,9 @@ class Spells(Struct):
                     grave = tuple(s for s in near if GRAVITY[s.whole.kind] >= GRAVITY[kind])
                     for span in _stretches(grave, record.hostile_budget):
                         found = ((end, confirm(grave, kind, end)) for end in _ends(entry, span))
-                        self._tell(span, kind, [(end, own) for end, own in found if own])
+                        notices = [(end, own) for end, own in found if own]
+                        if any(_confirms_more(own, end, grave) for end, own in notices):
+                            self._tell(span, kind, notices)
             self._tell_own_word(entry, [each for each in near if each.whole.area == entry.area])
         due = [each for each in self.waiting if each.last_end < settled_end]
         self.waiting = [each for each in self.waiting if each.last_end >= settled_end]
@@ -134,10 +139,11 @@ class Spells(Struct):
         self, span: tuple[int, int], kind: NoticeKind, notices: list[tuple[int, Notice]]
     ) -> None:
         if own := [each for _, each in notices if each.kind == kind]:
+            ends = [end for end, each in notices if each.kind == kind]
             self.news.append(News(*span, notices))
-            self.waiting.append(Told(*span, _peak_of(own), len(own)))
+            self.waiting.append(Told(*span, _peak_of(own), ends))
 
-    def _join(self, new: EarlierSwing) -> None:
+    def _join(self, new: EarlierSwing) -> Spell:
         spells = self.by_area.setdefault(new.area, [])
         parts = [s for s in spells if s.whole.kind == new.kind and _meet(s.whole, new)]
         wholes = [new, *(each.whole for each in parts)]
@@ -145,9 +151,11 @@ class Spells(Struct):
         first_end = max(min(each.first_end for each in wholes), last_end - LONGEST_S)
         size = largest(map(Size.of, wholes)).fields()
         whole = replace(new, first_end=first_end, last_end=last_end, windows=(), **size)
-        spell = Spell(whole, parts[0].windows if parts else {}, any(s.is_rough for s in parts))
+        spell = replace(parts[0], whole=whole) if parts else Spell(whole, {})
         for each in parts[1:]:
             spell.windows |= each.windows
+            spell.confirmed |= each.confirmed
+            spell.is_rough |= each.is_rough
         ends = range(new.first_end, new.last_end + 1, STEP_S)
         spell.is_rough |= not new.windows and len(ends) > MOST_WEIGHED
         for at in new.windows or (_at_its_peak(new, end) for end in ends[:MOST_WEIGHED]):
@@ -158,10 +166,12 @@ class Spells(Struct):
         oldest = ((each, end) for each in spells for end in each.windows)
         for each, end in list(islice(oldest, max(0, excess))):
             del each.windows[end]
+            each.confirmed.pop(end, None)
+        return spell
 
 
-def _claims_on_time(record: Record, known_notices: int) -> Iterator[EarlierSwing]:
-    """Those that a late witness could help to confirm: nothing has confirmed them in full."""
+def _claims_on_time(record: Record, known_notices: int) -> Iterator[tuple[EarlierSwing, float]]:
+    """Those that a late witness could help to confirm in full, with the scale that is confirmed."""
     end, new = record.window.end, set(map(id, record.notices[known_notices:]))
     doubted = [each for each in record.notices if not each.confirmed and each.kind != "split"]
     listed = claims_in(replace(record, notices=doubted))
@@ -173,7 +183,7 @@ def _claims_on_time(record: Record, known_notices: int) -> Iterator[EarlierSwing
         listed.append((notice, list(larger)))
     for notice, claims in listed:
         for claim in claims if id(notice) in new else ():
-            yield EarlierSwing(
+            swing = EarlierSwing(
                 area=claim.area,
                 first_end=end,
                 last_end=end,
@@ -182,6 +192,7 @@ def _claims_on_time(record: Record, known_notices: int) -> Iterator[EarlierSwing
                 windows=(LateWindow(end, claim, notice.reported_damping_pct),),
                 **Size.of(claim).fields(),
             )
+            yield swing, Size.of(notice, "confirmed").scale * notice.confirmed
 
 
 def _at_its_peak(swing: EarlierSwing, end: int) -> LateWindow:
@@ -226,6 +237,12 @@ def _confirmed(hostile: int, spells: Sequence[Spell], kind: NoticeKind, end: int
     witnesses = [at for each in spells if (at := each.at(end))]
     is_confirmed = len({each.claim.area for each in witnesses}) > hostile
     return _notice(kind, witnesses, hostile) if is_confirmed else None
+
+
+def _confirms_more(notice: Notice, end: int, spells: Sequence[Spell]) -> bool:
+    """Than that window's own record does. Otherwise a swing would be told a second time."""
+    scale = Size.of(notice, "confirmed").scale
+    return all(scale > each.confirmed.get(end, -1) for each in spells)
 
 
 def _notice(kind: NoticeKind, witnesses: list[LateWindow], hostile: int | None) -> Notice:

@@ -151,7 +151,7 @@ class Tracker(Struct):
 
     def _add_earlier(self, told: Told, record: Record) -> None:
         """It joins the swings of its time that are still kept, or else is one of its own."""
-        first, last, notice, window_count = told
+        first, last, notice, ends = told
         then = replace(record, window=Window(first - WINDOW_S, first), notices=[notice])
         if not _is_followed(seen := sightings_in(then)[-1], "window"):
             return
@@ -168,8 +168,11 @@ class Tracker(Struct):
         part, self.late_number = _begun("window", first, seen, set()), self.late_number + 1
         part.take(first, [seen])
         part.settle(before=first + STEP_S)
+        part.tallies = dict.fromkeys(
+            ends, Tally.of([seen])
+        )  # so one that is told again counts once
         for totals in (part.settled, part.totals):
-            totals.count(Tally.of([seen]), window_count - 1)
+            totals.count(Tally.of([seen]), len(part.tallies) - 1)
         part.id, part.last, part.seen_gone = f"{first}-{self.late_number}", last, True
         if own := [swing for swing in hosts if swing.confirmed == seen.confirmed]:
             host = max(own, key=lambda swing: swing.last)

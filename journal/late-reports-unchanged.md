@@ -15,15 +15,18 @@ The span and the peak are still written, for gateways of 0.8.0. P6 keeps its wor
 | Keep the pointers in a table of the gateway's database | A lookup would wait for a disk that hangs. They are in the tracker, so checkpoints carry them too. |
 
 **Measured** with the generator of `tests/gateway/test_late_as_on_time.py`: four areas, one swing whose size steps at random, and delays of 2 s to an hour.
-Seeds 0 to 199 were looked at while it was built, and 1000 to 1299 were new.
+Seeds 0 to 199 and 1000 to 1299 were looked at while it was built, and 2000 to 2299 were new.
 
 | In 300 new cases, equal to the prompt run | Cases |
 |---|---|
 | The highest level of a confirmed alarm, and of any alarm | 300 |
-| The events' largest confirmed size | 298 |
-| Their largest size on one area's word | 296 |
+| The events' largest confirmed size | 300 |
+| Their largest size on one area's word | 299 |
 
-In the other cases the late run has the larger figure. It joins windows that are up to 20 s apart into one event, where the prompt run lets a few lone windows pass as no event.
+**What is left.** In about one case in a hundred, the late run has a larger figure. It counts a few lone windows into an event, where the prompt run lets them pass. The test allows that for the size on one area's word.
+A swing that is told after its event has become final gets a second event. An entry with no windows, as an area of 0.8.0 sends during an upgrade, can still show ZR1.
+
+**Wrong guesses.** Each area's entry at first counted the same windows again, which made events of swings that were too brief. And a late witness confirmed once more what its window had confirmed already.
 
 **What it costs.** Nothing is added to a record that has no such entry. With 20 full entries from 40 liars, the judge takes 144 ms for a record, where it took 33 ms.
 An area tells 15 windows at a time, so an hour's swing takes 120 records to tell, the gravest part first.

@@ -179,3 +179,7 @@ A model that wrote none of the code read the file of each open bug of ranks 1 an
 | JE20 | After uneven jumps, a signal could need more even ones. |
 
 The files of ZR1, ZA11, ZS1, ZI5 and ZX1, which were found just before the release, say that no fix has been tried.
+
+## Seen once
+
+- GC9: after a restart of `up` with no liars, an area was shown as recently excluded, and one area's unconfirmed alarm rose. It did not recur in 9 restarts of `up`, 12 simulated ones, or 26 recordings with a gap of 16 s. In a gap, areas repeat their last swing and their last votes, which may count twice.

@@ -78,7 +78,6 @@ async def test_one_swing_has_one_alarm_through_random_faults(rig, receiver, told
                 await lose_disk(rig)
             await rig.start(number)
             await rig.settled()
-            await windows(8, *swings)
 
     rig.publish()
     await rig.start(0, 1)
@@ -90,7 +89,7 @@ async def test_one_swing_has_one_alarm_through_random_faults(rig, receiver, told
         for _ in range(6):
             await fault(swing)
             await windows(chance.randint(1, 6), swing)
-            await until(lambda: level in held())  # noqa: B023
+            await until(lambda: set(held()) == {level})  # noqa: B023
     assert not any(each["alarm"]["ended_at"] for each in posts() if each["alarm"]["recorded"])
     for _ in range(3):
         await windows(10)

@@ -219,3 +219,29 @@ async def test_the_client_judges_by_itself_what_a_gateway_sends_as_history(rig):
         await rig.start(0)
         await until(lambda: any(isinstance(i, Late) and i.published.sequence == 6 for i in items))
     assert [type(item) for item in items[:6]] == [Late] * 3 + [Published] * 2 + [Overdue]
+
+
+async def test_an_estimate_that_is_late_only_as_the_time_is_in_doubt_is_first_called_overdue(rig):
+    rig.publish(mode())
+    await rig.start(0)
+    await rig.settled()
+    async with collected(read_stream(rig.session, rig.urls[0])) as events:
+        await until(lambda: events)
+        rig.gateways[0].clock.samples_ahead_s = 40
+        rig.publish(mode())
+        await until(lambda: any(each.name == "late" for each in events))
+    told = [(e.name, json.loads(e.data)["window"]["end"]) for e in events if e.name != "time"]
+    assert told == [("overdue", rig.end), ("late", rig.end)]
+
+
+async def test_gateways_keep_the_deadline_while_the_coordinators_wait_for_samples(rig):
+    rig.publish()
+    await rig.start(0)
+    await rig.settled()
+    async with collected(read_stream(rig.session, rig.urls[0])) as events:
+        await until(lambda: events)
+        for end in range(rig.end + 2, rig.end + 12, 2):
+            rig.now_s = end + 3.6
+            rig.gateways[0].clock.guess("coordinator-0", rig.now_s)  # its time is not confirmed
+            await until(lambda: any(b'"end":%d' % end in each.data for each in events))  # noqa: B023
+    assert [each.name for each in events if each.name != "time"] == ["overdue"] * 5

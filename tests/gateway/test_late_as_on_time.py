@@ -12,6 +12,7 @@ from support.records import record
 
 from bench.notices.cluster import fit_of
 from swingwatch.alarms.judge import alarm_events
+from swingwatch.alarms.rules import Level
 from swingwatch.config import GatewaySettings
 from swingwatch.estimator.certify.notices import list_notices
 from swingwatch.estimator.model import GROWING, SUSTAINED
@@ -76,12 +77,15 @@ def test_a_fault_during_an_alert_makes_no_emergency_afterwards():
     """ZR1."""
     swings = dict.fromkeys([0, 1], tone((10, 9), (3, 36), (10, 9)))
     assert outcome(records_of(swings, {0: 700, 1: 700})) == outcome(records_of(swings, {}))
+    assert outcome(records_of(swings, {}))[0] == Level.ALERT
 
 
 def test_the_gap_between_two_brief_reports_counts_for_nothing():
     """AL63."""
     swings = {0: tone((1, 8), (8, 0), (1, 8))}
     assert outcome(records_of(swings, {0: 700})) == outcome(records_of(swings, {}))
+    unbroken = {0: tone((10, 8))}
+    assert outcome(records_of(swings, {}))[1] < outcome(records_of(unbroken, {0: 700}))[1]
 
 
 @pytest.mark.parametrize(("late_mhz", "events"), [(6, [9]), (30, [9, 30])])

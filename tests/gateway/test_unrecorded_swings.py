@@ -228,11 +228,12 @@ async def test_an_escalation_that_the_records_do_not_bear_out_is_taken_back(rig,
     await agree(rig, receiver)
 
 
-async def test_an_alarmed_swing_is_listed_once_in_an_outage(rig, told):
+@pytest.mark.parametrize("sooner_s", [0, 14])
+async def test_an_alarmed_swing_is_listed_once_in_an_outage(rig, told, sooner_s):
     """ZA10."""
     rig.publish(SWING, count=8)
     await cut_off(rig, 0)
-    rig.now_s -= 14  # the coordinators pass on the windows from the third on
+    rig.now_s -= sooner_s  # the coordinators pass on the windows from the third on
     await hear(rig, SWING)
     assert len(rig.gateways[0].alarms.grid().swings) == 1
 

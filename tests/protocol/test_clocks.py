@@ -226,13 +226,15 @@ def test_a_dead_concentrator_stops_no_refusal_and_lets_no_step_through(hosts):
     assert all(site.refuses() for _ in range(4))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("error_s", [0, 8, 40, HOUR_S])
 @pytest.mark.parametrize("stops_s", [5, 100])
-def test_after_a_start_with_no_samples_the_gap_is_filled_once_they_come(stops_s, error_s):
+@pytest.mark.parametrize("who", ["nodes", "coordinators"])
+def test_after_a_start_with_no_samples_the_gap_is_filled_once_they_come(who, stops_s, error_s):
     site = Site(ONE_SERVER)
     site.set_stamps(None)
     site.set_clocks(site.nodes, error_s)
-    site.restart(site.nodes, stops_s)
+    site.restart(getattr(site, who), stops_s)
     assert not site.records_of_the_next(25)
     assert not any(status.is_time_confirmed for status in site.statuses())
     site.set_clocks(site.nodes, 0)

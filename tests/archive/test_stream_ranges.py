@@ -98,6 +98,28 @@ async def test_a_new_process_passes_no_time_that_the_last_may_have_lost(
     await shows(two, ranges, **streams)
 
 
+@pytest.mark.parametrize(
+    ("lags_s", "ranges", "streams"),
+    [
+        ({"a": -100, "b": -100}, [(100, 160)], {}),
+        ({"a": -4, "b": 0}, [(4, 60)], {"a": [(60, 64)], "b": [(0, 4)]}),
+        ({"a": -200, "b": 0}, [], {"a": [(200, 260)], "b": [(0, 60)]}),
+        ({"a": -18}, [], {"a": [(18, 78)]}),
+    ],
+)
+async def test_a_stream_that_is_ahead_takes_no_range_past_another(two, lags_s, ranges, streams):
+    send(two, 0, 60, **lags_s)
+    await shows(two, ranges, **streams)
+
+
+async def test_a_stream_whose_first_frames_were_held_shows_no_time_before_them(two):
+    """The process starts at 22, and its prompt stream's configuration comes at 34."""
+    send(two, 22, 34, b=22)
+    two.shipper().add(two.run_of(22, 34, stream="a:1/1", arrival_s=two.origin_s + 34))
+    send(two, 34, 50, b=22)
+    await shows(two, [(22, 28)], a=[(28, 34)], b=[(0, 22)])
+
+
 @pytest.mark.parametrize("end", ["stop", "kill", "kill and lose the disk", "stop with no stores"])
 async def test_a_restart_costs_only_the_frames_that_it_missed(two, end):
     """YS1. The slow stream's frames of -50 to -46 came while no process ran."""

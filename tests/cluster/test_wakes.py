@@ -108,3 +108,5 @@ async def test_frames_that_a_killed_process_had_not_read_are_stored(grid, node):
     counts = np.bincount([second_of(each) - second + 1 for each in stored]).tolist()
     assert counts == [30, 30, 30]
     assert any(start <= second - 1 and second + 2 <= end + 0.002 for start, end in ranges())
+    if grid.route == "tcp":  # its old connection is read until the new one works
+        assert any(start <= second - 1 and second + 8 < end for start, end in ranges())

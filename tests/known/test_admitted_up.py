@@ -1,12 +1,10 @@
 """Open bugs that a whole cluster shows when it is starved, restarted or restored."""
 
 import json
-import os
 import shutil
 import time
 import urllib.request
 from contextlib import ExitStack
-from signal import SIGKILL
 
 import pytest
 from support.known import xfail_live
@@ -15,7 +13,6 @@ from support.starving import paused, starved
 
 from bench.commands.slow_disks import slow_syncs
 from swingwatch.arrays import DEADLINE_S
-from swingwatch.cluster.presence import holder
 
 pytestmark = pytest.mark.slow
 
@@ -72,15 +69,16 @@ def test_ad6_no_window_is_missed_on_slow_disks(site):
     assert reasons and "missed_deadline" not in reasons, reasons
 
 
-@xfail_live(reason="AD59: frames that come while an area restarts are never stored")
-def test_ad59_an_areas_restart_leaves_no_gap_in_its_samples(site):
+@xfail_live(reason="AD59: frames that come while an area's service restarts are never stored")
+def test_ad59_a_restart_of_the_service_leaves_no_gap_in_its_samples(site):
     def ranges_past(time_s):
         ranges = (api(site, "areas/1/acknowledged") or {}).get("ranges")
         return ranges and ranges[-1][1] > time_s and ranges
 
     started(site)
     before = within(20, lambda: ranges_past(0))
-    os.kill(holder(site.root, "area-1"), SIGKILL)
-    killed_s = time.time()
-    after = within(30, lambda: ranges_past(killed_s + 8))
+    site.stop("up")
+    site.up("--areas", len(AREAS))
+    restarted_s = time.time()
+    after = within(40, lambda: ranges_past(restarted_s + 8))
     assert len(after) == len(before), after

@@ -67,6 +67,7 @@ class Splitter:
         self._parts = defaultdict[int, dict[tuple[str, int], Excerpt]](dict)
         self._areas: set[str] = set()
         context.follow(self._plan)
+        self._connections.close_inherited()
         self._left = {area: list(self._connections.left) for area in self._areas}
         self._connections.left.clear()
 

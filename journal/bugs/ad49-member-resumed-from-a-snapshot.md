@@ -1,5 +1,18 @@
 # AD49: a member that is resumed from a snapshot votes with an old log
 
+**Open.** No rule of the members can prevent it, as the two runs below show. `init` now states the operating rule. Noticing the resume from outside the members was looked into once more:
+
+| Sign of a resume | Finding |
+|---|---|
+| The kernel's event `NEW_VMGENID=1`, which any user can hear | By public reports, Linux 6.8 added it and 6.9 took it out again. |
+| The generation id itself | By the same reports, Linux gives it only to its random numbers, and to no process. |
+| The kernel's log line "crng reseeded due to virtual machine fork" | It is exact. But the service has no `/dev/kmsg`, and no right to read the log. |
+| A step of the wall clock | It comes late, and an ordinary correction on two machines would send both to the gate and stop the ledger (AD51). |
+
+The race can be won. With the leader killed and the other two members frozen for 3 s, they took 0.86 to 1.52 s from the thaw to elect one, in five runs on busy cores. So a unit of root's that follows the kernel's log, and kills the service at that line, would send the member through the start gate in time. It would work only under a hypervisor that changes the generation id. It was not built, because no virtual machine could be resumed to test it, and an untested guard would invite the very snapshots that the rule forbids.
+
+The rest of this file is as of release 0.8.0.
+
 **Found by** a model that read the docs, the journal and the loosened tests. The project had admitted it.
 
 **How it shows.** One member lags, the leader's machine fails, and the third goes back to an earlier state. The ledger then answers with 50 records, although it had confirmed 150.

@@ -1,5 +1,11 @@
 # AD59: frames that come while an area restarts are never stored
 
+**Fixed for a killed process, and open for the rest.** Recovered frames [are now acknowledged](../stream-ranges.md), and the new process reads the old connection for a second beside its own (`phasor/left.py`). In 12 kills of live areas at seeded times, on busy cores, 11 left no gap in the ranges, and one left 2.0 s. Before, every kill left about 4 s. That one was not traced, but frames that have just been read, or are on their way to the stores, are only in memory. If the new dial fails, the old connection is closed at once, since a device may serve only one. A splitter still closes it before it dials.
+
+No fix is possible for a restart of the service or the machine. Nothing there listens meanwhile, and C37.118 cannot ask for past frames. Only a standby covers that, and `init` and `status` name the areas that have none. No such frame was ever acknowledged. The tests are in `tests/phasor/test_locker.py` and `tests/cluster/test_wakes.py`, and the one in `tests/known/test_admitted_up.py` shows what is open.
+
+The rest of this file is as of release 0.8.0.
+
 **Found by** a model that read the docs, the journal and the loosened tests. The project had admitted it. The model that tested the second set of fixes to the samples showed that part of the gap could be saved.
 
 **How it shows.** An area that is killed leaves a gap of about 3.5 s in its samples. Up to 2.8 s of it had already been read.

@@ -4,6 +4,7 @@ import asyncio
 import os
 import time
 from contextlib import AsyncExitStack
+from functools import partial
 from signal import SIGKILL
 
 import numpy as np
@@ -108,5 +109,19 @@ async def test_frames_that_a_killed_process_had_not_read_are_stored(grid, node):
     counts = np.bincount([second_of(each) - second + 1 for each in stored]).tolist()
     assert counts == [30, 30, 30]
     assert any(start <= second - 1 and second + 2 <= end + 0.002 for start, end in ranges())
-    if grid.route == "tcp":  # its old connection is read until the new one works
-        assert any(start <= second - 1 and second + 8 < end for start, end in ranges())
+
+
+def test_a_killed_area_loses_no_frame_of_a_device_that_serves_two_connections(site):
+    """The simulated sensors do. The device above sends nothing while it is being asked."""
+
+    def ranges_past(time_s):
+        ranges = (fetch(f"http://127.0.0.1:{site.port}/v1/areas/1/acknowledged") or {}).get(
+            "ranges"
+        )
+        return ranges and ranges[-1][1] > time_s and ranges
+
+    site.up("--areas", 4)
+    before = within(40, partial(ranges_past, time.time() + 8))
+    time.sleep((1.5 - time.time()) % 2)
+    os.kill(holder(site.root, "area-1"), SIGKILL)
+    assert len(within(40, partial(ranges_past, time.time() + 8))) == len(before)

@@ -67,7 +67,8 @@ def in_use(in_force):
     ],
 )
 def test_only_the_roles_that_cannot_follow_a_change_restart(root, old, new, roles):
-    before, after = load_config(root), init(root, EXAMPLE.replace(old, new))
+    text = EXAMPLE.replace(old, new)
+    before, after = load_config(root), init(root, text, "--separate-areas")
     assert after.version == before.version + 1
     assert {after.named(name).role for name in must_restart(before, after)} == set(roles.split())
 

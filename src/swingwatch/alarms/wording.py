@@ -79,7 +79,7 @@ def of_split(islands: Sequence[Sighting], account: Account, evidence: Evidence) 
         offset = f", {each.offset_mhz:+.0f} mHz from the rest" if each.offset_mhz else ""
         text = f"{said.text} Another island{offset}: {area_names(each.areas, evidence.names)}."
         said = replace(said, text=text, areas=list(dict.fromkeys(said.areas + each.areas)))
-    return said
+    return replace(said, text=f"{said.text} Wrong clocks there would look the same.")
 
 
 def of_earlier(

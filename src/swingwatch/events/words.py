@@ -69,7 +69,10 @@ def source_reason(source_areas: Sequence[int], source: Source | None) -> str:
     if source is None:
         return "The swing's energy appears to enter the grid there."
     backing = "Other areas back it." if source.corroborated else ONLY_ITS_OWN
-    return f"It supplies {source.margin:.3g} times the energy of the next area. {backing}"
+    return (
+        f"It supplies {source.margin:.3g} times the energy of the next area. {backing}"
+        " The energy enters the metered grid there, perhaps over a line that has no PMU."
+    )
 
 
 def moment(time_s: float) -> str:

@@ -10,6 +10,7 @@ import pandas as pd
 from scipy.signal import lfilter
 
 import swingwatch
+from swingwatch.errors import UserError
 
 SECONDS, SWING_FROM_S, EPOCH = 70, 34, 1_700_000_040
 SETTLED_S = 16  # after a swing begins, from when its size is judged
@@ -73,6 +74,8 @@ def verdict(case: Case, folder: Path) -> str:
     (log := logging.getLogger("swingwatch")).addHandler(warnings := BufferingHandler(1000))
     try:
         analysis = swingwatch.analyze(path, jobs=1)
+    except UserError as error:
+        return f"refused: {error}"
     finally:
         log.removeHandler(warnings)
     if not case.channel:

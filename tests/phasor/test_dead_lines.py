@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from support.dead_lines import LEFT, LIVE_V, NAMES, NOISE, RIPPLE, encoded, two_lines, written
 from support.forms import EPOCH, T
 from support.pmu import run_of
@@ -9,6 +10,14 @@ from support.pmu import run_of
 import swingwatch
 from swingwatch.offline.study import Options, Study
 from swingwatch.phasor.buffer import SampleBuffer
+from swingwatch.phasor.codec.configuration import (
+    Configuration,
+    Phasor,
+    Station,
+    encode_configuration,
+)
+from swingwatch.phasor.codec.data import Layout
+from swingwatch.phasor.codec.mapped import with_map
 from swingwatch.phasor.signal_map import parse_map
 
 RATED = "channel,rated_kv\n*V*,500"
@@ -73,3 +82,14 @@ def test_a_dead_line_gives_no_swing(tmp_path, form, left):
     areas = parse_map("channel,area\n*,one")
     records = swingwatch.analyze(written(tmp_path, form, *two_lines(left)), map=areas).records
     assert {(record.reason, record.unwatched_sensors) for record in records} == {("quiet", 1)}
+
+
+@pytest.mark.parametrize(("volts", "share"), [(1000, 0), (LIVE_V, 1)])
+def test_one_rating_serves_a_pmu_that_also_sends_its_phases(volts, share):
+    phasors = tuple(map(Phasor, ["V1", "VA", "VB", "VC"]))
+    own = Configuration(1, (Station("Oak", 1, phasors=phasors),))
+    run = run_of(own, Layout(own).encode(EPOCH + T, 60 + 0.02 * NOISE[0], 0.06 * T, volts * RIPPLE))
+    mapped = with_map(encode_configuration(own), "channel,rated_kv\nOak/V1,500")
+    (buffer := SampleBuffer(70)).add(replace(run, configuration=mapped))
+    (readings,) = buffer.readings(EPOCH + 30, EPOCH + 58)
+    assert np.isfinite([readings.hz, readings.voltage_kv]).mean() == share

@@ -5,7 +5,8 @@ its noisy angle. The voltage decides, and the PMU's other signals follow.
 journal/dead-lines.md has the trials behind the limits.
 """
 
-from collections.abc import Callable
+import math
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Any, NamedTuple
@@ -56,6 +57,13 @@ class Dead(NamedTuple):
 def to_neutral_kv(rated_kv: str) -> float:
     """From a map's cell."""
     return float(rated_kv or "nan") / 3**0.5
+
+
+def lowest_rating_kv(cells: Sequence[str]) -> float:
+    """Of voltages that may each serve as a PMU's main one. NaN if the first has no rating. Another
+    that has none is taken to be live above what lines induce."""
+    ratings_kv = (to_neutral_kv(own) if own else INDUCED_KV / RATED_SHARE for own in cells)
+    return min(ratings_kv) if cells[0] else math.nan
 
 
 def levels_kv(kv: NDArray[Any], rate: int) -> Floats:

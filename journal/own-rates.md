@@ -18,3 +18,22 @@ gave 4 MW for a swing of 40 (ZI3), and five values a second certified a tone of 
 | No votes at all under 9 values a second | Ringdowns of historians' exports would be lost. A fast mode that decays has an image that is damped several times as much, so only lasting ones are in doubt. |
 
 A square wave looks just like a source that is held at twice its frequency. So a rate that is only guessed corrects nothing at whole multiples of half of it.
+
+## A swing planted in any channel
+
+`bench planted` makes tables of four stations, of which one is dead and one noisy, at 10 to 60 rows a second. One channel has fewer values, with blanks, held values or lines between them.
+Of 120 tables, 90 have a swing in it. A result is right if every record from 16 s on has its size within 20%, or if the channel is named and counted as unwatched.
+
+| Code | Seeds | Sized | Named | Wrong size | Alarms of a swing with none planted |
+|---|---|---|---|---|---|
+| Release 0.8.0 | 1000 to 1119 | 60 | 0 | 30 | 8, and 1 table refused |
+| This design, at first | 1000 to 1119 | 68 | 21 | 1 | 0 |
+| With the beat sought before resampling | 2000 to 2119 | 61 | 28 | 1 | 0 |
+| With held values spared by the mending of spikes | 3000 to 3119 | 64 | 26 | 0 | 0 |
+
+Each row's seeds were new to it. Some of 0.8.0's wrong ones had a warning, but no count in the record. The dead station is an area of its own, so it still raises `unseen`.
+
+Earlier seeds showed four faults, which are now cases of the tests. A slow Mvar beside a full MW was silently unwatched, and one slow frequency had a whole long table refused.
+A held signal's fast swing read a quarter low, and five values a second in 25 rows were lost in resampling.
+
+**A wrong guess.** I first sought the beat of every power and voltage in each window with a swing. That made a third more arrays in a live area. A stream's signals are filled together, so now its frequencies speak for them, and only tables pay.

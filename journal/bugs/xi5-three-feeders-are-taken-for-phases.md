@@ -1,6 +1,6 @@
 # XI5: three feeders are taken for phases
 
-**It is fixed, as far as the frames can tell.** Currents that are only assumed to be phases are named, and their station counts as unwatched until a map settles it. One very unbalanced line with such names is still read as three, which the map marks as assumed. `tests/phasor/test_trios.py` shows it. The rest of this page is its history.
+**It is no longer silent, and the rest cannot be known.** Three balanced lines send the very frames of one line's phases, so they are still read as one, as `tests/known/test_inputs.py` shows. Currents that are only assumed to be phases are named, and their station counts as unwatched until a map settles it. One very unbalanced line with such names is still read as three, which the map marks as assumed. `tests/phasor/test_trios.py` shows it. The rest of this page is its history.
 
 **Found by** the model that tested the fixes to the inputs.
 

@@ -7,12 +7,15 @@ from support.pmu import fed
 
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.configuration import (
+    FLOAT_FREQUENCY,
+    FLOAT_PHASORS,
     Configuration,
     Phasor,
     Station,
     encode_configuration,
 )
 from swingwatch.phasor.codec.data import Layout
+from swingwatch.phasor.codec.trios import settled_by
 from swingwatch.phasor.decoder import StreamDecoder
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.readers.labels import read_label
@@ -68,3 +71,12 @@ def test_ou12_a_simulators_word_for_power_is_known():
 def test_js15_the_line_of_a_renamed_copy_counts_once():
     data = b"".join(frames(stream()))
     assert len(watched_mw((stream(), data), (stream(name="B_ASH"), data))) == 1
+
+
+@xfail_always(reason="XI5: a nearly balanced line gives the same values")
+def test_xi5_three_lines_that_add_up_to_nothing_stay_lines():
+    phasors = Phasor("V1"), *(Phasor(f"LINE {mark}", True) for mark in "ABC")
+    station = Station("ASH", 1, format=FLOAT_PHASORS | FLOAT_FREQUENCY, phasors=phasors)
+    blank = (layout := Layout(Configuration(1, (station,)))).encode([EPOCH], 60)
+    values = np.array([1e5, 200, -110 + 170j, -90 - 170j], ">c8").tobytes()
+    assert len(Layout(settled_by(layout, [blank[:16] + values + blank[-10:]])).terminal_names) == 3

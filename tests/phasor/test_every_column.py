@@ -135,7 +135,9 @@ def test_ct12_a_power_may_have_times_of_its_own(tmp_path, own_s):
     lines = (f"{t:.6f},{tag},{value:.6f}" for t, tag, value in sorted(rows))
     (path := tmp_path / "a.csv").write_text("\n".join(["time,tag,value", *lines]))
     mw = read(path).terminals(0, 10, 20).mw
-    np.testing.assert_allclose(mw[:, :-1], [300 + 40 * np.sin(4 * T[300:599])], atol=0.5)
+    errors = abs(mw - 300 - 40 * np.sin(4 * T[300:600]))[0]
+    # At 15 a second it is resampled, and its last sample lies beyond the span's last value.
+    assert errors[:-1].max() < 0.5 and errors[-1] < (1 if len(own_s) == 15 * 60 else 0.5)
 
 
 def phasor_channels(own, prefix="", rad="rad"):

@@ -15,6 +15,7 @@ ROUNDING = 2e-6  # of a current that is worked out again from 32-bit power and v
 SPIKE_STEPS = 6  # in mean steps between samples. A sine's largest is 1.6, and noise's about 4.5
 SPIKE_SAMPLES = 3  # which a median of seven removes. What lasts longer is the grid's doing
 COUNTED_STEPS = 3  # at most, as the steps into and out of spikes say little of the usual one
+HELD_MOVES = 0.2  # of its rows. A value that is held for longer is too long for a spike
 MOST_MW, MOST_V = 1e6, 1e7
 EVERY_QUANTITY, POWER, VOLTAGE = slice(0, 4), slice(0, 2), slice(2, 4)
 
@@ -54,9 +55,20 @@ def believable_terminals(
         power[..., 1:][:, stale] = np.nan
     if zeros and not keeps_zeros:  # senders fill a lost current with zeros
         own[:, (readings[0] == 0) & (np.nan_to_num(readings[1]) == 0)] = np.nan
+    # A table may hold each value for a few rows, and a swing that starts would pass for spikes.
+    is_held = None if metered is None else _are_held(power)
+    stairs = None if is_held is None else power[is_held]
     mend_spikes(own[: 3 - wanted.start])  # all but the angle
+    if stairs is not None:
+        power[is_held] = stairs
     rows = resample(own.reshape(-1, own.shape[2]), rate, angles=own.shape[1] * bool(len(voltage)))
     return rows.reshape(len(own), -1, rows.shape[1])
+
+
+def _are_held(values: NDArray[np.float32]) -> Flags:
+    """[..., row]: whether it changes often, but never twice running."""
+    moves = abs(np.diff(values)) > 0
+    return np.asarray((moves.mean(-1) > HELD_MOVES) & ~(moves[..., 1:] & moves[..., :-1]).any(-1))
 
 
 def unwrapped(angle_rad: Floats) -> Floats:

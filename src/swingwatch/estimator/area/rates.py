@@ -113,16 +113,23 @@ class Rates:
         parts = [_Rows(1000 * mended.deviations_hz, source, rates, rates < told).first(MAX_SENSORS)]
         for quantity in ("mw", "mvar") if terminals else ():
             values = getattr(terminals, quantity)
-            parts.append(_lowered(values, *self._told(quantity, len(values))).first(MAX_TERMINALS))
+            beats = np.full(len(values), np.inf)
+            for own in self._readings:
+                places = own.places[1] if own.places else range(len(own.terminals))
+                np.minimum.at(beats, list(places), _beats_at_source(own, getattr(own, quantity)))
+            rows = _lowered(values, beats, *self._told(quantity, len(values)))
+            parts.append(rows.first(MAX_TERMINALS))
         if self._voltages:
             kv = self._voltages.kv
-            pairs = [
-                (own.rate, own.rate_of("voltage_kv", name))
+            told_kv = [
+                (beat, own.rate, own.rate_of("voltage_kv", name))
                 for own in self._readings
                 if own.voltage_kv is not None
-                for name in own.stations
+                for name, beat in zip(
+                    own.stations, _beats_at_source(own, own.voltage_kv), strict=True
+                )
             ]
-            rows = _lowered(kv, *np.array(pairs[: len(kv)], np.float64).T)
+            rows = _lowered(kv, *np.array(told_kv[: len(kv)], np.float64).T)
             levels_kv = abs(rows.values).mean(1, keepdims=True) + SAME
             parts.append(rows._replace(values=100 * rows.values / levels_kv))
         return _Rows(*map(np.concatenate, zip(*parts, strict=True)))
@@ -181,12 +188,19 @@ def _is_sparse(known: Flags) -> Flags:
     return np.asarray((counts > 1) & (4 * (known[:, 1:] & known[:, :-1]).sum(1) < counts))
 
 
-def _lowered(values: Floats, source: Floats, told: Floats) -> _Rows:
+def _beats_at_source(readings: Readings, values: Floats) -> Floats:
+    """[row]: sought before resampling blurs its corners. Infinite where there is none."""
+    if not len(values):
+        return np.empty(0)
+    rates = value_rates(bridged(values, np.isfinite(values)), readings.rate)
+    return np.where(rates < readings.rate, rates, np.inf)
+
+
+def _lowered(values: Floats, beats: Floats, source: Floats, told: Floats) -> _Rows:
     """By the rows that have a value, and then by the beat of those that were filled."""
     known, sure = np.isfinite(values), told.copy()
     for row in np.flatnonzero(is_sparse := _is_sparse(known)).tolist():
         sure[row] = min(sure[row], RATE_HZ / np.median(np.diff(np.flatnonzero(known[row]))))
-    beats = _if_slow(value_rates(values := bridged(values, known), RATE_HZ))
     is_guessed = beats < 0.9 * sure
     source = np.where(is_sparse, RATE_HZ, source)
-    return _Rows(values, source, np.where(is_guessed, beats, sure), is_guessed)
+    return _Rows(bridged(values, known), source, np.where(is_guessed, beats, sure), is_guessed)

@@ -49,3 +49,5 @@ Release 0.8.0 reread its whole folder before it fetched anything, at 185 MB/s. E
 A run goes by the index of each slot that the stores still list, and reads no log. The checklist says what the logs held when they had certain sizes. A log that has grown is from a run that was cut short, and is read after the fetching. One that has shrunk or gone starts a whole verification, since ranges cannot be subtracted. A flipped bit changes no size, so only `--verify` finds it.
 
 The stores keep no ranges of what has expired. So the checklist notes the newest acknowledged time of all areas, and the next run names any span between that and the stores' oldest samples. A mark for each area was rejected, because an area that is switched off would then fail every backup.
+
+With ten areas and 20 s of new samples, copying the samples took a median of 0.10 s of processor time beside one day of earlier files, and 0.32 s beside ten. Verifying took 1.0 and 9.9 s. What still grows is the listing of the folder, and the checklist. Each run also asks the stores for the names in every slot that they keep, which grows with the retention.

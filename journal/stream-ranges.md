@@ -39,3 +39,11 @@ A replay notices a lost batch only through a range that no other batch claims. T
 - A restart leaves the times that were waiting in `streams` alone.
 - Expiry now counts the samples of any lane. Otherwise a cluster with a dead stream in every area and a `backlog_s` under 15 minutes would never delete anything.
 - A store keeps at most 80,000 rows of one area's streams for a day's retention. An area of 1,000 streams that each fail 80 times a day reaches that, and further gaps' ranges are then not shown in `streams`.
+
+The packer and the ranges took this processor time for each 2 s of streams with one PMU each, in one run on busy cores. A batch grew by 24 bytes a stream, which is under 1% of a PMU of 12 phasors. The stores' own time was not measured again.
+
+| Streams | 0.8.0 | Now | Claims told in 2 s, if all are sound | If one is dead |
+|---|---|---|---|---|
+| 1 | 0.46 ms | 0.57 ms | 1 | |
+| 30 | 2.0 ms | 2.8 ms | 1 | 8 |
+| 1,000 | 39 ms | 91 ms | 4 | 116 |

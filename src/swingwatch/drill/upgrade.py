@@ -203,7 +203,7 @@ async def _upgrade_at_once(site: Site, recorder: Recorder, _: AsyncExitStack) ->
 
 async def _change_everything(site: Site, recorder: Recorder, archives: AsyncExitStack) -> None:
     roll, context = partial(_roll, site, recorder), site.operator()
-    await asyncio.to_thread(site.init, "--renew")
+    await asyncio.to_thread(site.init, "--renew", "--separate-areas")
     await roll("renew", context, MACHINES)
 
     await asyncio.to_thread(site.init, newcomer=["store"], area=True)

@@ -83,12 +83,12 @@ class StatusAlarms:
         self, log: AlarmLog, coordinators: Coordinators, names: Names, now_s: Callable[[], float]
     ) -> None:
         self._log, self._coordinators, self._names, self._now_s = log, coordinators, names, now_s
-        self._looks_lost: dict[int, int] = {}  # by area, in a row
+        self._looks_lost: dict[int, int] = {}  # by area, those in a row with no usable sensor
 
     async def run(self) -> None:
         while True:
             await asyncio.sleep(LOOK_EVERY_S)
-            lost = (n for n, area in self._coordinators.areas().items() if _stream_lost(area))
+            lost = (n for n, area in self._coordinators.areas().items() if not area.usable_sensors)
             self._looks_lost = {n: self._looks_lost.get(n, 0) + 1 for n in lost}
             with suppress(Unavailable):
                 if self._next_change(self._log.book):
@@ -104,8 +104,8 @@ class StatusAlarms:
         said = {n: own for n in areas if n not in shelved and (own := CONDITIONS[kind](areas[n]))}
         known = {n for n in (alarm.areas if alarm else ()) if n in self._names and n not in shelved}
         if kind == "stream_lost":
-            has_lasted = (n for n in said if self._looks_lost.get(n, 0) >= LOOKS_TO_RISE)
-            said = {n: said[n] for n in (*has_lasted, *known & said.keys())}
+            too_new = {n for n, looks in self._looks_lost.items() if looks < LOOKS_TO_RISE} - known
+            said = {n: own for n, own in said.items() if n not in too_new}
         named = [*said, *(n for n in known - said.keys() if not _can_tell(kind, areas.get(n)))]
         if set(named) == set(alarm.areas if alarm else ()):
             return None

@@ -30,7 +30,8 @@ from swingwatch.drill import centres, lying_area, tapped_area
 from swingwatch.drill.observations import Observation, Posted
 from swingwatch.errors import UserError
 from swingwatch.gateway.tokens import add_token
-from swingwatch.simulator.scenario import Liars, Scenario, load_scenario
+from swingwatch.simulator import fleet
+from swingwatch.simulator.scenario import FleetSettings, Liars, Scenario, load_scenario
 from swingwatch.simulator.setup import load_simulation, save_simulation
 
 log = logging.getLogger(__name__)
@@ -50,6 +51,9 @@ def install(root: Path, plan: Plan) -> ClusterConfig:
     config, named = configure(description, None), plan.scenario
     scenario = load_scenario(named) if isinstance(named, str) else msgspec.convert(named, Scenario)
     scenario.liars += [Liars(attack=plan.attack)] if plan.attack else []
+    scenario.grid.sensors_per_area = plan.sensors
+    if plan.pmus_a_stream:
+        scenario.fleet, fleet.PMUS_A_STREAM = FleetSettings(), plan.pmus_a_stream
     save_simulation(root, scenario, plan.areas, plan.seed, ORIGIN_S)
     os.utime(root / SIMULATION_PLAN, (ORIGIN_S, ORIGIN_S))  # areas ignore what is older than it
     load_simulation(root).describe_areas(config)

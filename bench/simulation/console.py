@@ -65,15 +65,21 @@ class Operator:
 
     async def _download(self, url: str, area: int) -> None:
         """The newest that is acknowledged. The recorder judges whether a replay must succeed."""
-        body = await self.ask(url, f"v1/areas/{area}/acknowledged")
-        if not body or not (ranges := msgspec.json.decode(body)["ranges"]):
+        if not (body := await self.ask(url, f"v1/areas/{area}/acknowledged")):
             return
-        (from_s, to_s), asked_s, digest = ranges[-1], time.time(), FramesDigest()
-        from_s = max(from_s, to_s - DOWNLOADED_S)
-        if (
-            body := await self.ask(url, f"v1/areas/{area}/samples?from={from_s}&to={to_s}")
-        ) is not None:
+        answer = msgspec.json.decode(body)
+        spans = [(None, span) for span in answer["ranges"][-1:]]
+        for name, own in answer["streams"].items():
+            spans += [(int(name.rpartition("/")[2]) - 1, span) for span in own]
+        if not spans:
+            return
+        (stream, (from_s, to_s)), asked_s = random.choice(spans), time.time()
+        from_s, digest = max(from_s, to_s - DOWNLOADED_S), FramesDigest()
+        path = f"v1/areas/{area}/samples?from={from_s}&to={to_s}"
+        if (body := await self.ask(url, path)) is not None:
             splitter = FrameSplitter()
             for frame in splitter.feed(body) + splitter.finish():
-                digest.add(idcode_of(frame), frame * (kind_of(frame) == Kind.DATA))
-            self._history.append(seen.Replayed(area, asked_s, from_s, to_s, digest.text()))
+                if kind_of(frame) == Kind.DATA and stream in (None, idcode_of(frame) - 1):
+                    digest.add(idcode_of(frame), frame)
+            replay = seen.Replayed(area, asked_s, from_s, to_s, digest.text(), stream=stream)
+            self._history.append(replay)

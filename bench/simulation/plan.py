@@ -70,7 +70,9 @@ class Plan(Struct, omit_defaults=True):
     areas: int = 4
     scenario: str | dict[str, Any] = "forced"  # a name, a path, or a scenario's table
     attack: str = ""  # by a tenth of the areas, which is none under ten
+    sensors: int = 8  # in an area, on average. It replaces the scenario's, as more cost time
     standbys: bool = False
+    pmus_a_stream: int = 0  # if set, an area has several streams, each with a latency of its own
     sites: Sites = "one"
     settings: dict[str, Any] = {}  # further tables of the description, such as `archive`
     calm_s: float = 76.0  # after the last episode. With less, the receiver's state is not judged
@@ -104,6 +106,7 @@ def draw(seed: int, episodes: int = EPISODES) -> Plan:
     )
     kinds = chance.sample(get_args(Kind), chance.randint(2, 7))
     targets = chance.sample(_targets(plan), chance.randint(2, 8))
+    plan.pmus_a_stream = 4 * (areas < 10 and seed % 3 == 2)
     return replace(plan, episodes=[_episode(chance, kinds, targets) for _ in range(episodes)])
 
 

@@ -63,11 +63,17 @@ def _metrics_whole(seen: Seen) -> Iterator[Violation]:
 
 def _ranges_whole(seen: Seen) -> Iterator[Violation]:
     """It holds for a history that is shorter than the retention."""
-    earlier: dict[str, list[tuple[float, list[Span]]]] = defaultdict(list)
+    earlier: dict[str, list[tuple[float, dict[str, list[Span]]]]] = defaultdict(list)
     for asked, answer in answers(seen.history, r"v1/areas/\d+/acknowledged"):
-        ranges = merged(map(tuple, answer["ranges"]))
-        before = (own for at_s, own in earlier[asked.path] if at_s < asked.asked_s)
-        if merged(span for own in (*before, ranges) for span in own) != ranges:
-            what = f"a range was acknowledged, and then left out: {asked.source}/{asked.path}"
-            yield Violation("promise 91", f"{what} at {asked.asked_s:.0f}")
-        earlier[asked.path].append((asked.at_s, ranges))
+        shown = {
+            name: merged(map(tuple, answer["ranges"] + own))
+            for name, own in (answer.get("streams", {}) | {"": []}).items()
+        }
+        for before in (own for at_s, own in earlier[asked.path] if at_s < asked.asked_s):
+            for name, spans in before.items():
+                if merged(spans + (now := shown.get(name, shown[""]))) != now:
+                    what = (
+                        f"a range was acknowledged, and then left out: {asked.source}/{asked.path}"
+                    )
+                    yield Violation("promise 91", f"{what} {name} at {asked.asked_s:.0f}")
+        earlier[asked.path].append((asked.at_s, shown))

@@ -282,7 +282,7 @@ def check_samples(
             found.append(Violation("P5", f"area {area} cannot replay {span}: {replay.failure}"))
         elif replay.digest != digest:
             found.append(Violation("P5", f"area {area} replays other frames than sent in {span}"))
-        if replay.asked_s >= promised_by_s[area]:
+        if replay.asked_s >= promised_by_s[area] and replay.stream is None:
             asked_at_the_end[area].append(span)
     for area, spans in held_spans(history).items():
         if merged(asked_at_the_end[area] + spans) != merged(asked_at_the_end[area]):
@@ -303,6 +303,6 @@ def _digests(replays: Sequence[Replayed], sent: Sent, streams_of: StreamsOf) -> 
     for start_s, number in pieces:
         replay = replays[number]
         span = max(replay.from_s, start_s), min(replay.to_s, start_s + STRETCH_S)
-        for stream in streams_of(replay.area):
+        for stream in streams_of(replay.area) if replay.stream is None else [replay.stream]:
             digests[number].add(stream, sent(stream, *span))
     return [each.text() for each in digests]

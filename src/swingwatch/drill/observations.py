@@ -121,6 +121,7 @@ class Replayed(Observed):
     to_s: float
     digest: str | None
     failure: str = ""
+    stream: int | None = None  # if the span was acknowledged for this one alone
 
 
 class Fault(Observed):

@@ -30,8 +30,9 @@ def check_answers(seen: Seen) -> list[Violation]:
 
 
 def _in_time(seen: Seen) -> Iterator[Violation]:
+    """A download takes as long as the links to the stores need."""
     alive = of_kind(seen.history, Listening)
-    for asked in of_kind(seen.history, Asked):
+    for asked in (each for each in of_kind(seen.history, Asked) if "/samples?" not in each.path):
         if asked.at_s - asked.asked_s >= LONGEST_WAIT_S and any(
             each.source == asked.source and each.from_s < asked.asked_s < asked.at_s < each.to_s
             for each in alive

@@ -42,7 +42,6 @@ def main(root: Path, story_file: str = "", story_name: str = "") -> None:
         network.install(undo)
         undo.enter_context(patch.object(SideWriter, "_hand_over", _on_a_thread))
         undo.enter_context(patch.object(SecurityLog, "note"))  # its threads are real ones
-        undo.enter_context(patch("prometheus_client.ProcessCollector.collect", lambda _: []))
         trial = Trial(cluster := Cluster(root, config, disks), plan)
         client = Process("client", cluster.client_machine, partial(trial.run, story))
         kernel.run_until(client.task.done)

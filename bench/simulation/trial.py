@@ -125,6 +125,8 @@ class Trial:
         ]
         records = [body for each in of_kind(history, seen.ReadBack)[:1] for body in each.bodies]
         alarms = [each.body for each in of_kind(history, seen.AlarmsReadBack)]
+        # The metrics have the real process's figures, and the certificates' real dates.
+        repeatable = [each for each in history if getattr(each, "path", "") != "metrics"]
         return Outcome(
             self.plan,
             breaches,
@@ -136,7 +138,7 @@ class Trial:
             digests={
                 "ledger": _digest(records),
                 "alarms": _digest(alarms),
-                "history": _digest(history),
+                "history": _digest(repeatable),
             },
         )
 

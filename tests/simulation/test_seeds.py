@@ -38,3 +38,10 @@ async def look_during_a_stall(trial):
 
 def test_a_gateway_says_that_it_is_blind_while_the_ledger_stalls():
     assert simulate(Plan(1, scenario="quiet", calm_s=4), look_during_a_stall).breaches == []
+
+
+def test_a_gateway_that_doubts_its_time_says_overdue_before_it_says_late():
+    faults = [Fault("mute", "gateway-1", after_s=0.08)]
+    faults += [Fault("step-clock", "gateway-1", for_s=8, amount=30, after_s=2.05)]
+    plan = Plan(1, [[Fault("pause", "store-3", for_s=20)], faults], calm_s=4)
+    assert simulate(plan).breaches == []

@@ -14,7 +14,7 @@ from bench.simulation.cluster import Cluster
 from swingwatch.cluster.survey import gateway_urls
 from swingwatch.drill import observations as seen
 from swingwatch.drill.answer_checks import LONGEST_WAIT_S
-from swingwatch.drill.history import FramesDigest
+from swingwatch.drill.history import FramesDigest, Span
 from swingwatch.phasor.codec.framing import FrameSplitter, Kind, idcode_of, kind_of
 
 LOOK_EVERY_S = 3.0
@@ -68,7 +68,7 @@ class Operator:
         if not (body := await self.ask(url, f"v1/areas/{area}/acknowledged")):
             return
         answer = msgspec.json.decode(body)
-        spans = [(None, span) for span in answer["ranges"][-1:]]
+        spans: list[tuple[int | None, Span]] = [(None, span) for span in answer["ranges"][-1:]]
         for name, own in answer["streams"].items():
             spans += [(int(name.rpartition("/")[2]) - 1, span) for span in own]
         if not spans:

@@ -1,86 +1,90 @@
-"""Tells the poles that follow the whole grid's frequency from those that are modes.
+"""A bend in the whole grid's frequency, as when load is shed while it falls.
 
-A fit has one slow pole for that common motion. If the frequency bends, as when load is shed while
-it falls, the fit builds the bend from a row of further poles. The true modes are then read well,
-but every area has the same false ones. So each pole must explain more than a bend does.
+A fit has one slow pole for that common motion. Left to itself, it builds a bend from a row of
+further poles, which every area then votes for. So a second fit is given the bend as terms of its
+own, and the better of the two stands.
 """
+
+from typing import NamedTuple
 
 import numpy as np
 
-from swingwatch.arrays import WINDOW_S, Complexes, Flags, Floats
+from swingwatch.arrays import RATE_HZ, WINDOW_S, Complexes, Flags, Floats
 from swingwatch.estimator.area.channels import STEP_HZ
 from swingwatch.estimator.tuning import fit as tuning
 
 STRIDE = 2  # steps, over which a slope is taken
-TIMES_S = np.arange(WINDOW_S * STEP_HZ // STRIDE) * STRIDE / STEP_HZ
+TIMES_S = (np.arange(WINDOW_S * STEP_HZ // STRIDE) + 0.5) * STRIDE / STEP_HZ
 SMOOTH = np.vander(TIMES_S / WINDOW_S, 3)  # the slopes of a trend without a bend
+PARTS = np.linspace(-0.5, 0.5, 5)  # of a bend's length: where its parts lie
 
 
-def _bends() -> Floats:
-    """[bend, term, time], in order of time. The slope steps smoothly, perhaps a little earlier or
-    later, and then the governors answer."""
-    bends = []
-    for at_s in np.arange(0, WINDOW_S, tuning.BEND_EVERY_S):
-        for for_s in tuning.BEND_LENGTHS_S:
-            done = ((TIMES_S - at_s) / for_s + 0.5).clip(0, 1)
-            step = done * done * (3 - 2 * done)
-            bends.append([step, done * (1 - done), step.cumsum() * TIMES_S[1]])
-    return np.array(bends)
+def _step(since: Floats) -> Floats:
+    """Rises smoothly from 0 to 1, between -1/2 and 1/2."""
+    done = (since + 0.5).clip(0, 1)
+    return done * done * (3 - 2 * done)
 
 
-BENDS = _bends()
+class Bend(NamedTuple):
+    """The frequency's slope changes over `for_s`, around `at_s` from the span's start."""
+
+    at_s: float
+    for_s: float
+
+    def rough_slopes(self) -> Floats:
+        """[term, TIMES_S]: the change, a shift of its time, and the governors' answer."""
+        step = _step((TIMES_S - self.at_s) / self.for_s)
+        return np.array([step, step * (1 - step), step.cumsum() * TIMES_S[1]])
+
+    def terms(self, samples: int) -> Floats:
+        """[term, sample] of the frequency. The change has several parts, as its form is unknown.
+        Governors that meet their limits bend it too, though more gently, and at any time."""
+        times_s = (np.arange(samples) + 0.5) / RATE_HZ
+        sharp = _step(2 * ((times_s - self.at_s) / self.for_s - PARTS[:, None]))
+        knots_s = np.arange(0, times_s[-1] - 1, tuning.KNOT_EVERY_S)
+        gentle = (times_s - knots_s[:, None]).clip(0)
+        terms = np.vstack([sharp, gentle]).cumsum(axis=1)
+        return np.asarray(terms[terms[:, -1] > 0] / terms[terms[:, -1] > 0, -1:])
 
 
-def follow_a_bend(steps_hz: Floats, spoilt: Flags, poles: Complexes, sizes_mhz: Floats) -> Flags:
-    """For each pole of a fit to this signal, given its amplitude there.
+BENDS = [
+    Bend(at_s, for_s)
+    for at_s in np.arange(tuning.SOONEST_BEND_S, WINDOW_S, tuning.BEND_EVERY_S).tolist()
+    for for_s in tuning.BEND_LENGTHS_S
+]
+_SLOPES = np.array([bend.rough_slopes() for bend in BENDS])
 
-    The terms that explain most are taken first. A pole follows a bend if little of its amplitude is
-    left once that bend has been taken, although it was there before.
+
+def likeliest_bend(
+    steps_hz: Floats, spoilt: Flags, poles: Complexes, sizes_hz: Floats
+) -> Bend | None:
+    """Of a signal, given the poles of a fit to it and their amplitudes.
+
+    A bend's spectrum is its change of slope over the frequency squared. A pole that stands far
+    above that is a mode. The bend must explain most of what those modes leave.
     """
-    slopes = np.diff(steps_hz[::STRIDE]) * (1000 / TIMES_S[1])
+    slopes = np.diff(steps_hz[::STRIDE]) * (STEP_HZ / STRIDE)
     [known] = np.nonzero(~(spoilt[::STRIDE][1:] | spoilt[::STRIDE][:-1]))
-    waves = np.exp(poles[:, None] * TIMES_S[known]) * (abs(poles) * sizes_mhz)[:, None]
-    tried = int(TIMES_S[known[-1]] / tuning.BEND_EVERY_S + 1) * len(tuning.BEND_LENGTHS_S)
-    swings = np.stack([waves.real, waves.imag, 0 * waves.real], axis=1)
-    terms = np.concatenate([swings, BENDS[:tried, :, known]])
-    left, terms = _without(SMOOTH[known].T, slopes[known], terms)
-    is_open, follows = np.ones(len(poles), bool), np.zeros(len(poles), bool)
-    (gains, shares), bends = _gains(left, terms), 0
-    while is_open.any() and bends < tuning.MOST_BENDS:
-        best = int((gains * np.r_[is_open, np.ones(tried)]).argmax())
-        if best < len(poles):
-            is_open[best] = False
-        elif gains[best] < tuning.LEAST_BEND_SHARE * (left @ left):
-            break
-        left, terms = _without(terms[best], left, terms)
-        before, (gains, shares) = shares, _gains(left, terms)
-        if best >= len(poles):
-            is_gone = shares < tuning.LEFT_BY_A_BEND * np.minimum(before, 1)
-            follows |= is_open & is_gone[: len(poles)]
-            is_open, bends = is_open & ~follows, bends + 1
-    return follows
+    change = np.ptp(SMOOTH[known] @ np.linalg.lstsq(SMOOTH[known], slopes[known])[0])
+    if 1000 * change < tuning.LEAST_BEND_MHZ_S:
+        return None
+    peaks = sizes_hz / 2 / np.maximum(-poles.real, STEP_HZ / len(steps_hz))
+    is_mode = peaks * poles.imag**2 > tuning.OVER_A_BEND * change
+    waves = np.exp(TIMES_S[known, None] * poles[is_mode]).view(np.float64)
+    given = np.hstack([SMOOTH[known], waves])
+    if is_mode.all() or len(known) < 2 * given.shape[1]:
+        return None
+    axes = np.linalg.qr(given)[0]
+    left = slopes[known] - axes @ (slopes[known] @ axes)
+    terms = _SLOPES[: sum(bend.at_s < TIMES_S[known[-1]] for bend in BENDS), :, known]
+    terms = terms - (terms.reshape(-1, len(known)) @ axes @ axes.T).reshape(terms.shape)
+    pulls, grams = terms @ left, terms @ terms.swapaxes(1, 2) + 1e-9 * np.eye(terms.shape[1])
+    gains = np.vecdot(pulls, np.linalg.solve(grams, pulls[..., None])[..., 0])
+    return BENDS[gains.argmax()] if gains.max() > tuning.BEND_SHARE * (left @ left) else None
 
 
-def _without(rows: Floats, values: Floats, terms: Floats) -> tuple[Floats, Floats]:
-    """What these rows cannot explain of the values, and of every term."""
-    flat, solver = terms.reshape(-1, len(values)), np.linalg.solve(_gram(rows), rows)
-    return values - (rows @ values) @ solver, (flat - flat @ rows.T @ solver).reshape(terms.shape)
-
-
-def _gains(values: Floats, terms: Floats) -> tuple[Floats, Floats]:
-    """What each group of terms would take off the values' squares, and the size of its weights."""
-    pulls = terms @ values
-    weights = np.linalg.solve(_gram(terms), pulls[..., None])[..., 0]
-    return np.vecdot(pulls, weights), np.linalg.norm(weights, axis=1)
-
-
-def _gram(rows: Floats) -> Floats:
-    return np.asarray(rows @ rows.swapaxes(-1, -2) + 1e-6 * np.eye(rows.shape[-2]))
-
-
-def may_hide_a_bend(steps_hz: Floats, poles: Complexes, amplitudes_mhz: Floats) -> bool:
-    """Whether the trend's slope changes by enough to make one of these swings. It only saves time."""
-    seconds_hz = steps_hz[:: 3 * STEP_HZ]
-    change_mhz_s = 1000 * np.ptp(np.diff(seconds_hz)) / 3 if len(seconds_hz) > 2 else np.inf
-    lasts_s = 1 / np.maximum(-poles.real, STEP_HZ / len(steps_hz))
-    return bool((amplitudes_mhz * lasts_s * poles.imag**2 < tuning.BEND_REACH * change_mhz_s).any())
+def without(trends: Floats, channels: Floats) -> Floats:
+    """The channels [channel, step] less those parts of them that the trends [term, step] give."""
+    slopes = np.vstack([np.diff(trends), np.vander(np.linspace(0, 1, len(trends[0]) - 1), 3).T])
+    weights = np.linalg.lstsq(slopes.T, np.diff(channels).T)[0]
+    return np.asarray(channels - weights[: len(trends)].T @ trends)

@@ -1,0 +1,1 @@
+"""The cases and the fit of the ringdowns' error model. docs/models.md describes it."""

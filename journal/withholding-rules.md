@@ -1,5 +1,7 @@
 # One table of withholding rules
 
+These rules have been replaced by [one error model](error-model.md).
+
 It narrows CO14, PC13, ES3 and ES7, and ends ES25, ES65 and SN8 as they were reported. [What stays open](#open-ends) is at the end.
 
 ## The problem

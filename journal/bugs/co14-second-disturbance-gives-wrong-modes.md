@@ -1,5 +1,7 @@
 # CO14: a second disturbance gives wrong modes
 
+**Open.** [The error model](../error-model.md#what-got-worse) has replaced the rules below. It mended the case `fault` 52, and `burst` 7 now fails.
+
 **Found by** the model that tested the core.
 
 **How it shows.** A second disturbance during a ringdown can give modes that the grid does not have, such as −9.6% for a true 8.7%. On 25 seeds, 6 of 1,143 modes misled after a second fault, 2 of 740 after a second trip, and 22 of 1,085 after a plant's burst.

@@ -1,5 +1,7 @@
 # JE1: a safe figure is still published after the damping has fallen
 
+**Open, and more frequent than in 0.8.0** late after a fall: see [the error model](../error-model.md#what-got-worse). Two tests in `tests/estimator/test_falls.py` that passed are now expected to fail.
+
 **Found by** the model that read the journal and the manual for flaws that the known issues left out. It is [ES1](es1-old-damping-after-a-fall.md) again.
 
 **How it showed.** After 88 new falls, 45 stale figures were published in the first 4 s, 16 in the next 3 s, and 10 after that.

@@ -1,5 +1,7 @@
 # JE11: a ringdown over an unknown tone has a wrong damping
 
+**Fixed** in its cases: an area [looks for a tone before the onset](../error-model.md#tones). That needs 3 s of samples before the fault, and its rate on new recordings was not measured. Both tests are in `tests/estimator/test_stories.py`. What follows is the earlier state.
+
 **Found by** the model that read the journal and the manual for flaws that the known issues left out.
 
 **How it showed.** In 5 of 32 recordings that open 5 s before a fault, with a tone on the mode, a figure was wrong. One gave 0.2% for a true 6.8%.

@@ -15,7 +15,7 @@ REFUSALS = {
     "quiet": "Nothing swings above the ambient level. The ambient series gives the damping.",
     "unmeasured_swing": "Areas report a swing whose damping cannot be measured. See the notices.",
     "disturbance_in_progress": "A disturbance began too recently to fit.",
-    "too_uncertain": "Oscillations are visible, but too weak to measure their damping.",
+    "too_uncertain": "Oscillations are visible, but no damping is sure enough to publish.",
     "witnesses_disagree": "The areas' own estimates do not back a common answer.",
     "second_camp": "More areas than the hostile budget agree on a different answer.",
     "too_few_areas": "Too few areas delivered usable samples.",
@@ -201,6 +201,7 @@ class Record(Struct, kw_only=True):
     unwatched_sensors: int | None = None  # in the areas that are not silent, by their own count
     unwatched_areas: list[int] = []  # those that have such sensors
     unfitted_areas: list[int] = []  # those not silent that had no time to fit, and gave no votes
+    models: str | None = None  # the version of the fitted models' weights: docs/models.md
     solver: Solver | None = None
     decided_at: float | None = None  # cluster time, in Unix seconds
     missed_from: int | None = None  # after a long stop: the first end of a run that this refuses

@@ -153,6 +153,7 @@ def test_an_unknown_attack_is_named():
         make_liar("nope", None, 0, [0], 0)
 
 
+@pytest.mark.usefixtures("stated_errors")
 @pytest.mark.parametrize(("garblers", "published"), [(HOSTILE, 1), (HOSTILE + 1, 0)])
 def test_malformed_openings_cost_no_more_than_absence_while_the_budget_explains_them(
     garblers, published

@@ -14,6 +14,7 @@ def last_mode(*windows):
     return verdicts_of(windows, HOSTILE)[-1].as_record(Window(END - 20, END)).modes[-1]
 
 
+@pytest.mark.usefixtures("stated_errors")
 @pytest.mark.parametrize(("pct", "windows", "span_s"), [(8, 4, 12), (2, 9, 20), (-1, 9, 20)])
 def test_four_fifths_of_the_fitted_energy_lie_before_it(pct, windows, span_s):
     mode = last_mode(QUIET, *FAULT, *[rung(pct)] * windows)

@@ -76,3 +76,10 @@ def test_no_honest_area_is_excluded_when_a_stabiliser_drops_out(tmp_path):
     w.record(tmp_path / "case.npz")
     records = swingwatch.analyze(tmp_path / "case.npz").records
     assert [record.excluded for record in records if record.excluded] == []
+
+
+def test_ly9_liars_who_plead_a_failed_check_are_excluded_all_the_same():
+    lie = fit_of([(hz, pct + 8, 0.3, 10, 0, 0.5) for hz, pct in MODES])
+    lie = replace(lie, problem=honest_fits(1)[0].problem)  # only its votes are false
+    windows = [honest_fits(20, seed=seed) | {18: lie, 19: lie} for seed in range(12)]
+    assert {each.area for each in verdicts_of(windows, 2)[-1].excluded} == {18, 19}

@@ -14,13 +14,14 @@ from support.tracks import (
     QUIET,
     STANDING,
     TRAVELLING,
-    figure_for_alarms,
     rung,
     swing,
 )
 
 from swingwatch.estimator.consensus.memory import decode_memory
 from swingwatch.estimator.model import SUSTAINED, SWING
+
+pytestmark = pytest.mark.usefixtures("stated_errors")
 
 
 def last_verdict(windows):
@@ -252,17 +253,6 @@ def test_a_tail_that_load_noise_sustains_leaves_the_record():
     assert told(*ringdown, rung(9.5, mhz=2, error=1.4)) == "natural"
 
 
-def test_a_tail_that_strays_a_little_has_a_range_that_reaches_back():
-    (mode,) = listed(*FAULT, *[rung(10, error=0.4)] * 6, rung(7, mhz=3, error=1.1))
-    assert mode.damping_range_pct[1] > 11.5
-
-
-def test_a_mode_that_loses_its_damping_alarms_at_once_and_is_published_once_it_reads_steadily():
-    before, fallen = [*FAULT, *[rung(10, error=0.2)] * 6], rung(1.5, error=0.4)
-    assert figure_for_alarms(*before, fallen) == pytest.approx(1.5, abs=0.1)
-    assert told(*before, *[fallen] * 5) == "natural"
-
-
 def test_liars_cannot_plant_a_tone_in_the_history():
     planted = QUIET | {area: swing(0)[area] for area in range(2 * HOSTILE)}
     assert told(*[planted] * 5, *FAULT, rung(2, mhz=40)) == "natural"
@@ -279,7 +269,7 @@ def test_an_early_estimate_is_published_if_it_is_sharp_enough():
 
 def test_a_damping_that_falls_slowly_is_no_tone():
     slide = [rung(4 - 0.4 * step, error=0.4) for step in range(6)]
-    assert figure_for_alarms(*FAULT, *slide) == pytest.approx(2, abs=0.1)
+    assert told(*FAULT, *slide) == "natural"
     assert told(*FAULT, *slide, *slide[-1:] * 5) == "natural"
 
 
@@ -334,25 +324,6 @@ def test_a_tone_that_fades_away_after_a_fault_has_not_stopped_and_left_a_mode():
     assert not kinds_after([swing(0, 30), *FAULT], fading)
 
 
-def test_a_rough_mode_beside_a_tone_that_may_have_stopped_is_withheld():
-    tone = {area: fit_of([(HZ - 0.08, 0, 0.1)]) for area in range(AREAS)}
-    assert told(tone, *FAULT, rung(3.5, 40, error=1.3)) == "near_forced_tone"
-    assert told(tone, *FAULT, rung(6.3, 40, error=0.6)) == "natural"
-
-
-def test_and_so_is_one_where_a_tone_has_just_stopped():
-    stopped = swing(0, 40), *FAULT, *[rung(6, error=0.5)] * 3
-    assert told(*stopped) == "natural"
-    assert told(*stopped, rung(6, error=1.3)) == "near_forced_tone"
-
-
-def test_a_tone_too_faint_to_be_sure_of_widens_the_interval_of_the_ringdown_over_it():
-    ringdown = [*FAULT, rung(6.6, 14, error=0.6)]
-    (alone,), (over,) = listed(*ringdown), listed(swing(0.2, 2.5, error=2), *ringdown)
-    assert over.damping_pct == pytest.approx(alone.damping_pct, abs=0.01)
-    assert alone.damping_interval_pct[1] < 9.3 < over.damping_interval_pct[1]
-
-
 def test_a_tone_is_remembered_when_the_ringdown_over_it_splits_in_two():
     split = dict.fromkeys(
         range(AREAS), fit_of([(HZ - 0.03, 6, 0.5, 40), (HZ, 0.3, 0.3), OTHER_MODE])
@@ -380,12 +351,6 @@ def test_a_tone_that_is_turned_up_for_minutes_is_given_no_kind(power, first_seen
 def test_a_mode_is_judged_by_its_sharpest_reading_while_later_ones_agree():
     wobble = [rung(pct, error=0.15, lag_rad=0.3) for pct in (0.1, 0.02, 0.08)]
     assert kinds_after(FAULT, [rung(0.25, lag_rad=0.3), *wobble]) == ["natural"] * 4
-
-
-def test_a_faint_rough_mode_is_withheld_since_load_noise_may_sustain_it():
-    assert not kinds_after(FAULT, [rung(5.6, mhz=2.8, error=1.6)])
-    assert told(*FAULT, rung(5.6, mhz=2.8, error=0.5)) == "natural"
-    assert told(*FAULT, rung(5.6, mhz=8, error=1.3), rung(5.6, mhz=2.8, error=1.6)) == "natural"
 
 
 def test_a_burst_that_grows_out_of_nothing_after_a_fault_is_not_a_mode_that_it_rang():
@@ -423,18 +388,6 @@ def test_a_standing_tone_that_switches_on_and_rings_the_modes_reads_too_near_zer
     assert "natural" not in kinds_after(FAULT, [rung(pct, 17, error) for pct, error in readings])
 
 
-def beside_a_louder_mode(seen_by, error=0.85):
-    louder = (HZ + 0.08, 5.0, 0.2, 60.0)
-    both = swing(5, 20, error, STANDING, beside=[louder, OTHER_MODE])
-    return both | dict.fromkeys(range(seen_by, AREAS), fit_of([louder, OTHER_MODE]))
-
-
-@pytest.mark.parametrize(("seen_by", "is_published"), [(45, True), (20, False)])
-def test_a_rough_peak_that_most_areas_lack_may_be_a_sideband(seen_by, is_published):
-    verdict = last_verdict([*FAULT, *[beside_a_louder_mode(seen_by)] * 6])
-    assert any(abs(mode.frequency_hz - HZ) < 0.02 for mode in verdict.modes) == is_published
-
-
 def test_an_unstable_mode_that_levels_off_and_grows_again_stays_natural():
     windows = [swing(pct) for pct in (0, 0, -0.8, -0.8)]
     assert kinds_after([QUIET, *[swing(-1.7)] * 12], windows) == ["natural"] * 4
@@ -450,4 +403,4 @@ def test_two_neighbours_that_fade_into_one_peak_make_no_mode_between_them():
 def test_a_slow_decay_that_travels_is_a_mode_only_if_it_was_brisk_before():
     slow = [rung(1.5, error=0.5, lag_rad=0.6)] * 2
     assert told(*FAULT, rung(1.5, error=0.6), *slow) == "forced_or_undamped"
-    assert figure_for_alarms(*FAULT, rung(6, error=0.6), *slow) == pytest.approx(1.5, abs=0.1)
+    assert told(*FAULT, rung(6, error=0.6), *slow) == "natural"

@@ -45,11 +45,12 @@ def test_no_liars_push_the_honest_estimate_out_of_the_range(series):
     assert checked > 200
 
 
+@pytest.mark.usefixtures("stated_errors")
 def test_a_rough_mode_gets_a_range_that_its_error_widens():
     (withheld,) = solve("window", dict.fromkeys(range(AREAS), fit_of([(1.3, 7, 2.4)]))).withheld
     assert withheld.reason == "too_uncertain"
     low, high = withheld.damping_range_pct
-    assert 4.7 < low < 5.3 and 11.5 < high < 12.5
+    assert 3.3 < low < 3.9 and 13 < high < 14
 
 
 @pytest.mark.parametrize("unheard_pct", [0, 30])

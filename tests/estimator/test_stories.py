@@ -14,10 +14,10 @@ from support.stories import (
     modes_of_a_swelling_tone,
     near,
     played,
+    ranges_at_a_mode,
     readings,
     recorded,
     ringing,
-    share_of_ranges_at_a_mode,
     step_any,
     tone_on_mode,
     tone_passes_after_fault,
@@ -110,18 +110,20 @@ def test_a_second_disturbance_gives_no_sideband_and_no_growing_mode(tmp_path, st
     assert false_modes_after(tmp_path, story, seed) == []
 
 
-@pytest.mark.parametrize(("story", "seed"), [("fault", 7), ("burst", 7), ("burst", 9186)])
+@pytest.mark.parametrize(("story", "seed"), [("fault", 7), ("fault", 52), ("burst", 9186)])
 def test_a_reading_that_a_second_disturbance_drags_down_is_not_published(tmp_path, story, seed):
     assert false_modes_after(tmp_path, story, seed) == []
 
 
-def test_je11_a_tone_that_sounded_before_the_recording_does_not_bend_its_mode(tmp_path):
-    world = modal_grid.World(np.random.default_rng(12), 12, 50)
+@pytest.mark.parametrize("seed", [12, 20005])
+def test_je11_a_tone_that_sounded_before_the_recording_does_not_bend_its_mode(tmp_path, seed):
+    world = modal_grid.World(np.random.default_rng(seed), 12, 50)
     world.force(world.main.mean_hz + world.draw(-0.015, 0.015), mhz := world.draw(3, 8))
     world.blow(5, mhz * world.draw(6, 12))
-    modes = [m for each in recorded(tmp_path, world) for m in near(each.modes, world.main.mean_hz)]
-    for mode in (mode for mode in modes if mode.kind == "natural"):
-        assert abs(mode.damping_pct - world.main.damping_pct) <= max(1, 3 * mode.standard_error_pct)
+    for mode in (m for r in recorded(tmp_path, world) for m in r.modes if m.kind == "natural"):
+        true = min(world.modes, key=lambda each: abs(each.mean_hz - mode.frequency_hz))
+        assert near([mode], true.mean_hz)
+        assert abs(mode.damping_pct - true.damping_pct) <= max(1, 3 * mode.standard_error_pct)
 
 
 def test_je12_areas_that_blur_two_modes_in_a_first_span_are_not_taken_for_liars(tmp_path):
@@ -157,7 +159,7 @@ def test_no_mode_is_published_between_two_true_ones_after_a_forcing_has_stopped(
 
 
 def test_nearly_all_ranges_lie_at_a_mode_or_at_the_tone(tmp_path):
-    assert share_of_ranges_at_a_mode(tmp_path, 0, tone_hz=0.708) >= 0.95
+    assert ranges_at_a_mode(tmp_path, 0, tone_hz=0.708).count(False) <= 1
 
 
 def test_a_tone_that_begins_just_before_a_fault_is_never_a_natural_mode(tmp_path):

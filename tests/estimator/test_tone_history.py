@@ -18,6 +18,8 @@ from swingwatch.estimator.solve import after_missed
 from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.world import World
 
+pytestmark = pytest.mark.usefixtures("stated_errors")
+
 CUT, MISSED = {}, None  # a window in which no area is heard, and one that has no solve
 OVER_A_TONE = rung(4, mhz=60)
 

@@ -1,13 +1,10 @@
 """Open bugs of a ringdown's figure and kind, and of the alarms that rest on them."""
 
-from dataclasses import replace
-
 import numpy as np
 import pytest
 from support import modal_grid
-from support.estimates import MODES, fit_of, honest_fits, verdicts_of
-from support.known import xfail_always, xfail_mostly
-from support.stories import analyzed, near, recorded, two_disturbances
+from support.known import xfail_mostly
+from support.stories import analyzed, two_disturbances
 
 import swingwatch
 from bench.commands import falls
@@ -49,18 +46,6 @@ def test_je12_a_window_with_no_liar_is_not_refused_as_having_too_many(tmp_path):
 
 
 @pytest.mark.slow
-@xfail_mostly(reason="JE11: a ringdown over an unknown tone has a wrong damping")
-def test_je11_a_tone_that_sounded_before_the_recording_does_not_bend_its_mode(tmp_path):
-    world = three_modes(20005, 50)
-    world.force(world.main.mean_hz + world.draw(-0.015, 0.015), mhz := world.draw(3, 8))
-    world.blow(5, mhz * world.draw(6, 12))
-    for mode in (m for r in recorded(tmp_path, world) for m in r.modes if m.kind == "natural"):
-        true = min(world.modes, key=lambda each: abs(each.mean_hz - mode.frequency_hz))
-        assert near([mode], true.mean_hz)
-        assert abs(mode.damping_pct - true.damping_pct) <= max(1, 3 * mode.standard_error_pct)
-
-
-@pytest.mark.slow
 @xfail_mostly(reason="JE44: a tone that fades after a fault leaves a false emergency up")
 def test_je44_no_alarm_of_low_damping_stands_two_minutes_after_a_tone_has_faded(tmp_path):
     world = three_modes(0, 200, areas=20)
@@ -69,11 +54,3 @@ def test_je44_no_alarm_of_low_damping_stands_two_minutes_after_a_tone_has_faded(
     world.force((world.main.mean_hz + world.fast.mean_hz) / 2, world.draw(15, 40), level)
     world.record(tmp_path / "case.npz")
     assert not low_damping_left_up(tmp_path / "case.npz")
-
-
-@xfail_always(reason="LY9: liars who say that their model failed its check are never excluded")
-def test_ly9_liars_who_plead_a_failed_check_are_excluded_all_the_same():
-    lie = fit_of([(hz, pct + 8, 0.3, 10, 0, 0.5) for hz, pct in MODES])
-    lie = replace(lie, problem=honest_fits(1)[0].problem)  # only its votes are false
-    windows = [honest_fits(20, seed=seed) | {18: lie, 19: lie} for seed in range(12)]
-    assert {each.area for each in verdicts_of(windows, 2)[-1].excluded} == {18, 19}

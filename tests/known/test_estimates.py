@@ -7,10 +7,10 @@ from support.stories import (
     grid,
     near,
     played,
+    ranges_at_a_mode,
     readings,
     recorded,
     ringing,
-    share_of_ranges_at_a_mode,
     tone_passes_after_fault,
 )
 
@@ -36,7 +36,7 @@ def test_es3_a_tone_that_starts_on_a_mode_with_a_fault_does_not_bend_its_damping
 
 
 @xfail_mostly(reason="CO14: a second disturbance gives wrong modes")
-@pytest.mark.parametrize(("story", "seed"), [("fault", 52), ("burst", 357), ("burst", 20022)])
+@pytest.mark.parametrize(("story", "seed"), [("burst", 7), ("burst", 357), ("burst", 20022)])
 def test_co14_a_second_disturbance_gives_no_mode_that_the_grid_lacks(tmp_path, story, seed):
     assert false_modes_after(tmp_path, story, seed) == []
 
@@ -48,7 +48,7 @@ def test_pc13_every_published_mode_is_one_that_the_grid_has(tmp_path):
 
 @xfail_mostly(reason="ES7: withheld ranges lie at no mode")
 def test_es7_nearly_all_ranges_lie_at_a_mode_or_at_the_tone(tmp_path):
-    assert share_of_ranges_at_a_mode(tmp_path, 5, tone_hz=0.391) >= 0.95
+    assert ranges_at_a_mode(tmp_path, 5, tone_hz=0.391).count(False) <= 1
 
 
 @xfail_mostly(reason="ES24: a slow source's mode and its image can blend")

@@ -144,12 +144,12 @@ def forcing_that_stops(folder, seed):
     return world.true_modes(1), analyzed(folder / "case.npz", rows)
 
 
-def share_of_ranges_at_a_mode(folder, seed, tone_hz):
-    """Those at the tone, or among the local modes, do not count."""
+def ranges_at_a_mode(folder, seed, tone_hz):
+    """True or false for each. Those at the tone, or among the local modes, do not count."""
     true, records = forcing_that_stops(folder, seed)
     listed_hz = [entry.frequency_hz for record in records for entry in record.withheld]
     inter_area = [hz for hz in listed_hz if hz < true[-1].frequency_hz and abs(hz - tone_hz) > 0.03]
-    return np.mean([bool(near(true, hz)) for hz in inter_area])
+    return [bool(near(true, hz)) for hz in inter_area]
 
 
 def false_modes_after_a_forcing(folder, seed):

@@ -12,6 +12,7 @@ from bench.commands import falls
 from bench.learn.ringdowns import field, modal
 from bench.learn.ringdowns.truth import Reported, TrueMode, Truth
 from swingwatch.arrays import LEAD_S, RATE_HZ, STEP_S, WINDOW_S, Floats
+from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.report import encode_report
 from swingwatch.estimator.turns import Turns
@@ -134,13 +135,30 @@ def events(seed: int) -> Reported:
     return from_world(story, world, areas, ends_s, fall if story == "fall" else None)
 
 
-def wide(seed: int) -> Reported:
+def wide(seed: int, kind: type[modal.Grid] = modal.Grid, story: str | None = None) -> Reported:
     shares = {1: 4, 2: 2, 4: 6, 7: 6, 10: 30, 12: 18, 16: 12, 20: 14, 30: 5, 40: 3}
     areas = np.random.default_rng([seed, 2]).choice(np.repeat(list(shares), list(shares.values())))
-    story, grid = modal.make(seed, int(areas))
+    story, grid = modal.make(seed, int(areas), kind, story)
     rows, has_tone = grid.samples(), "tone" in story or story == "undamped"
     ends_s = _ends_s(0 if has_tone else min(grid.disturbed_s) - 3, grid.onset_s + 30 + 8 * has_tone)
     return from_arrays(story, rows, {end_s: grid.truth(end_s) for end_s in ends_s})
+
+
+def tidy(seed: int) -> Reported:
+    return wide(seed + 10**7, modal.TidyGrid)
+
+
+def shedding(seed: int) -> Reported:
+    """All areas misread a bend alike, so the model needs many of these."""
+    return wide(seed + 2 * 10**7, (modal.Grid, modal.TidyGrid)[seed % 2], "shedding")
+
+
+def swells(seed: int) -> Reported:
+    return wide(seed + 3 * 10**7, (modal.Grid, modal.TidyGrid)[seed % 2], "tone swells")
+
+
+def bursts(seed: int) -> Reported:
+    return events(5 * seed + 3)
 
 
 def outside(seed: int, recordings: Path) -> Reported:
@@ -148,7 +166,9 @@ def outside(seed: int, recordings: Path) -> Reported:
     return from_arrays(story, rows, dict.fromkeys(_ends_s(22, last_s), truth))
 
 
-GENERATORS = {each.__name__: each for each in (core, hard, events, wide)}
+GENERATORS = {
+    each.__name__: each for each in (core, hard, events, wide, tidy, shedding, swells, bursts)
+}
 
 
 def stored(folder: Path, generator: str, seed: int) -> Reported:
@@ -161,3 +181,13 @@ def stored(folder: Path, generator: str, seed: int) -> Reported:
         draft.replace(path)
     case: Reported = pickle.loads(path.read_bytes())
     return case
+
+
+def probe() -> Reported:
+    """A clear ringdown, as the areas' fit alone reports it."""
+    world = World(Scenario(events=[ShortCircuit(at_s=25, size_mhz=80)]), 10, seed=1)
+    ends_s, reports = _ends_s(36, 44), []
+    for end_s in ends_s:
+        fits = (fit_window(world.samples(area, end_s - SPAN_S, end_s)) for area in range(10))
+        reports.append({area: encode_report(fit) for area, fit in enumerate(fits) if fit})
+    return Reported("probe", 10, ends_s, reports, [Truth([], [])] * len(ends_s))

@@ -27,6 +27,7 @@ class Grid:
         self.onset_s = self.draw(22.5, 24.5) if self.chance(0.7) else self.draw(30, 40)
         self.mhz, self.ambient_mhz = self.spread(7, 150), self.spread(0.12, 1.3)
         self.noise_mhz, self.most_sensors = self.spread(0.08, 2.5), int(self.spread(1, 12))
+        self.clutter = 1.0  # scales the slow wander, and the differences among an area's sensors
         self.is_physical = self.chance(0.65)
         self.wide, top_hz = int(self.rng.integers(2, 6)), self.draw(0.8, 1.4)
         while np.diff(hz := np.sort(self.rng.uniform(0.15, top_hz, self.wide))).min() < 0.08:
@@ -44,6 +45,7 @@ class Grid:
         # The modes' states: their free motion, and what merely follows a tone or a loss.
         self.rung, self.forced = np.zeros((2, *self.hz.shape), complex)
         self.imbalance = np.zeros(len(self.times_s))  # in mHz of the common frequency's fall
+        self.trend_mhz = np.zeros(len(self.times_s))  # is added to that as it is
 
     def draw(self, low: float = 0, high: float = 1) -> float:
         return float(self.rng.uniform(low, high))
@@ -60,23 +62,30 @@ class Grid:
     def ramp(self, from_s: float, for_s: float, first: float = 0, last: float = 1) -> Floats:
         return np.interp(self.times_s, (from_s, from_s + for_s), (first, last))
 
-    def blow(self, at_s: float, mhz: float, step_share: float = 0.3) -> None:
-        """A fault, or else a lasting loss of power."""
+    def blow(self, at_s: float, mhz: float, step_share: float = 0.3) -> Complexes:
+        """A fault, or else a lasting loss of power. It gives a step that rings as much."""
         is_step = self.chance(step_share)
         for_s = np.inf if is_step else self.spread(0.04, 0.6)
-        power = 1.0 * ((self.times_s >= at_s) & (self.times_s < at_s + for_s))
-        site = self._site()
+        power = ((self.times_s >= at_s) & (self.times_s < at_s + for_s)).astype(float)
+        site = self.site()
         if not self.is_physical:
-            site = self.rng.uniform(0.3, 1, len(site)) * np.sign(site.real)
-            site = site * np.exp(1j * self.rng.normal(0, self.spread(0.05, 3), len(site)))
+            sizes = self.rng.uniform(0.3, 1, len(site)) * np.sign(site.real)
+            site = sizes * np.exp(1j * self.rng.normal(0, self.spread(0.05, 3), len(site)))
         states = self._respond(site[:, None] * power)
         scale = mhz / self._size(states[:, self.times_s < at_s + 5])
-        shift = site[:, None] * power * is_step * 1j / (2 * np.pi * self.hz)
-        self.rung += scale * (states - shift)
-        self.forced += scale * shift
+        if is_step:
+            self.step(scale * site, power)
+        else:
+            self.rung += scale * states
         share = self.draw(1, 6) if is_step else self.draw(0, 2) * RATE_HZ / power.sum()
         self.imbalance += power * mhz * share * (self.is_physical or self.chance(0.5))
         self.disturbed_s.append(at_s if is_step else at_s + for_s)
+        return scale * site * (1 if is_step else min(for_s * 3, 1))
+
+    def step(self, pushes: Complexes, power: Floats) -> None:
+        shift = pushes[:, None] * power * 1j / (2 * np.pi * self.hz)
+        self.rung += self._respond(pushes[:, None] * power) - shift
+        self.forced += shift
 
     def force(self, hz: float, mhz: float, level: Floats) -> None:
         """A tone, which may wander and have harmonics. Some never pass through the modes."""
@@ -85,9 +94,9 @@ class Grid:
         orders = [(1,), (1,), (1,), (1,), (1, 3, 5), (1, 2, 3)][self.rng.integers(6)]
         wave = level * sum(np.sin(order * phase) / order for order in orders)
         if self.is_physical or self.chance(0.4):
-            states = self._respond(self._site()[:, None] * wave)
+            states = self._respond(self.site()[:, None] * wave)
         else:
-            states = (self._site() * np.exp(1j * self.rng.normal(0, 0.7, len(self.hz))))[:, None]
+            states = (self.site() * np.exp(1j * self.rng.normal(0, 0.7, len(self.hz))))[:, None]
             states = states * signal.hilbert(wave)
         states *= mhz / self._size(states)
         self.forced += states * (level > 0.02)
@@ -107,14 +116,15 @@ class Grid:
     def samples(self) -> list[Floats]:
         """By area, [sensor, sample] in Hz, from time 0. Call it once, and before `truth`."""
         states, common = self._with_load_noise()
-        if self.chance(0.3):  # a large swing is not quite a sine
+        if self.chance(0.3 * self.clutter):  # a large swing is not quite a sine
             states = states + self.draw(0, 0.03) * states**2 / max(np.abs(states).max(), 1)
         noise_mhz, most = self.noise_mhz, self.most_sensors
         smoothing, has_plants = np.hanning(self.rng.choice([3, 3, 5, 7, 9])), self.chance(0.6)
+        has_plants &= self.clutter == 1
         areas = []
         for shape in self.shapes:
             sensors = int(self.rng.integers((most + 1) // 2, most + 1))
-            strays = self.rng.normal(0, self.draw(0.01, 0.1), (sensors, len(shape)))
+            strays = self.rng.normal(0, self.clutter * self.draw(0.01, 0.1), (sensors, len(shape)))
             values = ((shape + strays * (0.3 + abs(shape))) @ states).real + common
             values += self._ringing(-5, self.ambient_mhz * self.draw(0, 0.3))
             if has_plants and self.chance(0.7):
@@ -139,7 +149,7 @@ class Grid:
         modes = []
         for k, power in enumerate(self._power[:, free]):
             pole = np.average(poles_of(self.hz[k, free], self.pct[k, free]), weights=power)
-            mode = TrueMode.fixed(*map(float, hz_and_pct(pole)))
+            mode = TrueMode.fixed(*map(float, hz_and_pct(np.asarray(pole))))
             mode = mode._replace(hz_range=_range(self.hz[k, whole]), is_wide=k < self.wide)
             if end_s - calm_s < answerable.FREE_S:
                 mode = mode._replace(pct_range=_range(self.pct[k, whole]))
@@ -171,7 +181,7 @@ class Grid:
             shapes.append(shape / np.abs(shape).max())
         return np.array(shapes).T
 
-    def _site(self) -> Complexes:
+    def site(self) -> Complexes:
         """How power at one place drives each mode. Mostly it is where the main mode swings."""
         weights = np.abs(self.shapes[:, self.main]) ** (2 * self.chance(0.7))
         shape = self.shapes[self.rng.choice(self.areas, p=weights / weights.sum())]
@@ -201,8 +211,8 @@ class Grid:
         loads *= np.exp(self.draw(0, 0.4) * np.sin(times_s / self.draw(3, 12) + self.draw(0, 7)))
         memory = np.exp(-1 / RATE_HZ / self.spread(0.02, 5 if self.is_physical else 0.05))
         loads = signal.lfilter([1 - memory], [1, -memory], loads)
-        mixing = rng.normal(0, 0.15 if self.is_physical else 2, (len(self.hz), len(sources)))
-        mixing = mixing + self.shapes[sources].T
+        strays = rng.normal(0, 0.15 if self.is_physical else 2, (len(self.hz), len(sources)))
+        mixing = strays + self.shapes[sources].T
         noise = self._respond(mixing @ loads)
         calm = noise[:, (times_s > -WARM_S / 2) & (times_s < 20)]
         scale = self.ambient_mhz / np.sqrt(((self.shapes @ calm).real ** 2).mean())
@@ -217,9 +227,28 @@ class Grid:
         swell = np.poly([lag, np.conj(lag)]).real
         common = signal.lfilter([1 - abs(lag)], [1, -lag], -self.imbalance).real
         wander = signal.lfilter([1], swell, rng.normal(size=len(times_s)))
-        common += wander * self.spread(0.3, 15) / wander.std()
+        common += wander * self.clutter * self.spread(0.3, 15) / wander.std()
         common += self._ringing(-0.2, self.draw(0, 2) * self.ambient_mhz)
-        return scale * noise + self.rung + self.forced, common
+        return scale * noise + self.rung + self.forced, common + self.trend_mhz
+
+
+class TidyGrid(Grid):
+    """As people make test signals: a few modes of real shape, and little but sensor noise."""
+
+    def __init__(self, seed: int, areas: int) -> None:
+        super().__init__(seed, areas)
+        self.ambient_mhz, self.noise_mhz = self.spread(0.002, 0.4), self.spread(0.01, 1.5)
+        self.clutter, self.wide = self.chance(0.3) * self.draw(), min(self.wide, seed % 4 + 1)
+        self.main %= self.wide
+        kept = self.hz, self.pct, self.rung, self.forced
+        self.hz, self.pct, self.rung, self.forced = (each[: self.wide] for each in kept)
+        self.shapes = self.shapes[:, : self.wide].real.astype(complex)
+        if self.chance(0.2):  # all areas are nearly alike
+            self.shapes = 1 + self.draw() ** 2 * self.shapes
+
+    def samples(self) -> list[Floats]:
+        self.imbalance *= self.chance(0.5)
+        return super().samples()
 
 
 def _range(values: Floats) -> tuple[float, float]:
@@ -285,11 +314,28 @@ def _undamped(grid: Grid) -> None:
 
 
 def _shedding(grid: Grid) -> None:
-    """A large loss, and load that is shed without ringing the modes."""
-    _plain(grid)
-    share = grid.ramp(grid.onset_s + grid.draw(2, 12), grid.spread(0.2, 4))
-    shed = grid.draw(0.1, 0.7) * share**2 * (3 - 2 * share)
-    grid.imbalance += grid.mhz * grid.spread(3, 40) * (grid.ramp(grid.onset_s, 0.01) - shed)
+    """A large loss, governors with a rate limit, and load that is shed in up to three stages."""
+    site = grid.blow(grid.onset_s, grid.mhz, step_share=0.85)
+    loss, at_s = grid.ramp(grid.onset_s, 0.01), grid.onset_s
+    stages = int(grid.rng.choice([0, 1, 1, 1, 1, 2, 3]))
+    for _ in range(stages):
+        at_s += grid.draw(1.5, 12) / stages
+        done = grid.ramp(at_s, for_s := grid.spread(0.2, 6))
+        shed = grid.draw(0.15, 0.9) / stages * done**2 * (3 - 2 * done)
+        loss -= shed
+        if grid.chance(0.6):  # mostly it rings the modes again, too gently to show as an onset
+            elsewhere = grid.site()
+            other = np.asarray(elsewhere * np.linalg.norm(site) / np.linalg.norm(elsewhere))
+            grid.step(-(site if grid.chance(0.3) else other * grid.spread(0.2, 1.5)), shed)
+            grid.disturbed_s.append(at_s + for_s)
+    mhz_s, gain, lag_s = grid.spread(4, 400), grid.spread(0.1, 1), grid.spread(4, 20)
+    limit, relief = mhz_s * grid.spread(0.03, 3), grid.draw(0.02, 0.2)
+    off_mhz = answer = 0.0
+    for n, lost in enumerate((mhz_s * loss).tolist()):
+        answer += min(max((-gain * off_mhz - answer) / lag_s, -limit), limit) / RATE_HZ
+        off_mhz += (answer - lost - relief * off_mhz) / RATE_HZ
+        grid.trend_mhz[n] = off_mhz
+    grid.onset_s = (grid.onset_s + at_s) / 2
 
 
 def _with_tone(grid: Grid, hz: float) -> None:
@@ -303,8 +349,9 @@ def _with_tone(grid: Grid, hz: float) -> None:
 
 
 def _tone_fades(grid: Grid) -> None:
+    """Never exponentially, since that would give the very samples of a mode."""
     since = (grid.times_s - grid.onset_s).clip(0) / grid.draw(8, 35)
-    level = [1 - since, np.exp(-(since**2)), np.exp(-since)][grid.rng.integers(3)].clip(0)
+    level = (1 - since).clip(0) if grid.chance(0.5) else np.exp(-(since**2))
     _plain(grid)
     grid.force(grid.any_hz(), grid.mhz * grid.spread(0.2, 1), level * (since > 0))
 
@@ -323,6 +370,15 @@ def _tone_alone(grid: Grid) -> None:
     grid.force(grid.near_hz() if grid.chance(0.5) else grid.any_hz(), min(grid.mhz, 40), level)
 
 
+def _tone_swells(grid: Grid) -> None:
+    """For half of the time it reads as a decay."""
+    turns = grid.times_s / grid.draw(12, 60) + grid.draw()
+    level = 1 + grid.draw(0.4, 0.95) * np.sin(2 * np.pi * turns)
+    grid.force(grid.any_hz(), grid.spread(5, 40), level)
+    if grid.chance(0.5):
+        _plain(grid)
+
+
 STORIES: dict[str, tuple[int, Callable[[Grid], Any]]] = {  # each with its weight
     "plain": (4, _plain),
     "pair": (3, _pair),
@@ -338,11 +394,12 @@ STORIES: dict[str, tuple[int, Callable[[Grid], Any]]] = {  # each with its weigh
     "tone fades": (1, _tone_fades),
     "tone stops": (1, _tone_stops),
     "tone alone": (1, _tone_alone),
+    "tone swells": (0, _tone_swells),  # it has a generator of its own
 }
 TURNS = [name for name, (weight, _) in STORIES.items() for _ in range(weight)]
 
 
-def make(seed: int, areas: int) -> tuple[str, Grid]:
-    story, grid = TURNS[seed % len(TURNS)], Grid(seed, areas)
+def make(seed: int, areas: int, kind: type[Grid], story: str | None) -> tuple[str, Grid]:
+    story, grid = story or TURNS[seed % len(TURNS)], kind(seed, areas)
     STORIES[story][1](grid)
     return story, grid

@@ -8,7 +8,7 @@ mode must recur in most of them. Every signal is trusted, so nothing here is cer
 """
 
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import product
 
 import numpy as np
@@ -90,7 +90,9 @@ def _fit_once(signals: Floats, channels: int) -> Floats:
     with np.errstate(all="ignore"), suppress(np.linalg.LinAlgError, ArithmeticError):  # it ran away
         blends, _ = blends_of(steps, weights, channels)
         guesses = pencil_poles(blends @ steps, holes[::BLOCK], True, tuning.TOP_HZ)
-        ringdown = refine(spectrum_of(blends @ signals, holes, tuning.TOP_HZ), guesses, None)
+        spectrum = spectrum_of(blends @ signals, holes, tuning.TOP_HZ)
+        # With a floor for slow wander too, it parts the modes of a brake insertion less well.
+        ringdown = refine(replace(spectrum, floors=(0, 6)), guesses, None)
         poles, variances = own_poles(ringdown.modes)
         errors_pct = 100 * np.sqrt(variances * ringdown.variance) / abs(poles)
         return np.column_stack([*hz_and_pct(poles), errors_pct])

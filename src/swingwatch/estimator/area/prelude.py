@@ -3,15 +3,29 @@
 The coordinator misses those that were too faint for any fit, or began while it heard nobody.
 """
 
+import numpy as np
+
+from swingwatch.arrays import WINDOW_S, Floats
+from swingwatch.estimator.area.channels import STEP_HZ
 from swingwatch.estimator.area.detection.detector import HISTORY_S
-from swingwatch.estimator.model import MARKED_S, SUSTAINED, LocalFit, Swings
+from swingwatch.estimator.model import (
+    AMPLITUDE_MHZ,
+    DAMPING_PCT,
+    HZ,
+    MARKED_S,
+    SUSTAINED,
+    LocalFit,
+    Swings,
+)
+from swingwatch.estimator.tuning import fit as tuning
 
 
 class Prelude:
     """One area's. Give it each window in order."""
 
     def __init__(self) -> None:
-        self._end, self._ends, self._was_disturbed = 0, range(0), False
+        self._end, self._ends, self._was_disturbed = -WINDOW_S, range(0), False
+        self._is_blind = True  # to what sounded before the last disturbance
         self._lasting_hz: tuple[float, ...] = ()  # in the last window
         self._latest_hz: tuple[float, ...] = ()  # at the last disturbance
         self._hidden_hz: tuple[float, ...] = ()  # by the ringdown in which that one came
@@ -19,9 +33,35 @@ class Prelude:
     def tones_hz(self, end: int, found: LocalFit, swings: Swings) -> tuple[float, ...]:
         if not 0 <= self._end - end < HISTORY_S:  # or else it is a revision
             is_disturbed = found.state == "disturbance_in_progress"
+            if end - self._end > WINDOW_S:  # it has not watched the seconds before this window
+                self._is_blind = True
+            elif is_disturbed and not self._was_disturbed:
+                self._is_blind = False
             if is_disturbed and not self._was_disturbed:
                 self._hidden_hz = self._latest_hz if end in self._ends else ()
                 self._latest_hz, self._ends = self._lasting_hz, range(end, end + MARKED_S)
             self._lasting_hz = tuple(swings["hz"][swings["kind"] >= SUSTAINED].tolist())
             self._end, self._was_disturbed = end, is_disturbed
-        return self._latest_hz + self._hidden_hz if end in self._ends else ()
+        unwatched_hz = found.tones_hz if self._is_blind else ()
+        return unwatched_hz + (self._latest_hz + self._hidden_hz) * (end in self._ends)
+
+
+def steady_before(steps_hz: Floats, votes: Floats) -> tuple[float, ...]:
+    """The frequencies of the votes that a steady swing in these last steps before the onset would
+    bend. It serves a recording that opens just before a fault."""
+    times_s = np.arange(-len(steps_hz), 0) / STEP_HZ
+    smooth, named = np.vander(times_s, 3), []
+    energy = np.linalg.lstsq(smooth, steps_hz)[1].sum()
+    for hz, pct, mhz in votes[:, [HZ, DAMPING_PCT, AMPLITUDE_MHZ]].tolist():
+        least_mhz = max(tuning.LEAST_TONE_MHZ, tuning.TONE_BIAS_PCT * mhz / max(pct, 1e-9))
+        if 1000 * np.sqrt(2 * energy / len(steps_hz)) < least_mhz or -times_s[0] * hz < 1:
+            continue
+        fits = []
+        for rate in 0, -2 * np.pi * hz * pct / 100:  # a tone, and the mode that still rings
+            waves = np.exp((rate + 2j * np.pi * hz) * times_s[:, None]).view(np.float64)
+            sizes, left, *_ = np.linalg.lstsq(np.hstack([waves, smooth]), steps_hz)
+            fits.append((left.sum(), 1000 * np.hypot(*sizes[:2])))
+        (left, tone_mhz), (left_by_the_mode, _) = fits
+        is_clear = left < min(tuning.LEFT_BY_A_TONE * energy, left_by_the_mode)
+        named += [hz] * bool(is_clear and tone_mhz > least_mhz)
+    return tuple(named)

@@ -47,7 +47,7 @@ def may_be_a_bend(steps_hz: Floats, spoilt: Flags, poles: Complexes, starts: Com
         return np.zeros(len(poles), bool)
     left, lows = _without(np.hstack([given, bend.T]), slopes, waves.real.T)
     explained = 1 - np.vecdot(left - lows, left - lows) / (left @ left + 1e-30)
-    return is_low & (explained < tuning.BESIDE_A_BEND)
+    return np.asarray(is_low & (explained < tuning.BESIDE_A_BEND))
 
 
 def _likeliest_bend(slopes: Floats, known: Ints, given: Floats) -> tuple[Floats, float]:

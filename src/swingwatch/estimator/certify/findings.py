@@ -84,7 +84,8 @@ def refusal_reason(
         return "too_uncertain"
     if notices:
         return "unmeasured_swing"
-    return "disturbance_in_progress" if estimates.stirred.sum() > many else "quiet"
+    # Areas that are stirred, but saw no onset, may only be seeing the frequency wander.
+    return "too_uncertain" if estimates.stirred.sum() > many else "quiet"
 
 
 def _is_new(hz: float, told_hz: list[float]) -> bool:

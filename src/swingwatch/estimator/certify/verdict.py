@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from msgspec import structs
 
+from swingwatch.estimator import learned
 from swingwatch.record import Exclusion, Mode, Notice, Record, Series, Watched, Window, Withheld
 
 DESCRIBED_SHARE = 0.8  # of the fitted energy: journal/describes-until.md
@@ -57,6 +58,7 @@ class Verdict:
             unwatched_sensors=sum(self.unwatched.values()),
             unwatched_areas=sorted(self.unwatched),
             unfitted_areas=self.unfitted,
+            models=learned.version(),
         )
 
 

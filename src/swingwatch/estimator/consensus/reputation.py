@@ -27,12 +27,12 @@ def suspicion_by_area(by_row: Floats, roster: list[int]) -> dict[int, int]:
     return {roster[row]: int(by_row[row]) for row in np.flatnonzero(by_row >= 1)}
 
 
-def after_votes(suspicion: Floats, modes: list[Candidate], judged: Flags) -> Floats:
+def after_votes(suspicion: Floats, modes: list[Candidate], judged: Flags, hostile: int) -> Floats:
     """Judges the votes on natural modes that may be published. Not seeing a mode is no fault."""
     votes, total, worst = np.zeros((3, len(suspicion)))
     for mode in modes:
         if not mode.forced:
-            areas, deviations = mode.peak.areas, _deviations_above(mode)
+            areas, deviations = mode.peak.areas, _deviations_above(mode, hostile)
             votes[areas] += 1
             total[areas] += deviations
             worst[areas] = np.maximum(worst[areas], deviations)
@@ -51,15 +51,16 @@ def trust(suspicion: Floats) -> Floats:
     return (2 - 2 * suspicion / EXCLUDED).clip(0, 1)
 
 
-def _deviations_above(mode: Candidate) -> Floats:
+def _deviations_above(mode: Candidate, hostile: int) -> Floats:
     """How far each vote is above the median, with the claimed errors scaled to the real scatter.
 
-    An honest area that blurs two modes errs in frequency too, which excuses it in part. One
-    whose model check failed has given no damping. A median that is itself rough judges less finely.
+    An honest area that blurs two modes errs in frequency too, which excuses it in part. A failed
+    check excuses it wholly, if more areas fail than may lie. A rough median judges less finely.
     """
     peak = mode.peak
     above, claimed = peak.votes[:, DAMPING_PCT] - peak.median_pct, peak.votes[:, ERROR_PCT] + 1e-6
     scale = max(DEVIATIONS_IN_MEDIAN * np.median(abs(above) / claimed), 1)
     excuse_pct = FREQUENCY_EXCUSE * 100 * (peak.votes[:, HZ] / peak.hz - 1)
     variances = (scale * claimed) ** 2 + excuse_pct**2 + mode.error_pct**2 / 2
-    return np.asarray(above / np.sqrt(variances) * model_holds(peak.votes))
+    fails = ~model_holds(peak.votes)
+    return np.asarray(above / np.sqrt(variances) * ~(fails & (fails.sum() > hostile)))

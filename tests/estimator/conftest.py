@@ -1,0 +1,1 @@
+from support.estimates import stated_errors  # noqa: F401

@@ -50,6 +50,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 
 ## The ambient series
 
+- [Votes from three areas, and two fitted networks](ambient-learned.md). It replaces the estimator of the entries below.
 - [One false warning a week](ambient-false-rate.md)
 - [Larger groups, more signals and a pooled figure, against the pairs](ambient-groups.md)
 - [What the ambient series costs](ambient-cost.md)

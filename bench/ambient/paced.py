@@ -12,7 +12,7 @@ from swingwatch.alarms.judge import alarm_events
 from swingwatch.arrays import STEP_S, Floats
 from swingwatch.config import GatewaySettings
 from swingwatch.drill.liars import make_liar
-from swingwatch.estimator.area.ambient.pairs import partners
+from swingwatch.estimator.area.ambient.groups import groups
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant, Respondent
 from swingwatch.estimator.in_process import solve_in_process
@@ -35,7 +35,7 @@ def verdicts(
     def samples(area: int, start_s: float, end_s: float) -> Floats:
         return world.samples(area, start_s - origin_s, end_s - origin_s)
 
-    pairs, hostile = partners(range(world.grid.areas)), sorted(world.hostile)
+    read, hostile = groups(range(world.grid.areas)), sorted(world.hostile)
     areas = _linked(world, samples, absent)
     for now_s in range(origin_s + 24, origin_s + seconds):
         for ambient in areas.values():
@@ -45,10 +45,11 @@ def verdicts(
         voters: dict[int, Respondent] = {}
         for area, ambient in areas.items():
             fitted = ambient.fit(now_s)
-            fit = fitted[0] if fitted and pairs[area] in areas else LocalFit("too_uncertain")
+            is_whole = areas.keys() >= set(read[area])
+            fit = fitted[0] if fitted and is_whole else LocalFit("too_uncertain")
             liar = make_liar("spoiled_ballots", None, area, hostile, 0)
             voters[area] = liar(fit) if area in hostile else Participant(fit)
-        yield now_s, solve_in_process("ambient", list(areas), len(pairs) // 10, voters)
+        yield now_s, solve_in_process("ambient", list(areas), len(read) // 10, voters)
 
 
 def quiet_hours(areas: int, seconds: int, seed: int) -> tuple[list[str], Counter[str]]:
@@ -108,12 +109,22 @@ def cost_ms(world: World) -> tuple[float, float]:
 def _linked(
     world: World, samples: Callable[[int, float, float], Floats], absent: Collection[int] = ()
 ) -> dict[int, AreaAmbient]:
-    pairs = partners(range(world.grid.areas))
-    areas = {a: AreaAmbient(a, SPAN_S, None, partial(samples, a)) for a in pairs if a not in absent}
-    for reader, giver in pairs.items():
-        if reader in areas and giver in areas:
-            areas[giver].share = areas[reader].partner.take
+    read = groups(range(world.grid.areas))
+    areas = {a: AreaAmbient(a, SPAN_S, None, partial(samples, a)) for a in read if a not in absent}
+    link(areas, read)
     return areas
+
+
+def link(areas: dict[int, AreaAmbient], read: dict[int, list[int]]) -> None:
+    """Each area's pieces go straight to its readers."""
+
+    def share(giver: int, slot: bytes) -> None:
+        for reader, ambient in areas.items():
+            if giver in (partners := read[reader][1:]):
+                ambient.partners[partners.index(giver)].take(slot)
+
+    for area, ambient in areas.items():
+        ambient.share = partial(share, area)
 
 
 def _records(world: World, seconds: int) -> list[Record]:

@@ -53,6 +53,9 @@ def run(options: argparse.Namespace) -> int:
         for hz, seen_s in product((0.17, 0.5), (36, 54, 72, 90)):
             missed = bound.least_missed(hz, 0.1, seen_s, 0.95)
             print(f"{seen_s} s after a fall at {hz} Hz, {missed:.0%} of old figures must stand")
+        for hz in (0.17, 0.3, 0.5):
+            safe_s = bound.least_falsely_safe_s(hz, 0.95)
+            print(f"after a fall at {hz} Hz, an old figure stands for a mean of {safe_s:.0f} s")
         return 0
     with ProcessPoolExecutor(len(os.sched_getaffinity(0)), get_context("spawn")) as pool:
         scores = list(pool.map(partial(_score, options), seeds))

@@ -60,6 +60,13 @@ def least_missed(hz: float, over_s: float, seen_s: float, shown: float) -> float
     return float(np.mean(gains(sinking @ loads) <= np.quantile(gains(steady @ loads), shown)))
 
 
+def least_falsely_safe_s(hz: float, shown: float) -> float:
+    """The mean time for which an old figure must stand after a sudden fall, with no delay."""
+    seen_s = np.arange(0.0, 121, 8)
+    missed = [shown, *(least_missed(hz, 0.1, each, shown) for each in seen_s[1:])]
+    return float(np.trapezoid(missed, seen_s))
+
+
 def _sums(
     rng: np.random.Generator, pole: complex, decays: list[float], shape: tuple[int, ...]
 ) -> Floats:

@@ -3,10 +3,12 @@
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 
+from bench.days.plant import HELD_S
 from bench.days.script import CHANGE_AT_S, FALLEN_S, SLIDE_S, Day
 from swingwatch.arrays import Complexes, Floats
 from swingwatch.estimator.certify.shape import SURE_PCT
@@ -33,6 +35,7 @@ class Entry(NamedTuple):
 class Score:
     counts: Counter[str] = field(default_factory=Counter)
     delays_s: dict[str, float] = field(default_factory=dict)
+    falsely_safe_s: float = 0.0  # under 3%, and shown as wholly over 5%
     errors_pct: list[float] = field(default_factory=list)
     false_warnings: list[str] = field(default_factory=list)
 
@@ -76,6 +79,10 @@ def score(day: Day, records: Sequence[Record]) -> Score:
         _time_fall(result, watched)
     if day.kind == "slide":
         _time_slide(result, watched)
+    for (end, shown), (next_end, _) in pairwise(watched):
+        is_sunk = damping_pct(day.poles(end, HELD_S))[day.changed] < 3
+        if is_sunk and shown and shown.low > WELL_DAMPED_PCT and not shown.warns:
+            result.falsely_safe_s += next_end - end
     return result
 
 
@@ -110,7 +117,7 @@ def _count(
         holds = entry.low <= pct <= entry.high
         is_narrow = entry.high - entry.low <= max(NARROW_PCT, pct / 2)
         is_useful = is_narrow or not entry.low < WELL_DAMPED_PCT < entry.high
-        counts.update(narrow=int(holds and is_narrow))
+        counts.update(narrow=int(holds and is_narrow), holds=int(holds))
         counts.update(covered=int(holds and is_useful), useful=int(is_useful or bool(entry.pct)))
         if entry.pct is not None:
             counts.update(figures=1, figure_holds=int(holds))
@@ -187,7 +194,12 @@ def summary(scores: Sequence[Score]) -> dict[str, str]:
             delays_s = [each.delays_s[name] for each in scores if name in each.delays_s]
             half, most = np.quantile(delays_s, [0.5, 0.9], method="inverted_cdf")
             cells[f"{name}: median, s"], cells[f"{name}: 9 in 10, s"] = f"{half:.0f}", f"{most:.0f}"
-        return cells | {"Cleared early": str(counts["cleared early"])}
+        safe_s = [each.falsely_safe_s for each in scores]
+        return cells | {
+            "Falsely safe: mean, s": f"{np.mean(safe_s):.0f}",
+            "Falsely safe: 19 in 20, s": f"{np.quantile(safe_s, 0.95, method='inverted_cdf'):.0f}",
+            "Cleared early": str(counts["cleared early"]),
+        }
     errors_pct = [error for each in scores for error in each.errors_pct]
     warnings = sum(len(each.false_warnings) for each in scores)
     return {
@@ -196,6 +208,7 @@ def summary(scores: Sequence[Score]) -> dict[str, str]:
         "Or a useful range": share("useful", "modes"),
         "Covered": share("covered", "modes", 1),
         "Narrow": share("narrow", "modes", 1),
+        "Intervals and ranges that hold": share("holds", "listed", 1),
         "Intervals that hold": share("figure_holds", "figures", 1),
         "Ranges that hold": share("range_holds", "ranges", 1),
         "Median error, points": f"{np.median(np.abs(errors_pct)):.2f}" if errors_pct else "",

@@ -1,5 +1,7 @@
 # DY5: a faint tone that starts beside a mode raises a warning of its fall
 
+**Open again,** since [the learned ambient series](../ambient-learned.md) replaced the fix below. The network cannot tell a wandering tone from a fall in its first two minutes, and it is not sure enough of a faint one to give notice. The test is `test_dy5_*` in `tests/known/test_ambient.py`.
+
 **Found by** a model, on the reporting seeds of `bench days ordinary`, and with `bench mains`.
 
 **How it shows.** In 32 simulated hours, tones 0.02 and 0.03 Hz from a mode gave two warnings, after 56 and 166 s. In 22 hours of Wuhan's mains, `065_ref.wav` raises one alert at 0.79 Hz, where release 0.6.0 raised none. A fall now alarms at any size, which ended [LT21](lt21-warning-of-a-faint-fall.md).

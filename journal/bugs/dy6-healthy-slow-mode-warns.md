@@ -1,5 +1,7 @@
 # DY6: a healthy slow mode that swells can warn of a fall
 
+**Open.** The estimator that is described below has been replaced by [the learned ambient series](../ambient-learned.md), which has the present figures. The test is `test_dy6_*` in `tests/known/test_ambient.py`.
+
 **Found by** a model, with `bench days ordinary`.
 
 **How it shows.** In 64 simulated hours, two modes at 0.2 Hz and about 8.5% warned. One had dropped from 29%, and the other had drifted from 11%.

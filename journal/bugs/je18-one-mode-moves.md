@@ -1,5 +1,7 @@
 # JE18: after one mode moves, its old frequency is certified for minutes
 
+**Open.** The estimator that is described below has been replaced by [the learned ambient series](../ambient-learned.md), which has the present figures. The test is `test_je18_*` in `tests/known/test_ambient.py`.
+
 **Found by** the model that read the journal and the manual for flaws. The model that tested the answers reproduced it.
 
 **How it showed.** A mode stepped from 0.482 to 0.424 Hz, and 34 later figures misled. The last was 0.459 Hz, dated 264 s after the step.

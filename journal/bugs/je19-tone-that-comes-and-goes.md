@@ -1,5 +1,7 @@
 # JE19: a tone that comes and goes makes a healthy mode read as poor
 
+**Open.** The estimator that is described below has been replaced by [the learned ambient series](../ambient-learned.md), which has the present figures. The test is `test_je19_*` in `tests/known/test_ambient.py`.
+
 **Found by** the model that read the journal and the manual for flaws. The model that tested the answers reproduced it.
 
 **How it shows.** A tone of 2 mHz, 0.008 Hz from a mode, is on for 60 s of each 120. On 7 of 8 grids, 8 to 57 records certify about 3% for a mode of 6 to 10%. Release 0.7.0 does so too.

@@ -1,5 +1,7 @@
 # JE42: a sinking mode is certified as safer than it is
 
+**Open.** The estimator that is described below has been replaced by [the learned ambient series](../ambient-learned.md), which has the present figures. The test is `test_je42_*` in `tests/known/test_ambient.py`.
+
 **Found by** the model that read the journal and the manual for flaws, and then tried them.
 
 **How it showed.** In a slide from 10% to 1.5% over ten minutes, 4 of 8 grids had figures that were too safe by over three errors. One was 10.1% for a true 3.9%.

@@ -1,5 +1,7 @@
 # JE47: two close, poorly damped modes can raise no alarm
 
+**Open.** The estimator that is described below has been replaced by [the learned ambient series](../ambient-learned.md), which has the present figures. The test is `test_je47_*` in `tests/known/test_ambient.py`.
+
 **Found by** the model that read the journal and the manual for flaws, and then tried them.
 
 **How it showed.** With two modes of 3% that lay 0.03 to 0.05 Hz apart, 6 of 10 grids had no alarm in 20 minutes.

@@ -1,5 +1,7 @@
 # JE5: some certified ambient figures mislead on an ordinary day
 
+**Open.** The estimator that is described below has been replaced by [the learned ambient series](../ambient-learned.md), which has the present figures. The test is `test_je5_*` in `tests/known/test_ambient.py`.
+
 **Found by** the model that read the journal and the manual for flaws, and then tried them.
 
 **How it showed.** From 1.1 to 2.2% misled, where the goal is 0.1%. On models of real grids, only 86% of the intervals held.

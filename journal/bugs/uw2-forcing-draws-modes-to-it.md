@@ -1,5 +1,7 @@
 # UW2: a forcing makes the ambient series certify modes that do not exist
 
+**Open again,** since [the learned ambient series](../ambient-learned.md) replaced the fix below. No false mode is certified or warns, but a wide range can be listed at the forcing's frequency. The test is `test_uw2_*` in `tests/known/test_ambient.py`.
+
 **Found by** the model that made trials as a reliability engineer would.
 
 **How it showed.** After 90 s of forcing at 0.72 Hz, modes of 0.65 and 0.77 Hz were certified in place of the true ones.

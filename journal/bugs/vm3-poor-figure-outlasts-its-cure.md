@@ -1,5 +1,7 @@
 # VM3: a poor figure outlasts its cure
 
+**Open.** The estimator that is described below has been replaced by [the learned ambient series](../ambient-learned.md), which has the present figures. The test is `test_vm3_*` in `tests/known/test_ambient.py`.
+
 **Found by** the model that tested the fixes to the ambient estimate.
 
 **How it showed.** A disturbance left a mode of 2% with 10%. On 2 of 2 seeds the old damping was still certified, as 2.8% with dates up to 82 s after it. Release 0.7.0 gave 46 s on that seed.

@@ -1,5 +1,7 @@
 # VM4: a wandering forcing alarms as low damping
 
+**Open.** The estimator that is described below has been replaced by [the learned ambient series](../ambient-learned.md), which has the present figures. The test is `test_vm4_*` in `tests/known/test_ambient.py`.
+
 **Found by** the model that tested the fixes to the ambient estimate.
 
 **How it showed.** All modes had 8% or more, and a forcing of 2 to 3 mHz wandered by 0.03 Hz rms about a faint one. About 2% was certified there, as in 0.7.0. That now raises "Low damping", whose advice is to cut the transfer, on two seeds where 0.7.0 did not.

@@ -1,5 +1,7 @@
 # XM3: a poor mode whose frequency wanders has no alarm
 
+**Open again,** since [the learned ambient series](../ambient-learned.md) replaced the fix below. The votes read about 3.5% with wide errors, and their odds stay under those of a warning. The test is `test_xm3_*` in `tests/known/test_ambient.py`.
+
 **Found by** the model that tested the later fixes to the ambient estimate.
 
 **How it showed.** A mode of 2% wandered by 0.03 Hz rms. On 1 of 12 grids it had no figure and no alarm in 900 s, where 0.7.0 had 48 figures and an alarm.

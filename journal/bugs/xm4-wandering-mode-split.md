@@ -1,5 +1,7 @@
 # XM4: a poor mode whose frequency wanders is fitted as two
 
+**Open.** The estimator that is described below has been replaced by [the learned ambient series](../ambient-learned.md), which has the present figures. The test is `test_xm4_*` in `tests/known/test_ambient.py`.
+
 **Found by** the model that tested the later fixes to the ambient estimate.
 
 **How it shows.** A mode of 2.2% wandered by 0.025 Hz rms. It had a figure in 2 of 37 records, where 0.7.0 had one in all, and 26 listed two modes.

@@ -10,9 +10,10 @@ from scipy.signal import lfilter
 from support import pmu
 from support.archive import eventually, open_rig
 
+from bench.ambient.paced import link
 from swingwatch.archive.batch import Mark
-from swingwatch.estimator.area.ambient.follower import BASELINE_S
-from swingwatch.estimator.area.ambient.pairs import partners
+from swingwatch.estimator.area.ambient.groups import groups
+from swingwatch.estimator.area.ambient.trace import PIECE_S
 from swingwatch.estimator.area.conditioning import condition
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.consensus.participant import Participant
@@ -286,7 +287,7 @@ async def test_an_ambient_record_is_recomputed_and_a_false_one_is_refuted(tmp_pa
     loads = random.normal(0, 1e-4, 30 * span_s)
     swing_hz = lfilter([1, -1], np.poly([z, z.conjugate()]).real, loads)
     async with open_rig(tmp_path, monkeypatch, AREAS) as rig:
-        rig.origin_s -= 1000 + rig.origin_s % (3 * BASELINE_S)  # as on every run
+        rig.origin_s -= 1000 + rig.origin_s % PIECE_S  # as on every run
         rig.start()
         await rig.settled()
         window, live = Window(rig.origin_s, rig.origin_s + span_s), []
@@ -301,8 +302,8 @@ async def test_an_ambient_record_is_recomputed_and_a_false_one_is_refuted(tmp_pa
             await rig.deliver(area)
             await eventually(lambda area=area: rig.ranges(area))
             live.append(AreaAmbient(area, 1200, None, buffer.samples))
-        for area, partner in partners(range(AREAS)).items():
-            live[partner].share = live[area].partner.take
+        link(dict(enumerate(live)), groups(range(AREAS)))
+        live[1].partners[1].take = len  # one link is down throughout
         for now_s in range(window.start, window.end, 2):
             for ambient in live:
                 ambient.tend(now_s + 0.3)
@@ -320,7 +321,6 @@ async def test_an_ambient_record_is_recomputed_and_a_false_one_is_refuted(tmp_pa
         for area, ambient in enumerate(live):  # so far, they were as areas of release 0.5.0
             rig.shipper(area).mark_ambient(window.end, window.end, ESTIMATOR, ambient.traces)
             await rig.deliver(area)
-        assert any(len(ambient.traces) == 2 for ambient in live)  # it used an older baseline
         audit = await audit_record(rig.archive, record)
         assert audit.modes[0].recomputed.damping_pct == pytest.approx(mode.damping_pct, abs=0.01)
         forged = replace(record, modes=[replace(mode, damping_pct=mode.damping_pct + 1.2)])

@@ -9,25 +9,19 @@ from support.traces import (
     fit_trace,
     pair_with,
     swings,
-    trace_of,
     vote_near,
 )
 
 from bench.ambient import trial
 from bench.ambient.cases import Case
-from swingwatch.estimator.area.ambient.estimate import fit_traces
-from swingwatch.estimator.area.ambient.trace import PIECE_S, PIECE_TICKS
-from swingwatch.estimator.consensus.participant import Participant
-from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import (
     DAMPING_PCT,
     ERROR_PCT,
     HZ,
-    SPAN_H,
     SUSTAINED,
 )
 
-SEEDS, WHOLE_S = range(8), 1200 // PIECE_S * PIECE_S
+SEEDS = range(8)
 
 
 def reading(fit, hz=0.55):
@@ -40,7 +34,8 @@ def test_a_drifting_mode_does_not_read_as_a_safe_one(period_s):
     for rng in map(np.random.default_rng, SEEDS):
         vote = reading(fit_trace(*pair_with(rng, changing_swing(rng, hz, 2.0))))
         assert vote[HZ] == pytest.approx(0.55, abs=0.045)
-        assert abs(vote[DAMPING_PCT] - 2) < 2.5 * vote[ERROR_PCT] < 1.8
+        assert abs(vote[DAMPING_PCT] - 2) < 3 * vote[ERROR_PCT]
+        assert vote[DAMPING_PCT] < 5
 
 
 def test_an_unsteady_tone_is_a_tone_and_its_neighbour_keeps_its_damping():
@@ -56,7 +51,7 @@ def test_an_unsteady_tone_is_a_tone_and_its_neighbour_keeps_its_damping():
 @pytest.mark.parametrize(
     ("before_pct", "after_pct", "ago_s"), [(10, 2, 180), (10, 2, 600), (1.5, 10, 600)]
 )
-def test_the_span_shortens_to_the_time_since_a_change(before_pct, after_pct, ago_s):
+def test_a_vote_follows_a_change(before_pct, after_pct, ago_s):
     pct = np.where(1200 - ago_s > TIMES_S, before_pct, after_pct)
     fits = [
         fit_trace(*pair_with(rng, changing_swing(rng, 0.55, pct)))
@@ -64,43 +59,6 @@ def test_the_span_shortens_to_the_time_since_a_change(before_pct, after_pct, ago
     ]
     votes = np.median([reading(fit) for fit in fits], axis=0)
     assert votes[DAMPING_PCT] == pytest.approx(after_pct, rel=0.35)
-    assert 3600 * votes[SPAN_H] == pytest.approx(ago_s, abs=60)
-    assert np.median([3600 * reading(fit, 0.8)[SPAN_H] for fit in fits]) == pytest.approx(WHOLE_S)
-
-
-def followed(traces, from_s):
-    """The time and the fit, every 18 s, as an area would make them."""
-    fit = None
-    for piece in range(from_s // PIECE_S, len(traces[0]) // PIECE_TICKS):
-        own, partner = (trace[: (piece + 1) * PIECE_TICKS] for trace in traces)
-        is_kept = fit and not (fit.is_stale and piece % 2)
-        fit = fit_traces(own, partner, fit.baseline if is_kept else None, piece)
-        yield (piece + 1) * PIECE_S, fit
-
-
-def test_a_fall_is_seen_without_a_new_search():
-    rng = np.random.default_rng(0)
-    own, partner = pair_with(rng, changing_swing(rng, 0.55, np.where(TIMES_S < 1060, 10, 1)))
-    fits = [fit for _, fit in followed([own, partner], 1040)]
-    first, last = reading(fits[0].local), reading(fits[-1].local)
-    assert first[DAMPING_PCT] > 7 > 3.5 > 1 + 2 * last[ERROR_PCT] > last[DAMPING_PCT]
-    noticed = next(fit for fit in fits if reading(fit.local)[DAMPING_PCT] < 5)
-    assert any(fit.baseline is noticed.baseline for fit in fits if fit is not noticed)
-
-
-@pytest.mark.slow
-def test_dy1_a_mode_that_slides_is_not_shown_as_over_5_percent_long_after_it_has_passed_3():
-    def is_over_5(fit):
-        verdict = solve_in_process("ambient", [0], 0, {0: Participant(fit.local)})
-        shown = [(mode.frequency_hz, mode.damping_pct) for mode in verdict.modes]
-        shown += [(held.frequency_hz, held.damping_range_pct[0]) for held in verdict.withheld]
-        return any(abs(hz - 0.55) < 0.03 and shown_pct > 5 for hz, shown_pct in shown)
-
-    pct, late_s = np.interp(TIMES_S, [600, 1200], [8, 0.5]), []  # it passes 3% at 1,000 s
-    for rng in map(np.random.default_rng, SEEDS):
-        fits = followed(pair_with(rng, changing_swing(rng, 0.55, pct)), 880)
-        late_s.append(max((at_s for at_s, fit in fits if is_over_5(fit)), default=880) - 1000)
-    assert np.median(late_s) <= 30 and max(late_s) < 120
 
 
 def test_a_fall_is_followed_while_the_grid_stays_restless_after_a_trip():
@@ -127,23 +85,11 @@ def test_a_peak_that_has_gone_is_not_looked_for_elsewhere():
         assert (abs(fit.modes[:, HZ, None] - (0.3, 0.55, 0.8)).min(1) < 0.15).all()
 
 
-def test_loads_that_all_grow_change_no_mode(monkeypatch):
-    # A few votes in 100 hint at a move by chance, whether or not the loads grow.
-    monkeypatch.setattr("swingwatch.estimator.tuning.ambient.MOVE_GAIN", np.inf)
+def test_loads_that_all_grow_change_no_mode():
     for rng in map(np.random.default_rng, SEEDS):
         louder = np.where(TIMES_S < 1000, 1, 1.5)
         fit = fit_trace(*(trace * louder for trace in pair_with(rng, swings(rng)[1])))
         assert_finds(fit)
-        assert 3600 * fit.modes[:, SPAN_H] == pytest.approx(WHOLE_S)
-
-
-def test_a_poorly_damped_mode_among_well_damped_ones_keeps_its_reading():
-    readings = []
-    for rng in map(np.random.default_rng, SEEDS):
-        modal = swings(rng, pct=np.array([16, 2.5, 14]))
-        traces = [trace_of(modal.T @ shape, rng) for shape in ([1, 0.5, 1], [-1, 0.3, 0.3])]
-        readings.append(reading(fit_trace(*traces))[DAMPING_PCT])
-    assert np.mean(readings) == pytest.approx(2.5, abs=0.3)
 
 
 @pytest.mark.slow

@@ -2,15 +2,8 @@
 
 import numpy as np
 import pytest
-from support.quiet_grid import close_pair, records, traces
-from support.scenes import alarms_of
+from support.quiet_grid import records, traces
 from support.traces import TIMES_S
-
-
-@pytest.mark.slow
-def test_je47_two_close_modes_of_3_percent_raise_an_alarm():
-    for seed in range(5000, 5004):
-        assert alarms_of(records(close_pair(seed), 800, 1180))
 
 
 @pytest.mark.slow

@@ -8,7 +8,7 @@ from support.quiet_grid import records, traces
 from support.traces import TIMES_S
 
 from bench.days.score import entries
-from swingwatch.estimator.ambient_falls import Falls
+from swingwatch.estimator.ambient_falls import UNLISTED_RECORDS, Falls
 from swingwatch.protocol.background import Background
 from swingwatch.record import Withheld
 
@@ -28,9 +28,10 @@ def warns_last(*readings):
 @pytest.mark.slow
 def test_je48_a_warning_stays_while_the_mode_sinks():
     for seed in range(8):
-        found = records(traces(seed, np.interp(TIMES_S, (500, 800), (10, 1.5))), 640, 1180)
-        warns = [any(entry.warns for entry in entries(record)) for record in found]
-        assert warns == sorted(warns)
+        found = list(records(traces(seed, np.interp(TIMES_S, (500, 800), (10, 1.5))), 640, 1180))
+        warns = [any(entry.warns for entry in entries(each)) for each in found]
+        is_low = [any(mode.damping_pct < 5 for mode in each.modes) for each in found]
+        assert np.logical_or(warns, is_low)[warns.index(True) :].all()
 
 
 def test_only_a_mode_that_fell_and_has_not_read_as_safe_keeps_a_warning():
@@ -48,3 +49,16 @@ def test_je48_the_leader_keeps_the_warning_in_what_it_appends(monkeypatch):
         solved = SimpleNamespace(series="ambient", modes=[], withheld=[each])
         background.attempt = SimpleNamespace(record=solved)
         assert background.take_results(0)[0].withheld[0].may_be_poorly_damped
+
+
+def test_za14_a_fall_is_remembered_across_records_that_do_not_list_its_mode():
+    def warns_after(listed, records):
+        falls = Falls()
+        falls.follow([], [FALLEN])
+        for _ in range(records):
+            falls.follow([], listed)
+        return falls.follow([], [held(reason="too_uncertain")])[0].may_be_poorly_damped
+
+    assert warns_after([], 10 * UNLISTED_RECORDS)
+    assert warns_after([held(hz=0.8)], UNLISTED_RECORDS)
+    assert not warns_after([held(hz=0.8)], UNLISTED_RECORDS + 1)

@@ -5,7 +5,9 @@ from functools import partial
 import numpy as np
 import pytest
 from support.quiet_grid import MODES_HZ, forcing, invented, records, traces, wandering
+from support.traces import TIMES_S
 
+from bench.days.score import entries
 from swingwatch.estimator.area.ambient.trace import make_piece
 from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.world import World
@@ -22,8 +24,10 @@ def test_uw2_a_forcing_between_two_modes_does_not_draw_them_to_it(size):
 
 @pytest.mark.parametrize("seed", range(2))
 @pytest.mark.parametrize(("hz", "size"), [(0.67, 3), (0.38, 2), (0.38, 4)])
-def test_uw2_a_moderate_forcing_lists_no_false_mode(seed, hz, size):
-    assert invented(records(traces(seed, force=forcing(hz, size, 620)), 600, 900), MODES_HZ) == []
+def test_uw2_a_moderate_forcing_gets_no_figure_and_no_warning(seed, hz, size):
+    for record in records(traces(seed, force=forcing(hz, size, 620)), 600, 900):
+        false = (each for each in entries(record) if abs(each.hz - hz) < 0.06)
+        assert not any(each.pct or each.warns for each in false)
 
 
 @pytest.mark.parametrize("seed", range(2))
@@ -49,3 +53,11 @@ def test_wb2_the_quiet_scenario_lists_only_its_own_modes():
     found = list(records(grid.reshape(12, -1), 400, 570))
     assert invented(found, [mode.frequency_hz for mode in world.true_modes(0)]) == []
     assert all(len(record.modes) + len(record.withheld) == 4 for record in found)
+
+
+@pytest.mark.parametrize(("period_s", "size"), [(4.7, 2), (12, 10), (21, 5), (33, 30)])
+def test_gu1_a_cycling_loads_harmonics_are_no_poorly_damped_modes(period_s, size):
+    square = size * np.sign(np.sin(2 * np.pi * TIMES_S / period_s)) * (TIMES_S > 400)
+    for end in range(440, 1200, 72):
+        (record,) = records(traces(1, force=square), end, end + 1)
+        assert not any(entry.warns or (entry.pct or 5) < 4 for entry in entries(record))

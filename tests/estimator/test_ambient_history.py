@@ -102,7 +102,9 @@ def test_only_its_owner_can_read_the_trace(tmp_path, samples):
 def test_a_fit_that_fails_costs_only_its_vote(tmp_path, samples, monkeypatch, caplog):
     area = tended(tmp_path / "trace", samples, 50, 400)
     with monkeypatch.context() as patch:
-        patch.setattr("swingwatch.estimator.area.ambient.follower.fit_traces", lambda *_: 1 / 0)
+        patch.setattr(
+            "swingwatch.estimator.area.ambient.follower.fit_traces", lambda *_, **__: 1 / 0
+        )
         for now_s in range(400, 418):
             area.tend(now_s)
     assert (area.fit(418), len(caplog.records)) == (None, 1)

@@ -94,6 +94,6 @@ def test_a_recording_gives_no_ambient_mode_after_its_samples_have_ended(tmp_path
     np.savez(tmp_path / "calm.npz", freq_hz=hz, area_of_sensor=[0], rate=RATE_HZ)
     records = swingwatch.analyze(tmp_path / "calm.npz").records
     ambient = {record.window.end: record for record in records if record.series == "ambient"}
-    assert (
-        ambient[640].modes and [ambient[end].reason for end in (656, 660)] == ["too_few_areas"] * 2
-    )
+    assert ambient[640].modes or ambient[640].withheld
+    for late in (ambient[656], ambient[660]):
+        assert (late.reason, late.modes, late.withheld) == ("too_few_areas", [], [])

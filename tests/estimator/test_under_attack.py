@@ -8,6 +8,7 @@ from support.scenes import QUIET, alarms_of, records_of, told, voting
 from support.stories import (
     analyzed,
 )
+from support.traces import as_ambient
 
 from bench.notices.cluster import fit_of
 from swingwatch.config import Line
@@ -88,14 +89,14 @@ def test_li12_a_liar_does_not_count_both_as_a_vote_and_as_a_missing_one():
 
 
 def test_li13_the_ambient_series_is_within_a_point_of_the_run_without_the_liars_traces():
-    """Areas 4 to 7 read the liars' traces. If the liars stop, they fit alone, and read high."""
+    """Areas 4 to 11 read the liars' traces. If the liars stop, they do without, and read high."""
 
     def ambient(pct: float):
-        return replace(voting([(0.3, pct, 1.5, 1, 0, 1 / 3)]), state="too_uncertain")
+        return as_ambient(voting([(0.3, pct, 1.5, 1, 0, 1 / 3)]))
 
-    clean = dict(zip(range(8, 40), map(ambient, np.linspace(12.2, 17.8, 32)), strict=True))
-    attacked = solved(clean | dict.fromkeys(range(8), ambient(12)), series="ambient")
-    alone = clean | dict.fromkeys(range(4, 8), ambient(18))
+    clean = dict(zip(range(12, 40), map(ambient, np.linspace(13.4, 16.6, 28)), strict=True))
+    attacked = solved(clean | dict.fromkeys(range(12), ambient(13.3)), series="ambient")
+    alone = clean | dict.fromkeys(range(4, 12), ambient(18))
     stopped = solved(alone, series="ambient")
     honest = solved(clean, series="ambient", roster=range(4, 40))
     reference = (honest.modes or honest.own_estimates)[0]

@@ -1,12 +1,11 @@
 """Which ambient modes raise alarms, whatever liars say of their amplitudes."""
 
-from dataclasses import replace
-
 import numpy as np
 import pytest
 from support.alarms import Shift
 from support.records import mode, withheld
 from support.scenes import alarms_of, voting
+from support.traces import as_ambient
 
 from bench.notices.cluster import START
 from swingwatch.estimator.consensus.participant import Participant
@@ -23,7 +22,7 @@ def test_liars_cannot_hide_the_ambient_emergency_of_a_mode_that_all_areas_certif
         for area, size in enumerate(shape):
             healthy_mhz, poor_mhz = lie_mhz if lie_mhz and area < 40 else (size, 0.85 * size)
             votes = [(0.3, 8, 0.8, healthy_mhz, 0, 1 / 3), (0.6, 2, 0.3, poor_mhz, 0, 1 / 3)]
-            sent[area] = Participant(replace(voting(votes), state="too_uncertain"))
+            sent[area] = Participant(as_ambient(voting(votes)))
         verdict = solve_in_process("ambient", range(400), 40, sent)
         assert [round(mode.damping_pct) for mode in verdict.modes] == [8, 2]
         ends = range(START, START + 800, 8)

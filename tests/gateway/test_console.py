@@ -330,6 +330,12 @@ async def test_the_trend_has_a_gap_at_a_refusal_and_where_records_are_lacking(ri
         return marksOf(rows, "damping_pct").map((mark) => Boolean(mark.from));
     }""")
     assert joined == [False, True] * 3
+    bands = await page.evaluate("""async () => {
+        const { bandsOf, marksOf } = await import("./console/panels/trend.js");
+        return bandsOf(marksOf((await (await fetch("v1/trend")).json()).rows, "damping_pct"));
+    }""")
+    assert [len(low) for low, _ in bands] == [2] * 3
+    assert all(low[0][1] < high[0][1] for low, high in bands)
 
 
 async def test_stores_sensors_and_lost_nodes_are_shown(rig, page):
@@ -468,8 +474,12 @@ async def test_an_ambient_figure_is_as_old_as_its_samples_and_its_alarm_has_a_ca
     rig.config.gateway.modes = [NamedMode(name="North", from_hz=0.2, to_hz=0.3)]
     await rig.start(0)
     rig.publish()
-    rig.shared.append(record(rig.end, mode(), series="ambient"))
+    dated = replace(mode(), describes_until=rig.end - 30, span_s=600)
+    rig.shared.append(record(rig.end, dated, series="ambient"))
     await page.goto(rig.urls[0])
+    await expect(page.locator(".card:not(.old)")).to_contain_text("30 s old, from 10 min of")
+    rig.publish()
+    rig.shared.append(record(rig.end, mode(), series="ambient"))
     await expect(page.locator(".card:not(.old)")).to_contain_text("Ambient, now")
     rig.publish(reason="too_few_areas", contributing=[], silent=[0, 1, 2, 3], count=15)
     rig.shared.append(record(rig.end, mode(), series="ambient"))

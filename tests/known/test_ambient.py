@@ -4,13 +4,36 @@ import numpy as np
 import pytest
 from support.days import day_warns
 from support.known import xfail_mostly
-from support.quiet_grid import blow, close_pair, left_behind_by_a_move, records, traces, wandering
+from support.quiet_grid import (
+    MODES_HZ,
+    blow,
+    close_pair,
+    figures,
+    forcing,
+    invented,
+    left_behind_by_a_move,
+    records,
+    tops_of_a_wandering_mode,
+    traces,
+    wandering,
+)
 from support.scenes import alarms_of
-from support.traces import TIMES_S
+from support.traces import (
+    TIMES_S,
+    changing_swing,
+    fit_trace,
+    pair_with,
+    simple_trace,
+    swings,
+    tone,
+    trace_of,
+    vote_near,
+)
 
 from bench.days import cluster
 from bench.days.score import score
 from bench.days.script import WATCHED_S, make_day
+from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ, SUSTAINED
 
 pytestmark = pytest.mark.slow
 
@@ -85,3 +108,89 @@ def test_xm4_a_poor_mode_whose_frequency_wanders_quickly_is_listed_once():
     grid = traces(416, 2, middle_hz=0.5 + 0.03 * np.sin(2 * np.pi * TIMES_S / 300))
     for record in records(grid, 800, 880):
         assert sum(abs(m.frequency_hz - 0.5) < 0.1 for m in (*record.modes, *record.withheld)) == 1
+
+
+@xfail_mostly(reason="XM1: a mode that moves far as it falls is taken for a tone")
+def test_xm1_a_mode_that_moves_far_as_it_falls_is_warned_of():
+    is_after = TIMES_S >= 500
+    grid = traces(0, np.where(is_after, 0.7, 10), middle_hz=np.where(is_after, 0.585, 0.5))
+    listed = (mode for each in records(grid, 440, 720) for mode in (*each.modes, *each.withheld))
+    assert any(mode.fell_from_pct for mode in listed)
+
+
+@xfail_mostly(reason="XM3: a poor mode whose frequency wanders gets only a range")
+def test_xm3_a_poor_mode_whose_frequency_wanders_reads_as_poor():
+    assert any(top < 5 for top in tops_of_a_wandering_mode(0, 0.04, 300))
+
+
+@xfail_mostly(reason="XM4: a wandering mode can get no figure, or two ranges")
+def test_xm4_a_poor_mode_whose_frequency_wanders_keeps_its_one_figure():
+    assert len(tops_of_a_wandering_mode(4, 0.03, 500)) == 1
+
+
+@xfail_mostly(reason="JE42: an interval lags a slide")
+def test_je42_the_interval_of_a_quickly_sinking_mode_reaches_down_to_it():
+    pct = np.interp(TIMES_S, (550, 850), (10, 1.5))
+    found = [mode for seed in (0, 2, 7) for mode in figures(traces(seed, pct), 640, 900)]
+    true_pcts = np.interp([mode.describes_until for mode in found], TIMES_S, pct)
+    assert len(found) > 40
+    assert np.mean([mode.damping_interval_pct[0] for mode in found] > true_pcts) < 0.1
+
+
+@xfail_mostly(reason="JE18: a frequency that has moved is followed slowly")
+def test_dy4_a_frequency_that_has_moved_is_right_a_minute_later():
+    hz, found_hz = np.where(TIMES_S < 1140, 0.55, 0.48), []
+    for rng in map(np.random.default_rng, range(8)):
+        votes_hz = fit_trace(*pair_with(rng, changing_swing(rng, hz, 10.0))).modes[:, HZ]
+        found_hz.append(votes_hz[abs(votes_hz - 0.5).argmin()])
+    assert np.median(found_hz) < 0.51
+
+
+@xfail_mostly(reason="DY6: a slow mode that drops to 6% can warn")
+def test_dy6_a_slow_mode_that_drops_to_6_percent_does_not_warn():
+    assert not day_warns("drop", 20)
+
+
+@xfail_mostly(reason="OD1: a vote leans towards the dampings of its neighbours")
+def test_od1_a_poorly_damped_mode_among_well_damped_ones_keeps_its_reading():
+    readings = []
+    for rng in map(np.random.default_rng, range(8)):
+        modal = swings(rng, pct=np.array([16, 2.5, 14]))
+        traces = [trace_of(modal.T @ shape, rng) for shape in ([1, 0.5, 1], [-1, 0.3, 0.3])]
+        readings.append(vote_near(fit_trace(*traces), 0.55)[DAMPING_PCT])
+    assert np.mean(readings) == pytest.approx(2.5, abs=0.3)
+
+
+@xfail_mostly(reason="JE4: a fall with a fault whose samples were lost shows only after some time")
+def test_je4_the_old_figure_is_not_dated_after_any_fault_whose_samples_were_lost():
+    grid = traces(2, np.where(TIMES_S < 625, 10, 4), blow(625, 40))
+    found = figures(np.where(abs(TIMES_S - 626.5) < 2.5, np.nan, grid), 630, 720)
+    assert max(mode.describes_until for mode in found if mode.damping_pct > 5) < 625
+
+
+@xfail_mostly(reason="JE19: three bursts of a faint tone sharpen a lone area's vote")
+def test_je19_a_faint_tone_that_came_and_went_three_times_does_not_sharpen_its_mode():
+    bursts = sum(tone(0.55, 2, at_s, at_s + 150) for at_s in (100, 450, 800))
+    for seed in range(10):
+        vote = vote_near(fit_trace(simple_trace(seed) + bursts), 0.55)
+        assert abs(vote[DAMPING_PCT] - 5) < 3 * vote[ERROR_PCT]
+
+
+@xfail_mostly(reason="DY5: a wandering tone that has just begun beside a mode can warn")
+def test_dy5_no_wandering_tone_is_a_fall():
+    assert not day_warns("tone", 7)
+
+
+@xfail_mostly(reason="DY5: a faint tone beside a mode gets no ambient notice in its first minutes")
+def test_dy5_a_faint_tone_beside_a_mode_gets_a_notice():
+    told = 0
+    for rng in map(np.random.default_rng, range(8)):
+        forced = 2 * np.sin(2 * np.pi * 0.56 * TIMES_S) * (TIMES_S > 1080)
+        fit = fit_trace(*pair_with(rng, changing_swing(rng, 0.55, 10.0) + forced))
+        told += any(abs(fit.swings["hz"][fit.swings["kind"] == SUSTAINED] - 0.56) < 0.003)
+    assert told >= 6
+
+
+@xfail_mostly(reason="UW2: a forcing can leave a range at its frequency")
+def test_uw2_a_moderate_forcing_leaves_no_range_at_its_frequency():
+    assert invented(records(traces(0, force=forcing(0.38, 4, 620)), 600, 900), MODES_HZ) == []

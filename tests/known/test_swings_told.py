@@ -7,9 +7,7 @@ from support.tones import tone_mhz, words
 
 from swingwatch.alarms.judge import alarm_events
 from swingwatch.config import GatewaySettings
-from swingwatch.estimator.ambient_falls import Falls
 from swingwatch.estimator.model import GROWING
-from tests.estimator.test_ambient_falls import FALLEN, held
 from tests.events.test_one_event_each import forcing
 from tests.events.test_tracker import windows
 
@@ -29,11 +27,3 @@ def test_za12_a_forcing_that_goes_on_through_a_fault_keeps_its_source():
         each.reason = "disturbance_in_progress"
     named = [bool(each.alarm.source_areas) for each in alarm_events(records, GatewaySettings(), {})]
     assert named == sorted(named)
-
-
-@xfail_always(reason="ZA14: a record that lists no mode makes it forget every fall")
-def test_za14_a_fallen_mode_keeps_its_warning_across_a_gap():
-    falls = Falls()
-    falls.follow([], [FALLEN])
-    falls.follow([], [])
-    assert falls.follow([], [held()])[0].may_be_poorly_damped

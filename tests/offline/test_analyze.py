@@ -7,6 +7,7 @@ import pytest
 from scipy.signal import lfilter
 from support.recordings import ringdown, save, table
 
+from bench.days.score import entries
 from swingwatch.cli.main import dispatch
 from swingwatch.errors import UserError
 from swingwatch.events.charts import extremes_of
@@ -188,6 +189,6 @@ def test_a_long_quiet_recording_gets_the_ambient_series(tmp_path, monkeypatch):
     results = list(analysis.analyze(recording, jobs, recording.area_ids, 0))
     monkeypatch.setattr(analysis, "FITS_WORTH_A_PROCESS", 1)
     assert list(analysis.analyze(recording, jobs, recording.area_ids, 0, processes=3)) == results
-    (mode,) = results[-1][1].modes
-    assert mode.frequency_hz == pytest.approx(0.6, abs=0.01)
-    assert mode.damping_interval_pct[0] < 5 < mode.damping_interval_pct[1] < 9
+    (mode,) = entries(results[-1][1])
+    assert mode.hz == pytest.approx(0.6, abs=0.01)
+    assert 2.5 < mode.low < 5 < mode.high < 10

@@ -6,8 +6,8 @@ from support.traces import TICKS, TIMES_S, changing_swing, trace_of
 
 from swingwatch.estimator.ambient_falls import Falls
 from swingwatch.estimator.area.ambient.follower import Follower
+from swingwatch.estimator.area.ambient.groups import groups
 from swingwatch.estimator.area.ambient.history import History
-from swingwatch.estimator.area.ambient.pairs import partners
 from swingwatch.estimator.area.ambient.trace import PIECE_TICKS, TICK_HZ
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
@@ -63,14 +63,15 @@ def records(traces, start_s, stop_s):
     for history, trace in zip(histories, traces, strict=True):
         for number in range(TICKS // PIECE_TICKS):
             history.add(number, trace[number * PIECE_TICKS :][:PIECE_TICKS])
-    pairs = partners(range(len(traces))).items()
-    areas = [Follower(area, 3600, histories[area], histories[other]) for area, other in pairs]
+    read = groups(range(len(traces))).values()
+    areas = [Follower(3600, *(histories[area] for area in group)) for group in read]
     falls = Falls()
     for end in range(start_s, stop_s, 8):
         for area in (area for area in areas if area.is_due(end)):
             area.refit(end)
         votes = {number: Participant(area.fit.local) for number, area in enumerate(areas)}
-        record = solve_in_process("ambient", list(votes), 1, votes).as_record(Window(0, end))
+        record = solve_in_process("ambient", list(votes), len(votes) // 10, votes)
+        record = record.as_record(Window(0, end))
         record.withheld = falls.follow(record.modes, record.withheld)
         yield record
 
@@ -86,3 +87,11 @@ def left_behind_by_a_move(seed):
     found = records(traces(seed, middle_hz=np.where(TIMES_S < 600, 0.5, 0.44)), 560, 960)
     later = (mode for each in found for mode in each.modes if mode.describes_until > 600)
     return [mode for mode in later if 0.47 < mode.frequency_hz < 0.6]
+
+
+def middle(entries):
+    return [each for each in entries if abs(each.frequency_hz - MODES_HZ[1]) < 0.03]
+
+
+def figures(grid, start_s, stop_s):
+    return [mode for record in records(grid, start_s, stop_s) for mode in middle(record.modes)]

@@ -1,9 +1,13 @@
 """Synthetic load noise on three modes, as traces of the ambient series."""
 
+from dataclasses import replace
+
 import numpy as np
 from scipy.signal import lfilter
 
+from swingwatch.estimator import outlooks as told
 from swingwatch.estimator.area.ambient.estimate import fit_traces
+from swingwatch.estimator.area.ambient.groups import groups
 from swingwatch.estimator.area.ambient.trace import TICK_HZ
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ, poles_of
 
@@ -52,8 +56,13 @@ def assert_finds(fit, modes=(0, 1, 2)):
         )
 
 
-def fit_trace(own, partner=None):
-    return fit_traces(own, partner).local
+def fit_trace(own, *partners):
+    return fit_traces(own, *partners).local
+
+
+def fit_groups(traces):
+    read = groups(range(len(traces))).values()
+    return [fit_trace(*(traces[area] for area in group)) for group in read]
 
 
 def changing_swing(rng, hz, pct):
@@ -76,3 +85,15 @@ def pair_with(rng, middle_mhz):
 def sensors(mhz):
     hz = 60 + (mhz + 0.5 * np.random.default_rng(0).standard_normal((6, len(mhz)))) / 1000
     return hz, lambda start_s, end_s: hz[:, round(30 * start_s) : round(30 * end_s)].copy()
+
+
+def as_ambient(fit):
+    """Made-up votes, with the answers that the network usually gives for a steady mode."""
+    pct, errors_pct = fit.modes[:, DAMPING_PCT], fit.modes[:, ERROR_PCT]
+    outlooks = np.zeros(len(pct), told.OUTLOOK)
+    answers, spreads = outlooks["answers"].T, np.log(errors_pct / pct) + told.SPREAD_SHIFT
+    answers[[told.LEVEL, told.WARY_LEVEL, told.WAS_LEVEL]] = np.log(pct / 10)
+    answers[[told.SPREAD, told.WARY_SPREAD, told.OFFSET_SPREAD]] = spreads, spreads + 0.3, spreads
+    answers[[told.POOR_ODDS, told.UNDER_3_ODDS]] = (6 * np.log([4.6 / pct, 2.9 / pct])).clip(-7, 7)
+    answers[[told.MODE_ODDS, told.WIDE_ODDS]], answers[told.TONE_ODDS] = 4.5, -4.3
+    return replace(fit, state="too_uncertain", outlooks=told.encode_outlooks(outlooks))

@@ -1,4 +1,4 @@
-"""An area's two links to other areas: it reads one trace, and gives its own to one reader.
+"""An area's links to other areas: it reads two traces, and gives its own to two readers.
 
 A message is slots of the trace file, as they are. The giver sends its whole span when a link
 opens, and then each new piece, so the reader keeps nothing on disk and never needs to ask.
@@ -8,11 +8,12 @@ import asyncio
 import logging
 import random
 from contextlib import closing, suppress
+from functools import partial
 from itertools import cycle
 
 from swingwatch.config import Node, NodeContext
-from swingwatch.estimator.area.ambient.history import SLOT
-from swingwatch.estimator.area.ambient.pairs import partners
+from swingwatch.estimator.area.ambient.groups import PARTNERS, groups
+from swingwatch.estimator.area.ambient.history import SLOT, History
 from swingwatch.estimator.area.ambient.trace import PIECE_S
 from swingwatch.net.links import Limits, Link, Receiver, dial, serve
 from swingwatch.nodes.area_ambient import AreaAmbient
@@ -27,34 +28,40 @@ REDIAL_S = 3.0
 
 
 async def exchange_traces(context: NodeContext, ambient: AreaAmbient) -> None:
-    """Runs until cancelled. An area without a port is read by nobody, and its reader fits alone."""
+    """Runs until cancelled. The readers of an area without a port do without its trace."""
 
-    def neighbours() -> tuple[list[str], list[Node]]:
-        """Its reader and its partner, if it has them, and their standbys."""
-        nodes, own = context.config.with_role("area", "standby"), context.node.number
-        pairs = partners(context.config.area_ids())
-        readers = [node.name for node in nodes if pairs.get(node.number) == own]
-        return readers, [node for node in nodes if node.number == pairs.get(own) and node.port]
+    def readers() -> list[str]:
+        """And their standbys."""
+        read, own = groups(context.config.area_ids()), context.node.number
+        nodes = context.config.with_role("area", "standby")
+        return [node.name for node in nodes if own in read.get(node.number, [])[1:]]
+
+    def givers(place: int) -> list[Node]:
+        """Its first or second partner, if it has one, and that area's standby."""
+        partners = groups(context.config.area_ids()).get(context.node.number, [])[1:]
+        nodes = context.config.with_role("area", "standby")
+        return [node for node in nodes if node.number in partners[place : place + 1] and node.port]
+
+    def addresses(place: int) -> object:
+        return [(node.name, node.host, node.port) for node in givers(place)]
 
     async def give() -> None:
-        if (readers := neighbours()[0]) and context.node.port:
-            await _give(context, ambient, readers)
+        if readers() and context.node.port:
+            await _give(context, ambient, readers())
 
-    async def read() -> None:
-        ambient.partner.clear()
-        await _read(context, ambient, neighbours()[1])
-
-    def partners_address() -> object:
-        return [(node.name, node.host, node.port) for node in neighbours()[1]]
+    async def read(place: int) -> None:
+        ambient.partners[place].clear()
+        await _read(context, ambient.partners[place], givers(place))
 
     async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(context.rerun(give, lambda: neighbours()[0]))
-        tasks.create_task(context.rerun(read, partners_address))
+        tasks.create_task(context.rerun(give, readers))
+        for place in range(PARTNERS):
+            tasks.create_task(context.rerun(partial(read, place), partial(addresses, place)))
 
 
-async def _read(context: NodeContext, ambient: AreaAmbient, givers: list[Node]) -> None:
+async def _read(context: NodeContext, history: History, givers: list[Node]) -> None:
     """From the partner or from its standby, whichever answers."""
-    reading = Receiver(lambda _, slots: ambient.partner.take(slots))
+    reading = Receiver(lambda _, slots: history.take(slots))
     for giver in cycle(givers):
         with suppress(OSError), closing(await dial(context, giver, reading, GIVER_LIMITS)) as link:
             await link.wait_closed()
@@ -62,7 +69,7 @@ async def _read(context: NodeContext, ambient: AreaAmbient, givers: list[Node]) 
 
 
 async def _give(context: NodeContext, ambient: AreaAmbient, readers: list[str]) -> None:
-    """A port that is taken costs the pair's vote, and must not cost the area's windows."""
+    """A port that is taken costs its readers a trace, and must not cost the area's windows."""
     giving, warned = _Giving(ambient), False
     while True:
         try:
@@ -71,7 +78,7 @@ async def _give(context: NodeContext, ambient: AreaAmbient, readers: list[str]) 
             )
         except OSError as error:
             if not warned:
-                log.warning("cannot give the ambient trace to %s: %s", readers[0], error)
+                log.warning("cannot give the ambient trace to %s: %s", ", ".join(readers), error)
             warned = True
             await asyncio.sleep(REDIAL_S)
         else:

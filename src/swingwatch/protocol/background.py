@@ -5,6 +5,7 @@ from math import inf
 
 from swingwatch.arrays import DEADLINE_S, STEP_S
 from swingwatch.estimator.ambient_falls import Falls
+from swingwatch.estimator.area.ambient.groups import VOTES_A_LIAR
 from swingwatch.ledger.chain import Head
 from swingwatch.protocol.attempt import Attempt
 from swingwatch.protocol.messages import Ask, Reported, Subject
@@ -70,7 +71,7 @@ class Background:
             now_s + GIVE_UP_S,
             now_s - held_s > end + BACKGROUND_UNTIL_S,
         )
-        return Ask(head.epoch, subject)
+        return Ask(head.epoch, subject, votes_a_liar=VOTES_A_LIAR)
 
     def _has_time(self, end: int, now_s: float) -> bool:
         """One late window leaves none. Where all are late, this work must still have its turn."""

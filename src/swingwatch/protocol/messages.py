@@ -139,6 +139,7 @@ class Ask(Message):
     epoch: int
     subject: Subject
     roster_checksum: int | None = None
+    votes_a_liar: int = 2  # the ambient votes that this leader allows one liar to spoil
 
 
 class Reported(Message, tag="Opened"):

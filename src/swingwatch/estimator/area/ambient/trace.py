@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from swingwatch.arrays import LATE_S, LEAD_S, RATE_HZ, WINDOW_S, Floats
+from swingwatch.arrays import LATE_S, LEAD_S, RATE_HZ, WINDOW_S, Flags, Floats
 from swingwatch.estimator.area.algebra import middle
 from swingwatch.estimator.area.channels import STEP_HZ, frames, low_pass, to_steps
 from swingwatch.estimator.area.conditioning import choose
@@ -61,3 +61,8 @@ def gain(hz: Floats) -> Floats:
 
 def ticks(seconds: float) -> int:
     return round(seconds * TICK_HZ)
+
+
+def all_known(traces: Floats) -> Flags:
+    """[tick]: where each of these traces is known."""
+    return np.asarray(np.isfinite(traces).all(0))

@@ -63,10 +63,10 @@ const figures = (...listed) => el("dl", { class: "figures" }, listed.filter(Bool
 const heading = (name, aside) => el("h3", {}, el("span", {}, name), aside && el("span", {}, aside));
 const isLatest = ({ current, series, window }, overview) => current && window.end === overview[series]?.window.end;
 
-// A ringdown's figure describes its first seconds, so even the latest has an age.
+// A ringdown's figure describes its first seconds, and an ambient one lags, so even the latest has an age.
 function when(reading, overview) {
   const untilS = reading.describes_until ?? reading.window.end;
-  const isNow = isLatest(reading, overview) && (reading.series === "ambient" || untilS === reading.window.end);
+  const isNow = isLatest(reading, overview) && untilS === reading.window.end;
   return isNow ? "now" : `${age(overview.time - untilS)} old`;
 }
 
@@ -84,7 +84,7 @@ function calmCard(card, { overview, baselines }) {
   const uncertified = !isLatest(reading, overview) && swing?.current && swing.damping_pct == null && swing.damping_range_pct && `Now ${interval(swing.damping_range_pct)}%, not certified`;
   const withheld = reading.reason && (reading.reason === "changing" ? "Its damping may be changing" : `No figure: ${plain(reading.reason)}`);
   const second = other && `${SERIES_NAMES[other.series]} ${percent(other.damping_pct)}, ${when(other, overview)}`;
-  const lag = reading.series === "ambient" ? `, a mean of ${age(2 * (reading.lag_s - reading.age_s))}` : "";
+  const lag = reading.series === "ambient" ? `, from ${age(2 * (reading.lag_s - reading.age_s))} of samples` : "";
   return [
     heading(card.name, band.name && hertz(card.hz, 2)),
     figures(["Damping", dampingOf(reading)], pct != null && ["Range", `${interval(range)}%`], mhz != null && ["Size", millihertz(mhz)]),

@@ -31,6 +31,12 @@ function penFor(plot) {
       ctx.lineTo(place(to)[0], place(to)[1] + 0.01); // a line of no length is not drawn
       ctx.stroke();
     },
+    band(colour, lower, upper) {
+      ctx.fillStyle = colour;
+      ctx.beginPath();
+      for (const point of [...lower, ...upper.toReversed()]) ctx.lineTo(...place(point));
+      ctx.fill();
+    },
     box(colour, corner, opposite) {
       ctx.fillStyle = colour;
       ctx.fillRect(...rectangle(corner, opposite));

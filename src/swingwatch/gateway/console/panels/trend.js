@@ -28,11 +28,23 @@ export function marksOf(rows, quantity) {
   return marks;
 }
 
+// The lower and upper edges of the interval, for each run of one mode's joined readings.
+export function bandsOf(marks) {
+  const runs = [];
+  for (const mark of marks.filter(({ series, interval }) => series === "ambient" && interval)) {
+    if (!mark.from || runs.at(-1)?.at(-1) !== mark.from) runs.push([]);
+    runs.at(-1).push(mark);
+  }
+  return runs.map((run) => [0, 1].map((edge) => run.map(({ end, interval }) => [end, interval[edge]])));
+}
+
 function paintMarks(pen, marks, chosenId) {
   const isChosen = (mark) => mark.id != null && mark.id === chosenId;
+  const shade = `${themed("text")}30`;
+  for (const [low, high] of bandsOf(marks.filter(isChosen))) pen.band(shade, low, high);
   for (const mark of marks.toSorted((a, b) => isChosen(a) - isChosen(b))) {
     const { series, end, value, interval, from } = mark;
-    if (interval && isChosen(mark)) pen.line(`${themed("text")}30`, 0.14, [end, interval[0]], [end, interval[1]]);
+    if (interval && isChosen(mark) && !from) pen.line(shade, 0.14, [end, interval[0]], [end, interval[1]]);
     const colour = themed(isChosen(mark) || mark.id == null ? "text" : "faint");
     pen.line(colour, series === "ambient" ? 0.14 : 0.3, from ? [from.end, from.value] : [end, value], [end, value]);
   }
@@ -55,6 +67,6 @@ export function showTrend(card, page) {
     if (isDamping) paintLimits(pen, bandAt(card?.hz, overview));
     paintMarks(pen, marks, card?.mode?.id);
   };
-  setText("trend-legend", isOfSwings ? "Swings that do not die away." : `${card?.mode ? `White: ${card.name}. ` : ""}Dots: ringdowns. Lines: ambient.`);
+  setText("trend-legend", isOfSwings ? "Swings that do not die away." : `${card?.mode ? `White: ${card.name}. ` : ""}Dots: ringdowns. Lines: ambient, with a band for its range.`);
   showChart(byId("trend"), { label: UNITS[quantity], spanS, range, paint });
 }

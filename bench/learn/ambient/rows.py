@@ -1,0 +1,96 @@
+"""The rows of single votes, each with its truth. The votes' network is fitted to them."""
+
+from pathlib import Path
+
+import numpy as np
+from numpy.random import Generator
+
+from bench.learn.ambient.courses import CHANGES, EVENTS
+from bench.learn.ambient.hours import Hour, load_power, make_hour
+from bench.learn.ambient.plants import GENERATORS, make_plant
+from swingwatch.arrays import Floats, Ints
+from swingwatch.estimator.area.ambient.estimate import can_vote
+from swingwatch.estimator.area.ambient.features import Rows, describe
+from swingwatch.estimator.area.ambient.trace import all_known, ticks
+from swingwatch.simulator.grid import damping_pct
+
+(
+    IS_MODE,
+    OFFSET,  # the logarithm of its frequency over the centre's
+    MINUTE_PCT,  # its damping in the minute that a record would speak for
+    NOW_PCT,
+    WAS_PCT,  # the highest in five minutes of the span
+    IS_TONE,
+    IS_FRESH,  # it has just changed
+    IS_WIDE,  # it is an inter-area mode
+    GENERATOR,
+    TRACES,
+    EVENT,
+) = range(11)
+GENERATOR_SHARES, TRACE_SHARES = (0.38, 0.27, 0.35), (0.1, 0.12, 0.78)
+HOURS, AREAS, VOTES = 100, 12, 5  # in a file, and in an hour
+MODES_KEPT, OTHERS_KEPT = (
+    0.6,
+    0.15,
+)  # of the rows with and without a mode. Neighbours are alike
+AGE_S = 15  # of a vote's newest sample, at its record's end
+LONGEST_TICKS = ticks(3600)
+
+
+def make_file(path: Path, seed: int) -> None:
+    rng, features, labels = np.random.default_rng([seed, 1]), [], []
+    for _ in range(HOURS):
+        generator = rng.choice(len(GENERATORS), p=GENERATOR_SHARES)
+        plant = make_plant(GENERATORS[generator], rng)
+        hour = make_hour(plant, rng, rng.permutation(len(plant.outputs))[:AREAS])
+        for end_s in moments(hour, rng, VOTES):
+            group = rng.permutation(AREAS)[: 1 + rng.choice(3, p=TRACE_SHARES)]
+            traces = hour.traces[group, : ticks(end_s)][:, -LONGEST_TICKS:]
+            if can_vote(all_known(traces)):
+                with np.errstate(all="ignore"):
+                    rows = describe(traces)
+                rest = generator, len(group), list(EVENTS).index(hour.course.event)
+                own = np.c_[_truth(hour, group, rows, end_s), np.tile(rest, (len(rows.blends), 1))]
+                kept = rng.random(len(own)) < np.where(own[:, IS_MODE], MODES_KEPT, OTHERS_KEPT)
+                features.append(rows.features[kept].astype(np.float16))
+                labels.append(own[kept].astype(np.float32))
+    np.savez(path, features=np.concatenate(features), labels=np.concatenate(labels))
+
+
+def moments(hour: Hour, rng: Generator, count: int) -> Floats:
+    """Half of them lie just after the hour's event, since it is there that votes are hard."""
+    course = hour.course
+    reach_s = course.lasts_s * 1.1 if course.event == "slide" else rng.choice([200, 400, 900])
+    is_after = rng.random(count) < 0.5 * (course.event not in ("none", "trips", "poor"))
+    anywhere = 130 + (hour.seconds - 130) * rng.random(count) ** 0.7
+    chosen = np.where(is_after, course.at_s + rng.uniform(8, reach_s, count), anywhere)
+    return chosen.clip(max=hour.seconds - AGE_S)
+
+
+def is_fresh(hour: Hour, end_s: float) -> bool:
+    course = hour.course
+    lasts_s = 400 + course.lasts_s * (course.event == "slide")
+    return course.event in CHANGES and bool(0 < end_s - course.at_s < lasts_s)
+
+
+def _truth(hour: Hour, group: Ints, rows: Rows, end_s: float) -> Floats:
+    """A row stands for the pole that gives most of its blend's power, if that pole is near."""
+    plant, rad_s, now = hour.plant, 2 * np.pi * rows.centres_hz[:, None], hour.poles(end_s + 5, 10)
+    seen = abs(rows.blends.conj() @ plant.outputs[group]) ** 2 * (abs(plant.inputs) ** 2).sum(1)
+    seen *= load_power(hour.colour, rad_s) / 4 / abs(1j * rad_s - now) ** 2
+    seen *= 1 if plant.direct is None else (rad_s / (2 * np.pi)) ** 2
+    seen *= (now.imag > 0.5) & (damping_pct(now) < 35)
+    shares = seen / (seen.sum(1) + abs(rows.blends) ** 2 @ hour.noise[group] ** 2)[:, None]
+    offsets = np.log(now.imag.clip(1e-3) / rad_s)
+    is_near = abs(offsets) < 0.055 + 0.15 * damping_pct(now) / 100
+    pole = (shares * np.exp(-0.5 * (offsets / 0.06) ** 2) * is_near).argmax(1)
+    each = np.arange(len(pole)), pole
+    is_mode, is_tone = is_near[each] & (shares[each] > 0.2), np.zeros(len(pole), bool)
+    for hz, from_s, until_s in hour.tones:
+        if from_s + 15 < end_s < until_s + 15:
+            is_tone |= abs(rows.centres_hz - hz) < 0.015 + 0.02 * hz
+    earlier = [hour.poles(s, 300) for s in np.arange(end_s, max(end_s - 3400, 100), -150)]
+    pcts = damping_pct(np.array([hour.poles(end_s + AGE_S), now, *earlier]))[:, pole]
+    has_changed = is_mode & np.isin(pole, hour.course.changed) & is_fresh(hour, end_s)
+    flags = np.c_[is_tone, has_changed, pole < plant.modes]
+    return np.asarray(np.c_[is_mode, offsets[each], pcts[0], pcts[1], pcts[2:].max(0), flags])

@@ -1,0 +1,60 @@
+"""The ambient series' two networks: one gives an area's votes, and one a mode's interval."""
+
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+
+from bench.learn.ambient import polls, rows
+from bench.learn.ambient.fit_intervals import examples, fit_intervals
+from bench.learn.ambient.fit_votes import fit_votes
+from bench.learn.ambient.hours import make_hour
+from bench.learn.ambient.plants import make_plant
+from swingwatch.arrays import Floats
+from swingwatch.estimator.area.ambient.features import describe
+from swingwatch.estimator.certify.spread import summarise
+from swingwatch.estimator.certify.witness import Peak
+from swingwatch.estimator.learned import Network
+from swingwatch.estimator.model import COLUMNS, DAMPING_PCT, HZ, SPAN_H
+from swingwatch.estimator.outlooks import ANSWERS
+
+ROW_FILES, POLL_FILES = 191, 100
+
+
+def build(folder: Path, jobs: int) -> dict[str, Network]:
+    with ProcessPoolExecutor(jobs) as pool:
+        row_paths, poll_paths = (
+            list(pool.map(partial(_made, make, folder / name), range(count)))
+            for make, name, count in (
+                (rows.make_file, "rows", ROW_FILES),
+                (polls.make_file, "polls", POLL_FILES),
+            )
+        )
+        votes = fit_votes(row_paths, jobs)
+        found = list(pool.map(partial(examples, votes), poll_paths))
+    inputs, truths = map(np.concatenate, zip(*found, strict=True))
+    return {"ambient_votes": votes, "ambient_intervals": fit_intervals(inputs, truths, jobs)}
+
+
+def probes() -> dict[str, Floats]:
+    rng = np.random.default_rng(0)
+    hour = make_hour(make_plant("modal", rng), rng, np.arange(3), event="fall")
+    features = describe(hour.traces[:, :3600]).features
+    votes = np.zeros((15, COLUMNS))
+    votes[:, [HZ, DAMPING_PCT, SPAN_H]] = rng.uniform([0.49, 6, 0.2], [0.51, 9, 0.3], (15, 3))
+    peak = Peak(2500, np.arange(15), votes, 7.5)
+    return {
+        "ambient_votes": features.mean(0, dtype=float)[None],
+        "ambient_intervals": summarise(peak, rng.normal(size=(15, ANSWERS)), 20, 6)[None],
+    }
+
+
+def _made(make: Callable[[Path, int], None], folder: Path, seed: int) -> Path:
+    """A file that is already there is kept."""
+    folder.mkdir(exist_ok=True)
+    if not (path := folder / f"{seed}.npz").exists():
+        make(unfinished := folder / f"unfinished-{seed}.npz", seed)
+        unfinished.rename(path)
+    return path

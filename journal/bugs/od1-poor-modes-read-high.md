@@ -1,0 +1,11 @@
+# OD1: ambient votes on a poor mode read high
+
+**Open.** It was found when the old estimator's tests were run on [the learned ambient series](../ambient-learned.md).
+
+**How it shows.** Over 8 grids, a pair's votes on a mode of 3.0% had a mean of 3.46%. On a faint mode of 2.5% between modes of 14 and 16%, they had 3.56%.
+
+**Cause.** A vote is the likeliest damping given the training, where most modes are healthy and a grid's modes are often alike. So it leans towards the usual. The interval's network is fitted to these votes and allows for that, but the figure is their median.
+
+**To try.** Give poor modes more weight in the votes' level, and fit for longer.
+
+**Test.** `test_od1_*` in `tests/known/test_ambient.py`.

@@ -23,6 +23,7 @@ These rows replay the same reports under attack, without the rounds. The model's
 | A known tone's bias is calculated, and added to the model's error | 20 of the core's 22 misleading readings were two ringdowns over a small tone, which the model had too few cases of. With it, 3 of about 8,500 remain. | Yes |
 | A figure over 5% counts its chance of being too safe three times | Stale figures fall from 70; 60 to about 50; 40, for 0.7 point on the core | Yes |
 | A generator of tidy test signals | Without it, clean signals lay outside the trained range, and 116 quick tests failed in place of 53 | Yes |
+| Most witnesses are sure of a fall, and the model has no say | It loses 3 answers of 27,336, and the alert for a fall (JE3) does not rest on the weights | Yes |
 | The model also judges swings of no kind | 0.3 point on the core and 3 on `wide`, but misleading rises from 0.34 to 0.40%, and fading tones pass | No |
 | The same, only for a rung swing that surely decays | 0.2 and 1.8 points, and travelling tones that fade pass | No |
 | The old rule for 16 s after a failed check | It costs 0.7 point on the core and 8 on `wide`, and misleading goes only from 0.34 to 0.32% | No |
@@ -47,7 +48,7 @@ On all 3,135 cases, the limit trades as follows. It is 7%.
 
 ## The generator that it never saw
 
-It was run four times, three of them with each family's score. **So it is no longer quite unseen, and the next test needs a new one.** Its source was not read.
+It was run four times, three of them with each family's score. Its source was not read, but its failures have been studied. **So it should join the training, and the next test needs a new one.**
 
 | Run | Answered | Misleading |
 |---|---|---|
@@ -55,7 +56,7 @@ It was run four times, three of them with each family's score. **So it is no lon
 | With 1,165 more, among them shedding that rings the modes | 91.2% | 18 of 1,544 |
 | With the search for a tone before the onset limited, as below | 92.1% | 18 of 1,541 |
 
-The last run also withheld slow swings that were alike in all areas while the common frequency moved. That changed none of the 18, so they are not GO1's row of false poles, and the rule was dropped. Their cause is not known.
+The last run also withheld slow swings that were alike in all areas while the common frequency moved. That changed none of the 18, so they are not GO1's row of false poles, and the rule was dropped. The generator's author then found that they are windows with later, smaller steps of power, which are fitted as one ringdown (CO14).
 
 ## Tones
 

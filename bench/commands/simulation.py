@@ -25,7 +25,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--plan", type=Path, help="run just this plan, as a breach or --shrink printed it")
     add("--episodes", type=int, default=EPISODES, help="for each seed, of up to eight faults each")
     add("--jobs", type=int, default=len(os.sched_getaffinity(0)))
-    # These cost a run for each try, and 20 MB for each seed. Use them on a seed that has failed.
+    # These cost a run for each try, and 100 MB for each seed. Use them on a seed that has failed.
     add("--shrink", action="store_true", help="cut a plan that fails down to its fewest faults")
     add("--keep", type=Path, help="leave each seed's log, history and files in this folder")
 

@@ -25,7 +25,7 @@ These were reasoned out, unless they have a figure.
 | Claim for the area only what is already stored, with no gate | It needs no word from the spool. But a large area's range would need a second round trip, and frames with no configuration share a second between two batches, which only the gate covers. |
 | Show every gap of every stream | Thirty streams that each lose one frame in a thousand would cut the area's range once a second. So a gap of under 1 s, of which one process saw both sides, is bridged unless all streams share it. That is the one guess left: a frame that comes out of order is in a range for up to 2 s before it is stored. |
 | Pass a longer gap as soon as the stream goes on | It is a guess that the stamps will not go back, and clocks do that. Such a gap now waits 15 minutes. |
-| Count a stream and its second concentrator as one | The range would pass the slower one's frames before they are stored. |
+| Count a stream and its second concentrator as one | Rejected at first, as the range would pass the slower one's frames before they are stored. But the failure of either then cut holes in the range, although no sample was lost, and the live test of two concentrators showed it. They now stand in for each other, and the slower is waited for in each shipment to which it adds frames. |
 | Lanes for groups of streams, by the bits of their names' hashes | One dead stream in 1,000 would cost ten lanes. Taking turns bounds the cost as well, and is simpler. |
 | Keep the last batches' claims in a store's memory, for a successor | A blackout loses them, which is when they are needed. |
 

@@ -237,6 +237,30 @@ def test_a_stream_that_is_added_or_removed_leaves_no_gap():
     assert by_lane(made)[AREA_LANE] == [(ORIGIN_MS - 1, ORIGIN_MS + 7999)]
 
 
+async def test_a_second_concentrator_stands_in_for_the_first_and_for_no_other_stream(rig):
+    with_streams(rig, "a", "b", "c")
+    rig.config.named("area-0").streams[1].copy_of = "a:1/1"
+    rig.start()
+    await rig.settled()
+    send(rig, 0, 10, a=0, c=0)
+    send(rig, 10, 20, b=0, c=0)
+    send(rig, 20, 30, a=0, b=0)
+    await shows(rig, [(0, 20)], a=[(20, 30)], b=[(20, 30)])
+
+
+def test_a_second_concentrator_is_waited_for_while_it_brings_frames():
+    def whole_s(**spans):
+        runs = [pmu.run_of(SLOW, pmu.frames(SLOW, *span), name) for name, span in spans.items()]
+        claims = by_lane(claim for batch in packer.pack(runs, []) for claim in batch.claims)
+        return [tuple((ms + 1 - ORIGIN_MS) / 1000 for ms in span) for span in claims[AREA_LANE]]
+
+    packer = Packer(0, "ab")
+    packer.coverage.expect("ab", {"b": "a"})
+    assert whole_s(a=(0, 8), b=(0, 2)) == [(0, 2)]
+    assert whole_s(a=(8, 10), b=(2, 4)) == [(2, 4)]
+    assert whole_s(a=(10, 12)) == [(4, 12)]
+
+
 def test_a_stream_that_only_the_last_process_read_is_not_waited_for():
     packer, frames = Packer(0, "a"), pmu.frames(SLOW, 2, 4)
     packer.pack_recovered([pmu.run_of(SLOW, pmu.frames(SLOW, 0, 2), "gone")])

@@ -78,7 +78,7 @@ class Packer:
         for piece in pieces:
             if isinstance(piece.entry, RawRun) and not piece.entry.quarantined:
                 held[piece.entry.stream] += piece.spans + piece.unread
-        self.coverage.add(held, are_recovered)
+        self.coverage.add(held, are_new=not are_recovered)
         whole, batches = self.coverage.take_whole(), list[Batch]()
         for draft in reversed(_group(pieces)):  # a spool that has the last has the others
             own = merged(span for piece in draft.pieces for span in piece.spans + piece.unread)

@@ -77,8 +77,9 @@ async def test_a_live_stream_is_acknowledged_while_the_area_waits_for_a_dead_one
 
 async def test_a_range_waits_for_frames_that_are_only_in_memory(two):
     send(two, 0, 4, a=0, b=1)
+    two.shipper().ship = lambda: None  # or its own timer might store them
     two.shipper().add(two.run_of(3, 4, stream="b:1/1"))
-    await eventually(two.ranges)
+    await eventually(lambda: two.shipper()._send() or two.ranges())
     await kill(two)
     assert (await two.ranges())[-1][1] <= 3
 

@@ -83,7 +83,7 @@ async def test_ad5_no_download_closes_its_files_on_the_loop(
             closers[self] = closers[self] or threading.current_thread()
             super().close()
 
-    rig.stores.runs_of, rig.stores.check = tone, lambda *_: asyncio.sleep(0, [])
+    rig.stores.runs_of = tone
     await rig.start(0)
     monkeypatch.setattr(tempfile, "TemporaryFile", Watched)
     monkeypatch.setattr(downloads, "SPOOLED_IN_MEMORY", 1)
@@ -102,7 +102,7 @@ async def test_sx1_every_route_answers_while_the_disk_hangs(rig, monkeypatch):
     rig.config.gateway.paths = [
         FlowPath(name="Tie", terminals=[PathTerminal(area=2, terminal="I")])
     ]
-    rig.stores.check = rig.stores.acknowledged = lambda *_: asyncio.sleep(0, [])
+    rig.stores.acknowledged = lambda *_: asyncio.sleep(0, [])
     rig.publish(mode(), count=5)
     await rig.start(0)
     await rig.settled()

@@ -20,7 +20,7 @@ So nothing that is posted has to survive. Unrecorded changes stay in memory, and
 | How does an outage reach the log if its gateways die? | A record that was decided 14 s late or more says so. | Reserved ids did it, at a write to the ledger every 10 s by each gateway. |
 | When does an unrecorded alarm lapse? | Once the records are 12 s past the outage, if the log does not have it up. | At once: if the coordinators had restarted, the swing would have no alarm for some windows. |
 
-**What it costs.** A gateway that starts during an outage knows neither the logged alarms nor the shelving, so it may raise a second alarm, or a shelved one.
+**What it costs.** A gateway that starts during an outage no longer gets the logged alarms and the shelving from the coordinators. The rig's plan `long` found one that paged a swing a second time. So it now reads them from a member without a quorum, and only one that reaches no member raises a second alarm, or a shelved one (OB1).
 Gateways that hear different windows may each raise their own. Both errors page someone who need not have been paged, and neither hides a swing.
 A receiver that ignores `valid_until` keeps an unrecorded alarm for ever if its gateway dies in the outage.
 

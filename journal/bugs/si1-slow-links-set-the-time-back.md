@@ -1,6 +1,7 @@
 # SI1: slow links set the cluster's time back
 
-**It is open.** It breaks P3, with every clock right.
+**It is partly fixed.** It breaks P3, with every clock right. A beat now has its sender's monotonic clock, which shows how much longer than usual it has waited, and that wait is no vote for going back.
+A delay that was there when the link came up is still unseen, and a lasting one is forgotten at 0.5 ms a second. Only a round trip would bound those.
 
 **Found by** [the simulation](../simulation.md), with seed 300 and 8 episodes. All links were narrow for 30 s.
 
@@ -12,4 +13,4 @@ While the links are slow, the gateways allow for that lag. Once the links are qu
 
 **A fix to try.** A time that is read from a message is only a lower bound. So step back only if a round trip bounds the delay, or if the machine's own clock has stepped.
 
-**Test.** `test_each_window_gets_its_word_in_time_after_all_links_were_slow` in `tests/simulation/test_seeds.py`.
+**Test.** `test_each_window_gets_its_word_in_time_after_all_links_were_slow` in `tests/simulation/test_seeds.py`, and for what is left `test_coordinators_that_start_behind_slow_links_*` in `tests/protocol/test_clocks.py`.

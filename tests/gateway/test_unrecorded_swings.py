@@ -7,8 +7,10 @@ import msgspec
 import pytest
 from support.alarms import book, happenings
 from support.gateway import until
+from support.known import xfail_always
 from support.records import notice, record
 
+from swingwatch.alarms.book import ShelvedBand
 from swingwatch.drill.receiver import Receiver
 from swingwatch.gateway.alarms import service, silence, webhook
 from swingwatch.gateway.history import alarm_copy
@@ -338,6 +340,58 @@ async def test_a_gateway_that_was_away_brings_no_alarm_back(rig, told, goes_on, 
     await heal(rig, told)
     own = [each["event"] for each in told() if each["alarm"]["id"] == rise["alarm"]["id"]]
     assert (own, len(shown(rig))) == (["raised", "lapsed"], goes_on)
+
+
+async def restart_without_a_quorum(rig, monkeypatch):
+    monkeypatch.setattr(service, "GLIMPSE_EVERY_S", 0.01)
+    await rig.stop(0)
+    await lose_disk(rig)
+    rig.links[0].cut = rig.links[0].reaches_a_member = True
+    rig.now_s += 20
+    await rig.start(0)
+    await until(
+        lambda: rig.gateways[0].alarms._glimpsed and rig.gateways[0].alarms.silence.active()
+    )
+
+
+async def test_a_gateway_that_starts_without_a_quorum_knows_the_alarm_that_is_up(
+    rig, told, monkeypatch
+):
+    rig.publish(SWING, count=8)
+    await rig.start(0)
+    (rise,) = await until(told)
+    await restart_without_a_quorum(rig, monkeypatch)
+    await hear(rig, SWING)
+    assert [each.id for each in shown(rig)] == [rise["alarm"]["id"]] and told() == [rise]
+
+
+@pytest.mark.parametrize("seconds", [3600, 0])
+async def test_a_gateway_that_starts_without_a_quorum_knows_the_shelving(
+    rig, told, monkeypatch, seconds
+):
+    rig.publish()
+    await rig.start(0)
+    await rig.settled()
+    for until_s in rig.now_s + 3600, rig.now_s + seconds:
+        band = ShelvedBand(from_hz=0.6, to_hz=0.8, at=rig.now_s, until=until_s, by="desk")
+        await rig.gateways[0].alarms.shelve(band)
+    await restart_without_a_quorum(rig, monkeypatch)
+    await hear(rig, SMALL)
+    assert bool(shown(rig)) == (seconds == 0)
+
+
+@xfail_always(reason="OB1: only the ledger's members have the log")
+async def test_a_gateway_that_starts_and_reaches_no_member_raises_no_second_alarm(rig, told):
+    rig.publish(SWING, count=8)
+    await rig.start(0)
+    (rise,) = await until(told)
+    await rig.stop(0)
+    rig.links[0].cut = True
+    rig.now_s += 20
+    await rig.start(0)
+    await until(rig.gateways[0].alarms.silence.active)
+    await hear(rig, SWING)
+    assert [each.id for each in shown(rig)] == [rise["alarm"]["id"]]
 
 
 async def test_a_gateway_that_restarts_in_an_outage_alarms_again(rig, told, receiver):  # noqa: F811

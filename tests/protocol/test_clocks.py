@@ -1,5 +1,6 @@
 """The table of wrong clocks in docs/architecture.md, for coordinators and areas."""
 
+from itertools import permutations
 from random import Random
 
 import pytest
@@ -583,6 +584,27 @@ def test_an_area_that_was_suspended_behind_lagging_links_finds_the_time_again():
     clock.told("a", Bounds(1037, 1040), 4, 1044)
     clock.stamps.add(1040)
     assert clock.now(4, 1044) == 1044
+
+
+def slow_every_link(site):
+    for one, other in permutations(site.nodes, 2):
+        site.network.lags_s[one.name, other.name] = 1.4
+
+
+def test_links_that_all_slow_down_do_not_set_the_time_back():
+    site = Site(SEVERAL)
+    slow_every_link(site)
+    site.wait(30)
+    assert all(abs(each.cluster_time_s - site.network.now_s) < 0.1 for each in site.statuses())
+
+
+@xfail_always(reason="SI1: no round trip bounds a delay that the links have had from the start")
+def test_coordinators_that_start_behind_slow_links_have_the_right_time():
+    site = Site(SEVERAL)
+    slow_every_link(site)
+    site.restart(site.nodes, 5)
+    site.wait(30)
+    assert all(abs(each.cluster_time_s - site.network.now_s) < 0.7 for each in site.statuses())
 
 
 def lone_coordinator(areas, error_s=0.0, stamps_error_s=0.0):

@@ -47,7 +47,6 @@ def test_a_gateway_that_doubts_its_time_says_overdue_before_it_says_late():
     assert simulate(plan).breaches == []
 
 
-@pytest.mark.xfail(strict=True, reason="SI1: slow links set the cluster's time back")
 def test_each_window_gets_its_word_in_time_after_all_links_were_slow():
     faults = [Fault("slow-link", "all", for_s=14, amount=1.4, after_s=6)]
     faults += [Fault("stall-ledger", for_s=8, after_s=20)]

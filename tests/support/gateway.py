@@ -67,11 +67,13 @@ class LedgerLink:
 
     def __init__(self, shared):
         self.shared, self.cut, self.lagging = shared, False, False
+        self.reaches_a_member = False  # although it is cut from a quorum
         self.events = SimpleNamespace(
             add=self._add,
             after=self._after,
             follow=self._follow_events,
             whole=partial(self._after, 0),
+            unconfirmed=self._unconfirmed,
         )
         self.etcd = SimpleNamespace(ask=self._no_answer, transact=self._transact)
 
@@ -110,6 +112,11 @@ class LedgerLink:
     async def _after(self, position, timeout_s=None):
         await self._travel()
         return [event for event in self.shared.events if event.position > position]
+
+    async def _unconfirmed(self):
+        if not self.reaches_a_member:
+            await self._travel()
+        return list(self.shared.events)
 
     async def _follow_events(self, position=0):
         while True:

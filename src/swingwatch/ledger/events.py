@@ -1,8 +1,9 @@
 """A small replicated log beside the records, for alarms and operators' actions."""
 
+import asyncio
 import zlib
 from collections.abc import AsyncGenerator, Iterator
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from functools import partial
 from itertools import accumulate, chain
 
@@ -10,12 +11,14 @@ import msgspec
 from msgspec import Struct
 
 from swingwatch.archive.batch import digest_of
+from swingwatch.config import Node
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import BrokenChain, Unavailable
 from swingwatch.ledger.etcd import (
     TIMEOUT_S,
     Etcd,
     Json,
+    Outcome,
     Pair,
     exists,
     insist,
@@ -24,7 +27,7 @@ from swingwatch.ledger.etcd import (
     read,
     written,
 )
-from swingwatch.ledger.summed import read_summed, summed_delete, summed_put
+from swingwatch.ledger.summed import read_summed, summed_delete, summed_put, unmatched
 
 KEPT_EVENTS = 5000
 NEWER_SHARE = 1 / 4  # of the ledger's quota. Fewer events are kept if they would take more
@@ -98,6 +101,25 @@ class EventLog:
             self._etcd, *NEWER_EVENTS, timeout_s, min_create_revision=position + 1
         )
         return sorted(map(_event, found), key=lambda event: event.position)
+
+    async def unconfirmed(self) -> list[LoggedEvent]:
+        """The newest events as the furthest member has them. It needs no quorum, so it may lack
+        some, and nothing may be written on its word. Raises Unavailable."""
+        start, stop = NEWER_EVENTS
+        spans = (start, stop), (keys.SUMS + start, keys.SUMS + stop)
+        body = {"success": [read(*span, serializable=True) for span in spans]}
+
+        async def ask(member: Node) -> list[Pair] | None:
+            with suppress(Unavailable, BrokenChain):
+                outcome = await self._etcd.ask(member, "kv/txn", body, Outcome)
+                unmatched(outcome.pairs(0), outcome.pairs(1))
+                return sorted(outcome.pairs(0), key=lambda pair: pair.create_revision)
+            return None
+
+        answers = await asyncio.gather(*map(ask, self._etcd.members))
+        if not (copies := [each for each in answers if each]):
+            raise Unavailable("no member gives its events")
+        return list(map(_event, max(copies, key=lambda pairs: pairs[-1].create_revision)))
 
     async def stored(self) -> list[LoggedEvent]:
         """The bundles and then the events, as a copy of the ledger needs them."""

@@ -16,6 +16,7 @@ from statistics import median_low
 
 from swingwatch.arrays import LATE_S, STEP_S
 from swingwatch.phasor.clock import EARLY_S, RUNNING_S
+from swingwatch.protocol.messages import Beat
 
 log = logging.getLogger(__name__)
 
@@ -26,6 +27,7 @@ STEP_LASTS_S = 5.0  # or it may be a glitch, or messages that waited in a queue
 SAMPLES_WAIT_S = 10.0  # at a start, before a lone coordinator goes by its own clock
 # Samples of this age still confirm a time, as refits can use streams that are so late.
 OLDEST_PROOF_S = 30.0
+MOST_DRIFT = 5e-4  # of one monotonic clock against another, as NTP slews it
 LAST_FRAME_S = 0.1  # before its window's end, at the lowest rate
 DEAD_STREAM_S = RUNNING_S + 2 * STEP_S  # its last stamp may pass for timely here for this long
 
@@ -91,6 +93,8 @@ class VotedClock:
         self._time = Ratchet(memory=50)
         self._fewest_early = 0  # areas, since `_early_since_s`
         self._peers: dict[str, _Peer] = {}
+        # By peer: the most by which its monotonic clock has led this one, and when it last spoke.
+        self._leads_s: dict[str, tuple[float, float]] = {}
         self._step_since_s = self._jumped_at_s = self._early_since_s = inf
         self._alone_since_s = inf
 
@@ -103,9 +107,25 @@ class VotedClock:
         is_steady = self._step_since_s == self._jumped_at_s == self._early_since_s == inf
         return self.is_confirmed and self.samples_ahead_s is None and is_steady
 
-    def peer_said(self, peer: str, wall_s: float, time_s: float | None, steady_s: float) -> None:
-        confirmed_s = None if time_s is None else time_s - steady_s
-        self._peers[peer] = _Peer(steady_s, wall_s - steady_s, confirmed_s)
+    def peer_said(self, peer: str, beat: Beat, steady_s: float) -> None:
+        """A beat that has waited reads too early. It is no vote for going back by that wait."""
+        waited_s = 0.0
+        if beat.steady_s is not None:
+            lead_s = beat.steady_s - steady_s
+            best_s, at_s = self._leads_s.get(peer, (lead_s, steady_s))
+            best_s = max(lead_s, best_s - MOST_DRIFT * (steady_s - at_s))
+            self._leads_s[peer], waited_s = (best_s, steady_s), best_s - lead_s
+
+        def vote_s(time_s: float) -> float:
+            read_s, own_s = time_s - steady_s, self._time.offset_s
+            return read_s if own_s is None else max(read_s, min(read_s + waited_s, own_s))
+
+        confirmed_s = None if beat.time_s is None else vote_s(beat.time_s)
+        self._peers[peer] = _Peer(steady_s, vote_s(beat.wall_s), confirmed_s)
+
+    def peer_unlinked(self, peer: str) -> None:
+        """Its machine may reboot, which sets its monotonic clock back."""
+        self._leads_s.pop(peer, None)
 
     def note_reached(self, offset_s: float) -> None:
         if self._time.offset_s is not None:

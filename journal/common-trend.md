@@ -28,3 +28,8 @@ A noise floor that rises as the fourth power toward low frequencies gained 0.5 p
 GO3's wander was not taken for an onset, as had been supposed. It stirred the detector's slow view. That view now counts as stirred by frequency only if it is loudest above 0.04 Hz, or passes 45 mHz. A slower, smaller swing is still reported once it has shown its cycles.
 
 In an area's first minute, wander gives the very readings of a 5 mHz swing at 0.05 Hz, which must not be called `quiet`. So a stir with no onset is now `too_uncertain`, and never a disturbance.
+
+## Cost
+
+In `bench cost hostile --areas 12 --seconds 76`, on a busy machine, the fit took 7.33 and 7.82 ms a window in two runs, where 0.8.0 took 5.95 and 5.49.
+It makes 1,383 arrays a window in place of 1,053. Of those, 142 come with the floor for wander, 73 with the search for a tone before the onset, and 36 with the bend. Most of the rest hold a vote's size to the samples.

@@ -3,6 +3,8 @@
 The coordinator misses those that were too faint for any fit, or began while it heard nobody.
 """
 
+from functools import cache
+
 import numpy as np
 
 from swingwatch.arrays import WINDOW_S, Floats
@@ -46,15 +48,23 @@ class Prelude:
         return unwatched_hz + (self._latest_hz + self._hidden_hz) * (end in self._ends)
 
 
+@cache
+def _smooth_axes(steps: int) -> tuple[Floats, Floats]:
+    """The times before the onset, and the axes of a parabola in them."""
+    times_s = np.arange(-steps, 0) / STEP_HZ
+    return times_s, np.linalg.qr(np.vander(times_s, 3))[0]
+
+
 def steady_before(steps_hz: Floats, votes: Floats) -> tuple[float, ...]:
     """The frequencies of the votes that a steady swing in these last steps before the onset would
     bend. It serves a recording that opens just before a fault."""
-    times_s = np.arange(-len(steps_hz), 0) / STEP_HZ
-    smooth, named = np.vander(times_s, 3), []
-    energy = np.linalg.lstsq(smooth, steps_hz)[1].sum()
-    for hz, pct, mhz in votes[:, [HZ, DAMPING_PCT, AMPLITUDE_MHZ]].tolist():
+    (times_s, smooth), named = _smooth_axes(len(steps_hz)), []
+    rough = steps_hz - smooth @ (steps_hz @ smooth)
+    energy = float(rough @ rough)
+    for vote in votes.tolist():
+        hz, pct, mhz = vote[HZ], vote[DAMPING_PCT], vote[AMPLITUDE_MHZ]
         least_mhz = max(tuning.LEAST_TONE_MHZ, tuning.TONE_BIAS_PCT * mhz / max(pct, 1e-9))
-        if 1000 * np.sqrt(2 * energy / len(steps_hz)) < least_mhz or -times_s[0] * hz < 1:
+        if 1000 * (2 * energy / len(rough)) ** 0.5 < least_mhz or len(rough) * hz < STEP_HZ:
             continue
         fits = []
         for rate in 0, -2 * np.pi * hz * pct / 100:  # a tone, and the mode that still rings

@@ -8,6 +8,8 @@ A bend's spectrum is at most its change of slope over the frequency squared. So 
 a pole is a mode only if it stands above that spectrum, or explains what the bend leaves.
 """
 
+from functools import lru_cache
+
 import numpy as np
 
 from swingwatch.arrays import WINDOW_S, Complexes, Flags, Floats, Ints
@@ -31,14 +33,23 @@ def _bend(at_s: float, for_s: float) -> Floats:
 BENDS = np.array([[_bend(at_s, for_s) for for_s in tuning.BEND_LENGTHS_S] for at_s in MOMENTS_S])
 
 
+@lru_cache(len(TIMES_S))
+def _smooth_axes(known: bytes) -> Floats:
+    return np.linalg.qr(SMOOTH[np.frombuffer(known, np.int64)])[0]
+
+
 def may_be_a_bend(steps_hz: Floats, spoilt: Flags, poles: Complexes, starts: Complexes) -> Flags:
     """For each term 2 Re(start exp(pole t)) of a fit to this signal."""
-    [known] = np.nonzero(~(spoilt[::STRIDE][1:] | spoilt[::STRIDE][:-1]))
-    slopes = np.diff(steps_hz[::STRIDE])[known] * (STEP_HZ / STRIDE)
-    change = np.ptp(SMOOTH[known] @ np.linalg.lstsq(SMOOTH[known], slopes)[0])
+    values, unknown = steps_hz[::STRIDE], spoilt[::STRIDE]
+    [known] = (~(unknown[1:] | unknown[:-1])).nonzero()
+    slopes = (values[1:] - values[:-1])[known] * (STEP_HZ / STRIDE)
+    axes = _smooth_axes(known.tobytes())
+    smooth = (axes @ (slopes @ axes)).tolist()
+    if 1000 * (change := max(smooth) - min(smooth)) < tuning.LEAST_BEND_MHZ_S:
+        return np.zeros(len(poles), bool)
     peaks = abs(starts) / np.maximum(-poles.real, STEP_HZ / len(steps_hz))
     is_low: Flags = peaks * poles.imag**2 < tuning.OVER_A_BEND * change
-    if 1000 * change < tuning.LEAST_BEND_MHZ_S or not is_low.any():
+    if not is_low.any():
         return np.zeros(len(poles), bool)
     waves = 2 * starts * poles * np.exp((TIMES_S[known, None] + LAG_S) * poles)
     given = np.hstack([SMOOTH[known], np.ascontiguousarray(waves[:, ~is_low]).view(np.float64)])

@@ -220,7 +220,7 @@ async def _change_everything(site: Site, recorder: Recorder, archives: AsyncExit
     recorder.archive = await archives.enter_async_context(Archive(context))
 
     site.services["ledger"] = [0, 1, 3]
-    await asyncio.to_thread(site.init)
+    await asyncio.to_thread(site.init, "--separate-areas")  # it is m3's first service
     await asyncio.to_thread(site.restart, "m2")
     await roll("move a ledger member", site.operator(), ["m3", "m0", "m1"])
 

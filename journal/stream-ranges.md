@@ -33,6 +33,8 @@ These were reasoned out, unless they have a figure.
 
 A replay notices a lost batch only through a range that no other batch claims. The held frames had made each batch claim exactly its own times. Without them, the foremost stream's lane does that job. I expected a few streams to be foremost throughout. With 30 streams of mixed rates and 0.2 s of jitter, 25 had a turn within 48 batches, and each promise repeated the last 40 acknowledgements. That would have brought back the cost of 30,000 lanes. So a stream's lane is repeated only three times, and is told from up to half an hour back, so that it joins its last row.
 
+The successor's question was first charged as a listing, to the allowance of messages that batches need too. A new process then ran that allowance down, and one store could be passed over for a batch, and get it only by repair. A test of a stalled repair failed for that in 4 of 36 runs, and in none of 36 once the question had only its own allowance of a store's time.
+
 ## What it costs
 
 - With a dead stream, the area's range lags by 15 minutes, and each shipment has one more small batch, which carries the claim for the time that is passed.

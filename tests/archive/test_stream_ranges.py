@@ -164,6 +164,12 @@ async def test_a_batch_that_was_stored_as_its_area_died_is_shown_by_the_next_pro
         await two.replayed(0, 2)
 
 
+async def test_a_successors_question_holds_up_no_batch(two, monkeypatch):
+    monkeypatch.setattr("swingwatch.archive.shipper.MESSAGES_PER_S", 1)
+    await two.shipper()._inherit()
+    assert all(work.spend(0) for work in two.shipper()._work.values())
+
+
 async def test_recovered_frames_are_acknowledged_but_no_gap_beside_them(two):
     """ZX1. The last process may have lost what came between 1.5 and 2."""
     two.shipper().recover([two.run_of(0, 1.5, stream=f"{host}:1/1") for host in "ab"])

@@ -166,7 +166,8 @@ class Store:
             if not all(is_lane_of(claim[0], is_standby(half)) for claim in request.claims):
                 return "it named a lane of the other half"
         elif isinstance(request, messages.Find):
-            items, areas = AREA_NAMES, {request.area}
+            # A successor's question has an allowance of its own, and must hold up no batch.
+            items, areas = 0 if request.for_successor else AREA_NAMES, {request.area}
         else:
             areas = set()
         if areas - {area_of(half)}:

@@ -71,3 +71,5 @@ They used made-up votes, which have no right answer. Each pattern is now a story
 ## Open ends
 
 The cached cases were made while the fit was still changing slightly, so a rebuild gives weights that differ a little. The model was still gaining from more cases.
+
+Hidden steps of power after a loss (the generator `stages`) mislead in 13 of 1,250 readings on 100 new cases. Adding 240 such cases to the training left that at 13 of 1,240, so those weights were not kept. The areas' fit probably has to find the steps: it allows for only one hidden disturbance.

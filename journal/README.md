@@ -159,6 +159,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 
 ## Checks and upkeep
 
+- [A generator that no model has seen](unseen-generator.md)
 - [Beside other estimators](peers.md)
 - [What the fixes cost](cost-of-the-fixes.md)
 - [How the drill aims, cuts and judges](drill.md)

@@ -1,0 +1,27 @@
+# A generator that no model has seen
+
+A fitted model fails on what it was never shown, and its own generators cannot say how badly. So each model must also beat the earlier releases on a generator whose author has not read its training.
+
+## The design
+
+`bench/unseen` has one machine in each area, with a governor, a random load and three imperfect PMUs. Its true modes are the eigenvalues of that whole system. The scorers read only what `analyze` returns, so `--python` lets them score any release.
+
+The recordings have frequencies alone, at 30 samples a second, on 10 to 20 areas. So they say nothing of power, voltage, fast swings or large fleets. Only the ringdowns have liars, and those send a twin grid's samples with other dampings.
+
+## The earlier releases, on seed 1
+
+| | 0.8.0 | 0.7.0 |
+|---|---|---|
+| 64 ringdowns: answered; misleading | 79.6%; 1.18% | 92.1%; 1.47% |
+| 24 quiet grids: covered; narrow; misleading | 30.5%; 2.7%; 0.97% | 82.5%; 30.1%; 0.67% |
+| 84 swings: seconds to the right alarm; false alarms | 17.7; 4 | 17.7; 7 |
+
+They rank the releases as an outside simulator did, which gave 77 and 87% answered, and 26 and 82% covered.
+
+## A wrong guess
+
+The first scorer said that 0.8.0 answers only 52%. A lost plant shifts each mode's resting point, and the scorer took that shift for a swing, so it called 352 modes after trips answerable, where 119 are. It now takes a mode's swing from the differences of its coordinate.
+
+## What is no longer unseen
+
+The ringdowns' failures have been studied. All 18 misleading figures of [the error model](error-model.md) on seed 1 come from five cases in which two smaller steps of power follow a loss. The fit takes the three for one ringdown. That part should now join the training, and the next test needs a new generator. The quiet grids and the swings have been scored only by their totals.

@@ -38,3 +38,26 @@ These were chosen before any was tried, from the bugs of rank 1 in 0.7.0. They a
 UW1, UW5, UW6, UW7, PR1, JS39, OT2, OT4, SX1 and RG4.
 
 The others of rank 1 need etcd and its keepers (LF1, LF7, BK6), load (RG2, LY3), days (LS1), a damaged file (LS2), new settings (UW9), special liars (LY1, LY2) or two streams (PR2), or lie in the estimators, the readers and access.
+
+[A patch](simulation-old-bugs.patch) undoes their fixes. Nine were undone at a time, since UW5 hides UW6. **Seeds alone found three of the ten,** which misses the goal of nine. Only 10 blind seeds of 8 episodes were run, with 274 faults. They were not run again with the fixes in place, but no other seed showed these breaches on unchanged code.
+
+| Bug | Result |
+|---|---|
+| OT2, OT4 | Found, by 3 and by 2 of those seeds |
+| SX1 | Found, by 1 |
+| UW5 | Not found. A plan made by hand shows it. About 1 seed in 100 draws the fault that it needs. |
+| UW1 | Not found, even by a plan made by hand. Its alarm `lapsed` and rose again, and the check looks only at `cleared`. The same plan led to [SI2](bugs/si2-short-circuit-after-a-gap-clears-an-alarm.md). |
+| UW6 | Not found, even by hand. With one stream an area, the undone fix cleared nothing, so it needs two concentrators. |
+| JS39 | Not found, nor by one seed that was picked for its long pause. About 2 seeds in 100 draw one. |
+| UW7, PR1, RG4 | Not found, and not tried by hand |
+
+Faults of over a minute on one area are too rare in the draw. The checks of alarms should go by the simulated grid, and not by the records.
+
+## What new seeds found
+
+On unchanged code of several commits, 27 seeds with 642 faults ran to a verdict, leaving out those that ended in a false alarm of the harness.
+
+- Seeds 113 and 201: a gateway that doubted its time called a prompt estimate `late`, with no `overdue` before it. That is fixed.
+- Seed 300: [SI1](bugs/si1-slow-links-set-the-time-back.md).
+
+A core gave 5 to 8 faults a minute, while other work kept the whole machine busy, and fewer when it was starved. At that rate 32 cores would give 160 to 260. That was not run.

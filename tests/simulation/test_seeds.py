@@ -51,3 +51,20 @@ def test_each_window_gets_its_word_in_time_after_all_links_were_slow():
     faults = [Fault("slow-link", "all", for_s=14, amount=1.4, after_s=6)]
     faults += [Fault("stall-ledger", for_s=8, after_s=20)]
     assert simulate(Plan(1, [faults], calm_s=4)).breaches == []
+
+
+async def lose_the_frames_during_a_forcing(trial):
+    await trial.episode(Fault("no-frames", "all", for_s=35, after_s=66))
+    await asyncio.sleep(30)
+    log = msgspec.json.decode(await trial.operator.ask(trial.operator.urls[0], "v1/alarms/log"))
+    of_the_swing = [each["event"] for each in log["events"] if each["alarm"]["frequency_hz"]]
+    assert of_the_swing.count("raised") == 1
+
+
+@pytest.mark.xfail(strict=True, reason="SI2: a short circuit just after a gap clears an alarm")
+def test_a_forced_swing_keeps_its_alarm_through_a_gap_and_a_short_circuit():
+    events = [{"kind": "short_circuit", "at_s": 7, "every_s": 36, "size_mhz": 60}]
+    events += [{"kind": "forced", "at_s": 40, "for_s": 200, "size_mhz": 20}]
+    scenario = {"grid": {"least_damping_pct": 5.8, "ambient_mhz": 0.25}, "events": events}
+    plan = Plan(1, scenario=scenario, calm_s=4)
+    assert simulate(plan, lose_the_frames_during_a_forcing).breaches == []

@@ -74,6 +74,7 @@ async def test_no_route_gives_a_stale_figure_or_a_false_none_after_a_loss(rig, l
     async def check(*_):
         if lost == "stores":
             raise ArchiveUnavailable("no store answers")
+        return Remarks()
 
     async def ranges(*_):
         await check()

@@ -39,6 +39,8 @@ The votes' network was tried on 5,500 hours, for 1,500 steps. The error is that 
 | That, with noise on the inputs | 0.181 | 0.229 | 0.176 |
 | Weight decay of 0.3 | 0.178 | 0.232 | 0.173 |
 
+One network of five layers of 176, fitted to the same 19,100 runs on nearly twice as many rows, took the error of a fleet's median on `bench days` only from 0.118 to 0.114. Narrow ranges went from 53% to 55%, and those that hold from 94.8% to 94.1%. So more data should be tried before a larger network.
+
 The interval's network was tried on held-out fleets of `bench days`. Shares are of listed modes.
 
 | Setting | Hold | Narrow | Covered |
@@ -57,6 +59,8 @@ We took a setting between those. The rows below are from 16 ordinary days and 20
 We took -3.5 and 2, and left the margins alone, since coverage comes before narrowness.
 
 **Doubt buys little time.** Of 44 held-out readings that showed a sunk mode as over 5%, doubting a tenth of the healthy readings would have caught only 18. No rank of the votes' own odds did better. Most of the time is spent before the samples show anything. A piece lasts 18 s, and takes 9 to 15 s more to reach a record. Shorter pieces are what could still gain.
+
+The run on the unseen generator was made while the three rules below were being added, so its cases did not all have them.
 
 ## Three rules that are not fitted
 

@@ -159,6 +159,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 
 ## Checks and upkeep
 
+- [Trials that are not in the product](trials/README.md)
 - [A generator that no model has seen](unseen-generator.md)
 - [Beside other estimators](peers.md)
 - [What the fixes cost](cost-of-the-fixes.md)

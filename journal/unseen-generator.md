@@ -18,6 +18,15 @@ The recordings have frequencies alone, at 30 samples a second, on 10 to 20 areas
 
 They rank the releases as an outside simulator did, which gave 77 and 87% answered, and 26 and 82% covered.
 
+## The ringdowns' error model
+
+| Answered; misleading | The model | 0.8.0 | 0.7.0 |
+|---|---|---|---|
+| Seed 1, 64 cases, run four times while the model was made | 92.1%; 1.17% | 79.6%; 1.18% | 92.1%; 1.47% |
+| Seed 2, 96 cases, run once afterwards | 87.9%; 0.33% | 76.1%; 0.65% | 87.9%; 0.83% |
+
+It answers as many modes as 0.7.0, and misleads no more often than 0.8.0. That is better than either release taken whole, so it was kept. The counts of misleading figures are small, 7, 10 and 16 on seed 2, so they do not show that it is safer than 0.8.0.
+
 ## A wrong guess
 
 The first scorer said that 0.8.0 answers only 52%. A lost plant shifts each mode's resting point, and the scorer took that shift for a swing, so it called 352 modes after trips answerable, where 119 are. It now takes a mode's swing from the differences of its coordinate.

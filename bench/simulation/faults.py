@@ -112,7 +112,8 @@ class Injector:
             far = self._machines(self._cluster.config.with_role("sensors"))
         outward = {(one.name, other.name) for one in near for other in far if one is not other}
         inward = {(other, one) for one, other in outward}
-        trouble = Trouble({"mute": outward, "deafen": inward}.get(fault.kind, outward | inward))
+        routes = {"mute": outward, "deafen": inward}.get(fault.kind, outward | inward)
+        trouble = Trouble(routes, kernel.now_s + fault.for_s)
         match fault.kind:
             case "slow-link":
                 trouble.delay_s = fault.amount

@@ -34,6 +34,7 @@ class Trouble:
     """What happens to the packets on some routes, each from one machine to another."""
 
     routes: set[tuple[str, str]]
+    until_s: float
     is_cut: bool = False
     delay_s: float = 0.0
     loss: float = 0.0
@@ -61,7 +62,7 @@ class Network:
         for each in self.troubles:
             if (source.name, target.name) in each.routes:
                 each.free_s = max(each.free_s, kernel.now_s) + size / each.bytes_per_s
-                delay_s += each.delay_s + each.free_s - kernel.now_s
+                delay_s += each.delay_s + max(min(each.free_s, each.until_s) - kernel.now_s, 0)
                 retry_s = RETRY_S[0]
                 while kernel.chance.random() < each.loss:
                     delay_s, retry_s = delay_s + retry_s, 2 * retry_s

@@ -29,6 +29,7 @@ With four areas and no fault, a simulated second took 0.18 s of one busy 2.8 GHz
 - The security log's real threads called the simulated `sleep`, and so stopped whichever node was running. It looked like a leader that hung for 160 s. The security log is now left out.
 - A hung disk held every thread's work, even work that needs no disk, so downloads seemed to wait without end.
 - A narrow link's queue drained at its slow rate even after the fault, so a cluster seemed not to recover.
+- A short circuit's own spike passed for a swing that nobody had reported. The swing must now fill both halves of the stretch.
 - `/metrics` has the real process's CPU time and the certificates' real dates, so two runs' histories differed although their ledgers did not.
 - Some PMUs of a fleet send whole numbers, and the check of P4 fits the unrounded samples. With 8 sensors an area, the two differed by up to 2.2 points of damping, in 2 of 2 seeds. Simulated streams now all send floats. `drill --scenario fleet` may have the same gap.
 

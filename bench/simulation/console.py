@@ -13,7 +13,7 @@ import msgspec
 from bench.simulation.cluster import Cluster
 from swingwatch.cluster.survey import gateway_urls
 from swingwatch.drill import observations as seen
-from swingwatch.drill.answer_checks import LONGEST_WAIT_S
+from swingwatch.drill.answer_checks import longest_wait_s
 from swingwatch.drill.history import FramesDigest, Span
 from swingwatch.phasor.codec.framing import FrameSplitter, Kind, idcode_of, kind_of
 
@@ -21,7 +21,6 @@ LOOK_EVERY_S = 3.0
 VIEWS = ["metrics", "v1/trend?seconds=60", "v1/events"]  # one at each look
 ACKNOWLEDGED_SHARE = 0.1  # of the alarms, at each look
 DOWNLOADED_S = 4.0
-PATIENCE = aiohttp.ClientTimeout(LONGEST_WAIT_S + 1)
 
 
 class Operator:
@@ -32,8 +31,9 @@ class Operator:
     async def ask(self, url: str, path: str, method: str = "GET") -> bytes | None:
         """Notes the answer, and returns it unless it is an error. `path` is like `v1/alarms`."""
         asked_s, status, body = time.time(), None, b""
+        patience = aiohttp.ClientTimeout(longest_wait_s(path) + 1)
         with suppress(aiohttp.ClientError, OSError):
-            async with self._session.request(method, f"{url}/{path}", timeout=PATIENCE) as response:
+            async with self._session.request(method, f"{url}/{path}", timeout=patience) as response:
                 body, status = await response.read(), response.status
         self._history.append(seen.Asked(url, path, asked_s, time.time(), status, body))
         return body if status == 200 else None

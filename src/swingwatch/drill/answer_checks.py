@@ -14,6 +14,7 @@ from swingwatch.drill.history import Seen, Span, Violation, merged, of_kind
 from swingwatch.drill.observations import Asked, Listening, Observation
 
 LONGEST_WAIT_S = 20.0  # of a request, which may ask the ledger several times
+LONGEST_DOWNLOAD_S = 150.0  # which outlasts any one episode of narrow links
 BEHIND_S = 10.0  # a gateway that lacks a record for this long can tell that it is behind
 
 
@@ -24,16 +25,19 @@ def answers(history: Sequence[Observation], path: str) -> Iterator[tuple[Asked, 
             yield asked, msgspec.json.decode(asked.body)
 
 
+def longest_wait_s(path: str) -> float:
+    return LONGEST_DOWNLOAD_S if "/samples?" in path else LONGEST_WAIT_S
+
+
 def check_answers(seen: Seen) -> list[Violation]:
     checks = _in_time, _trend_whole, _metrics_whole, _ranges_whole
     return list(dict.fromkeys(found for check in checks for found in check(seen)))
 
 
 def _in_time(seen: Seen) -> Iterator[Violation]:
-    """A download takes as long as the links to the stores need."""
     alive = of_kind(seen.history, Listening)
-    for asked in (each for each in of_kind(seen.history, Asked) if "/samples?" not in each.path):
-        if asked.at_s - asked.asked_s >= LONGEST_WAIT_S and any(
+    for asked in of_kind(seen.history, Asked):
+        if asked.at_s - asked.asked_s >= longest_wait_s(asked.path) and any(
             each.source == asked.source and each.from_s < asked.asked_s < asked.at_s < each.to_s
             for each in alive
         ):

@@ -118,7 +118,8 @@ def stored_swings_reported(
                 times = np.arange(hz.shape[1])
                 steady_hz = np.median(hz, axis=0)
                 swing_hz = steady_hz - np.polynomial.Polynomial.fit(times, steady_hz, 3)(times)
-                if 1000 * swing_hz.std() > PLAIN_SWING_MHZ:
+                halves = np.array_split(swing_hz, 2)  # a short circuit alone is no swing
+                if 1000 * min(half.std() for half in halves) > PLAIN_SWING_MHZ:
                     what = f"a stored swing was never reported: area {area} up to {end}"
                     yield Violation("P6", what)
 

@@ -8,7 +8,6 @@ import traceback
 from contextlib import ExitStack, closing
 from functools import partial
 from pathlib import Path
-from unittest.mock import patch
 
 import msgspec
 
@@ -33,15 +32,11 @@ def main(root: Path, story_file: str = "", story_name: str = "") -> None:
         from bench.simulation.cluster import Cluster, install
         from bench.simulation.trial import Trial
         from swingwatch.drill.observations import HistoryFile
-        from swingwatch.gateway.security_log import SecurityLog
-        from swingwatch.nodes.side_writer import SideWriter
 
         story = runpy.run_path(story_file)[story_name] if story_file else None
         config, disks = install(root, plan), Disks(root)
         disks.install(undo)
         network.install(undo)
-        undo.enter_context(patch.object(SideWriter, "_hand_over", _on_a_thread))
-        undo.enter_context(patch.object(SecurityLog, "note"))  # its threads are real ones
         trial = Trial(cluster := Cluster(root, config, disks), plan)
         client = Process("client", cluster.client_machine, partial(trial.run, story))
         kernel.run_until(client.task.done)
@@ -50,10 +45,6 @@ def main(root: Path, story_file: str = "", story_name: str = "") -> None:
             history.add(observation)
     client.task.result()
     (root / OUTCOME_FILE).write_bytes(msgspec.json.encode(trial.outcome()))
-
-
-def _on_a_thread(writer: object, work: object) -> None:
-    kernel.process.loop.run_in_executor(writer, work)
 
 
 try:

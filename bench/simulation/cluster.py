@@ -30,8 +30,6 @@ from swingwatch.drill import centres, lying_area, tapped_area
 from swingwatch.drill.observations import Observation, Posted
 from swingwatch.errors import UserError
 from swingwatch.gateway.tokens import add_token
-from swingwatch.phasor.codec.configuration import ALL_FLOAT_POLAR
-from swingwatch.simulator import fleet
 from swingwatch.simulator.scenario import FleetSettings, Liars, Scenario, load_scenario
 from swingwatch.simulator.setup import load_simulation, save_simulation
 
@@ -54,8 +52,8 @@ def install(root: Path, plan: Plan) -> ClusterConfig:
     scenario.liars += [Liars(attack=plan.attack)] if plan.attack else []
     scenario.grid.sensors_per_area = plan.sensors
     if plan.pmus_a_stream:
-        scenario.fleet, fleet.PMUS_A_STREAM = FleetSettings(), plan.pmus_a_stream
-        fleet.FORMAT_SHARES = {ALL_FLOAT_POLAR: 1.0}  # the check of P4 knows no rounding
+        # The check of P4 knows no rounding.
+        scenario.fleet = FleetSettings(pmus_a_stream=plan.pmus_a_stream, whole_number_share=0)
     save_simulation(root, scenario, plan.areas, plan.seed, ORIGIN_S)
     os.utime(root / SIMULATION_PLAN, (ORIGIN_S, ORIGIN_S))  # areas ignore what is older than it
     load_simulation(root).describe_areas(config)

@@ -10,12 +10,15 @@ import heapq
 import itertools
 import random
 import selectors
+from collections import defaultdict
 from collections.abc import Callable, Coroutine
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from math import inf
 from typing import Any, Protocol
 from unittest.mock import patch
+
+from swingwatch.side_threads import HandOver, Work, thread_starter
 
 ORIGIN_S = 1_700_000_000  # the true Unix time at which every run begins
 TURN_S = 2e-6  # of a loop, so that time passes even for one that never waits
@@ -35,6 +38,11 @@ class Machine:
     syncs: int = 0
 
 
+@dataclass
+class Thread:
+    busy_until_s: float = 0.0
+
+
 class Descriptor(Protocol):
     def events(self) -> int: ...
 
@@ -46,6 +54,7 @@ class Kernel:
         self.now_s = 0.0  # since ORIGIN_S
         self.chance = random.Random()
         self.current: Process | None = None
+        self.thread: Thread | None = None  # while the current process works beside its loop
         self.numbers = itertools.count(1 << 20)  # above every real descriptor
         self.graves: list[object] = []  # so that the collector runs no dead process's `finally`
         self._due: list[tuple[float, int, Callable[[], object]]] = []
@@ -81,8 +90,9 @@ class Kernel:
         return self.now_s - (self.current.machine.booted_s if self.current else 0)
 
     def sleep(self, for_s: float) -> None:
-        """It returns at once, and the process then stands still after this turn of its loop."""
-        self.process.busy_until_s = max(self.process.busy_until_s, self.now_s) + for_s
+        """It returns at once. The thread then stands still, once its piece of work is done."""
+        sleeper = self.thread or self.process
+        sleeper.busy_until_s = max(sleeper.busy_until_s, self.now_s) + for_s
 
     def install(self, seed: int, undo: ExitStack) -> None:
         """Must come before swingwatch is imported, since some defaults bind a clock."""
@@ -106,6 +116,7 @@ class Kernel:
         }
         for name, stand_in in stand_ins.items():
             undo.enter_context(patch(name, stand_in))
+        thread_starter.set(_side_thread)
         gc.disable()  # finalizers then run at the same moments in every run
         self.every(COLLECT_EVERY_S, lambda: gc.collect(1))
 
@@ -167,7 +178,7 @@ class _Task(asyncio.Task[Any]):
 
 class _Loop(asyncio.SelectorEventLoop):
     def __init__(self, process: "Process") -> None:
-        self._process, self._thread_free_s = process, 0.0
+        self._process, self._threads = process, defaultdict[object, Thread](Thread)
         super().__init__(_Selector(process))
         self.set_task_factory(_Task)
 
@@ -177,22 +188,30 @@ class _Loop(asyncio.SelectorEventLoop):
     def run_in_executor(self, executor: Any, func: Any, *args: Any) -> Any:  # type: ignore[override]
         """While the disk hangs, so does a thread of one's own, and any other work that syncs."""
         future, machine = self.create_future(), self._process.machine
+        thread = self._threads[executor] if executor else Thread()
 
         def work() -> None:
             syncs, done = machine.syncs, concurrent.futures.Future[Any]()
+            kernel.thread = thread
             try:
                 done.set_result(func(*args))
             except Exception as error:
                 done.set_exception(error)
+            kernel.thread = None
             hang_s = (machine.disk_hangs_until_s - kernel.now_s) * (machine.syncs > syncs)
             self.call_later(max(hang_s, 0), _copy_outcome, done, future)
 
-        start_s = kernel.now_s + THREAD_S
-        if executor:
-            start_s = max(start_s, self._thread_free_s + THREAD_S, machine.disk_hangs_until_s)
-            self._thread_free_s = start_s
-        self.call_later(start_s - kernel.now_s, work)
+        hangs_until_s = machine.disk_hangs_until_s if executor else 0.0
+        thread.busy_until_s = max(kernel.now_s, thread.busy_until_s, hangs_until_s) + THREAD_S
+        self.call_later(thread.busy_until_s - kernel.now_s, work)
         return future
+
+
+def _side_thread() -> HandOver:
+    def hand_over(work: Work) -> None:
+        kernel.process.loop.run_in_executor(hand_over, work)
+
+    return hand_over
 
 
 def _copy_outcome(done: concurrent.futures.Future[Any], future: asyncio.Future[Any]) -> None:

@@ -4,19 +4,18 @@ import getpass
 import json
 import logging
 import os
-import queue
 import socket
-import threading
 import time
-from collections import Counter
-from collections.abc import Callable
+from collections import Counter, deque
 from contextlib import suppress
 from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
 
 from swingwatch.config import ClusterConfig, NodeContext
 from swingwatch.control_room import host_and_port
 from swingwatch.files import give_to_owner, open_private
+from swingwatch.side_threads import side_thread
 
 log = logging.getLogger(__name__)
 
@@ -92,10 +91,9 @@ class SecurityLog:
 
     def __init__(self, context: NodeContext) -> None:
         self._context, self._minute, self._counts = context, 0, Counter[tuple[str, str | None]]()
-        self._waiting = {place: queue.Queue[str](MOST_WAITING) for place in WRITERS}
+        self._waiting = {place: deque[str]() for place in WRITERS}
+        self._hand_over = {place: side_thread() for place in WRITERS}
         self.problems: dict[str, str] = dict.fromkeys(WRITERS, "")
-        for place, write in WRITERS.items():
-            threading.Thread(target=self._keep_writing, args=(place, write), daemon=True).start()
 
     def note(self, action: str, person: str | None, **details: object) -> None:
         self.count_the_rest()
@@ -112,19 +110,21 @@ class SecurityLog:
             self._minute, self._counts = minute, Counter()
 
     def _put(self, line: str) -> None:
-        for waiting in self._waiting.values():
-            with suppress(queue.Full):  # it has long been failing, and `problems` says so
-                waiting.put_nowait(line)
+        for place, waiting in self._waiting.items():
+            if len(waiting) < MOST_WAITING:  # or it has long been failing, and `problems` says so
+                waiting.append(line)
+                self._hand_over[place](partial(self._write_oldest, place))
 
-    def _keep_writing(self, place: str, write: Callable[[NodeContext, str], None]) -> None:
-        line = ""
-        while line := line or self._waiting[place].get():
-            try:
-                write(self._context, line)
-                line = self.problems[place] = ""
-            except (OSError, ValueError) as error:
-                self.problems[place] = f"The security log cannot be written to {place}: {error}."
-                time.sleep(RETRY_S)
+    def _write_oldest(self, place: str) -> None:
+        try:
+            WRITERS[place](self._context, self._waiting[place][0])
+        except (OSError, ValueError) as error:
+            self.problems[place] = f"The security log cannot be written to {place}: {error}."
+            time.sleep(RETRY_S)
+            self._hand_over[place](partial(self._write_oldest, place))
+        else:
+            self._waiting[place].popleft()
+            self.problems[place] = ""
 
 
 def _most(person: str | None) -> int:

@@ -1,10 +1,10 @@
 """Writes what an area could do without, so that a disk that hangs holds up nothing else."""
 
 import logging
-import threading
 from collections.abc import Callable
 from functools import cached_property, partial
-from queue import SimpleQueue
+
+from swingwatch.side_threads import HandOver, side_thread
 
 log = logging.getLogger(__name__)
 
@@ -20,11 +20,8 @@ class SideWriter:
         self._hand_over(partial(self._attempt, write))
 
     @cached_property
-    def _hand_over(self) -> Callable[[Callable[[], None]], None]:
-        """The thread stays, as starting one costs more than a write."""
-        writes = SimpleQueue[Callable[[], None]]()
-        threading.Thread(target=_serve, args=[writes], daemon=True).start()
-        return writes.put
+    def _hand_over(self) -> HandOver:
+        return side_thread()
 
     def _attempt(self, write: Callable[[], None]) -> None:
         try:
@@ -34,8 +31,3 @@ class SideWriter:
                 log.warning("a restart would lose %s: %s", self._what, error)
             self._warned = True
         self.is_busy = False
-
-
-def _serve(writes: SimpleQueue[Callable[[], None]]) -> None:
-    while True:
-        writes.get()()

@@ -22,8 +22,9 @@ from swingwatch.simulator.metering import BlockPhasors
 from swingwatch.simulator.scenario import FleetSettings
 from swingwatch.simulator.world import World
 
-PMUS_A_STREAM = 100  # whose names about fill a CFG-2 frame
-FORMAT_SHARES = {ALL_FLOAT_POLAR: 0.8, ALL_FLOAT_POLAR ^ POLAR: 0.1, POLAR: 0.05, 0: 0.05}
+# The shares of the number formats, among the PMUs that send floats and among the others.
+FLOAT_FORMATS = {ALL_FLOAT_POLAR: 8 / 9, ALL_FLOAT_POLAR ^ POLAR: 1 / 9}
+WHOLE_FORMATS = {POLAR: 0.5, 0: 0.5}
 PARTS = {
     "1": Component.POSITIVE,
     "A": Component.PHASE_A,
@@ -52,13 +53,17 @@ class Fleet:
     def __init__(self, world: World, settings: FleetSettings) -> None:
         self._world, counts = world, world.sensor_counts.tolist()
         chance = generator(world.seed, "latencies")
+        each = settings.pmus_a_stream
         self.concentrators = [
-            Concentrator(area, slice(at, at + PMUS_A_STREAM), chance.uniform(*settings.latency_s))
-            for at in range(0, max(counts), PMUS_A_STREAM)
+            Concentrator(area, slice(at, at + each), chance.uniform(*settings.latency_s))
+            for at in range(0, max(counts), each)
             for area, count in enumerate(counts)
             if count > at
         ]
         self._slow_share = settings.slow_share
+        whole = settings.whole_number_share
+        self._formats = {code: share * (1 - whole) for code, share in FLOAT_FORMATS.items()}
+        self._formats |= {code: share * whole for code, share in WHOLE_FORMATS.items()}
         self.writer = cache(self._make_writer)
 
     def rate(self, stream: int) -> int:
@@ -71,7 +76,7 @@ class Fleet:
             self._world.stations(area)[sensors],
             generator(self._world.seed, "formats", stream),
         )
-        formats = chance.choice(list(FORMAT_SHARES), len(plain), p=list(FORMAT_SHARES.values()))
+        formats = chance.choice(list(self._formats), len(plain), p=list(self._formats.values()))
         return tuple(map(_real, plain, formats.tolist()))
 
     def mistiming_s(self, stream: int) -> tuple[float, float]:

@@ -49,6 +49,8 @@ class GridSettings(Settings, kw_only=True):
 class FleetSettings(Settings, kw_only=True):
     latency_s: tuple[Latency, Latency] = (0.05, 0.3)  # each concentrator's is drawn here
     slow_share: Annotated[float, Meta(ge=0, le=1)] = 0.1  # of them, which send 30 frames a second
+    pmus_a_stream: Annotated[int, Meta(ge=1, le=100)] = 100  # whose names about fill a CFG-2 frame
+    whole_number_share: Annotated[float, Meta(ge=0, le=1)] = 0.1  # of the PMUs
 
     def __post_init__(self) -> None:
         if self.latency_s[0] > self.latency_s[1]:

@@ -28,7 +28,7 @@ class Usage:
 
 
 def measure(context: NodeContext) -> Usage:
-    usage, processes = Usage(), _processes(context)
+    usage, processes = Usage(), processes_by_role(context)
     for role, process in processes:
         with suppress(psutil.Error):
             times = process.cpu_times()
@@ -67,7 +67,7 @@ def describe(readings: Sequence[Usage], areas: int) -> str:
     return "\n".join([*lines, f"cores: {service:.2f} without the sensors ({shares})"])
 
 
-def _processes(context: NodeContext) -> list[tuple[str, psutil.Process]]:
+def processes_by_role(context: NodeContext) -> list[tuple[str, psutil.Process]]:
     found: list[tuple[str, psutil.Process]] = []
     parents: set[int] = set()
     for node in context.config.nodes:

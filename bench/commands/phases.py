@@ -1,0 +1,90 @@
+"""Says where a window's time goes on a deployed cluster with simulated sensors.
+
+Run `node` in place of `swingwatch node` on each machine, and `listen` on the clients' machines.
+Then gather their `--marks` folders in one folder, and give that to `table`."""
+
+import argparse
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from multiprocessing import get_context
+from pathlib import Path
+
+import msgspec
+
+from bench.delay import audience
+from bench.phases import machine, marks, table
+from bench.phases.run import Heard, Listener, Run
+from swingwatch.arrays import DEADLINE_S
+from swingwatch.cluster.certificates import OPERATOR
+from swingwatch.cluster.layout import own_machine
+from swingwatch.cluster.preflight import check_machine
+from swingwatch.cluster.supervisor import Runner, Supervisor
+from swingwatch.cluster.survey import gateway_urls
+from swingwatch.config import NodeContext, load_config
+from swingwatch.drill.lying_area import scripts
+from swingwatch.gateway.follow import open_session
+from swingwatch.simulator.setup import load_simulation
+
+SETTLE_S = 10  # for the clients to connect
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("action", choices=("node", "listen", "table"))
+    add("--dir", type=Path, required=True, help="the machine's bundle, or else the operator's")
+    add("--marks", type=Path, required=True, metavar="FOLDER")
+    add("--port", type=int, default=7409, help="at which each machine tells its clock's time")
+    add("--clients", type=int, default=1000, help="they take their token from SWINGWATCH_TOKEN")
+    add("--brief", action="store_true", help="they ask for the brief stream")
+    add("--duration", type=float, default=144, metavar="S", help="to listen for")
+    add("--span", type=float, nargs=2, metavar="UNIX_S", help="of the windows in the table")
+
+
+def run(options: argparse.Namespace) -> int:
+    context = NodeContext(options.dir, load_config(options.dir), OPERATOR)
+    if options.action == "table":
+        print(table.describe(Run(context, options.marks, options.span)))
+        return 0
+    return _node(context, options) if options.action == "node" else _listen(context, options)
+
+
+def _node(context: NodeContext, options: argparse.Namespace) -> int:
+    root, config = context.root, context.config
+    name = own_machine(root)
+    nodes = [node for node in config.nodes if node.bundle == name]
+    folder = (options.marks / name).resolve()
+    folder.mkdir(parents=True)
+    lies = scripts(load_simulation(root))
+    runners: dict[str, Runner] = {}
+    for node in nodes:
+        if node.role == "area":
+            runners[node.name] = partial(marks.run_area, lies.get(node.number), folder)
+        elif node.role == "coordinator":
+            runners[node.name] = partial(marks.run_coordinator, folder)
+    watched = context, nodes[0].host, options.port, folder
+    (watcher := get_context("fork").Process(target=machine.watch, args=watched)).start()
+    try:
+        with check_machine(root, config, nodes):
+            return Supervisor(root, config, nodes, runners).run()
+    finally:
+        watcher.kill()
+
+
+def _listen(context: NodeContext, options: argparse.Namespace) -> int:
+    hosts = {node.bundle: node.host for node in context.config.nodes}
+    with ThreadPoolExecutor(len(hosts)) as pool:
+        found = pool.map(partial(machine.clock_of, port=options.port), hosts.values())
+        clocks = {name: clock for name, clock in zip(hosts, found, strict=True) if clock}
+    urls, from_s = gateway_urls(context.config), time.time() + SETTLE_S
+    clients = [[urls[n % len(urls)]] for n in range(options.clients)]
+    connect = partial(open_session, os.environ["SWINGWATCH_TOKEN"], context.credentials().authority)
+    until_s = from_s + options.duration
+    with audience.listening(clients, until_s + DEADLINE_S, options.brief, connect) as deliveries:
+        pass
+    heard = [Heard(got.times_s, sorted(got.bodies)) for got in deliveries.values()]
+    options.marks.mkdir(parents=True, exist_ok=True)
+    listener = Listener(options.clients, from_s, until_s, clocks, heard)
+    (options.marks / "listener.msgpack").write_bytes(msgspec.msgpack.encode(listener))
+    return 0

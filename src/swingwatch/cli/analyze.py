@@ -3,9 +3,11 @@
 import argparse
 import logging
 import os
+import shlex
 import sys
 from collections.abc import Iterable
 from dataclasses import fields
+from functools import partial
 from pathlib import Path
 from typing import TextIO
 
@@ -23,12 +25,17 @@ from swingwatch.offline.story import describe_alarm
 from swingwatch.offline.study import Options, Study, record_as_json
 from swingwatch.phasor.readers.source import MAX_SENSORS
 from swingwatch.record import Record
+from swingwatch.study.making import make
+from swingwatch.study.recipe import Recipe
+from swingwatch.study.saved import SavedStudy
+from swingwatch.study.store import is_study
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("files", nargs="+", type=Path, metavar="FILE",
-        help="CSV, .xlsx, .mat, Parquet, NPZ, COMTRADE, pcap, .c37 or a zip file")  # fmt: skip
+        help="CSV, .xlsx, .mat, Parquet, NPZ, COMTRADE, pcap, .c37 or a zip file;"
+        " or a folder of them, with --out; or a study")  # fmt: skip
     add("--json", action="store_true", help="print one record, event or alarm change a line")
     add("--plot", nargs="?", const=Path("analysis.png"), type=Path, metavar="PICTURE",
         help="draw waveforms, the fit and the damping trend (.png, .svg or .pdf)")  # fmt: skip
@@ -59,6 +66,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--pooled", action="store_true", help="fit all signals together over any span, uncertified")
     add("--list-areas", action="store_true", help="print each area's id, name and terminals")
 
+    add = parser.add_argument_group("for a folder of recordings").add_argument
+    add("--out", type=Path, metavar="STUDY", help="the folder to keep the study in, or to resume")
+    # It spreads a study over many machines, and its gain there was not measured. It is off since
+    # it needs a cluster. Give one if your own cores would take too long: journal/study.md.
+    add("--dask", metavar="ADDRESS", help="work on this Dask scheduler's cluster")
+
     add = parser.add_argument_group("for the pooled fit").add_argument
     add("--quantity", type=str.lower, choices=UNITS, default="frequency")
     add("--signals", default="", metavar="NAME,...", help="stations or terminals; * is any text")
@@ -80,6 +93,9 @@ def run(arguments: argparse.Namespace) -> None:
     if arguments.compare and (arguments.events or arguments.alarms or arguments.windows):
         raise UserError("--compare goes only with --pooled")
     options = Options(**{field.name: getattr(arguments, field.name) for field in fields(Options)})
+    if arguments.out or arguments.dask or any(map(is_study, arguments.files)):
+        _tell_saved(_saved(arguments, options), arguments)
+        return
     study = Study(arguments.files, options)
     _say(study.recording.describe(), sys.stderr)
     if arguments.list_areas:
@@ -114,6 +130,40 @@ def _tell(study: Study, arguments: argparse.Namespace) -> None:
         _say(map(msgspec.json.encode if arguments.json else describe_alarm, study.story.alarms))
     elif not tells_each:
         _say(["", *study.story.lines()])
+
+
+def _saved(arguments: argparse.Namespace, options: Options) -> SavedStudy:
+    folder, *others = arguments.files
+    if others:
+        raise UserError("give one folder, or one study; a folder may hold links to others")
+    if arguments.out:
+        return make(
+            folder, arguments.out, options, arguments.dask, partial(_say, stream=sys.stderr)
+        )
+    if arguments.dask:
+        raise UserError("--dask needs --out")
+    if given := Recipe.of(options).differences(Recipe.of(Options())):
+        raise UserError(f"{given[0]} would change the records, so make a new study with it")
+    study = SavedStudy(folder, options.settings, shows_progress=sys.stderr.isatty())
+    _say(study.contents.lines(), sys.stderr)
+    return study
+
+
+def _tell_saved(study: SavedStudy, arguments: argparse.Namespace) -> None:
+    names, findings, encode = study.contents.names, study.findings, msgspec.json.encode
+    if arguments.list_areas:
+        _say(f"{area}\t{name}" for area, name in sorted(names.items()))
+    elif arguments.events:
+        _say(encode(e) if arguments.json else describe_event(e, names) for e in findings.events)
+    elif arguments.alarms:
+        _say(map(encode if arguments.json else describe_alarm, findings.alarms))
+    elif arguments.json or arguments.windows:
+        _say(map(encode if arguments.json else describe, study.records()))
+    else:
+        command = ["swingwatch", "console", str(study.store.folder)]
+        if arguments.settings and not arguments.out:
+            command += "--settings", str(arguments.settings)
+        _say(["", *study.summary(), "", f"Browse it with: {shlex.join(command)}"])
 
 
 def _window(record: Record, verdict: Verdict) -> list[str]:

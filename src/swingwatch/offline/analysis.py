@@ -1,13 +1,14 @@
 """The cluster's estimator, run over a recording."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.estimator.certify.sources import Lines
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.offline.ambient import AMBIENT_SPAN_S, ambient_solver
+from swingwatch.offline.recorded import Samples
 from swingwatch.offline.windows import window_solver
 from swingwatch.phasor.recording import Recording
 from swingwatch.record import Series, Window
@@ -27,8 +28,12 @@ class Job:
 
 def plan_jobs(recording: Recording) -> list[Job]:
     """Every record of the recording, in the order of printing. Long pauses get none."""
+    return jobs_in(recording.spans)
+
+
+def jobs_in(spans: Iterable[tuple[float, float]]) -> list[Job]:
     jobs = []
-    for start_s, end_s in recording.spans:
+    for start_s, end_s in spans:
         windows = _windows_in(start_s, end_s)
         for window in windows:
             jobs.append(Job("window", window))
@@ -46,7 +51,7 @@ def _windows_in(start_s: float, end_s: float) -> list[Window]:
 
 
 def analyze(
-    recording: Recording,
+    recording: Samples,
     jobs: Sequence[Job],
     roster: Sequence[int],
     hostile_budget: int,

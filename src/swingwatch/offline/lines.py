@@ -8,20 +8,28 @@ import msgspec
 from swingwatch.config import Line
 from swingwatch.errors import UserError
 from swingwatch.estimator.certify.sources import Lines
+from swingwatch.offline.recorded import Areas
 from swingwatch.phasor.names import folded, shown
 from swingwatch.phasor.readers.csv_text import read_rows
 from swingwatch.phasor.readers.files import reading
 from swingwatch.phasor.readers.source import MAX_SENSORS, BadFile
-from swingwatch.phasor.recording import Recording
 
 COLUMNS = "terminal", "current", "to_area"
 
 
-def read_lines(path: Path, recording: Recording) -> Lines:
+def read_lines(path: Path, recording: Areas) -> Lines:
+    return lines_in(lines_text(path), recording, path)
+
+
+def lines_text(path: Path) -> list[list[str]]:
     with reading(path):
         rows, _ = read_rows(path, MAX_SENSORS + 1)
         if len(rows) > MAX_SENSORS:
             raise BadFile(f"it has more than {MAX_SENSORS} lines")
+    return rows
+
+
+def lines_in(rows: list[list[str]], recording: Areas, path: object = "--lines") -> Lines:
     headings = [[folded(cell).replace(" ", "_") for cell in row] for row in rows]
     first = next((at for at, row in enumerate(headings) if "terminal" in row), None)
     if first is None or not set(headings[first]) & set(COLUMNS[1:]):
@@ -48,7 +56,7 @@ def read_lines(path: Path, recording: Recording) -> Lines:
 
 
 def _line(
-    cells: dict[str, str], owners: dict[str, list[tuple[int, str]]], recording: Recording
+    cells: dict[str, str], owners: dict[str, list[tuple[int, str]]], recording: Areas
 ) -> tuple[int, Line]:
     terminal, current, far = (cells[column] for column in COLUMNS)
     if len(found := owners.get(folded(terminal), [])) != 1:
@@ -65,6 +73,6 @@ def _line(
     return area, msgspec.convert(line, Line)
 
 
-def recording_area(recording: Recording, id_or_name: str) -> int | None:
+def recording_area(recording: Areas, id_or_name: str) -> int | None:
     ids = {folded(name): area for area, name in recording.area_names.items()}
     return (ids | {str(area): area for area in recording.area_ids}).get(folded(id_or_name))

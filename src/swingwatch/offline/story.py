@@ -44,19 +44,18 @@ class Story:
             self._disturbed_ends.append(record.window.end)
 
     def events(self) -> list[Event]:
-        unsettled = self._gateway.judge.evidence.tracker.unsettled(no_more_records=True)
-        return sorted(self._gateway.final_events + unsettled, key=in_order)
+        return events_of(self._gateway)
 
     def lines(self) -> list[str]:
         outcomes = ", ".join(f"{count} {word}" for word, count in self._outcomes.most_common())
         certified = [line for (_, series), line in self.trend.lines.items() if series == "window"]
         certified.sort(key=lambda line: line[max(line)].frequency_hz)
-        commonest = _most(certified, MOST_MODES, len)
-        events = _most(self.events(), MOST_EVENTS, lambda event: Size.of(event, "peak").scale)
+        commonest = most(certified, MOST_MODES, len)
+        events = most(self.events(), MOST_EVENTS, lambda event: Size.of(event, "peak").scale)
         smaller = len(self.events()) - len(events)
         # Each alarm, as it stood when it last rose.
         rises = {e.alarm.id: e for e in self.alarms if e.event in ("raised", "escalated")}
-        alarms = _most(list(rises.values()), MOST_ALARMS, lambda each: each.alarm.rank)
+        alarms = most(list(rises.values()), MOST_ALARMS, lambda each: each.alarm.rank)
         sections = {
             "Alarms": [*map(describe_alarm, alarms)]
             + [f"and {len(rises) - len(alarms)} more: --alarms lists all"]
@@ -86,11 +85,17 @@ class Story:
         return [f"{what} in up to {_windows(counts[0])}: {area_names(areas, self._names)}"]
 
 
+def events_of(gateway: UnattendedAlarms) -> list[Event]:
+    """All of them, once there are no more records."""
+    unsettled = gateway.judge.evidence.tracker.unsettled(no_more_records=True)
+    return sorted(gateway.final_events + unsettled, key=in_order)
+
+
 def describe_alarm(change: AlarmEvent) -> str:
     return f"{moment(change.at)}  {change.alarm.level} {change.event}: {change.alarm.text}"
 
 
-def _most(items: list[Item], count: int, size: Callable[[Item], float]) -> list[Item]:
+def most(items: list[Item], count: int, size: Callable[[Item], float]) -> list[Item]:
     """Keeps the largest few, in the order that they had."""
     kept = set(map(id, sorted(items, key=size, reverse=True)[:count]))
     return [item for item in items if id(item) in kept]

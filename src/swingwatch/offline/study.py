@@ -22,6 +22,7 @@ from swingwatch.offline.compare import Comparison, model_fit
 from swingwatch.offline.lines import read_lines, recording_area
 from swingwatch.offline.package import Package, is_package
 from swingwatch.offline.pooled import Pooled, pool
+from swingwatch.offline.recorded import Areas
 from swingwatch.offline.signals import UNITS, Signals
 from swingwatch.offline.story import Story
 from swingwatch.phasor.names import folded
@@ -88,7 +89,7 @@ class Study:
     def __init__(self, given: Iterable[Any], options: Options) -> None:
         self._options = options
         self._picture = _checked_picture(Path(options.plot)) if options.plot else None
-        from_, to = _time("--from", options.from_), _time("--to", options.to)
+        from_, to = time_of("--from", options.from_), time_of("--to", options.to)
         self.recording, package = _read(given, options)
         self._from_s = _seconds("--from", from_, self.recording, options.timezone)
         self._to_s = _seconds("--to", to, self.recording, options.timezone)
@@ -96,14 +97,14 @@ class Study:
             -math.inf if self._from_s is None else self._from_s,
             math.inf if self._to_s is None else self._to_s,
         )
-        self.roster = _roster(self.recording, options.without)
-        self.hostile_budget = _hostile_budget(options.max_hostile, len(self.recording.area_ids))
+        self.roster = roster_of(self.recording, options.without)
+        self.hostile_budget = hostile_budget_of(options.max_hostile, len(self.recording.area_ids))
         self._lines = read_lines(Path(options.lines), self.recording) if options.lines else {}
         if package and not options.area_map:  # it is read as its cluster read it
             self._lines = self._lines or package.lines
             if options.max_hostile is None:
                 self.hostile_budget = package.contents.hostile_budget
-        self._settings = _alarm_settings(options.settings)
+        self._settings = alarm_settings(options.settings)
         self.story = Story(self.recording.area_names, self._settings)
 
     def plan(self) -> list[analysis.Job]:
@@ -203,13 +204,12 @@ def _read(given: Iterable[Any], options: Options) -> tuple[Recording, Package | 
     each = [one for part in given for one in (part if isinstance(part, list | tuple) else [part])]
     if not each:
         raise UserError("there is no recording to analyze")
-    if isinstance(options.area_map, Mapping):
-        area_map = {folded(str(station)): str(area) for station, area in options.area_map.items()}
-    else:
-        area_map = read_map(Path(options.area_map)) if options.area_map else {}
+    area_map = area_map_of(options)
     paths = [Path(one) for one in each if isinstance(one, str | os.PathLike)]
     if paths and len(paths) < len(each):
         raise UserError("give either files or samples")
+    if folder := next((path for path in paths if path.is_dir()), None):
+        raise UserError(f"{folder} is a folder: give it alone, with --out STUDY")
     if len(paths) == 1 and is_package(paths[0]):
         return (package := Package(paths[0])).recording(options, area_map), package
     sources = (
@@ -218,17 +218,28 @@ def _read(given: Iterable[Any], options: Options) -> tuple[Recording, Package | 
     return Recording(sources, area_map, longest_s=MAX_SPAN_S), None
 
 
+def area_map_of(options: Options) -> dict[str, str]:
+    if isinstance(options.area_map, Mapping):
+        return {folded(str(station)): str(area) for station, area in options.area_map.items()}
+    return read_map(Path(options.area_map)) if options.area_map else {}
+
+
+def area_names_in(given: str | Iterable[str | int]) -> list[str]:
+    named = given.split(",") if isinstance(given, str) else map(str, given)
+    return [name for name in map(str.strip, named) if name]
+
+
 class _Description(msgspec.Struct):
     """Any other table of a cluster's description is ignored."""
 
     gateway: GatewaySettings
 
 
-def _alarm_settings(path: FileName | None) -> GatewaySettings:
+def alarm_settings(path: FileName | None) -> GatewaySettings:
     return load_toml(Path(path), _Description).gateway if path else GatewaySettings()
 
 
-def _time(option: str, time: Time | None) -> float | datetime | None:
+def time_of(option: str, time: Time | None) -> float | datetime | None:
     if time is None:
         return None
     with suppress(ValueError, TypeError):
@@ -273,9 +284,8 @@ def _checked_picture(path: Path) -> Path:
     return path
 
 
-def _roster(recording: Recording, without: str | Iterable[str | int]) -> list[int]:
-    named = without.split(",") if isinstance(without, str) else map(str, without)
-    absent = {name: recording_area(recording, name) for name in map(str.strip, named) if name}
+def roster_of(recording: Areas, without: str | Iterable[str | int]) -> list[int]:
+    absent = {name: recording_area(recording, name) for name in area_names_in(without)}
     for name, area in absent.items():
         if area is None:
             raise UserError(f"--without: there is no area {name!r}; --list-areas shows them")
@@ -285,7 +295,7 @@ def _roster(recording: Recording, without: str | Iterable[str | int]) -> list[in
     return roster
 
 
-def _hostile_budget(asked: int | None, areas: int) -> int:
+def hostile_budget_of(asked: int | None, areas: int) -> int:
     """The default counts absent areas too, so that an honest-only run has the same budget."""
     if asked is None:
         return default_hostile_budget(areas)

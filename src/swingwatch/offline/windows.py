@@ -13,8 +13,8 @@ from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant, answer
 from swingwatch.estimator.solve import Solve
 from swingwatch.estimator.turns import Turns
+from swingwatch.offline.recorded import Samples
 from swingwatch.offline.workers import forked, worker_must_live
-from swingwatch.phasor.recording import Recording
 from swingwatch.record import Window
 
 Round = (
@@ -27,7 +27,7 @@ WINDOWS_AHEAD = 3  # a worker's share of the fits changes from window to window
 class _Share:
     def __init__(
         self,
-        recording: Recording,
+        recording: Samples,
         windows: Sequence[Window],
         areas: Sequence[int],
         roster_size: int,
@@ -76,7 +76,7 @@ class _Share:
 
 @contextmanager
 def window_solver(
-    recording: Recording,
+    recording: Samples,
     windows: Sequence[Window],
     roster: Sequence[int],
     hostile_budget: int,

@@ -1,0 +1,1 @@
+"""A historian's archive, analyzed once and kept. docs/study.md describes it."""

@@ -1,0 +1,82 @@
+"""Each alarm's whole life as one row, and how other settings change those rows."""
+
+from collections.abc import Iterable
+from math import inf
+from typing import Literal, NamedTuple
+
+from swingwatch.alarms.alarm import Alarm, AlarmEvent
+from swingwatch.events.words import moment
+from swingwatch.swing import same_swing
+
+Happened = Literal["new", "gone", "changed"]
+
+
+class Life(NamedTuple):
+    gravest: Alarm  # as it stood when it first reached its highest level
+    ended_at: float | None
+
+    def is_like(self, other: "Life") -> bool:
+        """Whether both are about one thing at one time. An alarm's id has its time of rising."""
+        one, two = self.gravest, other.gravest
+        if one.raised_at > (other.ended_at or inf) or two.raised_at > (self.ended_at or inf):
+            return False
+        if one.frequency_hz is None or two.frequency_hz is None:
+            return one.kind == two.kind
+        return same_swing(one.frequency_hz, two.frequency_hz)
+
+    def facts(self) -> tuple[object, ...]:
+        return self.gravest.kind, self.gravest.level, self.gravest.raised_at, self.ended_at
+
+    def when(self) -> str:
+        start = self.gravest.raised_at
+        lasted = "still up" if self.ended_at is None else f"for {self.ended_at - start:.0f} s"
+        return f"{moment(start)}  {self.gravest.level} {lasted}"
+
+    def __str__(self) -> str:
+        return f"{self.when()}: {self.gravest.text}"
+
+
+class Change(NamedTuple):
+    before: Life | None
+    after: Life | None
+
+    @property
+    def happened(self) -> Happened:
+        return "new" if self.before is None else "gone" if self.after is None else "changed"
+
+    @property
+    def life(self) -> Life:
+        life = self.after or self.before
+        assert life is not None
+        return life
+
+    def __str__(self) -> str:
+        was = f" (It was {self.before.when()}.)" if self.before and self.after else ""
+        return f"{self.happened:8}{self.life}{was}"
+
+
+def lives_of(log: Iterable[AlarmEvent]) -> list[Life]:
+    """In the order in which they rose."""
+    lives: dict[str, Life] = {}
+    for alarm in (change.alarm for change in log):
+        gravest = lives[alarm.id].gravest if alarm.id in lives else alarm
+        gravest = max(gravest, alarm, key=lambda each: (each.confirmed, each.rank))
+        lives[alarm.id] = Life(gravest, alarm.ended_at)
+    return list(lives.values())
+
+
+def changes_between(before: list[Life], after: list[Life]) -> list[Change]:
+    """Leaves out the alarms that have the same kind, level and times in both."""
+    same = {(life.gravest.id, life.facts()) for life in before}
+    same &= {(life.gravest.id, life.facts()) for life in after}
+    old, new = (
+        [life for life in lives if (life.gravest.id, life.facts()) not in same]
+        for lives in (before, after)
+    )
+    changes = []
+    for life in new:
+        if like := next((each for each in old if each.is_like(life)), None):
+            old.remove(like)
+        changes.append(Change(like, life))
+    changes += (Change(life, None) for life in old)
+    return sorted(changes, key=lambda change: change.life.gravest.raised_at)

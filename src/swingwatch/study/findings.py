@@ -1,0 +1,120 @@
+"""What a gateway would have made of a study's records, in one pass through them all.
+
+The parts' records are joined before they are tracked, so a swing across two parts is one event.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping
+
+from msgspec import Struct
+
+from swingwatch.alarms.alarm import AlarmEvent
+from swingwatch.alarms.judge import UnattendedAlarms
+from swingwatch.arrays import STEP_S
+from swingwatch.config import GatewaySettings
+from swingwatch.events import Event
+from swingwatch.events.sightings import is_blind
+from swingwatch.gateway.history.digest import readings_in
+from swingwatch.offline.story import events_of
+from swingwatch.phasor.readers.source import Span
+from swingwatch.record import Record
+from swingwatch.study.catalogue import extend, joined
+
+ONE_SPELL_S = 60  # an area that falls silent again so soon is listed once
+
+Reading = tuple[int, int, float, float, float]  # as READING in gateway/history/digest.py
+
+
+class Gap(Struct):
+    """A span that was not watched."""
+
+    start: int
+    end: int
+    areas: list[int] = []  # if only these were silent
+
+
+class Tally(Struct):
+    """An area's windows."""
+
+    windows: int
+    silent: int
+    excluded: int
+
+
+class Findings(Struct, kw_only=True):
+    settings: GatewaySettings
+    events: list[Event]
+    alarms: list[AlarmEvent]
+    gaps: list[Gap]
+    readings: list[Reading]  # each mode's medians, for each ten minutes
+    outcomes: dict[str, int]  # how many windows were certified, or refused for each reason
+    areas: dict[int, Tally]
+
+
+def judge(
+    periods: Iterable[tuple[int, list[Record]]],
+    settings: GatewaySettings,
+    names: Mapping[int, str],
+    spans: list[Span],
+) -> Findings:
+    """`spans` are those that have samples."""
+    gateway, watch = UnattendedAlarms(settings, names), _Watch()
+    alarms: list[AlarmEvent] = []
+    readings: list[Reading] = []
+    for start, records in periods:
+        readings += readings_in(start, records).tolist()
+        for record in records:
+            alarms += gateway.add(record)
+            if record.series == "window":
+                watch.add(record)
+    return Findings(
+        settings=settings,
+        events=events_of(gateway),
+        alarms=alarms,
+        gaps=watch.gaps(spans),
+        readings=readings,
+        outcomes=dict(watch.outcomes.most_common()),
+        areas=watch.tallies(),
+    )
+
+
+class _Watch:
+    """A moment was watched only if it has samples, and lies in a window that saw the grid."""
+
+    def __init__(self) -> None:
+        self.outcomes = Counter[str]()
+        self._seen: list[Span] = []
+        self._silences: dict[int, list[Span]] = defaultdict(list)
+        self._used, self._silent, self._excluded = Counter[int](), Counter[int](), Counter[int]()
+
+    def add(self, record: Record) -> None:
+        self.outcomes[record.reason or "certified"] += 1
+        self._used.update(record.contributing)
+        self._silent.update(record.silent)
+        self._excluded.update(each.area for each in record.excluded)
+        if not is_blind(record):
+            extend(self._seen, record.window.start, end := record.window.end, 0)
+            for area in record.silent:
+                extend(self._silences[area], end - STEP_S, end, ONE_SPELL_S)
+
+    def tallies(self) -> dict[int, Tally]:
+        windows = sorted((self._used + self._silent + self._excluded).items())
+        return {area: Tally(n, self._silent[area], self._excluded[area]) for area, n in windows}
+
+    def gaps(self, spans: list[Span]) -> list[Gap]:
+        first, last = round(spans[0][0]), round(spans[-1][1])
+        unwatched = joined(_beside(spans, first, last) + _beside(self._seen, first, last), 0)
+        silent = defaultdict(list)
+        for area, spells in sorted(self._silences.items()):
+            for start, end in spells:
+                silent[int(start), int(end)].append(area)
+        gaps = [Gap(int(start), int(end)) for start, end in unwatched]
+        gaps += (Gap(*span, areas) for span, areas in silent.items())
+        return sorted(gaps, key=lambda gap: (gap.start, gap.end))
+
+
+def _beside(spans: list[Span], first: int, last: int) -> list[Span]:
+    """The time that these spans leave. Windows end on even seconds, so the edges get some slack."""
+    edges = [first, *(round(edge) for span in spans for edge in span), last]
+    between = zip(edges[::2], edges[1::2], strict=True)
+    return [(start, end) for start, end in between if end - start >= STEP_S]

@@ -1,0 +1,130 @@
+"""`analyze FOLDER --out STUDY`: looks into the files, works out the parts, and judges the whole."""
+
+import os
+from collections.abc import Callable, Iterable
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from swingwatch.arrays import WINDOW_S
+from swingwatch.errors import UserError
+from swingwatch.offline.study import FileName, Options, alarm_settings
+from swingwatch.phasor.names import some_of
+from swingwatch.study.catalogue import Catalogue, File, escaped, find_files, look_into
+from swingwatch.study.contents import Contents
+from swingwatch.study.findings import Findings
+from swingwatch.study.parts import Part, plan_parts, work_out
+from swingwatch.study.pool import Pool, advance, check_worker, dask_pool, local_pool
+from swingwatch.study.recipe import Recipe
+from swingwatch.study.saved import SavedStudy, judged, limits_of
+from swingwatch.study.store import FINDINGS, Done, Store, is_study
+
+Say = Callable[[Iterable[str]], None]
+
+
+def make_study(
+    folder: FileName, out: FileName, *, dask: str | None = None, **options: Any
+) -> SavedStudy:
+    """Analyzes every recording under a folder, or resumes doing so, and keeps the study in `out`.
+
+    The keywords are the command's options. It uses every core, unless `jobs` says otherwise.
+    """
+    chosen = Options(**{"jobs": len(os.sched_getaffinity(0)), **options})
+    return make(Path(folder), Path(out), chosen, dask)
+
+
+def make(
+    folder: Path, out: Path, options: Options, dask: str | None, say: Say | None = None
+) -> SavedStudy:
+    """With `say`, it tells what it has understood, and shows its progress."""
+    if not folder.is_dir() or is_study(folder):
+        raise UserError(f"--out needs a folder of recordings, and {folder} is not one")
+    recipe, settings = Recipe.of(options), limits_of(alarm_settings(options.settings))
+    folder, is_told = folder.absolute(), say is not None
+    stamps = find_files(folder)
+    workers = dask_pool(dask, is_told) if dask else local_pool(options.jobs, is_told)
+    with Store.writing(out) as store, workers as pool:
+        before = store.about(FINDINGS, Findings)
+        _check_resumable(store, recipe, stamps)
+        files = _look_into_all(store, pool, folder, recipe, stamps)
+        catalogue = Catalogue(files, recipe)
+        if not any(end_s - start_s >= WINDOW_S for start_s, end_s in catalogue.spans):
+            raise UserError(_why_empty(folder, files, recipe))
+        parts = plan_parts(catalogue, recipe)
+        contents = Contents.of(escaped(str(folder)), catalogue, files)
+        if say:
+            say(contents.lines())
+        _work_out_all(store, pool, folder, recipe, parts)
+        contents.add_troubles(store.parts())
+        store.put_about("contents", contents)
+        store.put_about(FINDINGS, judged(store, contents, settings, is_told))
+    is_judged_anew = before is not None and before.settings != settings
+    return SavedStudy(out, before=before if is_judged_anew else None)
+
+
+def _check_resumable(store: Store, recipe: Recipe, stamps: dict[str, str]) -> None:
+    """Hours of work must not be lost to a slip, or to an archive whose old files have expired."""
+    if (used := store.about("recipe", Recipe)) == recipe or (used and store.parts()):
+        if differences := recipe.differences(used):
+            raise UserError(
+                f"{store.folder} was made with another {' and '.join(differences)}:"
+                " give the same, or name a new folder for --out"
+            )
+        gone = [name for name, file in store.files().items() if file.spans and name not in stamps]
+        if gone and store.parts():
+            raise UserError(
+                f"{store.folder} was made from files that are gone ({len(gone)}: {some_of(gone)}):"
+                " put them back, or name a new folder for --out"
+            )
+    else:
+        store.put_files([], gone=store.files())
+        store.put_about("recipe", recipe)
+
+
+def _look_into_all(
+    store: Store, pool: Pool, folder: Path, recipe: Recipe, stamps: dict[str, str]
+) -> list[File]:
+    """A file that could not be read is always tried again, since its cause may have passed."""
+    known = store.files()
+    kept = {name for name, file in known.items() if file.spans and file.stamp == stamps.get(name)}
+    store.put_files([], gone=known.keys() - stamps.keys())
+    due = [name for name in stamps if name not in kept]
+    tasks = ((partial(_look_into, folder, recipe, name, stamps[name]), 1) for name in due)
+    for files in pool.results("Reading the files", tasks, len(due)):
+        store.put_files(files)
+    return list(store.files().values())
+
+
+def _work_out_all(
+    store: Store, pool: Pool, folder: Path, recipe: Recipe, parts: list[Part]
+) -> None:
+    wanted, stored = {part.fingerprint(): part for part in parts}, store.parts()
+    outdated = [done for done in stored if done.fingerprint not in wanted]
+    kept = {done.fingerprint for done in stored}
+    due = [part for fingerprint, part in wanted.items() if fingerprint not in kept]
+    if due or outdated:
+        store.drop_parts(outdated)
+    tasks = ((partial(_work_out, folder, recipe, part), part.seconds()) for part in due)
+    title = f"Analyzing {len(due)} of {len(parts)} parts"
+    for results in pool.results(title, tasks, sum(part.seconds() for part in due)):
+        for done, periods in results:
+            store.put_part(done, periods)
+
+
+def _look_into(folder: Path, recipe: Recipe, name: str, stamp: str) -> File:
+    check_worker(folder, recipe)
+    return look_into(folder, recipe, name, stamp)
+
+
+def _work_out(folder: Path, recipe: Recipe, part: Part) -> tuple[Done, dict[int, bytes]]:
+    check_worker(folder, recipe)
+    return work_out(folder, recipe, part, advance)
+
+
+def _why_empty(folder: Path, files: list[File], recipe: Recipe) -> str:
+    if not files:
+        return f"{folder} holds no recordings"
+    if not any(file.spans for file in files):
+        return f"no file in {folder} can be read, such as {files[0].name}: {files[0].problem}"
+    between = " between --from and --to" * (recipe.from_ is not None or recipe.to is not None)
+    return f"the files in {folder} have no {WINDOW_S} s of samples in a row{between}"

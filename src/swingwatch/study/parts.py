@@ -1,0 +1,167 @@
+"""A study is worked out in parts of an hour, each from the files alone.
+
+So parts can be done in any order, anywhere and again, and the study comes out the same. Each starts
+early, to learn what the estimators would have known by then. journal/study.md has the measurements.
+"""
+
+import math
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from hashlib import sha256
+from itertools import groupby, pairwise
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from swingwatch.config import Line, default_hostile_budget
+from swingwatch.gateway.history.digest import PERIOD_S
+from swingwatch.offline import analysis
+from swingwatch.offline.ambient import AMBIENT_SPAN_S
+from swingwatch.offline.lines import lines_in
+from swingwatch.offline.study import hostile_budget_of, roster_of
+from swingwatch.phasor.readers.source import Span
+from swingwatch.record import Record
+from swingwatch.study.catalogue import Catalogue, File, problem_of, warnings_kept
+from swingwatch.study.recipe import Recipe
+from swingwatch.study.reel import BEHIND_S, Reel
+from swingwatch.study.store import Done, pack
+
+PART_S = 3600
+LEAD_S = 600  # of windows before a part, whose records are not kept
+REACH_S = LEAD_S + AMBIENT_SPAN_S + BEHIND_S  # before a part, of which it reads samples
+BLIND_FOR_S = 900  # of a gap, which get records that refuse, as they would in a cluster
+MISSED_FOR_S = 3600  # after its last sample, an area counts as silent. Then it has left
+
+
+class Part(Struct, kw_only=True):
+    """The windows that end after `start`, and up to `end`. Its areas are the same throughout."""
+
+    start: int
+    end: int
+    spans: list[Span]  # that get records, as far as this part must know
+    bounds: Span
+    files: list[File]
+    area_map: dict[str, str]
+    area_names: dict[int, str]
+    roster: list[int]  # those of them that --without leaves
+    hostile_budget: int
+    lines: dict[int, list[Line]]
+
+    def fingerprint(self) -> str:
+        """A part is worked out again only if this changes."""
+        stamps = [(file.name, file.stamp) for file in self.files]
+        own = msgspec.structs.replace(self, files=[], area_map={})
+        return sha256(msgspec.json.encode([own, stamps])).hexdigest()
+
+    def jobs(self) -> list[analysis.Job]:
+        """The lead begins with an ambient record, since that reads the oldest files."""
+        jobs = (job for job in analysis.jobs_in(self.spans) if job.window.end <= self.end)
+        from_s = self.start - LEAD_S
+        return [
+            j
+            for j in jobs
+            if j.window.end > from_s or (j.series, j.window.end) == ("ambient", from_s)
+        ]
+
+    def seconds(self) -> float:
+        """That it has windows for, with its lead."""
+        from_s = self.start - LEAD_S
+        return sum(max(0, min(end, self.end) - max(start, from_s)) for start, end in self.spans)
+
+
+def plan_parts(catalogue: Catalogue, recipe: Recipe) -> list[Part]:
+    spans, lives = _with_blind_spells(catalogue.spans), catalogue.lives
+    roster = set(roster_of(catalogue, recipe.without))
+    hostile_budget_of(recipe.max_hostile, len(catalogue.area_ids))
+    lines = {} if recipe.lines is None else lines_in(recipe.lines, catalogue)
+    files_by_hour = defaultdict(list)
+    for file in catalogue.files:
+        for hour in sorted({hour for span in file.spans for hour in _steps(*span, PART_S)}):
+            files_by_hour[hour].append(file)
+
+    def areas_at(start: int) -> list[int]:
+        from_s, to_s = start - MISSED_FOR_S, start + PERIOD_S - analysis.EDGE_SLACK_S
+        return [a for a in catalogue.area_ids if lives[a][0] < to_s and from_s < lives[a][1]]
+
+    def part(start: int, end: int, areas: list[int]) -> Part:
+        from_s, to_s = start - REACH_S, end + PERIOD_S
+        near = (file for hour in _steps(from_s, end + 1, PART_S) for file in files_by_hour[hour])
+        budget = recipe.max_hostile
+        return Part(
+            start=start,
+            end=end,
+            spans=list(_clipped(spans, from_s, to_s)),
+            bounds=(max(spans[0][0], from_s), min(spans[-1][1], to_s)),
+            files=list({f.name: f for f in near if f.overlaps(from_s, end + 1)}.values()),
+            area_map=catalogue.area_map,
+            area_names={area: catalogue.area_names[area] for area in areas},
+            roster=[area for area in areas if area in roster],
+            hostile_budget=min(
+                default_hostile_budget(len(areas)) if budget is None else budget,
+                (len(areas) - 1) // 2,
+            ),
+            lines={area: list(lines[area]) for area in areas if area in lines},
+        )
+
+    periods = sorted({start for span in spans for start in _steps(*span, PERIOD_S)})
+    groups = groupby(periods, lambda start: (start // PART_S, areas_at(start)))
+    runs = ((list(starts), areas) for (_, areas), starts in groups)
+    parts = (part(starts[0], starts[-1] + PERIOD_S, areas) for starts, areas in runs)
+    return [each for each in parts if each.roster]
+
+
+def _steps(start_s: float, end_s: float, step_s: int) -> range:
+    """The starts of the steps that a span touches."""
+    return range(math.floor(start_s / step_s) * step_s, math.ceil(end_s), step_s)
+
+
+def _clipped(spans: list[Span], from_s: float, to_s: float) -> Iterator[Span]:
+    for at in range(bisect_left(spans, from_s, key=lambda span: span[1]), len(spans)):
+        if spans[at][0] >= to_s:
+            return
+        yield max(spans[at][0], from_s), min(spans[at][1], to_s)
+
+
+def _with_blind_spells(spans: list[Span]) -> list[Span]:
+    found = spans[:1]
+    for (_, gap_s), (start_s, end_s) in pairwise(spans):
+        first_s, _ = found.pop()
+        if start_s - gap_s <= BLIND_FOR_S:
+            found.append((first_s, end_s))
+        else:
+            found += (first_s, gap_s + BLIND_FOR_S), (start_s, end_s)
+    return found
+
+
+def work_out(
+    folder: Path, recipe: Recipe, part: Part, advance: Callable[[float], None]
+) -> tuple[Done, dict[int, bytes]]:
+    """Gives each period's packed records. If the estimator fails, the rest of the part has none.
+
+    `advance` is told of each further stretch of seconds that is done.
+    """
+    hints, jobs = recipe.reading_hints(), part.jobs()
+    reel = Reel(folder, part.files, hints, part.area_map, part.area_names, part.bounds)
+    periods: dict[int, list[Record]] = defaultdict(list)
+    failure, step_s = None, part.seconds() / max(len(jobs), 1)
+    with warnings_kept() as notes:
+        solved = analysis.analyze(reel, jobs, part.roster, part.hostile_budget, 1, part.lines)
+        try:
+            for job, verdict in solved:
+                if (end := job.window.end) > part.start:
+                    periods[(end - 1) // PERIOD_S * PERIOD_S].append(verdict.as_record(job.window))
+                advance(step_s)
+        except Exception as error:
+            failure = problem_of(error)
+    known = {note for file in part.files for note in file.notes}
+    done = Done(
+        start=part.start,
+        end=part.end,
+        fingerprint=None if failure or reel.unread else part.fingerprint(),
+        failure=failure,
+        unread=reel.unread,
+        notes=[note for note in notes if note not in known],
+    )
+    return done, {start: pack(records) for start, records in periods.items()}

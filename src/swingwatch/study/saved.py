@@ -1,0 +1,107 @@
+"""A finished study: what it holds, and what it says under its own settings or under others."""
+
+import math
+from collections.abc import Iterator
+from pathlib import Path
+
+from pandas import DataFrame
+
+from swingwatch.config import GatewaySettings
+from swingwatch.errors import UserError
+from swingwatch.offline.study import FileName, alarm_settings
+from swingwatch.record import Record
+from swingwatch.study import tables
+from swingwatch.study.changes import Change, changes_between, lives_of
+from swingwatch.study.contents import Contents
+from swingwatch.study.findings import Findings, judge
+from swingwatch.study.pool import progress_bar
+from swingwatch.study.store import FINDINGS, Store
+from swingwatch.study.summary import summary
+
+LIMITS = "alert_", "emergency_", "large_swing_", "least_", "unseen_", "modes"
+
+
+def limits_of(settings: GatewaySettings) -> GatewaySettings:
+    """Without a cluster's addresses and keys, since a study may be passed on."""
+    names = (name for name in settings.__struct_fields__ if name.startswith(LIMITS))
+    return GatewaySettings(**{name: getattr(settings, name) for name in names})
+
+
+def judged(
+    store: Store, contents: Contents, settings: GatewaySettings, shows_progress: bool
+) -> Findings:
+    def periods() -> Iterator[tuple[int, list[Record]]]:
+        with progress_bar("Judging", contents.end - contents.start, shows_progress) as bar:
+            for start, records in store.periods(-math.inf, math.inf):
+                bar.update(max(0, start - contents.start) - bar.n)
+                yield start, records
+            bar.update(contents.end - contents.start - bar.n)
+
+    return judge(periods(), settings, contents.names, contents.spans)
+
+
+class SavedStudy:
+    """Its tables are pandas DataFrames, with times in UTC. Printing it gives the summary."""
+
+    def __init__(
+        self,
+        folder: FileName,
+        settings: FileName | None = None,
+        *,
+        before: Findings | None = None,
+        shows_progress: bool = False,
+    ) -> None:
+        """With `settings`, its records are judged again. That changes nothing in the folder."""
+        self.store = Store(Path(folder))
+        findings = self.store.about(FINDINGS, Findings)
+        contents = self.store.about("contents", Contents)
+        if findings is None or contents is None:
+            raise UserError(f"{folder} is not finished: run its `analyze` again to resume")
+        if settings is not None:
+            limits = limits_of(alarm_settings(settings))
+            before, findings = findings, judged(self.store, contents, limits, shows_progress)
+        self.contents, self.findings = contents, findings
+        self.lives = lives_of(findings.alarms)
+        self.changes: list[Change] | None = None  # by the other settings
+        if before is not None:
+            self.changes = changes_between(lives_of(before.alarms), self.lives)
+
+    def records(self, from_end: float = -math.inf, to_end: float = math.inf) -> Iterator[Record]:
+        """Those whose windows end in that span of Unix seconds, in order."""
+        for _, records in self.store.periods(from_end, to_end):
+            yield from records
+
+    def events(self) -> DataFrame:
+        """One row for each event."""
+        return tables.events(self.findings.events, self.contents.names)
+
+    def alarms(self) -> DataFrame:
+        """One row for each alarm, as it stood at its highest level."""
+        return tables.alarms(self.lives, self.contents.names)
+
+    def changed_alarms(self) -> DataFrame:
+        """One row for each alarm that the other settings add, remove or change."""
+        return tables.changed_alarms(self.changes or [], self.contents.names)
+
+    def modes(self) -> DataFrame:
+        """One row for each mode of each record, certified or withheld."""
+        return tables.modes(self.records())
+
+    def baselines(self) -> DataFrame:
+        """One row for each certified mode, series and ten minutes."""
+        return tables.baselines(self.findings.readings)
+
+    def gaps(self) -> DataFrame:
+        """One row for each span in which the grid, or some of its areas, were not watched."""
+        return tables.gaps(self.findings.gaps, self.contents)
+
+    def summary(self) -> list[str]:
+        return summary(self.contents, self.findings, self.lives, self.changes)
+
+    def __str__(self) -> str:
+        return "\n".join([*self.contents.lines(), "", *self.summary()])
+
+
+def open_study(folder: FileName, settings: FileName | None = None) -> SavedStudy:
+    """A study that `analyze --out` has made. With `settings`, its records are judged again."""
+    return SavedStudy(folder, settings)

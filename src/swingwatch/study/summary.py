@@ -1,0 +1,74 @@
+"""A whole study, told in a screenful."""
+
+from collections import Counter
+from collections.abc import Sized
+
+import numpy as np
+
+from swingwatch.arrays import WINDOW_S
+from swingwatch.events.size import Size
+from swingwatch.events.words import describe_event, moment
+from swingwatch.gateway.history.baselines import Baseline, baselines
+from swingwatch.gateway.history.digest import PERIOD_S, READING
+from swingwatch.offline.story import most
+from swingwatch.study.changes import Change, Life
+from swingwatch.study.contents import MOST_LISTED, Contents, at_most
+from swingwatch.study.findings import Findings
+
+SERIES_WORDS = {"window": "ringdowns", "ambient": "ambient"}
+
+
+def summary(
+    contents: Contents, findings: Findings, lives: list[Life], changes: list[Change] | None
+) -> list[str]:
+    outcomes = ", ".join(f"{n} {word.replace('_', ' ')}" for word, n in findings.outcomes.items())
+    lines = [f"{sum(findings.outcomes.values())} windows of {WINDOW_S} s: {outcomes}."]
+    if changes is not None:
+        counts = Counter(change.happened for change in changes)
+        told = ", ".join(f"{counts[word]} {word}" for word in ("new", "gone", "changed"))
+        sections = {f"Alarms under these settings: {_levels(lives)}. {told}": [*map(str, changes)]}
+    else:
+        sections = _sections(contents, findings, lives)
+    for title, section in sections.items():
+        lines += ["", title + (":" if section else "."), *(f"  {line}" for line in section)]
+    return lines
+
+
+def _sections(contents: Contents, findings: Findings, lives: list[Life]) -> dict[str, list[str]]:
+    gravest = most(lives, MOST_LISTED, lambda life: life.gravest.confirmed * 10 + life.gravest.rank)
+    largest = most(findings.events, MOST_LISTED, lambda event: Size.of(event, "peak").scale)
+    readings = np.array(findings.readings, READING)
+    modes = baselines(readings, findings.settings.modes, contents.start, PERIOD_S)
+    gaps = [f"{moment(g.start)} to {moment(g.end)}  {contents.why(g)}" for g in findings.gaps]
+    confirmed = sum(event.confirmed for event in findings.events)
+    return {
+        f"Alarms: {_levels(lives)}": [*map(str, gravest), *_rest(lives, "--alarms")],
+        f"Events: {len(findings.events)}, of which {confirmed} confirmed": [
+            *(describe_event(event, contents.names) for event in largest),
+            *_rest(findings.events, "--events"),
+        ],
+        "Certified modes" + ": none" * (not modes): [line for m in modes for line in _mode(m)],
+        "Not watched" if gaps else "All of it was watched": at_most(gaps, "more spans"),
+    } | ({"Not used": at_most(contents.problems, "more")} if contents.problems else {})
+
+
+def _levels(lives: list[Life]) -> str:
+    counts = Counter(life.gravest.level for life in sorted(lives, key=lambda x: -x.gravest.rank))
+    return ", ".join(f"{count} {level}" for level, count in counts.items()) or "none"
+
+
+def _rest(every: Sized, option: str) -> list[str]:
+    more = len(every) - MOST_LISTED
+    return [f"and {more} lesser ones: {option} lists all"] * (more > 0)
+
+
+def _mode(mode: Baseline) -> list[str]:
+    lines = []
+    for series, history in mode.series.items():
+        pct = history.damping_pct.least
+        lowest = f"lowest {min(pct):.1f}% at {moment(history.starts[pct.index(min(pct))])}"
+        lines.append(
+            f"{mode.name or ''} {mode.frequency_hz:.3f} Hz, {SERIES_WORDS[series]}: median"
+            f" {np.median(pct):.1f}%, {lowest}; in {len(pct)} periods of ten minutes".lstrip()
+        )
+    return lines

@@ -3,6 +3,7 @@
 import asyncio
 import ipaddress
 import tomllib
+from collections import Counter
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from functools import cached_property
@@ -268,6 +269,17 @@ class ClusterConfig(Settings, kw_only=True):
 
     def area_ids(self) -> list[int]:
         return sorted(node.number for node in self.with_role("area"))
+
+    def trusted_hosts(self) -> list[str]:
+        """Those that feed or run more areas than may lie. Either half can take a pair's vote."""
+        simulated = {(node.host, node.port) for node in self.with_role("sensors")}
+        halves = Counter(
+            node.host
+            for node in self.with_role("area", "standby")
+            if simulated.isdisjoint((stream.host, stream.port) for stream in node.streams)
+        )
+        crowded = (host for host, count in halves.items() if count > self.hostile_budget > 0)
+        return sorted({*self.trusted_sources, *crowded})
 
     def short_checksum(self) -> int:
         """Tells apart two sets of settings that have the same version. It is 0 if unknown."""

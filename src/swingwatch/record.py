@@ -189,7 +189,7 @@ class Record(Struct, kw_only=True):
     reason: str | None = None
     samples_late_s: float | None = None  # in a refusal: the lag of more than f areas' streams
     hostile_budget: int
-    trusted_sources: list[str] | None = None  # each feeds more areas than that, and must not lie
+    trusted_sources: list[str] | None = None  # each feeds or runs more areas, and must not lie
     modes: list[Mode] = []
     withheld: list[Withheld] = []
     notices: list[Notice] = []

@@ -8,6 +8,7 @@ import pytest
 
 from swingwatch.cluster.description import OneServer
 from swingwatch.cluster.local import lay_out_server
+from swingwatch.cluster.placement import voice_warning
 from swingwatch.errors import UserError
 
 
@@ -69,3 +70,13 @@ def test_no_accepted_description_has_an_unmarked_source_over_the_budget():
             assert set(config.trusted_sources) == large <= set(marked)
             outcomes["accepted"] += 1
     assert min(outcomes["refused"], outcomes["accepted"]) > 20
+
+
+def test_a_machine_that_runs_more_areas_than_may_lie_is_named_as_trusted():
+    config = laid_out(*([stream(f"127.0.1.{n}", n)] for n in range(1, 11)))
+    areas = config.with_role("area")
+    assert config.trusted_hosts() == [areas[0].host]
+    assert "can speak for 10 areas" in voice_warning(config)
+    for area in areas:
+        area.machine = area.host = f"machine{area.number}"
+    assert not config.trusted_hosts() and not voice_warning(config)

@@ -5,19 +5,14 @@ from support.forms import EPOCH, SOURCE, T, metered
 from support.known import xfail_always
 from support.pmu import fed
 
-from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.configuration import (
-    FLOAT_FREQUENCY,
-    FLOAT_PHASORS,
     Configuration,
     Phasor,
     Station,
     encode_configuration,
 )
 from swingwatch.phasor.codec.data import Layout
-from swingwatch.phasor.codec.trios import settled_by
 from swingwatch.phasor.decoder import StreamDecoder
-from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.readers.labels import read_label
 from swingwatch.phasor.waiting import settled_runs
 
@@ -34,14 +29,6 @@ def frames(own, status=0):
     values = ASH["f"], np.radians(ASH["va"]), ASH["vm"], status
     data, size = Layout(own).encode(EPOCH + T, *values, currents=current), Layout(own).frame_bytes
     return [data[at : at + size] for at in range(0, len(data), size)]
-
-
-def watched_mw(*streams):
-    """Each is a configuration and its frames."""
-    buffer = SampleBuffer(70)
-    for n, (own, data) in enumerate(streams):
-        buffer.add(RawRun(str(n), encode_configuration(own), EPOCH + 60, data, list(EPOCH + T)))
-    return buffer.terminals(EPOCH, EPOCH + 60).mw
 
 
 @xfail_always(reason="JS25: frames between two equal configurations are ruled sure")
@@ -65,18 +52,3 @@ def test_js56_a_stream_that_cannot_be_asked_is_read_after_a_short_gap():
 @xfail_always(reason="OU12: these words count only with a unit")
 def test_ou12_a_simulators_word_for_power_is_known():
     assert read_label("POWR 101 TO 999 CKT 1").quantity == "mw"
-
-
-@xfail_always(reason="JS15: without `same_as`, settings may know a line by either name")
-def test_js15_the_line_of_a_renamed_copy_counts_once():
-    data = b"".join(frames(stream()))
-    assert len(watched_mw((stream(), data), (stream(name="B_ASH"), data))) == 1
-
-
-@xfail_always(reason="XI5: a nearly balanced line gives the same values")
-def test_xi5_three_lines_that_add_up_to_nothing_stay_lines():
-    phasors = Phasor("V1"), *(Phasor(f"LINE {mark}", True) for mark in "ABC")
-    station = Station("ASH", 1, format=FLOAT_PHASORS | FLOAT_FREQUENCY, phasors=phasors)
-    blank = (layout := Layout(Configuration(1, (station,)))).encode([EPOCH], 60)
-    values = np.array([1e5, 200, -110 + 170j, -90 - 170j], ">c8").tobytes()
-    assert len(Layout(settled_by(layout, [blank[:16] + values + blank[-10:]])).terminal_names) == 3

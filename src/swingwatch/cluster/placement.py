@@ -73,11 +73,11 @@ def unpaired_warning(config: ClusterConfig) -> str | None:
 def voice_warning(config: ClusterConfig) -> str | None:
     """Either half can take a pair's vote, so standbys add to what one machine can lie for."""
     halves = Counter(node.machine for node in config.with_role("area", "standby"))
-    for machine, count in halves.most_common(1) if config.with_role("standby") else ():
+    for machine, count in halves.most_common(1):
         if count > config.hostile_budget > 0:
             return (
-                f"with its standbys, {machine} can speak for {count} areas, and only "
-                f"{config.hostile_budget} may lie: if it is taken over, the estimates can be false"
+                f"{machine} can speak for {count} areas, and only {config.hostile_budget} may lie:"
+                " if it is taken over, the estimates can be false"
             )
     return None
 

@@ -1,16 +1,20 @@
 """Counts a PMU once, although several streams carry it. Windows, audits and tables all use this."""
 
+import math
 from collections import Counter, defaultdict
-from collections.abc import Hashable, Iterable, Sequence
-from functools import lru_cache
+from collections.abc import Container, Hashable, Iterable, Sequence
+from functools import lru_cache, partial
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from swingwatch.phasor.codec.configuration import NAME_BYTES
+from swingwatch.phasor.codec.data import Layout
+from swingwatch.phasor.fingerprints import LEAST_ALIKE, glances, in_steps, with_a_match
+from swingwatch.phasor.names import folded
 from swingwatch.phasor.same_as import Row, repeated
-from swingwatch.phasor.track import SensorKey, Stations, Track
+from swingwatch.phasor.track import SensorKey, Stations, Track, sensor_keys
 
 # One concentrator may round to whole numbers what the other sends in floating point.
 STATION_SLACK = 0.0011, 0.001, 0.0  # Hz, radians and kV
@@ -19,9 +23,7 @@ KV = 2  # its place among a station's values
 KV_SLACK = 0.05
 RELATIVE_SLACK = 0.001
 MOST_APART = 0.02  # of the instants that both have: half a second of a window
-FLOAT_SLACK, FLOAT_SHARE = (1e-5, 1e-6, 0.0), 1e-6  # what 32 bits may lose of each
-LEAST_ALIKE = 10  # different angles, before two PMUs with different keys are taken for one
-GLANCES = 8  # instants, by which most PMUs are told apart
+MOST_TRIED = 4  # stations that a new one is compared with
 MAX_ALIASES = 1 << 14
 
 
@@ -39,6 +41,15 @@ class Rows(NamedTuple):
     values: NDArray[Any]  # [quantity, row, instant]. The first quantity is NaN where it is unusable
 
 
+class Angles(NamedTuple):
+    """Some stations over whole seconds, which are the same for all that are compared."""
+
+    stream: str
+    pmus: Sequence[Pmu]
+    values: NDArray[Any]  # [Hz or rad or kV, station, sample]
+    rate: int
+
+
 @lru_cache(maxsize=1 << 14)
 def pmu_of(key: SensorKey) -> Pmu:
     """The same whether or not a CFG-2 frame has cut its name short."""
@@ -52,9 +63,10 @@ def in_several(streams: Iterable[tuple[str, Iterable[Hashable]]]) -> list[Hashab
     return [key for key, count in Counter(key for _, key in pairs).items() if count > 1]
 
 
-def may_have_copies(streams: Iterable[tuple[str, Iterable[Pmu]]]) -> bool:
-    labels = ((s, [own for pmu in pmus for own in (pmu.idcode, pmu.name)]) for s, pmus in streams)
-    return bool(in_several(labels))
+def originals_in(layouts: Iterable[Layout]) -> set[str]:
+    """The stations of which the maps declare a copy."""
+    mapped = (own for layout in layouts if layout.has_copies for own in layout.mapped)
+    return {folded(own.original) for own in mapped if own.original}
 
 
 class Copies:
@@ -63,36 +75,54 @@ class Copies:
 
     def __init__(self) -> None:
         self.distinct: set[Hashable] = set()  # the keys whose rows differed when last compared
-        self._aliases: dict[tuple[str, Hashable], Hashable] = {}  # by a stream and its own key
+        # The lines that the settings name. With None, a renamed copy's lines stay under both names.
+        self.named: Container[str] | None = None
+        self._firsts: dict[tuple[str, Pmu], Pmu] = {}  # by a stream and its own key
 
-    def known_as(self, stream: str, keys: Iterable[Hashable]) -> list[Hashable]:
-        return [self._aliases.get((stream, key), key) for key in keys]
+    def first_of(self, stream: str, pmu: Pmu) -> Pmu:
+        return self._firsts.get((stream, pmu), pmu)
 
-    def recognise(self, parts: Sequence[Rows]) -> None:
-        """Finds the PMUs that a concentrator has renamed or renumbered, by their values."""
-        known = defaultdict[str, set[Hashable]](set)
-        kin = defaultdict[Hashable, list[tuple[str, Pmu, NDArray[Any]]]](list)
-        for stream, keys, values in parts:
-            known[stream].update(self.known_as(stream, keys))
-            for row, key in enumerate(keys):
-                if isinstance(key, Pmu) and (stream, key) not in self._aliases:
-                    for label in key.idcode, key.name:
-                        kin[label, key.nominal_hz, key.rate].append((stream, key, values[:, row]))
-        paired = set(in_several(known.items()))
-        for rows in (rows for rows in kin.values() if rows[0][0] != rows[-1][0]):
-            step = max(rows[0][2].shape[1] // GLANCES, 1)
-            some = np.stack([values[:, ::step] for _, _, values in rows], axis=1)
-            for at, (stream, key, values) in enumerate(rows):
-                if key in paired or len(self._aliases) == MAX_ALIASES:
-                    continue
-                apart = _differ(some[:, :at], some[:, at, None], FLOAT_SLACK, FLOAT_SHARE).sum(1)
-                for source, other, others in (rows[n] for n in np.flatnonzero(apart <= 1)):
-                    (first,) = self.known_as(source, [other])
-                    if first not in known[stream] and _is_copy(others, values):
-                        self._aliases[stream, key] = first
-                        known[stream].add(first)
-                        paired |= {key, first}
-                        break
+    def known_as(self, stream: str, pmus: Iterable[Pmu]) -> list[Pmu]:
+        """Only a copy at the same rate takes the first one's key, as only it can fill its gaps."""
+        firsts = ((pmu, self.first_of(stream, pmu)) for pmu in pmus)
+        return [first if first.rate == pmu.rate else pmu for pmu, first in firsts]
+
+    def identities(self, stream: str, layout: Layout, originals: Container[str]) -> list[Hashable]:
+        """The same for all copies of a PMU. `originals` are as `originals_in` gives them."""
+        found = list[Hashable]()
+        for key, own in zip(sensor_keys(layout), layout.mapped, strict=True):
+            first = self.first_of(stream, pmu_of(key))
+            name = folded(own.original or own.station.name) if originals else None
+            is_apart = first in self.distinct
+            found.append(name if name in originals else (stream, first) if is_apart else first)
+        return found
+
+    def recognise(self, parts: Sequence[Angles]) -> None:
+        """Finds the PMUs that a concentrator has relabelled, rounded or thinned."""
+        rows = [(part, row) for part in parts for row in range(len(part.pmus))]
+        glanced = glances(np.concatenate([part.values[1, :, :: part.rate] for part in parts]))
+        firsts = [self.first_of(part.stream, part.pmus[row]) for part, row in rows]
+        streams_of = defaultdict[Pmu, set[str]](set)
+        for (part, _), first in zip(rows, firsts, strict=True):
+            streams_of[first].add(part.stream)
+        suspects = with_a_match(glanced).tolist()
+        if all(len(streams_of[firsts[at]]) > 1 for at in suspects):
+            return
+        earlier = defaultdict[tuple[int, float], list[int]](list)
+        for at in suspects:
+            (part, row), own = rows[at], [*enumerate(glanced[at].tolist())]
+            alike = Counter(other for glance in own for other in earlier[glance][:MOST_TRIED])
+            for glance in own:
+                earlier[glance].append(at)
+            if len(streams_of[firsts[at]]) > 1 or len(self._firsts) == MAX_ALIASES:
+                continue
+            for other, _ in alike.most_common(MOST_TRIED):
+                (source, place), first = rows[other], firsts[other]
+                is_new = part.stream not in streams_of[first]
+                if is_new and _is_copy(source.values[:, place], part.values[:, row]):
+                    self._firsts[part.stream, part.pmus[row]] = firsts[at] = first
+                    streams_of[first].add(part.stream)
+                    break
 
     def merge(self, parts: Sequence[Rows], slack: Sequence[float]) -> list[list[int]]:
         """Fills each first copy with the first usable values of each instant, and returns the rows
@@ -134,16 +164,21 @@ class Copies:
         """What each stream's track adds to that span."""
         newest = dict(sorted(tracks, key=lambda each: each[1].newest_s))
         remapped = {track: _remapped(track, newest[stream]) for stream, track in tracks}
-        copied = may_have_copies((stream, map(pmu_of, track.keys)) for stream, track in tracks)
-        is_declared = any(track.layout.has_copies for _, track in tracks)
-        if not (copied or is_declared or any(remapped.values())):
-            return tracks
         kept, span = list[_Kept](), (start_s, end_s)
+        sent = [Angles(s, [*map(pmu_of, t.keys)], t.values(*span), t.rate) for s, t in tracks]
+        if len(newest) > 1:
+            self.recognise(sent)
+        copied = in_several((s, map(partial(self.first_of, s), pmus)) for s, pmus, *_ in sent)
+        originals = originals_in(track.layout for _, track in tracks)
+        if not (copied or originals or any(remapped.values())):
+            return tracks
         for rate in sorted({track.rate for _, track in tracks}):
             alike = [(stream, track) for stream, track in tracks if track.rate == rate]
-            pmus = [Rows(s, [*map(pmu_of, t.keys)], t.values(*span).copy()) for s, t in alike]
-            self.recognise(pmus)
-            pmus = [Rows(s, self.known_as(s, keys), values) for s, keys, values in pmus]
+            pmus = [
+                Rows(own.stream, self.known_as(own.stream, own.pmus), own.values.copy())
+                for own in sent
+                if own.rate == rate
+            ]
             lines = [
                 Rows(s, _lines_of(t, own.keys), t.power(*span).copy())
                 for (s, t), own in zip(alike, pmus, strict=True)
@@ -158,10 +193,35 @@ class Copies:
                 _Kept(stream, track, pmus[n].values, rows[n], lines[n].values, line_rows[n])
                 for n, (stream, track) in enumerate(alike)
             ]
-        if is_declared:
-            _drop_declared_copies(kept)
+        if originals or self._firsts:
+            self._drop_repeats(kept, originals)
         found = [(own.stream, _Rest(*own[1:])) for own in kept if own.rows or own.lines]
         return sorted(found, key=lambda each: each[0])
+
+    def _drop_repeats(self, kept: Sequence["_Kept"], originals: Container[str]) -> None:
+        """Two copies' lines are one if their currents have one name."""
+        stations, lines = list[tuple[list[int], int, Row]](), list[tuple[list[int], int, Row]]()
+        for own in kept:
+            layout = own.track.layout
+            pmus = self.identities(own.stream, layout, originals)
+            for at in own.rows:
+                row = Row(pmus[at], own.values[:, at], bool(layout.mapped[at].original))
+                stations.append((own.rows, at, row))
+            for line in own.lines:
+                at, (name, repeat) = layout.terminal_stations[line], own.track.terminal_keys[line]
+                if self.named is not None or pmus[at] in originals:
+                    station = layout.mapped[at]
+                    current = pmus[at], name.removeprefix(station.station.name), repeat
+                    is_named = name in (self.named or ())
+                    row = Row(current, own.power[:, line], bool(station.original), is_named)
+                    lines.append((own.lines, line, row))
+        for found, swings, slack in (
+            (stations, {0: STATION_SLACK[0], KV: KV_SLACK}, STATION_SLACK),
+            (lines, dict(enumerate(POWER_SLACK)), POWER_SLACK),
+        ):
+            for index in repeated([row for *_, row in found], swings, partial(_agree, slack=slack)):
+                places, place, _ = found[index]
+                places.remove(place)
 
 
 class _Kept(NamedTuple):
@@ -171,26 +231,6 @@ class _Kept(NamedTuple):
     rows: list[int]
     power: NDArray[Any]
     lines: list[int]
-
-
-def _drop_declared_copies(kept: Sequence[_Kept]) -> None:
-    """Those of the map's `same_as`. Two copies' lines are one if their currents have one name."""
-    stations, lines = list[tuple[list[int], int, Row]](), list[tuple[list[int], int, Row]]()
-    for own in kept:
-        layout = own.track.layout
-        names = [station.station.name for station in layout.mapped]
-        originals = [station.original for station in layout.mapped]
-        for at in own.rows:
-            stations.append((own.rows, at, Row(names[at], originals[at], own.values[:, at])))
-        for line in own.lines:
-            at, name = layout.terminal_stations[line], layout.terminal_names[line]
-            same_as = originals[at] and originals[at] + name.removeprefix(names[at])
-            lines.append((own.lines, line, Row(name, same_as, own.power[:, line])))
-    station_slack = {0: STATION_SLACK[0], KV: KV_SLACK}
-    for found, slack in (stations, station_slack), (lines, dict(enumerate(POWER_SLACK))):
-        for index in repeated([row for _, _, row in found], slack):
-            places, place, _ = found[index]
-            places.remove(place)
 
 
 def _remapped(old: Track, new: Track) -> list[int]:
@@ -210,24 +250,36 @@ def _best_of(one: NDArray[Any], other: NDArray[Any]) -> NDArray[Any]:
     return np.where(is_better | (other_has[0] & ~has), other, one)
 
 
-def _differ(
-    one: NDArray[Any], other: NDArray[Any], slack: Sequence[float], share: float = RELATIVE_SLACK
-) -> NDArray[Any]:
+def _differ(one: NDArray[Any], other: NDArray[Any], slack: Sequence[float]) -> NDArray[Any]:
     with np.errstate(invalid="ignore", over="ignore"):
         pairs = zip(one, other, slack, strict=False)
-        beyond = [abs(a - b) > most + share * abs(a) for a, b, most in pairs]
+        beyond = [abs(a - b) > most + RELATIVE_SLACK * abs(a) for a, b, most in pairs]
     return np.asarray(np.any(beyond, axis=0))
+
+
+def _in_common(one: NDArray[Any], other: NDArray[Any]) -> tuple[NDArray[Any], NDArray[Any]]:
+    """Of two [quantity, sample] over the same seconds, the instants at which both are usable."""
+    count = math.gcd(one.shape[1], other.shape[1])
+    one, other = (own[:, :: own.shape[1] // count] for own in (one, other))
+    both = np.isfinite(one[0] + other[0])
+    return one[:, both], other[:, both]
+
+
+def _agree(one: NDArray[Any], other: NDArray[Any], slack: Sequence[float]) -> bool:
+    apart = _differ(*_in_common(one, other), slack)
+    return bool(apart.size and apart.mean() <= MOST_APART)
 
 
 def _is_copy(one: NDArray[Any], other: NDArray[Any]) -> bool:
     """Even their noise must be the same, as two PMUs on one bus agree in all else."""
-    both = (np.isfinite(one) & np.isfinite(other))[: len(FLOAT_SLACK)].all(axis=0)
-    apart = np.count_nonzero(both & _differ(one, other, FLOAT_SLACK, FLOAT_SHARE))
-    return bool(len(np.unique(one[1, both])) >= LEAST_ALIKE and apart <= MOST_APART * both.sum())
+    steps, others = (in_steps(own[1]) for own in _in_common(one, other))
+    is_same = steps == others
+    is_telling = len(np.unique(steps[is_same])) >= LEAST_ALIKE
+    return is_telling and (~is_same).mean() <= MOST_APART and _agree(one, other, STATION_SLACK)
 
 
 def _lines_of(track: Track, pmus: Sequence[Hashable]) -> list[Hashable]:
-    """Those of a renamed copy stay apart, since `lines` and paths may use either name."""
+    """A renamed copy's fill no gaps, as they may be those of another bay on the same voltage."""
     stations = track.layout.terminal_stations.tolist()
     return [(pmus[at], key) for at, key in zip(stations, track.terminal_keys, strict=True)]
 

@@ -3,7 +3,7 @@
 import csv
 import io
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection, Hashable, Iterator
 from datetime import UTC, datetime
 from functools import reduce
@@ -20,20 +20,20 @@ from swingwatch.phasor.codec.voltages import with_spares
 from swingwatch.phasor.copies import (
     POWER_SLACK,
     STATION_SLACK,
+    Angles,
     Copies,
     Pmu,
     Rows,
     in_several,
-    may_have_copies,
     pmu_of,
 )
 from swingwatch.phasor.doubts import labelled
-from swingwatch.phasor.names import numbered, spreadsheet_text
+from swingwatch.phasor.names import folded, numbered, spreadsheet_text
 from swingwatch.phasor.power import power_of
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.readers.frames import FrameStore, StoredFrames, station_names
 from swingwatch.phasor.track import sensor_keys
-from swingwatch.phasor.twins import SENDER, twin_header, with_stream
+from swingwatch.phasor.twins import SAME_PMU, SENDER, twin_header, with_stream
 from swingwatch.phasor.validity import (
     GOOD_BITS,
     STAT_MODIFIED,
@@ -44,6 +44,7 @@ from swingwatch.phasor.validity import (
 )
 
 SLICE_S = 10
+SLICES_COMPARED = 8  # in which copies with other labels are sought
 ROWS_AT_ONCE, VALUES_AT_ONCE = 600, 1 << 20
 # For each station, and for each of its lines: a channel's name and its unit.
 CHANNELS = ("Frequency", "Hz"), ("VoltageMag", "V"), ("VoltageAng", "deg"), ("Status", "")
@@ -129,16 +130,18 @@ class _WideTable:
         self._parts = []
         # Of each stream's columns. The streams are in the same order as in a window.
         self._pmus = {stream: dict[int, Hashable]() for stream in sorted(p.stream for p in stored)}
+        self._sent: dict[int, tuple[str, Pmu]] = {}  # each column's stream and own key
         for part, stations in zip(stored, _lasting_names(stored), strict=True):
             keys = [(part.stream, name) for name in stations]
             self._parts.append((part, own := [columns.setdefault(k, len(columns)) for k in keys]))
             for column, pmu in zip(own, map(pmu_of, sensor_keys(part.layout)), strict=True):
                 self._pmus[part.stream].setdefault(column, pmu)
+                self._sent.setdefault(column, (part.stream, pmu))
         every_s = np.concatenate([np.empty(0), *(part.times_s for part in stored)])
         self._slices, self._width = np.unique(every_s // SLICE_S).tolist(), len(columns)
         self._line_columns, self._line_count = list[list[int]](), 0
-        pmus = ((part.stream, map(pmu_of, sensor_keys(part.layout))) for part in stored)
-        if may_have_copies(pmus):
+        self._copies = Copies()
+        if len(self._pmus) > 1:
             self._recognise_copies()
         self._shown = self._first_copies()
         shown = [key for key, column in columns.items() if self._shown[column]]
@@ -160,26 +163,49 @@ class _WideTable:
         self.channels += [(f"{s}:TimeQuality", "") for s in self.stations if self._has_clocks]
         self._has_good_bits = any(part.layout.good_bits.any() for part in stored)
         self.channels += [(f"{s}:{GOOD_BITS}", "") for s in self.stations if self._has_good_bits]
+        self._numbers = self._pmu_numbers([name for _, name in columns])
+        self.channels += [(f"{self.stations[at]}:{SAME_PMU}", "") for at in self._numbers]
         self.first_s, self.last_s = map(float, (every_s.min(), every_s.max()) if stored else (0, 0))
         rates = {part.layout.configuration.rate for part in stored}
         self.rate: int = max(rates.pop(), 0) if len(rates) == 1 else 0
         self.nominal_hz = stored[0].layout.configuration.stations[0].nominal_hz if stored else 60
 
     def _recognise_copies(self) -> None:
-        copies = Copies()
-        for _, values, _ in self._as_sent():
-            copies.recognise(self._by_stream(values))
+        step = max(len(self._slices) // SLICES_COMPARED, 1)
+        for number in self._slices[step // 2 :: step]:
+            self._copies.recognise([*self._angles(number * SLICE_S)])
         renamed = {}
-        for stream, own in self._pmus.items():
-            for (column, pmu), first in zip(
-                own.items(), copies.known_as(stream, own.values()), strict=True
-            ):
-                own[column] = first
-                if isinstance(pmu, Pmu) and isinstance(first, Pmu) and pmu.name != first.name:
-                    renamed[column] = stream, pmu
+        for column, (stream, pmu) in self._sent.items():
+            (first,) = self._copies.known_as(stream, [pmu])
+            self._pmus[stream][column] = first
+            if pmu.name != first.name:
+                renamed[column] = stream, pmu
         for column in self._with_own_lines(renamed) if renamed else ():
             stream, pmu = renamed[column]
             self._pmus[stream][column] = pmu
+
+    def _angles(self, start_s: float) -> Iterator[Angles]:
+        for part, _ in sorted(self._parts, key=lambda each: each[0].stream):
+            yield part.angles(int(start_s), int(start_s) + SLICE_S)
+
+    def _pmu_numbers(self, names: list[str]) -> dict[int, int]:
+        """By its place in `stations`, each copy that keeps its own columns, and its original."""
+        declared = {
+            column: folded(station.original)
+            for part, own in self._parts
+            for column, station in zip(own, part.layout.mapped, strict=True)
+            if station.original
+        }
+        alike = defaultdict[Hashable, list[int]](list)
+        for at, column in enumerate(np.flatnonzero(self._shown).tolist()):
+            (stream, pmu), name = self._sent[column], declared.get(column, folded(names[column]))
+            if name in declared.values():
+                alike[name].append(at)
+            elif self._pmus[stream][column] == pmu:  # or it has differed from a copy
+                first = self._copies.first_of(stream, pmu)
+                alike[first if first.rate != pmu.rate else pmu].append(at)
+        groups = (own for own in alike.values() if len(own) > 1)
+        return {at: number for number, own in enumerate(groups, 1) for at in own}
 
     def _with_own_lines(self, renamed: Collection[int]) -> set[int]:
         """Those that have a line which the first copy lacks. They may be two PMUs on one voltage
@@ -272,7 +298,8 @@ class _WideTable:
             clocks = [values[len(STATION_SLACK), self._shown].T] * self._has_clocks
             good = [values[len(STATION_SLACK) + 1, self._shown].T] * self._has_good_bits
             by_line = lines.T.reshape(len(times_s), -1)
-            yield times_s, np.hstack([shown, by_line, senders, *clocks, *good])
+            numbers = np.tile([*self._numbers.values()], (len(times_s), 1))
+            yield times_s, np.hstack([shown, by_line, senders, *clocks, *good, numbers])
 
     def _as_sent(self) -> Iterator[tuple[Floats, Floats, Floats]]:
         """Times, and two of [quantity, column, time]. The stations' has what copies are compared

@@ -225,13 +225,16 @@ class Recording:
         if len(lines) > SOURCES_DESCRIBED + 1:
             lines[SOURCES_DESCRIBED:] = [f"and {len(lines) - SOURCES_DESCRIBED} other layouts"]
         metered = sum(len(self.terminal_names(area)) for area in self.area_ids)
+        copies = [row.station for own in self._rows.values() for row in _copies_among(own)]
+        if copies:
+            lines.append(f"copies, which are no further witness ({len(copies)}): {some_of(copies)}")
         spans = ", ".join(
             f"{moment(start_s)} to {moment(end_s)}" for start_s, end_s in self.spans[:3]
         )
         return [
             *lines,
             f"areas: {len(self.area_ids)} ({some_of(list(self.area_names.values()))}), sensors:"
-            f" {self.sensor_count}, terminals with power: {metered}",
+            f" {self.sensor_count - len(copies)}, terminals with power: {metered}",
             spans + f" and {len(self.spans) - 3} more stretches" * (len(self.spans) > 3),
             *self._describe_sensors(),
         ]
@@ -264,6 +267,11 @@ def open_recording(
 
     mapping = read_map(area_map) if area_map else None
     return Recording(read_files(paths, hints or Hints()), mapping)
+
+
+def _copies_among(rows: list[_Row]) -> list[_Row]:
+    names = {folded(row.station) for row in rows if not row.sensor.same_as}
+    return [row for row in rows if row.sensor.same_as and folded(row.sensor.same_as) in names]
 
 
 def _has_frequency(row: _Row) -> bool:
@@ -405,6 +413,7 @@ def _group(rows: list[_Row], mapping: dict[str, str] | None) -> dict[str, list[_
     has_areas = bool(mapping) or any(row.sensor.area for row in rows)
     noted = {} if has_areas else noted_areas({row.path for row in rows})
     stations = {row.station for row in rows}
+    by_name = {folded(row.station): row for row in rows if row.station and not row.sensor.same_as}
     with_frequency = {folded(row.station): row for row in rows if not row.sensor.is_extra}
     for row in rows:
         # One replay may name a station's stream, and another not.
@@ -415,6 +424,9 @@ def _group(rows: list[_Row], mapping: dict[str, str] | None) -> dict[str, list[_
             own = home.station if home else EXTRAS
             if home and not told:
                 told = (mapping and _mapped(home, mapping)) or home.sensor.area
+        if original := by_name.get(folded(row.sensor.same_as)):  # the two are one witness
+            own = original.station
+            told = (mapping and _mapped(original, mapping)) or original.sensor.area or told
         if area := told if has_areas else noted.get(row.path, own):
             areas[area].append(row)
         else:

@@ -1,12 +1,11 @@
-"""Counts once the stations that a signal map says are one PMU, whatever their rates and labels."""
+"""Counts once the stations and lines that are one PMU's, but cannot fill each other's gaps."""
 
-from collections.abc import Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
-
-from swingwatch.phasor.names import folded
 
 LARGER = 2.0  # a copy that swings this much more than the other disagrees with it
 FEWER = 0.02  # of the span: a copy that lacks no more than this is as whole as the other
@@ -15,24 +14,37 @@ FEWER = 0.02  # of the span: a copy that lacks no more than this is as whole as 
 class Row(NamedTuple):
     """A station or a line, in one span."""
 
-    name: str
-    same_as: str
+    identity: Hashable  # the same for all copies
     values: NDArray[Any]  # [quantity, instant]. The first quantity is NaN where it is unusable
+    is_declared: bool  # a copy, by the map's `same_as`
+    is_named: bool = False  # by the settings, so it never gives way to a copy that is not
 
 
-def repeated(rows: Sequence[Row], slack: dict[int, float]) -> Iterator[int]:
-    """The rows that add nothing. `slack` is for each quantity whose swings are compared.
+def repeated(
+    rows: Sequence[Row],
+    slack: dict[int, float],
+    agree: Callable[[NDArray[Any], NDArray[Any]], bool],
+) -> Iterator[int]:
+    """The rows that add nothing. `slack` is for each quantity whose swings are compared, and
+    copies that no map declares must also `agree`.
 
     Copies that disagree both stay, so that a faulty concentrator hides nothing.
     """
-    places = {folded(row.name): at for at, row in enumerate(rows) if not row.same_as}
+    alike = defaultdict[Hashable, list[int]](list)
     for at, row in enumerate(rows):
-        if row.same_as and (first := places.get(folded(row.same_as))) is not None:
-            if _covers(rows[first].values, row.values, slack):
+        alike[row.identity].append(at)
+    for own in (own for own in alike.values() if len(own) > 1):
+        own.sort(key=lambda n: (not rows[n].is_named, rows[n].is_declared, -rows[n].values.size))
+        first, *others = own
+        for at in others:
+            kept, row = rows[first], rows[at]
+            if not (row.is_declared or kept.is_declared or agree(kept.values, row.values)):
+                continue
+            if _covers(kept.values, row.values, slack):
                 yield at
-            elif _covers(row.values, rows[first].values, slack):
+            elif row.is_named >= kept.is_named and _covers(row.values, kept.values, slack):
                 yield first
-                places[folded(row.same_as)] = at  # a third copy is compared with this one
+                first = at  # a third copy is compared with this one
 
 
 def _covers(one: NDArray[Any], other: NDArray[Any], slack: dict[int, float]) -> bool:

@@ -10,6 +10,7 @@ import re
 from swingwatch.phasor.codec.framing import Kind, body_of, encode_frame, kind_of
 
 SENDER = "StreamIDCODE"  # ends the heading of such a column
+SAME_PMU = "PmuID"  # stations that have one number in such a column are one PMU
 _TEXT = b"swingwatch: stream "
 
 

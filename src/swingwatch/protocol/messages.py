@@ -10,6 +10,7 @@ from msgspec.structs import astuple
 
 from swingwatch.archive.backlog import Backlog
 from swingwatch.phasor.delivery import Delivery
+from swingwatch.phasor.fingerprints import FINGERPRINT, MAX_FINGERPRINTS
 from swingwatch.phasor.shared_maps import MARK_BYTES, MAX_MARKS
 from swingwatch.record import LateWindow, NoticeKind, Series
 from swingwatch.swing import same_swing
@@ -55,6 +56,7 @@ class Health(Struct, array_like=True):
     map_marks: Annotated[bytes, Meta(max_length=MARK_BYTES * MAX_MARKS)] | None = None
     settings_checksum: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0
     nominal_hz: Count = 0  # of its stations, if it knows
+    fingerprints: Annotated[bytes, Meta(max_length=FINGERPRINT.itemsize * MAX_FINGERPRINTS)] = b""
 
 
 class OldSwing(Struct, array_like=True, frozen=True):

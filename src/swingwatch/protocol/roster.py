@@ -18,6 +18,7 @@ from swingwatch.protocol.messages import ClusterTime, Duty, Health, Receipt, Win
 from swingwatch.protocol.owed import Receipts
 from swingwatch.protocol.pairs import Pair
 from swingwatch.protocol.quorum import Quorum
+from swingwatch.protocol.shared_pmus import SharedPmus
 from swingwatch.protocol.status import AreaStatus
 from swingwatch.protocol.timing import (
     BEHIND_S,
@@ -93,6 +94,7 @@ class Roster:
         self, ids: list[int], hostile_budget: int, pace: Pace, paired: Iterable[int] = ()
     ) -> None:
         self.ids, self.hostile_budget, self._pace = ids, hostile_budget, pace
+        self._stated_budget, self.shared_pmus = hostile_budget, SharedPmus()
         self.lines: Lines = {}
         self.maps = SharedMaps({})
         self.halves: dict[int, LinkedArea] = {}  # every process that is linked
@@ -308,6 +310,11 @@ class Roster:
         }
         self._lag_s = self._backed([p.lag_s for p in self.linked.values()]) + timing.LAG_MARGIN_S
 
+    def compare_pmus(self, now_s: float) -> None:
+        told = ((area_of(half), own.health.fingerprints) for half, own in self.halves.items())
+        self.shared_pmus.compare(told, now_s)
+        self.hostile_budget = self.shared_pmus.budget(self._stated_budget, len(self.ids))
+
     def samples_late_s(self, offset_s: float) -> float | None:
         """By how much the streams of more than f areas are late, if no area can wait so long."""
         offsets_s = (presence.sample_offset_s for presence in self.linked.values())
@@ -364,6 +371,8 @@ class Roster:
         nominals_hz = {area: own.health.nominal_hz for area, own in self.linked.items()}
         for area in odd_ones(nominals_hz):
             strays.setdefault(area, []).append(f"its stations are {other_grid(nominals_hz[area])}")
+        for area, problem in self.shared_pmus.problems().items():
+            strays.setdefault(area, []).append(problem)
         for status in statuses:
             presence = self.linked.get(status.area)
             if presence and (hung_s := steady_s - presence.spoke_at_s) > HUNG_AFTER_S:

@@ -39,7 +39,7 @@ from swingwatch.phasor.readers.source import (
 from swingwatch.phasor.readers.survey import Column
 from swingwatch.phasor.readers.thousands import MOST
 from swingwatch.phasor.signal_map import ASSUMED, STATED, UNCLEAR, Signal
-from swingwatch.phasor.twins import SENDER
+from swingwatch.phasor.twins import SAME_PMU, SENDER
 
 MOVING_SHARE = 0.05  # of the rows. A value from SCADA changes every few seconds at most
 OFF_NOMINAL_HZ = 1  # a grid seldom stays further from 50 or 60
@@ -84,9 +84,13 @@ def wire(name: str, station: str, columns: list[Column], hints: Hints) -> list[W
     set_units(columns, frequencies, hints)
     wirings = _sensors(_stations(station, columns, frequencies), frequencies, hints)
     senders = {column.label.stem: f"{column.typical:.0f}" for column in columns}  # of a replay
+    originals = dict[str, str]()
     for wiring in wirings:
         sender = senders.get(f"{wiring.main.label.station}:{SENDER}", "")
-        wiring.sensor = replace(wiring.sensor, stream=sender)
+        same_as, own = wiring.sensor.same_as, wiring.sensor.station
+        if number := senders.get(f"{wiring.main.label.station}:{SAME_PMU}"):
+            same_as = same_as or originals.setdefault(number, own)
+        wiring.sensor = replace(wiring.sensor, stream=sender, same_as=same_as * (same_as != own))
     for column in (column for column in columns if column.quantity == "current_angle"):
         column.settle(quantity="angle")  # as a map has it, now that no sensor can be read from it
     set_flags(columns, hints)
@@ -132,6 +136,7 @@ def _sensors(
         channel, names = f"{heading} {seen[heading]}", tuple(own.name for own in terminals)
         step_hz = main.step * abs(main.scale) if frequencies else 0
         sensor = Sensor(printable(station), channel, main.digest, names, step_hz, area=area)
+        sensor = replace(sensor, same_as=next((row.same_as for row in said if row.same_as), ""))
         if station not in timed:
             sensor, bus = replace(sensor, is_extra=True), bus._replace(angle=None)
         bus = bus._replace(angle=main) if main.quantity == "angle" else bus

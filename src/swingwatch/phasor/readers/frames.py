@@ -16,6 +16,7 @@ from swingwatch.phasor.codec.data import Layout, layout_of
 from swingwatch.phasor.codec.framing import UNREAD_VERSION, FrameSplitter, idcode_of
 from swingwatch.phasor.codec.proposal import DRAFTED_FRAMES, stream_signals
 from swingwatch.phasor.codec.trios import settled_by
+from swingwatch.phasor.copies import Angles, Copies, Pmu, pmu_of
 from swingwatch.phasor.decoder import StreamDecoder
 from swingwatch.phasor.doubts import blanked
 from swingwatch.phasor.frequency import MAX_STREAM_RATE, MIN_RATE
@@ -31,11 +32,12 @@ from swingwatch.phasor.readers.source import (
 from swingwatch.phasor.readers.spans import SpanReader
 from swingwatch.phasor.readers.timeline import SURVEYED_ROWS, stretches
 from swingwatch.phasor.signal_map import SignalMap
-from swingwatch.phasor.track import SensorKey, renames, sensor_keys
+from swingwatch.phasor.track import SensorKey, Track, renames, sensor_keys
 from swingwatch.phasor.twins import twin_named
 from swingwatch.phasor.validity import SampleFault, faults
 from swingwatch.phasor.waiting import settled_runs
 
+COMPARED_S = 3  # on each side
 READ_BYTES = 1 << 16
 MAX_STREAMS = 2000  # counting each configuration of a stream
 
@@ -68,6 +70,14 @@ class StoredFrames:
         """In the order in which they came, which shows a clock that steps back."""
         offsets = self._offsets_by_time[slice(*np.searchsorted(self.times_s, [start_s, end_s]))]
         return self._scratch.read(sorted(offsets.tolist()), self.layout.frame_bytes)
+
+    def angles(self, start_s: int, end_s: int) -> Angles:
+        """For finding copies."""
+        rate, pmus = self.layout.configuration.rate, [*map(pmu_of, sensor_keys(self.layout))]
+        if not (MIN_RATE <= rate <= MAX_STREAM_RATE and (frames := self.between(start_s, end_s))):
+            return Angles(self.stream, pmus, np.full((3, len(pmus), end_s - start_s), np.nan), 1)
+        (track := Track(self.layout, end_s - start_s)).add(frames)
+        return Angles(self.stream, pmus, track.values(start_s, end_s), rate)
 
     def in_time_order(self, first: int, stop: int) -> bytes:
         """The frames at those places of `times_s`."""
@@ -153,10 +163,25 @@ def sources_of(
     usable = [part for part in usable if not all(own.is_dropped for own in part.layout.mapped)]
     if not usable:
         raise BadFile("the map drops all its stations")
+    is_named, originals = not heeds_change_bit, _originals(usable)
     return [
-        _FrameSource(name, part, not heeds_change_bit, renamed[part.stream], signal_map)
+        _FrameSource(name, part, is_named, renamed[part.stream], originals, signal_map)
         for part in usable
     ]
+
+
+def _originals(parts: list[StoredFrames]) -> dict[tuple[str, Pmu], str]:
+    """The station of which another stream's is a copy, as their noise shows midway."""
+    if len({part.stream for part in parts}) < 2:
+        return {}
+    midway_s = int(np.median([part.times_s[len(part.times_s) // 2] for part in parts]))
+    sent = [part.angles(midway_s - COMPARED_S, midway_s + COMPARED_S) for part in parts]
+    (copies := Copies()).recognise(sent)
+    names = dict[Pmu, str]()
+    for part, own in zip(parts, sent, strict=True):
+        names = dict(zip(own.pmus, station_names(part.layout.configuration), strict=True)) | names
+    firsts = {(s, pmu): copies.first_of(s, pmu) for s, pmus, *_ in sent for pmu in pmus}
+    return {key: names[first] for key, first in firsts.items() if first != key[1]}
 
 
 class _FrameSource(SensorSource):
@@ -168,6 +193,7 @@ class _FrameSource(SensorSource):
         stored: StoredFrames,
         is_named: bool,
         renamed: dict[SensorKey, SensorKey],
+        originals: dict[tuple[str, Pmu], str],
         signal_map: SignalMap,
     ) -> None:
         stream = stored.stream.rpartition("/")[0] if is_named else ""
@@ -185,6 +211,7 @@ class _FrameSource(SensorSource):
                 earlier, (_, station, _, _) = station, renamed[keys[row]][0]
                 terminals = tuple(own.replace(earlier, station, 1) for own in terminals)
             stated, said = configuration.stations[row], layout.mapped[row].frequency
+            found_as = originals.get((stored.stream, pmu_of(keys[row])), "")
             self.sensors.append(
                 Sensor(
                     said.station or station,
@@ -195,6 +222,7 @@ class _FrameSource(SensorSource):
                     sender=configuration.idcode if stated.name == (earlier or station) else None,
                     alias=earlier,
                     area=said.area,
+                    same_as=layout.mapped[row].original or found_as,
                 )
             )
         found = stretches(f"{name}, idcode {configuration.idcode}", stored.times_s)

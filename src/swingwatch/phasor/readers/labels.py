@@ -17,8 +17,8 @@ _MAGNITUDE, _ANGLE = "mag(?:nitude)?(?:[ _]rms)?", "angl?e?|phase[ _]?angle|phi"
 _WORDS = {
     "unused": (
         "[vi]1?[ _.:]*i|d[ _]?f(?:req)?(?:[ _/]?dt)?|rocof|digitals?|digi|analogs?|alog|oth"
-        "|term[ _]?id|time(?:[ _]?(?:code|zone))?|id|streamidcode|goodbits|index|row|sample|tz"
-        "|remarks?|comments?|notes?"
+        "|term[ _]?id|time(?:[ _]?(?:code|zone))?|id|streamidcode|pmuid|goodbits|index|row|sample"
+        "|tz|remarks?|comments?|notes?"
         "|description|frac_?sec|latitude|longitude|(?:upper|lower|high|low)[ _]?limit"
         "|(?:nominal|rated|base|scheduled|target|mode)[ _]?freq(?:uency)?|f_?nom"
         "|freq(?:uency)?[ _]?(?:bias|set[ _]?point|schedule|error)"

@@ -114,6 +114,7 @@ class Sensor:
     sender: int | None = None  # the IDCODE of a stream in which it has a name of its own
     alias: str = ""  # its name in these frames, if the station was renamed
     area: str = ""  # by the signal map
+    same_as: str = ""  # the station of which it is a copy
     is_extra: bool = False  # it has only power or voltage
 
 

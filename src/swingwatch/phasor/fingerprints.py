@@ -1,0 +1,59 @@
+"""Knows one PMU by its noise, whatever a concentrator has done to its labels and its rate.
+
+Two PMUs on one bus agree in all else. Angles are compared in the steps of C37.118's integer format,
+which a copy in floating point also gives once it is rounded. journal/trust.md has the trials.
+"""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from swingwatch.arrays import Floats, Ints
+
+STEP_RAD = 1e-4
+LEAST_ALIKE = 10  # different angles, before two stations are taken for one
+GLANCES = 8  # pairs of instants, by which most stations are told apart
+# All areas take their fingerprints of the same seconds, at a rate that the usual ones all include.
+EVERY_S, SPAN_S, RATE = 20, 4, 5
+FINGERPRINT = np.dtype([("hash", "<u8"), ("idcode", "<u2")])
+MAX_FINGERPRINTS = 1024  # of one area
+_WEIGHTS = np.cumprod(np.full(SPAN_S * RATE, 0x9E3779B97F4A7C15, np.uint64))
+
+
+def in_steps(angle_rad: NDArray[Any]) -> Floats:
+    return np.asarray(np.rint(angle_rad.astype(np.float64) / STEP_RAD))
+
+
+def glances(angle_rad: NDArray[Any]) -> Floats:
+    """[station, glance], from [station, second]. Copies have the same, where neither has NaN."""
+    steps = in_steps(angle_rad)
+    firsts = np.arange(0, steps.shape[1] - 1, max(steps.shape[1] // GLANCES, 1))
+    one, other = steps[:, firsts], steps[:, firsts + 1]
+    return np.where(one == other, np.nan, one * (1 << 20) + other)
+
+
+def with_a_match(glanced: Floats) -> Ints:
+    """The stations that have some glance in common with another."""
+    order = np.argsort(glanced, axis=0)
+    ranked = np.take_along_axis(glanced, order, axis=0)
+    is_repeat = ranked[1:] == ranked[:-1]
+    return np.union1d(order[1:][is_repeat], order[:-1][is_repeat])
+
+
+def span_before(time_s: float) -> tuple[int, int]:
+    end_s = int(time_s // EVERY_S * EVERY_S)
+    return end_s - SPAN_S, end_s
+
+
+def fingerprints(angle_rad: NDArray[Any], rate: int, idcodes: list[int]) -> bytes:
+    """Of each station whose angle is whole and moves. The angles are those of `span_before`."""
+    if rate % RATE:
+        return b""
+    steps = in_steps(angle_rad[:, :: rate // RATE])
+    is_telling = np.isfinite(steps).all(1) & (abs(steps) < 1 << 20).all(1)
+    is_telling &= np.count_nonzero(np.diff(np.sort(steps)), axis=1) >= LEAST_ALIKE
+    found = np.empty(np.count_nonzero(is_telling), FINGERPRINT)
+    found["hash"] = steps[is_telling].astype(np.int64).view(np.uint64) @ _WEIGHTS
+    found["idcode"] = np.array(idcodes)[is_telling]
+    return found.tobytes()

@@ -1,0 +1,76 @@
+"""Finds the PMUs that several areas read, by the fingerprints that they send.
+
+No area loses a station or a vote by another's word. The hostile budget rises instead, until no such
+PMU stands behind more votes than may be false. journal/trust.md has the argument.
+"""
+
+from collections.abc import Iterable
+
+import numpy as np
+
+from swingwatch.phasor.fingerprints import FINGERPRINT
+
+REMEMBERED_S = 300  # a lost frame spoils a fingerprint, and the budget should not come and go
+MAX_GROUPS = 256
+AREAS_NAMED = 5
+
+Idcodes = dict[int, int]  # the PMU's, in each area that reads it
+
+
+class SharedPmus:
+    def __init__(self) -> None:
+        self._told: list[tuple[int, bytes]] = []
+        self._current: dict[tuple[int, ...], Idcodes] = {}
+        self._groups: dict[tuple[int, ...], tuple[float, Idcodes]] = {}  # and when it was last seen
+
+    def compare(self, told: Iterable[tuple[int, bytes]], now_s: float) -> None:
+        """`told` has areas and their fingerprints. A pair's halves each give their own."""
+        if (told := list(told)) != self._told:
+            self._told, self._current = told, _groups_in(told)
+        kept = {k: own for k, own in self._groups.items() if abs(now_s - own[0]) < REMEMBERED_S}
+        kept |= {areas: (now_s, idcodes) for areas, idcodes in self._current.items()}
+        self._groups = {areas: kept[areas] for areas in sorted(kept, key=len)[-MAX_GROUPS:]}
+
+    def budget(self, stated: int, areas: int) -> int:
+        """A budget of 0 trusts every PMU, and none can be a third of the areas."""
+        most = max(map(len, self._groups), default=0)
+        return stated and max(stated, min(most, (areas - 1) // 3))
+
+    def beyond(self, budget: int) -> list[str]:
+        """In words, the most widely read one if that budget does not cover it."""
+        areas = max(self._groups, key=len, default=())
+        return [f"a PMU that areas {_listed(areas)} all read"] * (0 < budget < len(areas))
+
+    def problems(self) -> dict[int, str]:
+        return {
+            area: f"areas {_listed(areas)} all read one PMU, which has the IDCODE {idcode} here:"
+            " leave it out of all but one, by `stations` or the signal map"
+            for areas, (_, idcodes) in self._groups.items()
+            for area, idcode in idcodes.items()
+        }
+
+
+def _listed(areas: tuple[int, ...]) -> str:
+    more = len(areas) - AREAS_NAMED
+    return ", ".join(map(str, areas[:AREAS_NAMED])) + f" and {more} more" * (more > 0)
+
+
+def _groups_in(told: list[tuple[int, bytes]]) -> dict[tuple[int, ...], Idcodes]:
+    """The largest, by the areas that are in each."""
+    whole = [own[: len(own) - len(own) % FINGERPRINT.itemsize] for _, own in told]
+    found = np.frombuffer(b"".join(whole), FINGERPRINT)
+    counts = [len(own) // FINGERPRINT.itemsize for own in whole]
+    areas = np.repeat(np.array([area for area, _ in told], np.int64), np.array(counts, np.int64))
+    order = np.lexsort((areas, found["hash"]))
+    hashes, areas = found["hash"][order], areas[order]
+    is_new = np.ones(len(order), np.bool_)
+    is_new[1:] = (hashes[1:] != hashes[:-1]) | (areas[1:] != areas[:-1])
+    areas, idcodes = areas[is_new], found["idcode"][order[is_new]]
+    _, firsts, sizes = np.unique(hashes[is_new], return_index=True, return_counts=True)
+    shared = np.flatnonzero(sizes > 1)
+    groups = {}
+    for at in shared[np.argsort(sizes[shared], kind="stable")][-MAX_GROUPS:].tolist():
+        rows = slice(firsts[at], firsts[at] + sizes[at])
+        own = dict(zip(areas[rows].tolist(), idcodes[rows].tolist(), strict=True))
+        groups[tuple(own)] = own
+    return groups

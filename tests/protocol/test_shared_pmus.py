@@ -1,0 +1,57 @@
+"""JS16: a PMU that several areas read never stands behind more votes than may be false."""
+
+import pytest
+
+from swingwatch.phasor.codec.configuration import POLAR
+from swingwatch.protocol.messages import Health, WindowClosed
+from swingwatch.protocol.roster import Roster
+from swingwatch.protocol.shared_pmus import REMEMBERED_S
+from swingwatch.protocol.timing import Pace
+from tests.phasor.test_copies import buffer_of
+from tests.phasor.test_same_as import NO_MAP, sent
+
+
+def prints_of(idcode, text=NO_MAP, **form):
+    return buffer_of(sent(f"PMU{idcode}", idcode, until_s=45, text=text, **form)).fingerprints()
+
+
+def told(fingerprints, budget=1, areas=12, roster=None, now_s=100.0):
+    roster = roster or Roster(list(range(areas)), budget, Pace(1.0, 0.1), paired=[0])
+    for half, own in fingerprints.items():
+        said = WindowClosed(int(now_s), b"", now_s, None, None, Health(fingerprints=own))
+        roster.closed(half, said, now_s, now_s)
+    roster.compare_pmus(now_s)
+    return roster
+
+
+@pytest.mark.parametrize("form", [{}, {"rate": 10}, {"rate": 50}, {"format": POLAR}])
+def test_js16_a_pmu_under_other_labels_in_a_second_area_raises_the_budget(form):
+    roster = told({0: prints_of(7), 3: prints_of(8) + prints_of(100, noise=7, **form)})
+    assert roster.hostile_budget == 2 and not roster.shared_pmus.beyond(2)
+    problems = {own.area: own.problems for own in roster.statuses({}, 100, 100) if own.problems}
+    assert problems.keys() == {0, 3} and "IDCODE 100 here" in problems[3][0]
+
+
+def test_two_pmus_on_one_bus_and_the_halves_of_a_pair_are_not_shared():
+    roster = told({0: prints_of(7), ~0: prints_of(7), 3: prints_of(8)})
+    assert roster.hostile_budget == 1 and not roster.shared_pmus.problems()
+
+
+def test_the_budget_returns_some_time_after_the_map_has_left_the_pmu_out():
+    roster = told({0: prints_of(7), 3: prints_of(100, noise=7)})
+    cured = {3: prints_of(100, noise=7, text="channel,quantity\nPMU100/*,unused\n")}
+    assert told(cured, roster=roster, now_s=110).hostile_budget == 2
+    assert told(cured, roster=roster, now_s=102 + REMEMBERED_S).hostile_budget == 1
+
+
+def test_liars_raise_the_budget_by_one_at_most_and_only_with_an_honest_areas_samples():
+    honest = {area: prints_of(area) for area in range(3, 9)}
+    invented, stolen = prints_of(50) + b"odd", b"".join(honest.values())
+    assert told(honest | dict.fromkeys(range(3), invented), 3, 30).hostile_budget == 3
+    assert told(honest | dict.fromkeys(range(3), stolen), 3, 30).hostile_budget == 4
+
+
+def test_js16_a_pmu_that_no_budget_can_cover_is_named_as_trusted():
+    roster = told({0: prints_of(7), 3: prints_of(100, noise=7)}, areas=4)
+    assert roster.hostile_budget == 1
+    assert roster.shared_pmus.beyond(1) == ["a PMU that areas 0, 3 all read"]

@@ -270,6 +270,10 @@ class ClusterConfig(Settings, kw_only=True):
     def area_ids(self) -> list[int]:
         return sorted(node.number for node in self.with_role("area"))
 
+    def ledger_hosts(self) -> set[str]:
+        """Those with a node that uses the ledger."""
+        return {node.host for node in self.with_role("coordinator", "ledger", "store", "gateway")}
+
     def trusted_hosts(self) -> list[str]:
         """Those that feed or run more areas than may lie. Either half can take a pair's vote."""
         simulated = {(node.host, node.port) for node in self.with_role("sensors")}

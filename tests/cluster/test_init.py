@@ -359,3 +359,9 @@ def test_ad30_a_concentrator_that_feeds_more_than_f_areas_is_named(init, capsys)
     text = re.sub(r'host = "203[\d.]+"', 'host = "203.0.113.9"', EXAMPLE)
     init(f'trusted_sources = ["203.0.113.9"]\n{text}')
     assert "does not cover 203.0.113.9" in capsys.readouterr().out
+
+
+def test_js36_a_gateways_new_key_comes_with_what_its_clients_still_risk(init, capsys):
+    init()
+    init(EXAMPLE, "--rekey=gateway-0")
+    assert "it may trust the old key, and send it its token" in capsys.readouterr().out

@@ -67,6 +67,24 @@ def test_vl1_a_bundle_revokes_a_token_on_a_full_disk(root, north, monkeypatch):
     assert not works(north, leaked)
 
 
+def test_vx5_a_bundles_new_token_works_on_a_full_disk_but_a_refused_bundles_does_not(
+    root, north, monkeypatch
+):
+    running, token = InForce(north), add_token(root, "ann", "operator")
+    init(root)
+    copy(root)
+    with monkeypatch.context() as full:
+        fill_the_disk(full)
+        running.renew()
+        assert works(north, token)
+        forged = add_token(north, "eve", "operator")  # in the copied file, whose checksum is known
+        running.renew()
+        assert not works(north, forged)
+    copy(root)
+    running.renew()
+    assert works(north, token) and not list(north.glob("sound-tokens*"))
+
+
 def test_vl2_a_full_disk_does_not_stop_the_first_start_after_an_upgrade(root, monkeypatch):
     north, started = copy(root), None
     config = msgspec.json.decode((north / "cluster.json").read_bytes())

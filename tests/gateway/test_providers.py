@@ -240,3 +240,15 @@ async def test_an_access_token_that_has_run_out_ends_no_session(rig):
     rig.provider.is_disabled = True  # it refuses an old token in the same way
     await sign_in.check_accounts(rig.gateways[0])
     assert await role_of(rig, token) == "operator"
+
+
+@pytest.mark.parametrize(("lasts_s", "keeps_role_s"), [(30, 900), (3600, 3540)])
+async def test_js12_a_session_only_watches_once_nothing_can_vouch_for_its_account(
+    rig, lasts_s, keeps_role_s
+):
+    rig.provider.said |= {"refresh_token": "", "expires_in": lasts_s}
+    token = (await signing_in(rig, groups=["desk"]))["token"]
+    rig.now_s += keeps_role_s - 20
+    assert await role_of(rig, token) == "operator"
+    rig.now_s += 40
+    assert await role_of(rig, token) == "viewer"

@@ -20,8 +20,8 @@ def client_hello():
     return sent.read()
 
 
-async def is_ended(host, port, first_bytes):
-    reader, writer = await asyncio.open_connection(host, port)
+async def is_ended(host, port, first_bytes, source="127.0.0.1"):
+    reader, writer = await asyncio.open_connection(host, port, local_addr=(source, 0))
     writer.write(first_bytes)
     with suppress(TimeoutError):
         await asyncio.wait_for(reader.read(), 15)
@@ -39,7 +39,8 @@ async def test_js38_connections_with_no_certificate_are_ended(tmp_path, monkeypa
             member.host, member.port, ssl=tls, server_hostname=member.name
         )
         unanswered = [is_ended(member.host, member.port, first) for first in (b"", hello[:9])]
-        assert all(await asyncio.gather(*unanswered))
+        stalled = is_ended(member.host, member.port, hello, source="127.0.0.251")  # no client's
+        assert all(await asyncio.gather(*unanswered, stalled))
         writer.write(b"GET /version HTTP/1.0\r\n\r\n")  # it has been idle for as long
         assert b"etcdserver" in await reader.read()
         writer.close()

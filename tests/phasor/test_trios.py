@@ -97,6 +97,18 @@ def test_a_map_confirms_that_currents_are_phases(pattern, cells, is_settled):
     assert bool(layout_of(kept.configuration).problems(np.zeros(0, bool))) != is_settled
 
 
+def test_xi5_three_balanced_lines_are_named_as_unwatched_until_a_map_says_what_they_are():
+    sent = run_of(ONE_BUS, named("LINE {}", "ABC", [200, -110 + 170j, -90 - 170j]))
+    as_lines = "channel,quantity\nASH/LINE B,current\nASH/LINE C,current"
+    for text, lines in ("", 1), (as_lines, 3):
+        (kept,) = stored([sent], text)
+        (buffer := SampleBuffer(30)).add(kept)
+        (found,) = buffer.readings(EPOCH, EPOCH + 2)
+        problems = "".join(layout_of(kept.configuration).problems(np.zeros(0, bool)))
+        assert len(found.terminals) == lines
+        assert ("ASH" in found.lacking) == ("LINE B" in problems) == (lines == 1)
+
+
 def terminal_counts(*currents, signal_map=""):
     runs = (run_of(ONE_BUS, named("GEN {}", "ABC", own), 2 * n) for n, own in enumerate(currents))
     return [len(layout_of(run.configuration).terminal_names) for run in stored(runs, signal_map)]

@@ -129,7 +129,10 @@ def _report(root: Path, config: ClusterConfig, revoked: list[str]) -> None:
     if revoked:
         print(f"Revoked, as each machine gets its new bundle: the keys of {', '.join(revoked)}.")
     if config.gateway.tls_certificate and any(name.startswith("gateway-") for name in revoked):
-        print("Give each client the new authority.pem, which lists the revoked certificates.")
+        print(
+            "Give each client the new authority.pem, which lists the revoked certificates. Until"
+            " then it may trust the old key, and send it its token: replace tokens afterwards."
+        )
     print(f"The first certificate expires on {first_expiry(root):%Y-%m-%d}.")
     print(f"Copy each folder in {root / BUNDLES} to its machine. This is version {config.version}.")
     if apart := sorted({node.own_bundle for node in config.nodes} - {""}):

@@ -13,9 +13,8 @@ FOLDER = "firewalls"
 
 
 def rules_of(member: Node, config: ClusterConfig, operator_hosts: Sequence[str]) -> str:
-    clients = config.with_role("coordinator", "ledger", "store", "gateway")
     ports = f"tcp dport {{ {member.port}, {member.peer_port}, {member.keeper_port} }}"
-    hosts = sorted({*(node.host for node in clients), *operator_hosts})
+    hosts = sorted({*config.ledger_hosts(), *operator_hosts})
     accepted = [f"{ports} {'ip6' if ':' in host else 'ip'} saddr {host} accept" for host in hosts]
     lines = [
         f"# For {member.machine}. Load it with `nft -f`, which replaces the earlier rules at once.",

@@ -29,7 +29,13 @@ from swingwatch.config import (
 )
 from swingwatch.errors import UserError
 from swingwatch.files import OWNER_ONLY, read_at_most, sync_folder, write_durably
-from swingwatch.gateway.tokens import TOKENS_FILE, end_added_tokens, holders_in, revoke_without_room
+from swingwatch.gateway.tokens import (
+    TOKENS_FILE,
+    end_added_tokens,
+    holders_in,
+    offer_without_room,
+    revoke_without_room,
+)
 from swingwatch.net.certificates import renewal_notice
 from swingwatch.net.tls import api_tls_context
 
@@ -156,7 +162,9 @@ class InForce:
             self._keep(bundle)
         except OSError:
             revoke_without_room(self._root, bundle.config.revoked_tokens)
+            offer_without_room(self._root, bundle.config.tokens_checksum)
             raise
+        offer_without_room(self._root, "")
         remove_stale_secrets(self._root, bundle.config)
         end_added_tokens(self._root, bundle.config.version)
         return bundle

@@ -117,6 +117,7 @@ class EtcdProcess:
         await keep_ending_strangers(
             lambda: self._child.pid if self._child and self.is_alive() else None,
             self._context.node.port,
+            lambda: self._context.config.ledger_hosts(),
         )
 
     def is_paused(self) -> bool:

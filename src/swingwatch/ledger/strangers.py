@@ -7,29 +7,35 @@ import asyncio
 import os
 import socket
 import struct
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from swingwatch.linux import system_call
+from swingwatch.net.addresses import look_up
 
 LOOK_S = 5.0
 HANDSHAKE_BYTES = 4096  # more than etcd sends before it has seen a certificate
 MOST_DOUBTFUL = 100  # some of these are our own, and have been used only once or twice
+OWN_MACHINE = "127.0.0.1", "::1"
 _PIDFD_OPEN, _PIDFD_GETFD, _LISTENING = 434, 438, 10
 _INFO = struct.Struct("B119xQ")  # tcpi_state, tcpi_bytes_acked
 
 
-async def keep_ending_strangers(etcd_pid: Callable[[], int | None], port: int) -> None:
-    """It can do nothing before Linux 5.6, or where a process may not trace its child."""
+async def keep_ending_strangers(
+    etcd_pid: Callable[[], int | None], port: int, hosts: Callable[[], set[str]]
+) -> None:
+    """`hosts` are those of the ledger's clients. It can do nothing before Linux 5.6, or where a
+    process may not trace its child."""
     doubtful: set[int] = set()
     while True:
         await asyncio.sleep(LOOK_S)
         with suppress(OSError):  # also when etcd has just ended
-            doubtful = await _look(pid, port, doubtful) if (pid := etcd_pid()) else set()
+            ours = {*OWN_MACHINE, *(await asyncio.to_thread(look_up, hosts())).values()}
+            doubtful = await _look(pid, port, ours, doubtful) if (pid := etcd_pid()) else set()
 
 
-async def _look(pid: int, port: int, before: set[int]) -> set[int]:
+async def _look(pid: int, port: int, ours: Container[str], before: set[int]) -> set[int]:
     """Returns the inodes of the sockets that may still be in their handshake."""
     doubtful = set()
     with ExitStack() as stack:
@@ -46,7 +52,8 @@ async def _look(pid: int, port: int, before: set[int]) -> set[int]:
                     is_accepted = state != _LISTENING and link.getsockname()[1] == port
                     if is_accepted and sent_bytes < HANDSHAKE_BYTES:
                         doubtful.add(inode := os.fstat(link.fileno()).st_ino)
-                        if inode in before and (not sent_bytes or len(before) > MOST_DOUBTFUL):
+                        may_be_ours = sent_bytes and link.getpeername()[0] in ours
+                        if inode in before and (not may_be_ours or len(before) > MOST_DOUBTFUL):
                             link.shutdown(socket.SHUT_RDWR)
     return doubtful
 

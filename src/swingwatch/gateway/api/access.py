@@ -71,8 +71,8 @@ class Access:
             if not is_loopback(_host_named_in(request)):
                 raise Problem(403, "without TLS, the Host must be localhost or a loopback address")
         elif self.needs_token(request):
-            is_expired = self._holder(request).has_expired(request.app[GATEWAY].clock.now_s())
-            if is_expired and request.path.endswith(RAW_SAMPLES):
+            has_lapsed = self._holder(request).has_lapsed(request.app[GATEWAY].clock.now_s())
+            if has_lapsed and request.path.endswith(RAW_SAMPLES):
                 raise Problem(403, "your session has expired: sign in again to download samples")
 
     @contextmanager
@@ -125,7 +125,7 @@ class Access:
             return None
         if holder.has_expired(now_s - EXPIRED_READS_S):
             return None
-        return replace(holder, role="viewer") if holder.has_expired(now_s) else holder
+        return replace(holder, role="viewer") if holder.has_lapsed(now_s) else holder
 
     def _note_first_use(self, request: web.Request) -> None:
         """A token signs in by its first use of the day from an address."""

@@ -35,6 +35,7 @@ from swingwatch.phasor.names import printable
 routes = Routes()
 
 ASK_EVERY_S, ACCOUNTS_EVERY_S = 20.0, 300.0
+UNCHECKED_S = 900  # for which a sign-in alone vouches for its account
 LONGEST_NAME = 100
 ALGORITHMS = [family + bits for family in ("RS", "PS", "ES") for bits in ("256", "384", "512")]
 ANSWER_S, REFRESH_S, CLOCK_SLACK_S = 3.0, 120.0, 60
@@ -95,7 +96,10 @@ async def finish(
     role: TokenRole = "operator" if is_operator else "viewer"
     expires_at = int(gateway.clock.now_s() + 3600 * settings.session_hours)
     refresh_token = str(grant.get("refresh_token") or "")
-    access = ("", 0) if refresh_token else await _usable_access(gateway, grant, expires_at)
+    access: tuple[str, int, int | None] = "", 0, None
+    if not refresh_token:
+        access_token, ends_at = await _usable_access(gateway, grant, expires_at)
+        access = access_token, ends_at, max(ends_at, int(gateway.clock.now_s()) + UNCHECKED_S)
     token = await on_disk(start_session, folder, name, role, expires_at, refresh_token, access)
     gateway.security.note("sign-in", name, address=request.remote, role=role, subject=claims["sub"])
     return {"token": token}

@@ -22,7 +22,7 @@ _WEIGHTS = np.cumprod(np.full(SPAN_S * RATE, 0x9E3779B97F4A7C15, np.uint64))
 
 
 def in_steps(angle_rad: NDArray[Any]) -> Floats:
-    return np.asarray(np.rint(angle_rad.astype(np.float64) / STEP_RAD))
+    return np.asarray(np.rint(np.divide(angle_rad, STEP_RAD, dtype=np.float64)))
 
 
 def glances(angle_rad: NDArray[Any]) -> Floats:
@@ -46,12 +46,16 @@ def span_before(time_s: float) -> tuple[int, int]:
     return end_s - SPAN_S, end_s
 
 
-def fingerprints(angle_rad: NDArray[Any], rate: int, idcodes: list[int]) -> bytes:
-    """Of each station whose angle is whole and moves. The angles are those of `span_before`."""
+def fingerprints(values: NDArray[Any], rate: int, idcodes: list[int]) -> bytes:
+    """Of each station that is usable throughout, and whose angle moves.
+
+    `values` are [Hz or rad or kV, station, sample], over `span_before`.
+    """
     if rate % RATE:
         return b""
-    steps = in_steps(angle_rad[:, :: rate // RATE])
-    is_telling = np.isfinite(steps).all(1) & (abs(steps) < 1 << 20).all(1)
+    hz, angle_rad, _ = values[..., :: rate // RATE]
+    steps = in_steps(angle_rad)
+    is_telling = (abs(steps + hz) < 1 << 20).all(1)  # which NaN is not
     is_telling &= np.count_nonzero(np.diff(np.sort(steps)), axis=1) >= LEAST_ALIKE
     found = np.empty(np.count_nonzero(is_telling), FINGERPRINT)
     found["hash"] = steps[is_telling].astype(np.int64).view(np.uint64) @ _WEIGHTS

@@ -95,9 +95,20 @@ def mapped_stations(
         phasors = tuple(map(_corrected, station.phasors, said))
         key = phasors, tuple(row[3:] for row in said)
         wiring = wirings.get(key) or wirings.setdefault(key, wire(phasors, tuple(said)))
+        if wiring.unread and (lines := _stated_lines(phasors, said, wiring)):
+            said = [
+                row._replace(name=OWN_LINE) if n in lines else row for n, row in enumerate(said)
+            ]
+            wiring = wire(phasors := tuple(map(_corrected, station.phasors, said)), tuple(said))
         station = replace(station, phasors=phasors)
         found.append(MappedStation(station, frequency, status, tuple(said), wiring))
     return found
+
+
+def _stated_lines(phasors: tuple[Phasor, ...], said: list[Signal], wiring: Wiring) -> set[int]:
+    """Currents that the map asks for, and that would lack a voltage if they were phases."""
+    others = (at for currents, *_ in trios_of(phasors) for at in currents[1:])
+    return {at for at in others if said[at].quantity == "current" and at in wiring.unread}
 
 
 def _channels(station: Station) -> list[str]:

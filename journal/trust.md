@@ -18,7 +18,7 @@ All 128 windows were recorded with no silent area, and every sample was stored. 
 ## Concentrators
 
 0.8.0 only warned, since one concentrator is the usual form of a small site. It is now refused unless marked, which costs such a site one line. With f of 0 nothing is refused, as every record already says that no area may lie.
-A machine that runs more than f areas can forge them too. That is not refused, and `init` warns of it only where there are standbys.
+A machine that runs more than f areas can forge them too. To refuse that would ask for ten machines or more, and would stop every one-server site. So `init` warns, and each record names the host beside the marked concentrators. Simulated areas are left out, as one process makes all their samples.
 
 ## One PMU, one witness
 
@@ -26,17 +26,44 @@ A machine that runs more than f areas can forge them too. That is not refused, a
 |---|---|
 | `init` asks each device for its stations | Not built. `init` runs off the cluster, often with no route to the PMUs. UDP senders cannot be asked, and a PMU that takes one connection may drop its area. It remains the way to see inside a whole stream. |
 | Areas report their stations, and the leader drops a repeat | Not built. A liar could copy an honest area's names and take its vote away. |
-| Refuse a label that the description repeats | **Chosen.** It needs no network. It misses a PMU that two areas know by different labels. |
+| Refuse a label that the description repeats | **Kept.** It needs no network. Alone, it missed a PMU that two areas know by different labels (JS16). |
+| An area drops a station whose label the description gives to another | Not built. Streams and stations are often both numbered from 1, so it would drop sound PMUs, and it misses two whole streams. |
+| Areas report fingerprints of their angles, and one of them drops the station | Not built. PMUs answer anyone, so a liar could read an honest area's PMUs and have them all dropped. |
+| The same, and areas that share a PMU count as one witness | Not built. It costs no honest witness, but every count in the solve, the notices, the alarms and the audit would have to know the groups. |
+| The same, and the hostile budget rises to the number of areas that share one | **Chosen.** Each record already states its budget, and everything after the leader goes by that. |
+
+A fingerprint is a hash of 20 angles from 4 s, in the steps of the standard's integer format. Each row is 2,000 made-up stations with 0.1 mrad of noise, unless it gives another. No threshold was tuned on them.
+
+| The second station | One fingerprint matches | Found within an area |
+|---|---|---|
+| A copy in floating point | 1,999 | 2,000 |
+| A copy in polar integers | 1,986 | 2,000 |
+| A copy in rectangular integers | 148 | 0 |
+| A copy that was filtered over three samples | 0 | 0 |
+| Another PMU on the bus | 0 | 0 |
+| The same, with 0.01 mrad of noise and errors 1 mrad apart | 1 | 0 |
+| The same, with no error at all | 193 | 0 |
+
+A coordinator takes 3.4 ms to compare 30,000 fingerprints, between two solves.
+
+**What it costs.** A higher budget withholds more. If all f liars read one honest area's PMU, they can raise the budget to f + 1, and no further. `status` then names them all, and a swing with just f + 1 honest witnesses has an unconfirmed alarm.
+The leader cannot tell that from a PMU that f + 1 honest areas share. A shared PMU is covered by itself, and not on top of f liars.
+
+**What no fix can reach (JS15, JS16).** A PMU that has been taken over can send each area other labels and other noise. Those are the very frames of two PMUs, so only the people who wired them know. A concentrator that filters a copy comes near to that by accident.
+A looser comparison would take sound neighbours for copies: the last row shows how little room there is.
 
 Within an area, the map's `same_as` names a copy. Samples at different rates cannot fill each other's gaps, so each window takes one whole copy. The other stays too if it swings more than twice as much, or if neither is as complete as the other, so that a faulty concentrator hides nothing. That factor was chosen, and not tuned.
+An undeclared copy is found by the same angles, and must also agree in each window. It was first sought only among stations that shared a name or an IDCODE, which missed a copy with both changed.
+A replayed table keeps such a copy's columns, with a number that joins it to the original. To leave them out would lose the samples with which it stood in.
 Each line is judged by itself, which avoids the fault of the earlier attempt, where one bay's power came out under another's name.
 
 ## The firewall
 
 The plan was to delete `ledger/strangers.py`. It stays, since the rules act only once root loads them, and the default would have been less safe.
 The service could load them as root at its start. But its own user can write to the bundle, and the rules would shut out an operator who has not set `operator_hosts`.
+So the keeper applies the same list of hosts itself, to connections that have carried no more than a handshake (JS38). A wrong guess there costs one handshake, and shuts nobody out.
 
 ## Sessions and versions
 
-A provider refuses an old access token just as it refuses a disabled account's, so the gateway asks only until a minute before the token's end. Ending the session then would sign operators out every few minutes.
+A provider refuses an old access token just as it refuses a disabled account's, so the gateway asks only until a minute before the token's end. Ending the session then would blank a control room's screens every hour or so. It loses its role instead, and goes on watching (JS12). To ask for `offline_access` by default was rejected, as a provider may refuse the whole sign-in over it.
 The ends of sessions are empty files, and not a field of `tokens.json`, which a gateway of 0.8.0 would refuse. They replace the comparison in memory.

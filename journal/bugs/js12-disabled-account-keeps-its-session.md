@@ -1,6 +1,6 @@
 # JS12: a session outlasts its account
 
-**Now.** The provider is asked with the access token while that lasts, and an expired session downloads no samples. After the access token's end, nothing can ask about the account, and that is open. See [who is trusted](../trust.md). The rest of this file describes 0.8.0.
+**Now.** The provider is asked with the access token while that lasts. After that nothing can ask about the account, so the session loses its role and its downloads. That it can still watch is among the README's limits. See [who is trusted](../trust.md#sessions-and-versions), and `test_js12_` in `tests/gateway/test_providers.py`. The rest of this file describes 0.8.0.
 
 **Found by** the model that tried the flaws which the journal and the manual admit.
 

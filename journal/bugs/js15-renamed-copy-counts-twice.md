@@ -1,6 +1,6 @@
 # JS15: a renamed copy counts twice
 
-**Now.** The map's `same_as` makes windows count a copy and its lines once. A copy that is not declared is as below, and the count of sensors and replayed tables ignore `same_as`. The tests are in `tests/phasor/test_same_as.py` and `tests/known/test_witnesses.py`. See [who is trusted](../trust.md). The rest of this file describes 0.8.0.
+**Now.** It is fixed, as far as samples can show it. A copy that is declared, or whose noise shows it, counts once in windows, in `status` and in replays, with its lines. [Who is trusted](../trust.md#one-pmu-one-witness) has the attempts, and what no fix can reach. The tests are in `tests/phasor/test_same_as.py`. The rest of this file describes 0.8.0.
 
 **Found by** a model that read the journal and the manual for flaws, and then tried them.
 

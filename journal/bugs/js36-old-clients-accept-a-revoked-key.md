@@ -1,5 +1,7 @@
 # JS36: a client with the old authority accepts a revoked key
 
+**Now.** What is left cannot be known to a client, and is among the README's limits. The list in `authority.pem` and the list that clients learn were the two attempts. A signer of short-lived certificates on the cluster's machines would be stolen with the key. `init --rekey` says what clients still risk, which `test_js36_` in `tests/cluster/test_init.py` checks. The rest of this file describes 0.8.0.
+
 **Found by** the model that read the journal for admitted flaws, and reproduced by the model that tested the operator's tools.
 
 **How it showed.** After `init --rekey gateway-0`, curl with the old `authority.pem` accepted the revoked key. By the journal, browsers do too, and a replaced machine's keys stay valid until a rekey. Neither was tried.

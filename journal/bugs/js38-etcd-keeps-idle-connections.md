@@ -1,6 +1,6 @@
 # JS38: etcd keeps connections that show no certificate
 
-**Now.** `init` writes firewall rules that keep other hosts from the ledger's ports. Until root loads them, and for the hosts that they admit, it is as below. See [who is trusted](../trust.md). The rest of this file describes 0.8.0.
+**Now.** `init` writes firewall rules that keep other hosts from the ledger's ports. Without them, the keeper ends any unfinished handshake of a host that has no use for the ledger. What is left is among the README's limits. See [who is trusted](../trust.md#the-firewall), and `tests/ledger/test_strangers.py`. The rest of this file describes 0.8.0.
 
 **Found by** the model that read the journal for admitted flaws, and reproduced by the model that tested the operator's tools.
 

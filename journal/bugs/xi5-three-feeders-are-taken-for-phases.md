@@ -1,6 +1,6 @@
 # XI5: three feeders are taken for phases
 
-**It is no longer silent, and the rest cannot be known.** Three balanced lines send the very frames of one line's phases, so they are still read as one, as `tests/known/test_inputs.py` shows. Currents that are only assumed to be phases are named, and their station counts as unwatched until a map settles it. One very unbalanced line with such names is still read as three, which the map marks as assumed. `tests/phasor/test_trios.py` shows it. The rest of this page is its history.
+**It is no longer silent, and the rest cannot be known.** Three balanced lines send the very frames of one line's phases, so they are read as one. The other two are named, and their station counts as unwatched until a map settles it. That cure did not work at first: given the `quantity` `current`, the two were still phases, which lacked a voltage. They are now lines. `test_xi5_` in `tests/phasor/test_trios.py` shows both. One very unbalanced line with such names is read as three, which the map marks as assumed. The rest of this page has the two attempts before that.
 
 **Found by** the model that tested the fixes to the inputs.
 

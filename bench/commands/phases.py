@@ -1,14 +1,13 @@
 """Says where a window's time goes on a deployed cluster with simulated sensors.
 
-Run `node` in place of `swingwatch node` on each machine, and `listen` on the clients' machines.
-Then gather their `--marks` folders in one folder, and give that to `table`."""
+On each machine, run `node` in place of `swingwatch node`, and `machine` beside it. Run `listen` on
+the clients' machines. Then gather their `--marks` folders in one, and give that to `table`."""
 
 import argparse
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from multiprocessing import get_context
 from pathlib import Path
 
 import msgspec
@@ -32,7 +31,7 @@ SETTLE_S = 10  # for the clients to connect
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
-    add("action", choices=("node", "listen", "table"))
+    add("action", choices=("node", "machine", "listen", "table"))
     add("--dir", type=Path, required=True, help="the machine's bundle, or else the operator's")
     add("--marks", type=Path, required=True, metavar="FOLDER")
     add("--port", type=int, default=7409, help="at which each machine tells its clock's time")
@@ -47,15 +46,16 @@ def run(options: argparse.Namespace) -> int:
     if options.action == "table":
         print(table.describe(Run(context, options.marks, options.span)))
         return 0
-    return _node(context, options) if options.action == "node" else _listen(context, options)
+    return _listen(context, options) if options.action == "listen" else _node(context, options)
 
 
 def _node(context: NodeContext, options: argparse.Namespace) -> int:
-    root, config = context.root, context.config
-    name = own_machine(root)
+    root, config, name = context.root, context.config, own_machine(context.root)
     nodes = [node for node in config.nodes if node.bundle == name]
     folder = (options.marks / name).resolve()
-    folder.mkdir(parents=True)
+    folder.mkdir(parents=True, exist_ok=True)
+    if options.action == "machine":
+        machine.watch(context, nodes[0].host, options.port, folder)
     lies = scripts(load_simulation(root))
     runners: dict[str, Runner] = {}
     for node in nodes:
@@ -63,13 +63,8 @@ def _node(context: NodeContext, options: argparse.Namespace) -> int:
             runners[node.name] = partial(marks.run_area, lies.get(node.number), folder)
         elif node.role == "coordinator":
             runners[node.name] = partial(marks.run_coordinator, folder)
-    watched = context, nodes[0].host, options.port, folder
-    (watcher := get_context("fork").Process(target=machine.watch, args=watched)).start()
-    try:
-        with check_machine(root, config, nodes):
-            return Supervisor(root, config, nodes, runners).run()
-    finally:
-        watcher.kill()
+    with check_machine(root, config, nodes):
+        return Supervisor(root, config, nodes, runners).run()
 
 
 def _listen(context: NodeContext, options: argparse.Namespace) -> int:

@@ -7,6 +7,7 @@ from collections import defaultdict
 from contextlib import suppress
 from pathlib import Path
 from threading import Thread
+from typing import NoReturn
 
 import msgspec
 import psutil
@@ -57,7 +58,7 @@ def read(context: NodeContext) -> Reading:
     )
 
 
-def watch(context: NodeContext, host: str, port: int, folder: Path) -> None:
+def watch(context: NodeContext, host: str, port: int, folder: Path) -> NoReturn:
     Thread(target=_tell_time, args=(host, port), daemon=True).start()
     while True:
         time.sleep((QUIET_AT_S - time.time()) % EVERY_S)

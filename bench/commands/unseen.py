@@ -13,7 +13,7 @@ import numpy as np
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("estimator", choices=("ringdowns", "ambient", "swings"))
+    parser.add_argument("estimator", choices=("ringdowns", "faults", "ambient", "swings"))
     parser.add_argument("--python", default=sys.executable, help="that of the release to score")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--cases", type=int, help="by default, several of each family")

@@ -1,18 +1,25 @@
 """Ringdowns among tones, close modes and overlapping faults, while a tenth of the areas lie."""
 
 from collections import Counter
+from typing import Protocol
 
 import numpy as np
 from numpy.random import Generator
 
 from bench.unseen import inputs
 from bench.unseen.grid import RATE, SETTLE_S, Grid, Modes, band, measured_hz
-from bench.unseen.product import analyze, misleads, share
+from bench.unseen.product import Json, analyze, misleads, share
 from swingwatch.arrays import Floats
 
 FAMILIES = ("fault", "trip", "shedding", "overlap", "close", "tone", "square", "tone_stops")
 CASES = 64
 SECONDS = SETTLE_S + 90
+
+
+class Loaded(Protocol):
+    areas: int
+    slow: int
+    load_noise: Floats
 
 
 def _disturbance(rng: Generator, family: str, t: Floats, at: float) -> tuple[list[Floats], float]:
@@ -25,14 +32,14 @@ def _disturbance(rng: Generator, family: str, t: Floats, at: float) -> tuple[lis
     return [inputs.pulse(t, start, rng.uniform(0.07, 0.2)) for start in starts], starts[-1] + 0.2
 
 
-def _answerable(grid: Grid, modes: Modes, states: Floats, ambient_mhz: Floats) -> list[int]:
+def _answerable(grid: Loaded, modes: Modes, states: Floats, ambient_mhz: Floats) -> list[int]:
     """Of a span that is free of disturbance, by the rule in docs/accuracy.md."""
     seconds, n = len(states) / RATE, grid.areas
     # A lost plant also shifts each mode's resting point, which the differences leave out.
     swings = np.diff(states @ modes.weights.T, axis=0) / np.expm1(modes.poles / RATE)
     energy = (abs(swings) ** 2).sum(0) / RATE
     # A load's own lag is in the weights, so this is the density that drives each mode.
-    density = abs(modes.weights[:, 3 * n :]) ** 2 @ grid.load_noise**2 / RATE
+    density = abs(modes.weights[:, 3 * n : 4 * n]) ** 2 @ grid.load_noise**2 / RATE
     deviation_pct = 100 * np.sqrt(density / (2 * energy)) / abs(modes.poles)
     rms_mhz = np.sqrt(2 * energy / seconds) * abs(modes.shapes) * 1000 / (2 * np.pi)
     seen = (rms_mhz >= 3 * ambient_mhz[:, None])[n // 10 :].sum(0) > 2 * (n // 10)
@@ -63,7 +70,20 @@ def score(python: str, family: str, rng: Generator) -> Counter[str]:
     forged = grid.ratios * rng.choice([0.4, 1.7])
     speeds[:, :liars] = grid.speeds_mhz(grid.run(power, loads, lambda *_: forged)).sum(2)[:, :liars]
     records, _ = analyze(python, measured_hz(rng, speeds[SETTLE_S * RATE :], rng.uniform(0.1, 0.8)))
+    return judge(records, grid, modes, ringing, ambient_mhz, free_from, tones_hz, tone_end)
 
+
+def judge(
+    records: list[Json],
+    grid: Loaded,
+    modes: Modes,
+    ringing: Floats,
+    ambient_mhz: Floats,
+    free_from: float,
+    tones_hz: Floats,
+    tone_end: float,
+) -> Counter[str]:
+    """`ringing` has the states with no tone and no random loads."""
     count: Counter[str] = Counter()
     for record in (record for record in records if record["series"] == "window"):
         start, end = (SETTLE_S + record["window"][edge] for edge in ("start", "end"))

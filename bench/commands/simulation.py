@@ -11,7 +11,8 @@ from pathlib import Path
 
 import msgspec
 
-from bench.simulation.plan import EPISODES, Plan, draw
+from bench.simulation.draws import EPISODES, draw
+from bench.simulation.plan import Plan
 from bench.simulation.runs import Outcome, shrink, simulate
 from swingwatch.errors import UserError
 
@@ -23,7 +24,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--minutes", type=float, default=1.0, help="start new seeds for this long")
     add("--seeds", type=int, nargs="+", help="run just these")
     add("--plan", type=Path, help="run just this plan, as a breach or --shrink printed it")
-    add("--episodes", type=int, default=EPISODES, help="for each seed, of up to eight faults each")
+    add("--episodes", type=int, default=EPISODES, help="for each seed")
     add("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     # These cost a run for each try, and 100 MB for each seed. Use them on a seed that has failed.
     add("--shrink", action="store_true", help="cut a plan that fails down to its fewest faults")

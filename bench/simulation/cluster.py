@@ -30,12 +30,14 @@ from swingwatch.drill import centres, lying_area, tapped_area
 from swingwatch.drill.observations import Observation, Posted
 from swingwatch.errors import UserError
 from swingwatch.gateway.tokens import add_token
+from swingwatch.nodes.sensors import SensorServer
 from swingwatch.simulator.scenario import FleetSettings, Liars, Scenario, load_scenario
-from swingwatch.simulator.setup import load_simulation, save_simulation
+from swingwatch.simulator.setup import Simulation, load_simulation, save_simulation
 
 log = logging.getLogger(__name__)
 
 SUBNET, CLIENT_HOST, WEBHOOK_PORT = "127.9.9", "127.9.8.1", 8080  # no packet goes to any of them
+LATE_ANSWER_S = 10.0
 
 
 def install(root: Path, plan: Plan) -> ClusterConfig:
@@ -60,6 +62,20 @@ def install(root: Path, plan: Plan) -> ClusterConfig:
     return install_local(root, config)
 
 
+class _Sensors(SensorServer):
+    """A silent stream's frames are lost, and its connection stays."""
+
+    def __init__(self, simulation: Simulation, silent_idcodes: Counter[int]) -> None:
+        super().__init__(simulation)
+        self._silent_idcodes = silent_idcodes
+
+    def _send(self, tick: int) -> None:
+        for client in self.clients:
+            if client.outbox and self._silent_idcodes[client.stream + 1]:
+                client.outbox.take(tick)
+        super()._send(tick)
+
+
 class Cluster:
     def __init__(self, root: Path, config: ClusterConfig, disks: Disks) -> None:
         self.root, self.config, self.disks = root, config, disks
@@ -73,7 +89,8 @@ class Cluster:
         self.client_machine = Machine("client", CLIENT_HOST, 0.0)
         network.machines = {node.host: self.machines[node.machine] for node in config.nodes}
         network.machines[CLIENT_HOST] = self.client_machine
-        self.receiver_outages = 0
+        self.receiver_outages = self.receiver_mutings = 0
+        self.silent_idcodes = Counter[int]()
         self._holds = Counter[str]()
         self._legacies: dict[str, Legacy] = {}
         tapped = partial(tapped_area.run, root)
@@ -82,6 +99,7 @@ class Cluster:
         }
         self.runners |= lying_area.runners(load_simulation(root))
         self.runners |= {node.name: self.etcd.run_member for node in config.with_role("ledger")}
+        self.runners |= {node.name: self._run_sensors for node in config.with_role("sensors")}
         for machine in self.machines.values():
             self.boot(machine, kernel.chance.uniform(30, 1e6))
 
@@ -140,10 +158,15 @@ class Cluster:
         kernel.at(kernel.now_s, process.kill)
         kernel.at(kernel.now_s + RESTART_S, partial(self._start, node))
 
+    async def _run_sensors(self, context: NodeContext) -> None:
+        server = _Sensors(load_simulation(self.root), self.silent_idcodes)
+        await server.serve(context.node.host, context.node.port)
+
     async def receive_posts(self) -> None:
         async def take(request: web.BaseRequest) -> web.Response:
             body = await request.read()
             self.history.append(Posted(kernel.wall_s(), body, not self.receiver_outages))
+            await asyncio.sleep(LATE_ANSWER_S * bool(self.receiver_mutings))
             return web.Response(status=503 if self.receiver_outages else 200)
 
         server = web.Server(take, access_log=None)

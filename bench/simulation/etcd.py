@@ -125,7 +125,7 @@ class Etcd:
         if not leader or not leader.process.is_running or self.stalls:
             return []
         running = (each for each in self._members.values() if each.process.is_running)
-        near = [m for m in running if network.joins(leader.process.machine, m.process.machine)]
+        near = [m for m in running if network.joins(leader.process, m.process)]
         return near if len(near) > self._size // 2 else []
 
     def _tick(self) -> None:
@@ -149,8 +149,8 @@ class Etcd:
         give_up_s = kernel.now_s + PATIENCE_S
         while kernel.now_s < give_up_s:
             if member in (followers := self._followers(self.leader)):
-                own = member.process.machine
-                trips_s = sorted(2 * network.delay_s(own, m.process.machine) for m in followers)
+                own = member.process
+                trips_s = sorted(2 * network.delay_s(own, m.process) for m in followers)
                 await asyncio.sleep(SYNC_S + trips_s[self._size // 2])
                 if member in self._followers(self.leader):
                     return

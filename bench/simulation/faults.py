@@ -9,7 +9,14 @@ from pathlib import Path
 from bench.simulation.cluster import Cluster
 from bench.simulation.kernel import Machine, kernel
 from bench.simulation.network import Trouble, network
-from bench.simulation.plan import LOSES_A_DISK, OF_LINKS, OF_NO_MACHINE, OF_PROCESSES, Fault
+from bench.simulation.plan import (
+    LOSES_A_DISK,
+    OF_CLIENTS,
+    OF_LINKS,
+    OF_PROCESSES,
+    OF_THE_LEDGER,
+    Fault,
+)
 from swingwatch.cluster.supervisor import STOP_GRACE_S
 from swingwatch.config import Node
 
@@ -26,10 +33,10 @@ class Injector:
     async def reach(self, fault: Fault) -> list[Node]:
         """The nodes that it would harm now."""
         cluster = self._cluster
-        if fault.kind in OF_NO_MACHINE:
-            return [] if fault.kind == "receiver-down" else await cluster.nodes("ledger")
-        nodes = await cluster.nodes(fault.target)
-        if fault.kind in OF_PROCESSES:
+        if fault.kind in OF_CLIENTS:
+            return []
+        nodes = await cluster.nodes("ledger" if fault.kind in OF_THE_LEDGER else fault.target)
+        if fault.nodes_only or fault.kind in (*OF_PROCESSES, *OF_THE_LEDGER, "lose-stream"):
             return nodes
         return [node for machine in self._machines(nodes) for node in cluster.on(machine)]
 
@@ -37,9 +44,11 @@ class Injector:
         log.warning("begins: %s on %s", fault, " ".join(node.name for node in nodes))
         if fault.kind in OF_PROCESSES:
             await (self._pause if fault.kind == "pause" else self._end)(fault, nodes)
-        elif fault.kind in OF_LINKS:
+        elif fault.kind in (*OF_LINKS, "no-frames"):
             await self._trouble_links(fault, nodes)
-        elif fault.kind in OF_NO_MACHINE:
+        elif fault.kind == "lose-stream":
+            await self._lose_streams(fault, nodes)
+        elif fault.kind in (*OF_THE_LEDGER, *OF_CLIENTS):
             await self._trouble_service(fault)
         else:
             cuts_power = fault.kind in ("power-cut", *LOSES_A_DISK)
@@ -106,14 +115,18 @@ class Injector:
 
     async def _trouble_links(self, fault: Fault, nodes: list[Node]) -> None:
         """The links to the clients are spared, and so are the sensors' but for `no-frames`."""
-        near, far = self._machines(nodes), self._machines(await self._cluster.nodes(fault.others))
-        far = [machine for machine in far if machine not in near] or far
+        others = await self._cluster.nodes(fault.others)
         if fault.kind == "no-frames":
-            far = self._machines(self._cluster.config.with_role("sensors"))
-        outward = {(one.name, other.name) for one in near for other in far if one is not other}
+            others = self._cluster.config.with_role("sensors")
+        near, far = (
+            {node.name if fault.nodes_only else node.machine for node in own}
+            for own in (nodes, others)
+        )
+        outward = {(one, other) for one in near for other in far - near or far if one != other}
         inward = {(other, one) for one, other in outward}
-        routes = {"mute": outward, "deafen": inward}.get(fault.kind, outward | inward)
-        trouble = Trouble(routes, kernel.now_s + fault.for_s)
+        one_way = {"mute": outward, "firewall": outward, "deafen": inward}
+        trouble = Trouble(one_way.get(fault.kind, outward | inward), kernel.now_s + fault.for_s)
+        trouble.is_for_calls = fault.kind == "firewall"
         match fault.kind:
             case "slow-link":
                 trouble.delay_s = fault.amount
@@ -127,12 +140,20 @@ class Injector:
         await asyncio.sleep(fault.for_s)
         network.troubles.remove(trouble)
 
+    async def _lose_streams(self, fault: Fault, nodes: list[Node]) -> None:
+        idcodes = [node.streams[int(fault.amount) % len(node.streams)].idcode for node in nodes]
+        self._cluster.silent_idcodes.update(idcodes)
+        await asyncio.sleep(fault.for_s)
+        self._cluster.silent_idcodes.subtract(idcodes)
+
     async def _trouble_service(self, fault: Fault) -> None:
         for sign, wait_s in (1, fault.for_s), (-1, 0):
             if fault.kind == "stall-ledger":
                 self._cluster.etcd.stalls += sign
             elif fault.kind == "lose-answers":
                 self._cluster.etcd.lost_share += sign * fault.amount
+            elif fault.kind == "receiver-mute":
+                self._cluster.receiver_mutings += sign
             else:
                 self._cluster.receiver_outages += sign
             await asyncio.sleep(wait_s)

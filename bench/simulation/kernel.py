@@ -17,6 +17,7 @@ from dataclasses import dataclass
 from math import inf
 from typing import Any, Protocol
 from unittest.mock import patch
+from weakref import WeakSet
 
 from swingwatch.side_threads import HandOver, Work, thread_starter
 
@@ -168,9 +169,10 @@ class _Selector(selectors.SelectSelector):
 class _Task(asyncio.Task[Any]):
     """asyncio keeps tasks in sets, whose order would otherwise go by their addresses."""
 
-    def __init__(self, loop: asyncio.AbstractEventLoop, coroutine: Any, **options: Any) -> None:
+    def __init__(self, loop: Any, coroutine: Any, **options: Any) -> None:
         self._number = next(kernel.numbers)
         super().__init__(coroutine, loop=loop, **options)
+        loop.tasks.add(self)
 
     def __hash__(self) -> int:
         return self._number
@@ -179,6 +181,7 @@ class _Task(asyncio.Task[Any]):
 class _Loop(asyncio.SelectorEventLoop):
     def __init__(self, process: "Process") -> None:
         self._process, self._threads = process, defaultdict[object, Thread](Thread)
+        self.tasks = WeakSet[_Task]()
         super().__init__(_Selector(process))
         self.set_task_factory(_Task)
 
@@ -263,7 +266,7 @@ class Process:
         """It runs nothing more, not even a `finally`."""
         if self.is_alive:
             self.is_alive = False
-            kernel.graves += [self, *asyncio.all_tasks(self.loop)]
+            kernel.graves += [self, *self.loop.tasks]
             for descriptor in list(self.descriptors.values()):
                 descriptor.close()
             self.at_exit.close()

@@ -1,6 +1,6 @@
 """Stands in for `socket.socket`: TCP between machines, and Unix datagrams within one.
 
-asyncio, aiohttp, TLS and the PMUs' readers all run on it unchanged. No real socket is opened.
+asyncio, aiohttp and the PMUs' readers all run on it unchanged. No real socket is opened.
 """
 
 import errno
@@ -15,31 +15,49 @@ from dataclasses import dataclass
 from functools import partial
 from math import inf
 from selectors import EVENT_READ, EVENT_WRITE
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 from unittest.mock import patch
 
-from bench.simulation.kernel import Machine, kernel
+from bench.simulation.kernel import Machine, Process, kernel
 
 LATENCY_S = 0.001  # the mean, one way
 WINDOW_BYTES, SEND_BYTES, UNACKNOWLEDGED_BYTES = 4 << 20, 256 << 10, 16 << 10
 RETRY_S = (0.2, 120.0)  # TCP's first and longest waits before it sends again
 GIVE_UP_S, GIVE_UP_DIALLING_S = 900.0, 127.0
-SWEEP_S = 0.1
-HANDSHAKE_SENDS = 4  # these take no bandwidth, as TLS's signatures differ in length from run to run
+SWEEP_S = RETRY_S[0]
 SO_TIMESTAMPNS, SIOCOUTQNSD = 35, 0x894B
+
+
+class Vacancy(NamedTuple):
+    """Stands for a process at an address where none has listened yet."""
+
+    machine: Machine
+    name: str = ""
+
+
+End = Process | Vacancy
 
 
 @dataclass(eq=False)
 class Trouble:
-    """What happens to the packets on some routes, each from one machine to another."""
+    """What happens to the packets on some routes, each between two machines or two processes."""
 
     routes: set[tuple[str, str]]
     until_s: float
     is_cut: bool = False
+    is_for_calls: bool = False  # both ways, on the connections that were dialled along the routes
     delay_s: float = 0.0
     loss: float = 0.0
     bytes_per_s: float = inf
     free_s: float = 0.0  # when its narrow link has sent all that it was given
+
+    def meets(self, source: End, target: End, caller: End | None = None) -> bool:
+        if self.is_for_calls and caller is target:
+            source, target = target, source
+        elif self.is_for_calls and caller is not source:
+            return False
+        machines = source.machine.name, target.machine.name
+        return machines in self.routes or (source.name, target.name) in self.routes
 
 
 class Network:
@@ -47,20 +65,23 @@ class Network:
         self.troubles: list[Trouble] = []
         self.bound: dict[object, Socket] = {}
         self.machines: dict[str, Machine] = {}  # by address
+        self.listeners: dict[object, Process] = {}  # the last at each address, dead or alive
         self.connected: dict[int, Socket] = {}
 
-    def carries(self, source: Machine, target: Machine) -> bool:
-        route = source.name, target.name
-        is_cut = any(each.is_cut and route in each.routes for each in self.troubles)
-        return source.is_on and target.is_on and not is_cut
-
-    def joins(self, one: Machine, other: Machine) -> bool:
-        return self.carries(one, other) and self.carries(other, one)
-
-    def delay_s(self, source: Machine, target: Machine, size: int = 0) -> float:
-        delay_s = kernel.chance.expovariate(1 / LATENCY_S) / (20 if source is target else 1)
+    def carries(self, source: End, target: End, caller: End | None = None) -> bool:
         for each in self.troubles:
-            if (source.name, target.name) in each.routes:
+            if each.is_cut and each.meets(source, target, caller):
+                return False
+        return source.machine.is_on and target.machine.is_on
+
+    def joins(self, one: End, other: End, caller: End | None = None) -> bool:
+        return self.carries(one, other, caller) and self.carries(other, one, caller)
+
+    def delay_s(self, source: End, target: End, size: int = 0) -> float:
+        is_near = source.machine is target.machine
+        delay_s = kernel.chance.expovariate(1 / LATENCY_S) / (20 if is_near else 1)
+        for each in self.troubles:
+            if not each.is_cut and each.meets(source, target):
                 each.free_s = max(each.free_s, kernel.now_s) + size / each.bytes_per_s
                 delay_s += each.delay_s + max(min(each.free_s, each.until_s) - kernel.now_s, 0)
                 retry_s = RETRY_S[0]
@@ -80,7 +101,8 @@ class Network:
         kernel.every(SWEEP_S, self._sweep)
 
     def _sweep(self) -> None:
-        is_troubled = bool(self.troubles) or not all(m.is_on for m in self.machines.values())
+        is_troubled = any(each.is_cut for each in self.troubles)
+        is_troubled |= not all(machine.is_on for machine in self.machines.values())
         for each in list(self.connected.values()):
             if is_troubled or each.stuck_since_s is not None or each.peer.is_gone:
                 each.keep_trying()
@@ -97,6 +119,7 @@ class Socket:
     """Never blocks."""
 
     peer: "Socket"
+    _caller: Process
 
     def __init__(self, family: int = socket.AF_INET, type: int = 1, proto: int = 0) -> None:
         self.family, self.type, self.proto = family, type & ~socket.SOCK_NONBLOCK, proto
@@ -109,7 +132,7 @@ class Socket:
         self._queue: deque[Any] = deque()  # connections to accept, or datagrams
         self._unread, self.unsent = bytearray(), bytearray()
         self._arrived_s = self._last_due_s = 0.0
-        self.flying_bytes = self._unacknowledged_bytes = self._sends = self._errno = 0
+        self.flying_bytes = self._unacknowledged_bytes = self._errno = 0
         self.stuck_since_s: float | None = None
         self._retry_s = 0.0
         self._is_closed = self._is_ending = self._has_ended = self._has_read_end = False
@@ -126,7 +149,9 @@ class Socket:
     def setsockopt(self, level: int, option: int, value: int) -> None:
         self._options[level, option] = value
 
-    def getsockopt(self, level: int, option: int) -> int:
+    def getsockopt(self, level: int, option: int, size: int = 0) -> int | bytes:
+        if size:  # TCP_INFO, of a link that is short and empty
+            return bytes(size)
         is_error = (level, option) == (socket.SOL_SOCKET, socket.SO_ERROR)
         return self._errno if is_error else self._options.get((level, option), 0)
 
@@ -162,7 +187,8 @@ class Socket:
         if network.bound.setdefault(self._key(self._address), self) is not self:
             raise _error(errno.EADDRINUSE)
 
-    def listen(self, _backlog: int = 0) -> None: ...
+    def listen(self, _backlog: int = 0) -> None:
+        network.listeners[self._key(self._address)] = self.process
 
     def accept(self) -> tuple["Socket", Any]:
         if not self._queue:
@@ -179,11 +205,12 @@ class Socket:
             raise _error(errno.ECONNREFUSED)
 
     def _dial(self, wait_s: float) -> None:
-        far = network.machines[self._far_address[0]]
+        vacancy = Vacancy(network.machines[self._far_address[0]])
+        own, far = self.process, network.listeners.get(self._key(self._far_address), vacancy)
         if self._is_closed:
             return
-        if network.joins(self.machine, far):
-            trip_s = network.delay_s(self.machine, far) + network.delay_s(far, self.machine)
+        if network.joins(own, far, own):
+            trip_s = network.delay_s(own, far) + network.delay_s(far, own)
             kernel.at(kernel.now_s + trip_s, self._meet)
         elif wait_s > GIVE_UP_DIALLING_S:
             self._fail(errno.ETIMEDOUT)
@@ -198,6 +225,7 @@ class Socket:
         far, kernel.current = Socket(self.family, self.type), None
         far._address, far._far_address = self._far_address, self._address
         self.peer, far.peer = far, self
+        self._caller = far._caller = self.process
         network.connected |= {self._number: self, far._number: far}
         listener._queue.append(far)
         listener._stir()
@@ -233,9 +261,9 @@ class Socket:
             return
         far = self.peer
         room = WINDOW_BYTES - len(far._unread) - self.flying_bytes
-        if self.stuck_since_s is not None or not network.joins(self.machine, far.machine):
+        if self.stuck_since_s is not None or not self._is_joined():
             self._note_stuck()
-            is_heard = network.carries(self.machine, far.machine) and not self._retry_s
+            is_heard = self._is_heard() and not self._retry_s
             room = (UNACKNOWLEDGED_BYTES - self._unacknowledged_bytes) * is_heard
             self._unacknowledged_bytes += min(room, len(self.unsent))
             self._retry_s = self._retry_s or (0.0 if is_heard else kernel.now_s + RETRY_S[0])
@@ -246,21 +274,26 @@ class Socket:
             self._has_ended = True
             self._fly(b"")
 
+    def _is_heard(self) -> bool:
+        return network.carries(self.process, self.peer.process, self._caller)
+
+    def _is_joined(self) -> bool:
+        return self._is_heard() and self.peer._is_heard()
+
     def _note_stuck(self) -> None:
         if self.stuck_since_s is None:
             self.stuck_since_s = kernel.now_s
 
     def _fly(self, piece: bytes) -> None:
-        self._sends, self.flying_bytes = self._sends + 1, self.flying_bytes + len(piece)
-        size = len(piece) * (self._sends > HANDSHAKE_SENDS)
-        delay_s = network.delay_s(self.machine, self.peer.machine, size)
+        self.flying_bytes += len(piece)
+        delay_s = network.delay_s(self.process, self.peer.process, len(piece))
         self._last_due_s = max(self._last_due_s, kernel.now_s + delay_s)
         kernel.at(self._last_due_s, partial(self._land, piece))
 
     def _land(self, piece: bytes) -> None:
         far, self.flying_bytes = self.peer, self.flying_bytes - len(piece)
         if far.is_gone or far._is_closed:
-            if network.carries(far.machine, self.machine) and (piece or self._is_closed):
+            if far._is_heard() and (piece or self._is_closed):
                 far._forget()
                 self._fail(errno.ECONNRESET)
             return
@@ -273,10 +306,9 @@ class Socket:
 
     def keep_trying(self) -> None:
         """TCP's retries, its keep-alive probes and its patience."""
-        is_joined = network.joins(self.machine, self.peer.machine)
         probes = self._options.get((socket.IPPROTO_TCP, socket.TCP_KEEPIDLE))
         if self.stuck_since_s is None:
-            if probes and not is_joined:
+            if probes and not self._is_joined():
                 self.stuck_since_s = kernel.now_s + kernel.chance.uniform(-1, 1)
             elif probes and self.peer.is_gone and not self.peer.flying_bytes:
                 self._fail(errno.ECONNRESET)
@@ -287,7 +319,7 @@ class Socket:
             self._fail(errno.ETIMEDOUT)
         elif kernel.now_s >= self._retry_s:
             self._retry_s = kernel.now_s + min(max(stuck_s, RETRY_S[0]), RETRY_S[1])
-            if is_joined and self.peer.is_gone:
+            if (is_joined := self._is_joined()) and self.peer.is_gone:
                 self._fail(errno.ECONNRESET)
             elif is_joined:
                 self.stuck_since_s, self._retry_s, self._unacknowledged_bytes = None, 0.0, 0

@@ -5,7 +5,6 @@ import hashlib
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
-from math import inf
 
 import msgspec
 
@@ -19,13 +18,14 @@ from swingwatch.arrays import DEADLINE_S, STEP_S
 from swingwatch.cluster.readiness import PATIENCE_S
 from swingwatch.drill import observations as seen
 from swingwatch.drill.cluster import recovery_problems
-from swingwatch.drill.history import Span, of_kind
+from swingwatch.drill.history import Span, merged, of_kind, window_ends
 from swingwatch.drill.judge import judge
 from swingwatch.drill.recorder import Recorder
-from swingwatch.gateway.follow import open_session
+from swingwatch.gateway.follow import SILENCE_S, open_session
 
 PROBE_S = 1.3  # it meets every part of a window in turn, at a fifth of a drill's cost
 LOOK_EVERY_S = 2.0  # for whether the cluster has recovered
+BACK_S = SILENCE_S + 2.0  # for a gateway to start, and its client to give up the old connection
 ENDS_A_PROCESS = ("kill", "stop", "pause", "power-cut", "empty-disk", "old-disk")
 
 
@@ -38,10 +38,10 @@ class Trial:
     def __init__(self, cluster: Cluster, plan: Plan) -> None:
         self.cluster, self.plan, self.faults = cluster, plan, 0
         self._injector = Injector(cluster)
-        self._blind: list[Span] = []  # when no gateway ran, so that none could owe a word
-        self._harmed: set[str] = set()  # machines, in this episode
-        self._silenced: set[str] = set()  # gateways, likewise
-        self._blind_from_s = inf
+        self._harmed: set[str] = set()  # the machines whose stores this episode has harmed
+        self._silenced: dict[str, list[Span]] = {
+            node.name: [] for node in cluster.config.with_role("gateway")
+        }
 
     async def run(self, story: Callable[["Trial"], Awaitable[None]] | None) -> None:
         await self.cluster.receive_posts()
@@ -74,9 +74,7 @@ class Trial:
         note.target, note.to_s = " ".join(sorted(self._harmed)), time.time()
         note.several_machines = not self.recorder.one_failure_at_most
         self.cluster.history += [note] * bool(faults)
-        if self._blind_from_s < inf:
-            self._blind.append((self._blind_from_s - DEADLINE_S, note.to_s))
-        self._harmed, self._silenced, self._blind_from_s = set(), set(), inf
+        self._harmed = set()
         self.recorder.one_failure_at_most = not note.unrecovered
         return not note.unrecovered
 
@@ -86,14 +84,16 @@ class Trial:
             await self.operator.shelve(fault.for_s)
             return await asyncio.sleep(fault.for_s)
         nodes = await self._injector.reach(fault)
-        self._harmed |= {node.machine for node in nodes}
+        # The stores of two centres need the ledger to go on without each other.
+        needed = ("store",) if self.plan.sites == "one" else ("store", "ledger")
+        self._harmed |= {node.machine for node in nodes if node.role in needed}
         self.recorder.one_failure_at_most = len(self._harmed) <= 1
-        if fault.kind in ENDS_A_PROCESS:
-            self._silenced |= {node.name for node in nodes if node.role == "gateway"}
-            if len(self._silenced) == len(self.cluster.config.with_role("gateway")):
-                self._blind_from_s = min(self._blind_from_s, time.time())
-        self.faults += 1
-        return await self._injector.inflict(fault, nodes)
+        self.faults += not nodes or any(self.cluster.processes[n.name].is_alive for n in nodes)
+        from_s = time.time() + fault.amount * (fault.kind == "old-disk")
+        await self._injector.inflict(fault, nodes)
+        for node in (n for n in nodes if n.role == "gateway" and fault.kind in ENDS_A_PROCESS):
+            self._silenced[node.name].append((from_s - DEADLINE_S, time.time() + BACK_S))
+        return None
 
     async def _recover(self) -> str | None:
         """As a drill does, and within the same time, but with fewer looks."""
@@ -109,9 +109,14 @@ class Trial:
             each for each in self.cluster.history if not isinstance(each, seen.Watched)
         ]
         for watched in of_kind(self.cluster.history, seen.Watched):
-            edges = [watched.from_s, *(edge for span in self._blind for edge in span), watched.to_s]
-            history += [seen.Watched(*span) for span in zip(edges[::2], edges[1::2], strict=True)]
+            ends = window_ends(watched.from_s, watched.to_s)
+            owed = merged((end, end + STEP_S) for end in ends if self._had_a_gateway(end))
+            history += [seen.Watched(from_s, to_s - STEP_S) for from_s, to_s in owed]
         return history
+
+    def _had_a_gateway(self, end: int) -> bool:
+        """No word is owed on a window while every gateway is down."""
+        return not all(any(a <= end <= b for a, b in own) for own in self._silenced.values())
 
     def outcome(self) -> Outcome:
         history = self.history()

@@ -3,14 +3,13 @@
 import msgspec
 import pytest
 from msgspec.structs import replace
-from support.records import notice, record
+from support.records import record
 
 from swingwatch.alarms.alarm import Alarm, alarm_event, ended
 from swingwatch.drill import observations as seen
 from swingwatch.drill.alarm_checks import check_alarm_promises
 from swingwatch.drill.answer_checks import check_answers
 from swingwatch.drill.history import Seen
-from swingwatch.drill.swing_checks import cleared_on_evidence
 
 encode = msgspec.json.encode
 TIMES = range(0, 200, 3)
@@ -94,13 +93,6 @@ def test_a_clean_history_of_alarms_passes(history):
 )
 def test_each_fault_of_the_alarms_is_named(history, what):
     assert what in faults(*history)
-
-
-@pytest.mark.parametrize(("mhz", "is_broken"), [(19.0, True), (9.0, False)])
-def test_an_alarm_may_clear_only_if_its_swing_shrinks(mhz, is_broken):
-    swing = notice("oscillating", 0.5, mhz, confirmed_mhz=mhz)
-    records = [record(end, swing) for end in range(50, 70, 2)]
-    assert bool(cleared_on_evidence([RAISED, CLEARED], records)) == is_broken
 
 
 def metrics(sequence):

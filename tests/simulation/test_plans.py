@@ -2,7 +2,8 @@ from typing import get_args
 
 import msgspec
 
-from bench.simulation.plan import LOSES_A_DISK, Kind, Plan, draw
+from bench.simulation.draws import draw
+from bench.simulation.plan import LOSES_A_DISK, Kind, Plan
 from bench.simulation.runs import Breach, Outcome, shrink
 
 PLANS = [draw(seed) for seed in range(100)]
@@ -12,10 +13,10 @@ def faults_of(plan):
     return [fault for episode in plan.episodes for fault in episode]
 
 
-def test_every_kind_is_drawn_but_few_for_one_seed():
+def test_every_kind_is_drawn_but_not_all_for_one_seed():
     kinds = [{fault.kind for fault in faults_of(plan)} for plan in PLANS]
     assert set().union(*kinds) == set(get_args(Kind))
-    assert max(map(len, kinds)) <= 7
+    assert all(len(own) < len(get_args(Kind)) for own in kinds)
 
 
 def test_no_episode_loses_more_than_the_stores_can_bear():

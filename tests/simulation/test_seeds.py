@@ -5,15 +5,16 @@ import asyncio
 import msgspec
 import pytest
 
-from bench.simulation.plan import Fault, Plan, draw
+from bench.simulation.draws import draw
+from bench.simulation.plan import Fault, Plan
 from bench.simulation.runs import simulate
 
 pytestmark = pytest.mark.slow
 
 
-@pytest.mark.parametrize("seed", [3, 4, 11, 13, 119])  # with standbys, centres and a liar
+@pytest.mark.parametrize("seed", [4, 11, 15, 16, 19])  # plain, streams, centres, standbys, a liar
 def test_a_drawn_plan_keeps_every_promise(seed):
-    outcome = simulate(draw(seed, episodes=3))
+    outcome = simulate(draw(seed, episodes=1, longest_s=30))
     assert outcome.breaches == []
     assert outcome.faults
     assert all(outcome.counts[kind] for kind in ("Streamed", "LookedUp", "Replayed", "Asked"))

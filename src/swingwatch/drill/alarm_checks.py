@@ -39,7 +39,7 @@ def check_alarm_promises(history: History) -> list[Violation]:
     return list(dict.fromkeys(found for check in checks for found in check(history)))
 
 
-def _logs(history: History) -> Iterator[tuple[str, list[AlarmEvent]]]:
+def alarm_logs(history: History) -> Iterator[tuple[str, list[AlarmEvent]]]:
     for log in of_kind(history, seen.AlarmsReadBack):
         yield log.source, msgspec.json.decode(log.body, type=AlarmLog).events
 
@@ -64,7 +64,7 @@ def _is_settled(history: History, at_s: float) -> bool:
 
 
 def _one_log(history: History) -> Iterator[Violation]:
-    for (name, events), (other, others) in combinations(_logs(history), 2):
+    for (name, events), (other, others) in combinations(alarm_logs(history), 2):
         ids = {event.id for event in events} & {event.id for event in others}
         own, theirs = ([*_from_first_to_last(each, ids)] for each in (events, others))
         if own != theirs or (events and others and not ids):
@@ -89,7 +89,7 @@ def _one_alarm_a_swing(history: History) -> Iterator[Violation]:
 
 
 def _acknowledgements_kept(history: History) -> Iterator[Violation]:
-    for source, events in _logs(history):
+    for source, events in alarm_logs(history):
         kept = {event.alarm.id for event in events if event.event == "acknowledged"}
         for _, alarm in answers(history, "v1/alarms/.+/acknowledge"):
             if alarm["id"] not in kept:
@@ -111,7 +111,7 @@ def _dark_areas_named(history: History) -> Iterator[Violation]:
             is_named = any(area in alarm.areas and alarm.kind in OF_DARK_AREAS for alarm in up)
             if len(were_dark) >= DARK_LOOKS and all(were_dark) and not is_named:
                 yield Violation("promise 132", f"a dark area has no alarm: area {area}")
-    for _, events in _logs(history):
+    for _, events in alarm_logs(history):
         for event in (e for e in events if (e.event, e.alarm.kind) == ("cleared", "stream_lost")):
             for area in event.alarm.areas:
                 saw = [sees for at_s, _, sees in looks[area] if abs(at_s - event.at) <= POSTED_S]
@@ -128,7 +128,7 @@ def _all_posted(history: History) -> Iterator[Violation]:
         for change in [*post.get("earlier", []), post]:
             places.setdefault(change["id"].partition(".with.")[0], len(places))
     until_s = max(each.to_s for each in of_kind(history, seen.Receiving))
-    for _, events in _logs(history):
+    for _, events in alarm_logs(history):
         lines = defaultdict(list)
         for event in events:
             if event.id in places:

@@ -6,13 +6,14 @@ from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cache, lru_cache, partial
+from itertools import islice
 from pathlib import Path
 
 import numpy as np
 
 from swingwatch.arrays import LEAD_S, RATE_HZ, WINDOW_S, Floats
 from swingwatch.config import load_config
-from swingwatch.drill.alarm_checks import check_alarm_promises
+from swingwatch.drill.alarm_checks import alarm_logs, check_alarm_promises
 from swingwatch.drill.answer_checks import check_answers
 from swingwatch.drill.earlier_release import EarlierRelease
 from swingwatch.drill.history import (
@@ -28,6 +29,7 @@ from swingwatch.drill.history import (
 from swingwatch.drill.observations import Acknowledged, Asked, Observation, Repeats, Replayed
 from swingwatch.drill.scoring import Score, count_answers, judge_against_honest
 from swingwatch.drill.swing_judge import SwingJudgement, judge_swings, stored_swings_reported
+from swingwatch.drill.truth_checks import check_against_truth
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process
@@ -93,6 +95,8 @@ def judge(
         )
     violations += [breach for grade in grades for breach in grade.breaches]
     violations += [violation for share in frames for violation in share]
+    for _, events in islice(alarm_logs(history), 1):
+        violations += check_against_truth(events, _simulation(root))
     swings = judge_swings(root, seen, _simulation(root).world.hostile)
     if swings and of_kind(history, Asked):
         violations += stored_swings_reported(root, _simulation(root), held, seen.watched_ends)

@@ -8,7 +8,7 @@ from itertools import pairwise
 import numpy as np
 
 from swingwatch.alarms.alarm import Alarm, AlarmEvent
-from swingwatch.arrays import STEP_S, Flags, Floats
+from swingwatch.arrays import Flags, Floats
 from swingwatch.drill.history import Violation, key_of
 from swingwatch.estimator.certify.notices import GROUP_HZ, group_up_to_hz, tolerance_hz
 from swingwatch.estimator.certify.witness import TOLERANCE_PCT
@@ -29,7 +29,6 @@ from swingwatch.swing import WELL_DAMPED_PCT, same_swing_up_to_hz
 ROUNDING = 0.01  # of a size or a damping in a record
 ALARM_SLACK_S = 6  # an alarm may rise this much later than it would have, or end this much sooner
 ALARM_MEMORY_S = 120  # it may rest on windows this much older than itself
-GOES_ON_S, GOES_ON_SHARE, GOES_ON_MHZ = 10, 0.8, 5.0  # no healthy ringdown keeps this size so long
 # What backs a confirmed alarm of each kind: a swing at least this grave, or a vote below this.
 ALARM_GROUNDS = {
     "growing": (GROWING, 0.0),
@@ -179,29 +178,6 @@ def check_alarms(
                 what = f"{alarm.kind} {alarm.level} at {alarm.frequency_hz or 0:.3f} Hz"
                 missed.setdefault(alarm.id, Violation("P6", f"the {what} is not up at {end}"))
     return [*found, *missed.values()]
-
-
-def cleared_on_evidence(events: Sequence[AlarmEvent], records: Sequence[Record]) -> list[Violation]:
-    """The owed alarms come from the gateways' own rules. This check does without them."""
-    found, firsts = [], {r.window.end: r for r in records if r.version == 1}
-    for event in events:
-        alarm, ends = event.alarm, range(int(event.at), int(event.at) + GOES_ON_S + 1)
-        if event.event == "cleared" and alarm.kind in ("forced", "sustained"):
-            least_mhz = GOES_ON_SHARE * (alarm.amplitude_mhz or np.inf)
-            showing = [
-                any(
-                    _is_near(notice.frequency_hz, alarm.frequency_hz or 0)
-                    and (notice.confirmed_mhz or 0) >= max(least_mhz, GOES_ON_MHZ)
-                    for notice in firsts[end].notices
-                )
-                for end in ends
-                if end in firsts
-            ]
-            if len(showing) > GOES_ON_S // STEP_S and all(showing):
-                found.append(
-                    Violation("promise 50", f"a swing went on, and was cleared: {event.id}")
-                )
-    return found
 
 
 class AlarmTimeline:

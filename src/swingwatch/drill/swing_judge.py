@@ -22,7 +22,6 @@ from swingwatch.drill.swing_checks import (
     Reports,
     check_alarms,
     check_notices,
-    cleared_on_evidence,
     nothing_hidden,
 )
 from swingwatch.drill.tapped_area import Sent, load_sent
@@ -80,7 +79,6 @@ def judge_swings(root: Path, seen: Seen, hostile: Collection[int]) -> SwingJudge
     for log in logs:
         events = msgspec.json.decode(log.body, type=AlarmLog).events
         violations += check_alarms(events, owed, sent, unshelved_ends, returned_ends)
-        violations += cleared_on_evidence(events, records)
     counts = {
         "reported": sum(len(reports.swings) for reports in delivered.values()),
         "owed": _raised(owed),

@@ -1,0 +1,162 @@
+"""How a seed draws a plan.
+
+An episode dwells on one target, with faults that overlap and may be long. Short faults meanwhile
+rain on other parts of the cluster. Each seed turns on only some parts and kinds, so that rare ones
+meet often.
+"""
+
+import math
+from collections.abc import Iterator
+from random import Random
+from typing import Any, NamedTuple
+
+from bench.simulation.plan import (
+    CUTS,
+    LOSES_A_DISK,
+    OF_CLIENTS,
+    OF_LINKS,
+    OF_PROCESSES,
+    OF_THE_LEDGER,
+    Fault,
+    Kind,
+    Plan,
+    Sites,
+)
+from swingwatch.arrays import STEP_S
+from swingwatch.cluster.local import SERVICE_COUNTS
+
+EPISODES = 4
+EPISODE_LENGTHS_S = [30, 60, 120]
+RAIN_LENGTHS_S = [0.5, 1.5, 4]
+LEAST_STREAM_LOSS_S = 2.0  # the acknowledged ranges do not show a stream's gap of under 1 s
+AMOUNTS: dict[Kind, list[float]] = {
+    "old-disk": [5, 20],
+    "lose-stream": [0, 1, 2],
+    "slow-link": [0.05, 0.2, 1],
+    "narrow-link": [20e3, 100e3],
+    "lossy-link": [0.02, 0.1, 0.3],
+    "step-clock": [-3600, -30, -3, 3, 30, 90_000],
+    "lose-answers": [0.3, 1],
+}
+ATTACKS = ["spoiled_ballots", "equivocation", "worst_silence", "malformed_openings", "adaptive"]
+ATTACKS += ["arbitrary_replies", "decoy_notices", "hiding_swings", "inflating_swings"]
+
+
+class Part(NamedTuple):
+    """A part of the cluster, and what can go wrong with it."""
+
+    targets: list[str]
+    kinds: tuple[Kind, ...]
+    others: tuple[str, ...] = ("all",)  # for faults of links
+    nodes_only: bool = True
+
+
+def draw(seed: int, episodes: int = EPISODES, longest_s: float = math.inf) -> Plan:
+    chance = Random(seed)
+    sites: list[Sites] = ["one", "one", "one", "witness", "witness", "no-witness"]
+    plan = Plan(seed, scenario=_scenario(chance), sites=chance.choice(sites))
+    match chance.choice(["plain", "plain", "plain", "streams", "streams", "standbys", "liar"]):
+        case "streams":
+            plan.pmus_a_stream, plan.sensors = 2, 4
+        case "standbys":
+            plan.standbys = True
+        case "liar":
+            plan.areas, plan.attack = 10, chance.choice(ATTACKS)
+    plan.areas = max(plan.areas, 5 * (plan.sites == "witness"))
+    parts = chance.sample(every := _parts(plan), chance.randint(3, len(every)))
+    for _ in range(episodes):
+        length_s = min(chance.choice(EPISODE_LENGTHS_S), longest_s)
+        plan.episodes.append(_episode(chance, parts, length_s))
+    return plan
+
+
+def _scenario(chance: Random) -> dict[str, Any]:
+    """Three swings in turn, among short circuits."""
+    events: list[dict[str, Any]] = []
+    at_s = chance.uniform(10, 40)
+    for kind in chance.choices(["forced", "limit_cycle", "damping"], [2, 1, 2], k=3):
+        event = {"kind": kind, "at_s": round(at_s), "for_s": (for_s := chance.randint(40, 200))}
+        if kind == "damping":
+            event["damping_pct"] = chance.choice([-0.5, 2, 2, 4])
+        else:
+            event["size_mhz"] = chance.choice([10, 25, 40])
+        events.append(event)
+        at_s += for_s + chance.uniform(10, 60)
+    events = [event | {"every_s": round(at_s)} for event in events]
+    every_s = chance.choice([37, 61, 97])
+    events.append({"kind": "short_circuit", "at_s": 7, "every_s": every_s, "size_mhz": 60})
+    return {"grid": {"least_damping_pct": 7, "ambient_mhz": 0.25}, "events": events}
+
+
+def _parts(plan: Plan) -> list[Part]:
+    def each(role: str, count: int) -> list[str]:
+        return [role, *(f"{role}-{number}" for number in range(count))]
+
+    services = {role: each(role, count) for role, count in SERVICE_COUNTS.items()}
+    areas = each("area", 2) + each("standby", 2) * plan.standbys
+    of_nodes: tuple[Kind, ...] = (*OF_PROCESSES, *OF_PROCESSES, *OF_LINKS)
+    of_disks: tuple[Kind, ...] = ("full-disk", "hung-disk")
+    of_machines: tuple[Kind, ...] = ("power-cut", "step-clock", *of_disks, *LOSES_A_DISK)
+    of_frames: tuple[Kind, ...] = ("no-frames",)
+    if plan.pmus_a_stream:
+        of_frames = ("no-frames", "lose-stream", "lose-stream", "lose-stream")
+    parts = [
+        Part(areas, of_nodes, ("all", "coordinator", "store")),
+        Part(areas, of_frames),
+        Part(services["gateway"], of_nodes + of_disks, ("all", "ledger", "coordinator")),
+        Part(services["store"], of_nodes + of_disks, ("all", "store", "area", "gateway")),
+        Part(["leader"] * 3 + services["coordinator"], of_nodes, ("all", "ledger", "area")),
+        Part(["ledger-leader", *services["ledger"]], of_nodes + OF_THE_LEDGER * 3),
+        Part(["all", *each("machine", 4)[1:]], of_machines * 2 + OF_LINKS, nodes_only=False),
+        Part([""], OF_CLIENTS),
+    ]
+    if plan.sites != "one":
+        of_centres: tuple[Kind, ...] = ("power-cut", *CUTS, *OF_LINKS)
+        parts += [Part(["main", "backup"], of_centres, ("all", "main", "backup"), False)] * 3
+    return parts
+
+
+def _episode(chance: Random, parts: list[Part], length_s: float) -> list[Fault]:
+    dwelt_on = chance.choice(parts)
+    dwelt_on = dwelt_on._replace(targets=[chance.choice(dwelt_on.targets)])
+    faults: list[Fault] = []
+    for _ in range(chance.randint(1, 3)):
+        faults += _series(chance, dwelt_on, length_s * chance.choice([0.1, 0.3, 0.7]), length_s)
+    for part in chance.choices(parts, k=chance.choice([0, 1, 2, 3, 4])):
+        faults += _series(chance, part, chance.choice(RAIN_LENGTHS_S), length_s)
+    return sorted(_bearable(faults), key=lambda fault: fault.after_s)
+
+
+def _series(chance: Random, part: Part, usual_s: float, length_s: float) -> Iterator[Fault]:
+    """Faults of a few kinds, one after another, each of about the usual length."""
+    kinds = chance.choices(part.kinds, k=chance.randint(1, 3))
+    at_s = chance.uniform(0, usual_s / 2)
+    while at_s < length_s - usual_s / 2:
+        kind, for_s = chance.choice(kinds), round(usual_s * chance.uniform(0.3, 1.5), 1)
+        fault = Fault(kind, chance.choice(part.targets), for_s, round(at_s, 3))
+        # An episode starts on a window's end, and a solve is over within 0.1 s of one.
+        if at_s % STEP_S < STEP_S / 4:
+            fault.after_s = round(at_s - at_s % STEP_S + chance.uniform(0, 0.1), 3)
+        fault.amount = chance.choice(AMOUNTS.get(kind, [0]))
+        if kind in (*OF_LINKS, "no-frames"):
+            others = chance.choice([each for each in part.others if each != fault.target] or ["all"])
+            fault.others, fault.nodes_only = others, part.nodes_only
+        elif kind == "lose-stream":
+            fault.for_s = max(for_s, LEAST_STREAM_LOSS_S)
+        yield fault
+        at_s += fault.for_s + usual_s * chance.uniform(-0.2, 1)
+
+
+def _bearable(faults: list[Fault]) -> Iterator[Fault]:
+    """Two copies outlast the loss of one disk, and no more. One clock at most is wrong."""
+    has_lost_a_disk, stepped = False, ""
+    for fault in faults:
+        if fault.kind in LOSES_A_DISK:
+            if has_lost_a_disk or fault.target == "all":
+                continue
+            has_lost_a_disk = True
+        elif fault.kind == "step-clock":
+            if fault.target == "all":
+                continue
+            fault.target = stepped = stepped or fault.target
+        yield fault

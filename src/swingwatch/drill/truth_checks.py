@@ -1,0 +1,77 @@
+"""Checks the alarms against the simulated grid itself.
+
+The other checks of alarms take the areas' reports and the gateways' own rules on trust.
+"""
+
+from collections.abc import Iterator, Sequence
+
+from swingwatch.alarms.alarm import AlarmEvent
+from swingwatch.arrays import WINDOW_S
+from swingwatch.drill.history import Violation
+from swingwatch.drill.swing_checks import ALARM_GROUNDS, ALARM_MEMORY_S, AlarmTimeline
+from swingwatch.simulator.scenario import Forced, LimitCycle
+from swingwatch.simulator.setup import Simulation
+from swingwatch.simulator.world import World
+from swingwatch.swing import WELL_DAMPED_PCT, same_swing
+
+GOES_ON_S = 10  # after an alarm's end
+NOTICEABLE_MHZ = 5.0
+UNDAMPED_PCT = 0.5
+PLAINLY_DAMPED_PCT = WELL_DAMPED_PCT + 1.5  # beyond what an estimate misses by chance
+
+
+def check_against_truth(events: Sequence[AlarmEvent], simulation: Simulation) -> list[Violation]:
+    return [*_kept_up(events, simulation), *_have_causes(events, simulation)]
+
+
+def _kept_up(events: Sequence[AlarmEvent], simulation: Simulation) -> Iterator[Violation]:
+    timeline = AlarmTimeline(events)
+    for event in events:
+        alarm, at_s = event.alarm, event.at - simulation.origin_s
+        if event.event in ("cleared", "lapsed") and alarm.confirmed and alarm.kind in ALARM_GROUNDS:
+            hz = alarm.frequency_hz or 0
+            is_taken_over = any(
+                same_swing(other.frequency_hz or 0, hz) for other in timeline.up_at(event.at + 1)
+            )
+            if not is_taken_over and all(
+                _swings_steadily(simulation.world, hz, end_s) for end_s in (at_s, at_s + GOES_ON_S)
+            ):
+                yield Violation("promise 50", f"a swing went on, and its alarm ended: {event.id}")
+
+
+def _swings_steadily(world: World, hz: float, end_s: float) -> bool:
+    """Throughout the window, at a noticeable size."""
+    for source in world.events.injections(end_s - WINDOW_S, end_s):
+        if isinstance(forced := source.event, Forced) and same_swing(source.tones_hz[0], hz):
+            is_whole = source.start_s <= end_s - WINDOW_S and end_s <= source.end_s
+            if is_whole and forced.size_mhz >= NOTICEABLE_MHZ:
+                return True
+    return any(
+        same_swing(mode.frequency_hz, hz)
+        and mode.damping_range_pct[1] < UNDAMPED_PCT
+        and mode.amplitude_mhz >= NOTICEABLE_MHZ
+        for mode in world.truth(end_s).modes
+    )
+
+
+def _have_causes(events: Sequence[AlarmEvent], simulation: Simulation) -> Iterator[Violation]:
+    """No fault of the cluster may raise an alarm about a grid that has long been well."""
+    world = simulation.world
+    for event in events:
+        alarm = event.alarm
+        if event.event == "raised" and alarm.confirmed and alarm.kind in ALARM_GROUNDS:
+            first_s, last_s = (
+                int(at - simulation.origin_s) for at in alarm.earlier_ends or [event.at] * 2
+            )
+            first_s = max(first_s - ALARM_MEMORY_S, 0)
+            sources = (each.event for each in world.events.injections(first_s, last_s))
+            if not (
+                world.scenario.converters
+                or any(isinstance(each, Forced | LimitCycle) for each in sources)
+                or any(
+                    mode.damping_pct < PLAINLY_DAMPED_PCT
+                    for at_s in range(first_s, last_s + 1)
+                    for mode in world.true_modes(at_s)
+                )
+            ):
+                yield Violation("P7", f"the grid was well, and an alarm rose: {event.id}")

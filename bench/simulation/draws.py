@@ -28,7 +28,8 @@ from swingwatch.cluster.local import SERVICE_COUNTS
 EPISODES = 4
 EPISODE_LENGTHS_S = [30, 60, 120]
 RAIN_LENGTHS_S = [0.5, 1.5, 4]
-LEAST_STREAM_LOSS_S = 2.0  # the acknowledged ranges do not show a stream's gap of under 1 s
+LEAST_GAP_S = 1.2  # in an area's frames, as its acknowledged ranges may hide one of under 1 s
+LOSES_FRAMES = ("kill", "stop", "power-cut", "lose-stream", *LOSES_A_DISK)
 AMOUNTS: dict[Kind, list[float]] = {
     "old-disk": [5, 20],
     "lose-stream": [0, 1, 2],
@@ -139,10 +140,12 @@ def _series(chance: Random, part: Part, usual_s: float, length_s: float) -> Iter
             fault.after_s = round(at_s - at_s % STEP_S + chance.uniform(0, 0.1), 3)
         fault.amount = chance.choice(AMOUNTS.get(kind, [0]))
         if kind in (*OF_LINKS, "no-frames"):
-            others = chance.choice([each for each in part.others if each != fault.target] or ["all"])
+            others = chance.choice(
+                [each for each in part.others if each != fault.target] or ["all"]
+            )
             fault.others, fault.nodes_only = others, part.nodes_only
-        elif kind == "lose-stream":
-            fault.for_s = max(for_s, LEAST_STREAM_LOSS_S)
+        elif kind in LOSES_FRAMES and fault.target.partition("-")[0] not in SERVICE_COUNTS:
+            fault.for_s = max(for_s, LEAST_GAP_S)
         yield fault
         at_s += fault.for_s + usual_s * chance.uniform(-0.2, 1)
 

@@ -88,7 +88,7 @@ def nothing_hidden(record: Record, honest: Reports) -> Iterator[Violation]:
         if kind != OSCILLATING and _most_together(honest, group, hz) > record.hostile_budget:
             confirmed = (n for n in record.notices if n.confirmed and _gravity(n) >= kind)
             if not any(
-                _is_near(notice.frequency_hz, hz, 1.5)
+                is_near(notice.frequency_hz, hz, 1.5)
                 and (notice.confirmed_mhz or 0) >= swing["mhz"]
                 for notice in confirmed
             ):
@@ -109,7 +109,7 @@ def _most_together(honest: Reports, group: Flags, hz: float) -> int:
 def _nothing_removed(old: Record, new: Record) -> Iterator[Violation]:
     for notice in old.notices:
         if not any(
-            _is_near(kept.frequency_hz, notice.frequency_hz)
+            is_near(kept.frequency_hz, notice.frequency_hz)
             and _gravity(kept) >= _gravity(notice)
             and kept.amplitude_mhz >= notice.amplitude_mhz
             for kept in new.notices
@@ -144,7 +144,7 @@ def _nothing_invented(record: Record, honest: Reports) -> Iterator[Violation]:
 
 def _is_displaced(notice: Notice, record: Record, honest: Reports) -> bool:
     """Whether a warning lies beside a swing that well over 2f honest areas place together."""
-    near = _is_near(honest.swings["hz"], notice.frequency_hz, 4)
+    near = is_near(honest.swings["hz"], notice.frequency_hz, 4)
     near &= (honest.swings["kind"] >= _gravity(notice)) & ~np.isin(honest.areas, record.silent)
     hz, areas = honest.swings["hz"][near], set(honest.areas[near])
     if notice.kind == "oscillating" or len(areas) <= 2 * record.hostile_budget + 1:
@@ -197,7 +197,7 @@ class AlarmTimeline:
 def is_covered(owed: Alarm, up: Iterable[Alarm]) -> bool:
     """By one as urgent that is confirmed, or else names one of its areas."""
     return any(
-        _is_near(alarm.frequency_hz or 0, owed.frequency_hz or 0, 2)
+        is_near(alarm.frequency_hz or 0, owed.frequency_hz or 0, 2)
         and alarm.rank >= owed.rank
         and (alarm.confirmed or not (owed.confirmed or set(alarm.areas).isdisjoint(owed.areas)))
         for alarm in up
@@ -206,8 +206,8 @@ def is_covered(owed: Alarm, up: Iterable[Alarm]) -> bool:
 
 def _lasts(alarm: Alarm, honest: Reports) -> bool:
     hz = alarm.frequency_hz or 0
-    warned = _is_near(honest.swings["hz"], hz) & (honest.swings["kind"] != OSCILLATING)
-    doubted = _is_near(honest.votes[:, HZ], hz) & (honest.votes[:, DAMPING_PCT] < WELL_DAMPED_PCT)
+    warned = is_near(honest.swings["hz"], hz) & (honest.swings["kind"] != OSCILLATING)
+    doubted = is_near(honest.votes[:, HZ], hz) & (honest.votes[:, DAMPING_PCT] < WELL_DAMPED_PCT)
     return bool(warned.any() or doubted.any())
 
 
@@ -219,8 +219,8 @@ def _has_grounds(event: AlarmEvent, sent: Mapping[int, Reports]) -> Iterator[Vio
     sizes_mhz: list[float] = []
     for end, honest in sent.items():
         if alarm.raised_at - ALARM_MEMORY_S <= end <= event.at:
-            swings = honest.swings[_is_near(honest.swings["hz"], hz, 2)]
-            votes = honest.votes[_is_near(honest.votes[:, HZ], hz, 2)]
+            swings = honest.swings[is_near(honest.swings["hz"], hz, 2)]
+            votes = honest.votes[is_near(honest.votes[:, HZ], hz, 2)]
             if (votes[:, DAMPING_PCT] < most_pct + TOLERANCE_PCT).any():
                 sizes_mhz += [*swings["mhz"], *votes[:, AMPLITUDE_MHZ]]
             sizes_mhz += [*swings["mhz"][swings["kind"] >= least_kind]]
@@ -233,7 +233,7 @@ def _gravity(notice: Notice) -> int:
     return SWING_KINDS.index(notice.kind) if notice.kind in SWING_KINDS else -1
 
 
-def _is_near(hz: Floats | float, other_hz: float, tolerances: float = 1) -> Flags:
+def is_near(hz: Floats | float, other_hz: float, tolerances: float = 1) -> Flags:
     lower_hz, higher_hz = np.minimum(hz, other_hz), np.maximum(hz, other_hz)
     within_hz = tolerances * (same_swing_up_to_hz(lower_hz) - lower_hz)
     return np.asarray(higher_hz - lower_hz <= within_hz)

@@ -7,6 +7,7 @@ opens, and then each new piece, so the reader keeps nothing on disk and never ne
 import asyncio
 import logging
 import random
+from collections.abc import Iterable
 from contextlib import closing, suppress
 from functools import partial
 from itertools import cycle
@@ -91,25 +92,25 @@ async def _give(context: NodeContext, ambient: AreaAmbient, readers: list[str]) 
 
 class _Giving:
     def __init__(self, ambient: AreaAmbient) -> None:
-        self._ambient, self._links = ambient, set[Link]()
+        self._ambient, self._links = ambient, dict[Link, None]()  # in the order that they came
         ambient.share = lambda slots: _send(self._links, slots)
 
     def link_up(self, link: Link) -> None:
-        self._links.add(link)
-        _send({link}, self._ambient.own.to_bytes())
+        self._links[link] = None
+        _send([link], self._ambient.own.to_bytes())
 
     def received(self, link: Link, payload: bytes) -> None:
         """Its limits admit no message."""
 
     def link_down(self, link: Link) -> None:
-        self._links.discard(link)
+        self._links.pop(link, None)
 
     def close(self) -> None:
         for link in list(self._links):
             link.close()
 
 
-def _send(links: set[Link], slots: bytes) -> None:
+def _send(links: Iterable[Link], slots: bytes) -> None:
     for link in list(links):
         if not link.send(slots):
             link.close()  # the reader gets what it missed when it dials again

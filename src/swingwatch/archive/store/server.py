@@ -77,7 +77,7 @@ class Store:
         self._half_of: dict[str, int] = {}
         context.follow(self._take_areas)
         self._referee = Referee(self.disk.samples)
-        self._links: set[Link] = set()
+        self._links: dict[Link, None] = {}  # in the order that they came
         self.is_alone = False
         self._work: defaultdict[int, Allowance] = defaultdict(
             lambda: Allowance(AREA_WORK_PER_S, 5 * AREA_WORK_PER_S)
@@ -119,7 +119,7 @@ class Store:
             self.disk.close()
 
     def link_up(self, link: Link) -> None:
-        self._links.add(link)
+        self._links[link] = None
         if self.is_alone:
             link.send(messages.encode(messages.Alone(True)))
 
@@ -134,7 +134,7 @@ class Store:
         return self.disk.room_bytes <= 0 or self.intake.is_failing
 
     def link_down(self, link: Link) -> None:
-        self._links.discard(link)
+        self._links.pop(link, None)
 
     def received(self, link: Link, payload: bytes) -> None:
         try:

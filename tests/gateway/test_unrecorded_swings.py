@@ -12,9 +12,10 @@ from support.records import notice, record
 
 from swingwatch.alarms.book import ShelvedBand
 from swingwatch.drill.receiver import Receiver
-from swingwatch.gateway.alarms import service, silence, webhook
+from swingwatch.gateway.alarms import peers, service, silence, webhook
 from swingwatch.gateway.history import alarm_copy
 from swingwatch.ledger.chain import Unavailable
+from swingwatch.ledger.presence import Heartbeat, exchange_heartbeats
 from swingwatch.protocol.status import CoordinatorStatus
 from tests.gateway.test_alarm_restarts import impatient, lose_disk, receiver  # noqa: F401
 
@@ -202,6 +203,40 @@ async def test_an_outage_that_a_gateway_logs_is_not_logged_again_from_the_record
     await heal(rig, told)
     await until(lambda: book(rig).alarms and not book(rig).active())
     assert await happenings(rig) == [("raised", "no_records"), ("cleared", "no_records")]
+
+
+async def test_a_blackout_is_logged_from_its_start_although_a_gateway_alarms_at_its_end(rig, told):
+    rig.publish()
+    first_end, rig.links[0].cut = rig.end + 2, True
+    rig.now_s += 60
+    await rig.start(0)
+    await until(rig.gateways[0].alarms.silence.active)
+    rig.publish(count=30, decided_at=rig.now_s)
+    await heal(rig, told)
+    spans = {(a.gateway, a.raised_at) for a in book(rig).alarms.values()}
+    assert spans == {(None, first_end), ("gateway-0", round(rig.now_s))}
+
+
+@pytest.mark.parametrize("another_serves", [False, True])
+async def test_a_gateway_that_has_not_judged_its_records_alarms_unless_another_watches(
+    rig, monkeypatch, another_serves
+):
+    monkeypatch.setattr(silence, "UNJUDGED_AFTER_S", 0.5)
+    monkeypatch.setattr(peers, "LOOK_EVERY_S", 0.01)
+    rig.publish(count=3)
+    if another_serves:
+        beat = Heartbeat(rig.now_s, 0, is_serving=True)
+        await exchange_heartbeats(rig.links[1].etcd, "gateway-1", beat, 1)
+    rig.links[0].page = lambda _: asyncio.Event().wait()
+    await rig.start(0)
+    alarm = rig.gateways[0].alarms.silence.active
+    if another_serves:
+        await asyncio.sleep(1.5)
+        assert not alarm()
+        rig.now_s += 20
+        rig.publish(count=10)
+    assert (await until(alarm)).text.endswith(silence.UNJUDGED)
+    assert (await rig.get("/healthz")).status == 503
 
 
 @pytest.mark.parametrize("numbers", [[0], [0, 1]])

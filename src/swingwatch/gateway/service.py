@@ -172,9 +172,7 @@ class Gateway:
         return self.alarms.recent
 
     def current(self, series: Series) -> Record | None:
-        """The newest record that has been judged, if it is current."""
-        record = self.recent.newest.get(series)
-        return record if record and self.feed.is_current(record) else None
+        return self.alarms.current(series)
 
     def is_serving(self) -> bool:
         """Whether it has judged a current record, so that its alarms and EMS points are valid."""

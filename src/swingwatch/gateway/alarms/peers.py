@@ -1,4 +1,4 @@
-"""Ends the `no_records` of a gateway that is gone."""
+"""Follows the other gateways' heartbeats, and ends the `no_records` of one that is gone."""
 
 import asyncio
 import time
@@ -29,6 +29,11 @@ class Peers:
             with suppress(Unavailable):
                 await self._listen()
             await asyncio.sleep(LOOK_EVERY_S)
+
+    def any_serves(self) -> bool:
+        since_s = self._feed.clock.now_s() - LISTEN_S
+        others = (beat for name, beat in self._beats.items() if name != self._name)
+        return any(beat.is_serving and beat.at > since_s for beat in others)
 
     async def _listen(self) -> None:
         since_s, etcd = time.monotonic(), self._feed.ledger.etcd

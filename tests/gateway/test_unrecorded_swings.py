@@ -38,13 +38,13 @@ def told(receiver, impatient, monkeypatch):  # noqa: F811
     return lambda: [each for each in desk(receiver.taken).changes if each["alarm"]["frequency_hz"]]
 
 
-async def cut_off(rig, *numbers):
+async def cut_off(rig, *numbers, for_s=20):
     rig.publish()
     await rig.start(*numbers)
     await rig.settled()
     for link in rig.links:
         link.cut = True
-    rig.now_s += 20
+    rig.now_s += for_s
     await until(lambda: all(each.alarms.silence.active() for each in rig.gateways.values()))
 
 
@@ -198,7 +198,8 @@ async def test_the_alarm_of_a_gateway_that_dies_in_an_outage_expires_and_its_swi
 
 
 async def test_an_outage_that_a_gateway_logs_is_not_logged_again_from_the_records(rig, told):
-    await cut_off(rig, 0)
+    await cut_off(rig, 0, for_s=15)  # which is when the alarm rises, in real time
+    rig.now_s += 5
     rig.publish(count=10, decided_at=rig.now_s)
     await heal(rig, told)
     await until(lambda: book(rig).alarms and not book(rig).active())

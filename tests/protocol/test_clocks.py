@@ -598,13 +598,30 @@ def test_links_that_all_slow_down_do_not_set_the_time_back():
     assert all(abs(each.cluster_time_s - site.network.now_s) < 0.1 for each in site.statuses())
 
 
-@xfail_always(reason="SI1: no round trip bounds a delay that the links have had from the start")
 def test_coordinators_that_start_behind_slow_links_have_the_right_time():
     site = Site(SEVERAL)
     slow_every_link(site)
     site.restart(site.nodes, 5)
     site.wait(30)
     assert all(abs(each.cluster_time_s - site.network.now_s) < 0.7 for each in site.statuses())
+
+
+def test_a_coordinator_that_restarts_behind_slow_links_has_its_peers_time():
+    site = Site(SEVERAL)
+    slow_every_link(site)
+    site.restart(site.coordinators[1:2], 5)
+    site.wait(30)
+    assert all(abs(each.cluster_time_s - site.network.now_s) < 0.1 for each in site.statuses())
+
+
+def test_slow_links_to_the_areas_do_not_set_a_lone_coordinators_time_back():
+    site = Site(SEVERAL)
+    for node in site.coordinators[1:]:
+        faults.crash(site.cluster, node, DAY_S)
+    slow_every_link(site)
+    site.wait(30)
+    alone = site.coordinators[0]
+    assert abs(alone.machine.status(alone.steady_s).cluster_time_s - site.network.now_s) < 0.1
 
 
 def lone_coordinator(areas, error_s=0.0, stamps_error_s=0.0):

@@ -27,7 +27,6 @@ STEP_LASTS_S = 5.0  # or it may be a glitch, or messages that waited in a queue
 SAMPLES_WAIT_S = 10.0  # at a start, before a lone coordinator goes by its own clock
 # Samples of this age still confirm a time, as refits can use streams that are so late.
 OLDEST_PROOF_S = 30.0
-MOST_DRIFT = 5e-4  # of one monotonic clock against another, as NTP slews it
 LAST_FRAME_S = 0.1  # before its window's end, at the lowest rate
 DEAD_STREAM_S = RUNNING_S + 2 * STEP_S  # its last stamp may pass for timely here for this long
 
@@ -68,9 +67,21 @@ class AreaClocks:
 
 @dataclass(frozen=True)
 class _Peer:
+    """A beat gives the earliest that its sender's time can be, and a round trip the latest."""
+
     heard_s: float
     wall_s: float
     confirmed_s: float | None
+    round_trip_s: float
+
+    def nearest(self, expected_s: float) -> "_Peer":
+        """With the wait, of those that are possible, by which it agrees best with that offset."""
+
+        def vote_s(read_s: float) -> float:
+            return min(max(read_s, expected_s), read_s + max(0.0, self.round_trip_s))
+
+        confirmed_s = None if self.confirmed_s is None else vote_s(self.confirmed_s)
+        return _Peer(self.heard_s, vote_s(self.wall_s), confirmed_s, 0.0)
 
 
 class VotedClock:
@@ -93,8 +104,8 @@ class VotedClock:
         self._time = Ratchet(memory=50)
         self._fewest_early = 0  # areas, since `_early_since_s`
         self._peers: dict[str, _Peer] = {}
-        # By peer: the most by which its monotonic clock has led this one, and when it last spoke.
-        self._leads_s: dict[str, tuple[float, float]] = {}
+        # By peer: how far its monotonic clock led this one in its last beat, as that arrived.
+        self.leads_s: dict[str, float] = {}
         self._step_since_s = self._jumped_at_s = self._early_since_s = inf
         self._alone_since_s = inf
 
@@ -107,25 +118,16 @@ class VotedClock:
         is_steady = self._step_since_s == self._jumped_at_s == self._early_since_s == inf
         return self.is_confirmed and self.samples_ahead_s is None and is_steady
 
-    def peer_said(self, peer: str, beat: Beat, steady_s: float) -> None:
-        """A beat that has waited reads too early. It is no vote for going back by that wait."""
-        waited_s = 0.0
+    def peer_said(self, peer: str, beat: Beat, own_name: str, steady_s: float) -> None:
+        """A beat that has waited reads too early, so it counts once a round trip bounds that."""
+        round_trip_s = 0.0  # for a peer of release 0.8.0
         if beat.steady_s is not None:
-            lead_s = beat.steady_s - steady_s
-            best_s, at_s = self._leads_s.get(peer, (lead_s, steady_s))
-            best_s = max(lead_s, best_s - MOST_DRIFT * (steady_s - at_s))
-            self._leads_s[peer], waited_s = (best_s, steady_s), best_s - lead_s
-
-        def vote_s(time_s: float) -> float:
-            read_s, own_s = time_s - steady_s, self._time.offset_s
-            return read_s if own_s is None else max(read_s, min(read_s + waited_s, own_s))
-
-        confirmed_s = None if beat.time_s is None else vote_s(beat.time_s)
-        self._peers[peer] = _Peer(steady_s, vote_s(beat.wall_s), confirmed_s)
-
-    def peer_unlinked(self, peer: str) -> None:
-        """Its machine may reboot, which sets its monotonic clock back."""
-        self._leads_s.pop(peer, None)
+            self.leads_s[peer] = beat.steady_s - steady_s
+            round_trip_s = -self.leads_s[peer] - beat.leads_s.get(own_name, inf)
+        if round_trip_s < -MAX_LINK_DELAY_S:  # it has not heard this machine since its boot
+            return
+        confirmed_s = None if beat.time_s is None else beat.time_s - steady_s
+        self._peers[peer] = _Peer(steady_s, beat.wall_s - steady_s, confirmed_s, round_trip_s)
 
     def note_reached(self, offset_s: float) -> None:
         if self._time.offset_s is not None:
@@ -143,10 +145,15 @@ class VotedClock:
     def vote(self, steady_s: float, wall_s: float, areas: AreaClocks) -> bool:
         """True if the time has stepped."""
         before_s = self._time.offset_s
-        peers = [p for p in self._peers.values() if steady_s - p.heard_s < PEER_VOTE_LASTS_S]
-        machines_s = [wall_s - steady_s, *(peer.wall_s for peer in peers)]
-        machines_s += [] if areas.machines_s is None else [areas.machines_s]
+        expected_s = before_s if before_s is not None and self.is_confirmed else wall_s - steady_s
+        heard = (p for p in self._peers.values() if steady_s - p.heard_s < PEER_VOTE_LASTS_S)
+        peers = [peer.nearest(expected_s) for peer in heard]
+        bounded_s = [wall_s - steady_s, *(peer.wall_s for peer in peers)]
+        machines_s = bounded_s + ([] if areas.machines_s is None else [areas.machines_s])
         voted_s = _agreed_s(machines_s + ([] if areas.samples_s is None else [areas.samples_s]))
+        # No round trip bounds the areas' votes, so they alone cannot set a confirmed time back.
+        if voted_s is not None and self.is_confirmed and voted_s < expected_s:
+            voted_s = voted_s if _agreeing(bounded_s, voted_s) else None
         if voted_s is None and not (self.is_confirmed or peers):
             voted_s = self._alone_s(machines_s[0], steady_s, areas)
         peers_s = [peer.confirmed_s for peer in peers if peer.confirmed_s is not None]

@@ -198,7 +198,8 @@ class Beat(Message):
     keeps_earlier_swings: bool = True  # always. A coordinator of 0.6.0 asks
     receipts: dict[int, Receipt] = {}  # for the followers to give to `unheard` areas
     reached_s: float | None = None  # by the samples of more than f areas, and run on since
-    steady_s: float | None = None  # its monotonic clock, which shows if the link has slowed
+    steady_s: float | None = None  # its monotonic clock
+    leads_s: dict[str, float] = {}  # each peer's last `steady_s` less its own, for the round trip
 
 
 class Checkpoint(Message):

@@ -13,7 +13,9 @@
 
 Its disk, its clocks and the requests are the same in both. Each run needs the time, and an `overdue` for each window within 4 s of its end, and those differ by 40 s.
 
-**Weighed, and not built: saying less.** It could leave out `: time`, and send an `overdue` that names no window. That is never false, but no window then gets its word in either run, and a client that reads `window`, as the manual says it may, would fail.
-`follow` also takes a stream's first `: time` for the answer to its request. One that came a minute later would put its time up to a minute ahead.
+**Fixed: it says less.** It sends no `: time` until it has learnt the time, and every `overdue` meanwhile has `time_in_doubt`, where only the first did.
+`follow` takes a stream's first `: time` for the answer to its request, and one that came a minute later would put its time up to a minute ahead. So the gateway closes those streams once it knows the time.
 
-**Test.** `tests/known/test_lone_gateway.py`.
+**Weighed, and not built: an `overdue` that names no window.** That is never false, but no window then gets its word in either run, and a client that reads `window`, as the manual says it may, would fail.
+
+**Test.** `test_one_that_does_not_know_the_time_*` in `tests/gateway/test_wrong_clocks.py`, and for what is left `tests/known/test_lone_gateway.py`.

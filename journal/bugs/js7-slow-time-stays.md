@@ -15,4 +15,8 @@ Every clock reading and stamp is the same in both. Run 1 needs the step followed
 
 **Tried: follow any step ahead that late streams could explain.** In the simulated cluster, this bug's test then passed, and eight cases of `tests/protocol/test_clocks.py` failed, in which a wrong step of 3 to 20 s must not be followed. It was not kept.
 
+**It is now said.** While most coordinators' clocks are over 1 s ahead of the cluster's time, `status` and the gateways' problems give the difference, what it would mean, and the way out.
+
+**Weighed, and not built: `time_in_doubt`, with ages by the later time.** That makes nothing current. Run 2 needs only one bad time server, and would then blind the monitor for as long as it lasts. Run 1 needs two errors of the same size.
+
 **Test.** `test_js7_*` in `tests/known/test_records_clocks.py`.

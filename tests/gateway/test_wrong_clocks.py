@@ -6,6 +6,7 @@ from collections import deque
 from contextlib import aclosing, asynccontextmanager
 from types import SimpleNamespace
 
+import aiohttp
 import msgspec
 import pytest
 from support.gateway import is_listening, mode, record, until
@@ -74,6 +75,34 @@ async def test_one_that_has_heard_no_coordinator_calls_nothing_current(rig, monk
         assert "no coordinator has confirmed" in await why_it_is_blind(rig, gateway)
         hear(gateway)
         assert gateway.clock.now_s() == pytest.approx(time.time(), abs=2)
+
+
+async def test_one_that_does_not_know_the_time_tells_none_and_says_why(rig, monkeypatch):
+    """FC3."""
+    rig.publish()
+    set_clock(monkeypatch, HOUR_S)
+    async with started(rig) as gateway:
+        async with aclosing(read_stream(rig.session, rig.urls[0])) as events:
+            told = [await anext(events) for _ in range(2)]
+            assert [each.name for each in told] == ["overdue"] * 2
+            assert all(b"no coordinator has confirmed" in each.data for each in told)
+            hear(gateway)
+            with pytest.raises(aiohttp.ClientError):  # a late first time would mislead `follow`
+                async for event in events:
+                    assert event.name != "time"
+        async with aclosing(read_stream(rig.session, rig.urls[0])) as events:
+            assert float((await anext(events)).data) == pytest.approx(time.time(), abs=2)
+
+
+async def test_it_says_when_most_coordinators_clocks_are_ahead_of_the_time(rig):
+    """JS7."""
+    rig.publish()
+    await rig.start(0)
+    gateway = rig.gateways[0]
+    for number, ahead_s in enumerate([0, 3, 3]):
+        assert not any("s ahead" in each for each in gateway.problems())
+        hear(gateway, f"coordinator-{number}", rig.now_s, clock_ahead_s=ahead_s)
+    assert any("clocks are 3.0 s ahead" in each for each in gateway.problems())
 
 
 @pytest.mark.parametrize("error_s", ERRORS_S)

@@ -20,6 +20,7 @@ from swingwatch.phasor.clock import RUNNING_S
 from swingwatch.protocol.area import Fitted
 from swingwatch.protocol.follower import AreaClock, Bounds
 from swingwatch.protocol.messages import ClusterTime
+from swingwatch.protocol.status import clocks_problem
 
 HOUR_S, DAY_S = 3600, 24 * 3600
 ERRORS_S = [sign * size_s for size_s in (40, HOUR_S, 2 * DAY_S) for sign in (1, -1)]
@@ -622,6 +623,20 @@ def test_slow_links_to_the_areas_do_not_set_a_lone_coordinators_time_back():
     site.wait(30)
     alone = site.coordinators[0]
     assert abs(alone.machine.status(alone.steady_s).cluster_time_s - site.network.now_s) < 0.1
+
+
+def test_js7_a_correction_that_cannot_be_followed_is_reported_and_a_restart_follows_it():
+    site = Site(ONE_SERVER, stamps_error_s=-3)
+    site.set_clocks(site.nodes, -3)
+    site.restart(site.nodes, 15)
+    site.wait(10)
+    assert clocks_problem(site.statuses()) is None
+    site.set_clocks(site.nodes, 0)
+    site.wait(10)
+    assert "3.0 s ahead" in clocks_problem(site.statuses())
+    site.restart(site.coordinators, 5)
+    site.wait(20)
+    assert all(abs(each.cluster_time_s - site.network.now_s) < 0.1 for each in site.statuses())
 
 
 def lone_coordinator(areas, error_s=0.0, stamps_error_s=0.0):

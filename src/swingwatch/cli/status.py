@@ -25,13 +25,20 @@ from swingwatch.cluster.readiness import (
     wait_until_restartable,
 )
 from swingwatch.cluster.store_disks import share_a_disk
-from swingwatch.cluster.survey import OTHER_SETTINGS, NodeStatus, area_statuses, survey, troubles
+from swingwatch.cluster.survey import (
+    OTHER_SETTINGS,
+    NodeStatus,
+    area_statuses,
+    coordinator_statuses,
+    survey,
+    troubles,
+)
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.ledger.losses import warn_of_losses
 from swingwatch.net.certificates import first_expiry, renewal_notice
 from swingwatch.phasor.names import printable
-from swingwatch.protocol.status import AreaStatus
+from swingwatch.protocol.status import AreaStatus, clocks_problem
 
 log = logging.getLogger(__name__)
 
@@ -94,12 +101,15 @@ def run(options: argparse.Namespace) -> None:
 
 async def _health(context: NodeContext) -> list[str]:
     async with Archive(context) as archive:
-        areas, fault, stored, _ = await asyncio.gather(
+        areas, coordinators, fault, stored, _ = await asyncio.gather(
             area_statuses(context),
+            coordinator_statuses(context),
             wait_until_healthy(context, 0),
             archive.health(),
             warn_of_losses(context),
         )
+    if doubt := clocks_problem(coordinators):
+        log.warning("%s", doubt)
     for store in stored.stores:
         for problem in store.problems:
             log.warning("%s: %s", store.name, problem)

@@ -37,6 +37,7 @@ from swingwatch.gateway.shared_read import SharedRead
 from swingwatch.gateway.waveforms import WaveformReader
 from swingwatch.ledger.client import Ledger
 from swingwatch.net.certificates import first_expiry, renewal_notice
+from swingwatch.protocol.status import clocks_problem
 from swingwatch.record import Record, Series
 
 log = logging.getLogger(__name__)
@@ -200,7 +201,8 @@ class Gateway:
             for node in self.context.config.with_role("coordinator")
             if node.name not in heard
         ]
-        problems += filter(None, [self.feed.doubt(), lag_problem(self.clock)])
+        doubt = self.feed.doubt() or clocks_problem(heard.values())
+        problems += filter(None, [doubt, lag_problem(self.clock)])
         if heard and not any(status.is_time_confirmed for status in heard.values()):
             problems.append("The coordinators record nothing until samples confirm their time.")
         elif heard and not any(status.leading for status in heard.values()):

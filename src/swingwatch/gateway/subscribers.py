@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cache
+from weakref import WeakSet
 
 MOST_SUBSCRIBERS = 4096
 MOST_UNSENT_BYTES = 256 << 10  # for one client
@@ -14,7 +15,7 @@ NOT_PLACED = -1  # in place of a sequence, until the gateway knows where a new c
 LABEL_LASTS_S = 0.001  # an estimate turns late if the gateway is paused while it writes
 
 
-@dataclass(eq=False, slots=True)
+@dataclass(eq=False, slots=True, weakref_slot=True)
 class Subscriber:
     transport: asyncio.Transport
     chunked: bool  # HTTP/1.0 has no chunks
@@ -31,6 +32,7 @@ class Subscriber:
 class Subscribers:
     def __init__(self) -> None:
         self.all: dict[Subscriber, None] = {}  # in order of arrival
+        self.untimed = WeakSet[Subscriber]()  # these connected while the time was not known
         self.catching_up = asyncio.Lock()  # those that are behind take turns
         self.dropped = 0
         self.last_fan_out_s = 0.0
@@ -63,6 +65,11 @@ class Subscribers:
         _write([each for each in self._keeping_up() if not each.has_time], lambda _: heartbeat)
         for subscriber in self.all:
             subscriber.has_time = False
+
+    def disconnect_untimed(self) -> None:
+        """A client takes a stream's first time for the answer to its request, so these ask anew."""
+        while self.untimed:
+            self.untimed.pop().transport.abort()
 
     def disconnect_all(self) -> None:
         for subscriber in self.all:

@@ -95,6 +95,7 @@ class VotedClock:
         self.is_unanimous = False  # most votes are for it, and no machine is against
         self.samples_ahead_s: float | None = None  # only while the samples dispute it
         self.may_be_behind = False  # this machine is ahead of it, and may have been suspended
+        self.own_ahead_s = 0.0  # this machine's clock, less the cluster's time
         # The time that the samples of more than f areas have reached. It runs on without them, and
         # is never ahead of the cluster's time.
         self.reached_s = -inf
@@ -165,6 +166,7 @@ class VotedClock:
         if (offset_s := self._time.offset_s) is None:
             return False
         has_stepped = before_s is not None and abs(offset_s - before_s) > AGREEMENT_S
+        self.own_ahead_s = machines_s[0] - offset_s
         self._note_jump(machines_s[0], offset_s, steady_s, areas)
         self.note_samples(areas)
         self.compare(areas, steady_s)

@@ -1,11 +1,14 @@
 """What a coordinator tells gateways about the cluster. Live only: the ledger keeps none of it."""
 
+from collections.abc import Iterable
 from math import inf
+from statistics import median_low
 
 from msgspec import Struct
 
 from swingwatch.archive.backlog import Backlog
 from swingwatch.phasor.delivery import Delivery
+from swingwatch.protocol.clock import AGREEMENT_S
 from swingwatch.record import Record
 
 
@@ -52,6 +55,19 @@ class CoordinatorStatus(Struct):
     settings_versions: dict[str, int] = {}
     reaches_ledger: bool = True  # at its last read
     settings_checksums: dict[str, int] = {}  # beside `settings_versions`
+    clock_ahead_s: float = 0.0  # its machine's clock, less cluster time
+
+
+def clocks_problem(statuses: Iterable[CoordinatorStatus]) -> str | None:
+    """Nothing tells a wrong step of the clocks from a correction beside late streams (JS7)."""
+    ahead_s = median_low([each.clock_ahead_s for each in statuses] or [0.0])
+    if ahead_s <= AGREEMENT_S:
+        return None
+    return (
+        f"The coordinators' clocks are {ahead_s:.1f} s ahead of the cluster's time, which keeps to"
+        " the samples. If those clocks are right, every estimate is that much older than it says:"
+        " restart all coordinators together."
+    )
 
 
 class GatewayAnswer(Struct):

@@ -50,10 +50,18 @@ def test_a_swing_that_is_told_in_pieces_and_twice_is_one_event():
     assert (event.start, event.end) == (200, 460)
 
 
-def test_one_more_witness_of_a_confirmed_event_adds_only_its_peak():
-    (before,) = find_events([*on_time(), listing(400)])
-    (after,) = find_events([*on_time(), listing(400, entry(9, mhz=90))])
+@pytest.mark.parametrize("end", [400, 4000])  # by when it is final
+def test_one_more_witness_of_a_confirmed_event_adds_only_its_peak(end):
+    (before,) = find_events([*on_time(), listing(end)])
+    (after,) = find_events([*on_time(), listing(end - 2), listing(end, entry(9, mhz=90))])
     assert after == msgspec.structs.replace(before, peak_mhz=90)
+
+
+def test_a_final_event_that_is_confirmed_larger_keeps_its_id():
+    (before,) = find_events([*on_time(), listing(4000)])
+    late = [listing(4002 + 2 * n, entry(5 + n, first=190, mhz=90)) for n in range(4)]
+    (after,) = (e for e in find_events([*on_time(), listing(4000), *late]) if e.confirmed)
+    assert (after.id, after.start, after.confirmed_mhz) == (before.id, 200, 90)
 
 
 def test_liars_cannot_make_a_confirmed_event_graver_larger_or_longer():
@@ -68,7 +76,9 @@ def test_liars_cannot_make_a_confirmed_event_graver_larger_or_longer():
 
 
 def test_a_liar_cannot_take_the_id_of_an_event_that_is_final():
-    events = find_events([*on_time(), listing(2000), listing(2002, entry(0))])
+    mild = [msgspec.structs.replace(each.notices[0], kind="sustained") for each in on_time()]
+    records = [record(200 + 2 * n, each, hostile_budget=2) for n, each in enumerate(mild)]
+    events = find_events([*records, listing(2000), listing(2002, entry(0))])
     assert len({event.id for event in events}) == len(events) == 2
 
 

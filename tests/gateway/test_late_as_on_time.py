@@ -7,6 +7,7 @@ import random
 
 import msgspec
 import pytest
+from support.alarms import Shift
 from support.gateway import until
 from support.records import record
 
@@ -22,19 +23,21 @@ from swingwatch.events.earlier import LISTINGS_OF_AN_AREA, Spells
 from swingwatch.protocol.messages import OldSwing, Receipt
 from swingwatch.protocol.owed import Owed, Receipts
 from swingwatch.record import Claim, LateWindow
-from tests.gateway.test_alarm_earlier import entry
+from tests.gateway.test_alarm_earlier import entry, listing
 
 FIRST, HOSTILE, AREAS = 10_000, 1, range(4)
 
 
 def records_of(swings, delays_s):
-    """`swings[area][end]` is (Hz, mHz, kind). The reports of an area that has a delay take the
-    whole way of an old swing: from its debts, over the wire, to a later record."""
+    """`swings[area][end]` is (Hz, mHz, kind), or a list. The reports of an area that has a delay go
+    the whole way of an old swing: from its debts, over the wire, to a later record."""
     owed, receipts, records = {area: Owed() for area in delays_s}, Receipts(), []
     last = max(end for own in swings.values() for end in own)
     end = FIRST
     while end < last + max(delays_s.values(), default=0) + 200:
-        reports = {a: encode_report(fit_of([own[end]])) for a, own in swings.items() if end in own}
+        said = {area: own[end] for area, own in swings.items() if end in own}
+        said = {area: own if isinstance(own, list) else [own] for area, own in said.items()}
+        reports = {area: encode_report(fit_of(own)) for area, own in said.items()}
         for area in reports.keys() & owed.keys():
             owed[area].add(end, True, reports.pop(area))
             owed[area].settle(Receipt([], None, [(end, True)]))
@@ -88,11 +91,34 @@ def test_the_gap_between_two_brief_reports_counts_for_nothing():
     assert outcome(records_of(swings, {}))[1] < outcome(records_of(unbroken, {0: 700}))[1]
 
 
-@pytest.mark.parametrize(("late_mhz", "events"), [(6, [9]), (30, [9, 30])])
+@pytest.mark.parametrize(("late_mhz", "events"), [(6, [9]), (30, [30])])
 def test_a_late_witness_confirms_a_swing_again_only_at_a_larger_size(late_mhz, events):
     swings = {area: tone((10, mhz)) for area, mhz in enumerate([9, 40, late_mhz])}
     found = find_events(records_of(swings, {2: 3000}))
     assert sorted(each.confirmed_mhz for each in found if each.confirmed) == events
+
+
+def with_harmonic(hz, mhz):
+    return {end: [own, (hz, mhz, SUSTAINED)] for end, own in tone((12, 200)).items()}
+
+
+@pytest.mark.parametrize("areas", [[0], [0, 1]])
+@pytest.mark.parametrize(("hz", "alarms"), [(1.4, 1), (1.55, 2)])
+def test_a_late_harmonic_has_no_alarm_of_its_own(areas, hz, alarms):
+    swings = dict.fromkeys(areas, with_harmonic(hz, 9))
+    for delays_s in {}, dict.fromkeys(areas, 700):
+        changes = alarm_events(records_of(swings, delays_s), GatewaySettings(), {})
+        assert len({e.alarm.frequency_hz for e in changes if e.alarm.frequency_hz}) == alarms
+
+
+def test_a_liar_cannot_raise_a_confirmed_earlier_swing_again():
+    shift = Shift()
+    assert listing(shift, entry(1, mhz=60), entry(2, mhz=50)) == ["raised sustained emergency"]
+    for mhz in 50, 55, 9000:
+        shift.windows(70, hostile_budget=1)
+        for alarm in list(shift.book.alarms.values()):
+            del shift.book.alarms[alarm.id]  # as once it is acknowledged
+        assert not any("emergency" in each for each in listing(shift, entry(2, mhz=mhz)))
 
 
 def drawn(seed):

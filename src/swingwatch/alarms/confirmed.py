@@ -70,7 +70,7 @@ def present_calls(evidence: Evidence, book: Book) -> Iterator[Call]:
 
 def earlier_calls(evidence: Evidence, book: Book) -> Iterator[Call]:
     """An earlier swing's alarm is up for as long as its entries count."""
-    found = [each for each in evidence.earlier(confirmed=True) if each.raises]
+    found = [each for each in evidence.earlier(confirmed=True) if each.holds]
     up = [alarm for alarm in book.active() if alarm.confirmed and alarm.earlier_ends]
     present = [a for a in (*book.active(), *book.lately_cleared) if a.confirmed and a not in up]
     unsupported = list(up)
@@ -82,7 +82,7 @@ def earlier_calls(evidence: Evidence, book: Book) -> Iterator[Call]:
         own = (a for a in up if a.is_about(each.kind, hz) and is_same_time(a.earlier_ends, ends))
         if (alarm := next(own, None)) is None:
             as_high = (Cover(a, evidence) for a in present if a.rank >= each.raises)
-            if not any(cover.tells_earlier(each) for cover in as_high):
+            if each.raises and not any(cover.tells_earlier(each) for cover in as_high):
                 yield _rise(said, each.raises, evidence, book)
                 return
         elif alarm in unsupported:

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from swingwatch.alarms import findings, rules
 from swingwatch.alarms.alarm import Statement
 from swingwatch.alarms.earlier import earlier_findings
-from swingwatch.alarms.findings import Account, Claims, Finding, lasting_level
+from swingwatch.alarms.findings import RINGS_ON_S, Account, Claims, Finding, lasting_level
 from swingwatch.alarms.health import Trouble, troubles_in
 from swingwatch.alarms.main_modes import is_main_mode, loudest_mhz
 from swingwatch.alarms.rules import (
@@ -33,12 +33,9 @@ from swingwatch.events.sightings import (
 from swingwatch.events.size import Size
 from swingwatch.events.words import Names
 from swingwatch.record import Record, Series, Window
-from swingwatch.swing import FAST_ABOVE_HZ
 
 REMEMBERED_RECORDS = 1200
 MOST_REMEMBERED = 4 * REMEMBERED_RECORDS  # while so many are missed that no alarm could lapse
-RINGS_ON_S = 10  # for which a harmonic may still be reported after its swing
-IN_STEP_HZ = 0.008  # the error of a steady harmonic's frequency is about a quarter of this
 UNJUDGED = "The alarm rules failed on a record. The gateway has logged why."
 
 
@@ -280,13 +277,8 @@ def is_harmonic(
 
 
 def _keeps_step(hz: float, swing: Finding, looks: list[Look]) -> bool:
-    """A steady swing is placed so well that its harmonic lies at a multiple of where its area has
-    lately read it. One that grows is read more roughly."""
     own = [each for look in looks for each in look.claims_at(swing.area, swing.hz)]
-    order = round(hz / swing.sighting.frequency_hz)
-    multiples_hz = [order * each.sighting.frequency_hz for each in own]
-    is_among = min(multiples_hz) - IN_STEP_HZ <= hz <= max(multiples_hz) + IN_STEP_HZ
-    return is_among or hz > FAST_ABOVE_HZ or any(each.kind == "growing" for each in own)
+    return findings.keeps_step(hz, swing.sighting.frequency_hz, own)
 
 
 def claim_level(claim: Finding, looks: list[Look], kind: str | None = None) -> Level:

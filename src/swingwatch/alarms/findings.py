@@ -1,7 +1,7 @@
 """What one window's word on a swing calls for, and when enough windows have said so."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property, partial
 from itertools import product
 from math import sqrt
@@ -24,9 +24,11 @@ from swingwatch.events.sightings import (
 )
 from swingwatch.events.size import Size, largest
 from swingwatch.record import Claim, Notice, Record
-from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT
+from swingwatch.swing import FAST_ABOVE_HZ, POORLY_DAMPED_PCT, WELL_DAMPED_PCT
 
 P4_PCT = 1.0  # by which liars can move a certified figure
+RINGS_ON_S = 10  # for which a harmonic may still be reported after its swing
+IN_STEP_HZ = 0.008  # the error of a steady harmonic's frequency is about a quarter of this
 Ends = tuple[int, int]  # of a swing's first and last window
 Weight = tuple[Level, Level, int]  # a finding's `raises`, `holds` and `windows`
 
@@ -100,6 +102,14 @@ def lasting_level(findings: Iterable[Finding], end: int, within_s: int) -> Level
             if round(sum(own for at, own in shares.items() if 0 <= last - at < within_s), 6) >= 1:
                 return level
     return NONE
+
+
+def keeps_step(hz: float, swing_hz: float, own: Sequence[Finding]) -> bool:
+    """A steady swing is placed so well that its harmonic lies at a multiple of where its area has
+    lately read it, which `own` gives. One that grows is read more roughly."""
+    multiples_hz = [round(hz / swing_hz) * each.sighting.frequency_hz for each in own]
+    is_among = min(multiples_hz) - IN_STEP_HZ <= hz <= max(multiples_hz) + IN_STEP_HZ
+    return is_among or hz > FAST_ABOVE_HZ or any(each.kind == "growing" for each in own)
 
 
 def of_notice(
@@ -268,6 +278,12 @@ class Claims:
     def __init__(self, record: Record | None, settings: GatewaySettings) -> None:
         self._record, self._settings = record, settings
         self._found: dict[int, list[Finding]] = {}
+
+    def in_other(self, record: Record) -> "Claims":
+        """By the same settings, which need not be worked through again."""
+        own = Claims(record, self._settings)
+        own._least = self._least
+        return own
 
     @property
     def are_forgotten(self) -> bool:

@@ -8,7 +8,8 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from swingwatch.alarms.alarm import Alarm, Statement
-from swingwatch.alarms.evidence import RINGS_ON_S, Evidence
+from swingwatch.alarms.evidence import Evidence
+from swingwatch.alarms.findings import RINGS_ON_S
 from swingwatch.alarms.grounds import Ground
 from swingwatch.alarms.rules import ALERT, is_noticeable, settings_at
 from swingwatch.arrays import WINDOW_S

@@ -1,9 +1,10 @@
 """Turns the entries of `earlier_swings` into the notices that their windows would have had."""
 
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import cache, partial
-from itertools import islice
+from itertools import islice, product
+from operator import itemgetter
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -22,6 +23,10 @@ LONGEST_S = 24 * 3600  # a longer event would slow every search of the index
 AROUND_S = 30  # the judge weighs a window together with those that are this near
 MOST_WEIGHED = 45  # windows, for one entry
 CLEAR_MHZ = 5.0  # an entry with no windows has no ambient level, and stands out from this size
+SLOWER_SHARE = 0.6  # of a harmonic's frequency, which its swing stays under
+
+_SHARED_FIELDS = [name for name in Claim.__struct_fields__ if name in Notice.__struct_fields__]
+Dated = list[tuple[int, Notice]]  # each with its window's end
 
 
 class Spell(Struct, eq=False):
@@ -30,11 +35,16 @@ class Spell(Struct, eq=False):
     whole: EarlierSwing  # its span and its peak
     windows: dict[int, LateWindow]  # by their ends
     is_rough: bool = False  # a long entry with no windows gave it, so its peak stands for them
-    confirmed: dict[int, float] = {}  # the scale at which some of them were confirmed on time
+    # The scale at which some of them have been confirmed so far, as each kind.
+    confirmed: dict[int, dict[NoticeKind, float]] = {}
 
     def at(self, end: int) -> LateWindow | None:
         is_within = self.is_rough and self.whole.first_end <= end <= self.whole.last_end
         return self.windows.get(end) or (_at_its_peak(self.whole, end) if is_within else None)
+
+    def notices(self, ends: Iterable[int]) -> Dated:
+        """Of its area's word alone, in those of these windows that it has."""
+        return [(end, _own_notice(self.whole.kind, at)) for end in ends if (at := self.at(end))]
 
 
 class ListedLater(Struct, kw_only=True):
@@ -62,7 +72,9 @@ class Told(NamedTuple):
 class News(NamedTuple):
     first_end: int
     last_end: int
-    notices: list[tuple[int, Notice]]  # of the new windows and of those around them, by their ends
+    notices: Dated  # of the new windows and of those around them
+    known: dict[int, float]  # the scale at which some of those windows were confirmed before
+    under: dict[int, list[Spell]]  # by area, its other swings of which this may be a harmonic
 
 
 class Spells(Struct):
@@ -80,7 +92,7 @@ class Spells(Struct):
         for each, scale in _claims_on_time(record, known_notices):
             spell = self._join(each)
             if scale:
-                spell.confirmed[each.last_end] = scale
+                spell.confirmed.setdefault(each.last_end, {})[each.kind] = scale
         entries = record.earlier_swings if record.version == 1 else []
         entries, self.news = [each for each in entries if each.kind != "split"], []
         for each in entries:
@@ -97,9 +109,7 @@ class Spells(Struct):
                     grave = tuple(s for s in near if GRAVITY[s.whole.kind] >= GRAVITY[kind])
                     for span in _stretches(grave, record.hostile_budget):
                         found = ((end, confirm(grave, kind, end)) for end in _ends(entry, span))
-                        notices = [(end, own) for end, own in found if own]
-                        if any(_confirms_more(own, end, grave) for end, own in notices):
-                            self._tell(span, kind, notices)
+                        self._tell_if_more(span, kind, [(e, n) for e, n in found if n], grave)
             self._tell_own_word(entry, [each for each in near if each.whole.area == entry.area])
         due = [each for each in self.waiting if each.last_end < settled_end]
         self.waiting = [each for each in self.waiting if each.last_end >= settled_end]
@@ -129,19 +139,47 @@ class Spells(Struct):
 
     def _tell_own_word(self, entry: EarlierSwing, spells: list[Spell]) -> None:
         """Its area's windows of other kinds count towards an alarm too."""
+        ends = _ends(entry, (0, entry.last_end + AROUND_S))
+        notices = sorted((n for each in spells for n in each.notices(ends)), key=itemgetter(0))
         for own in (each.whole for each in spells if each.whole.kind == entry.kind):
-            ends = _ends(entry, (0, entry.last_end + AROUND_S))
-            said = ((each.whole.kind, each.at(end)) for end in ends for each in spells)
-            notices = [(at.end, _notice(kind, [at], None)) for kind, at in said if at]
-            self._tell((own.first_end, own.last_end), entry.kind, notices)
+            self._tell((own.first_end, own.last_end), entry.kind, notices, spells, {})
+
+    def _tell_if_more(
+        self, span: tuple[int, int], kind: NoticeKind, notices: Dated, spells: Sequence[Spell]
+    ) -> None:
+        """Only what confirms more than before is news, or liars could tell a swing for ever."""
+        known: dict[int, float] = {}
+        for end, _ in notices:
+            before = (item for each in spells for item in each.confirmed.get(end, {}).items())
+            if scales := [scale for own, scale in before if GRAVITY[own] >= GRAVITY[kind]]:
+                known[end] = max(scales)
+        now = ((end, Size.of(each, "confirmed").scale) for end, each in notices)
+        if more := [(end, scale) for end, scale in now if scale > known.get(end, -1)]:
+            self._tell(span, kind, notices, spells, known)
+        for (end, scale), spell in product(more, spells):
+            if end in spell.windows:
+                spell.confirmed.setdefault(end, {})[kind] = scale
 
     def _tell(
-        self, span: tuple[int, int], kind: NoticeKind, notices: list[tuple[int, Notice]]
+        self,
+        span: tuple[int, int],
+        kind: NoticeKind,
+        notices: Dated,
+        spells: Sequence[Spell],
+        known: dict[int, float],
     ) -> None:
         if own := [each for _, each in notices if each.kind == kind]:
             ends = [end for end, each in notices if each.kind == kind]
-            self.news.append(News(*span, notices))
+            under = {s.whole.area: found for s in spells if (found := self._under(s.whole))}
+            self.news.append(News(*span, notices, known, under))
             self.waiting.append(Told(*span, _peak_of(own), ends))
+
+    def _under(self, swing: EarlierSwing) -> list[Spell]:
+        """Its area's largest swing of that time that is about half as fast or slower."""
+        own = (s for s in self.by_area[swing.area] if _apart_s(s.whole, swing) <= WINDOW_S)
+        slower = [s for s in own if s.whole.frequency_hz < SLOWER_SHARE * swing.frequency_hz]
+        most = max((s.whole for s in slower), key=lambda each: Size.of(each).scale, default=None)
+        return [each for each in slower if most and _meet(each.whole, most)]
 
     def _join(self, new: EarlierSwing) -> Spell:
         spells = self.by_area.setdefault(new.area, [])
@@ -212,9 +250,12 @@ def _ends(entry: EarlierSwing, span: tuple[int, int]) -> list[int]:
     return sorted(end for end in near if span[0] <= end <= span[1])
 
 
+def _apart_s(one: EarlierSwing | ListedLater, other: EarlierSwing) -> int:
+    return max(one.first_end - other.last_end, other.first_end - one.last_end)
+
+
 def _meet(one: EarlierSwing | ListedLater, other: EarlierSwing) -> bool:
-    apart_s = max(one.first_end - other.last_end, other.first_end - one.last_end)
-    return apart_s <= WINDOW_S and same_swing(one.frequency_hz, other.frequency_hz)
+    return _apart_s(one, other) <= WINDOW_S and same_swing(one.frequency_hz, other.frequency_hz)
 
 
 def _stretches(spells: Sequence[Spell], hostile: int) -> Iterator[tuple[int, int]]:
@@ -239,29 +280,37 @@ def _confirmed(hostile: int, spells: Sequence[Spell], kind: NoticeKind, end: int
     return _notice(kind, witnesses, hostile) if is_confirmed else None
 
 
-def _confirms_more(notice: Notice, end: int, spells: Sequence[Spell]) -> bool:
-    """Than that window's own record does. Otherwise a swing would be told a second time."""
-    scale = Size.of(notice, "confirmed").scale
-    return all(scale > each.confirmed.get(end, -1) for each in spells)
+def _own_notice(kind: NoticeKind, at: LateWindow) -> Notice:
+    claim = at.claim
+    figures = {name: getattr(claim, name) for name in _SHARED_FIELDS}
+    return Notice(
+        kind=kind,
+        **figures | {"over_ambient": claim.over_ambient or 0.0},
+        reported_damping_pct=at.damping_pct,
+        witnesses=1,
+        confirmed=False,
+        areas=[claim.area],
+        claims=[claim],
+    )
 
 
-def _notice(kind: NoticeKind, witnesses: list[LateWindow], hostile: int | None) -> Notice:
-    """It is confirmed, at the sizes that more than `hostile` areas reach, unless that is None."""
+def _notice(kind: NoticeKind, witnesses: list[LateWindow], hostile: int) -> Notice:
+    """It is confirmed, at the sizes that more than `hostile` areas reach."""
     by_size = sorted(witnesses, key=lambda each: -Size.of(each.claim).scale)
     votes = list({each.claim.area: each for each in reversed(by_size)}.values())
     columns = list(zip(*(astuple(Size.of(each.claim)) for each in votes), strict=True))
-    peak, sure = (Size(*(_backed(own, f) for own in columns)) for f in (0, hostile or 0))  # type: ignore[arg-type]
+    peak, sure = (Size(*(_backed(own, f) for own in columns)) for f in (0, hostile))  # type: ignore[arg-type]
     dampings_pct = sorted(each.damping_pct for each in votes if each.damping_pct is not None)
-    honest_pct = dampings_pct[max(hostile or 0, len(dampings_pct) // 2) :]
+    honest_pct = dampings_pct[max(hostile, len(dampings_pct) // 2) :]
     return Notice(
         kind=kind,
         frequency_hz=sorted(each.claim.frequency_hz for each in votes)[(len(votes) - 1) // 2],
         **peak.fields(),
-        **({} if hostile is None else sure.fields("confirmed")),
+        **sure.fields("confirmed"),
         over_ambient=sure.over_ambient or 0.0,
         reported_damping_pct=next(iter(honest_pct), None),
         witnesses=len(votes),
-        confirmed=hostile is not None,
+        confirmed=True,
         areas=list(dict.fromkeys(each.claim.area for each in by_size)),
         claims=[each.claim for each in by_size],
     )

@@ -46,6 +46,7 @@ class Swing(Struct, kw_only=True, eq=False):
     blind_s: int = 0  # since its last window, in which it may have gone on unseen
     unsure_after: int | None = None  # its last window before an outage, until it is steady again
     told_at: int = 0  # when an earlier swing last added to it
+    was_final: bool = False  # it has been stored, so it keeps its start, which its id gives
     recent: dict[int, list[Sighting]] = {}  # of the windows that may still be revised, by end
     settled: Totals = msgspec.field(default_factory=Totals)  # of the windows before those
     tallies: dict[int, Tally] = {}  # of the settled windows that may still get notices, by end

@@ -1,6 +1,7 @@
 """A swing's size in each quantity that is measured. Any one of them can make it a danger."""
 
 from collections.abc import Callable, Iterable, Sequence
+from functools import cache
 from typing import Any, NamedTuple, Self
 
 from msgspec import Struct
@@ -21,6 +22,11 @@ MHZ_PER_VOLTAGE_PCT = 20.0  # the ratio of the default noticeable sizes
 MW_PER_MHZ = 20.0  # several times what a swing has whose frequency is measured
 
 
+@cache
+def _names(prefix: str) -> tuple[str, ...]:
+    return tuple(f"{prefix}_{each.name}" for each in QUANTITIES)
+
+
 class Size(Struct, frozen=True, array_like=True):
     """Zero to peak. None is not measured."""
 
@@ -33,11 +39,11 @@ class Size(Struct, frozen=True, array_like=True):
     @classmethod
     def of(cls, holder: object, prefix: str = "amplitude") -> Self:
         """Reads the fields that begin so, of a notice, a claim, an event or the settings."""
-        mhz, *others = (getattr(holder, f"{prefix}_{each.name}", None) for each in QUANTITIES)
+        mhz, *others = [getattr(holder, name, None) for name in _names(prefix)]
         return cls(mhz or 0.0, *others, getattr(holder, "over_ambient", None))  # type: ignore[call-arg]
 
     def fields(self, prefix: str = "amplitude") -> dict[str, Any]:
-        return {f"{prefix}_{q.name}": part for q, part in zip(QUANTITIES, self.parts, strict=True)}
+        return dict(zip(_names(prefix), self.parts, strict=True))
 
     @property
     def parts(self) -> tuple[float | None, ...]:

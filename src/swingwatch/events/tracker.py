@@ -26,6 +26,7 @@ TRACKER_VERSION = 11  # raise it when the same records would give other events
 REVISABLE_S = 90  # a later revision, as of an area that was long cut off, can only add notices
 KEPT_S = HEARD_FOR_S + 30  # after which no record of a window can come
 LONGEST_BLIND_S = 600  # a steady swing that is there before and after an outage this long is one
+FINAL_KEPT = 20
 
 
 class Tracker(Struct):
@@ -33,6 +34,7 @@ class Tracker(Struct):
 
     swings: list[Swing] = []  # those that any record could still change
     ended: list[Swing] = []  # those that only a late revision could
+    final: list[Swing] = []  # the last confirmed events, which an earlier swing can still join
     read: dict[
         int, tuple[int, bool]
     ] = {}  # each window's count of notices, and whether it is blind
@@ -45,7 +47,8 @@ class Tracker(Struct):
     renamed: list[tuple[str, str, bool]] = []
 
     def add(self, record: Record) -> list[Event]:
-        """Returns the events that no later record can change."""
+        """Returns the events that no revision can change. One comes again if an earlier swing
+        adds to it."""
         series, end, self.renamed = record.series, record.window.end, []
         if series == "window" and end > self.newest_end.get(series, 0):
             self._pass_time(record)
@@ -155,9 +158,11 @@ class Tracker(Struct):
         then = replace(record, window=Window(first - WINDOW_S, first), notices=[notice])
         if not _is_followed(seen := sightings_in(then)[-1], "window"):
             return
-        near = (s for s in self._kept() if s.start - WINDOW_S <= last and first <= s.ends_by)
-        hosts = [s for s in near if same_place(s.place_hz_at(first), seen.place_hz)]
-        hosts = [swing for swing in hosts if swing.series == "window"]
+        hosts = [each for each in self._kept() if _is_host(each, seen, last)]
+        if not any(swing.confirmed for swing in hosts) and (old := self._reopened(seen, last)):
+            hosts.append(old)
+        if seen.confirmed:
+            first = max([first, *(swing.start for swing in hosts if swing.was_final)])
         if seen.kind == "oscillating" and any(swing.confirmed for swing in hosts):
             return  # its span may hold several ringdowns, which must stay apart
         for sure in (s for s in hosts if not seen.confirmed and s.confirms(GRAVITY[seen.kind])):
@@ -185,6 +190,17 @@ class Tracker(Struct):
         host.told_at = self._now("window")
         for early in (swing for swing in hosts if seen.confirmed and not swing.confirmed):
             self._join_late_confirmations(max(first, early.start))
+
+    def _reopened(self, seen: Sighting, last: int) -> Swing | None:
+        """The final event that an earlier swing is part of, which would else get a second."""
+        for swing in (each for each in self.final if _is_host(each, seen, last)):
+            is_part = seen.confirmed or swing.confirms(GRAVITY[seen.kind])
+            if is_part and swing.spans(seen.end, min(last, swing.last) if seen.confirmed else last):
+                self.final.remove(swing)
+                self.ended.append(swing)
+                swing.told_at, swing.was_final = self._now("window"), True
+                return swing
+        return None
 
     def _join_parts(self, end: int) -> None:
         """Revisions come in any order, and so can begin one swing twice."""
@@ -233,7 +249,7 @@ class Tracker(Struct):
                 ):
                     parts.add(early)
                     with self._renaming(sure, early):
-                        if early.start <= sure.start:
+                        if early.start <= sure.start and not sure.was_final:
                             sure.id, sure.start = early.id, early.start
         self._drop(parts)
 
@@ -345,7 +361,16 @@ class Tracker(Struct):
         final = [s for s in self.ended if s.series != "window" or s.ends_by < newest_end - KEPT_S]
         final = [s for s in final if not s.told_at or s.told_at < newest_end - KEPT_S]
         self._drop(set(final))
+        sure = [s for s in final if s.series == "window" and s.confirmed and s.is_event()]
+        self.final = [*self.final, *sure][-FINAL_KEPT:]
         return [swing.as_event(has_ended=True) for swing in final if swing.is_event()]
+
+
+def _is_host(swing: Swing, seen: Sighting, last: int) -> bool:
+    """For an earlier swing, from that sighting's window to the `last`."""
+    is_near = swing.start - WINDOW_S <= last and seen.end <= swing.ends_by
+    is_there = is_near and same_place(swing.place_hz_at(seen.end), seen.place_hz)
+    return is_there and swing.series == "window"
 
 
 def _new_id(start: int, sighting: Sighting, taken: set[str]) -> str:
@@ -403,8 +428,9 @@ def _is_followed(sighting: Sighting, series: Series) -> bool:
 def find_events(records: Iterable[Record]) -> list[Event]:
     """Lists them in order of their starts. One that the last record still names has no end."""
     tracker = Tracker()
-    events = [event for record in records for event in tracker.add(record)]
-    return sorted(events + tracker.unsettled(no_more_records=True), key=in_order)
+    events = {event.id: event for record in records for event in tracker.add(record)}
+    events |= {event.id: event for event in tracker.unsettled(no_more_records=True)}
+    return sorted(events.values(), key=in_order)
 
 
 def in_order(event: Event) -> tuple[int, str]:

@@ -146,7 +146,7 @@ class EventIndex:
         """Also finds an event by an earlier id, or by another gateway's id for it. The id
         comes from the first sighting, and a gateway that started within a swing has a later one."""
         start, millihertz = map(int, event_id.split("-"))
-        if stored := await self._database.run(_stored, event_id):
+        if stored := await self._database.run(self._final, event_id):
             return stored
         found = await self.find(Query(start, start + EARLY_WORD_S, MOST_AT_ONCE, get_args(Kind)))
         if known := await self._database.run(self._known_as, event_id):
@@ -230,6 +230,11 @@ class EventIndex:
             raise DiskTrouble("this gateway's index of events is not ready")
         return self._state
 
+    def _final(self, connection: Connection, event_id: str) -> Event | None:
+        tracker = self._state.tracker
+        is_open = any(each.id == event_id for each in (*tracker.ended, *tracker.swings))
+        return None if is_open else _stored(connection, event_id)
+
     def _known_as(self, connection: Connection, event_id: str) -> Event | None:
         """The event that has that id, or had it."""
         tracker = self._loaded(connection).tracker
@@ -263,11 +268,14 @@ class EventIndex:
         select = f"""SELECT * FROM events INDEXED BY events_by_kind
             WHERE kind = ? AND (start, id) > (?, ?) AND (start, id) < (?, ?)
             AND end >= ? AND confirmed >= ? ORDER BY start {order}, id {order} LIMIT ?"""
-        given = *first, *last, query.from_s, query.only_confirmed, query.limit
+        most = query.limit + len(self._unsettled)
+        given = *first, *last, query.from_s, query.only_confirmed, most
         by_kind = (connection.execute(select, (kind, *given)) for kind in set(query.kinds))
         sources = [bodies(rows, _decode_event) for rows in by_kind]
         stored = heapq.merge(*sources, key=in_order, reverse=query.newest_first)
-        events |= {each.id: each for each in islice(stored, query.limit)}
+        reopened = {each.id for each in self._unsettled}  # whose rows are out of date
+        standing = (each for each in stored if each.id not in reopened)
+        events |= {each.id: each for each in islice(standing, query.limit)}
         return sorted(events.values(), key=in_order, reverse=query.newest_first)[: query.limit]
 
 

@@ -1,6 +1,7 @@
 """The points as IEC 60870-5-104 measured values. hat-drivers speaks the protocol."""
 
 import asyncio
+import logging
 import struct
 import time
 from collections.abc import Iterable, Iterator
@@ -102,6 +103,14 @@ def _stamp(time_s: float, is_invalid: bool) -> iec104.Time:
     year, month, day, hour, minute, _, weekday, *_ = time.gmtime(time_s)
     clock = int(1000 * (time_s % 60)), is_invalid, False, minute, False, hour
     return iec104.Time(iec104.TimeSize.SEVEN, *clock, weekday + 1, day, month, year % 100)
+
+
+def _is_news(line: logging.LogRecord) -> bool:
+    """The library logs a traceback if its test frame finds that the master has left."""
+    return not (line.exc_info and isinstance(line.exc_info[1], ConnectionError))
+
+
+logging.getLogger("hat.drivers.iec60870.apci.connection").addFilter(_is_news)
 
 
 async def serve(station: Outstation) -> None:

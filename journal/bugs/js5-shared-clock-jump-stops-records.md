@@ -1,7 +1,11 @@
 # JS5: a shared clock that jumps ahead stops the monitor until that time
 
-**It stays open, with a way back.** An operator can [back the ledger up and start a new one](../../docs/ledger.md#the-ledger-has-run-ahead), and `tests/protocol/test_ledger_ahead.py` follows those steps on real nodes.
-That test moves only the ledger ahead, and not the samples. A single command was not built, since the steps must be taken on every machine.
+**It stays open, with a way back.** [`ledger start-again`](../../docs/ledger.md#the-ledger-has-run-ahead) checks that the ledger is ahead, verifies a backup, and on one server sets the nodes' files aside.
+`tests/protocol/test_ledger_ahead.py` runs it on real nodes. That test moves only the ledger ahead, and not the samples.
+
+On several machines the command stops after the backup. Two ways to finish it from one place were weighed, and not built.
+An order in the ledger that makes every machine set its disk aside would let one stolen key empty a cluster, and a machine that was down would come back with the old ledger.
+Cutting the false records out of the running ledger would keep the true ones in service, but the stores would still hold samples under the false stamps, and every node would need a restart all the same.
 
 **Found by** the model that tried the flaws which the journal and the manual admit.
 

@@ -31,17 +31,18 @@ def test_a_new_ledger_goes_on_and_the_old_one_stays_readable(site):
 
     site.up("--areas", 4, "--scenario", "quiet")
     assert within(90, is_recording)
+    again = "ledger", "start-again", "--dir", site.root, "--to", site.folder / "old"
+    assert "goes on by itself" in site.command(*again, "--accept-loss")[1]
     ahead = asyncio.run(record_tomorrow(site))
     assert within(
         30, lambda: "has run ahead" in str(fetch(f"http://127.0.0.1:{site.port}/v1/cluster"))
     )
-    site.must("backup", "--dir", site.root, "--to", site.folder / "old")
+    assert "add --accept-loss" in site.command(*again)[1]
+    assert not site.ended() and not (site.folder / "old").exists()
+    site.must(*again, "--accept-loss")
+    assert within(5, site.ended) and list(site.root.glob("data/ran-ahead-*/ledger-0/*"))
     site.stop("up")
-    (site.root / "data").rename(site.folder / "data-ahead")
     site.up()
-    assert within(
-        60, lambda: not site.command("ledger", "found", "--accept-loss", "--dir", site.root)[0]
-    )
     assert within(90, is_recording)
     site.stop("up")
 

@@ -14,7 +14,9 @@ import msgspec
 from msgspec.structs import replace
 
 from swingwatch.archive.placement import centres
+from swingwatch.cluster.layout import is_one_server
 from swingwatch.cluster.preflight import operator_of
+from swingwatch.cluster.starting_again import save_if_ahead, stop_and_set_aside
 from swingwatch.config import Node, NodeContext
 from swingwatch.errors import UserError
 from swingwatch.ledger import binary, release
@@ -47,6 +49,11 @@ FOUND = (
     "Starts an empty ledger in place of one that is gone from every disk and has no backup. All "
     "keepers must be running. Sequence numbers start from 1 again, and no earlier record is served."
 )
+START_AGAIN = (
+    "For a ledger that a wrong clock has run ahead. It checks that, and makes and verifies a "
+    "backup. On one server it then stops `up` and sets the nodes' data aside, so that the next "
+    "`up` starts an empty ledger. Nothing is deleted."
+)
 DOWNLOAD = (
     "Saves etcd for a ledger machine that has no network, and prints the command that installs "
     "it there. It takes etcd's own release, which suits any Linux, or else Debian's build."
@@ -67,7 +74,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     promote = actions.add_parser("promote", help="go on in one centre", description=PROMOTE)
     promote.add_argument("centre", help="its `site`")
     promote.add_argument("--fenced", action="store_true", help=f"your word that {FENCED}")
-    for action in (recover, found, promote):
+    again = actions.add_parser("start-again", help="after running ahead", description=START_AGAIN)
+    again.add_argument("--to", type=Path, required=True, metavar="FOLDER", help="for the backup")
+    for action in (recover, found, promote, again):
         # It lets the ledger go on without records that are gone, so it is off. It has no gain to
         # measure. Give it only if the disks cannot be brought back: journal/start-gate.md.
         action.add_argument("--accept-loss", action="store_true", help="go on without lost records")
@@ -80,7 +89,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     install.add_argument("--sha256", help="of the archive, as `ledger download` printed it")
     lost.add_argument("members", nargs="+", metavar="member", help="such as ledger-2")
     recover.add_argument("members", nargs=1, metavar="member", help="such as ledger-0")
-    for action in (show, lost, recover, found, promote):
+    for action in (show, lost, recover, found, promote, again):
         action.add_argument("--dir", type=Path, required=True, help="the cluster's folder")
 
 
@@ -89,7 +98,23 @@ def run(options: argparse.Namespace) -> int:
         return _download(options.archive, options.processor or release.own_processor())
     if options.action == "install":
         return _install(options.archive, options.sha256, options.to)
+    if options.action == "start-again":
+        return _start_again(operator_of(options.dir), options.to, options.accept_loss)
     return asyncio.run(perform(options))
+
+
+def _start_again(context: NodeContext, folder: Path, accept_loss: bool) -> int:
+    records = asyncio.run(save_if_ahead(context, folder, accept_loss=accept_loss))
+    print(f"Backed up and verified {records} records, with the alarms and samples, in {folder}.")
+    if is_one_server(context.root):
+        stop_and_set_aside(context, name := f"ran-ahead-{time.time():.0f}")
+        print(f"`up` has stopped, and its nodes' files are in data/{name}. Start it as usual.")
+    else:
+        print(
+            "No command can stop other machines, so these steps are left: stop all of them, move "
+            "each one's `data` away, start them, and run `swingwatch ledger found --accept-loss`."
+        )
+    return 0
 
 
 def _download(path: Path, processor: str) -> int:

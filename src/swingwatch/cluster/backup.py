@@ -16,7 +16,7 @@ from swingwatch.archive.messages import Hold
 from swingwatch.archive.restore import fill_stores
 from swingwatch.archive.saved import CHECKLIST_FILE, SavedArchive
 from swingwatch.cluster.bundles import gateway_files
-from swingwatch.cluster.layout import BUNDLES, MACHINE_FILE, own_machine
+from swingwatch.cluster.layout import BUNDLES, MACHINE_FILE, is_one_server, own_machine
 from swingwatch.cluster.local import move_aside
 from swingwatch.cluster.preflight import PRIVATE_FOLDERS, claim_folder, is_copy_running
 from swingwatch.cluster.presence import holder
@@ -84,7 +84,7 @@ async def back_up(
             if held_only:
                 copy.holds.merge(_holds_to_come(records, context.config.gateway))
             setup = {}
-            if not any((context.root / name).exists() for name in (BUNDLES, MACHINE_FILE)):
+            if is_one_server(context.root):
                 parts = [*map(Path, SETUP), *gateway_files(context.root, context.config)]
                 setup = _copy_setup(context.root, parts, folder / SETUP_FOLDER)
             copy.saved.checklist.head_hash = None  # until this run ends, even with no new record

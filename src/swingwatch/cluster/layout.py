@@ -65,3 +65,8 @@ def simulated_areas(
         source = sensors[area.number % len(sensors)]
         area.streams = [Stream(host=source.host, port=source.port, idcode=area.number + 1)]
     return areas
+
+
+def is_one_server(root: Path) -> bool:
+    """Whether it is the folder of `up`, and neither a bundle nor what `init` wrote."""
+    return not any((root / name).exists() for name in (BUNDLES, MACHINE_FILE))

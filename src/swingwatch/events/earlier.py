@@ -283,9 +283,10 @@ def _confirmed(hostile: int, spells: Sequence[Spell], kind: NoticeKind, end: int
 def _own_notice(kind: NoticeKind, at: LateWindow) -> Notice:
     claim = at.claim
     figures = {name: getattr(claim, name) for name in _SHARED_FIELDS}
+    figures["over_ambient"] = claim.over_ambient or 0.0
     return Notice(
         kind=kind,
-        **figures | {"over_ambient": claim.over_ambient or 0.0},
+        **figures,
         reported_damping_pct=at.damping_pct,
         witnesses=1,
         confirmed=False,

@@ -587,9 +587,9 @@ def test_an_area_that_was_suspended_behind_lagging_links_finds_the_time_again():
     assert clock.now(4, 1044) == 1044
 
 
-def slow_every_link(site):
+def slow_every_link(site, by_s=1.4):
     for one, other in permutations(site.nodes, 2):
-        site.network.lags_s[one.name, other.name] = 1.4
+        site.network.lags_s[one.name, other.name] = by_s
 
 
 def test_links_that_all_slow_down_do_not_set_the_time_back():
@@ -615,11 +615,12 @@ def test_a_coordinator_that_restarts_behind_slow_links_has_its_peers_time():
     assert all(abs(each.cluster_time_s - site.network.now_s) < 0.1 for each in site.statuses())
 
 
-def test_slow_links_to_the_areas_do_not_set_a_lone_coordinators_time_back():
+@pytest.mark.parametrize("by_s", [0.9, 1.4])  # a drift, and a step
+def test_slow_links_to_the_areas_do_not_set_a_lone_coordinators_time_back(by_s):
     site = Site(SEVERAL)
     for node in site.coordinators[1:]:
         faults.crash(site.cluster, node, DAY_S)
-    slow_every_link(site)
+    slow_every_link(site, by_s)
     site.wait(30)
     alone = site.coordinators[0]
     assert abs(alone.machine.status(alone.steady_s).cluster_time_s - site.network.now_s) < 0.1

@@ -154,7 +154,8 @@ class VotedClock:
         voted_s = _agreed_s(machines_s + ([] if areas.samples_s is None else [areas.samples_s]))
         # No round trip bounds the areas' votes, so they alone cannot set a confirmed time back.
         if voted_s is not None and self.is_confirmed and voted_s < expected_s:
-            voted_s = voted_s if _agreeing(bounded_s, voted_s) else None
+            backing_s = [each for each in bounded_s if abs(each - voted_s) <= AGREEMENT_S]
+            voted_s = max(voted_s, min(expected_s, *backing_s)) if backing_s else None
         if voted_s is None and not (self.is_confirmed or peers):
             voted_s = self._alone_s(machines_s[0], steady_s, areas)
         peers_s = [peer.confirmed_s for peer in peers if peer.confirmed_s is not None]

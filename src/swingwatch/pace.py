@@ -30,6 +30,7 @@ SPIKES = 2  # so many short rises or falls prove nothing
 # odds against chance. Its corners differ by so much, as those of a pulse do not.
 BEAT_DEPTH, BEAT_EVIDENCE, UNLIKE = 0.5, 10.0, 0.2
 RARE, RESTS, CORNER_STEPS = 1e-6, 0.45, 2.5  # these only spare the work on sound signals
+SELDOM_LEVEL = 0.05  # of the rows. Noise that is within a step or two repeats itself more often
 BLURRED = 1 / 12  # of the sharpest corner: what resampling leaves between corners
 SLACK = 1.5  # in steps. Rounding bends a line by one at most, at any lag
 RESTING_S = 10  # the newest, which tell whether a signal often rests
@@ -177,7 +178,7 @@ def _often_rests(values: Floats, rate: int) -> Flags:
     # A coarse sensor that only flickers has no corners to tell it by.
     can_tell = (most_steps > SLACK) | (steps < FINE / 2) | (level > 1 - 1 / rate)
     # Noise that is rounded rests as often, but it also turns back from one row to the next.
-    is_exact = (rests > RESTS) & (turning_back <= 1 / 8) & can_tell
+    is_exact = (rests > RESTS) & ((turning_back <= 1 / 8) | (level < SELDOM_LEVEL)) & can_tell
     return np.asarray(is_exact | ((blurred > RESTS) & (most_steps > CORNER_STEPS)))
 
 

@@ -25,7 +25,7 @@ from swingwatch.resampling import kept_share
 NEAR_IMAGE_HZ = 1.0  # a swing that is nearer to its image is measured together with it
 BLENDED_HZ = 0.08  # nearer still, the two cannot be parted, and its size is a lower bound
 FILLED_VALUES = 10  # the newest, which show how a signal was filled
-SAME_BEAT = 0.05  # of a rate
+SAME_BEAT, SAME_BEAT_HZ = 0.05, 0.06  # of a rate; and at most, as both are measured that well
 # With fewer values a second, a swing under 7 Hz has its image among the grid's modes.
 IMAGES_IN_BAND_RATE = 9.0
 LASTING_PCT = 1.0  # a mode that is less damped may be a tone
@@ -87,7 +87,8 @@ class Rates:
         changes = np.diff(values, prepend=values[0])[None].astype(np.float32)
         apart_hz = rate - 2 * hz
         # A square wave or a train of pulses looks like a source that is held at its own pace.
-        is_own_beat = is_guessed and abs(math.remainder(2 * hz / rate, 1)) < 2 * SAME_BEAT
+        off_beat_hz = abs(math.remainder(hz, rate / 2))
+        is_own_beat = is_guessed and off_beat_hz < min(SAME_BEAT * rate, SAME_BEAT_HZ)
         if is_own_beat or abs(apart_hz) < BLENDED_HZ:
             return size
         if apart_hz < 0:  # the row holds only an image, which is smaller than what it mirrors

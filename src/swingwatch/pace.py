@@ -5,6 +5,7 @@ in a stretch that is too straight for its signal, and a source is slow if it ben
 Arrays are [signal, row], at any rate. journal/pace.md has the trials behind the constants.
 """
 
+from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -12,12 +13,13 @@ from numpy.typing import NDArray
 from scipy import fft
 from scipy.ndimage import maximum_filter1d, uniform_filter1d
 
-from swingwatch.arrays import Flags, Floats, Ints, bridged
+from swingwatch.arrays import Flags, Floats, Ints, Readings, bridged
 from swingwatch.native import samples
 
 SAME = 1e-9  # the rounding of a resampled constant
 FINEST = 1e-5  # no step counts as less: it is what single precision and five decimals leave in Hz
 LEAST_RATE = 4.6  # values a second. With fewer, the images of the grid's modes fall among them
+SLOWEST_BEAT = 0.4  # values a second. A window holds too few corners of a slower one
 LEAST_ROWS, CHANCE = 3, 1e-9  # of a stretch that is made up; and that a live signal has it
 LINE_S, LINE_STEPS, CORNER_SHARE = 1.5, 5, 1 / 6  # a ramp that no grid follows
 LEAST_RISE = 2e-4  # a simulation without noise can be straight while it drifts by less
@@ -120,10 +122,30 @@ def proven_rates(values: Floats, rate: int) -> Floats:
     return rates
 
 
-def value_rates(values: Floats, rate: int, least: float = 0.4) -> Floats:
-    """[signal]: its values a second, if those are from `least` to half of the rate. Or else the
-    rate. The values have a line across each gap."""
-    return beats(values, rate, least)[0]
+def own_rates(readings: Readings, quantity: str, rows: Iterable[int]) -> list[float]:
+    """The values a second of those rows of one field: what its reader says, or less by their beat.
+
+    That is sought before resampling blurs the corners, and once, whoever asks.
+    """
+    found, rows = readings.beats_hz.setdefault(quantity, {}), list(rows)
+    if new := [row for row in rows if row not in found]:
+        values = getattr(readings, quantity)[new]
+        beats_hz = value_rates(bridged(values, np.isfinite(values)), readings.rate)
+        note_beats(readings, quantity, zip(new, beats_hz.tolist(), strict=True))
+    names = readings.terminals if quantity in ("mw", "mvar") else readings.stations
+    told = ((found[row], readings.rate_of(quantity, names[row])) for row in rows)
+    return [beat_hz if beat_hz < 0.9 * told_hz else told_hz for beat_hz, told_hz in told]
+
+
+def note_beats(readings: Readings, quantity: str, beats_hz: Iterable[tuple[int, float]]) -> None:
+    """By row, as `value_rates` gave them, so that they are not sought again."""
+    readings.beats_hz.setdefault(quantity, {}).update(beats_hz)
+
+
+def value_rates(values: Floats, rate: int) -> Floats:
+    """[signal]: its values a second, if those are from SLOWEST_BEAT to half of the rate. Or else
+    the rate. The values have a line across each gap."""
+    return beats(values, rate)[0]
 
 
 def filled_share(values: Floats, hz: float, own_rate: float, rate: float) -> float:
@@ -138,7 +160,7 @@ def filled_share(values: Floats, hz: float, own_rate: float, rate: float) -> flo
     return float(np.sinc(hz / own_rate) / np.sinc(hz / rate)) ** (1 if is_held else 2)
 
 
-def beats(values: Floats, rate: int, least: float = 0.4) -> tuple[Floats, Floats]:
+def beats(values: Floats, rate: int) -> tuple[Floats, Floats]:
     """[signal]: as `value_rates`, and the time of a corner in seconds."""
     rates, corners_s = np.full(len(values), float(rate)), np.zeros(len(values))
     if not len(rows := _often_rests(values, rate).nonzero()[0]):
@@ -149,12 +171,12 @@ def beats(values: Floats, rate: int, least: float = 0.4) -> tuple[Floats, Floats
     views: list[tuple[Floats, float, float]] = [(abs(np.diff(own)), 0.5, rate / 2)]
     views.append((abs(_bends(own, 1)), 1, rate / 2))
     for lag in sorted({1, rate // 14, rate // 7, rate // 4} - {0}):
-        if (most := rate / (3 * lag)) > least:
+        if (most := rate / (3 * lag)) > SLOWEST_BEAT:
             views.append((np.maximum(abs(_bends(own, lag)) - steps, 0), lag, most))
     is_pulsed = np.zeros(len(rows), np.bool_)
     for view, (sizes, first, most) in enumerate(views):
         stride = max(int(first) // 2, 1)
-        for row, beat, corner in _beats(sizes[:, ::stride], steps, least, most, rate / stride):
+        for row, beat, corner in _beats(sizes[:, ::stride], steps, most, rate / stride):
             if not beat:
                 is_pulsed[row] |= view < 2
             elif beat < 0.9 * rates[rows[row]]:
@@ -183,7 +205,7 @@ def _often_rests(values: Floats, rate: int) -> Flags:
 
 
 def _beats(
-    sizes: Floats, steps: Floats, least: float, most: float, rate: float
+    sizes: Floats, steps: Floats, most: float, rate: float
 ) -> list[tuple[int, float, float]]:
     """Each signal that has a beat, its slowest one in Hz, and the time of a corner.
 
@@ -193,7 +215,7 @@ def _beats(
     # Every corner counts alike, in a ringdown as in a calm.
     even = sizes / (uniform_filter1d(sizes, min(round(3 * rate), count)) + FINEST / 10)
     points = fft.next_fast_len(3 * count, real=True)
-    first = int(least / rate * points)
+    first = int(SLOWEST_BEAT / rate * points)
     sums = fft.rfft(even, points)[:, first : int(most / rate * points) + 2]
     depths = abs(sums) / (even.sum(1, keepdims=True) + SAME)
     # A few corners keep some time by chance.

@@ -19,7 +19,7 @@ from swingwatch.estimator.area.detection.voltage import Voltages
 from swingwatch.estimator.area.mending import Mended
 from swingwatch.estimator.model import AMPLITUDE_MHZ, DAMPING_PCT, HZ, LocalFit
 from swingwatch.estimator.tuning.detection import LEAST_AMPLITUDE_S
-from swingwatch.pace import LEAST_RATE, SAME, filled_share, value_rates
+from swingwatch.pace import LEAST_RATE, SAME, filled_share, note_beats, own_rates
 from swingwatch.resampling import kept_share
 
 NEAR_IMAGE_HZ = 1.0  # a swing that is nearer to its image is measured together with it
@@ -58,6 +58,9 @@ class Rates:
         self._readings, self._mended = readings, mended
         self._terminals, self._voltages = terminals, voltages
         found = mended.rates_hz.tolist()
+        for own in (own for own in readings if own.rate == RATE_HZ and own.hz is not None):
+            places = own.places[0] if own.places else range(len(own.stations))
+            note_beats(own, "hz", ((row, found[at]) for row, at in enumerate(places)))
         # A stream's signals are filled together, so its frequencies speak for them all.
         self._are_full = min(found) >= RATE_HZ and not any(
             own.rate < RATE_HZ or own.stated_rates or own.is_mixed for own in readings
@@ -117,7 +120,7 @@ class Rates:
             beats = np.full(len(values), np.inf)
             for own in self._readings:
                 places = own.places[1] if own.places else range(len(own.terminals))
-                np.minimum.at(beats, list(places), _beats_at_source(own, getattr(own, quantity)))
+                np.minimum.at(beats, list(places), _own_rates(own, quantity))
             rows = _lowered(values, beats, *self._told(quantity, len(values)))
             parts.append(rows.first(MAX_TERMINALS))
         if self._voltages:
@@ -126,9 +129,7 @@ class Rates:
                 (beat, own.rate, own.rate_of("voltage_kv", name))
                 for own in self._readings
                 if own.voltage_kv is not None
-                for name, beat in zip(
-                    own.stations, _beats_at_source(own, own.voltage_kv), strict=True
-                )
+                for name, beat in zip(own.stations, _own_rates(own, "voltage_kv"), strict=True)
             ]
             rows = _lowered(kv, *np.array(told_kv[: len(kv)], np.float64).T)
             levels_kv = abs(rows.values).mean(1, keepdims=True) + SAME
@@ -189,11 +190,9 @@ def _is_sparse(known: Flags) -> Flags:
     return np.asarray((counts > 1) & (4 * (known[:, 1:] & known[:, :-1]).sum(1) < counts))
 
 
-def _beats_at_source(readings: Readings, values: Floats) -> Floats:
-    """[row]: sought before resampling blurs its corners. Infinite where there is none."""
-    if not len(values):
-        return np.empty(0)
-    rates = value_rates(bridged(values, np.isfinite(values)), readings.rate)
+def _own_rates(readings: Readings, quantity: str) -> Floats:
+    """[row]: infinite where it is that of its source, as the row may have a faster one too."""
+    rates = np.array(own_rates(readings, quantity, range(len(getattr(readings, quantity)))))
     return np.where(rates < readings.rate, rates, np.inf)
 
 

@@ -42,8 +42,9 @@ A fingerprint is a hash of 20 angles from 4 s, in the steps of the standard's in
 | A copy that was filtered over three samples | 0 | 0 |
 | Another PMU on the bus | 0 | 0 |
 | The same, with 0.01 mrad of noise and errors 1 mrad apart | 1 | 0 |
-| The same, with no error at all | 193 | 0 |
+| The same, with no error at all | 191 | 0 |
 
+An angle that stands or turns steadily gives none, as a liar could guess it.
 A coordinator takes 3.4 ms to compare 30,000 fingerprints, between two solves.
 
 **What it costs.** A higher budget withholds more. If all f liars read one honest area's PMU, they can raise the budget to f + 1, and no further. `status` then names them all, and a swing with just f + 1 honest witnesses has an unconfirmed alarm.

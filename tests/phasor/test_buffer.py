@@ -357,3 +357,13 @@ def test_sc4_windows_wait_as_long_as_most_sensors_need(lates_s, due_s, wait_s, n
     assert buffer.wait_s(0.5) == pytest.approx((due_s, wait_s), abs=1e-5)
     assert len(buffer.too_late(wait_s)) == named
     assert buffer.complete_until(ORIGIN_S + 10, wait_s) == (min(lates_s) < wait_s)
+
+
+@pytest.mark.parametrize(("hz", "is_told"), [(60.01, True), (60.0137, False)])
+def test_je29_a_frozen_frequency_in_two_decimals_is_named_with_its_cure(hz, is_told):
+    config = configuration(1)
+    (buffer := SampleBuffer(60)).add(
+        run_of(config, frames(config, 0, 25, frequency_hz=hz, angle_rad=0.0))
+    )
+    problems = "".join(buffer.quality().problems)
+    assert "frozen: " in problems and ("send a third" in problems) == is_told

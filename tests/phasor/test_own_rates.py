@@ -1,5 +1,7 @@
 """No signal gives a figure beyond its own rate, and none is dropped in silence."""
 
+from dataclasses import replace
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -11,6 +13,8 @@ from support.stories import near, recorded
 import swingwatch
 from bench.detection.bands import Day
 from bench.planted import draw, verdict
+from swingwatch.arrays import Readings
+from swingwatch.estimator.area.detection.fast import look_fast
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.offline.study import Options, Study
 from swingwatch.phasor.signal_map import parse_map
@@ -58,7 +62,7 @@ def test_five_values_a_second_certify_nothing_at_a_fast_swings_image(tmp_path):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", [*range(8), 34, 65, 67, 118, 142, 1079, 2031])
+@pytest.mark.parametrize("seed", [*range(5), 34, 65, 67, 118, 142, 1079, 2031, 4030, 4059, 4126])
 def test_a_swing_in_any_channel_has_its_size_or_that_channel_is_named(tmp_path, seed):
     assert verdict(draw(seed), tmp_path) in ("sized", "named")
 
@@ -92,3 +96,12 @@ def test_absent_seconds_hide_no_swing(heading, hz):
     (notice,) = last.notices
     assert (notice.amplitude_mw or 2 * notice.amplitude_voltage_pct) == pytest.approx(6, rel=0.1)
     assert last.unwatched_sensors == ("Voltage" in heading)
+
+
+def test_a_stated_rate_holds_for_fast_swings_too():
+    time_s, none = np.arange(28 * 60) / 60, np.empty((0, 28 * 60))
+    hz = 0.02 * np.sin(2 * np.pi * 19 * time_s) + np.random.default_rng(0).normal(0, 3e-4, 1680)
+    readings = Readings(60, ("Ash",), (), hz[None], None, None, none, none)
+    assert look_fast([readings]).swings
+    seen = look_fast([replace(readings, stated_rates={("hz", "Ash"): 20})])
+    assert not seen.swings and seen.watch.up_to_hz == pytest.approx(9.6)

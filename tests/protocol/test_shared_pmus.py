@@ -1,8 +1,10 @@
 """JS16: a PMU that several areas read never stands behind more votes than may be false."""
 
+import numpy as np
 import pytest
 
 from swingwatch.phasor.codec.configuration import POLAR
+from swingwatch.phasor.fingerprints import fingerprints
 from swingwatch.protocol.messages import Health, WindowClosed
 from swingwatch.protocol.roster import Roster
 from swingwatch.protocol.shared_pmus import REMEMBERED_S
@@ -15,9 +17,9 @@ def prints_of(idcode, text=NO_MAP, **form):
     return buffer_of(sent(f"PMU{idcode}", idcode, until_s=45, text=text, **form)).fingerprints()
 
 
-def told(fingerprints, budget=1, areas=12, roster=None, now_s=100.0):
+def told(prints, budget=1, areas=12, roster=None, now_s=100.0):
     roster = roster or Roster(list(range(areas)), budget, Pace(1.0, 0.1), paired=[0])
-    for half, own in fingerprints.items():
+    for half, own in prints.items():
         said = WindowClosed(int(now_s), b"", now_s, None, None, Health(fingerprints=own))
         roster.closed(half, said, now_s, now_s)
     roster.compare_pmus(now_s)
@@ -55,3 +57,15 @@ def test_js16_a_pmu_that_no_budget_can_cover_is_named_as_trusted():
     roster = told({0: prints_of(7), 3: prints_of(100, noise=7)}, areas=4)
     assert roster.hostile_budget == 1
     assert roster.shared_pmus.beyond(1) == ["a PMU that areas 0, 3 all read"]
+
+
+def test_an_angle_that_stands_or_turns_steadily_has_no_fingerprint():
+    chance, time_s = np.random.default_rng(0), np.arange(120) / 30
+    hz = np.r_[0, 0.01, 5, chance.normal(0, 10 ** chance.uniform(-4, 0, 997))][:, None]
+    line = chance.uniform(-3, 3, hz.shape) + 2 * np.pi * hz * time_s
+
+    def count(angle_rad):
+        values = np.array([hz + 0 * time_s, np.angle(np.exp(1j * angle_rad)), 0 * line], "f")
+        return len(fingerprints(values, 30, [1] * len(hz))) // 10
+
+    assert count(line) == 0 and count(line + chance.normal(0, 1e-4, line.shape)) > 900

@@ -13,6 +13,7 @@ from swingwatch.arrays import Floats, Ints
 
 STEP_RAD = 1e-4
 LEAST_ALIKE = 10  # different angles, before two stations are taken for one
+LEAST_BENDS = 6  # of a fingerprint's 18
 GLANCES = 8  # pairs of instants, by which most stations are told apart
 # All areas take their fingerprints of the same seconds, at a rate that the usual ones all include.
 EVERY_S, SPAN_S, RATE = 20, 4, 5
@@ -47,7 +48,8 @@ def span_before(time_s: float) -> tuple[int, int]:
 
 
 def fingerprints(values: NDArray[Any], rate: int, idcodes: list[int]) -> bytes:
-    """Of each station that is usable throughout, and whose angle moves.
+    """Of each station that is usable throughout, and whose angle bends unevenly. One that stands or
+    turns steadily could be guessed by a liar, and many faulty PMUs could have the same.
 
     `values` are [Hz or rad or kV, station, sample], over `span_before`.
     """
@@ -56,7 +58,8 @@ def fingerprints(values: NDArray[Any], rate: int, idcodes: list[int]) -> bytes:
     hz, angle_rad, _ = values[..., :: rate // RATE]
     steps = in_steps(angle_rad)
     is_telling = (abs(steps + hz) < 1 << 20).all(1)  # which NaN is not
-    is_telling &= np.count_nonzero(np.diff(np.sort(steps)), axis=1) >= LEAST_ALIKE
+    bends = abs(np.diff(steps, 2))  # rounding gives a line those of 1, and a wrap two large ones
+    is_telling &= np.count_nonzero((bends > 1) & (bends < 1 / STEP_RAD), axis=1) >= LEAST_BENDS
     found = np.empty(np.count_nonzero(is_telling), FINGERPRINT)
     found["hash"] = steps[is_telling].astype(np.int64).view(np.uint64) @ _WEIGHTS
     found["idcode"] = np.array(idcodes)[is_telling]

@@ -168,11 +168,11 @@ def _clear_wild(values: Floats, rate: int) -> None:
 
 
 def _coarse_rows(values: Floats) -> Ints:
-    rows = np.flatnonzero(_in_whole_steps(values[:, ::32], COARSE_STEP_HZ))
-    return rows[_in_whole_steps(values[rows], COARSE_STEP_HZ)] if len(rows) else rows
+    rows = np.flatnonzero(in_whole_steps(values[:, ::32], COARSE_STEP_HZ))
+    return rows[in_whole_steps(values[rows], COARSE_STEP_HZ)] if len(rows) else rows
 
 
-def _in_whole_steps(values: Floats, step_hz: float) -> Flags:
+def in_whole_steps(values: Floats, step_hz: float) -> Flags:
     steps = values / step_hz
     return np.asarray(~(np.abs(steps - np.rint(steps)) > 0.01).any(axis=1))
 
@@ -189,7 +189,7 @@ def _finer(reported: Floats, angle_rad: Floats, rate: int) -> Floats:
     agrees = error_hz <= COARSE_STEP_HZ + swing_hz / 2
     # With two decimals, a calm grid's report can rest half a step from the truth for minutes.
     if len(rows := (~agrees & (worst_hz < 0.75 * TWO_DECIMALS_HZ)).nonzero()[0]):
-        agrees[rows] = _in_whole_steps(reported[rows], TWO_DECIMALS_HZ)
+        agrees[rows] = in_whole_steps(reported[rows], TWO_DECIMALS_HZ)
     for row, line, inner in _lines(angle_rad, rate):
         # A rounded line's slope flickers, which would pass for a live sensor's noise.
         changes = np.diff(reported[row, inner])

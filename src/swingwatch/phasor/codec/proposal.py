@@ -42,6 +42,8 @@ def _phasor_signals(own: MappedStation, sizes: Floats, angles_rad: Floats) -> li
     for at in wiring.voltages:
         is_live = size[at] > min(INDUCED_V, DEAD_SHARE * np.nanmax(size[[*wiring.voltages]]))
         note = "" if is_live or own.said[at].rated_kv else "may be dead: if not, give its rated_kv"
+        if is_live and at != wiring.main and at in wiring.buses:
+            note = "its own swings are sought only while the station's first voltage is dead"
         rated_kv = f"{kv[at]:.3g}" if is_live else ""
         rows[at] = Signal(quantity="voltage", rated_kv=rated_kv, reads=reads[at], note=note)
     for at, cause in wiring.unread.items():

@@ -21,4 +21,13 @@ Earlier fixes each added a word to a list, and the next form failed again.
 **Stored maps.** Release 0.8.0 refuses a stored map with a heading that it lacks. The new columns are therefore written only where a row uses them, and an area marks the phases that it found in the old `name` column.
 
 **What is left.** The list of forms such as `(raw)` remains for one purpose: `Frequency (raw)` beside `Frequency (filtered)` would otherwise be two stations with two votes, and nothing else tells them from `Frequency (Ash)`.
-Only a station's first voltage is watched, and its others are not counted as unwatched, since a stream has no way to make them watched.
+
+## A station's second voltages
+
+Only a station's first voltage is watched. A swing of 3% in its second was `quiet`, with nothing counted as unwatched.
+
+| Option | Outcome |
+|---|---|
+| Watch every voltage | Not built. A field voltage or an open line's ripple would raise false emergencies again (OU3, GO2), and each voltage would cost a row of detection. |
+| Always count such a station as unwatched | Not built. Most real PMUs have several voltages, so the count would say nothing. |
+| Count and name it while a second voltage moves over twice as much as the first | **Chosen.** The limits were set once, and not tuned. Such a swing still gets no notice. |

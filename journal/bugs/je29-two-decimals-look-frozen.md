@@ -1,6 +1,6 @@
 # JE29: a calm grid in two decimals raises alarms about the monitor
 
-**It stays open, as the values cannot tell.** `analyze` now names the stations that have two decimals, with the cure. The alert itself does not. The rest of this page is its history.
+**It stays open, as the values cannot tell.** `analyze` and `status` name the stations that have two decimals, with the cure, and so does the runbook. The alert itself cannot, since a record does not say why an area is silent. The rest of this page is its history.
 
 **Found by** a model that read the journal and the manual, and then tried it.
 

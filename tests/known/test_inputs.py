@@ -5,7 +5,6 @@ from support.forms import EPOCH, SOURCE, T, metered
 from support.known import xfail_always
 from support.pmu import fed
 
-import swingwatch
 from swingwatch.phasor.codec.configuration import (
     Configuration,
     Phasor,
@@ -53,17 +52,3 @@ def test_js56_a_stream_that_cannot_be_asked_is_read_after_a_short_gap():
 @xfail_always(reason="OU12: these words count only with a unit")
 def test_ou12_a_simulators_word_for_power_is_known():
     assert read_label("POWR 101 TO 999 CKT 1").quantity == "mw"
-
-
-@xfail_always(reason="SV1: only a station's first live voltage is watched")
-def test_sv1_a_swing_in_a_second_voltage_is_found_or_counts_as_unwatched():
-    noise = np.random.default_rng(0).normal(0, 1, (3, len(T)))
-    last = swingwatch.analyze(
-        {
-            "time": EPOCH + T,
-            "Ash:Frequency (Hz)": 60 + 3e-4 * noise[0],
-            "Ash:Bus1:VoltageMag (kV)": 130 + 0.01 * noise[1],
-            "Ash:Bus2:VoltageMag (kV)": 130 + 0.01 * noise[2] + 4 * np.sin(2 * np.pi * 1.3 * T),
-        }
-    ).records[-1]
-    assert last.notices or last.unwatched_sensors

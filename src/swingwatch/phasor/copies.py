@@ -301,7 +301,7 @@ class _Rest(Stations):
         self.wirings = [of.wirings[row] for row in rows]
         self.owners = tuple(of.owners[line] for line in lines)
         self.doubted, self.stated_rates = of.doubted, of.stated_rates
-        self.unconfirmed_s = of.unconfirmed_s
+        self.unconfirmed_s, self._of = of.unconfirmed_s, of
         self._values, self._power = values.take(rows, axis=1), power.take(lines, axis=1)
 
     def values(self, start_s: float, end_s: float) -> NDArray[Any]:
@@ -309,3 +309,6 @@ class _Rest(Stations):
 
     def power(self, start_s: float, end_s: float) -> NDArray[Any]:
         return self._power
+
+    def with_unwatched_voltages(self, start_s: float, end_s: float) -> list[str]:
+        return self._of.with_unwatched_voltages(start_s, end_s)

@@ -56,7 +56,7 @@ class Wiring:
     main: Column  # its frequency or, failing that, its angle, its voltage or its power
     bus: Pair
     terminals: list[Terminal]
-    has_spare: bool  # its station has another voltage
+    voltages: list[Column]  # all that its station has
     lacks: bool = False  # a signal that may be its own goes unwatched
 
 
@@ -140,8 +140,8 @@ def _sensors(
         if station not in timed:
             sensor, bus = replace(sensor, is_extra=True), bus._replace(angle=None)
         bus = bus._replace(angle=main) if main.quantity == "angle" else bus
-        voltages = sum(column.quantity == "voltage" for column in stations[station])
-        wirings.append(Wiring(sensor, main, bus, terminals, voltages > 1))
+        voltages = [column for column in stations[station] if column.quantity == "voltage"]
+        wirings.append(Wiring(sensor, main, bus, terminals, voltages))
     return wirings
 
 

@@ -14,6 +14,7 @@ from swingwatch.arrays import Flags, Floats, Readings
 from swingwatch.phasor.codec.data import Layout
 from swingwatch.phasor.liveness import DEAD_STATIONS
 from swingwatch.phasor.names import some_of
+from swingwatch.phasor.second_voltages import MOVES_MORE
 from swingwatch.phasor.track import Track
 
 SLACK_S = 0.1  # a stamp may be a little off its sample's time
@@ -81,6 +82,9 @@ class SpanReader:
             if new := sorted({*compress(found.stations, lasts)} - self._problems):
                 self._problems.update(new)
                 log.warning("%s: %s: %s", self._name, DEAD_STATIONS, some_of(new))
+        if new := sorted({*track.with_unwatched_voltages(start_s, end_s)} - self._problems):
+            self._problems.update(new)
+            log.warning("%s: %s: %s", self._name, MOVES_MORE, some_of(new))
         return found
 
     def _terminals(self, start_s: float, end_s: float) -> Floats:

@@ -54,6 +54,12 @@ def test_each_window_gets_its_word_in_time_after_all_links_were_slow():
     assert simulate(Plan(1, [faults], calm_s=4)).breaches == []
 
 
+def test_a_stream_that_ends_a_silence_of_five_seconds_loses_no_further_frame():
+    silence = Fault("lose-stream", "area-0", for_s=5.7, after_s=11.04)
+    plan = Plan(11, [[silence]], sensors=4, pmus_a_stream=2, calm_s=10)
+    assert simulate(plan).breaches == []
+
+
 async def lose_the_frames_during_a_forcing(trial):
     await trial.episode(Fault("no-frames", "all", for_s=35, after_s=66))
     await asyncio.sleep(30)

@@ -1,6 +1,7 @@
 import json
 import subprocess
 from collections import Counter
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -92,7 +93,7 @@ def test_the_reference_takes_a_draft_that_fits_the_new_samples_and_no_older_fit(
 
         simulation = Mock(world=SimpleNamespace(samples=samples), origin_s=0, areas=1)
         record = SimpleNamespace(window=Window(80, 100), version=1, solver=None)
-        return _fit(simulation, {}, 0, record, age_s).age_s
+        return _fit(partial(_samples, simulation, {}), 0, record, age_s).age_s
 
     assert [age_used_s(0.4), age_used_s(4), age_used_s(8), age_used_s(0.4, 99.7)] == [0.4, 0, 0, 0]
 
@@ -102,6 +103,7 @@ def test_a_revision_may_miss_a_disturbance_that_no_area_recorded_but_may_not_be_
     world = World(Scenario(events=disturbances), 10, 0)
     simulation = Mock(world=world, origin_s=0, areas=10)
     monkeypatch.setattr("swingwatch.drill.judge._simulation", lambda _: simulation)
+    monkeypatch.setattr("swingwatch.drill.judge._had", lambda _: {})
     window, held = Window(30, 50), {area: [(0, 48), (55, 70)] for area in range(10)}
     lost = np.where(np.arange(22 * 30, 50 * 30) < 48 * 30, 0, np.nan)
     fits = {area: fit_window(world.samples(area, 22, 50) + lost) for area in range(10)}

@@ -34,6 +34,7 @@ def test_up3_a_mode_that_the_earlier_release_rightly_published_is_no_breach(monk
         judge._honest_only,
     )
     monkeypatch.setattr(judge, "_simulation", lambda _: Mock(world=world, origin_s=0, areas=10))
+    monkeypatch.setattr(judge, "_had", lambda _: {})
     monkeypatch.setattr(judge, "_honest_only", two_points_more)
     fits = {area: fit_window(world.samples(area, 22, 50)) for area in range(10)}
     record = verdict_of(fits, 1).as_record(Window(30, 50))

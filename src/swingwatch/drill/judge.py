@@ -29,6 +29,7 @@ from swingwatch.drill.history import (
 from swingwatch.drill.observations import Acknowledged, Asked, Observation, Repeats, Replayed
 from swingwatch.drill.scoring import Score, count_answers, judge_against_honest
 from swingwatch.drill.swing_judge import SwingJudgement, judge_swings, stored_swings_reported
+from swingwatch.drill.tapped_area import load_had
 from swingwatch.drill.truth_checks import check_against_truth
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant
@@ -46,7 +47,8 @@ LONGEST_RUN = 16  # of records for one worker: neighbours share most of their sa
 Held = dict[int, list[Span]]  # each area's acknowledged spans
 FitAges = Mapping[int, float | None]  # for one window, by area: see Repeats
 
-_simulation = cache(load_simulation)
+_simulation, _had = cache(load_simulation), cache(load_had)
+Samples = Callable[[int, Record, int], Floats]  # of an area, for a record, up to a window's end
 
 
 @dataclass(frozen=True)
@@ -128,8 +130,12 @@ def _grade(
     if record.modes:
         roster = sorted(set(range(simulation.areas)) - simulation.world.hostile)
         heard_s = {area: ages_s.get(area, 0) for area in roster if area not in record.silent}
-        honest_only = _honest_only(simulation, held, record, roster, heard_s)
-        against_honest = judge_against_honest(record.modes, honest_only)
+        # The stores do not tell which frames came too late for a fit. A drill's areas do.
+        for source in partial(_samples, simulation, held), partial(_samples_had, root):
+            honest_only = _honest_only(source, record, roster, heard_s)
+            against_honest = judge_against_honest(record.modes, honest_only)
+            if not (against_honest.failures and _had(root)):
+                break
         if against_honest.failures and earlier and earlier.may_have_decided(record):
             samples = {a: _samples(simulation, held, a, record, record.window.end) for a in heard_s}
             if earlier.keeps_p4(record, roster, samples, heard_s):
@@ -138,22 +144,18 @@ def _grade(
     return Grade(record, answers + against_honest.counts, breaches)
 
 
-def _honest_only(
-    simulation: Simulation, held: Held, record: Record, roster: list[int], heard_s: FitAges
-) -> Verdict:
+def _honest_only(samples: Samples, record: Record, roster: list[int], heard_s: FitAges) -> Verdict:
     """The estimator on the honest areas alone, of which the same ones are silent."""
-    fits = {area: _fit(simulation, held, area, record, age_s) for area, age_s in heard_s.items()}
+    fits = {area: _fit(samples, area, record, age_s) for area, age_s in heard_s.items()}
     respondents = {area: Participant(fit) for area, fit in fits.items() if fit}
     return solve_in_process("window", roster, record.hostile_budget, respondents)
 
 
-def _fit(
-    simulation: Simulation, held: Held, area: int, record: Record, age_s: float | None
-) -> LocalFit | None:
+def _fit(samples: Samples, area: int, record: Record, age_s: float | None) -> LocalFit | None:
     """An area may have fitted just ahead of the close. Against any older votes, it fits afresh."""
     if age_s is None:
         return LocalFit("overloaded")
-    samples_until = partial(_samples, simulation, held, area, record)
+    samples_until = partial(samples, area, record)
     end = record.window.end
     draft = replay(samples_until, end, age_s) if 0 < age_s <= AHEAD_S else None
     return draft or replay(samples_until, end, 0)
@@ -175,6 +177,14 @@ def _samples(simulation: Simulation, held: Held, area: int, record: Record, end:
             samples[:, (times_s >= down_from_s) & (times_s < from_s)] = np.nan
         down_from_s = to_s
     return samples
+
+
+def _samples_had(root: Path, area: int, record: Record, end: int) -> Floats:
+    """What the sensors sent, less what the area lacked at its last fit before the record."""
+    samples = _samples(_simulation(root), {}, area, record, end)
+    fits = _had(root).get((~area if area in standbys_in(record) else area, end), [])
+    before = [each for each in fits if each.at_s <= (record.decided_at or math.inf)]
+    return before[-1].blank(samples) if before else samples
 
 
 @lru_cache(maxsize=1)

@@ -34,6 +34,7 @@ from swingwatch.simulator.setup import Simulation
 
 SHELVING_SLACK_S = 20  # a request may land late, and an alarm needs some windows to return
 PLAIN_SWING_MHZ = 5.0  # rms, which is twenty times the named scenarios' ambient level
+LARGE_SWING_MHZ = 15.0  # rms. An area may take less for the tail of a ringdown that it has reported
 
 
 @dataclass(frozen=True)
@@ -103,9 +104,10 @@ def stored_swings_reported(
     root: Path, simulation: Simulation, held: Mapping[int, list[Span]], ends: Collection[int]
 ) -> Iterator[Violation]:
     """The other checks go by the reports. This one asks for a report, by the true samples."""
-    reported = defaultdict(set)
+    reported, looked = defaultdict(set), defaultdict(set)
     for sent in chain.from_iterable(load_sent(root).values()):
         reported[sent.area].update([sent.end] * has_swing(sent.report))
+        looked[sent.area].update([sent.end] * bool(sent.report))
     for area in sorted(held.keys() - simulation.world.hostile):
         for end in (end for end in ends if end % (WINDOW_S // 3) == 0):
             start = end - WINDOW_S
@@ -117,7 +119,9 @@ def stored_swings_reported(
                 steady_hz = np.median(hz, axis=0)
                 swing_hz = steady_hz - np.polynomial.Polynomial.fit(times, steady_hz, 3)(times)
                 halves = np.array_split(swing_hz, 2)  # a short circuit alone is no swing
-                if 1000 * min(half.std() for half in halves) > PLAIN_SWING_MHZ:
+                has_looked = looked[area].issuperset(range(start, end + 1, STEP_S))
+                least_mhz = LARGE_SWING_MHZ if has_looked else PLAIN_SWING_MHZ
+                if 1000 * min(half.std() for half in halves) > least_mhz:
                     what = f"a stored swing was never reported: area {area} up to {end}"
                     yield Violation("P6", what)
 

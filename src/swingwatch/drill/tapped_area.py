@@ -1,12 +1,15 @@
 """Honest area processes that write down what they report, which P6 and P7 are judged by."""
 
+import math
 import os
 from collections import defaultdict
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
+from swingwatch.arrays import Floats
 from swingwatch.config import NodeContext
 from swingwatch.drill.planted import flip_a_bit
 from swingwatch.nodes.area import AreaNode
@@ -23,6 +26,22 @@ class Sent(NamedTuple):
     report: bytes
     pid: int = 0  # an area that starts again has forgotten its reports
     by_standby: bool = False
+
+
+class Had(NamedTuple):
+    """The samples that a half had when it fitted a window."""
+
+    half: int  # the area's number, or its complement for a standby
+    end: int
+    at_s: float  # by the cluster's clock
+    shape: tuple[int, ...]
+    missing: bytes  # one bit for each sample, or nothing if none is missing
+
+    def blank(self, samples: Floats) -> Floats:
+        """Its own sensors may be fewer than these, if a stream is dead."""
+        bits = np.unpackbits(np.frombuffer(self.missing, np.uint8), count=math.prod(self.shape))
+        missing = bits.reshape(self.shape) > 0 if self.missing else np.zeros(self.shape, np.bool_)
+        return np.where(missing if self.shape == samples.shape else missing.all(0), np.nan, samples)
 
 
 def forgery_flag(root: Path, name: str) -> Path:
@@ -44,6 +63,18 @@ class TappedArea(AreaNode):
             add(*(flip_a_bit(e) if is_due and isinstance(e, RawRun) else e for e in entries))
 
         shipper.add = forge  # type: ignore[method-assign]
+        samples_until = self._samples._samples_until
+
+        def note_samples(end: int) -> Floats:
+            missing, number = np.isnan(samples := samples_until(end)), context.node.number
+            half = ~number if context.node.role == "standby" else number
+            bits = np.packbits(missing).tobytes() * bool(missing.any())
+            had = Had(half, end, self._samples._now_s(), samples.shape, bits)
+            with self._path.with_suffix(".had").open("ab", buffering=0) as file:
+                file.write(msgspec.json.encode(had) + b"\n")
+            return samples
+
+        self._samples._samples_until = note_samples  # type: ignore[method-assign]
 
     def send(self, coordinator: str, message: FromArea) -> None:
         area, sent = self.context.node.number, []
@@ -72,3 +103,12 @@ def load_sent(root: Path) -> dict[int, list[Sent]]:
         for sent in msgspec.json.Decoder(Sent).decode_lines(path.read_bytes()):
             by_end[sent.end].append(sent)
     return by_end
+
+
+def load_had(root: Path) -> dict[tuple[int, int], list[Had]]:
+    """By the half and the window's end, the oldest first."""
+    found = defaultdict(list)
+    for path in (root / FOLDER).glob("*.had"):
+        for had in msgspec.json.Decoder(Had).decode_lines(path.read_bytes()):
+            found[had.half, had.end].append(had)
+    return found

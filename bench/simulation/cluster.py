@@ -51,7 +51,7 @@ def install(root: Path, plan: Plan) -> ClusterConfig:
         centres.place(description, next(iter(centres.LAYOUTS[plan.sites])))
     config, named = configure(description, None), plan.scenario
     scenario = load_scenario(named) if isinstance(named, str) else msgspec.convert(named, Scenario)
-    scenario.liars += [Liars(attack=plan.attack)] if plan.attack else []
+    scenario.liars += [Liars(attack=plan.attack, count=1)] if plan.attack else []
     scenario.grid.sensors_per_area = plan.sensors
     if plan.pmus_a_stream:
         # The check of P4 knows no rounding.

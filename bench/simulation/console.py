@@ -1,4 +1,4 @@
-"""A person at the console, who reads its views, acknowledges alarms and downloads samples."""
+"""A person at the console, who reads its views, deals with alarms and downloads samples."""
 
 import asyncio
 import random
@@ -21,12 +21,16 @@ LOOK_EVERY_S = 3.0
 VIEWS = ["metrics", "v1/trend?seconds=60", "v1/events"]  # one at each look
 ACKNOWLEDGED_SHARE = 0.1  # of the alarms, at each look
 DOWNLOADED_S = 4.0
+SHELVED_S = [4, 10, 30]
 
 
 class Operator:
-    def __init__(self, cluster: Cluster, session: aiohttp.ClientSession) -> None:
+    def __init__(
+        self, cluster: Cluster, session: aiohttp.ClientSession, shelved_share: float
+    ) -> None:
         self.urls, self._areas = gateway_urls(cluster.config), cluster.config.area_ids()
         self._history, self._session = cluster.history, session
+        self._shelved_share = shelved_share
 
     async def ask(self, url: str, path: str, method: str = "GET") -> bytes | None:
         """Notes the answer, and returns it unless it is an error. `path` is like `v1/alarms`."""
@@ -62,6 +66,8 @@ class Operator:
             is_due = alarm["recorded"] and not alarm["acknowledged_at"]
             if is_due and random.random() < ACKNOWLEDGED_SHARE:
                 await self.ask(url, f"v1/alarms/{quote(alarm['id'])}/acknowledge", "POST")
+            if alarm["frequency_hz"] and random.random() < self._shelved_share / len(self.urls):
+                await self.shelve(random.choice(SHELVED_S))
 
     async def _download(self, url: str, area: int) -> None:
         """The newest that is acknowledged. The recorder judges whether a replay must succeed."""

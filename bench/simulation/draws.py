@@ -1,8 +1,8 @@
 """How a seed draws a plan.
 
-An episode dwells on one target, with faults that overlap and may be long. Short faults meanwhile
-rain on other parts of the cluster. Each seed turns on only some parts and kinds, so that rare ones
-meet often.
+An episode dwells on a few targets, with faults that overlap and may be long. Short faults
+meanwhile rain on other parts of the cluster. Each seed turns on only some parts and kinds, so that
+rare ones meet often.
 """
 
 import math
@@ -25,15 +25,15 @@ from bench.simulation.plan import (
 from swingwatch.arrays import STEP_S
 from swingwatch.cluster.local import SERVICE_COUNTS
 
-EPISODES = 4
-EPISODE_LENGTHS_S = [30, 60, 120]
+EPISODES = 3
+EPISODE_LENGTHS_S = [30, 60, 120, 120]
 RAIN_LENGTHS_S = [0.5, 1.5, 4]
 LEAST_GAP_S = 1.2  # in an area's frames, as its acknowledged ranges may hide one of under 1 s
 LOSES_FRAMES = ("kill", "stop", "power-cut", "lose-stream", *LOSES_A_DISK)
 AMOUNTS: dict[Kind, list[float]] = {
     "old-disk": [5, 20],
     "lose-stream": [0, 1, 2],
-    "slow-link": [0.05, 0.2, 1],
+    "slow-link": [0.05, 0.2, 0.5, 1],
     "narrow-link": [20e3, 100e3],
     "lossy-link": [0.02, 0.1, 0.3],
     "step-clock": [-3600, -30, -3, 3, 30, 90_000],
@@ -56,14 +56,16 @@ def draw(seed: int, episodes: int = EPISODES, longest_s: float = math.inf) -> Pl
     chance = Random(seed)
     sites: list[Sites] = ["one", "one", "one", "witness", "witness", "no-witness"]
     plan = Plan(seed, scenario=_scenario(chance), sites=chance.choice(sites))
-    match chance.choice(["plain", "plain", "plain", "streams", "streams", "standbys", "liar"]):
-        case "streams":
-            plan.pmus_a_stream, plan.sensors = 2, 4
-        case "standbys":
-            plan.standbys = True
-        case "liar":
-            plan.areas, plan.attack = 10, chance.choice(ATTACKS)
-    plan.areas = max(plan.areas, 5 * (plan.sites == "witness"))
+    plan.shelved_share = chance.choice([0, 0, 0.05])
+    layout = chance.choice(["plain", "plain", "streams", "standbys", "liar"])
+    # A machine with a standby speaks for two areas, which a budget of 1 does not allow.
+    budget = layout == "liar" or (layout != "standbys" and chance.random() < 0.7)
+    plan.areas = 5 if budget or plan.sites == "witness" else 4
+    plan.settings, plan.standbys = {"hostile_budget": int(budget)}, layout == "standbys"
+    if layout == "streams":
+        plan.pmus_a_stream, plan.sensors = 2, 4
+    elif layout == "liar":
+        plan.attack = chance.choice(ATTACKS)
     parts = chance.sample(every := _parts(plan), chance.randint(3, len(every)))
     for _ in range(episodes):
         length_s = min(chance.choice(EPISODE_LENGTHS_S), longest_s)
@@ -84,8 +86,8 @@ def _scenario(chance: Random) -> dict[str, Any]:
         events.append(event)
         at_s += for_s + chance.uniform(10, 60)
     events = [event | {"every_s": round(at_s)} for event in events]
-    every_s = chance.choice([37, 61, 97])
-    events.append({"kind": "short_circuit", "at_s": 7, "every_s": every_s, "size_mhz": 60})
+    short_circuit = {"every_s": chance.choice([37, 61, 97]), "size_mhz": chance.choice([15, 60])}
+    events.append({"kind": "short_circuit", "at_s": 7, **short_circuit})
     return {"grid": {"least_damping_pct": 7, "ambient_mhz": 0.25}, "events": events}
 
 
@@ -94,7 +96,7 @@ def _parts(plan: Plan) -> list[Part]:
         return [role, *(f"{role}-{number}" for number in range(count))]
 
     services = {role: each(role, count) for role, count in SERVICE_COUNTS.items()}
-    areas = each("area", 2) + each("standby", 2) * plan.standbys
+    areas = ["area", *each("area", 2), *each("standby", 2) * plan.standbys]
     of_nodes: tuple[Kind, ...] = (*OF_PROCESSES, *OF_PROCESSES, *OF_LINKS)
     of_disks: tuple[Kind, ...] = ("full-disk", "hung-disk")
     of_machines: tuple[Kind, ...] = ("power-cut", "step-clock", *of_disks, *LOSES_A_DISK)
@@ -118,11 +120,11 @@ def _parts(plan: Plan) -> list[Part]:
 
 
 def _episode(chance: Random, parts: list[Part], length_s: float) -> list[Fault]:
-    dwelt_on = chance.choice(parts)
-    dwelt_on = dwelt_on._replace(targets=[chance.choice(dwelt_on.targets)])
     faults: list[Fault] = []
-    for _ in range(chance.randint(1, 3)):
-        faults += _series(chance, dwelt_on, length_s * chance.choice([0.1, 0.3, 0.7]), length_s)
+    for part in chance.sample(parts, chance.randint(1, 3)):
+        dwelt_on = part._replace(targets=[chance.choice(part.targets)])
+        for _ in range(chance.randint(1, 3)):
+            faults += _series(chance, dwelt_on, length_s * chance.choice([0.1, 0.3, 0.7]), length_s)
     for part in chance.choices(parts, k=chance.choice([0, 1, 2, 3, 4])):
         faults += _series(chance, part, chance.choice(RAIN_LENGTHS_S), length_s)
     return sorted(_bearable(faults), key=lambda fault: fault.after_s)

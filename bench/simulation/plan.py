@@ -60,12 +60,13 @@ class Plan(Struct, omit_defaults=True):
     episodes: list[list[Fault]] = []
     areas: int = 4
     scenario: str | dict[str, Any] = "forced"  # a name, a path, or a scenario's table
-    attack: str = ""  # by a tenth of the areas, which is none under ten
+    attack: str = ""  # by one area, so the hostile budget must be at least 1
     sensors: int = 8  # in an area, on average. It replaces the scenario's, as more cost time
     standbys: bool = False
     pmus_a_stream: int = 0  # if set, an area has several streams, each with a latency of its own
     sites: Sites = "one"
     settings: dict[str, Any] = {}  # further tables of the description, such as `archive`
+    shelved_share: float = 0.0  # of the swings' alarms, at each of the operator's looks
     calm_s: float = 76.0  # after the last episode. With less, the receiver's state is not judged
 
     def smaller(self) -> Iterator["Plan"]:

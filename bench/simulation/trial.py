@@ -50,7 +50,7 @@ class Trial:
             open_session(self.cluster.token) as session,
         ):
             self.recorder, recorder.probe_s = recorder, PROBE_S
-            self.operator = Operator(self.cluster, session)
+            self.operator = Operator(self.cluster, session, self.plan.shelved_share)
             if problems := await self._recover():
                 raise TimeoutError(f"the cluster did not start: {problems}")
             async with recorder.watching(), asyncio.TaskGroup() as tasks:

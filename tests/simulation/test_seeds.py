@@ -12,18 +12,20 @@ from bench.simulation.runs import simulate
 pytestmark = pytest.mark.slow
 
 
-@pytest.mark.parametrize("seed", [4, 11, 15, 16, 19])  # plain, streams, centres, standbys, a liar
+def storm(seed):
+    return draw(seed, episodes=1, longest_s=30)
+
+
+@pytest.mark.parametrize("seed", [0, 8, 9])  # with a liar, standbys, and centres with no witness
 def test_a_drawn_plan_keeps_every_promise(seed):
-    outcome = simulate(draw(seed, episodes=1, longest_s=30))
+    outcome = simulate(storm(seed))
     assert outcome.breaches == []
     assert outcome.faults
     assert all(outcome.counts[kind] for kind in ("Streamed", "LookedUp", "Replayed", "Asked"))
 
 
 def test_one_seed_gives_the_same_ledger_and_alarms_in_two_processes():
-    faults = [Fault("power-cut", "leader"), Fault("lossy-link", "store-3", amount=0.1)]
-    plan = Plan(1, [[*faults, Fault("stall-ledger", for_s=15, after_s=8)]], calm_s=10)
-    first, second = simulate(plan), simulate(plan)
+    first, second = simulate(storm(14)), simulate(storm(14))  # with several streams, and disks
     assert first.breaches == []
     assert first.counts["Posted"]
     assert first == second

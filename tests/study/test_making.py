@@ -131,6 +131,15 @@ def test_only_the_parts_that_a_mended_file_touches_are_done_again(archive, study
     assert mended.contents.problems == []
 
 
+def test_damaged_records_are_never_served_and_are_worked_out_again(archive, study, tmp_path):
+    out = shutil.copytree(study.store.folder, tmp_path / "out")
+    with closing(sqlite3.connect(out / "study.sqlite")) as connection, connection:
+        connection.execute(f"UPDATE periods SET body = zeroblob(9) WHERE start < {HOUR}")
+    with pytest.raises(UserError, match="does not match its checksum"):
+        list(open_study(out).records())
+    assert list(make_study(archive, out).records()) == list(study.records())
+
+
 def test_a_study_is_not_overwritten_by_a_slip(archive, study, tmp_path):
     folder, out = shutil.copytree(archive, tmp_path / "in"), tmp_path / "out"
     shutil.copytree(study.store.folder, out)

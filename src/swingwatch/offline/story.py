@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable, Mapping
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from swingwatch.alarms.alarm import AlarmEvent
 from swingwatch.alarms.judge import UnattendedAlarms
@@ -95,7 +95,7 @@ def describe_alarm(change: AlarmEvent) -> str:
     return f"{moment(change.at)}  {change.alarm.level} {change.event}: {change.alarm.text}"
 
 
-def most(items: list[Item], count: int, size: Callable[[Item], float]) -> list[Item]:
+def most(items: list[Item], count: int, size: Callable[[Item], Any]) -> list[Item]:
     """Keeps the largest few, in the order that they had."""
     kept = set(map(id, sorted(items, key=size, reverse=True)[:count]))
     return [item for item in items if id(item) in kept]

@@ -15,10 +15,16 @@ class Life(NamedTuple):
     gravest: Alarm  # as it stood when it first reached its highest level
     ended_at: float | None
 
+    def is_up(self, from_s: float, to_s: float) -> bool:
+        return self.gravest.raised_at <= to_s and from_s <= (self.ended_at or inf)
+
+    def gravity(self) -> tuple[bool, int]:
+        return self.gravest.confirmed, self.gravest.rank
+
     def is_like(self, other: "Life") -> bool:
         """Whether both are about one thing at one time. An alarm's id has its time of rising."""
         one, two = self.gravest, other.gravest
-        if one.raised_at > (other.ended_at or inf) or two.raised_at > (self.ended_at or inf):
+        if not self.is_up(two.raised_at, other.ended_at or inf):
             return False
         if one.frequency_hz is None or two.frequency_hz is None:
             return one.kind == two.kind

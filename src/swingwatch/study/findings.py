@@ -19,10 +19,9 @@ from swingwatch.offline.story import events_of
 from swingwatch.phasor.readers.source import Span
 from swingwatch.record import Record
 from swingwatch.study.catalogue import extend, joined
+from swingwatch.study.courses import Range, Reading, ranges_in
 
 ONE_SPELL_S = 60  # an area that falls silent again so soon is listed once
-
-Reading = tuple[int, int, float, float, float]  # as READING in gateway/history/digest.py
 
 
 class Gap(Struct):
@@ -47,6 +46,7 @@ class Findings(Struct, kw_only=True):
     alarms: list[AlarmEvent]
     gaps: list[Gap]
     readings: list[Reading]  # each mode's medians, for each ten minutes
+    ranges: list[Range]  # the same, while it was withheld
     outcomes: dict[str, int]  # how many windows were certified, or refused for each reason
     areas: dict[int, Tally]
 
@@ -61,8 +61,10 @@ def judge(
     gateway, watch = UnattendedAlarms(settings, names), _Watch()
     alarms: list[AlarmEvent] = []
     readings: list[Reading] = []
+    ranges: list[Range] = []
     for start, records in periods:
         readings += readings_in(start, records).tolist()
+        ranges += ranges_in(start, records)
         for record in records:
             alarms += gateway.add(record)
             if record.series == "window":
@@ -73,6 +75,7 @@ def judge(
         alarms=alarms,
         gaps=watch.gaps(spans),
         readings=readings,
+        ranges=ranges,
         outcomes=dict(watch.outcomes.most_common()),
         areas=watch.tallies(),
     )

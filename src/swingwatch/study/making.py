@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -44,7 +45,9 @@ def make(
     stamps = find_files(folder)
     workers = dask_pool(dask, is_told) if dask else local_pool(options.jobs, is_told)
     with Store.writing(out) as store, workers as pool:
-        before = store.about(FINDINGS, Findings)
+        before = None
+        with suppress(UserError):  # they are worked out again in any case
+            before = store.about(FINDINGS, Findings)
         _check_resumable(store, recipe, stamps)
         files = _look_into_all(store, pool, folder, recipe, stamps)
         catalogue = Catalogue(files, recipe)
@@ -99,8 +102,8 @@ def _work_out_all(
     store: Store, pool: Pool, folder: Path, recipe: Recipe, parts: list[Part]
 ) -> None:
     wanted, stored = {part.fingerprint(): part for part in parts}, store.parts()
-    outdated = [done for done in stored if done.fingerprint not in wanted]
-    kept = {done.fingerprint for done in stored}
+    kept = {d.fingerprint for d in stored if d.fingerprint in wanted and store.is_sound(d)}
+    outdated = [done for done in stored if done.fingerprint not in kept]
     due = [part for fingerprint, part in wanted.items() if fingerprint not in kept]
     if due or outdated:
         store.drop_parts(outdated)

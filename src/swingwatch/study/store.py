@@ -15,7 +15,7 @@ from msgspec import Struct
 
 from swingwatch.errors import UserError
 from swingwatch.gateway.history.digest import PERIOD_S
-from swingwatch.gateway.history.rows import Damaged, checked, insert
+from swingwatch.gateway.history.rows import Damaged, checked, insert, is_sound
 from swingwatch.record import Record
 from swingwatch.study.catalogue import DATABASE, File
 
@@ -51,6 +51,10 @@ class Done(Struct, kw_only=True):
 
 def pack(values: Iterable[object]) -> bytes:
     return zstandard.compress(msgspec.json.Encoder().encode_lines(values))
+
+
+def unpack_records(body: bytes) -> list[Record]:
+    return _decode_records(zstandard.decompress(body))
 
 
 def is_study(folder: Path) -> bool:
@@ -129,6 +133,11 @@ class Store:
     def parts(self) -> list[Done]:
         return self._values(Done, "SELECT * FROM parts ORDER BY start")
 
+    def is_sound(self, part: Done) -> bool:
+        select = "SELECT * FROM periods WHERE start >= ? AND start < ?"
+        with self._transaction() as connection:
+            return all(map(is_sound, connection.execute(select, (part.start, part.end))))
+
     def drop_parts(self, parts: Iterable[Done]) -> None:
         """The study is unfinished from here on."""
         with self._transaction() as connection:
@@ -152,5 +161,5 @@ class Store:
                 if not (rows := connection.execute(select, (start, to_end)).fetchall()):
                     return
                 [(start, body)] = checked(rows)
-                records = _decode_records(zstandard.decompress(body))
+                records = unpack_records(body)
             yield int(start), [each for each in records if from_end <= each.window.end <= to_end]

@@ -8,14 +8,14 @@ import numpy as np
 from swingwatch.arrays import WINDOW_S
 from swingwatch.events.size import Size
 from swingwatch.events.words import describe_event, moment
-from swingwatch.gateway.history.baselines import Baseline, baselines
-from swingwatch.gateway.history.digest import PERIOD_S, READING
+from swingwatch.gateway.history.digest import PERIOD_S
 from swingwatch.offline.story import most
 from swingwatch.study.changes import Change, Life
 from swingwatch.study.contents import MOST_LISTED, Contents, at_most
+from swingwatch.study.courses import Course, courses
 from swingwatch.study.findings import Findings
 
-SERIES_WORDS = {"window": "ringdowns", "ambient": "ambient"}
+SERIES_WORDS = {"window": "in ringdowns", "ambient": "ambient"}
 
 
 def summary(
@@ -35,10 +35,11 @@ def summary(
 
 
 def _sections(contents: Contents, findings: Findings, lives: list[Life]) -> dict[str, list[str]]:
-    gravest = most(lives, MOST_LISTED, lambda life: life.gravest.confirmed * 10 + life.gravest.rank)
+    gravest = most(lives, MOST_LISTED, Life.gravity)
     largest = most(findings.events, MOST_LISTED, lambda event: Size.of(event, "peak").scale)
-    readings = np.array(findings.readings, READING)
-    modes = baselines(readings, findings.settings.modes, contents.start, PERIOD_S)
+    modes = courses(
+        findings.readings, findings.ranges, findings.settings.modes, contents.start, PERIOD_S
+    )
     gaps = [f"{moment(g.start)} to {moment(g.end)}  {contents.why(g)}" for g in findings.gaps]
     confirmed = sum(event.confirmed for event in findings.events)
     return {
@@ -47,7 +48,7 @@ def _sections(contents: Contents, findings: Findings, lives: list[Life]) -> dict
             *(describe_event(event, contents.names) for event in largest),
             *_rest(findings.events, "--events"),
         ],
-        "Certified modes" + ": none" * (not modes): [line for m in modes for line in _mode(m)],
+        "Modes" + ": none" * (not modes): [*map(_mode, modes)],
         "Not watched" if gaps else "All of it was watched": at_most(gaps, "more spans"),
     } | ({"Not used": at_most(contents.problems, "more")} if contents.problems else {})
 
@@ -62,13 +63,14 @@ def _rest(every: Sized, option: str) -> list[str]:
     return [f"and {more} lesser ones: {option} lists all"] * (more > 0)
 
 
-def _mode(mode: Baseline) -> list[str]:
-    lines = []
-    for series, history in mode.series.items():
-        pct = history.damping_pct.least
-        lowest = f"lowest {min(pct):.1f}% at {moment(history.starts[pct.index(min(pct))])}"
-        lines.append(
-            f"{mode.name or ''} {mode.frequency_hz:.3f} Hz, {SERIES_WORDS[series]}: median"
-            f" {np.median(pct):.1f}%, {lowest}; in {len(pct)} periods of ten minutes".lstrip()
-        )
-    return lines
+def _mode(course: Course) -> str:
+    mode = course.baseline
+    parts = [
+        f"median {np.median(history.damping_pct.median):.1f}% {SERIES_WORDS[series]}"
+        for series, history in mode.series.items()
+    ]
+    if lowest := course.lowest():
+        low, high, start = lowest
+        figure = f"{low:.1f}%" if low == high else f"{low:.1f} to {high:.1f}% (not certified)"
+        parts.append(f"lowest {figure} in the ten minutes from {moment(start)}")
+    return f"{mode.frequency_hz:.3f} Hz  {f'{mode.name}: ' * bool(mode.name)}{'; '.join(parts)}"

@@ -12,7 +12,8 @@ from swingwatch.gateway.history.digest import FIGURES, SERIES
 from swingwatch.record import Mode, Record
 from swingwatch.study.changes import Change, Life
 from swingwatch.study.contents import Contents
-from swingwatch.study.findings import Gap, Reading
+from swingwatch.study.courses import Reading
+from swingwatch.study.findings import Gap
 
 Names = Mapping[int, str]
 TIMES = {"start", "end", "peak_at", "raised_at", "ended_at", "raised_before", "ended_before"}

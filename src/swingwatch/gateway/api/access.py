@@ -68,7 +68,7 @@ class Access:
     def _check_read(self, request: web.Request) -> None:
         if self.tls is None:
             # A page from elsewhere could otherwise read us by pointing its own name at loopback.
-            if not is_loopback(_host_named_in(request)):
+            if not is_loopback(host_named_in(request)):
                 raise Problem(403, "without TLS, the Host must be localhost or a loopback address")
         elif self.needs_token(request):
             has_lapsed = self._holder(request).has_lapsed(request.app[GATEWAY].clock.now_s())
@@ -159,7 +159,7 @@ def _token_in(request: web.Request) -> str:
     return token.strip() if scheme.lower() == "bearer" else ""
 
 
-def _host_named_in(request: web.Request) -> str:
+def host_named_in(request: web.Request) -> str:
     try:
         return urlsplit(f"//{request.headers.get('Host', 'localhost')}").hostname or ""
     except ValueError:

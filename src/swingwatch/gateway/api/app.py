@@ -28,7 +28,7 @@ from swingwatch.gateway.api.access import ACCESS, CONSOLE_PREFIX, Access, note
 from swingwatch.gateway.api.connections import CONNECTIONS, Connections
 from swingwatch.gateway.api.downloads import DOWNLOADS, Downloads
 from swingwatch.gateway.api.openapi import describe
-from swingwatch.gateway.api.routes import GATEWAY, Problem, Turns, answer, handle
+from swingwatch.gateway.api.routes import GATEWAY, Problem, Route, Turns, answer, handle
 from swingwatch.gateway.aside import Busy
 from swingwatch.gateway.ended_sessions import EndedSessions
 from swingwatch.gateway.history.database import DiskTrouble
@@ -56,23 +56,28 @@ SHUTDOWN_S = 0.2
 
 
 def make_app(gateway: Gateway, access: Access) -> web.Application:
-    app = web.Application(middlewares=[_guard, _explain], client_max_size=4096)
+    app = web.Application(middlewares=[_guard, explain], client_max_size=4096)
     app[GATEWAY], app[ACCESS], app[DOWNLOADS] = gateway, access, Downloads()
     app[CONNECTIONS], app[events.PACKING] = Connections(), asyncio.Lock()
-    for route in ROUTES:
+    add_routes(app, ROUTES)
+    app.on_response_prepare.append(_add_headers)
+    return app
+
+
+def add_routes(app: web.Application, routes: list[Route]) -> None:
+    """With their description, and the console."""
+    for route in routes:
         # Streams, downloads and reports are too costly to make for a HEAD request.
         is_cheap = route.gives == metrics.CONTENT_TYPE or not isinstance(route.gives, str)
         turns = Turns(route.at_once) if route.at_once else None
         for method in ("GET", "HEAD") if route.method == "GET" and is_cheap else (route.method,):
             app.router.add_route(method, route.path, partial(handle, route, turns))
     app.router.add_get(
-        "/openapi.json", partial(_description, msgspec.json.encode(describe(ROUTES)))
+        "/openapi.json", partial(_description, msgspec.json.encode(describe(routes)))
     )
     names = {str(path.relative_to(CONSOLE)) for path in CONSOLE.rglob("*") if path.is_file()}
     for path in "/", CONSOLE_PREFIX + "{name:.*}":
         app.router.add_get(path, partial(_console, names))
-    app.on_response_prepare.append(_add_headers)
-    return app
 
 
 async def serve(gateway: Gateway) -> None:
@@ -155,7 +160,7 @@ async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
 
 
 @web.middleware
-async def _explain(request: web.Request, handler: Handler) -> web.StreamResponse:
+async def explain(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:
         return await handler(request)
     except Problem as problem:

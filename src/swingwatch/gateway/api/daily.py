@@ -5,6 +5,7 @@ from datetime import date, datetime, time, timedelta
 from typing import get_args
 
 from swingwatch.errors import UserError
+from swingwatch.events import Event
 from swingwatch.events.sightings import Kind
 from swingwatch.events.words import moment
 from swingwatch.gateway.api.events import page_response
@@ -40,11 +41,7 @@ async def report(gateway: Gateway, day: date | None = None, timezone: str = "UTC
     with suppress(UserError, Busy):  # the page says how many periods were looked at
         if await gateway.survey.catch_up():  # the first pass may only find that samples came late
             await gateway.survey.catch_up()
-    # Asked for apart, so that routine events and liars' cannot push the dangerous ones out.
-    every = Query(from_s, to_s, MOST_EVENTS, get_args(Kind))
-    confirmed = every._replace(only_confirmed=True)
-    queries = every, confirmed, confirmed._replace(kinds=DANGEROUS)
-    events = {event.id: event for query in queries for event in await gateway.events.find(query)}
+    events = await events_of_day(gateway, from_s, to_s)
     lacking = {
         "This gateway lacks the records from {} to {}.": await gateway.digest.lacking(),
         UNRECORDED: gateway.events.lacking(from_s, to_s),
@@ -61,6 +58,14 @@ async def report(gateway: Gateway, day: date | None = None, timezone: str = "UTC
     alarms = await gateway.alarm_copy.up_between(from_s, to_s, gateway.alarms.log, now_s)
     readings = await gateway.digest.readings()
     readings, title = readings[readings["start"] < to_s], f"Oscillations on {day} ({timezone})"
-    listed = sorted(events.values(), key=lambda event: event.start)
-    material = Day(title, from_s, to_s, notes, readings, listed, alarms, gateway.context)
+    material = Day(title, from_s, to_s, notes, readings, events, alarms, gateway.context)
     return page_response(await drawn(material), f"day-{day}.html")
+
+
+async def events_of_day(gateway: Gateway, from_s: int, to_s: int) -> list[Event]:
+    # Asked for apart, so that routine events and liars' cannot push the dangerous ones out.
+    every = Query(from_s, to_s, MOST_EVENTS, get_args(Kind))
+    confirmed = every._replace(only_confirmed=True)
+    queries = every, confirmed, confirmed._replace(kinds=DANGEROUS)
+    events = {event.id: event for query in queries for event in await gateway.events.find(query)}
+    return sorted(events.values(), key=lambda event: event.start)

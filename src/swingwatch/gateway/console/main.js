@@ -14,6 +14,7 @@ import { showClusterView } from "./views/cluster.js";
 import { showEventsView } from "./views/events.js";
 import { showHistoryView } from "./views/history.js";
 import { showOverview } from "./views/overview.js";
+import { showStudyAreas, showStudyFrame, showStudyView } from "./views/study.js";
 import { showWaveformsView } from "./views/waveforms.js";
 import { LEVELS, clockTime } from "./words.js";
 
@@ -27,6 +28,7 @@ const VIEWS = {
   alarms: showAlarmsView,
   cluster: showClusterView,
 };
+const STUDY_VIEWS = { ...VIEWS, overview: showStudyView, areas: showStudyAreas, cluster: null };
 const POLL_MS = 500;
 const TREND_S = 3600;
 const REVISED_WITHIN_S = 120;
@@ -55,7 +57,8 @@ const areas = new Remote();
 
 function draw() {
   const route = currentRoute();
-  const view = Object.hasOwn(VIEWS, route.view) ? route.view : "overview";
+  const views = overview?.study ? STUDY_VIEWS : VIEWS;
+  const view = Object.hasOwn(views, route.view) && views[route.view] ? route.view : "overview";
   for (const each of document.querySelectorAll(".view")) each.hidden = each.id !== `view-${view}`;
   for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.hash === `#${view}` ? "page" : null;
   if (!overview) return;
@@ -64,10 +67,10 @@ function draw() {
   const listed = areas.at("v1/areas", version).value?.areas;
   if (listed && listed !== roster.areas) roster = new Roster(listed);
   openedAt ??= Math.floor(overview.time);
-  const rows = trend.at("v1/trend", version).value?.rows ?? [];
+  const rows = overview.study ? [] : trend.at("v1/trend", version).value?.rows ?? [];
   const page = { ...route, view, overview, roster, rows, version, openedAt };
-  showFrame(page);
-  VIEWS[view](page);
+  (overview.study ? showStudyFrame : showFrame)(page);
+  views[view](page);
   revealDetail(page);
 }
 
@@ -99,10 +102,20 @@ function navigate() {
   draw();
 }
 
+// It never changes, so it is not polled. Drawing again lets a request that failed be repeated.
+function beginStudy() {
+  clearInterval(livenessTimer);
+  document.removeEventListener("visibilitychange", checkLiveness);
+  byId("baseline-days").prepend(el("option", { value: "0" }, "The whole study"));
+  setInterval(draw, 4 * POLL_MS);
+  draw();
+}
+
 async function poll() {
   const askedMs = Date.now();
   try {
     overview = await get("v1/overview", QUICK_MS);
+    if (overview.study) return beginStudy();
     draw();
     markLive(askedMs, overview); // only a page that has just been drawn from a fresh answer
   } catch (error) {
@@ -122,6 +135,6 @@ addEventListener("popstate", () => {
 new ResizeObserver(([{ target }]) => document.documentElement.style.setProperty("--top", `${target.offsetHeight}px`)).observe(byId("top"));
 arrivals.addEventListener("arrival", draw);
 document.addEventListener("visibilitychange", checkLiveness);
-setInterval(checkLiveness, POLL_MS / 2);
+const livenessTimer = setInterval(checkLiveness, POLL_MS / 2);
 draw();
 finishSignIn().then(poll);

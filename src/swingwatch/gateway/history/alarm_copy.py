@@ -93,14 +93,19 @@ class AlarmCopy:
         """Lists the changes of that swing's alarms, until a later swing took one over."""
         until_s = (now_s if event.end is None else event.end) + RAISED_WITHIN_S
         during = await self.up_between(event.start, until_s, alarm_log, now_s)
-        own = {each.alarm.id for each in during if each.at <= until_s and _is_about(each, event)}
-        changes = []
-        for each in during:
-            is_others = each.alarm.event != event.id and each.event in ("escalated", "updated")
-            if each.at > until_s and is_others:
-                own.discard(each.alarm.id)
-            changes += [each] * (each.alarm.id in own)
-        return changes
+        return changes_about(event, during, until_s)
+
+
+def changes_about(event: Event, during: list[AlarmEvent], until_s: float) -> list[AlarmEvent]:
+    """`during` are those of all the alarms that were up from its start until then."""
+    own = {each.alarm.id for each in during if each.at <= until_s and _is_about(each, event)}
+    changes = []
+    for each in during:
+        is_others = each.alarm.event != event.id and each.event in ("escalated", "updated")
+        if each.at > until_s and is_others:
+            own.discard(each.alarm.id)
+        changes += [each] * (each.alarm.id in own)
+    return changes
 
 
 def _is_about(change: AlarmEvent, event: Event) -> bool:

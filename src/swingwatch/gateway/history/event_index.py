@@ -60,6 +60,11 @@ class Query(NamedTuple):
         after = int(self.after.partition("-")[0]), self.after
         return (first, min(last, after)) if self.newest_first else (after, last)
 
+    def matches(self, event: Event) -> bool:
+        first, last = self.bounds()
+        is_within = first < in_order(event) < last and (event.end or self.from_s) >= self.from_s
+        return is_within and event.confirmed >= self.only_confirmed and event.kind in self.kinds
+
 
 class Progress(Struct):
     sequence: int = 0
@@ -255,12 +260,7 @@ class EventIndex:
             raise Behind("this gateway is working out the events again")  # since `find` looked
         self._unsettled = self._unsettled or tracker.unsettled()
         first, last = query.bounds()
-        events = {
-            each.id: each
-            for each in self._unsettled
-            if first < in_order(each) < last and (each.end or query.from_s) >= query.from_s
-            if each.confirmed >= query.only_confirmed and each.kind in query.kinds
-        }
+        events = {each.id: each for each in self._unsettled if query.matches(each)}
         # No query reads the whole history: nothing that began earlier than this reaches the span.
         (longest_s,) = connection.execute("SELECT max(end - start) FROM events").fetchone()
         first = max(first, (query.from_s - (longest_s or 0), ""))

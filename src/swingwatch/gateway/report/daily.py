@@ -36,6 +36,9 @@ def page_of(day: Day) -> bytes:
     seen = {mode.name for mode in modes}
     rows += [(band.name, "no reading") for band in bands if band.name not in seen]
     events = [_event_row(event, names) for event in day.events]
+    pmus, own_word = [], " Availability rests on each area's own samples." * day.lists_pmus
+    if day.lists_pmus:
+        pmus = [section("PMUs, the least available first", *_availability(day, names))]
     return document(
         day.title,
         node("h1", day.title),
@@ -43,11 +46,11 @@ def page_of(day: Day) -> bytes:
         section("Modes", table(MODE_HEADINGS, rows, "No mode was certified."), *drawn),
         section("Events", table(EVENT_HEADINGS, events, "No event is on record.")),
         section("Alarms and acknowledgements", alarm_table(day.alarms, "this day")),
-        section("PMUs, the least available first", *_availability(day, names)),
+        *pmus,
         node(
             "footer",
             f"swingwatch, drawn by {day.context.name}. The usual band holds 8 in 10 of the"
-            " month's ten-minute readings. Availability rests on each area's own samples.",
+            f" month's ten-minute readings.{own_word}",
         ),
     )
 

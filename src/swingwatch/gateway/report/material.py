@@ -46,6 +46,7 @@ class Day:
     events: list[Event]
     alarms: list[AlarmEvent]
     context: NodeContext
+    lists_pmus: bool = True  # a study has no looks at them
 
 
 def span_shown(event: Event, now_s: float, rate: int = RATE_HZ) -> tuple[int, int]:

@@ -16,7 +16,7 @@ export const SHOWN = {
 };
 const REREAD_S = 6; // the newest samples may not all have been stored
 
-export const newestStoredS = (overview) => (overview.window?.window.end ?? 2 * Math.floor(overview.time / 2)) - 1;
+export const newestStoredS = (overview) => overview.study?.end ?? (overview.window?.window.end ?? 2 * Math.floor(overview.time / 2)) - 1;
 
 // Follows a span that moves with the clock, and asks only for the part that is new.
 export class Traces {
@@ -27,7 +27,7 @@ export class Traces {
   at(area, spanS, overview, choice, shown = SHOWN.frequency) {
     const [[fromS, toS], newestS] = [spanS, newestStoredS(overview)];
     this.#wanted = { area, spanS, choice, shown };
-    const key = JSON.stringify([area, choice, shown, toS - fromS, toS === newestS ? "live" : toS]);
+    const key = JSON.stringify([area, choice, shown, toS - fromS, toS === newestS && !overview.study ? "live" : toS]);
     return this.#remote.at(key, Math.min(newestS, toS + REREAD_S));
   }
 

@@ -65,8 +65,9 @@ export function showTrend(card, page) {
   const range = isDamping ? [least && least - 1, Math.max(2 * overview.alert_below_pct, most + 1.5)] : [0, 1.15 * (most || 1)];
   const paint = (pen) => {
     if (isDamping) paintLimits(pen, bandAt(card?.hz, overview));
+    for (const [end, low, high] of (isDamping && page.ranges) || []) pen.line(`${themed("accent")}60`, 0.14, [end, low], [end, high]);
     paintMarks(pen, marks, card?.mode?.id);
   };
-  setText("trend-legend", isOfSwings ? "Swings that do not die away." : `${card?.mode ? `White: ${card.name}. ` : ""}Dots: ringdowns. Lines: ambient, with a band for its range.`);
+  setText("trend-legend", isOfSwings ? "Swings that do not die away." : `${card?.mode ? `White: ${card.name}. ` : ""}Dots: ringdowns. Lines: ambient, ${page.ranges ? "with bars for the range of a withheld mode that may be poorly damped" : "with a band for its range"}.`);
   showChart(byId("trend"), { label: UNITS[quantity], spanS, range, paint });
 }

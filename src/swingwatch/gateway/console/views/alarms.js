@@ -3,6 +3,7 @@ import { attempt, download } from "../api.js";
 import { byId, el, empty, patch, patchWhenChanged, table } from "../dom.js";
 import { shelve, shelveBand } from "../panels/alarm-banner.js";
 import { Remote } from "../remote.js";
+import { hrefWith, wholeNumber } from "../route.js";
 import { dateTime, hertz } from "../words.js";
 
 const log = new Remote();
@@ -23,16 +24,20 @@ function bandRow({ from_hz: fromHz, to_hz: toHz, until, by }) {
   return { key: `${fromHz} ${toHz}`, cells: [`${hertz(fromHz, 2)} to ${hertz(toHz, 2)}`, dateTime(until), by, button] };
 }
 
-export function showAlarmsView({ overview: { alarms, shelved, shelved_bands: bands }, roster, version }) {
+export function showAlarmsView({ overview: { alarms, shelved, shelved_bands: bands, study }, roster, version, options }) {
   byId("shelved-panel").hidden = !shelved.length && !bands.length;
   const rows = shelved.map(({ area, until, by }) => ({ key: area, cells: [roster.link(area), dateTime(until), by, unshelveButton([area], "Put back")] }));
   patch(byId("shelved"), table(["Shelved", "Until (UTC)", "By", ""], [...rows, ...bands.map(bandRow)]));
   const reporting = [...new Set(alarms.filter((alarm) => alarm.kind === "unconfirmed" && alarm.ended_at == null).flatMap((alarm) => alarm.areas))];
   const onclick = (click) => click.detail < 2 && shelve(reporting);
   patch(byId("shelve-all"), reporting.length > 1 && el("button", { key: reporting.length, onclick }, `Shelve all ${reporting.length} areas with unconfirmed alarms for 8 h`));
-  log.at("v1/alarms/log", `${version} ${alarms.map((alarm) => alarm.acknowledged_at)}`);
+  const untilS = study && wholeNumber(options.until);
+  log.at(`v1/alarms/log${untilS ? `?until=${untilS}` : ""}`, `${version} ${alarms.map((alarm) => alarm.acknowledged_at)}`);
   patchWhenChanged(byId("alarm-log"), [log.value, log.error], () =>
-    log.shown(({ events }) => (events.length ? alarmLogTable(events.toReversed(), dateTime) : empty("No alarm has been raised."))),
+    log.shown(({ events, older }) => [
+      events.length ? alarmLogTable(events.toReversed(), dateTime) : empty("No alarm has been raised."),
+      older && el("p", { class: "empty" }, el("a", { href: hrefWith({ until: older }) }, "Older changes")),
+    ]),
   );
 }
 

@@ -19,7 +19,8 @@ const SPANS_S = [60, 120, 300, 600];
 const [list, detail] = [new Remote(), new Remote()];
 
 const titleOf = (event) => capital(plain(event.kind)) + (event.confirmed ? "" : ", unconfirmed") + (event.withdrawn ? ", withdrawn" : "");
-const lasted = ({ start, end, cut_short: isCutShort }) => (end == null ? "still going" : isCutShort ? `over ${age(end - start)}` : age(end - start));
+const unended = () => (document.body.matches(".study") ? "to the study's end" : "still going");
+const lasted = ({ start, end, cut_short: isCutShort }) => (end == null ? unended() : isCutShort ? `over ${age(end - start)}` : age(end - start));
 const dampingOf = ({ damping_pct: pct, damping_range_pct: range }) => (range ? `${interval(range)}%` : pct != null && percent(pct));
 const isRoutine = (event) => !event.confirmed || event.withdrawn || ["ringdown", "oscillating"].includes(event.kind);
 
@@ -61,8 +62,8 @@ function actions(event) {
     "p",
     { class: "actions" },
     el("button", { onclick: save }, "Download the report"),
-    el("button", { onclick: pack }, "Download the package"),
-    el("input", { id: "package-areas", size: 16, placeholder: "All areas, or 0, 3", "aria-label": "Areas in the package" }),
+    el("button", { onclick: pack, class: "of-live" }, "Download the package"),
+    el("input", { id: "package-areas", class: "of-live", size: 16, placeholder: "All areas, or 0, 3", "aria-label": "Areas in the package" }),
     // A new tab cannot carry the token that TLS asks for.
     location.protocol === "http:" && el("a", { class: "button", href: path, target: "_blank" }, "Open the report"),
     el("a", { class: "button", href: href("waveforms", event.source_areas[0] ?? event.areas[0], { until, span, ...shown }) }, "Waveforms"),

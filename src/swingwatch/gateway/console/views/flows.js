@@ -26,7 +26,7 @@ export function modePanel(mode, words) {
     "section",
     { key: mode.name ?? mode.frequency_hz.toFixed(2), class: "panel baseline" },
     el("div", { class: "title" }, el("h3", {}, modeName(mode.name, mode.frequency_hz)), el("span", { class: "dim" }, mode.name && hertz(mode.frequency_hz, 2))),
-    el("p", { class: "legend" }, Object.keys(mode.series).map(swatch)),
+    el("p", { class: "legend" }, Object.keys(mode.series).map(swatch), mode.ranges?.length > 0 && el("span", {}, "A bar is a range that could not be certified.")),
     el("div", { class: "chart" }),
   );
 }

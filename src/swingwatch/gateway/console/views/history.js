@@ -11,6 +11,7 @@ const EXPORT_S = 3600;
 const REVISED_WITHIN_S = 120;
 const [list, detail] = [new Remote(), new Remote()];
 
+const keeperOf = (overview) => (overview.study ? "The study" : "The ledger");
 const highestFirst = (versions) => versions.toSorted((a, b) => b.version - a.version);
 const SAME_SWING_HZ = 0.03;
 const KINDS = ["growing", "sustained", "poorly_damped", "oscillating", "split"];
@@ -80,14 +81,14 @@ function versionDetail(record, stands, late, { overview, roster }) {
     Silent: roster.links(record.silent, 100),
     Solved: solver && `by ${solver.coordinator}, epoch ${solver.epoch}, in ${solver.rounds} rounds${resumed}`,
     Decided: record.decided_at && `${(record.decided_at - record.window.end).toFixed(2)} s after the window's end`,
-    Ledger: `record ${record.sequence}, after hash ${record.previous_hash.slice(0, 16)}…`,
+    Ledger: record.previous_hash && `record ${record.sequence}, after hash ${record.previous_hash.slice(0, 16)}…`,
   };
   const heading = el("h4", {}, `Version ${record.version}, ${stands ? "standing" : "superseded"}`);
   return el("article", { key: record.version }, heading, record.modes.length > 0 && modeTable(record.modes, roster), factList(facts));
 }
 
 function windowDetail({ records, late, listed_later: listed }, page) {
-  if (!records.length) return empty("The ledger has no record of that window.");
+  if (!records.length) return empty(`${keeperOf(page.overview)} has no record of that window.`);
   const { start, end } = records[0].window;
   return [
     el("h3", {}, `${dateTime(start)} to ${clockTime(end)} UTC`),
@@ -97,7 +98,8 @@ function windowDetail({ records, late, listed_later: listed }, page) {
   ];
 }
 
-function windowTable({ records, late, listed_later: listed }, untilS, chosenEnd, { grid_reasons: gridReasons }) {
+function windowTable({ records, late, listed_later: listed }, untilS, chosenEnd, overview) {
+  const gridReasons = overview.grid_reasons;
   const isUnseen = (record) => lateOf(record, late) || laterOf(record.window.end, listed).length || (record.reason && !(record.reason in gridReasons));
   const windows = [...Map.groupBy(records, (record) => record.window.end).values()].map((versions) => highestFirst(versions)[0]);
   const rows = windows.reverse().map((record) => ({
@@ -110,7 +112,7 @@ function windowTable({ records, late, listed_later: listed }, untilS, chosenEnd,
       `${record.contributing.length} / ${record.excluded.length} / ${record.silent.length}`,
     ],
   }));
-  return rows.length ? table(["Window's end", "Version", "Result", "Used / excluded / silent"], rows) : empty("The ledger has no records here.");
+  return rows.length ? table(["Window's end", "Version", "Result", "Used / excluded / silent"], rows) : empty(`${keeperOf(overview)} has no records here.`);
 }
 
 export function showHistoryView(page) {

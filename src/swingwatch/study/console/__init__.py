@@ -1,0 +1,1 @@
+"""`console STUDY`: a gateway's console and routes, with a study in place of the cluster."""

@@ -1,0 +1,84 @@
+"""Each mode's damping through a study.
+
+A mode whose damping falls is often withheld, with only a range. Baselines have certified figures
+alone, so they would be blank just when it matters. A course has both.
+"""
+
+from collections.abc import Iterable, Sequence
+from itertools import groupby
+
+import numpy as np
+from msgspec import Struct
+
+from swingwatch.config import NamedMode
+from swingwatch.gateway.history.baselines import Baseline, baselines
+from swingwatch.gateway.history.digest import READING, STRAY_ESTIMATES, troughs_in
+from swingwatch.record import Record
+from swingwatch.swing import same_swing
+
+NO_EVIDENCE = "too_few_witnesses", "forced_or_undamped"  # such a range may be liars', or a tone's
+
+Reading = tuple[int, int, float, float, float]  # as READING
+Range = tuple[int, float, float, float]  # a period's start, Hz, and the damping's bounds in %
+
+
+class Course(Struct):
+    baseline: Baseline
+    ranges: list[tuple[int, float, float]]  # of each step that has any, the lowest
+
+    def lowest(self) -> tuple[float, float, int] | None:
+        """The bounds and the start of its least damped step. A certified figure is both bounds."""
+        steps = [(low, high, start) for start, low, high in self.ranges]
+        for history in self.baseline.series.values():
+            pct = history.damping_pct.least
+            steps += zip(pct, pct, history.starts, strict=True)
+        return min(steps, key=lambda step: step[0] + step[1], default=None)
+
+
+def ranges_in(start: int, records: Iterable[Record]) -> list[Range]:
+    """The medians of each withheld ambient mode in one period."""
+    withheld = (
+        each for record in records if record.series == "ambient" for each in record.withheld
+    )
+    rows = sorted(
+        (each.frequency_hz, *each.damping_range_pct)
+        for each in withheld
+        if each.damping_range_pct and not each.steady and each.reason not in NO_EVIDENCE
+    )
+    peaks = np.split(figures := np.array(rows), troughs_in(figures[:, 0])) if rows else []
+    medians = (
+        np.median(peak, 0).round(3).tolist() for peak in peaks if len(peak) > STRAY_ESTIMATES
+    )
+    return [(start, hz, low_pct, high_pct) for hz, low_pct, high_pct in medians]
+
+
+def courses(
+    readings: list[Reading],
+    ranges: list[Range],
+    named: Sequence[NamedMode],
+    from_s: int,
+    step_s: int,
+) -> list[Course]:
+    """By frequency. A mode that was never certified has a baseline with no series."""
+    modes = baselines(np.array(readings, READING), named, from_s, step_s)
+    others = [(at, 0, hz, 0, 0) for at, hz, *_ in ranges if _nearest(modes, hz) is None]
+    for mode in baselines(np.array(others, READING), named, from_s, step_s):
+        modes.append(Baseline(mode.name, mode.frequency_hz, mode.from_hz, mode.to_hz, {}))
+    modes.sort(key=lambda mode: mode.frequency_hz)
+    found = [Course(mode, []) for mode in modes]
+    for step, own in groupby(ranges, lambda each: each[0] // step_s * step_s):
+        safest_first = sorted(own, key=lambda each: -each[2] - each[3])
+        lowest = {_nearest(modes, hz): (step, low, high) for _, hz, low, high in safest_first}
+        for at, bounds in lowest.items():
+            if at is not None and step + step_s > from_s:
+                found[at].ranges.append(bounds)
+    return found
+
+
+def _nearest(modes: list[Baseline], hz: float) -> int | None:
+    near = (
+        (abs(mode.frequency_hz - hz), at)
+        for at, mode in enumerate(modes)
+        if same_swing(hz, min(max(hz, mode.from_hz), mode.to_hz))
+    )
+    return min(near, default=(0, None))[1]

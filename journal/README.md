@@ -184,6 +184,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [Loosened tests of modes and of their alarms](loosened-tests-of-modes.md)
 - [Making the source smaller](smaller-source.md)
 - [Making the source smaller, a third time](smaller-source-again.md)
+- [Studying an archive](study.md)
 - [Who is trusted](trust.md)
 - [Switches that are off by default](switches.md)
 

@@ -4,6 +4,7 @@ import os
 import shutil
 import sqlite3
 from contextlib import closing
+from itertools import product
 
 import pandas as pd
 import pytest
@@ -70,6 +71,28 @@ def test_a_new_pmu_is_not_silent_before_it_comes(tmp_path):
     assert study.contents.names == dict(enumerate([*STATIONS, "Elm"]))
     assert (windows(study)[0].contributing, windows(study)[0].silent) == ([0, 1, 2], [])
     assert windows(study)[30].contributing == [0, 1, 2, 3]
+
+
+def test_a_swing_at_a_namesake_of_another_station_is_not_lost(tmp_path):
+    write(tmp_path / "in/a.csv", 0, 50, stations=["Ash"])
+    write(tmp_path / "in/b.csv", 0, 50, stations=["Ash"], swing_s=(0, 50))
+    study = make_study(tmp_path / "in", tmp_path / "out", jobs=1)
+    assert study.events().frequency_hz.round(1).tolist() == [0.7]
+    assert "differ from one of the same name" in str(study)
+
+
+def test_files_named_by_their_time_are_not_taken_for_new_pmus(tmp_path):
+    (folder := tmp_path / "in").mkdir()
+    for name, start in product(STATIONS, (0, 20)):
+        rows = table(start, start + 20, [name]).set_axis(["Time", "Frequency"], axis=1)
+        rows.to_csv(folder / f"{name}_{start}.csv", index=False)
+    with pytest.raises(UserError, match="each would be a new area"):
+        make_study(folder, tmp_path / "out", jobs=1)
+    rows = "".join(f"{name}_*/Frequency,{name}\n" for name in (*STATIONS, "Elm"))
+    (tmp_path / "map.csv").write_text(f"channel,station\n{rows}")
+    study = make_study(folder, tmp_path / "out", jobs=1, map=tmp_path / "map.csv")
+    assert ([*study.contents.names.values()], study.findings.gaps) == ([*STATIONS], [])
+    assert study.contents.notes == ["1 rows of the map match no channel: 'Elm_*/Frequency'"]
 
 
 def planned(*files):

@@ -7,6 +7,7 @@ import sys
 import threading
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from itertools import accumulate
 from logging.handlers import BufferingHandler
 from pathlib import Path
 
@@ -14,7 +15,7 @@ from msgspec import Struct
 
 from swingwatch.arrays import UNIX_TIMES_S
 from swingwatch.errors import UserError
-from swingwatch.phasor.names import folded
+from swingwatch.phasor.names import folded, some_of
 from swingwatch.phasor.readers.files import NOT_RECORDINGS, read_files
 from swingwatch.phasor.readers.labels import parent_of
 from swingwatch.phasor.readers.source import Span, plain_name
@@ -25,6 +26,7 @@ MOST_FILES = 5_000_000
 SEAM_S = 1  # a shorter gap between two files is none
 MOST_NOTES = 20  # of one file, or one part
 NOT_DATA = {*NOT_RECORDINGS, ".toml", ".xml", ".html", ".log", ".sqlite"} - {"", ".zip"}
+UNMATCHED = "rows of the map match no channel"
 DATABASE = "study.sqlite"
 
 
@@ -40,6 +42,7 @@ class File(Struct, kw_only=True):
     other_order: tuple[str, float] = ("", 0)  # as in SensorSource
     layout: str = ""  # what was understood of it
     notes: list[str] = []  # the readers' warnings
+    mapped: list[str] = []  # the rows of the signal map that match its channels
 
     def overlaps(self, start_s: float, end_s: float) -> bool:
         return any(from_s < end_s and start_s < to_s for from_s, to_s in self.spans)
@@ -91,6 +94,7 @@ def warnings_kept() -> Iterator[list[str]]:
     logger, notes = logging.getLogger("swingwatch.phasor"), list[str]()
     handler, thread = BufferingHandler(sys.maxsize), threading.get_ident()
     handler.setLevel(logging.WARNING)
+    handler.addFilter(lambda said: UNMATCHED not in said.msg)  # another file may match them
     handler.addFilter(lambda said: said.thread == thread and len(handler.buffer) < MOST_NOTES)
     propagates, logger.propagate = logger.propagate, False
     logger.addHandler(handler)
@@ -110,9 +114,11 @@ def problem_of(error: Exception, path: Path | None = None) -> str:
 
 def look_into(folder: Path, recipe: Recipe, name: str, stamp: str) -> File:
     """No file may stop a month's study, so whatever goes wrong is that file's `problem`."""
+    hints = recipe.reading_hints()
+    rows = set(hints.signal_map.unmatched())
     try:
         with warnings_kept() as notes:
-            read = list(read_files([folder / name], recipe.reading_hints()))
+            read = list(read_files([folder / name], hints))
             recording = Recording(read, recipe.area_map)
     except Exception as error:
         return File(name=name, stamp=stamp, problem=problem_of(error, folder / name))
@@ -129,6 +135,7 @@ def look_into(folder: Path, recipe: Recipe, name: str, stamp: str) -> File:
         other_order=(sources[0].other_order[0], float(sources[0].other_order[1])),
         layout="; ".join(dict.fromkeys(source.summary for source in sources)),
         notes=notes,
+        mapped=sorted(rows.difference(hints.signal_map.unmatched())),
     )
 
 
@@ -158,6 +165,24 @@ class Catalogue:
                 first_s, last_s = self.lives.get(area, file.spans[0])
                 self.lives[area] = first_s, max(last_s, file.spans[-1][1])
                 self._terminals[area].update(dict.fromkeys(terminals))
+        self._check_names()
+        self.notes = [note for file in self.files for note in file.notes]
+        mapped = {row for file in files for row in file.mapped}
+        if rows := [r for r in recipe.reading_hints().signal_map.unmatched() if r not in mapped]:
+            self.notes.insert(0, f"{len(rows)} {UNMATCHED}: {some_of(rows)}")
+
+    def _check_names(self) -> None:
+        """A table that names no station takes its file's name, and that may hold a date."""
+        stems = {plain_name(Path(file.name)).stem for file in self.files}
+        named = [area for area, name in self.area_names.items() if name in stems]
+        edges = [(self.lives[area][0] + SEAM_S, 1) for area in named]
+        edges += [(self.lives[area][1], -1) for area in named]
+        if named and 2 * max(accumulate(step for _, step in sorted(edges))) <= len(named):
+            names = some_of([self.area_names[area] for area in named])
+            raise UserError(
+                f"the files name no station, so each would be a new area ({names}): give each PMU"
+                " its `station` in a --map, with a row for a channel such as Ash_*/Frequency"
+            )
 
     def areas_in(self, file: File) -> list[int]:
         return [self._ids[self._homes[folded(name)]] for name in file.terminals]

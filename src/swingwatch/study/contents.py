@@ -41,7 +41,7 @@ class Contents(Struct, kw_only=True):
             areas={a: Area(name, *catalogue.lives[a]) for a, name in catalogue.area_names.items()},
             layouts=dict(Counter(file.layout for file in catalogue.files).most_common()),
             problems=[f"{file.name}: {file.problem}" for file in files if file.problem],
-            notes=_distinct([note for file in catalogue.files for note in file.notes]),
+            notes=_distinct(catalogue.notes),
         )
 
     def add_troubles(self, parts: list[Done]) -> None:

@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from swingwatch.config import NamedMode
 from swingwatch.gateway.history.baselines import Baseline, baselines
-from swingwatch.gateway.history.digest import READING, STRAY_ESTIMATES, troughs_in
+from swingwatch.gateway.history.digest import READING, troughs_in
 from swingwatch.record import Record
 from swingwatch.swing import same_swing
 
@@ -36,20 +36,17 @@ class Course(Struct):
 
 
 def ranges_in(start: int, records: Iterable[Record]) -> list[Range]:
-    """The medians of each withheld ambient mode in one period."""
-    withheld = (
-        each for record in records if record.series == "ambient" for each in record.withheld
-    )
+    """The medians of each ambient mode that was withheld for most of one period."""
+    ambient = [record for record in records if record.series == "ambient"]
+    withheld = (each for record in ambient for each in record.withheld)
     rows = sorted(
         (each.frequency_hz, *each.damping_range_pct)
         for each in withheld
         if each.damping_range_pct and not each.steady and each.reason not in NO_EVIDENCE
     )
     peaks = np.split(figures := np.array(rows), troughs_in(figures[:, 0])) if rows else []
-    medians = (
-        np.median(peak, 0).round(3).tolist() for peak in peaks if len(peak) > STRAY_ESTIMATES
-    )
-    return [(start, hz, low_pct, high_pct) for hz, low_pct, high_pct in medians]
+    medians = (np.median(peak, 0).round(3) for peak in peaks if 2 * len(peak) > len(ambient))
+    return [(start, *each.tolist()) for each in medians]
 
 
 def courses(

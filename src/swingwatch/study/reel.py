@@ -1,5 +1,6 @@
 """An archive read as one recording, with only the files of the present moment open."""
 
+from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -57,11 +58,22 @@ class Reel:
             except UserError as error:
                 self.unread[file.name] = problem_of(error, self.folder / file.name)
         if sources := [each for name in near for each in self._open.get(name, ())]:
-            whole = Recording(sources, self.area_map, MAX_SPAN_S)
+            whole = Recording(sources, self._with_namesakes(sources), MAX_SPAN_S)
             ids = {folded(name): area for area, name in whole.area_names.items()}
             names = ((area, folded(name)) for area, name in self.area_names.items())
             self._places = {area: ids[name] for area, name in names if name in ids}
             self._recording = whole.between(*self.bounds)
+
+    def _with_namesakes(self, sources: list[tuple[Path, SensorSource]]) -> dict[str, str]:
+        """A station that differs from one of its name, as after a replacement, joins its area."""
+        counts = Counter(sensor.station for _, source in sources for sensor in source.sensors)
+        namesakes = {
+            folded(f"{station} ({n})"): self.area_map[folded(station)]
+            for station, count in counts.items()
+            if folded(station) in self.area_map
+            for n in range(2, count + 1)
+        }
+        return namesakes | self.area_map
 
     def keep_to(self, areas: Iterable[int]) -> None:
         """One process reads all the areas."""

@@ -108,7 +108,9 @@ export function showStudyView(page) {
   const untilS = wholeNumber(options.until) ?? overview.time;
   showUntil("trend", untilS, overview);
   const { rows = [], ranges = [] } = trend.at(`v1/trend?until=${untilS}`).value ?? {};
-  showTrend(null, { ...page, rows, ranges, options: { span: "3600", ...options }, overview: { ...overview, time: untilS } });
+  const [lowest] = rows.flatMap((row) => row.modes.filter((mode) => mode.kind === "natural")).sort((a, b) => a.damping_pct - b.damping_pct);
+  const card = lowest && { mode: lowest, hz: lowest.frequency_hz, name: `the ${modeName(null, lowest.frequency_hz)}, the least damped of this hour` };
+  showTrend(card, { ...page, rows, ranges, options: { span: "3600", ...options }, overview: { ...overview, time: untilS } });
 }
 
 export function showStudyAreas({ roster, options: { filter = "" } }) {

@@ -47,6 +47,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--study", action="store_true", help="write files of ten minutes, and study their folder")
     add("--stages", type=Path, nargs="+", metavar="FOLDER",
         help="only say where the time goes in a study of each of these")  # fmt: skip
+    add("--area-map", type=Path, metavar="CSV", help="for those folders")
     add("--scenario", default="forgery")
     add("--seed", type=int, default=1)
     add("--release", default=sys.executable, metavar="PYTHON", help="time that one's instead")
@@ -55,7 +56,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(options: argparse.Namespace) -> None:
     if options.stages:
-        _print_stages(options.stages)
+        _print_stages(options.stages, Options(area_map=options.area_map))
         return
     if options.study and "npz" in options.format:
         raise UserError("a study needs dates, which NPZ lacks: give another --format")
@@ -88,10 +89,10 @@ def run(options: argparse.Namespace) -> None:
             )
 
 
-def _print_stages(folders: list[Path]) -> None:
+def _print_stages(folders: list[Path], options: Options) -> None:
     print("| CPU, s |", " | ".join([*STAGES, REST]), "| All |\n" + "|---" * (len(STAGES) + 3) + "|")
     for folder in folders:
-        spent_s = [*seconds_by_stage(folder, Options()).values()]
+        spent_s = [*seconds_by_stage(folder, options).values()]
         cells = " | ".join(f"{each:.1f}" for each in [*spent_s, sum(spent_s)])
         print(f"| {folder.name} | {cells} |", flush=True)
 

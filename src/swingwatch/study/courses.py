@@ -46,7 +46,7 @@ def ranges_in(start: int, records: Iterable[Record]) -> list[Range]:
     )
     peaks = np.split(figures := np.array(rows), troughs_in(figures[:, 0])) if rows else []
     medians = (np.median(peak, 0).round(3) for peak in peaks if 2 * len(peak) > len(ambient))
-    return [(start, *each.tolist()) for each in medians]
+    return [(start, float(hz), float(low), float(high)) for hz, low, high in medians]
 
 
 def courses(

@@ -120,6 +120,11 @@ class Etcd:
         )
         await asyncio.Event().wait()
 
+    def restore(self, keys: Keys) -> None:
+        """Every member must be stopped."""
+        self.keys, self.leader = keys, None
+        self._members.clear()
+
     def _followers(self, leader: Member | None) -> list[Member]:
         """With the leader itself, or none if they are no majority."""
         if not leader or not leader.process.is_running or self.stalls:

@@ -217,8 +217,9 @@ def _has_grounds(event: AlarmEvent, sent: Mapping[int, Reports]) -> Iterator[Vio
         return
     (least_kind, most_pct), hz = ALARM_GROUNDS[alarm.kind], alarm.frequency_hz or 0
     sizes_mhz: list[float] = []
+    first, last = alarm.earlier_ends or (alarm.raised_at - ALARM_MEMORY_S, event.at)
     for end, honest in sent.items():
-        if alarm.raised_at - ALARM_MEMORY_S <= end <= event.at:
+        if first <= end <= last:
             swings = honest.swings[is_near(honest.swings["hz"], hz, 2)]
             votes = honest.votes[is_near(honest.votes[:, HZ], hz, 2)]
             if (votes[:, DAMPING_PCT] < most_pct + TOLERANCE_PCT).any():

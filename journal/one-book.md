@@ -26,3 +26,13 @@ A receiver that ignores `valid_until` keeps an unrecorded alarm for ever if its 
 
 **Wrong guesses.** A receiver that simply takes every post as the alarm's state seemed enough. But a gateway that is cut off repeats an alarm that the other has ended.
 So a receiver ignores a repeat that a later logged change has replaced. That in turn would hide an alarm that a restore brings back, so the first record after a loss restates every alarm that is up.
+
+## Two gaps in promise 61
+
+**A blackout was missing from the log.** A late record logged an outage only if no `no_records` was up. But after a blackout the restarted gateways raise their own, from the restart on, and that stood for the whole span.
+Now an alarm stands for an outage only if it rose within 16 s of the outage's first window. A gateway's own alarm also goes into the log together with that record, so that its death just afterwards loses nothing.
+
+**`/healthz` failed with no alarm up.** The alarm went by the records that arrived, and `/healthz` by those that were judged. Both now ask the same question.
+Taken strictly, that would page someone at every routine restart, since a gateway first judges the last hour, which is 2,400 records at about 4 ms each. So a gateway that starts with records arriving has 60 s, but only while another is serving.
+
+**The test that timed out.** `test_an_acknowledgement_stands_when_a_gateway_restarts_during_a_long_swing` has no race. It judges 2,450 records twice, which takes 22 s on a shared core, and each wait had 30 s in all. The wait now goes by progress.

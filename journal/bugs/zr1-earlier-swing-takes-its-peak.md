@@ -1,6 +1,9 @@
 # ZR1: an alert's swing comes back as an earlier emergency
 
-**Fixed** by [carrying late reports unchanged](../late-reports-unchanged.md). Each late window keeps its own size, and the level is the one that those windows reach. The tests are in `tests/gateway/test_late_as_on_time.py`, and the rest of this file describes the earlier design.
+**Fixed** by [carrying late reports unchanged](../late-reports-unchanged.md), apart from entries that have no windows. Each late window keeps its own size, and the level is the one that those windows reach. The tests are in `tests/gateway/test_late_as_on_time.py`.
+
+**What is left cannot be known.** An area of 0.8.0 sends the same entry for a swing that was at its peak for three windows, and for one that stayed there. The second needs an emergency (P6), so both get one, and its text says that only the peak is known.
+Letting the alarm of its own time stand for it would hide the second case, since the late areas may be those in which it was largest. The rest of this file describes the earlier design.
 
 **Found by** the model that checked clients' requests against every promise.
 
@@ -8,7 +11,5 @@
 But a long cut is not needed. In [the check of 0.8.0](../check-of-0.8.0.md), two centres with standbys were cut apart for 25 s during such a tone. An emergency that was "Known 16 s late" then rose beside the tone's alert. That was seen once.
 
 **Cause.** A fault adds to a tone's notices for three or four windows, and an emergency needs five. But `Owed._add_old` and `Spells._join` keep only a spell's span and its largest size, and `Evidence._earlier` counts every window of the span at that size. The alert of its own time is then too low to stand for it.
-
-**Not tried.** An alarm of its own time could stand for it if those windows had already confirmed about that size. Where all the witnesses were away, an entry would have to carry the size that five windows reached.
 
 **Test.** `tests/known/test_level_of_earlier_swings.py`.

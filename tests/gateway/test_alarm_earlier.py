@@ -8,6 +8,7 @@ from support.gateway import until
 from support.records import notice, record
 
 from swingwatch.alarms.book import ShelvedBand, Shelving
+from swingwatch.alarms.wording import BY_PEAKS
 from swingwatch.record import EarlierSwing
 from tests.gateway.test_alarm_restarts import one_by_one, receiver
 
@@ -126,7 +127,7 @@ def test_pc7_more_areas_than_may_lie_confirm_it_in_the_same_alarm():
     (alarm,) = shift.book.active()
     assert alarm.text.endswith(
         "Earlier, and confirmed by area 1, area 2, area 3. Sustained oscillation in area 1, area 2,"
-        " area 3 between 9004 s and 9028 s: 1.13 Hz, at least 50.0 mHz."
+        " area 3 between 9004 s and 9028 s: 1.13 Hz, at least 50.0 mHz. " + BY_PEAKS
     )
     assert shift.windows(100) == ["cleared sustained emergency"]
 

@@ -14,6 +14,7 @@ from support.records import record
 from bench.notices.cluster import fit_of
 from swingwatch.alarms.judge import alarm_events
 from swingwatch.alarms.rules import Level
+from swingwatch.alarms.wording import BY_PEAKS
 from swingwatch.config import GatewaySettings
 from swingwatch.estimator.certify.notices import list_notices
 from swingwatch.estimator.model import GROWING, SUSTAINED
@@ -81,6 +82,15 @@ def test_a_fault_during_an_alert_makes_no_emergency_afterwards():
     swings = dict.fromkeys([0, 1], tone((10, 9), (3, 36), (10, 9)))
     assert outcome(records_of(swings, {0: 700, 1: 700})) == outcome(records_of(swings, {}))
     assert outcome(records_of(swings, {}))[0] == Level.ALERT
+
+
+def test_an_alarm_says_so_if_it_goes_by_peaks_alone():
+    """What is left of ZR1."""
+    shift, swings = Shift(), dict.fromkeys([0, 1], tone((10, 36)))
+    listing(shift, entry(7), entry(8))
+    assert shift.book.active()[0].text.endswith(BY_PEAKS)
+    changes = list(alarm_events(records_of(swings, {0: 700, 1: 700}), GatewaySettings(), {}))
+    assert changes and not any(BY_PEAKS in each.alarm.text for each in changes)
 
 
 def test_the_gap_between_two_brief_reports_counts_for_nothing():

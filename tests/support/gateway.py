@@ -247,9 +247,15 @@ class Rig:
             is_waiting = logged and gateway.alarms.ahead.waiting
             return newest is not None and newest.window.end == self.end and not is_waiting
 
+        async def wait_for(gateway):
+            """The patience is for 100 records, since a busy machine is slow to judge hours."""
+            while not has_read(gateway):
+                read = gateway.alarms._read_sequence
+                await until(lambda: has_read(gateway) or gateway.alarms._read_sequence > read + 100)  # noqa: B023
+
         for number, gateway in self.gateways.items():
             if not (self.links[number].cut or self.links[number].lagging):
-                await until(lambda: has_read(gateway))  # noqa: B023
+                await wait_for(gateway)
 
     async def get(self, path, number=0, **options):
         # These take seconds in another process, and all else must be prompt.

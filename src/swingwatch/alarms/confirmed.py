@@ -79,6 +79,8 @@ def earlier_calls(evidence: Evidence, book: Book) -> Iterator[Call]:
         if all(Shelf(book, evidence, end).silences(hz, each.size) for end in ends):
             continue
         said = wording.of_earlier(each.kind, each.sighting, ends, each.sighting.areas, evidence)
+        if each.by_peaks:
+            said = replace(said, text=f"{said.text} {wording.BY_PEAKS}")
         own = (a for a in up if a.is_about(each.kind, hz) and is_same_time(a.earlier_ends, ends))
         if (alarm := next(own, None)) is None:
             as_high = (Cover(a, evidence) for a in present if a.rank >= each.raises)

@@ -32,7 +32,10 @@ def earlier_findings(
             is_told = _level(before) >= level and loudest.size.scale <= DISPUTED_FACTOR * most
             ends = each.first_end, each.last_end
             yield loudest._replace(
-                raises=NONE if is_told else level, holds=level, earlier_ends=ends
+                raises=NONE if is_told else level,
+                holds=level,
+                earlier_ends=ends,
+                by_peaks=each.has_peaks,
             )
 
 

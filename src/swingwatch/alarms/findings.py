@@ -70,6 +70,7 @@ class Finding(NamedTuple):
     windows: int  # with such a finding, for it to rise
     account: Account = Account()
     earlier_ends: Ends | None = None  # if it was too late for its own windows
+    by_peaks: bool = False  # some of those windows count at their swing's peak, for lack of figures
 
     @property
     def end(self) -> int:

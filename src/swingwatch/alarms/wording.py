@@ -22,6 +22,8 @@ from swingwatch.events.words import (
 )
 from swingwatch.swing import FAST_ABOVE_HZ
 
+BY_PEAKS = "Some areas kept only its peak, so it may have been that large only briefly."
+
 
 def of_present(
     kind: Kind, seen: Sighting, account: Account, evidence: Evidence, fit: Sighting | None = None

@@ -35,6 +35,7 @@ class Spell(Struct, eq=False):
     whole: EarlierSwing  # its span and its peak
     windows: dict[int, LateWindow]  # by their ends
     is_rough: bool = False  # a long entry with no windows gave it, so its peak stands for them
+    has_peaks: bool = False  # some of its windows have only the peak of an entry with no windows
     # The scale at which some of them have been confirmed so far, as each kind.
     confirmed: dict[int, dict[NoticeKind, float]] = {}
 
@@ -75,6 +76,7 @@ class News(NamedTuple):
     notices: Dated  # of the new windows and of those around them
     known: dict[int, float]  # the scale at which some of those windows were confirmed before
     under: dict[int, list[Spell]]  # by area, its other swings of which this may be a harmonic
+    has_peaks: bool
 
 
 class Spells(Struct):
@@ -171,7 +173,7 @@ class Spells(Struct):
         if own := [each for _, each in notices if each.kind == kind]:
             ends = [end for end, each in notices if each.kind == kind]
             under = {s.whole.area: found for s in spells if (found := self._under(s.whole))}
-            self.news.append(News(*span, notices, known, under))
+            self.news.append(News(*span, notices, known, under, any(s.has_peaks for s in spells)))
             self.waiting.append(Told(*span, _peak_of(own), ends))
 
     def _under(self, swing: EarlierSwing) -> list[Spell]:
@@ -194,7 +196,9 @@ class Spells(Struct):
             spell.windows |= each.windows
             spell.confirmed |= each.confirmed
             spell.is_rough |= each.is_rough
+            spell.has_peaks |= each.has_peaks
         ends = range(new.first_end, new.last_end + 1, STEP_S)
+        spell.has_peaks |= not new.windows and len(ends) > 1
         spell.is_rough |= not new.windows and len(ends) > MOST_WEIGHED
         for at in new.windows or (_at_its_peak(new, end) for end in ends[:MOST_WEIGHED]):
             known = spell.windows.get(at.end, at)

@@ -27,6 +27,7 @@ from swingwatch.ledger import keys
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.stored import head_writes
 from swingwatch.protocol.clock import LAST_FRAME_S
+from swingwatch.swing import same_swing
 
 pytestmark = pytest.mark.slow
 
@@ -115,12 +116,19 @@ def test_a_minute_after_a_restore_the_receiver_and_the_gateways_hold_the_same_al
 async def levels_and_sizes(trial):
     alarms = [each["alarm"] for each in (await answer(trial, "v1/alarms/log"))["events"]]
     alarms = [each for each in alarms if each["frequency_hz"]]
-    events = (await answer(trial, f"v1/events?from={ORIGIN_S}&to={ORIGIN_S + 200}"))["events"]
+    events = (await answer(trial, f"v1/events?from={ORIGIN_S}&to={ORIGIN_S + SWING_AT_S + 30}"))[
+        "events"
+    ]
     ranks = [(Level[each["level"].upper()], each["kind"] != "unconfirmed") for each in alarms]
     # A healthy ringdown is known by its fits, which no late report brings.
     dangers = [each for each in events if each["kind"] not in ("ringdown", "oscillating")]
-    sizes = sorted(each["confirmed_mhz"] for each in dangers if each["confirmed"])
-    note(trial, {"level": max(ranks, default=None), "confirmed_mhz": sizes})
+    sizes = [each["confirmed_mhz"] for each in dangers if each["confirmed"]]
+    records = [json.loads(each.body) for each in of_kind(trial.cluster.history, seen.Streamed)]
+    (tone,) = trial.plan.scenario["events"]
+    notices = (each for record in records for each in record["notices"] if each["confirmed"])
+    own = (each for each in notices if same_swing(each["frequency_hz"], tone["frequency_hz"]))
+    findings = {"level": max(ranks, default=None), "event_mhz": max(sizes, default=0)}
+    note(trial, findings | {"notice_mhz": max((each["confirmed_mhz"] for each in own), default=0)})
 
 
 async def report_promptly(trial):
@@ -144,9 +152,11 @@ async def report_late(trial):
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_late_reports_give_the_levels_and_sizes_of_the_prompt_run(seed):
-    plan = Plan(seed, scenario=forcing(seed, 30), calm_s=0)
+    plan = Plan(seed, areas=4 if seed % 2 else 10, scenario=forcing(seed, 30), calm_s=0)
     prompt, late = (findings_of(plan, story) for story in (report_promptly, report_late))
-    assert prompt["level"] and late == prompt
+    assert prompt["level"] and late["level"] == prompt["level"]
+    # A fit that finds a steady tone takes its first swell out, and no late report brings a fit.
+    assert 0.98 * prompt["event_mhz"] <= late["event_mhz"] <= prompt["notice_mhz"]
 
 
 async def wrong_clocks(trial):

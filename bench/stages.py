@@ -12,7 +12,7 @@ from swingwatch.config import GatewaySettings
 from swingwatch.offline.study import Options
 from swingwatch.record import Record
 from swingwatch.study.catalogue import Catalogue, find_files, look_into
-from swingwatch.study.findings import judge
+from swingwatch.study.judging import Judged, judge_stretch
 from swingwatch.study.parts import plan_parts, work_out
 from swingwatch.study.recipe import Recipe
 from swingwatch.study.store import unpack_records
@@ -26,7 +26,7 @@ STAGES = {
     "Ambient": ("ambient.py", "solve"),
     "Watching": ("windows.py", "work_ahead"),
     "Solving": ("windows.py", "_solve"),
-    "Judging": ("findings.py", "judge"),
+    "Judging": ("judging.py", None),
 }
 REST = "The rest"
 
@@ -52,6 +52,13 @@ def seconds_by_stage(folder: Path, options: Options) -> dict[str, float]:
     return {name: spent[name] / 1e6 for name in (*STAGES, REST)}
 
 
+def judged_at_once(records: list[Record], names: dict[int, str]) -> Judged:
+    def periods(from_end: float, to_end: float) -> list[tuple[int, list[Record]]]:
+        return [(0, [each for each in records if from_end <= each.window.end <= to_end])]
+
+    return judge_stretch(periods, (0, records[-1].window.end), GatewaySettings(), names)
+
+
 def _study(folder: Path, options: Options) -> None:
     recipe, periods = Recipe.of(options), list[tuple[int, list[Record]]]()
     files = [look_into(folder, recipe, *each) for each in find_files(folder).items()]
@@ -60,4 +67,4 @@ def _study(folder: Path, options: Options) -> None:
         done, packed = work_out(folder, recipe, part, lambda _: None)
         assert done.failure is None, done.failure
         periods += ((start, unpack_records(body)) for start, body in packed.items())
-    judge(periods, GatewaySettings(), catalogue.area_names, catalogue.spans)
+    judged_at_once([record for _, own in periods for record in own], catalogue.area_names)

@@ -7,6 +7,7 @@ from support.archives import HOUR, STATIONS
 
 from swingwatch import UserError, make_study, open_study
 from swingwatch.cli.main import dispatch
+from swingwatch.study import judging
 
 
 @pytest.fixture
@@ -44,6 +45,25 @@ def test_settings_are_kept_without_their_secrets_and_without_new_work(
 def test_an_option_that_needs_the_samples_is_refused_for_a_saved_study(study):
     with pytest.raises(UserError, match="--without would change the records"):
         dispatch(["analyze", str(study.store.folder), "--without", "Ash"])
+
+
+@pytest.mark.parametrize(("lead_s", "stretches"), [(100, 2), (10, 3)])
+def test_stretches_that_are_judged_apart_give_what_one_judge_does(
+    study, monkeypatch, lead_s, stretches
+):
+    """The short lead begins amid the swing, so its two stretches must be judged again as one."""
+    monkeypatch.setattr(judging, "STRETCH_S", 3600)
+    monkeypatch.setattr(judging, "LEAD_S", lead_s)
+    found, asked = study.findings, []
+
+    class AtOnce:
+        def results(self, title, tasks, total):
+            asked.extend(tasks)
+            return [[task() for task, _ in tasks]]
+
+    given = study.store.periods, [HOUR - 600, HOUR], found.settings, study.contents.names
+    assert judging.judge(*given, AtOnce()) == (found.events, found.alarms)
+    assert len(asked) == stretches
 
 
 def test_tables_have_times_in_utc_and_areas_by_name(study):

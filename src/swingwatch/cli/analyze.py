@@ -144,7 +144,9 @@ def _saved(arguments: argparse.Namespace, options: Options) -> SavedStudy:
         raise UserError("--dask needs --out")
     if given := Recipe.of(options).differences(Recipe.of(Options())):
         raise UserError(f"{given[0]} would change the records, so make a new study with it")
-    study = SavedStudy(folder, options.settings, shows_progress=sys.stderr.isatty())
+    study = SavedStudy(
+        folder, options.settings, jobs=options.jobs, shows_progress=sys.stderr.isatty()
+    )
     _say(study.contents.lines(), sys.stderr)
     return study
 

@@ -44,7 +44,7 @@ class Story:
             self._disturbed_ends.append(record.window.end)
 
     def events(self) -> list[Event]:
-        return events_of(self._gateway)
+        return sorted(self._gateway.final_events + unsettled_events(self._gateway), key=in_order)
 
     def lines(self) -> list[str]:
         outcomes = ", ".join(f"{count} {word}" for word, count in self._outcomes.most_common())
@@ -85,10 +85,9 @@ class Story:
         return [f"{what} in up to {_windows(counts[0])}: {area_names(areas, self._names)}"]
 
 
-def events_of(gateway: UnattendedAlarms) -> list[Event]:
-    """All of them, once there are no more records."""
-    unsettled = gateway.judge.evidence.tracker.unsettled(no_more_records=True)
-    return sorted(gateway.final_events + unsettled, key=in_order)
+def unsettled_events(gateway: UnattendedAlarms) -> list[Event]:
+    """As they stand if no more records come."""
+    return gateway.judge.evidence.tracker.unsettled(no_more_records=True)
 
 
 def describe_alarm(change: AlarmEvent) -> str:

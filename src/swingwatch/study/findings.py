@@ -1,21 +1,16 @@
-"""What a gateway would have made of a study's records, in one pass through them all.
-
-The parts' records are joined before they are tracked, so a swing across two parts is one event.
-"""
+"""What a study has found in its records."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 
 from msgspec import Struct
 
 from swingwatch.alarms.alarm import AlarmEvent
-from swingwatch.alarms.judge import UnattendedAlarms
 from swingwatch.arrays import STEP_S
 from swingwatch.config import GatewaySettings
 from swingwatch.events import Event
 from swingwatch.events.sightings import is_blind
 from swingwatch.gateway.history.digest import readings_in
-from swingwatch.offline.story import events_of
 from swingwatch.phasor.readers.source import Span
 from swingwatch.record import Record
 from swingwatch.study.catalogue import extend, joined
@@ -51,28 +46,19 @@ class Findings(Struct, kw_only=True):
     areas: dict[int, Tally]
 
 
-def judge(
-    periods: Iterable[tuple[int, list[Record]]],
-    settings: GatewaySettings,
-    names: Mapping[int, str],
-    spans: list[Span],
-) -> Findings:
-    """`spans` are those that have samples."""
-    gateway, watch = UnattendedAlarms(settings, names), _Watch()
-    alarms: list[AlarmEvent] = []
-    readings: list[Reading] = []
-    ranges: list[Range] = []
+def survey(periods: Iterable[tuple[int, list[Record]]], spans: list[Span]) -> Findings:
+    """All but the events and alarms, which are left empty. `spans` are those that have samples."""
+    watch, readings, ranges = _Watch(), list[Reading](), list[Range]()
     for start, records in periods:
         readings += readings_in(start, records).tolist()
         ranges += ranges_in(start, records)
         for record in records:
-            alarms += gateway.add(record)
             if record.series == "window":
                 watch.add(record)
     return Findings(
-        settings=settings,
-        events=events_of(gateway),
-        alarms=alarms,
+        settings=GatewaySettings(),
+        events=[],
+        alarms=[],
         gaps=watch.gaps(spans),
         readings=readings,
         ranges=ranges,

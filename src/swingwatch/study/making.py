@@ -1,6 +1,6 @@
 """`analyze FOLDER --out STUDY`: looks into the files, works out the parts, and judges the whole."""
 
-import os
+import math
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
@@ -13,9 +13,9 @@ from swingwatch.offline.study import FileName, Options, alarm_settings
 from swingwatch.phasor.names import some_of
 from swingwatch.study.catalogue import Catalogue, File, escaped, find_files, look_into
 from swingwatch.study.contents import Contents
-from swingwatch.study.findings import Findings
+from swingwatch.study.findings import Findings, survey
 from swingwatch.study.parts import Part, plan_parts, work_out
-from swingwatch.study.pool import Pool, advance, check_worker, dask_pool, local_pool
+from swingwatch.study.pool import Pool, advance, check_worker, cores, dask_pool, local_pool
 from swingwatch.study.recipe import Recipe
 from swingwatch.study.saved import SavedStudy, judged, limits_of
 from swingwatch.study.store import FINDINGS, Done, Store, is_study
@@ -30,7 +30,7 @@ def make_study(
 
     The keywords are the command's options. It uses every core, unless `jobs` says otherwise.
     """
-    chosen = Options(**{"jobs": len(os.sched_getaffinity(0)), **options})
+    chosen = Options(**{"jobs": cores(), **options})
     return make(Path(folder), Path(out), chosen, dask)
 
 
@@ -43,24 +43,25 @@ def make(
     recipe, settings = Recipe.of(options), limits_of(alarm_settings(options.settings))
     folder, is_told = folder.absolute(), say is not None
     stamps = find_files(folder)
-    workers = dask_pool(dask, is_told) if dask else local_pool(options.jobs, is_told)
-    with Store.writing(out) as store, workers as pool:
+    with Store.writing(out) as store:
         before = None
         with suppress(UserError):  # they are worked out again in any case
             before = store.about(FINDINGS, Findings)
         _check_resumable(store, recipe, stamps)
-        files = _look_into_all(store, pool, folder, recipe, stamps)
-        catalogue = Catalogue(files, recipe)
-        if not any(end_s - start_s >= WINDOW_S for start_s, end_s in catalogue.spans):
-            raise UserError(_why_empty(folder, files, recipe))
-        parts = plan_parts(catalogue, recipe)
-        contents = Contents.of(escaped(str(folder)), catalogue, files)
-        if say:
-            say(contents.lines())
-        _work_out_all(store, pool, folder, recipe, parts)
+        with dask_pool(dask, is_told) if dask else local_pool(options.jobs, is_told) as pool:
+            files = _look_into_all(store, pool, folder, recipe, stamps)
+            catalogue = Catalogue(files, recipe)
+            if not any(end_s - start_s >= WINDOW_S for start_s, end_s in catalogue.spans):
+                raise UserError(_why_empty(folder, files, recipe))
+            parts = plan_parts(catalogue, recipe)
+            contents = Contents.of(escaped(str(folder)), catalogue, files)
+            if say:
+                say(contents.lines())
+            _work_out_all(store, pool, folder, recipe, parts)
         contents.add_troubles(store.parts())
         store.put_about("contents", contents)
-        store.put_about(FINDINGS, judged(store, contents, settings, is_told))
+        found = survey(store.periods(-math.inf, math.inf), contents.spans)
+        store.put_about(FINDINGS, judged(store, contents, found, settings, options.jobs, is_told))
     is_judged_anew = before is not None and before.settings != settings
     return SavedStudy(out, before=before if is_judged_anew else None)
 

@@ -53,6 +53,10 @@ def advance(amount: float) -> None:
             _shared.done.value += amount
 
 
+def cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
 def check_worker(folder: Path, recipe: Recipe) -> None:
     """A worker that cannot see the archive must not report its files as bad."""
     host = os.uname().nodename
@@ -74,7 +78,7 @@ class Pool:
         """Yields them as they come, in no order."""
         waiting, running = iter(tasks), dict[Future[Result], float]()
         finished, before = 0.0, self.shared.done.value
-        with progress_bar(title, total, self.shows_progress and total > 0) as bar:
+        with _progress_bar(title, total, self.shows_progress and total > 0) as bar:
             while True:
                 for task, amount in islice(waiting, IN_FLIGHT - len(running)):
                     running[self.executor.submit(task)] = amount
@@ -87,7 +91,7 @@ class Pool:
                     yield results
 
 
-def progress_bar(title: str, total: float, is_shown: bool) -> "tqdm[Any]":
+def _progress_bar(title: str, total: float, is_shown: bool) -> "tqdm[Any]":
     return tqdm(
         desc=title,
         total=total,

@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterator
 from pathlib import Path
 
+from msgspec.structs import replace
 from pandas import DataFrame
 
 from swingwatch.config import GatewaySettings
@@ -13,8 +14,9 @@ from swingwatch.record import Record
 from swingwatch.study import tables
 from swingwatch.study.changes import Change, changes_between, lives_of
 from swingwatch.study.contents import Contents
-from swingwatch.study.findings import Findings, judge
-from swingwatch.study.pool import progress_bar
+from swingwatch.study.findings import Findings
+from swingwatch.study.judging import judge
+from swingwatch.study.pool import cores, local_pool
 from swingwatch.study.store import FINDINGS, Store
 from swingwatch.study.summary import summary
 
@@ -28,16 +30,17 @@ def limits_of(settings: GatewaySettings) -> GatewaySettings:
 
 
 def judged(
-    store: Store, contents: Contents, settings: GatewaySettings, shows_progress: bool
+    store: Store,
+    contents: Contents,
+    findings: Findings,
+    settings: GatewaySettings,
+    processes: int,
+    shows_progress: bool,
 ) -> Findings:
-    def periods() -> Iterator[tuple[int, list[Record]]]:
-        with progress_bar("Judging", contents.end - contents.start, shows_progress) as bar:
-            for start, records in store.periods(-math.inf, math.inf):
-                bar.update(max(0, start - contents.start) - bar.n)
-                yield start, records
-            bar.update(contents.end - contents.start - bar.n)
-
-    return judge(periods(), settings, contents.names, contents.spans)
+    starts = [part.start for part in store.parts()]
+    with local_pool(min(processes, len(starts)), shows_progress) as pool:
+        events, alarms = judge(store.periods, starts, settings, contents.names, pool)
+    return replace(findings, settings=settings, events=events, alarms=alarms)
 
 
 class SavedStudy:
@@ -49,6 +52,7 @@ class SavedStudy:
         settings: FileName | None = None,
         *,
         before: Findings | None = None,
+        jobs: int | None = None,
         shows_progress: bool = False,
     ) -> None:
         """With `settings`, its records are judged again. That changes nothing in the folder."""
@@ -59,7 +63,8 @@ class SavedStudy:
             raise UserError(f"{folder} is not finished: run its `analyze` again to resume")
         if settings is not None:
             limits = limits_of(alarm_settings(settings))
-            before, findings = findings, judged(self.store, contents, limits, shows_progress)
+            before, processes = findings, jobs or cores()
+            findings = judged(self.store, contents, before, limits, processes, shows_progress)
         self.contents, self.findings = contents, findings
         self.lives = lives_of(findings.alarms)
         self.changes: list[Change] | None = None  # by the other settings

@@ -49,7 +49,9 @@ def _sections(contents: Contents, findings: Findings, lives: list[Life]) -> dict
             *_rest(findings.events, "--events"),
         ],
         "Modes" + ": none" * (not modes): [*map(_mode, modes)],
-        "Not watched" if gaps else "All of it was watched": at_most(gaps, "more spans"),
+        "Not watched" if gaps else "There is no gap between the first sample and the last": at_most(
+            gaps, "more spans"
+        ),
     } | ({"Not used": at_most(contents.problems, "more")} if contents.problems else {})
 
 

@@ -64,7 +64,7 @@ function gapList({ gaps, problems, notes, counts }) {
   const rows = gaps.map((gap) => ({ class: gap.areas.length ? null : "blind", cells: [dateTime(gap.start), age(gap.end - gap.start), gap.why] }));
   const listed = (title, lines, count) => count > 0 && [el("h4", {}, `${title} (${count})`), lines.map((line) => el("p", {}, line))];
   return [
-    rows.length ? table(["From (UTC)", "For", "Why"], rows) : empty("All of the time was watched, in every area."),
+    rows.length ? table(["From (UTC)", "For", "Why"], rows) : empty("No area has a gap between the study's first sample and its last."),
     el("p", { class: "dim" }, firstOf(gaps, counts.gaps)),
     listed("Not used", problems, counts.problems),
     listed("Warnings about the files", notes, counts.notes),

@@ -28,7 +28,7 @@ class Run:
         self.disk_bytes = round(1.3 * needed_bytes(rig.config.archive, step_bytes / STEP_S))
         clock = SimpleNamespace(time=lambda: time.time() + rig.skipped_s, monotonic=time.monotonic)
         monkeypatch.setattr("swingwatch.archive.shipper.time", clock)
-        monkeypatch.setattr("swingwatch.archive.shipper.MESSAGES_PER_S", 1500)
+        monkeypatch.setattr("swingwatch.archive.sender.MESSAGES_PER_S", 1500)
         monkeypatch.setattr("swingwatch.archive.store.disk.room_bytes", self.room_bytes)
 
     def room_bytes(self, folder, _):

@@ -35,7 +35,7 @@ SIDES = {FIRST: "first", STANDBY: "standby"}
 
 @pytest.fixture
 async def rig(tmp_path, monkeypatch):
-    monkeypatch.setattr("swingwatch.archive.shipper.MESSAGES_PER_S", 1600)
+    monkeypatch.setattr("swingwatch.archive.sender.MESSAGES_PER_S", 1600)
     async with open_rig(tmp_path, monkeypatch, standbys=True) as opened:
         opened.start()
         await opened.settled()

@@ -165,7 +165,9 @@ async def test_an_area_keeps_timely_samples_that_wrong_clocks_refuse(rig, error_
     rig.start()
     rig.feed(0, 4)
     shipper = rig.shipper()
-    await eventually(lambda: shipper.ship() or len(shipper._refusals) > 1)
+    await eventually(
+        lambda: shipper.ship() or sum("refuses" in each for each in shipper.problems()) > 1
+    )
     await rig.stop(*stores)
     rig.clock_errors_s = {}
     rig.start()

@@ -30,7 +30,7 @@ async def test_acknowledged_frames_replay_byte_for_byte_with_their_arrival_times
 
 async def test_a_healthy_cluster_makes_three_copies_and_leaves_the_spare_empty(rig, monkeypatch):
     # The rig's haste would take a slow sync for a failed store.
-    monkeypatch.setattr("swingwatch.archive.shipper.SPARE_AFTER_S", 3600)
+    monkeypatch.setattr("swingwatch.archive.sender.SPARE_AFTER_S", 3600)
     rig.start()
     await rig.settled()
     await rig.store(0, 5)

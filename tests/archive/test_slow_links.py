@@ -85,7 +85,7 @@ async def test_a_request_whose_answer_was_dropped_ends_although_the_link_is_busy
 
 @pytest.mark.slow
 async def test_a_backlog_crosses_a_slow_link_with_no_batch_sent_twice(rig, monkeypatch):
-    monkeypatch.setattr("swingwatch.archive.shipper.RESEND_S", 2.0)
+    monkeypatch.setattr("swingwatch.archive.sender.RESEND_S", 2.0)
     puts, put = Counter(), Store._put
 
     def counted(store, link, request):

@@ -153,7 +153,7 @@ async def test_a_restart_with_an_old_disk_shows_nothing_that_was_lost(two, tmp_p
 
 
 async def test_a_batch_that_was_stored_as_its_area_died_is_shown_by_the_next_process(two):
-    two.shipper()._promise = lambda stores: None
+    two.shipper()._teller._promise = lambda stores: None
     send(two, 0, 2, a=0, b=0)
     await eventually(lambda: two.shipper()._send() or not two.shipper().waiting)
     await kill(two)
@@ -165,9 +165,9 @@ async def test_a_batch_that_was_stored_as_its_area_died_is_shown_by_the_next_pro
 
 
 async def test_a_successors_question_holds_up_no_batch(two, monkeypatch):
-    monkeypatch.setattr("swingwatch.archive.shipper.MESSAGES_PER_S", 1)
+    monkeypatch.setattr("swingwatch.archive.sender.MESSAGES_PER_S", 1)
     await two.shipper()._inherit()
-    assert all(work.spend(0) for work in two.shipper()._work.values())
+    assert two.shipper()._sender.may_ask()
 
 
 async def test_recovered_frames_are_acknowledged_but_no_gap_beside_them(two):
@@ -324,7 +324,7 @@ def test_streams_that_share_a_lane_show_no_ranges_of_their_own():
 @pytest.mark.parametrize("seed", range(8))
 async def test_what_is_shown_is_stored_and_what_is_stored_is_shown(rig, monkeypatch, seed):
     """Streams lag, stall and skip for 20 minutes, while the area and the stores come and go."""
-    monkeypatch.setattr("swingwatch.archive.shipper.MESSAGES_PER_S", 1500)
+    monkeypatch.setattr("swingwatch.archive.sender.MESSAGES_PER_S", 1500)
     monkeypatch.setattr("swingwatch.archive.store.server.AREA_SUCCESSION_S", (1, 1))
     chance, hosts, step_s = random.Random(seed), "abc"[: 1 + (seed + 2) % 3], 20
     if seed % 2:  # each stream's frames go in a batch of their own

@@ -50,6 +50,16 @@ async def test_dropped_samples_raise_one_alarm_that_each_further_area_renews(rig
     assert told == ["raised", "escalated", "updated", "cleared"]
 
 
+async def test_an_area_that_falls_behind_raises_an_alarm_before_it_drops_anything(rig, heard):
+    heard[1].backlog, heard[2].backlog = Backlog(20, True), Backlog(45, True)
+    (alarm,) = await until(lambda: book(rig).active())
+    assert (alarm.kind, alarm.areas) == ("samples_waiting", [2])
+    assert alarm.text.endswith("area 2: 45 s of its samples wait on its disk.")
+    heard[2].backlog = Backlog()
+    rig.publish(count=61)
+    await until(lambda: not book(rig).active())
+
+
 async def test_an_area_that_has_left_the_cluster_keeps_no_alarm_up(rig, heard):
     heard[9] = AreaStatus(9, True, backlog=DROPPED)
     await until(lambda: book(rig).active())

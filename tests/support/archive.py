@@ -32,12 +32,13 @@ QUICK = {
     "archive.inheritance.PAUSES_S": (0.2, 0.4, 0.8, 1.6),
     "archive.links.LOOK_AGAIN_S": 0.03,
     "archive.client.HEALTH_S": 0.3,
-    "archive.shipper.SPARE_AFTER_S": 0.05,
+    "archive.sender.SPARE_AFTER_S": 0.05,
     "archive.shipper.SPOOL_AFTER_S": 0.05,
     "archive.shipper.HAND_OVER_S": 0.02,
     "archive.shipper.ECHO_AFTER_S": 0.05,
-    "archive.shipper.RESEND_S": 0.3,
+    "archive.sender.RESEND_S": 0.3,
     "archive.store.server.AREA_WORK_PER_S": 2000,
+    "archive.store.repair.ARRIVAL_S": 0.3,
     "net.links.REDIAL_S": (0.01, 0.03),
 }
 

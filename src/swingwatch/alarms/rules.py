@@ -36,7 +36,9 @@ from swingwatch.swing import (
 
 # A swing has one alarm, whose kind follows what is known of it. From the mildest to the gravest.
 SwingKind = Literal["withheld", "poorly_damped", "low_damping", "sustained", "forced", "growing"]
-StatusKind = Literal["samples_dropped", "stream_lost", "half_lost", "halves_differ"]
+StatusKind = Literal[
+    "samples_waiting", "samples_dropped", "stream_lost", "half_lost", "halves_differ"
+]
 MonitorKind = Literal["areas_excluded", "unseen", "overloaded", "blind", "no_records", StatusKind]
 Kind = Literal[SwingKind, "split", "unconfirmed", MonitorKind]
 LevelName = Literal["advisory", "alert", "emergency"]
@@ -167,6 +169,13 @@ RULES: dict[Kind, Rule] = {
     ),
     "no_records": Rule(
         "No records", 5, ALWAYS, "Open another gateway. If all say so, the monitor is down."
+    ),
+    "samples_waiting": Rule(
+        "Samples are not reaching the stores",
+        1,
+        ALWAYS,
+        "Swings are still detected, and nothing is lost yet. Have the administrator check the"
+        " stores and that area's link, before its disk fills or fails.",
     ),
     "samples_dropped": Rule(
         "Samples were dropped",

@@ -19,12 +19,12 @@ async def fetch(
 ) -> AsyncGenerator[list[Batch]]:
     """Leaves out those that the store has lost. Raises OSError if it stops answering."""
     while names:
-        batches, answered = await _fetch_some(links, store, names[:NAMES_A_FETCH])
+        batches, answered = await fetch_some(links, store, names[:NAMES_A_FETCH])
         yield batches
         names = names[answered:]
 
 
-async def _fetch_some(
+async def fetch_some(
     links: StoreLinks, store: str, names: list[BatchName]
 ) -> tuple[list[Batch], int]:
     """The sound ones in one reply, and how many of the names it answers."""
@@ -46,6 +46,7 @@ class Copies:
         self.pending: deque[BatchName] = deque()
         self.unfetched: set[BatchName] = set()  # listed, but then no store gave them
         self.names_asked = 0  # in all its fetches
+        self.catching_up: set[str] = set()  # stores that still copy from another site
         self._links, self._area = links, area
         self._failed: set[str] = set()
         self._holders: dict[BatchName, list[str]] = {}
@@ -62,6 +63,7 @@ class Copies:
         """Sets `pending`. A store that is slower than `enough` others is not waited for."""
         listings = await self._links.ask_all(Find(self._area, span), Found, enough)
         self.heard, self._failed, self._holders = set(listings), set(), defaultdict(list)
+        self.catching_up = {store for store, found in listings.items() if found.is_catching_up}
         for store, found in listings.items():
             for name in await self._all_names(store, span, found):
                 if name not in self._given and is_wanted(name):
@@ -71,16 +73,21 @@ class Copies:
     def put_first_stored_first(self) -> None:
         self.pending = deque(sorted(self.pending, key=lambda name: self._stored_us.get(name, 0)))
 
-    def keep_only_safe(self) -> None:
-        """Those that are on enough stores to be acknowledged."""
-        safe = (name for name in self.pending if self._links.are_independent(self._holders[name]))
-        self.pending = deque(safe)
+    def keep_only_safe(self, stores: set[str]) -> list[BatchName]:
+        """Those that are on enough stores to be acknowledged, and on one of these, from which they
+        are then fetched. Gives the others."""
+        listed, self.pending, others = self.pending, deque(), list[BatchName]()
+        for name in listed:
+            is_safe = self._links.are_independent(self._holders[name])
+            self._holders[name] = [store for store in self._holders[name] if store in stores]
+            (self.pending if is_safe and self._holders[name] else others).append(name)
+        return others
 
     async def peek(self, name: BatchName) -> Batch | None:
         """Any batch, pending or not."""
         for store in sorted(self.heard) if name not in self._arrived else ():
             try:
-                if batches := (await _fetch_some(self._links, store, [name]))[0]:
+                if batches := (await fetch_some(self._links, store, [name]))[0]:
                     return batches[0]
             except OSError:
                 self.heard.discard(store)
@@ -103,7 +110,7 @@ class Copies:
         names = [n for n in soon if store in self._holders[n] and n not in self._arrived]
         self.names_asked += len(names)
         try:
-            batches, answered = await _fetch_some(self._links, store, names)
+            batches, answered = await fetch_some(self._links, store, names)
         except OSError:
             self.heard.discard(store)
             self._failed.add(store)

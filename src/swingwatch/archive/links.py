@@ -14,6 +14,7 @@ from swingwatch.archive.messages import GetSealed, PutSealed, Reply, Request
 from swingwatch.archive.placement import CopyRule
 from swingwatch.config import Node, NodeContext
 from swingwatch.net.links import Limits, Link, keep_linked
+from swingwatch.net.stripes import Urgency
 
 ANSWER_S = 4.0  # of silence. A store says nothing while it syncs, which may take about 2 s
 SEALED_S = 20.0
@@ -42,12 +43,13 @@ class StoreLinks:
         context: NodeContext,
         unsent_bytes: int,
         unasked: Callable[[str, Reply | None], None] = lambda store, reply: None,
+        may_stripe: bool = False,
     ) -> None:
         self.stores = {node.name: node for node in context.config.with_role("store")}
         self.rule = CopyRule(context.config)
         self.up: dict[str, Link] = {}
         self.ids = itertools.count(1)
-        self._context, self._unasked = context, unasked
+        self._context, self._unasked, self._may_stripe = context, unasked, may_stripe
         self._limits = Limits(messages.MAX_MESSAGE_BYTES, 1e12, unsent_bytes)
         self._dialling: dict[str, asyncio.Task[None]] = {}
         self._waiting: dict[int, _Asked] = {}
@@ -56,7 +58,9 @@ class StoreLinks:
     def dial(self, stores: Iterable[Node]) -> None:
         for node in stores:
             if node.name not in self._dialling:
-                linking = keep_linked(self._context, node, self, self._limits, pause=self._pause)
+                linking = keep_linked(
+                    self._context, node, self, self._limits, self._pause, self._may_stripe
+                )
                 self._dialling[node.name] = asyncio.create_task(linking)
 
     async def _pause(self, least_s: float) -> None:
@@ -71,8 +75,18 @@ class StoreLinks:
         """Whether they are on two machines, or in two sites where a whole site may be lost."""
         return self.rule.may_acknowledge(stores)
 
-    def tell(self, store: str, payload: bytes) -> bool:
-        return store in self.up and self.up[store].send(payload)
+    def is_far(self, store: str) -> bool:
+        """Whether it is in another site, or at the end of a long link."""
+        is_long = store in self.up and self.up[store].stripes is not None
+        return is_long or self.stores[store].site != self._context.node.site
+
+    def widen(self, store: str, count: int) -> None:
+        """Gives a long link that many stripes."""
+        if (link := self.up.get(store)) and link.stripes:
+            link.stripes.widen(count)
+
+    def tell(self, store: str, payload: bytes, urgency: Urgency = Urgency.NOW) -> bool:
+        return store in self.up and self.up[store].send(payload, urgency)
 
     async def ask(
         self, store: str, request: Request, timeout_s: float | None = None

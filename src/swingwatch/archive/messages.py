@@ -100,6 +100,7 @@ class Found(_FoundAsReleased, kw_only=True):
     sequences: list[int] = []  # when the store took each, in microseconds
     promised: list[Claim] = []  # for a successor: its half's last ranges,
     untold: list[tuple[BatchName, list[Claim]]] = []  # and the batches that claim more
+    is_catching_up: bool = False  # it is still copying what it missed from another site
 
 
 class Fetch(StoreMessage):

@@ -1,13 +1,9 @@
 """Whole messages over mutual TLS, with a bound on every size, rate and queue."""
 
 import asyncio
-import fcntl
 import logging
 import random
-import socket
 import ssl
-import sys
-import termios
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping
 from contextlib import asynccontextmanager, closing
@@ -15,6 +11,8 @@ from dataclasses import dataclass
 from typing import Any, Protocol, cast
 
 from swingwatch.config import ClusterConfig, Node, NodeContext
+from swingwatch.net import tcp
+from swingwatch.net.stripes import Porter, Stripes, Urgency
 from swingwatch.net.tls import Session, tls_context
 
 log = logging.getLogger(__name__)
@@ -27,9 +25,9 @@ DIAL_TIMEOUT_S = 5.0
 # before its turn, and none would ever open. TCP makes the rest try again.
 BACKLOG = 256
 REDIAL_S = (0.1, 1.0)
-DEAD_PEER_MS = 3000
+DEAD_PEER_S = 3
+LONG_S = 0.005  # a round trip from which a link counts as long, even within a site
 OFFENDER_PAUSE_S = 5.0
-_SIOCOUTQNSD = 0x894B  # from Linux's sockios.h
 _admitted: dict["Link", "Gate"] = {}  # this process's open links
 Keeps = Callable[["Link", "Link"], bool]  # whether an area's open link stays, in place of a new one
 
@@ -108,6 +106,7 @@ class Link(asyncio.Protocol):
         self.peer, self.role, self.serial = "", "", 0
         self.is_open = self._connected = False
         self.spent_bytes = 0.0
+        self.stripes: Stripes | None = None  # its transport, if it is a long link
         self._gate, self._handler, self._session = gate, handler, session
         self._greeted = asyncio.Event()
         self._failure: OSError = ConnectionResetError("it closed the connection")
@@ -116,13 +115,16 @@ class Link(asyncio.Protocol):
         self._closed, self._writable = asyncio.Event(), asyncio.Event()
         self._writable.set()
 
-    def send(self, payload: bytes) -> bool:
+    def send(self, payload: bytes, urgency: Urgency = Urgency.NOW) -> bool:
         """Never waits. Drops the message, and says so, if the peer is not reading."""
         if not self.is_open or not self._writable.is_set() or self._transport.is_closing():
             return False
         sealed = self._session.seal(len(payload).to_bytes(HEADER_BYTES) + payload)
         try:
-            self._transport.write(sealed)
+            if self.stripes:
+                self.stripes.write(sealed, urgency)
+            else:
+                self._transport.write(sealed)
         except RuntimeError:  # uvloop has shut the socket, and will not say so
             asyncio.get_running_loop().call_soon(self.close)
             return False
@@ -144,19 +146,15 @@ class Link(asyncio.Protocol):
 
     def undelivered_bytes(self) -> int:
         """What was sent and is not known to have reached the peer's machine."""
-        return self._queued_bytes(termios.TIOCOUTQ)
+        if self.stripes:
+            return self.stripes.undelivered_bytes()
+        return tcp.undelivered_bytes(self._transport)
 
     def unsent_bytes(self) -> int:
         """What waits for room in TCP's window. Only a slow link has much, however long it is."""
-        return self._queued_bytes(_SIOCOUTQNSD)
-
-    def _queued_bytes(self, request: int) -> int:
-        try:
-            connection = self._transport.get_extra_info("socket")
-            queued = fcntl.ioctl(connection.fileno(), request, bytes(4))
-        except (OSError, AttributeError, ValueError):  # it is closing
-            return 0
-        return self._transport.get_write_buffer_size() + int.from_bytes(queued, sys.byteorder)
+        if self.stripes:
+            return self.stripes.get_write_buffer_size()
+        return tcp.unsent_bytes(self._transport)
 
     def close(self) -> None:
         if self._connected:
@@ -179,6 +177,7 @@ class Link(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport, self._connected = cast(asyncio.Transport, transport), True
+        self.stripes = transport if isinstance(transport, Stripes) else None
         self._impatience = asyncio.get_running_loop().call_later(DIAL_TIMEOUT_S, self.close)
         self._greet(b"")
 
@@ -216,7 +215,7 @@ class Link(asyncio.Protocol):
             return
         self._limits = limits
         self._transport.set_write_buffer_limits(limits.unsent_bytes)
-        _notice_dead_peers(self._transport.get_extra_info("socket"))
+        tcp.notice_dead_peer(self._transport, DEAD_PEER_S)
         self.is_open, _admitted[self] = True, self._gate
         self._handler.link_up(self)
         self.data_received(b"")  # messages may have come with the handshake's end
@@ -265,14 +264,6 @@ def close_unwelcome_links() -> None:
         link.close()
 
 
-def _notice_dead_peers(connection: socket.socket) -> None:
-    """TCP's own back-off would keep a link useless long after a partition has healed."""
-    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
-        connection.setsockopt(socket.IPPROTO_TCP, option, 2)
-    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, DEAD_PEER_MS)
-
-
 async def serve(
     context: NodeContext,
     port: int,
@@ -280,6 +271,7 @@ async def serve(
     limits_by_role: Mapping[str, Limits],
     only: Collection[str] = (),
     keeps: Keeps | None = None,
+    takes_stripes: bool = False,
 ) -> asyncio.Server:
     """Accepts the listed roles only, and `only` these nodes if any are named.
 
@@ -288,26 +280,56 @@ async def serve(
     gate = Gate(context, limits_by_role, only)
     gate.keeps = keeps or gate.keeps
     tls = tls_context(context.credentials(), server=True)
+
+    def new_link() -> Link:
+        return Link(gate, handler, Session(tls, None))
+
     return await asyncio.get_running_loop().create_server(
-        lambda: Link(gate, handler, Session(tls, None)), context.node.host, port, backlog=BACKLOG
+        Porter(new_link) if takes_stripes else new_link, context.node.host, port, backlog=BACKLOG
     )
 
 
 async def dial(
-    context: NodeContext, node: Node, handler: Handler, limits: Limits, port: int | None = None
+    context: NodeContext,
+    node: Node,
+    handler: Handler,
+    limits: Limits,
+    port: int | None = None,
+    may_stripe: bool = False,
 ) -> Link:
-    """Raises OSError (TimeoutError is one) if `node` cannot be reached."""
+    """Raises OSError (TimeoutError is one) if `node` cannot be reached.
+
+    With `may_stripe`, a link that is long or leaves the site runs over stripes.
+    """
     gate = Gate(context, {node.acts_as: limits}, {node.name})
     tls = tls_context(context.credentials(), server=False)
     link, loop = Link(gate, handler, Session(tls, node.name)), asyncio.get_running_loop()
     try:
         async with asyncio.timeout(DIAL_TIMEOUT_S):
-            await loop.create_connection(lambda: link, node.host, port or node.port)
+            first = _Striper(link, node.site != context.node.site) if may_stripe else link
+            await loop.create_connection(lambda: first, node.host, port or node.port)
             await link.wait_greeted()
-    except BaseException:
+    except BaseException as error:
         link.close()  # on a busy loop it may have opened before `create_connection` returned
+        if link.stripes and isinstance(error, ConnectionResetError | ssl.SSLError):
+            return await dial(context, node, handler, limits, port)  # 0.8.0 takes no stripes
         raise
     return link
+
+
+class _Striper(asyncio.Protocol):
+    """Gives a new connection to its link, as the first of its stripes if it needs any."""
+
+    def __init__(self, link: Link, leaves_site: bool) -> None:
+        self._link, self._leaves_site = link, leaves_site
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        transport = cast(asyncio.Transport, transport)
+        if self._leaves_site or tcp.round_trips_s(transport)[1] >= LONG_S:
+            Stripes.begin(self._link, transport)
+        else:
+            transport.set_protocol(self._link)
+            self._link.connection_made(transport)
 
 
 @asynccontextmanager
@@ -327,6 +349,7 @@ async def keep_linked(
     handler: Handler,
     limits: Limits,
     pause: Callable[[float], Awaitable[None]] = asyncio.sleep,
+    may_stripe: bool = False,
 ) -> None:
     """Dials `node` again whenever the link drops, until cancelled.
 
@@ -336,7 +359,7 @@ async def keep_linked(
     while True:
         started_s = time.monotonic()
         try:
-            with closing(await dial(context, node, handler, limits)) as link:
+            with closing(await dial(context, node, handler, limits, None, may_stripe)) as link:
                 await link.wait_closed()
         except OSError as error:
             log.debug("cannot reach %s: %s", node.name, error)

@@ -3,6 +3,10 @@
 Each store's slot files are logs. This one reads every other's from where it left off, so mending a
 gap costs as much as the gap, however full the disks are. It reads from all stores at once, but
 each slot from one at a time, so that nothing is fetched twice.
+
+A batch should cross to this site only once: journal/long-links.md. So before it fetches from a far
+store, it waits for the batches that the areas are still bringing, and copies from its neighbours.
+It shares the rest with them.
 """
 
 import asyncio
@@ -10,14 +14,16 @@ import logging
 import math
 import time
 import zlib
-from collections.abc import AsyncIterator, Iterable
+from collections import deque
+from collections.abc import AsyncIterator, Callable, Iterable
+from contextlib import suppress
 from weakref import WeakValueDictionary
 
 from swingwatch.archive import messages
 from swingwatch.archive.batch import Batch, BatchName, digest_of
-from swingwatch.archive.copies import fetch
-from swingwatch.archive.links import R
-from swingwatch.archive.placement import areas_at, areas_taken_over
+from swingwatch.archive.copies import fetch, fetch_some
+from swingwatch.archive.links import R, StoreLinks
+from swingwatch.archive.placement import areas_at, areas_taken_over, homes
 from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.peers import POLL_S, Peer, StorePeers
 from swingwatch.config import NodeContext
@@ -27,6 +33,10 @@ log = logging.getLogger(__name__)
 TURN_S = 10.0  # with one store, so that a long repair still sees to new samples and new placements
 FEWEST_A_FETCH = 128
 FETCHES_AT_ONCE = 4  # the peer reads some while we write others
+FAR_TURN_S = 60.0  # each turn begins with a listing, which takes room on the link too
+FAR_NAMES = 16  # that one fetch from a far store takes on. A neighbour may be fetching the next
+FAR_STRIPES = 32
+ARRIVAL_S = 8.0  # by when an area's new batch has crossed a lossy link, and reached the neighbours
 
 
 class Repairer:
@@ -44,14 +54,30 @@ class Repairer:
         self._holds_from: set[str] = set()
         self._areas: set[int] = set()
         self._placement, self._losses = b"", 0
-        self._turns: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()  # by slot
+        self._turns: WeakValueDictionary[object, asyncio.Lock] = WeakValueDictionary()
+        # Links of their own, so that no poll waits behind samples.
+        self._bulk = StoreLinks(context, unsent_bytes=1 << 20, may_stripe=True)
+        self._site = context.node.site
         self._sealing = asyncio.Lock()
 
     async def run(self) -> None:
         self._place()
-        async with asyncio.TaskGroup() as group:
-            for peer in self._peers.all:
-                group.create_task(self._follow(peer))
+        self._bulk.dial(peer.node for peer in self._peers.all)
+        try:
+            async with asyncio.TaskGroup() as group:
+                for peer in self._peers.all:
+                    group.create_task(self._follow(peer))
+        finally:
+            await self._bulk.close()
+
+    @property
+    def is_catching_up(self) -> bool:
+        """With a store of another site that answers."""
+        far = self._peers.in_other_site
+        return any(peer.settled and peer.node.name not in self.caught_up_with for peer in far)
+
+    def _is_far(self, peer: Peer) -> bool:
+        return peer.node.site != self._site
 
     async def _follow(self, peer: Peer) -> None:
         while True:
@@ -105,15 +131,16 @@ class Repairer:
     async def _copy_samples(self, peer: Peer) -> bool:
         if (polled := peer.settled) is None:
             return False
-        until_s, short = time.monotonic() + TURN_S, set[int]()
+        is_far, short = self._is_far(peer), set[int]()
+        until_s = time.monotonic() + (FAR_TURN_S if is_far else TURN_S)
         left = sorted(
             (slot for slot, tip in polled.tips.items() if tip and self._areas), reverse=True
         )
         while left:
-            left.remove(slot := next((each for each in left if each not in self._turns), left[0]))
-            async with self._turns.setdefault(slot, asyncio.Lock()):
-                if (halves := await self._copy_slot(peer, polled, slot, until_s)) is None:
-                    return False
+            free = (each for each in left if (each, is_far) not in self._turns)
+            left.remove(slot := next(free, left[0]))
+            if (halves := await self._copy_slot(peer, polled, slot, until_s)) is None:
+                return False
             short.update(halves)
         self.short_of_room[peer.node.name] = short
         # A liar can send each store other batches, and must not keep them from ever catching up.
@@ -122,7 +149,16 @@ class Repairer:
     async def _copy_slot(
         self, peer: Peer, polled: messages.Polled, slot: int, until_s: float
     ) -> Iterable[int] | None:
-        """Gives the halves that it has no room for, or None if it must stop for now."""
+        """Gives the halves that it has no room for, or None if it must stop for now.
+
+        Far stores take turns among themselves, since a slow link must not hold up the neighbours.
+        """
+        async with self._turns.setdefault((slot, self._is_far(peer)), asyncio.Lock()):
+            return await self._copy_log(peer, polled, slot, until_s)
+
+    async def _copy_log(
+        self, peer: Peer, polled: messages.Polled, slot: int, until_s: float
+    ) -> Iterable[int] | None:
         tip = polled.tips[slot]
         while self._disk.keeps(slot):
             source, areas = self._placement + peer.node.name.encode(), self._areas
@@ -148,7 +184,9 @@ class Repairer:
             if tail.reached < tip:
                 self.caught_up_with.discard(peer.node.name)
             names = [name for name in tail.names if name.area in areas]
-            for half in await self._copy(peer, slot, names, is_last_chance):
+            if (skipped := await self._copy(peer, slot, names, is_last_chance, until_s)) is None:
+                return None
+            for half in skipped:
                 state.skipped.setdefault(source, (reached, {}))[1][half] = state.usage[half]
             if self._disk.samples.states.get(slot) is state:  # no damage was found meanwhile
                 self._advance(slot, source, tail.reached, newest=slot >= max(polled.tips))
@@ -167,9 +205,9 @@ class Repairer:
             self._disk.samples.add(slot, [], {source: reached})
 
     async def _copy(
-        self, peer: Peer, slot: int, names: list[BatchName], is_last_chance: bool
-    ) -> set[int]:
-        """Gives the areas whose share has no room for some of these."""
+        self, peer: Peer, slot: int, names: list[BatchName], is_last_chance: bool, until_s: float
+    ) -> set[int] | None:
+        """Gives the areas whose share has no room for some of these, or None if time ran out."""
         if not self._disk.keeps(slot):
             return set()
         skipped: set[int] = set()
@@ -180,24 +218,69 @@ class Repairer:
                 skipped.add(name.half)
             return has_room
 
-        async def fetched(part: list[BatchName]) -> AsyncIterator[list[Batch]]:
+        def lacking(some: list[BatchName]) -> list[BatchName]:
+            is_kept = self._disk.keeps(slot)
+            return list(filter(may_take, self._disk.samples.missing(slot, some))) if is_kept else []
+
+        async def taken(replies: AsyncIterator[list[Batch]]) -> AsyncIterator[list[Batch]]:
             """A batch that the peer has lost is listed again once the peer has mended it."""
-            async for batches in fetch(self._peers.links, peer.node.name, part):
+            async for batches in replies:
                 if self._disk.room_bytes <= 0:
                     raise OSError("repair has stopped, as the disk is full")
-                taken = [batch for batch in batches if may_take(batch.name)]
-                self._disk.room_bytes -= sum(len(batch.blob) for batch in taken)
-                yield taken
-                self.repaired_batches += len(taken)
+                batches = [batch for batch in batches if may_take(batch.name)]
+                self._disk.room_bytes -= sum(len(batch.blob) for batch in batches)
+                yield batches
+                self.repaired_batches += len(batches)
 
-        wanted = list(filter(may_take, self._disk.samples.missing(slot, names)))
-        share = max(FEWEST_A_FETCH, math.ceil(len(wanted) / FETCHES_AT_ONCE))
-        parts = [wanted[first : first + share] for first in range(0, len(wanted), share)]
-        fetches = [self._disk.samples.add_stream(slot, fetched(part)) for part in parts]
+        async def fetch_near(part: list[BatchName]) -> None:
+            await self._disk.samples.add_stream(slot, taken(fetch(self._bulk, store, part)))
+
+        async def fetch_far() -> None:
+            """Each reply is indexed at once, so that the neighbours can copy it."""
+
+            async def one_reply() -> AsyncIterator[list[Batch]]:
+                batches, answered = await fetch_some(self._bulk, store, part)
+                left.extendleft(reversed(part[answered:]))
+                yield batches
+
+            while left and time.monotonic() < until_s:
+                if part := lacking([left.popleft() for _ in range(min(FAR_NAMES, len(left)))]):
+                    self._bulk.widen(store, FAR_STRIPES)
+                    await self._disk.samples.add_stream(slot, taken(one_reply()))
+
+        store, wanted, left = peer.node.name, lacking(names), deque[BatchName]()
+        if wanted and self._is_far(peer):
+            await self._let_others_bring(peer, slot, lambda: bool(lacking(wanted)), until_s)
+            left.extend(self._own_first(lacking(wanted)))
+            fetches = [fetch_far() for _ in range(FETCHES_AT_ONCE)]
+        else:
+            share = max(FEWEST_A_FETCH, math.ceil(len(wanted) / FETCHES_AT_ONCE))
+            fetches = [fetch_near(wanted[at : at + share]) for at in range(0, len(wanted), share)]
         for failure in await asyncio.gather(*fetches, return_exceptions=True):
             if failure is not None:
                 raise failure
-        return skipped
+        return None if left else skipped
+
+    async def _let_others_bring(
+        self, far: Peer, slot: int, lacks_any: Callable[[], bool], until_s: float
+    ) -> None:
+        """If it was caught up a moment ago, the batches are new ones, and on their way."""
+        arrived_s = until_s - FAR_TURN_S + ARRIVAL_S
+        while far.node.name in self.caught_up_with and time.monotonic() < arrived_s and lacks_any():
+            await asyncio.sleep(POLL_S / 4)
+        for peer in self._peers.all:
+            polled = peer.settled and peer.latest
+            if polled and polled.tips.get(slot) and not self._is_far(peer) and lacks_any():
+                with suppress(OSError):
+                    await self._copy_slot(peer, polled, slot, until_s)
+
+    def _own_first(self, names: list[BatchName]) -> list[BatchName]:
+        """Of two homes in a site, one begins with an area's oldest batches and the other with its
+        newest. Each copies the other's, so they meet in the middle, and neither need wait."""
+        here = [node for node in self._stores if node.site == self._site]
+        own = {a for a in {name.area for name in names} if homes(a, here)[0].name == self._name}
+        names = sorted(names, key=lambda name: (name.start_ms, name.digest))
+        return [n for n in names if n.area in own] + [n for n in names[::-1] if n.area not in own]
 
     async def _copy_holds(self, peer: Peer) -> None:
         holds = self._disk.holds

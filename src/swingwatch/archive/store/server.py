@@ -31,6 +31,7 @@ from swingwatch.archive.store.untold import left_by
 from swingwatch.config import NodeContext
 from swingwatch.halves import area_of, half_of, is_standby
 from swingwatch.net.links import Limits, Link, serve
+from swingwatch.net.stripes import Urgency
 
 log = logging.getLogger(__name__)
 
@@ -102,7 +103,7 @@ class Store:
         )
         limits = dict.fromkeys(REQUESTS_BY_ROLE, trusted) | {"area": area}
         try:
-            server = await serve(context, context.node.port, self, limits)
+            server = await serve(context, context.node.port, self, limits, takes_stripes=True)
             try:
                 async with asyncio.TaskGroup() as group:
                     for part in (self.intake, self.peers, self.repairer, self.scrubber):
@@ -154,7 +155,8 @@ class Store:
             reply = Refused("disk_error")
         if reply and request.id:
             reply.id = request.id
-            link.send(messages.encode(reply))
+            is_repair = link.role == "store" and isinstance(reply, messages.Fetched)
+            link.send(messages.encode(reply), Urgency.REPAIR if is_repair else Urgency.NOW)
         return None
 
     def _offence(self, link: Link, request: Request) -> str:
@@ -274,7 +276,9 @@ class Store:
         found = self.disk.samples.find(area, request.span, limit, request.after)
         if is_area:
             self._listing[self._half_of[link.peer]].spend(time.thread_time() - started_s)
-        return messages.Found(list(found), sequences=list(found.values()))
+        return messages.Found(
+            list(found), sequences=list(found.values()), is_catching_up=self.repairer.is_catching_up
+        )
 
     def _left_by(self, link: Link, before_ms: int) -> Reply:
         half, started_s = self._half_of[link.peer], time.thread_time()

@@ -24,6 +24,12 @@ LOOKS_TO_RISE = 6  # an area assesses its streams every 10 s, and its first look
 LOST_BELOW_PCT = 50  # of a stream's frames in the last minute
 STOPPED_BELOW_PCT = 90  # a shorter silence is a new connection
 LOST_SHARE = 1 / 3  # of an area's sensors. One dead PMU among many is an ordinary day's business
+WAITING_S = 30  # of samples. A store's restart or a failover holds up fewer
+
+
+def _waiting(area: AreaStatus) -> str | None:
+    waiting_s = area.backlog.waiting_s
+    return f"{waiting_s:.0f} s of its samples wait on its disk." if waiting_s > WAITING_S else None
 
 
 def _dropped(area: AreaStatus) -> str | None:
@@ -62,6 +68,7 @@ def _halves_differ(area: AreaStatus) -> str | None:
 
 # What is wrong with an area, in a sentence. A new condition is a row here, and one in `RULES`.
 CONDITIONS: dict[StatusKind, Callable[[AreaStatus], str | None]] = {
+    "samples_waiting": _waiting,
     "samples_dropped": _dropped,
     "stream_lost": _stream_lost,
     "half_lost": _half_lost,
@@ -75,7 +82,7 @@ def _can_tell(kind: StatusKind, area: AreaStatus | None) -> bool:
         return False
     if kind == "stream_lost" and _has_many_unheard(area):
         return False
-    return kind == "samples_dropped" or area.usable_sensors > 0
+    return kind in ("samples_waiting", "samples_dropped") or area.usable_sensors > 0
 
 
 class StatusAlarms:

@@ -1,0 +1,116 @@
+"""Holds a half's batches until they have been compared with what the other half has stored.
+
+Frames that are the same are then replaced by echoes (`echoes.py`). A standby compares every batch,
+and the first half only its backlog.
+"""
+
+import asyncio
+import contextlib
+import logging
+import time
+
+from swingwatch.archive.batch import BatchName
+from swingwatch.archive.copies import Copies
+from swingwatch.archive.echoes import Sources
+from swingwatch.archive.limits import AREA_NAMES, ITEMS_PER_MESSAGE
+from swingwatch.archive.sender import Sender, Shipment
+from swingwatch.archive.spans import merged
+from swingwatch.halves import area_of
+
+log = logging.getLogger(__name__)
+
+ECHO_AFTER_S = 3.2  # by when an area has stored the frames that its standby has just packed
+COMPARED_MS = 300_000  # of samples at once, which is about as much as a store lists
+APART_MS = 20_000  # batches with more between them are compared separately
+COMPARE_S = 3.0  # after which the frames that are not matched yet are sent as they are
+LOOK_AGAIN_S = 0.2
+CROSSING_S = 90.0  # for which the other half's batches may be on their way from another site
+RETRY_S = (1.0, 10.0)  # while they are: a quarter of their age, within these bounds
+
+
+class Comparer:
+    def __init__(self, sender: Sender, half: int) -> None:
+        self._sender, self._links, self._half = sender, sender.links, half
+        self._task: asyncio.Task[None] | None = None
+
+    def wake(self) -> None:
+        if self._held() and (not self._task or self._task.done()):
+            self._task = asyncio.create_task(self._run())
+
+    def stop(self) -> None:
+        """What it holds is sent as it is."""
+        if self._task:
+            self._task.cancel()
+        for each in self._held():
+            each.is_held = False
+
+    def _held(self) -> list[Shipment]:
+        return [each for each in self._sender.shipments.values() if each.is_held]
+
+    async def _run(self) -> None:
+        while held := self._held():
+            now_s = time.monotonic()
+            due = [each for each in held if max(each.since_s, each.compare_at_s) <= now_s]
+            has_stores = self._links.are_independent(self._links.up)
+            if due and has_stores and self._sender.may_ask():
+                await self._compare(_newest(due))
+                self._sender.send()
+                continue
+            if not has_stores and any(each.since_s < now_s - RETRY_S[0] for each in due):
+                self._sender.dial_all()
+            wait_s = min(each.since_s for each in held) - now_s
+            await asyncio.sleep(max(wait_s, LOOK_AGAIN_S))
+
+    async def _compare(self, due: list[Shipment]) -> None:
+        copies, sources = Copies(self._links, area_of(self._half)), Sources()
+        names = [each.batch.name for each in due]
+        span = min(name.start_ms for name in names), max(name.end_ms for name in names)
+        self._sender.charge(1 + AREA_NAMES / ITEMS_PER_MESSAGE)
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(COMPARE_S):
+                    await copies.look(span, self._links.are_independent, self._is_others)
+                    due = self._put_off_for_crossing(due, copies)
+                    while due and copies.pending and not sources.is_full:
+                        if batch := await copies.take():
+                            sources.add(batch)
+            blobs = [sources.shorten(each.batch).blob for each in due]
+        except Exception:  # whatever the other half has stored, it must not hold these up
+            log.exception("cannot compare with the other half, so frames are stored twice")
+            blobs = [each.batch.blob for each in due]
+        self._sender.charge(copies.names_asked / ITEMS_PER_MESSAGE)
+        for each, blob in zip(due, blobs, strict=True):
+            each.is_held, each.shortened, each.since_s = False, blob, time.monotonic()
+
+    def _is_others(self, name: BatchName) -> bool:
+        return name.half != self._half
+
+    def _put_off_for_crossing(self, due: list[Shipment], copies: Copies) -> list[Shipment]:
+        """Gives those that are to be compared now, with sources that no far store need send.
+
+        The same frames must not cross a slow link again because they are late. Stores bring over
+        all that any of them has, so a lying half cannot make a batch wait for ever.
+        """
+        far = set(filter(self._links.is_far, copies.heard))
+        crossing = copies.keep_only_safe(copies.heard - far or far)
+        now_s, ready = time.monotonic(), []
+        for each in due:
+            name = each.batch.name
+            age_s = max(now_s - each.since_s, time.time() - name.end_ms / 1000)
+            is_awaited = any(
+                n.start_ms < name.end_ms and name.start_ms < n.end_ms for n in crossing
+            )
+            may_come = far and (age_s < CROSSING_S or copies.catching_up - far)
+            if each.can_wait and is_awaited and may_come:
+                each.compare_at_s = now_s + min(max(age_s / 4, RETRY_S[0]), RETRY_S[1])
+            else:
+                ready.append(each)
+        return ready
+
+
+def _newest(due: list[Shipment]) -> list[Shipment]:
+    """And those near to it in time."""
+    spans = merged((each.batch.name.start_ms, each.batch.name.end_ms + APART_MS) for each in due)
+    newest_ms = max(each.batch.name.start_ms for each in due)
+    since_ms = max(spans[-1][0], newest_ms - COMPARED_MS + 1)
+    return [each for each in due if each.batch.name.start_ms >= since_ms]

@@ -1,0 +1,284 @@
+"""One stream of bytes over several TCP connections, for long links: journal/long-links.md.
+
+At 100 ms and 1% loss, one connection carries 0.17 MB/s however wide the link is. So the stream is
+cut into numbered pieces, and each goes on whichever connection, or **stripe**, has room. TLS runs
+on top, so a stripe needs no handshake, and a forged piece only breaks the link.
+"""
+
+import asyncio
+import secrets
+import struct
+from collections.abc import Callable
+from contextlib import suppress
+from enum import IntEnum
+from typing import Any, cast
+
+from swingwatch.net import tcp
+
+MOST_STRIPES = 64
+PIECE_BYTES = 16 << 10
+EARLY_BYTES = 4 << 20  # of pieces that wait for an earlier one. Beyond that, TCP holds them back
+DEAL_S = 0.02  # between looks for a stripe with room
+QUEUE_S = 0.03  # packets that wait longer than this on their way show that the link is full
+DOUBLING_S = 0.3  # while it is not, backlog and repair take twice as many stripes in this time
+REPAIR_PAUSES = 4  # on a full link, repair waits this many times the queue's delay after each piece
+JOIN_S = 5.0
+STALLED_S = 10  # a further stripe may be silent for this long. The first notices a dead peer sooner
+
+# A stripe begins with one of these, and with its stream's random name. TLS begins with neither.
+FIRST, FURTHER, NAME_BYTES = b"S", b"J", 16
+_HEADER = struct.Struct(">QH")  # a piece's place in the stream, and its size. 0 welcomes a stripe
+
+
+class Urgency(IntEnum):
+    """What a message may take of a full link. Those before it in the stream get the same."""
+
+    REPAIR = 0  # next to nothing
+    BACKLOG = 1  # one stripe
+    NOW = 2  # all its stripes
+
+
+class Stripes(asyncio.Transport):
+    """The transport of `protocol`. If any stripe breaks, the whole stream does."""
+
+    def __init__(self, protocol: asyncio.Protocol, name: bytes) -> None:
+        self.name, self._protocol = name, protocol
+        self.on_close: Callable[[], object] = lambda: None
+        self._stripes: list[_Stripe] = []
+        self._joining: set[asyncio.Task[None]] = set()
+        self._is_closed = False
+        self._unsent = bytearray()  # not on any stripe yet
+        self._dealt = 0  # the place in the stream of its first byte
+        self._ends = dict.fromkeys(Urgency, 0)  # the place after the last message of each urgency
+        self._dealing: asyncio.TimerHandle | None = None
+        self._width = 1.0  # the stripes that backlog and repair may take of a link that is not full
+        self._roomy_at_s: float | None = None  # the last look, if it found the link not full
+        self._repair_at_s = 0.0  # when repair may next put a piece on a full link
+        self._most_unsent, self._is_writable = PIECE_BYTES, True
+        self._read = 0  # the place of the next byte that the protocol gets
+        self._most_early, self._is_reading = 0, True
+
+    @classmethod
+    def begin(cls, protocol: asyncio.Protocol, first: asyncio.Transport) -> None:
+        """On a connection that this side has dialled."""
+        stripes = cls(protocol, secrets.token_bytes(NAME_BYTES))
+        first.write(FIRST + stripes.name)
+        stripes.add(first)
+
+    def add(self, transport: asyncio.Transport, data: bytes = b"") -> None:
+        """`data` has been read from it already."""
+        if self._is_closed or len(self._stripes) >= MOST_STRIPES:
+            return transport.abort()
+        self._stripes.append(stripe := _Stripe(self, transport))
+        transport.set_protocol(stripe)
+        if len(self._stripes) == 1:
+            self._protocol.connection_made(self)
+        else:
+            tcp.notice_dead_peer(transport, STALLED_S)
+            transport.write(_HEADER.pack(0, 0))
+        return stripe.data_received(data)
+
+    def widen(self, count: int) -> None:
+        """Dials further stripes, up to that many in all. Only the side that began may."""
+        lacking = min(count, MOST_STRIPES) - len(self._stripes) - len(self._joining)
+        for _ in range(0 if self._is_closed else lacking):
+            self._joining.add(task := asyncio.create_task(self._join()))
+            task.add_done_callback(self._joining.discard)
+
+    async def _join(self) -> None:
+        """It carries nothing until the other side has welcomed it, so a failure costs nothing."""
+        host, port, *_ = self.get_extra_info("peername")
+        opening = Opening(_HEADER.size, self.add)
+        with suppress(OSError):
+            async with asyncio.timeout(JOIN_S):
+                loop = asyncio.get_running_loop()
+                transport, _ = await loop.create_connection(lambda: opening, host, port)
+            transport.write(FURTHER + self.name)
+            await opening.ended.wait()
+
+    def write(self, data: Any, urgency: Urgency = Urgency.NOW) -> None:
+        self._unsent += data
+        self._ends[urgency] = self._dealt + len(self._unsent)
+        self._deal()
+
+    def _deal(self) -> None:
+        """A stripe is given little at a time, so that a slow one holds up little."""
+        if self._dealing:
+            self._dealing.cancel()
+        try:
+            usable = self._usable()
+            while self._unsent and usable:
+                had_room = [each for each in usable if self._give_piece(each)]
+                usable = had_room[: len(self._usable())]
+        except RuntimeError:  # uvloop has shut a socket, and will not say so
+            asyncio.get_running_loop().call_soon(self.abort)
+            return
+        if self._unsent and not self._is_closed:
+            self._dealing = asyncio.get_running_loop().call_later(DEAL_S, self._deal)
+        if self._is_writable != (len(self._unsent) <= self._most_unsent):
+            self._is_writable = not self._is_writable
+            (self._protocol.resume_writing if self._is_writable else self._protocol.pause_writing)()
+
+    def _usable(self) -> list["_Stripe"]:
+        """The stripes that the next pieces may take. The first is always among those in use, so
+        its round trip is up to date."""
+        if self._is_closed or not self._unsent:
+            return []
+        if self._dealt < self._ends[Urgency.NOW]:
+            return self._stripes
+        now_s, last_s = asyncio.get_running_loop().time(), self._roomy_at_s
+        if (queue_s := tcp.queue_s(self._stripes[0].transport)) < QUEUE_S:
+            waited_s, self._roomy_at_s = min(now_s - (last_s or now_s), 2 * DEAL_S), now_s
+            self._width = min(len(self._stripes), self._width * 2 ** (waited_s / DOUBLING_S))
+            return self._stripes[: round(self._width)]
+        if last_s is not None:
+            self._width, self._roomy_at_s = max(1.0, self._width / 2), None
+        if self._dealt < self._ends[Urgency.BACKLOG]:
+            return self._stripes[:1]
+        if now_s < self._repair_at_s:
+            return []
+        self._repair_at_s = now_s + min(1.0, REPAIR_PAUSES * queue_s)
+        return self._stripes[:1]
+
+    def _give_piece(self, stripe: "_Stripe") -> bool:
+        if not self._unsent or tcp.unsent_bytes(stripe.transport) >= PIECE_BYTES:
+            return False
+        piece = self._unsent[:PIECE_BYTES]
+        stripe.transport.write(_HEADER.pack(self._dealt, len(piece)) + piece)
+        del self._unsent[:PIECE_BYTES]
+        self._dealt += len(piece)
+        return True
+
+    def gather(self) -> None:
+        """Passes on the pieces that are next. Each stripe's own come in order."""
+        waiting = {each.place: each for each in self._stripes if each.place is not None}
+        while not self._is_closed and (stripe := waiting.pop(self._read, None)):
+            piece = stripe.take()
+            self._read += len(piece)
+            if stripe.place is not None:
+                waiting[stripe.place] = stripe
+            self._protocol.data_received(piece)
+        self._regulate()
+
+    def _regulate(self) -> None:
+        """The next piece can only be on a stripe that has none waiting, so those are read on."""
+        is_full = sum(len(each.unread) for each in self._stripes) > self._most_early
+        for each in self._stripes:
+            each.read(self._is_reading and not (is_full and each.place is not None))
+
+    def set_write_buffer_limits(self, high: int | None = None, low: int | None = None) -> None:
+        """A link calls this once its peer has proved who it is, and so has earned some memory."""
+        self._most_unsent, self._most_early = high or 0, EARLY_BYTES
+
+    def pause_reading(self) -> None:
+        self._is_reading = False
+        self._regulate()
+
+    def resume_reading(self) -> None:
+        self._is_reading = True
+        self._regulate()
+
+    def get_extra_info(self, name: str, default: Any = None) -> Any:
+        return self._stripes[0].transport.get_extra_info(name, default)
+
+    def get_write_buffer_size(self) -> int:
+        return len(self._unsent)
+
+    def undelivered_bytes(self) -> int:
+        on_stripes = sum(tcp.undelivered_bytes(each.transport) for each in self._stripes)
+        return len(self._unsent) + on_stripes
+
+    def is_closing(self) -> bool:
+        return self._is_closed
+
+    def abort(self) -> None:
+        if not self._is_closed:
+            self._is_closed = True
+            for task in self._joining:
+                task.cancel()
+            for each in self._stripes:
+                each.transport.abort()
+            self.on_close()
+            self._protocol.connection_lost(None)
+
+
+class _Stripe(asyncio.Protocol):
+    def __init__(self, stripes: Stripes, transport: asyncio.Transport) -> None:
+        self._stripes, self.transport = stripes, transport
+        self.unread = bytearray()
+        self.place: int | None = None  # of the first piece in `unread`, once that is whole
+        self._size, self._is_reading = 0, True
+
+    def data_received(self, data: bytes) -> None:
+        self.unread += data
+        self._find_piece()
+        self._stripes.gather()
+
+    def _find_piece(self) -> None:
+        self.place = None
+        while len(self.unread) >= _HEADER.size:
+            place, self._size = _HEADER.unpack_from(self.unread)
+            if self._size:
+                self.place = place if len(self.unread) >= _HEADER.size + self._size else None
+                return
+            del self.unread[: _HEADER.size]
+
+    def take(self) -> bytes:
+        piece = bytes(self.unread[_HEADER.size : _HEADER.size + self._size])
+        del self.unread[: _HEADER.size + self._size]
+        self._find_piece()
+        return piece
+
+    def read(self, is_wanted: bool) -> None:
+        if is_wanted != self._is_reading and not self.transport.is_closing():
+            self._is_reading = is_wanted
+            (self.transport.resume_reading if is_wanted else self.transport.pause_reading)()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._stripes.abort()
+
+
+class Opening(asyncio.Protocol):
+    """Hands a connection on once its first bytes have come, or closes it if they do not."""
+
+    def __init__(self, size: int, hand_on: Callable[[asyncio.Transport, bytes], None]) -> None:
+        self._size, self._hand_on, self._data = size, hand_on, b""
+        self.ended = asyncio.Event()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._impatience = asyncio.get_running_loop().call_later(JOIN_S, self._transport.abort)
+
+    def data_received(self, data: bytes) -> None:
+        self._data += data
+        if len(self._data) >= self._size:
+            self.connection_lost(None)
+            self._hand_on(self._transport, self._data)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._impatience.cancel()
+        self.ended.set()
+
+
+class Porter:
+    """For a port that takes both plain connections and stripes."""
+
+    def __init__(self, new_protocol: Callable[[], asyncio.Protocol]) -> None:
+        self._new_protocol = new_protocol
+        self._streams: dict[bytes, Stripes] = {}
+
+    def __call__(self) -> asyncio.Protocol:
+        return Opening(len(FIRST) + NAME_BYTES, self._direct)
+
+    def _direct(self, transport: asyncio.Transport, data: bytes) -> None:
+        kind, name, rest = data[:1], data[1 : 1 + NAME_BYTES], data[1 + NAME_BYTES :]
+        if kind == FIRST and name not in self._streams:
+            stripes = self._streams[name] = Stripes(self._new_protocol(), name)
+            stripes.on_close = lambda: self._streams.pop(name)
+            stripes.add(transport, rest)
+        elif kind == FURTHER and name in self._streams:
+            self._streams[name].add(transport, rest)
+        else:
+            transport.set_protocol(protocol := self._new_protocol())
+            protocol.connection_made(transport)
+            protocol.data_received(data)

@@ -1,0 +1,59 @@
+"""What Linux knows of a TCP connection. One that is closing gives zeros."""
+
+import asyncio
+import fcntl
+import socket
+import struct
+import sys
+import termios
+
+_SIOCOUTQNSD = 0x894B  # from Linux's sockios.h
+_ROUND_TRIPS = struct.Struct("68xI76xI")  # tcpi_rtt and tcpi_min_rtt of its tcp.h, in microseconds
+_CLOSING = OSError, AttributeError, ValueError
+
+
+def undelivered_bytes(transport: asyncio.Transport) -> int:
+    """What was written and is not known to have reached the peer's machine."""
+    return _queued_bytes(transport, termios.TIOCOUTQ)
+
+
+def unsent_bytes(transport: asyncio.Transport) -> int:
+    """What waits for room in TCP's window. Only a slow link has much, however long it is."""
+    return _queued_bytes(transport, _SIOCOUTQNSD)
+
+
+def _queued_bytes(transport: asyncio.Transport, request: int) -> int:
+    try:
+        queued = fcntl.ioctl(transport.get_extra_info("socket").fileno(), request, bytes(4))
+    except _CLOSING:
+        return 0
+    return transport.get_write_buffer_size() + int.from_bytes(queued, sys.byteorder)
+
+
+def round_trips_s(transport: asyncio.Transport) -> tuple[float, float]:
+    """The recent mean, and the shortest of the last five minutes."""
+    try:
+        connection = transport.get_extra_info("socket")
+        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _ROUND_TRIPS.size)
+    except _CLOSING:
+        return 0.0, 0.0
+    recent_us, shortest_us = _ROUND_TRIPS.unpack(info)
+    return recent_us / 1e6, shortest_us / 1e6
+
+
+def queue_s(transport: asyncio.Transport) -> float:
+    """How long its packets have lately waited in the network's queues."""
+    recent_s, shortest_s = round_trips_s(transport)
+    return recent_s - shortest_s
+
+
+def notice_dead_peer(transport: asyncio.Transport, after_s: int) -> None:
+    """TCP's own back-off would keep a link useless long after a partition has healed.
+
+    An idle connection is probed at least twice in that time, so one lost packet does not end it.
+    """
+    connection = transport.get_extra_info("socket")
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, after_s // 2)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * after_s)

@@ -1,0 +1,128 @@
+"""Each batch crosses between two centres once."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+from support.archive import eventually, open_rig
+
+from swingwatch.archive import messages
+from swingwatch.archive.client import Archive
+from swingwatch.archive.copies import fetch_some
+from swingwatch.archive.store.repair import Repairer
+from swingwatch.archive.store.server import Store
+from swingwatch.cluster.certificates import certify_all
+from swingwatch.cluster.description import Simulated, configure
+from swingwatch.cluster.local import describe_local, private_loopback_subnet
+from swingwatch.drill.centres import place
+
+FIRST, STANDBY = 0, ~0
+
+
+@pytest.fixture
+async def rig(tmp_path, monkeypatch):
+    """Area 0 has two homes in the far centre, and its standby is there too."""
+    monkeypatch.setattr("swingwatch.archive.sender.MESSAGES_PER_S", 1600)
+    async with open_rig(tmp_path, monkeypatch) as rig:
+        monkeypatch.setattr("swingwatch.archive.sender.SPARE_AFTER_S", 5)
+        monkeypatch.setattr("swingwatch.archive.store.repair.ARRIVAL_S", 5)
+        description = describe_local(
+            Simulated(areas=2, standbys=True), private_loopback_subnet(), 1
+        )
+        place(description, "lose-main")
+        rig.config = config = configure(description, None)
+        sites = Counter(config.named(home).site for home in rig.homes())
+        (far, _), (near, _) = sites.most_common()
+        config.named("area-0").site, config.named("standby-0").site = near, far
+        rig.near, rig.far = (
+            [node.name for node in config.with_role("store") if node.site == site]
+            for site in (near, far)
+        )
+        certify_all(tmp_path, config)
+        async with Archive(rig.context("operator")) as rig.archive:
+            rig.start()
+            await rig.settled()
+            await eventually(
+                lambda: not any(s.repairer.is_catching_up for s in rig.stores.values())
+            )
+            yield rig
+
+
+@pytest.fixture
+def crossed(rig, monkeypatch):
+    """The batches that a store has taken from the other site, or has given to it."""
+    blobs, answer = [], Store._answer
+
+    def noted(store, link, request):
+        reply = answer(store, link, request)
+        if link.peer != "operator" and rig.config.named(link.peer).site != store._context.node.site:
+            blobs.extend([request.blob] if isinstance(request, messages.Put) else [])
+            blobs.extend(reply.blobs if isinstance(reply, messages.Fetched) else [])
+        return reply
+
+    monkeypatch.setattr(Store, "_answer", noted)
+    return blobs
+
+
+async def test_a_far_centre_gets_one_copy_and_passes_it_on(rig, crossed):
+    await eventually(lambda: len(rig.shipper()._links.up) == 3)
+    await rig.store_three_copies(0, 20)
+    assert len(crossed) == len(set(crossed)) == 20
+
+
+async def test_the_far_centres_other_store_stands_in_for_one_that_is_silent(rig, monkeypatch):
+    monkeypatch.setattr("swingwatch.archive.sender.SPARE_AFTER_S", 0.05)
+    first = next(home for home in rig.homes() if home in rig.far)
+    monkeypatch.setattr(rig.stores[first], "_put", lambda *_: None)
+    await rig.store(0, 5)
+
+
+async def test_two_stores_share_what_their_centre_has_missed(rig, crossed, monkeypatch):
+    async def fetch_slowly(links, store, names):
+        await asyncio.sleep(0.3)
+        return await fetch_some(links, store, names)
+
+    monkeypatch.setattr("swingwatch.archive.store.repair.fetch_some", fetch_slowly)
+    monkeypatch.setattr("swingwatch.archive.store.repair.FAR_NAMES", 2)
+    await rig.stop(*rig.far)
+    for store in rig.stores.values():
+        store.go_alone(True)
+    monkeypatch.setattr("swingwatch.archive.sender.SPARE_AFTER_S", 0.05)
+    rig.feed(0, 100)
+    await rig.deliver()
+    rig.start(*rig.far)
+    await eventually(lambda: all(len(rig.held(name)) == 100 for name in rig.far))
+    assert 100 <= len(crossed) < 150  # they overlap where they meet
+
+
+async def test_an_erased_store_refills_from_its_neighbour(rig, crossed):
+    await rig.store_three_copies(0, 20)
+    await rig.wipe(rig.far[0])
+    crossed.clear()
+    rig.start(rig.far[0])
+    await eventually(lambda: len(rig.held(rig.far[0])) == 20)
+    assert not crossed
+
+
+async def test_a_resting_standby_waits_for_frames_that_are_on_their_way(rig, crossed, monkeypatch):
+    async def copy_nothing(*_):
+        return False
+
+    standby = rig.shipper(STANDBY)
+    standby.rest(True)
+    with monkeypatch.context() as slow:
+        slow.setattr(Repairer, "_copy_samples", copy_nothing)
+        for name in rig.far:
+            slow.setattr(rig.stores[name], "_put", lambda *_: None)
+        rig.feed(0, 20, FIRST, step_s=20)
+        await eventually(lambda: any(map(rig.held, rig.near)))
+        await eventually(lambda: all(rig.stores[n].repairer.is_catching_up for n in rig.far))
+        await eventually(lambda: len(standby._links.up) == 3)
+        rig.feed(0, 20, STANDBY, step_s=20)
+        monkeypatch.setattr("swingwatch.archive.comparer.RETRY_S", (0.1, 0.1))
+        await asyncio.sleep(1)
+        assert standby.waiting == 1
+    await rig.deliver(STANDBY)
+    used = [max(s.disk.used_bytes(half) for s in rig.stores.values()) for half in (FIRST, STANDBY)]
+    assert 0 < used[1] < used[0] / 5
+    assert await rig.replayed(0, 20, side="standby") == rig.frames(0, 20)

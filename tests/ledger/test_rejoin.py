@@ -1,6 +1,7 @@
 """No copy is deleted until its replacement is proved, and a ledger is founded only once."""
 
 import asyncio
+import re
 import shutil
 import signal
 from collections import namedtuple
@@ -29,6 +30,8 @@ from swingwatch.ledger.backup import LedgerCopy, expect_restore, make_disk
 from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.chain import BrokenChain
 from swingwatch.ledger.etcd import put
+from swingwatch.ledger.process import SNAPSHOT_ENTRIES
+from swingwatch.ledger.wal import Log
 
 pytestmark = pytest.mark.slow
 
@@ -58,6 +61,31 @@ def put_away(cluster, label):
 def put_back(cluster, label, name):
     shutil.rmtree(cluster.context(name).data_dir, ignore_errors=True)
     (cluster.root / f"{label}-{name}").rename(cluster.context(name).data_dir)
+
+
+async def test_an_old_disk_copies_only_what_it_lacks_and_votes_under_a_new_identity(
+    cluster, ledger, caplog
+):
+    caplog.set_level("INFO")
+    await append_refusals(ledger, 20)
+    await asyncio.gather(*(ledger.head(timeout_s=60) for _ in range(SNAPSHOT_ENTRIES + 100)))
+    await cluster.stop(C)
+    folder = cluster.context(C).data_dir
+    old_id = Log(folder / "etcd").membership().own_id
+    shutil.copytree(folder, cluster.root / f"old-{C}")
+    for put_back_first in (False, True):  # the second time, it lacks entries that it voted for
+        await append_refusals(ledger, 20)
+        if put_back_first:
+            await cluster.stop(C)
+            put_back(cluster, "old", C)
+        caplog.clear()
+        cluster.start(C)
+        await cluster.voting(C)
+        assert re.search(r"copying what it lacks as a learner: [1-9]", caplog.text)
+        assert "copying the ledger" not in caplog.text
+        own = await scrub.Copy(ledger.etcd, cluster.config.named(C)).head()
+        assert own.newest == (await ledger.head()).newest and own.newest.sequence >= 40
+        assert old_id not in Log(folder / "etcd").membership().voters[-1].ids
 
 
 async def test_a_rolling_restart_does_not_spread_the_leaders_damage(cluster, ledger):

@@ -189,6 +189,16 @@ class Disk:
     def begin_copy(self) -> None:
         write_durably(self._joining, b"")
 
+    def reuse_set_aside(self, member_id: int, further: list[bytes]) -> None:
+        """Makes the learner's copy from the old one, with a log that bears its new identity."""
+        state = Path("member", "snap")
+        self.etcd.mkdir(0o700)
+        (self.etcd / state.parent).mkdir(0o700)
+        shutil.copytree(self._set_aside / state, self.etcd / state)
+        Log(self._set_aside).write_for(member_id, self.etcd, further)
+        for path in (*self.etcd.rglob("*"), self.etcd):
+            sync_folder(path)
+
     def finish_join(self) -> None:
         self._joining.unlink(missing_ok=True)
         self._left.unlink(missing_ok=True)

@@ -2,8 +2,8 @@
 
 etcd trusts any disk, and an old one looks intact. So a keeper starts etcd on the disk as it is only
 if it or a witness saw etcd leave the disk that way, or under a plan made with every member stopped.
-Otherwise the member gets a new identity and copies the ledger as a learner before it votes or
-answers. So does a member whose copy is damaged.
+Otherwise the member gets a new identity, and copies what it lacks as a learner before it votes or
+answers. A member whose copy is damaged copies everything.
 """
 
 import asyncio
@@ -45,7 +45,7 @@ from swingwatch.ledger.gate import (
     small_quorums,
 )
 from swingwatch.ledger.leadership import Leadership
-from swingwatch.ledger.learner import catch_up
+from swingwatch.ledger.learner import catch_up, missed_entries
 from swingwatch.ledger.legacy import UNWATCHED_S, Legacy
 from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
 from swingwatch.ledger.recovery import make_only_voter, starts_when_empty
@@ -68,6 +68,7 @@ RETRY_S = 3.0  # with every keeper at the gate and no plan, before such a disk i
 ELECTING_S = 1.2  # without a leader, before anything is suspected
 REJOIN_S = 3.0  # for a rejoin or a plan to begin, before a disk that is as it was left goes on
 TURN_KEPT_S = 30.0  # once a rejoin is interrupted. One that always fails must not keep others out
+REUSE_S = 120.0  # for a learner to catch up on the old copy, before it starts again from nothing
 STEADY_S = 30.0  # an etcd that ran this long did not fail to start
 
 
@@ -89,6 +90,7 @@ class Keeper:
         self._upkeep = Upkeep(context, ledger)
         self._order = Order()
         self._returned: set[str] = set()  # members that were declared lost, and answer again
+        self._doubts_copy = False  # so its next rejoin begins with an empty one
         self._failed_starts = 0
         self._was_unwritable = False  # at one of those
         self._last_words = ""  # of etcd, at the last of those
@@ -324,9 +326,12 @@ class Keeper:
             raise Unavailable(f"took over the last {len(answer.entries)} entries of {lender}")
 
     def _lend(self, end: LogEnd, member_id: int) -> list[bytes]:
-        """Not to a member that those entries remove, as it could never start on them."""
+        """Not to a member that those entries remove, as it could never start on them. A voter
+        lends only to one that rejoins."""
         is_sound = self.report.log if self.report.is_failing else self.disk.is_proved()
         with suppress(OSError):
+            if not member_id and self._votes():
+                return Log(self.disk.etcd).entries_after(end, in_parts=True)
             if self.report.phase == "waiting" and is_sound:
                 own = Log(self.disk.etcd)
                 is_voter = member_id in own.membership().voters[-1].ids
@@ -447,6 +452,42 @@ class Keeper:
         await self._replacement.give_up_vote(sponsor, alive)
         await self._replacement.make_room(sponsor)
         self.disk.begin_copy()
+        if end := await self._reusable_log(sponsor):
+            await self._learn_the_rest(sponsor, end, [n for n in alive if reports[n.name].votes])
+        else:
+            await self._learn_all(sponsor)
+        await asyncio.to_thread(self.disk.finish_join)
+        self.report, self._failed_starts, self._doubts_copy = Report(phase="running"), 0, False
+        log.info("%s: caught up, and voting", self.node.name)
+
+    async def _reusable_log(self, sponsor: Node) -> LogEnd | None:
+        """The end of the old copy's log, if that is an earlier state of the running ledger's."""
+        if self._doubts_copy or self._failed_starts:
+            return None
+        end = await asyncio.to_thread(self.disk.set_aside_log)
+        if not (end and (status := await members.status_of(self.etcd, sponsor))):
+            return None
+        running = LogEnd(status.raft_term, status.raft_index, status.header.cluster_id)
+        is_same = (end.cluster, end.generation) == (running.cluster, running.generation)
+        return end if is_same and end.term <= running.term else None
+
+    async def _learn_the_rest(self, sponsor: Node, end: LogEnd, voters: list[Node]) -> None:
+        """journal/rejoining.md says why the old copy is safe under a new identity."""
+        self._doubts_copy = True  # unless this succeeds
+        further = await missed_entries(self.context, end, voters)
+        log.info("%s: copying what it lacks as a learner: %d entries", self.node.name, len(further))
+        member_id, peers = await members.add_learner(self.etcd, sponsor, self.node)
+        await asyncio.to_thread(self.disk.reuse_set_aside, member_id, further)
+        self.process.start(joining_flags(peers))
+
+        async def prove() -> None:
+            patience.reschedule(None)
+            await self._replacement.prove_reused(sponsor)
+
+        async with asyncio.timeout(REUSE_S) as patience:
+            await catch_up(self.etcd, self.process, sponsor, self.node, member_id, prove)
+
+    async def _learn_all(self, sponsor: Node) -> None:
         log.info("%s: copying the ledger from %s as a learner", self.node.name, sponsor.name)
         member_id, peers = await members.add_learner(self.etcd, sponsor, self.node)
         self.process.start(joining_flags(peers))
@@ -458,9 +499,6 @@ class Keeper:
             if self.process.failed_by_itself():
                 await self._replacement.note_fatal_copy()
             raise
-        await asyncio.to_thread(self.disk.finish_join)
-        self.report, self._failed_starts = Report(phase="running"), 0
-        log.info("%s: caught up, and voting", self.node.name)
 
     async def _supervise(self) -> bool:
         """Returns with etcd stopped. True if it may start again without the gate."""
@@ -492,6 +530,7 @@ class Keeper:
             self._watched = identity if is_watched and not self._scrub.damage else None
             raise
         finally:
+            self._doubts_copy = bool(self._scrub.damage)
             for task in (health, stall, loss, scrub):
                 task.cancel()
             self._status = None

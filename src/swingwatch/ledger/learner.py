@@ -5,16 +5,36 @@ import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
-from swingwatch.config import Node
+from swingwatch.config import Node, NodeContext
 from swingwatch.ledger import members
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.etcd import Etcd
 from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
-from swingwatch.ledger.wal import read_log_end
+from swingwatch.ledger.reports import Order, ask_keeper
+from swingwatch.ledger.wal import MOST_LENT_BYTES, LogEnd, end_after, read_log_end
 
 POLL_S = 0.1
 JOIN_PATIENCE_S = 5.0  # without a quorum, before a join is given up
 PAUSED_S = 10.0  # likewise, for a learner that is stopped
+MISSED_BYTES = 128 << 20  # as much as a member's log holds
+
+
+async def missed_entries(context: NodeContext, end: LogEnd, voters: list[Node]) -> list[bytes]:
+    """What the log of a voter has after `end`, from one in this site if possible.
+
+    etcd's leader would send them too. But it repeats its first megabyte at every heartbeat until
+    that has arrived, which blocks a slow link for minutes.
+    """
+    entries: list[bytes] = []
+    for voter in sorted(voters, key=lambda node: node.site != context.node.site)[:2]:
+        while sum(map(len, entries)) < MISSED_BYTES:
+            order = Order(entries_after=(end_after(end, entries), 0))
+            if not (answer := await ask_keeper(context, voter, order)) or not answer.entries:
+                break
+            entries += answer.entries
+            if sum(map(len, answer.entries)) < MOST_LENT_BYTES // 4:  # the leader brings the rest
+                return entries
+    return entries
 
 
 async def catch_up(

@@ -108,6 +108,20 @@ class Replacement:
             # Staying out would save no record, and the old copy may be the last sound one.
             if kept := await asyncio.to_thread(self._disk.keep_set_aside, str(error)):
                 log.error("%s: every member's copy is damaged; keeping %s", self._node.name, kept)
+        self._note_proved()
+
+    async def prove_reused(self, sponsor: Node) -> None:
+        """Checks a learner's copy that began as this member's own, so any damage is its own."""
+        copy = Copy(self._etcd, self._node)
+        try:
+            await copy.check()
+            await copy.check_against(sponsor)
+            self._disk.note_newest((await copy.head()).newest)
+        except BrokenChain as error:
+            raise Unavailable(f"its old copy is damaged, and is not used: {error}") from None
+        self._note_proved()
+
+    def _note_proved(self) -> None:
         self._disk.note_proved()
         self._fatal_copies, self._yields_until_s = 0, 0.0
 

@@ -18,6 +18,7 @@ LENDING_BYTES = 2 * MOST_LENT_BYTES
 BORROWER = Limits(message_bytes=LENDING_BYTES, bytes_per_s=LENDING_BYTES, unsent_bytes=65536)
 LENDER = Limits(message_bytes=8192, bytes_per_s=65536, unsent_bytes=LENDING_BYTES)
 LENDING_S = 30.0
+LENDING_STRIPES = 16
 
 
 class Order(Struct, kw_only=True):
@@ -33,7 +34,8 @@ class Order(Struct, kw_only=True):
     scrub: bool = False  # look for damage now. Another keeper may ask for this too
     stopped_with: bytes = b""  # from a keeper to its witness: the digest of its log
     resumes_with: bytes = b""  # likewise
-    entries_after: tuple[LogEnd, int] | None = None  # from a keeper: its log's end, its member's id
+    # From a keeper: its log's end, and its member's id, which is 0 if it has given that up.
+    entries_after: tuple[LogEnd, int] | None = None
 
 
 async def serve_reports(
@@ -60,19 +62,20 @@ async def serve_reports(
         link.send(msgspec.msgpack.encode(replace(report(), may_resume=may_resume, entries=entries)))
 
     roles = {"ledger": LENDER, "operator": LIMITS}
-    return await serve(context, context.node.keeper_port, Receiver(answer), roles)
+    port = context.node.keeper_port
+    return await serve(context, port, Receiver(answer), roles, takes_stripes=True)
 
 
 async def ask_keeper(context: NodeContext, node: Node, order: Order | None = None) -> Report | None:
     is_large = order is not None and order.entries_after is not None
+    limits = BORROWER if is_large else LIMITS
     try:
         async with (
             asyncio.timeout(LENDING_S if is_large else ASK_TIMEOUT_S),
-            conversation(context, node, BORROWER if is_large else LIMITS, node.keeper_port) as (
-                link,
-                inbox,
-            ),
+            conversation(context, node, limits, node.keeper_port, is_large) as (link, inbox),
         ):
+            if link.stripes:
+                link.stripes.widen(LENDING_STRIPES)
             link.send(msgspec.msgpack.encode(order or Order()))
             return msgspec.msgpack.decode(await inbox.get(), type=Report)
     except (OSError, msgspec.DecodeError):

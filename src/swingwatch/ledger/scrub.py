@@ -43,6 +43,14 @@ class Copy:
             with suppress(_Compacted):
                 return await self._check_summed()
 
+    async def check_against(self, voter: Node) -> None:
+        """That it has made the very writes that another member had made by the same revision."""
+        own = await self._read(*HEAD_KEYS)
+        at = own.header.revision
+        other = await Copy(self._etcd, voter)._read(*HEAD_KEYS, revision=at, serializable=False)
+        if own.kvs != other.kvs:
+            raise BrokenChain(f"its head is not that of {voter.name}")
+
     async def _check_page(self, first: int) -> int | None:
         """Gives the first record of the next page, if there is one."""
         found = await self._read(start := keys.record(first), keys.record(first + PAGE_RECORDS + 1))

@@ -148,6 +148,7 @@ class Log:
             ((n[1], n[2], bytes(members)) for n, members in snapshots if n[1] <= self._committed),
             default=(0, 0, b""),
         )
+        self._start_term = term
         rows = frames.rows_of(ENTRY)
         indexes = frames.table[rows, INDEX]
         reached = np.append(self._start, indexes[indexes > self._start])
@@ -177,18 +178,33 @@ class Log:
         voters = list(_voters(memoryview(self._members), changes))
         return Membership(self._own_id, self._committed, voters)
 
-    def entries_after(self, end: LogEnd) -> list[bytes]:
-        """What this log has beyond another. Empty unless it continues that one."""
+    def entries_after(self, end: LogEnd, *, in_parts: bool = False) -> list[bytes]:
+        """What this log has beyond another. Empty unless it continues that one, and if they are
+        too many to lend at once. `in_parts` then gives the first of them."""
         shared = self._entries(max(self._first, end.index), self.end.index)
         is_whole = 0 < len(shared) == self.end.index + 1 - end.index
         if not (is_whole and self._frames.table[shared[0], TERM] == end.term):
             return []
-        entries = [bytes(self._frames.data(row)) for row in shared[1:]]
-        return entries if sum(map(len, entries)) <= MOST_LENT_BYTES else []
+        table, rows = self._frames.table, shared[1:]
+        fits = np.cumsum(table[rows, DATA_STOP] - table[rows, DATA_START]) <= MOST_LENT_BYTES
+        return [bytes(self._frames.data(row)) for row in rows[fits]] * bool(in_parts or fits.all())
+
+    def write_for(self, member_id: int, folder: Path, further: list[bytes]) -> None:
+        """Writes this log from its snapshot on, with `further` entries, as a new member's."""
+        own = self._entries(self._start + 1, self.end.index)
+        entries = [bytes(self._frames.data(row)) for row in own] + further
+        snapshot = protobuf(self._start, self._start_term)
+        snapshot += (b"\x1a" + _varint_of(len(self._members)) + self._members) * bool(self._members)
+        term = max(self._term, end_after(self.end, further).term)
+        (path := folder / "member" / "wal" / f"{0:016x}-{0:016x}.wal").parent.mkdir(0o700)
+        path.touch(0o600)
+        opening = [(CRC, b""), (METADATA, protobuf(member_id, self.end.cluster))]
+        contents = [(SNAPSHOT, snapshot), *((ENTRY, each) for each in entries)]
+        _append(path, _Tail(), [*opening, *contents, (STATE, protobuf(term, 0, self._committed))])
 
     def append(self, entries: list[bytes]) -> None:
         """As etcd would take them from a leader. They must continue this log."""
-        term = _parse(memoryview(entries[-1])).numbers[2]
+        term = end_after(self.end, entries).term
         raised = [(STATE, protobuf(term, 0, self._committed))] if term > self._term else []
         _append(self._files[-1], self._frames.tail, raised + [(ENTRY, each) for each in entries])
 
@@ -199,6 +215,14 @@ class Log:
         term, last = max(least_term, self._term, self.end.term), self.end.index + SPARE_ENTRIES
         empty = [(ENTRY, protobuf(0, term, at)) for at in range(self.end.index + 1, last + 1)]
         _append(self._files[-1], self._frames.tail, [*empty, (STATE, protobuf(term, 0, last))])
+
+
+def end_after(end: LogEnd, entries: list[bytes]) -> LogEnd:
+    """Of a log that is continued by these."""
+    if not entries:
+        return end
+    _, _, term, index, _ = _parse(memoryview(entries[-1])).numbers
+    return LogEnd(term, index, end.cluster)
 
 
 def read_log_end(folder: Path) -> LogEnd | None:

@@ -334,12 +334,16 @@ class _Striper(asyncio.Protocol):
 
 @asynccontextmanager
 async def conversation(
-    context: NodeContext, node: Node, limits: Limits, port: int | None = None
+    context: NodeContext,
+    node: Node,
+    limits: Limits,
+    port: int | None = None,
+    may_stripe: bool = False,
 ) -> AsyncIterator[tuple[Link, asyncio.Queue[bytes]]]:
     """A brief link, and the messages that come over it. Raises as `dial` does."""
     inbox: asyncio.Queue[bytes] = asyncio.Queue()
     receiver = Receiver(lambda _, payload: inbox.put_nowait(payload))
-    with closing(await dial(context, node, receiver, limits, port)) as link:
+    with closing(await dial(context, node, receiver, limits, port, may_stripe)) as link:
         yield link, inbox
 
 

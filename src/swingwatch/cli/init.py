@@ -4,8 +4,6 @@ import argparse
 import time
 from pathlib import Path
 
-from swingwatch.archive.limits import PMU_BYTES_PER_S, needed_bytes
-from swingwatch.archive.placement import COPIES, centres, writable_stores
 from swingwatch.cluster.bundles import deploy, gateway_files
 from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.changes import note_settings
@@ -25,6 +23,7 @@ from swingwatch.cluster.placement import (
     voice_warning,
 )
 from swingwatch.cluster.preflight import claim_folder
+from swingwatch.cluster.site_needs import site_needs
 from swingwatch.cluster.users import separate_areas, sharing_warning
 from swingwatch.config import CONFIG_FILE, ClusterConfig, load_config, load_toml
 from swingwatch.drill.scripted_faults import load_playable
@@ -96,17 +95,6 @@ def _simulate(root: Path, wanted: Simulated, folder: Path) -> None:
     save_simulation(root, scenario, wanted.areas, wanted.seed, time.time())
 
 
-def _disk_needed(config: ClusterConfig) -> str:
-    """Each store must be able to take over from a lost one, or from a lost centre."""
-    areas, sites = config.with_role("area"), [node.site for node in writable_stores(config)]
-    left = min(map(sites.count, centres(config)), default=len(sites) - 1)
-    pmu_gb = needed_bytes(config.archive, PMU_BYTES_PER_S) * min(1, COPIES / max(1, left)) / 1e9
-    text = f"Each store needs {pmu_gb:.2g} GB of disk for a PMU of 12 phasors at 60 frames a second"
-    if pmus := sum(area.pmus for area in areas):
-        text += f", so {pmus * pmu_gb:,.0f} GB for the {pmus:,} that areas give as `pmus`"
-    return f"{text}. Once it runs, `status` measures that."
-
-
 def _report(root: Path, config: ClusterConfig, revoked: list[str]) -> None:
     print(f"{len(config.area_ids())} areas, of which {config.hostile_budget} may be hostile.")
     for warn in (shared_source_warning, sharing_warning, voice_warning, unpaired_warning):
@@ -125,7 +113,7 @@ def _report(root: Path, config: ClusterConfig, revoked: list[str]) -> None:
     cores = {m: cores_needed(n for n in config.nodes if n.machine == m) for m in machines}
     needs = ", ".join(f"{machine} {count}" for machine, count in cores.items())
     print(f"Cores that each machine needs in a ringdown: {needs}.")
-    print(_disk_needed(config))
+    print(*site_needs(config), sep="\n")
     if revoked:
         print(f"Revoked, as each machine gets its new bundle: the keys of {', '.join(revoked)}.")
     if config.gateway.tls_certificate and any(name.startswith("gateway-") for name in revoked):

@@ -15,13 +15,15 @@ from bench.archive.integers import compare_integers
 from bench.archive.load import run_load
 from bench.archive.refill import LargeAreas, Refill
 from bench.archive.refill_designs import fetch_and_check_in_thread
+from bench.archive.repeated_backup import measure_backups
 from bench.archive.shares import compare_shares
+from bench.archive.stream_ranges import measure_ranges
 from bench.archive.traffic import Traffic
 from swingwatch.archive.copies import fetch
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parts = ["load", "refill", "day", "codecs", "integers", "shares", "engines"]
+    parts = ["load", "refill", "day", "codecs", "integers", "shares", "ranges", "backup", "engines"]
     parser.add_argument("part", nargs="?", choices=parts, default="load")
     parser.add_argument("--areas", type=int, default=400, help="of the load")
     parser.add_argument("--seconds", type=float, default=20, help="of each phase of the load")
@@ -52,6 +54,10 @@ def run(options: argparse.Namespace) -> int:
             compare_integers(options.seed)
         elif options.part == "shares":
             compare_shares(options.seed)
+        elif options.part == "ranges":
+            measure_ranges(folder, traffic, options.areas, options.seed)
+        elif options.part == "backup":
+            uvloop.run(measure_backups(folder, traffic, options.areas))
         else:
             compare_engines(folder, traffic)
     return 0

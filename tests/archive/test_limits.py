@@ -17,8 +17,8 @@ from swingwatch.archive.limits import PMU_BYTES_PER_S, needed_bytes, shares_byte
 from swingwatch.archive.messages import Done, Put
 from swingwatch.archive.shipper import Shipper
 from swingwatch.archive.spool import BatchSpool
-from swingwatch.cli.init import _disk_needed
 from swingwatch.cluster.readiness import _unready
+from swingwatch.cluster.site_needs import site_needs
 from swingwatch.config import ArchiveSettings
 from swingwatch.phasor.codec.configuration import Phasor
 from swingwatch.phasor.raw import RawRun
@@ -175,8 +175,8 @@ async def test_a_store_says_what_a_day_needs_and_when_that_is_not_there(
 
 async def test_init_gives_the_disk_for_the_sizes_that_areas_state(rig):
     rig.config.named("area-0").pmus = 1000
-    assert "0.36 GB of disk for a PMU" in _disk_needed(rig.config)
-    assert "364 GB for the 1,000" in _disk_needed(rig.config)
+    assert "0.36 GB of disk for a PMU" in next(site_needs(rig.config))
+    assert "364 GB for the 1,000" in next(site_needs(rig.config))
 
 
 async def test_fc1_a_refilled_store_needs_what_the_others_do(rig):

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import random
 import shutil
-from collections import defaultdict
 
 import pytest
 from support import pmu
@@ -12,10 +11,9 @@ from support.archive import SENSORS, eventually
 
 from swingwatch.archive import messages
 from swingwatch.archive.coverage import lane_of, streams_by_lane
-from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.archive.packer import Packer
 from swingwatch.archive.ranges import Ranges
-from swingwatch.archive.spans import AREA_LANE, by_lane, clipped, includes, joined, merged
+from swingwatch.archive.spans import AREA_LANE, by_lane, clipped, joined, merged
 from swingwatch.config import Stream
 
 ORIGIN_MS = 1000 * pmu.ORIGIN_S
@@ -318,80 +316,3 @@ def test_the_stores_hear_of_few_streams_at_a_time_and_of_each_in_turn(dead, most
 
 def test_streams_that_share_a_lane_show_no_ranges_of_their_own():
     assert list(streams_by_lane(["plumless", "buckeroo", "a"], 0).values()) == ["a"]
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize("seed", range(8))
-async def test_what_is_shown_is_stored_and_what_is_stored_is_shown(rig, monkeypatch, seed):
-    """Streams lag, stall and skip for 20 minutes, while the area and the stores come and go."""
-    monkeypatch.setattr("swingwatch.archive.sender.MESSAGES_PER_S", 1500)
-    monkeypatch.setattr("swingwatch.archive.store.server.AREA_SUCCESSION_S", (1, 1))
-    chance, hosts, step_s = random.Random(seed), "abc"[: 1 + (seed + 2) % 3], 20
-    if seed % 2:  # each stream's frames go in a batch of their own
-        monkeypatch.setattr("swingwatch.archive.packer.CONTENT_BYTES", 1000)
-    rig.origin_s -= 1400
-    with_streams(rig, *hosts)
-    rig.start()
-    await rig.settled()
-    sent_until_s = {host: -chance.choice([0, 0, 40, 400]) for host in hosts}
-    stalls, received = dict.fromkeys(hosts, 0), defaultdict(set)
-    seen, down = defaultdict(list), []  # the spans that were ever shown, and the stopped stores
-
-    async def look():
-        found = await rig.archive.all_acknowledged(0)
-        now = {h: found.ranges + found.streams.get(f"{h}:1/1", []) for h in hosts}
-        now = {h: merged((round(1000 * a), round(1000 * b)) for a, b in now[h]) for h in hosts}
-        assert all(merged(seen[h] + now[h]) == now[h] for h in hosts), "a range was taken back"
-        seen.update(now)
-        return found
-
-    for at_s in range(step_s, 1300, step_s):
-        for host in hosts:
-            if stalls[host] or chance.random() < 0.05:
-                stalls[host] = (stalls[host] or chance.choice([1, 3, 50])) - 1
-                continue
-            from_s = max(sent_until_s[host] + chance.choice([0] * 9 + [0.5, 7]), at_s - 890)
-            to_s = min(at_s, from_s + chance.choice([step_s, step_s, 3 * step_s]))
-            if frames := pmu.frames(SLOW, from_s, to_s, rig.origin_s):
-                run = pmu.run_of(SLOW, frames, f"{host}:1/1", rig.origin_s + at_s)
-                received[host].update(round(1000 * time_s) for time_s in run.times_s)
-                rig.shipper().add(run)
-                sent_until_s[host] = to_s
-        fault = chance.random() * (1 if seed < 4 else 6)  # calmer runs reach the 15 minutes
-        if fault > 0.03:
-            rig.shipper().ship()
-        await asyncio.sleep(chance.choice([0, 0.002, 0.02]))
-        if fault < 0.12:
-            await kill(rig)
-            if fault > 0.09:
-                shutil.rmtree(rig.context("area-0").data_dir)
-        elif fault < 0.16:
-            rig.shipper()
-            await rig.stop("area-0")
-        elif fault < 0.25 and not down:
-            await rig.stop(*(down := chance.sample(sorted(rig.stores), chance.choice([1, 3]))))
-        elif down and chance.random() < 0.3:
-            rig.start(*down)
-            down = []
-        elif not down and chance.random() < 0.2:
-            with contextlib.suppress(ArchiveUnavailable):
-                await look()
-    if down:
-        rig.start(*down)
-    await rig.settled()
-
-    async def stored():
-        times_ms = defaultdict(set)
-        async for run in rig.archive.replay(0, rig.origin_s - 500, rig.origin_s + 1400):
-            times_ms[run.stream[0]].update(round(1000 * time_s) for time_s in run.times_s)
-        return times_ms
-
-    async def is_all_shown():
-        await rig.deliver()
-        await look()
-        held = await stored()
-        return all(includes(seen[host], ms) for host in hosts for ms in held[host]) and held
-
-    held = await eventually(is_all_shown, 10)
-    for host in hosts:
-        assert not {ms for ms in received[host] - held[host] if includes(seen[host], ms)}

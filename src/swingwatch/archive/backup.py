@@ -2,9 +2,10 @@
 
 import asyncio
 import logging
+import os
 import time
 from collections import Counter
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -91,14 +92,16 @@ class ArchiveCopy(StoreFolder):
                 lacking = unmet(promised, tally.claims[area], ALL_TIME)
                 promised = claims_within(promised, without([ALL_TIME], lacking))
             checklist.promised[area] = joined(promised + before.promised.get(area, []))
-        for slot in tally.counts.keys() | before.batches.keys():
+        counted = list(tally.counts)  # the slots that this run has looked into
+        checklist.batches = dict(before.batches)
+        for slot in counted:
             checklist.batches[slot] = tally.counts[slot] | Counter(before.batches.get(slot, {}))
         with suppress(OSError):  # which sets a damaged file aside
             self.promises.verify()
         self.promises.add(
             (a, *claim) for a, claims in checklist.promised.items() for claim in claims
         )
-        losses = tally.losses(checklist, checklist.batches, lambda area: [ALL_TIME])
+        losses = tally.losses(checklist, counted, lambda area: [ALL_TIME])
         if missed := in_seconds(merged(self._missed)):
             losses.insert(0, f"samples expired before they were copied: {named_spans(missed)}")
         return checklist, losses + self._losses
@@ -107,11 +110,10 @@ class ArchiveCopy(StoreFolder):
         self, archive: Archive, inventories: dict[int, Inventory], held_only: bool, verify: bool
     ) -> None:
         """No old log is read until all that is new has been fetched, as that may expire."""
-        before, tally, sizes = self.saved.checklist, self._tally, self._log_bytes()
+        before, tally, sizes = self.saved.checklist, self._tally, _sizes(self.saved.logs)
         # A log that has grown is from a run that was cut short. One that has shrunk is damaged.
         verify |= any(sizes.get(slot, 0) < size for slot, size in before.log_bytes.items())
         unknown = {s for s in self.saved.slots if verify or sizes.get(s) != before.log_bytes.get(s)}
-        tally.counts.update({slot: Counter(counts) for slot, counts in before.batches.items()})
         if not verify:
             tally.claims.update({area: list(claims) for area, claims in before.found.items()})
         listed = {slot for inventory in inventories.values() for slot in inventory.slots}
@@ -125,7 +127,8 @@ class ArchiveCopy(StoreFolder):
             if Counter(before.batches.get(slot, {})) - tally.counts[slot]:
                 unknown.add(slot)
             await self._update_slot(archive, slot, inventories, held_only, {r[1] for r in rows})
-        self.saved.logs = logs_in(self.samples.folder)
+        if unknown:
+            self.saved.logs = logs_in(self.samples.folder)
         for slot in sorted(unknown):
             tally.counts[slot], whole = Counter(), set()
             for batch in self.saved.batches(slot):
@@ -135,8 +138,11 @@ class ArchiveCopy(StoreFolder):
                 await self._update_slot(archive, slot, inventories, held_only, whole)
 
     def _log_bytes(self) -> dict[int, int]:
+        """Only the slots that this run has looked into can have changed."""
+        looked = self._tally.counts.keys()
+        sizes = {s: size for s, size in self.saved.checklist.log_bytes.items() if s not in looked}
         logs = logs_in(self.samples.folder)
-        return {slot: sum(path.stat().st_size for path in paths) for slot, paths in logs.items()}
+        return sizes | _sizes({slot: logs[slot] for slot in looked & logs.keys()})
 
     def _note_missed_since(self, last_ms: int, inventories: dict[int, Inventory]) -> None:
         """The stores keep no ranges of what has expired, so any area may have had samples."""
@@ -202,6 +208,10 @@ class ArchiveCopy(StoreFolder):
             self.samples.add(slot, batches)
         for batch in batches:
             self._tally.add(batch)
+
+
+def _sizes(logs: Mapping[int, list[os.DirEntry[str]]]) -> dict[int, int]:
+    return {slot: sum(entry.stat().st_size for entry in own) for slot, own in logs.items()}
 
 
 def _newest_ms(claims_of_areas: Iterable[list[Claim]]) -> int:

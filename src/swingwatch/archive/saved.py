@@ -1,10 +1,12 @@
 """Reads the samples of a backup, which may be their only copy, without changing any file."""
 
+import os
 import sqlite3
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, suppress
 from itertools import chain
+from operator import attrgetter
 from pathlib import Path
 
 import msgspec
@@ -107,7 +109,7 @@ class SavedArchive:
         """Those that pass their checksum, each once. Either the log's separators or its index
         is enough to find them."""
         seen: set[bytes] = set()
-        for path in self.logs.get(slot, []):
+        for path in map(Path, self.logs.get(slot, [])):
             with suppress(OSError), closing(BatchLog(path, is_read_only=True)) as log:
                 scanned = chain.from_iterable(log.whole_batches())
                 for batch in chain(scanned, self._indexed(slot, log, seen)):
@@ -188,12 +190,15 @@ class Tally:
         return losses
 
 
-def logs_in(samples: Path) -> defaultdict[int, list[Path]]:
-    """By slot, with those that were set aside as damaged."""
-    logs: defaultdict[int, list[Path]] = defaultdict(list)
-    for path in sorted(samples.glob("*")):
-        if path.suffix in (".log", ".damaged") and (stem := path.name.split(".")[0]).isdecimal():
-            logs[int(stem)].append(path)
+def logs_in(samples: Path) -> defaultdict[int, list[os.DirEntry[str]]]:
+    """By slot, with those that were set aside as damaged. A `Path` for each would cost more than
+    all else that a backup does for an old slot."""
+    logs: defaultdict[int, list[os.DirEntry[str]]] = defaultdict(list)
+    with suppress(FileNotFoundError), os.scandir(samples) as entries:
+        for entry in sorted(entries, key=attrgetter("name")):
+            name = entry.name
+            if name.endswith((".log", ".damaged")) and (stem := name.partition(".")[0]).isdecimal():
+                logs[int(stem)].append(entry)
     return logs
 
 

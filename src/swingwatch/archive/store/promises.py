@@ -30,6 +30,7 @@ AWAITED_S = 3600.0  # after which a file that was set aside is taken to lie on a
 ROWS_PER_DAY = 40_000  # for each area, in its own lane and in the others; twice what one can need
 # Time itself bounds the number of longer ranges. So a lying half cannot crowd out the other's.
 FRAGMENT_MS = 2000
+LANES_REMEMBERED = 100_000  # with their newest rows, in about 30 MB
 
 
 class Promises:
@@ -44,7 +45,7 @@ class Promises:
         self._most_rows = ROWS_PER_DAY * (1 + retention_s // 86_400)
         self._rows: Counter[tuple[int, bool]] = Counter()
         self._counted: set[int] = set()
-        self._latest: dict[tuple[int, int], StoredRow] = {}  # of each area's own lane
+        self._latest: dict[tuple[int, int], StoredRow] = {}  # by area and lane
         self._db: sqlite3.Connection | None = None
         self._legacy: Legacy | None = None  # once the store has vouched for these rows
         self._digest = self._next_digest = 0
@@ -144,7 +145,9 @@ class Promises:
         row = (area, lane, start, end)
         added = db.execute(INSERT, (*row, _crc(row)))
         self._note_change([each[1:] for each in touching], [row])
-        if is_latest and lane == AREA_LANE and added.lastrowid:
+        if len(self._latest) > LANES_REMEMBERED:  # a liar can invent them
+            self._latest.clear()
+        if is_latest and added.lastrowid:
             self._latest[area, lane] = added.lastrowid, *row
 
     def _count(self, db: sqlite3.Connection, row: Row, more_rows: int) -> bool:

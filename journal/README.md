@@ -107,6 +107,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [A standby for each area](standby.md)
 - [Samples expire by the samples that follow them](expiry.md)
 - [When areas talk to stores](shipping.md)
+- [Samples over long, narrow and lossy links](long-links.md)
 - [Knowing what is missing](acknowledged-ranges.md). Its rules for several streams are replaced by the next.
 - [Acknowledging each stream by itself](stream-ranges.md)
 - [What a replay lacks, and what it rests on](replay-remarks.md)
@@ -130,6 +131,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [Sealing in two steps](ledger-sealing.md)
 - [Two control centres](centres.md)
 - [The start gate, and the rule for restarting with no quorum](start-gate.md)
+- [Rejoining from the old copy](rejoining.md)
 - [`recover` works on a copy, and the log is read by etcd's rules](last-disk.md)
 - [One supervisor that forks, and has no event loop](supervisor.md)
 

@@ -13,7 +13,7 @@ Nothing on an old disk shows that it is old, so the defence has to run at every 
 
 If another member answers a linearizable read while ours is stopped, a quorum holds every committed
 entry without us. The keeper removes its member, adds a learner with a new id, and promotes it once it
-has the log. Whatever the old id voted for or acknowledged no longer matters.
+has the log. Whatever the old id voted for or acknowledged no longer matters. The learner [begins with the old copy](rejoining.md) if that is sound.
 
 ## With no quorum
 

@@ -474,6 +474,9 @@ class Keeper:
     async def _learn_the_rest(self, sponsor: Node, end: LogEnd, voters: list[Node]) -> None:
         """journal/rejoining.md says why the old copy is safe under a new identity."""
         self._doubts_copy = True  # unless this succeeds
+        # No copy of the leader's is made, and so checked. A restart often precedes theirs, too.
+        checks = (ask_keeper(self.context, node, Order(scrub=True)) for node in voters)
+        await asyncio.gather(*checks)
         further = await missed_entries(self.context, end, voters)
         log.info("%s: copying what it lacks as a learner: %d entries", self.node.name, len(further))
         member_id, peers = await members.add_learner(self.etcd, sponsor, self.node)

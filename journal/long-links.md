@@ -1,0 +1,57 @@
+# Samples over long, narrow and lossy links
+
+## The problem
+
+A study of 0.8.0 ran two centres and a witness in network namespaces, joined by a switch that delays, limits and drops packets. All connections used CUBIC, which is Linux's default. It found two bugs.
+
+- **GS3.** At 100 ms and 1% loss, one connection carries about 1.22 × 1,448 bytes / (0.1 s × √0.01) = 0.18 MB/s, which is 57 PMUs. Larger areas fell behind for good, and no alarm rose.
+- **GS2.** After a cut of 100 s, a link with 60% to spare stayed full. Lateness multiplied the traffic in four ways. Repair fetched the batches that were only late. A standby sent its own copy of them. An area that got no answer sent to every store. And both stores of a centre fetched what it had missed.
+
+## Several connections
+
+| Option | Verdict |
+|---|---|
+| Ask for BBR on each socket | The study showed that it keeps up. But an unprivileged process may choose only what `tcp_allowed_congestion_control` lists, which is usually Reno and CUBIC. It would be a second mechanism that works only where the first is not needed. Not built. |
+| Several TLS links to each store | Each costs a handshake of 4.5 ms, the rule of one link to an area would go, and one batch would still take one connection: 3 s for 0.5 MB. Not built. |
+| QUIC, or another protocol over UDP | A new port in every firewall, and packets handled in Python. Not built. |
+| **Stripes below TLS** | Chosen. `net/stripes.py` cuts the encrypted stream into pieces of 16 KiB. Order, limits and authentication stay as they were, and nothing above the link changes. |
+
+A store of 0.8.0 takes the first stripe's greeting for bad TLS and closes it, and the area then dials a plain link. That goes when 0.8.0 does.
+
+While reading that code we found that one lost keep-alive probe ended an idle link, since the second came after the limit of 3 s. Probes now go every second.
+
+## Who goes first
+
+The senders are on different machines and share one queue in the network, so no single process can order them. Routers could, by marks on the packets, but only where somebody sets them up. So each sender looks at how long its own packets queue: the kernel's mean round trip, less its shortest.
+
+| Traffic | On a link with room | On a full one |
+|---|---|---|
+| New samples | All its stripes | All its stripes. An area has one for each 50 kB/s, so TCP's fairness shares the link by the areas' sizes. |
+| A backlog, or a resting standby's own copy | Twice as many stripes every 0.3 s | One stripe |
+| Repair | The same | 16 KiB in four times the queue's delay |
+
+Everything that lateness can add is in the last two rows. So it cannot make new samples later, which breaks the loop of GS2 even if the rules below miss a case.
+
+Reports and records have no priority in the network. They are thin flows, which fairness serves at once, and they wait only for the queue.
+
+## Crossing once
+
+- An area sends one copy to a far site. If that store is silent, it tries one more there.
+- A backlog crosses before the near stores get it, so that the far ones never see it missing.
+- A store that was level with a far one waits 8 s for the batches that it lacks, and copies from its neighbours first.
+- Two stores that have missed the same batches start from opposite ends. We weighed making one wait for the other, but that needs a limit for a neighbour that is slow or full, and this needs none.
+- A standby compares only with near copies, and waits while the other half's batch is still on its way. The wait ends after 90 s unless a near store says that it is catching up, so a lying half cannot prolong it.
+
+What still crosses twice: the batches where two stores meet, and those that an area had put on its own centre's stores during a cut, if repair and the area reach them at the same time. If both halves of a pair stored the frames during a cut, each centre also gets the other's copy, once in each direction.
+
+`Shipper` had 38 attributes. Its routes are now in `sender.py`, a pair's comparing in `comparer.py`, the promises in `teller.py` and the losses in `drops.py`.
+
+## Measured
+
+The study's layout has ten uneven areas with standbys. Each row is one run, on four cores that also ran tests.
+
+| Case | 0.8.0 | Now |
+|---|---|---|
+| 100 ms and 1% loss: unacknowledged samples of the area of 280 PMUs, after 50 and 100 s | 31 and 66 s | 3 and 2 s |
+| The same: traffic in the lighter direction, where 3.4 Mbit/s is needed | 11.3 Mbit/s | 3.4 Mbit/s |
+| A cut of 100 s on 8 Mbit/s: the most that an area had unacknowledged | 158 s after seven minutes, and rising (the study's) | 7 s after 45 s, and 4 s at most from then on |

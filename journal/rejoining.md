@@ -1,0 +1,35 @@
+# Rejoining from the old copy
+
+## The problem
+
+A member that starts beside a quorum [takes a new identity](start-gate.md#with-a-quorum-alive), since its disk may be an old one. Up to 0.8.0 it then copied the whole ledger from the leader. At 100 ms and 1% loss that took 63 to 118 s with a ledger under 1 MiB, and stopped the manual's loop for patches (GS4).
+
+One connection would carry that much in 6 s. But until a learner has answered, etcd's leader sends it the same first megabyte again at every heartbeat, and all later entries queue behind those copies.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Let a disk go on under its old identity if a witness has its digest | That proof exists, but covers only an orderly stop. After some minutes away, the leader would repeat the missed entries in the same way. |
+| Append the leader's entries to the old disk, and keep its identity | An old disk may also have forgotten a vote in an election that is under way. With five members, a quorum's answers need not show that. |
+| BBR on etcd's sockets | It needs a privilege or a setting of the kernel. |
+| Pass etcd's traffic through [stripes](long-links.md) | Every record would depend on the keeper's event loop. |
+| **A new identity, on the old copy** | Chosen. The gate and its proofs stay as they are. |
+
+## How it works
+
+The keeper gives up its vote and sets its folder aside, as before. It asks a voter of its own site for the entries after its log's end. It then copies its own database, and writes its log again with the learner's id and those entries. So the leader's first probe fits, and only the last few seconds cross the link.
+
+**No old disk votes.** The old id has been removed. The new one has never voted or acknowledged anything, so it has nothing to forget. Its log is a prefix of some leader's, which is all that Raft asks of a follower's log, and the leader cuts off an end that was never committed. That holds within one ledger and [generation](start-gate.md#generations), so any other copy is not used. The learner is promoted only once it has all that was committed.
+
+**No damage is kept.** The whole copy is checked before it votes, as a new one is. Its head must also equal a voter's at the same revision, which shows a write that it once skipped. If a check fails, if etcd fails, or after 120 s, the next attempt begins with an empty folder. So does the rejoin of a member that had found damage. The old folder is deleted only after the checks.
+
+## What we had missed
+
+A rejoin used to check the leader's copy, by copying it. Without that, the storm's flipped bit on the leader waited for the scrub's ten minutes, and the storm failed. A member that reuses its copy now asks the voters to check theirs.
+
+## What is left
+
+An empty disk still copies everything from the leader, and so does one that is further behind than a voter's log reaches. It could begin with its neighbour's database in the same way.

@@ -23,7 +23,8 @@ async def measure_backups(root: Path, traffic: Traffic, areas: int) -> None:
     config = create_local(root, areas, 0)
     stores = [Store(NodeContext(root, config, node.name)) for node in config.with_role("store")]
     shippers = [Shipper(NodeContext(root, config, node.name)) for node in config.with_role("area")]
-    tasks = [asyncio.create_task(each.run()) for each in (*stores, *shippers)]
+    tasks = [asyncio.create_task(each.run()) for each in stores]
+    tasks += [asyncio.create_task(each.run()) for each in shippers]
     taken_s, first_s = {days: list[float]() for days in DAYS}, int(time.time()) - 300
     async with Archive(NodeContext(root, config, "operator")) as archive:
         for run in range(1 + RUNS):

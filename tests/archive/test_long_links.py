@@ -78,9 +78,9 @@ async def test_the_far_centres_other_store_stands_in_for_one_that_is_silent(rig,
 
 
 async def test_two_stores_share_what_their_centre_has_missed(rig, crossed, monkeypatch):
-    async def fetch_slowly(links, store, names):
+    async def fetch_slowly(*arguments):
         await asyncio.sleep(0.3)
-        return await fetch_some(links, store, names)
+        return await fetch_some(*arguments)
 
     monkeypatch.setattr("swingwatch.archive.store.repair.fetch_some", fetch_slowly)
     monkeypatch.setattr("swingwatch.archive.store.repair.FAR_NAMES", 2)
@@ -104,12 +104,13 @@ async def test_an_erased_store_refills_from_its_neighbour(rig, crossed):
     assert not crossed
 
 
-async def test_a_resting_standby_waits_for_frames_that_are_on_their_way(rig, crossed, monkeypatch):
+@pytest.mark.parametrize("rests", [False, True])
+async def test_a_standby_waits_for_frames_that_are_on_their_way(rig, monkeypatch, rests):
     async def copy_nothing(*_):
         return False
 
     standby = rig.shipper(STANDBY)
-    standby.rest(True)
+    standby.rest(rests)
     with monkeypatch.context() as slow:
         slow.setattr(Repairer, "_copy_samples", copy_nothing)
         for name in rig.far:

@@ -12,7 +12,8 @@ from swingwatch.cluster.local import create_local
 from swingwatch.config import NodeContext
 from swingwatch.net import stripes, tcp
 from swingwatch.net.links import Limits, dial, serve
-from swingwatch.net.stripes import MOST_STRIPES, PIECE_BYTES, Urgency
+from swingwatch.net.spare import SpareRate, Yielding
+from swingwatch.net.stripes import MOST_STRIPES
 from tests.net.test_links import Inbox
 
 WIDE = Limits(message_bytes=16 << 20, bytes_per_s=1e12, unsent_bytes=32 << 20)
@@ -34,14 +35,8 @@ async def linked(root, count=8, takes_stripes=True, site="far"):
 
 def count_pieces(monkeypatch):
     """Gives the stripes that have been given one, in order."""
-    given, give = [], stripes.Stripes._give_piece
-
-    def counted(self, stripe):
-        if had_room := give(self, stripe):
-            given.append(stripe)
-        return had_room
-
-    monkeypatch.setattr(stripes.Stripes, "_give_piece", counted)
+    given, give = [], stripes.Stripes._give
+    monkeypatch.setattr(stripes.Stripes, "_give", lambda *a: given.append(a[1]) or give(*a))
     return given
 
 
@@ -93,34 +88,41 @@ async def test_a_stranger_joins_no_link_and_a_peer_only_so_often(tmp_path):
         assert await far.messages.get() == ("area-0", b"a")
 
 
-async def test_a_full_link_goes_to_new_samples_then_the_backlog_then_repair(tmp_path, monkeypatch):
-    payload = bytes(20 * PIECE_BYTES)
+async def test_what_can_wait_is_overtaken_and_then_takes_the_idle_link(tmp_path, monkeypatch):
+    monkeypatch.setattr(tcp, "queue_s", lambda _: 1.0)  # so that only the probes can show room
+    large = [Random(number).randbytes(300_000) for number in range(2)]
     async with linked(tmp_path) as (link, _, _, far):
-        monkeypatch.setattr(tcp, "queue_s", lambda _: 0.25)
-        given = count_pieces(monkeypatch)
-        link.send(payload, Urgency.BACKLOG)
-        await far.messages.get()
-        assert len(set(given)) == 1
-        given.clear()
-        link.send(payload, Urgency.REPAIR)
-        await asyncio.sleep(0.2)
-        assert len(given) <= 2
-        link.send(payload)  # which cannot overtake, and so takes the repair along
-        await far.messages.get(), await far.messages.get()
-        assert len(set(given)) == 8
+        assert all(link.send_spare(each, Yielding.BACKLOG) for each in large)
+        await asyncio.sleep(0.1)
+        assert 0 < link.waiting_bytes() < 600_000 and link.send(b"new")
+        assert [(await far.messages.get())[1] for _ in range(3)] == [b"new", *large]
+        assert link.stripes.spare.bytes_per_s > 100_000
 
 
-async def test_repair_takes_every_stripe_of_a_link_that_is_slow_but_not_full(tmp_path, monkeypatch):
-    monkeypatch.setattr(stripes, "DOUBLING_S", 0.02)
-    async with linked(tmp_path) as (link, *_):
-        given, looked_at = count_pieces(monkeypatch), {}
+def shares(link_bytes_per_s, new_share, *yieldings):
+    """Of a link with a queue of 0.1 s, which each window's new samples try to fill. Gives the part
+    that each sender takes, and the longest that new samples took."""
+    step_s, rates = 0.02, [SpareRate() for _ in yieldings]
+    sent, queued, new, due_s, longest_s = [0] * len(rates), 0, 0, 0, 0
+    for step in range(round(300 / step_s)):
+        now_s = step * step_s
+        if step % round(2 / step_s) == 0:
+            new, due_s = new + 2 * new_share * link_bytes_per_s, due_s if new else now_s
+        for number, (rate, yielding) in enumerate(zip(rates, yieldings, strict=True)):
+            rate.note_delay(1234 + queued / link_bytes_per_s)
+            while rate.allows(now_s, yielding) and queued < 0.12 * link_bytes_per_s:
+                rate.spend(size := link_bytes_per_s // 500)
+                queued, sent[number] = queued + size, sent[number] + size * (now_s >= 60)
+        part = min(new, max(0, 0.1 * link_bytes_per_s - queued))
+        longest_s = max(longest_s, now_s - due_s) if new and now_s >= 60 else longest_s
+        new, queued = new - part, max(0, queued + part - step_s * link_bytes_per_s)
+    return [each / 240 / link_bytes_per_s for each in sent], longest_s
 
-        def unsent_bytes(transport):
-            """Room for one piece in every other look."""
-            looked_at[transport] = not looked_at.get(transport)
-            return PIECE_BYTES * looked_at[transport]
 
-        monkeypatch.setattr(tcp, "queue_s", lambda _: 0.0)
-        monkeypatch.setattr(tcp, "unsent_bytes", unsent_bytes)
-        link.send(bytes(500 * PIECE_BYTES), Urgency.REPAIR)
-        await eventually(lambda: len(set(given)) == 8)
+@pytest.mark.parametrize("link_bytes_per_s", [1_000_000, 100_000_000])
+def test_new_samples_go_first_then_the_backlog_and_then_repair(link_bytes_per_s):
+    (backlog, repair), longest_s = shares(link_bytes_per_s, 0.7, Yielding.BACKLOG, Yielding.REPAIR)
+    assert longest_s < 10 and backlog > 0.15 and repair < backlog / 4
+    (repair,), longest_s = shares(link_bytes_per_s, 0.7, Yielding.REPAIR)
+    assert longest_s < 10 and repair > 0.12
+    assert shares(link_bytes_per_s, 0, Yielding.REPAIR)[0][0] > 0.7

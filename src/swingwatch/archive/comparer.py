@@ -7,6 +7,7 @@ and the first half only its backlog.
 import asyncio
 import contextlib
 import logging
+import math
 import time
 
 from swingwatch.archive.batch import BatchName
@@ -14,7 +15,7 @@ from swingwatch.archive.copies import Copies
 from swingwatch.archive.echoes import Sources
 from swingwatch.archive.limits import AREA_NAMES, ITEMS_PER_MESSAGE
 from swingwatch.archive.sender import Sender, Shipment
-from swingwatch.archive.spans import merged
+from swingwatch.archive.spans import clipped, merged
 from swingwatch.halves import area_of
 
 log = logging.getLogger(__name__)
@@ -67,13 +68,15 @@ class Comparer:
         span = min(name.start_ms for name in names), max(name.end_ms for name in names)
         self._sender.charge(1 + AREA_NAMES / ITEMS_PER_MESSAGE)
         try:
+            ready = None
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(COMPARE_S):
                     await copies.look(span, self._links.are_independent, self._is_others)
-                    due = self._put_off_for_crossing(due, copies)
-                    while due and copies.pending and not sources.is_full:
+                    ready = self._not_crossing(due, copies)
+                    while ready and copies.pending and not sources.is_full:
                         if batch := await copies.take():
                             sources.add(batch)
+            due = self._not_behind_slow_links(due) if ready is None else ready
             blobs = [sources.shorten(each.batch).blob for each in due]
         except Exception:  # whatever the other half has stored, it must not hold these up
             log.exception("cannot compare with the other half, so frames are stored twice")
@@ -85,27 +88,37 @@ class Comparer:
     def _is_others(self, name: BatchName) -> bool:
         return name.half != self._half
 
-    def _put_off_for_crossing(self, due: list[Shipment], copies: Copies) -> list[Shipment]:
-        """Gives those that are to be compared now, with sources that no far store need send.
+    def _not_crossing(self, due: list[Shipment], copies: Copies) -> list[Shipment]:
+        """Puts off those whose sources are on their way from another site, and gives the others.
 
         The same frames must not cross a slow link again because they are late. Stores bring over
         all that any of them has, so a lying half cannot make a batch wait for ever.
         """
         far = set(filter(self._links.is_far, copies.heard))
         crossing = copies.keep_only_safe(copies.heard - far or far)
-        now_s, ready = time.monotonic(), []
-        for each in due:
-            name = each.batch.name
-            age_s = max(now_s - each.since_s, time.time() - name.end_ms / 1000)
-            is_awaited = any(
-                n.start_ms < name.end_ms and name.start_ms < n.end_ms for n in crossing
-            )
-            may_come = far and (age_s < CROSSING_S or copies.catching_up - far)
-            if each.can_wait and is_awaited and may_come:
-                each.compare_at_s = now_s + min(max(age_s / 4, RETRY_S[0]), RETRY_S[1])
-            else:
-                ready.append(each)
-        return ready
+        spans = merged((name.start_ms, name.end_ms) for name in crossing if far)
+        patience_s = math.inf if copies.catching_up - far else CROSSING_S
+        return [
+            each
+            for each in due
+            if not clipped(spans, (each.batch.name.start_ms, each.batch.name.end_ms))
+            or not _put_off(each, patience_s)
+        ]
+
+    def _not_behind_slow_links(self, due: list[Shipment]) -> list[Shipment]:
+        """After too few stores have answered. A link that is that slow needs no more to carry."""
+        if not any(map(self._links.is_far, self._links.up)):
+            return due
+        self._sender.dial_all()
+        return [each for each in due if not _put_off(each, CROSSING_S)]
+
+
+def _put_off(shipment: Shipment, patience_s: float) -> bool:
+    """False if it is too old for that."""
+    now_s = time.monotonic()
+    age_s = max(now_s - shipment.since_s, time.time() - shipment.batch.name.end_ms / 1000)
+    shipment.compare_at_s = now_s + min(max(age_s / 4, RETRY_S[0]), RETRY_S[1])
+    return age_s < patience_s
 
 
 def _newest(due: list[Shipment]) -> list[Shipment]:

@@ -25,10 +25,10 @@ async def fetch(
 
 
 async def fetch_some(
-    links: StoreLinks, store: str, names: list[BatchName]
+    links: StoreLinks, store: str, names: list[BatchName], timeout_s: float | None = None
 ) -> tuple[list[Batch], int]:
     """The sound ones in one reply, and how many of the names it answers."""
-    reply = await links.ask(store, Fetch(names))
+    reply = await links.ask(store, Fetch(names), timeout_s)
     if not isinstance(reply, Fetched) or not reply.blobs:
         raise OSError(f"{store} gave no samples")
     batches = []

@@ -14,7 +14,6 @@ from swingwatch.archive.messages import GetSealed, PutSealed, Reply, Request
 from swingwatch.archive.placement import CopyRule
 from swingwatch.config import Node, NodeContext
 from swingwatch.net.links import Limits, Link, keep_linked
-from swingwatch.net.stripes import Urgency
 
 ANSWER_S = 4.0  # of silence. A store says nothing while it syncs, which may take about 2 s
 SEALED_S = 20.0
@@ -85,8 +84,8 @@ class StoreLinks:
         if (link := self.up.get(store)) and link.stripes:
             link.stripes.widen(count)
 
-    def tell(self, store: str, payload: bytes, urgency: Urgency = Urgency.NOW) -> bool:
-        return store in self.up and self.up[store].send(payload, urgency)
+    def tell(self, store: str, payload: bytes) -> bool:
+        return store in self.up and self.up[store].send(payload)
 
     async def ask(
         self, store: str, request: Request, timeout_s: float | None = None

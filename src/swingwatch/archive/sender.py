@@ -12,7 +12,7 @@ from swingwatch.archive.links import AreaLinks
 from swingwatch.archive.messages import Done, Put, Refusal, Refused, Reply, encode
 from swingwatch.archive.placement import homes, writable_stores
 from swingwatch.config import NodeContext
-from swingwatch.net.stripes import Urgency
+from swingwatch.net.spare import Yielding
 
 SPARE_AFTER_S = 1.5  # a store that has had a batch for this long, and says nothing, is passed over
 STUCK_S = 10.0  # and so is one whose link is still busy after this long
@@ -58,6 +58,7 @@ class Outlet:
     work_allowed: Allowance  # in messages
     answered_s: float = -math.inf
     refusal: Refusal | None = None  # its last answer, if that was one
+    creeping: Shipment | None = None  # the last of the backlog that its link was given
 
 
 class Sender:
@@ -106,28 +107,37 @@ class Sender:
 
     def send(self) -> None:
         """New samples first, and on each link only as fast as it carries them."""
-        now_s, busy, clock_ms = time.monotonic(), set[str](), round(1000 * time.time())
+        now_s, clock_ms = time.monotonic(), round(1000 * time.time())
+        busy, creeps = set[str](), False
+        for store, link in self.links.up.items():
+            if link.waiting_bytes() and (creeping := self.outlets[store].creeping):
+                creeping.sent_s[store] = now_s  # it counts as sent only once it has all left
+                creeps = True
         due = [(number, each) for number, each in self.shipments.items() if not each.is_held]
         for number, shipment in sorted(due, key=lambda entry: entry[1].is_backlog(now_s)):
             payload, blob = b"", shipment.shortened or shipment.batch.blob
-            urgency = Urgency.BACKLOG if shipment.is_backlog(now_s) else Urgency.NOW
+            is_slow = shipment.is_backlog(now_s) and len(blob) > BUSY_BYTES  # echoes need not wait
             for store in self._targets(shipment, now_s):
                 if store in busy or not self._is_owed(store, shipment, now_s):
                     continue
-                outlet = self.outlets[store]
-                if self.links.up[store].unsent_bytes() > BUSY_BYTES or not (
+                outlet, link = self.outlets[store], self.links.up[store]
+                if is_slow and link.waiting_bytes():
+                    continue
+                if link.unsent_bytes() > BUSY_BYTES or not (
                     outlet.work_allowed.spend(0) and outlet.bytes_allowed.spend(len(blob))
                 ):
                     busy.add(store)
                     continue
                 payload = payload or encode(Put(blob, id=number, clock_ms=clock_ms))
-                self.links.widen(store, self._stripes_for(shipment))
-                if self.links.tell(store, payload, urgency):
+                self.links.widen(store, self._stripes_for(shipment) + is_slow)
+                if link.send_spare(payload, Yielding.BACKLOG) if is_slow else link.send(payload):
                     shipment.sent_s[store] = now_s
                     self.charge(1, [store])
+                    if is_slow and link.waiting_bytes():
+                        outlet.creeping, creeps = shipment, True
         if self._sending_on:
             self._sending_on.cancel()
-        if busy:
+        if busy or creeps:
             self._sending_on = asyncio.get_running_loop().call_later(BUSY_PAUSE_S, self.send)
 
     def _stripes_for(self, shipment: Shipment) -> int:

@@ -12,12 +12,14 @@ from typing import Any, Protocol, cast
 
 from swingwatch.config import ClusterConfig, Node, NodeContext
 from swingwatch.net import tcp
-from swingwatch.net.stripes import Porter, Stripes, Urgency
+from swingwatch.net.spare import Yielding
+from swingwatch.net.stripes import PIECE_BYTES, Porter, Stripes
 from swingwatch.net.tls import Session, tls_context
 
 log = logging.getLogger(__name__)
 
 HEADER_BYTES = 4
+_PART = 1 << 31  # in a header: these are the next bytes of the messages that others may overtake
 BURST_S = 4.0  # a peer may spend this many seconds of its allowance at once
 MESSAGE_COST_BYTES = 256  # so that a flood of tiny messages runs out of allowance too
 DIAL_TIMEOUT_S = 5.0
@@ -111,24 +113,42 @@ class Link(asyncio.Protocol):
         self._greeted = asyncio.Event()
         self._failure: OSError = ConnectionResetError("it closed the connection")
         self._unread = bytearray()
+        self._waiting, self._unread_parts = bytearray(), bytearray()  # of messages that can wait
         self.charged_at_s = self.heard_at_s = time.monotonic()  # heard: any byte, of any message
         self._closed, self._writable = asyncio.Event(), asyncio.Event()
         self._writable.set()
 
-    def send(self, payload: bytes, urgency: Urgency = Urgency.NOW) -> bool:
+    def send(self, payload: bytes) -> bool:
         """Never waits. Drops the message, and says so, if the peer is not reading."""
         if not self.is_open or not self._writable.is_set() or self._transport.is_closing():
             return False
         sealed = self._session.seal(len(payload).to_bytes(HEADER_BYTES) + payload)
         try:
-            if self.stripes:
-                self.stripes.write(sealed, urgency)
-            else:
-                self._transport.write(sealed)
+            self._transport.write(sealed)
         except RuntimeError:  # uvloop has shut the socket, and will not say so
             asyncio.get_running_loop().call_soon(self.close)
             return False
         return True
+
+    def send_spare(self, payload: bytes, yielding: Yielding) -> bool:
+        """As `send`. But on a long link it takes only spare room, and other messages overtake."""
+        if not self.stripes:
+            return self.send(payload)
+        if not self.is_open or len(self._waiting) > self._limits.unsent_bytes:
+            return False
+        self._waiting += len(payload).to_bytes(HEADER_BYTES) + payload
+        self.stripes.fill_with(self._next_part, yielding)
+        return True
+
+    def waiting_bytes(self) -> int:
+        """What `send_spare` has yet to send."""
+        return len(self._waiting)
+
+    def _next_part(self) -> bytes:
+        if not (part := self._waiting[:PIECE_BYTES]):
+            return b""
+        del self._waiting[:PIECE_BYTES]
+        return self._session.seal((_PART | len(part)).to_bytes(HEADER_BYTES) + part)
 
     async def send_when_ready(self, payload: bytes) -> bool:
         """Waits for room, for bulk transfers. False if the link closed first."""
@@ -189,7 +209,7 @@ class Link(asyncio.Protocol):
             self._session.unseal(data, self._unread)
         except ssl.SSLError:
             return self.close()
-        return self._deliver()
+        return self._deliver(self._unread)
 
     def _greet(self, data: bytes) -> None:
         if self._closed.is_set():
@@ -220,10 +240,16 @@ class Link(asyncio.Protocol):
         self._handler.link_up(self)
         self.data_received(b"")  # messages may have come with the handshake's end
 
-    def _deliver(self) -> None:
-        unread = self._unread
+    def _deliver(self, unread: bytearray) -> None:
         while self.is_open and len(unread) >= HEADER_BYTES:
             size = int.from_bytes(unread[:HEADER_BYTES])
+            if self.stripes and unread is self._unread and 0 < size - _PART <= PIECE_BYTES:
+                if len(unread) < (end := HEADER_BYTES + size - _PART):
+                    break
+                self._unread_parts += unread[HEADER_BYTES:end]
+                del unread[:end]
+                self._deliver(self._unread_parts)
+                continue
             if size > self._limits.message_bytes:
                 return self.expel(f"a message of {size} bytes is too large")
             if len(unread) < HEADER_BYTES + size:

@@ -10,32 +10,25 @@ import secrets
 import struct
 from collections.abc import Callable
 from contextlib import suppress
-from enum import IntEnum
 from typing import Any, cast
 
 from swingwatch.net import tcp
+from swingwatch.net.spare import SpareRate, Yielding
 
 MOST_STRIPES = 64
-PIECE_BYTES = 16 << 10
+PIECE_BYTES = 8 << 10
 EARLY_BYTES = 4 << 20  # of pieces that wait for an earlier one. Beyond that, TCP holds them back
 DEAL_S = 0.02  # between looks for a stripe with room
-QUEUE_S = 0.03  # packets that wait longer than this on their way show that the link is full
-DOUBLING_S = 0.3  # while it is not, backlog and repair take twice as many stripes in this time
-REPAIR_PAUSES = 4  # on a full link, repair waits this many times the queue's delay after each piece
+PROBE_S = 0.05  # between probes of the network's queue, while something that can wait is sent
 JOIN_S = 5.0
 STALLED_S = 10  # a further stripe may be silent for this long. The first notices a dead peer sooner
 
 # A stripe begins with one of these, and with its stream's random name. TLS begins with neither.
 FIRST, FURTHER, NAME_BYTES = b"S", b"J", 16
-_HEADER = struct.Struct(">QH")  # a piece's place in the stream, and its size. 0 welcomes a stripe
-
-
-class Urgency(IntEnum):
-    """What a message may take of a full link. Those before it in the stream get the same."""
-
-    REPAIR = 0  # next to nothing
-    BACKLOG = 1  # one stripe
-    NOW = 2  # all its stripes
+# A piece's place in the stream, and its size. The three sizes below come with no piece.
+_HEADER = struct.Struct(">qH")
+_WELCOME = 0  # to a further stripe
+_PROBE, _ECHO = 0xFFFF, 0xFFFE  # with the sender's time, and back with the delay, in microseconds
 
 
 class Stripes(asyncio.Transport):
@@ -49,11 +42,11 @@ class Stripes(asyncio.Transport):
         self._is_closed = False
         self._unsent = bytearray()  # not on any stripe yet
         self._dealt = 0  # the place in the stream of its first byte
-        self._ends = dict.fromkeys(Urgency, 0)  # the place after the last message of each urgency
         self._dealing: asyncio.TimerHandle | None = None
-        self._width = 1.0  # the stripes that backlog and repair may take of a link that is not full
-        self._roomy_at_s: float | None = None  # the last look, if it found the link not full
-        self._repair_at_s = 0.0  # when repair may next put a piece on a full link
+        # Gives the next bytes of what can wait, or none. It is asked only while `_yielding` is set.
+        self._waiting: Callable[[], bytes] = bytes
+        self._yielding: Yielding | None = None
+        self.spare, self._probed_at_s = SpareRate(), 0.0
         self._most_unsent, self._is_writable = PIECE_BYTES, True
         self._read = 0  # the place of the next byte that the protocol gets
         self._most_early, self._is_reading = 0, True
@@ -75,7 +68,7 @@ class Stripes(asyncio.Transport):
             self._protocol.connection_made(self)
         else:
             tcp.notice_dead_peer(transport, STALLED_S)
-            transport.write(_HEADER.pack(0, 0))
+            transport.write(_HEADER.pack(0, _WELCOME))
         return stripe.data_received(data)
 
     def widen(self, count: int) -> None:
@@ -96,58 +89,60 @@ class Stripes(asyncio.Transport):
             transport.write(FURTHER + self.name)
             await opening.ended.wait()
 
-    def write(self, data: Any, urgency: Urgency = Urgency.NOW) -> None:
+    def write(self, data: Any) -> None:
         self._unsent += data
-        self._ends[urgency] = self._dealt + len(self._unsent)
+        self._deal()
+
+    def fill_with(self, waiting: Callable[[], bytes], yielding: Yielding) -> None:
+        """Sends what that gives, at the rate that the link has to spare, until it gives nothing."""
+        self._waiting, self._yielding = waiting, yielding
         self._deal()
 
     def _deal(self) -> None:
         """A stripe is given little at a time, so that a slow one holds up little."""
         if self._dealing:
             self._dealing.cancel()
+        if self._is_closed:
+            return
         try:
-            usable = self._usable()
-            while self._unsent and usable:
-                had_room = [each for each in usable if self._give_piece(each)]
-                usable = had_room[: len(self._usable())]
+            roomy = self._stripes
+            while self._unsent and roomy:
+                roomy = [each for each in roomy if self._unsent and self._give_unsent(each)]
+            if self._yielding:
+                self._deal_waiting(self._yielding)
         except RuntimeError:  # uvloop has shut a socket, and will not say so
             asyncio.get_running_loop().call_soon(self.abort)
             return
-        if self._unsent and not self._is_closed:
+        if self._unsent or self._yielding:
             self._dealing = asyncio.get_running_loop().call_later(DEAL_S, self._deal)
         if self._is_writable != (len(self._unsent) <= self._most_unsent):
             self._is_writable = not self._is_writable
             (self._protocol.resume_writing if self._is_writable else self._protocol.pause_writing)()
 
-    def _usable(self) -> list["_Stripe"]:
-        """The stripes that the next pieces may take. The first is always among those in use, so
-        its round trip is up to date."""
-        if self._is_closed or not self._unsent:
-            return []
-        if self._dealt < self._ends[Urgency.NOW]:
-            return self._stripes
-        now_s, last_s = asyncio.get_running_loop().time(), self._roomy_at_s
-        if (queue_s := tcp.queue_s(self._stripes[0].transport)) < QUEUE_S:
-            waited_s, self._roomy_at_s = min(now_s - (last_s or now_s), 2 * DEAL_S), now_s
-            self._width = min(len(self._stripes), self._width * 2 ** (waited_s / DOUBLING_S))
-            return self._stripes[: round(self._width)]
-        if last_s is not None:
-            self._width, self._roomy_at_s = max(1.0, self._width / 2), None
-        if self._dealt < self._ends[Urgency.BACKLOG]:
-            return self._stripes[:1]
-        if now_s < self._repair_at_s:
-            return []
-        self._repair_at_s = now_s + min(1.0, REPAIR_PAUSES * queue_s)
-        return self._stripes[:1]
+    def _give_unsent(self, stripe: "_Stripe") -> bool:
+        if has_room := stripe.has_room():
+            self._give(stripe, self._unsent[:PIECE_BYTES])
+            del self._unsent[:PIECE_BYTES]
+        return has_room
 
-    def _give_piece(self, stripe: "_Stripe") -> bool:
-        if not self._unsent or tcp.unsent_bytes(stripe.transport) >= PIECE_BYTES:
-            return False
-        piece = self._unsent[:PIECE_BYTES]
+    def _deal_waiting(self, yielding: Yielding) -> None:
+        """On as few stripes as it needs. The first is kept free for the probes."""
+        now_s, (first, *others) = asyncio.get_running_loop().time(), self._stripes
+        if now_s >= self._probed_at_s + PROBE_S and first.has_room():
+            self._probed_at_s = now_s
+            first.transport.write(_HEADER.pack(round(1e6 * now_s), _PROBE))
+            self.spare.note_queue(tcp.queue_s(first.transport))
+        for stripe in others or [first]:
+            while self.spare.allows(now_s, yielding) and not self._unsent and stripe.has_room():
+                if not (piece := self._waiting()):
+                    self._yielding = None
+                    return
+                self._give(stripe, piece)
+                self.spare.spend(len(piece))
+
+    def _give(self, stripe: "_Stripe", piece: bytes | bytearray) -> None:
         stripe.transport.write(_HEADER.pack(self._dealt, len(piece)) + piece)
-        del self._unsent[:PIECE_BYTES]
         self._dealt += len(piece)
-        return True
 
     def gather(self) -> None:
         """Passes on the pieces that are next. Each stripe's own come in order."""
@@ -218,10 +213,19 @@ class _Stripe(asyncio.Protocol):
         self.place = None
         while len(self.unread) >= _HEADER.size:
             place, self._size = _HEADER.unpack_from(self.unread)
-            if self._size:
+            if self._size not in (_WELCOME, _PROBE, _ECHO):
                 self.place = place if len(self.unread) >= _HEADER.size + self._size else None
                 return
             del self.unread[: _HEADER.size]
+            if self._size == _ECHO:
+                self._stripes.spare.note_delay(place / 1e6)
+            elif self._size == _PROBE and place >= 0 and self.has_room():
+                delay_us = round(1e6 * asyncio.get_running_loop().time()) - place
+                with suppress(RuntimeError):
+                    self.transport.write(_HEADER.pack(delay_us, _ECHO))
+
+    def has_room(self) -> bool:
+        return tcp.unsent_bytes(self.transport) < PIECE_BYTES
 
     def take(self) -> bytes:
         piece = bytes(self.unread[_HEADER.size : _HEADER.size + self._size])

@@ -36,6 +36,7 @@ FETCHES_AT_ONCE = 4  # the peer reads some while we write others
 FAR_TURN_S = 60.0  # each turn begins with a listing, which takes room on the link too
 FAR_NAMES = 16  # that one fetch from a far store takes on. A neighbour may be fetching the next
 FAR_STRIPES = 32
+FAR_SILENCE_S = 30.0  # on a full link, a piece of the answer comes only every few seconds
 ARRIVAL_S = 8.0  # by when an area's new batch has crossed a lossy link, and reached the neighbours
 
 
@@ -239,7 +240,7 @@ class Repairer:
             """Each reply is indexed at once, so that the neighbours can copy it."""
 
             async def one_reply() -> AsyncIterator[list[Batch]]:
-                batches, answered = await fetch_some(self._bulk, store, part)
+                batches, answered = await fetch_some(self._bulk, store, part, FAR_SILENCE_S)
                 left.extendleft(reversed(part[answered:]))
                 yield batches
 

@@ -31,7 +31,7 @@ from swingwatch.archive.store.untold import left_by
 from swingwatch.config import NodeContext
 from swingwatch.halves import area_of, half_of, is_standby
 from swingwatch.net.links import Limits, Link, serve
-from swingwatch.net.stripes import Urgency
+from swingwatch.net.spare import Yielding
 
 log = logging.getLogger(__name__)
 
@@ -155,8 +155,10 @@ class Store:
             reply = Refused("disk_error")
         if reply and request.id:
             reply.id = request.id
-            is_repair = link.role == "store" and isinstance(reply, messages.Fetched)
-            link.send(messages.encode(reply), Urgency.REPAIR if is_repair else Urgency.NOW)
+            if link.role == "store" and isinstance(reply, messages.Fetched):
+                link.send_spare(messages.encode(reply), Yielding.REPAIR)
+            else:
+                link.send(messages.encode(reply))
         return None
 
     def _offence(self, link: Link, request: Request) -> str:

@@ -34,3 +34,12 @@ The first scorer said that 0.8.0 answers only 52%. A lost plant shifts each mode
 ## What is no longer unseen
 
 The ringdowns' failures have been studied. All 18 misleading figures of [the error model](error-model.md) on seed 1 come from five cases in which two smaller steps of power follow a loss. The fit takes the three for one ringdown. That part should now join the training, and the next test needs a new generator. The quiet grids and the swings have been scored only by their totals.
+
+## The second generator of ringdowns
+
+`bench unseen faults` replaces that part. It is an AC network with voltage regulators, simulated without linearising it, and its PMUs take their frequency from the buses' angles. So a short circuit makes them jump, and a tripped line moves the modes.
+Its ten families are short circuits, tripped lines, reclosures onto a fault, trips, runbacks, cascades, close modes, two kinds of tone, and a tone that the fault starts. Its author had read neither the training nor the fit.
+
+| Answered; misleading | 0.8.0 | 0.7.0 |
+|---|---|---|
+| Seed 1, 80 cases | 68.2%; 0.48% | 87.2%; 0.47% |

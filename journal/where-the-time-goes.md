@@ -8,3 +8,89 @@ One machine of 32 cores cannot hold 1,000 areas at the manual's 12 to a core, an
 2. What gives way first with more areas, more clients, long links, uneven areas, or the loss of the leader's machine?
 
 The smallest cluster for the first has 84 cores for the areas. The services, the stores, the sensors and the clients each need machines of their own, or their work would be counted as the areas'.
+
+## The runs
+
+The product was 21a2eff0. It ran on 24 AMD EPYC virtual machines: twelve of 8 cores for the areas, and three each for the services, the stores, the sensors and the clients. Each service machine had a coordinator, a ledger member and a gateway.
+All links had TLS. The scenario was `hostile`, with a ringdown every 36 s and a tenth of the areas lying. Each load was run once.
+
+**All figures are rough.** One core's speed differed twofold between machines, and their host took up to 35% of a machine's time. Traffic went through tunnels on the same cores.
+A round trip took 0.7 to 3.7 ms, and a sync 0.2 to 0.9 ms. One connection from a gateway's machine to a clients' machine carried 72, 144 and 297 MB/s.
+
+`bench phases` makes the tables, and its `--help` says how. Each area and coordinator notes when it reaches each phase, with its processor time and Linux's count of its wait for a core. The notes' own cost was not measured.
+Times are in ms from the window's end, by the sensors' clock that was furthest behind. The clocks were up to 72 ms apart, and were measured at the start of each run. They then drifted by up to 8 ms more.
+
+## 1,000 areas and 1,000 clients
+
+**The slowest client has the record after 431 ms, and the hardware's limit is about 40.** The last frame leaves 33 ms before the window's end, so counted from there we take six times the limit.
+On seed 9401, all 90 windows reached all 1,002 clients alike. Of 113 answerable modes, 112 were answered, and none of 188 misled. The times are medians over the 75 answered windows.
+
+| Phase | Half done | 90% | The last | The limit | Where the time goes, up to the 90% | Why the last are last |
+|---|---|---|---|---|---|---|
+| The 1,000 areas report | 60 | 128 | 275 | −14 | An area **waits for a core for 74 ms**, computes for 7.9, sends for 0.2, waits for samples for 0.2, and is blocked for 0.8. | They wait 208 ms for a core, and have hardly more sensors (33, for 30). |
+| Their 12 machines have reported | 85 | 152 | 275 | −14 | Each core has 10 or 11 areas, and all start at once. Over a whole window, the machines are 13 to 20% busy. | **Slower machines.** Two were last in 70 of 75 windows. Their host took 22 and 25% of their time, and at most 10% of the others'. |
+| The leader reads the reports | 64 | 132 | 297 | −13 | It computes for 58 ms, and waits 81 for the areas. | It waits for those two machines. |
+| The leader opens the rounds | | | 182 | −12 | It computes for 33 ms, and waits 35 for more votes. | In the slowest tenth of the windows, it waits 88 ms. |
+| Areas answer the first round | 188 | 194 | 218 | −10 | An area computes for 0.3 ms in all rounds. | Not measured |
+| Areas answer the second | 235 | 241 | 274 | −7 | | Not measured |
+| The verdict | | | 319 | −6 | From the first round on, **the leader computes for 82 ms**, sends for 2, and waits 37. | |
+| The ledger has the record | | | 330 | −3 | The leader computes for 2 ms, and waits 7 for two members and their disks. | |
+| The 1,002 clients have it | 369 | 411 | 431 | 39 | **Sending.** Each gateway encrypts and writes 18 kB for 334 clients in turn. Its process uses 100 to 160 ms of one core in each window. | They are last in their gateway's turn. |
+
+| Delay | Typical | The slowest 1% | The worst |
+|---|---|---|---|
+| To one client | 371 | 543 | 623 |
+| To the slowest client | 431 | 606 | 623 |
+
+No machine waited for its disk for more than 0.2% of the time. The areas used 12.6 cores, the stores 0.7, and the other services 0.7.
+
+### How the limit is counted
+
+| Step | ms | From |
+|---|---|---|
+| The last frame leaves, and crosses one link | −32 | 30 frames a second |
+| The areas' arithmetic | 18 | 11 areas to a core, at 1.7 ms each. That is an earlier estimate of the roofline for a ringing area's whole window, and was not measured here. |
+| The reports cross, and are read as they come | 1 | Half a round trip |
+| Two rounds and the verdict | 7 | Two round trips of 2 ms, and 1 ms for each of three sorts of 1,000 short votes |
+| The ledger | 3 | A round trip to a second member, a sync, and the hop to the first |
+| 6 MB leave each gateway | 42 | The middle link, of 144 MB/s. The others give 20 and 83 ms. |
+
+## Pushed further
+
+The leader's figure is its processor time from the first report to the verdict. No run published a misleading mode.
+
+| Load | 90% of areas; the last | Verdict | Slowest client: typical; p99 | The leader computes | Answered | What gives way |
+|---|---|---|---|---|---|---|
+| 400 areas on 48 cores | 91; 141 | 194 | 267; 395 | 104 | 103 of 105 | As at 1,000. The machine that lost 25% to its host was last in 37 of 42 windows. |
+| 1,000 areas | 128; 275 | 319 | 431; 606 | 173 | 112 of 113 | See above. 17 areas were `silent` in a mean first version, and 37 of 97 windows needed a revision. |
+| The same, in three sites 12, 28 and 40 ms apart | 107; 183 | 433 | 666; 969 | 221 | 65 of 65 | The leader was in the furthest site, so each round and the ledger cost 30 to 50 ms more. The slowest clients came 180 ms after the record. |
+| The same, while the leader and its ledger member freeze for 3 s in six solves | 116; 219 | 381 | 627; **1,938** | | 78 of 78 | In the slowest five windows, the next leader opened its first round after about 1.3 s. The goal for the whole delay is 1 s. |
+| 1,000 areas, 10,000 clients | 105; 176 | 235 | 1,144; 2,253 | | 44 of 44 | **Only 7,766 clients had got in after 85 s.** Each gateway used 0.6 to 0.9 of its one core. |
+| The same, with the brief stream of 6 kB | 102; 221 | 260 | 427; 834 | | 22 of 22 | Only 5,736 had got in after 50 s, and each gateway's core was full. |
+| 2,000 areas on the same machines | 241; 467 | 715 | 1,152; **5,203** | 565 | 74 of 74 | The leader's one core, and the gateways. A record has 56 kB, and some clients got theirs after the 4 s of P3. |
+| 4,000 areas on the same machines, with three stores | | | **No record in 3 minutes** | | | See below. |
+| The fleet: 5,000 PMUs in 40 uneven areas, on 24 cores | 364; 530 | 601 | 682; 888 | 56 | 105 of 105 | **More work.** The last area has 920 PMUs, and computes for 304 ms on one core, while its machine is under 14% busy. The fleet's last frames leave up to 300 ms late. |
+
+**At 4,000 areas the cluster never started.** A store is one thread, and 1,000 areas take 0.23 of it, so 4,000 fill it. Areas then timed out and dialled again. Only 1,700 to 2,300 were connected to a store, which spent a fifth to a quarter of its time on handshakes.
+The keepers wait 2 s for each store to say whether there has been a ledger. They never got all three answers, so no ledger was founded. [An earlier run](four-thousand-areas.md) of that size had twelve stores, and worked.
+One starved area also crashed in its detector, on a window that had almost no samples.
+
+**Gateways and stores both get worse under a crowd, where they should only get slow.** The gateways' cause was not traced. The benchmark's clients try again after 0.1 s and give up after 5, so we suspect handshakes with clients that have already left.
+
+## What to speed up, in order
+
+| Stage | ms over its limit | The machines were | So |
+|---|---|---|---|
+| The leader | 173, and it grows faster than the areas do | Busy, on one core of eight | Give it less to do for each report and reply. At 2,000 areas, 48% of a profile's samples were in taking messages in, and 18% in the state machine with its solve. |
+| The areas' close | 142 up to the 90% | Busy, but only for a tenth of a second in two | Do less after the last frame. Every ms of an area costs eleven here. The fleet's largest areas need the same, or more than one core. |
+| The slow machines' tail | 72, as the leader's waits | Waiting | The tail shrinks with the close. An area cannot be moved or repeated, since only it has its samples. |
+| The gateways | 59 | Busy, and sending | Send fewer bytes: a mode's `shape` and the lists of areas are over half of a record. Then use more than one core. |
+| A failover | 1,300 | Waiting | Not traced. The ledger's election may be part of it, as a member froze too. |
+
+The ledger, the disks and the rounds' own arithmetic are near their limits, and need no work.
+
+## Wrong guesses
+
+- We expected the areas to be the largest part, as they are on one machine. The leader's own computing is as large at 1,000 areas, and twice as large at 2,000.
+- We expected the last areas to be the largest. They are the ones on the slowest machines, except in the fleet.
+- The first tables went by one sensors' machine, whose clock ran ahead of the others by 2.5 ms a minute. That added up to 67 ms to the later runs, and showed only because no area reported early any more.

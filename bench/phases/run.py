@@ -1,4 +1,6 @@
-"""One run's marks, with all times in seconds from each window's end, by the sensors' clock."""
+"""One run's marks, in seconds from each window's end.
+
+That end is by the sensors' clock that is furthest behind, since its frames leave last."""
 
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -48,7 +50,8 @@ class Run:
         paths = folder.rglob("listener.msgpack")
         listeners = [msgspec.msgpack.decode(path.read_bytes(), type=Listener) for path in paths]
         self.clients, self.clocks = sum(each.clients for each in listeners), listeners[0].clocks
-        self._sensors = self.config.with_role("sensors")[0].bundle
+        sensors = (node.bundle for node in self.config.with_role("sensors"))
+        self._sensors = min(sensors, key=lambda name: self.clocks[name].ahead_s)
         self.from_s, self.until_s = span_s or (
             max(each.from_s for each in listeners),
             min(each.until_s for each in listeners),

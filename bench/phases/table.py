@@ -22,6 +22,8 @@ STRETCHES = {  # by the step that begins each
 
 def describe(run: Run) -> str:
     answered = [w for w in run.windows if w.record and w.record.modes and w.leader and w.areas]
+    if not any(window.record for window in run.windows):
+        return f"No client got a record.\n\n{_machines(run)}"
     parts = [_answers(run), _machines(run)]
     if answered:
         answered.sort(key=lambda window: max(window.clients_s))

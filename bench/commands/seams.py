@@ -66,7 +66,7 @@ def _one_long_run(files: Path, area_map: Path) -> Findings:
     run = Study([sorted(files.iterdir())], Options(area_map=area_map))
     records = [record for record, _ in run.records(run.plan())]
     periods = groupby(records, lambda record: (record.window.end - 1) // FILE_S * FILE_S)
-    found = survey(((start, list(own)) for start, own in periods), run.recording.spans)
+    found = survey(((start, list(own)) for start, own in periods), run.recording.spans, {})
     judged = judged_at_once(records, run.recording.area_names)
     return replace(found, events=judged.events + judged.after[1], alarms=judged.alarms)
 

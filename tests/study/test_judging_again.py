@@ -76,4 +76,4 @@ def test_tables_have_times_in_utc_and_areas_by_name(study):
     modes = study.modes()
     assert len(modes) == sum(len(r.modes) + len(r.withheld) for r in study.records()) > 0
     assert modes.frequency_hz.median() == pytest.approx(0.7, abs=0.01)
-    assert list(study.gaps().columns) == ["start", "end", "areas", "why"]
+    assert list(study.gaps().columns) == ["start", "end", "areas", "stations", "why"]

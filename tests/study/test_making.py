@@ -1,10 +1,12 @@
 """A folder of recordings becomes a study."""
 
 import os
+import resource
 import shutil
 import sqlite3
 from contextlib import closing
 from itertools import product
+from pathlib import Path
 
 import pandas as pd
 import pytest
@@ -52,7 +54,7 @@ def test_a_bad_or_missing_file_is_named_and_its_span_is_never_quiet(tmp_path, ca
     assert "blind" in study.alarms().kind.tolist()
 
 
-def test_a_pmu_whose_file_is_missing_is_listed_as_silent(tmp_path):
+def test_a_pmu_whose_file_is_missing_is_listed_and_raises_an_alarm(tmp_path):
     for name in (*STATIONS, "Elm"):
         for start in (0, 30, 60):
             if (name, start) != ("Elm", 30):
@@ -60,8 +62,30 @@ def test_a_pmu_whose_file_is_missing_is_listed_as_silent(tmp_path):
     study = make_study(tmp_path / "in", tmp_path / "out", jobs=1)
     [gap] = study.gaps().itertuples()
     assert gap.areas == ["Elm"]
-    assert gap.start.timestamp() - HOUR <= 34 and gap.end.timestamp() - HOUR >= 60
+    assert (gap.start.timestamp(), gap.end.timestamp()) == (HOUR + 30, HOUR + 60)
     assert study.alarms().kind.tolist() == ["unseen"]
+
+
+def test_a_missing_file_of_one_of_an_areas_pmus_is_listed(tmp_path):
+    for name, start in product(STATIONS, (0, 10, 20)):
+        if (name, start) != ("Beech", 10):
+            write(tmp_path / f"in/{name}/{start}.csv", start, start + 10, stations=[name])
+    study = make_study(tmp_path / "in", tmp_path / "out", area_map=dict.fromkeys(STATIONS, "North"))
+    assert study.findings.gaps == [Gap(HOUR + 10, HOUR + 20, [0], ["Beech"])]
+    assert "No file has these stations (1): 'Beech'" in str(study)
+
+
+def test_more_files_can_be_open_than_the_usual_limit_allows(tmp_path):
+    for name in range(40):
+        write(tmp_path / f"in/{name}.csv", 0, 20, stations=[f"PLANT{name}"])
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    used = len(list(Path("/proc/self/fd").iterdir()))
+    resource.setrlimit(resource.RLIMIT_NOFILE, (used + 24, limits[1]))
+    try:
+        study = make_study(tmp_path / "in", tmp_path / "out", jobs=1)
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    assert (study.contents.problems, study.findings.gaps) == ([], [])
 
 
 def test_a_new_pmu_is_not_silent_before_it_comes(tmp_path):

@@ -5,9 +5,10 @@ import math
 import os
 import sys
 import threading
-from collections.abc import Iterable, Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from itertools import accumulate
+from itertools import accumulate, product
 from logging.handlers import BufferingHandler
 from pathlib import Path
 
@@ -21,6 +22,7 @@ from swingwatch.phasor.readers.labels import parent_of
 from swingwatch.phasor.readers.source import Span, plain_name
 from swingwatch.phasor.recording import EXTRAS, Recording, _check_date_order, area_ids
 from swingwatch.study.recipe import Recipe
+from swingwatch.study.spans import clipped, extend, joined, without
 
 MOST_FILES = 5_000_000
 SEAM_S = 1  # a shorter gap between two files is none
@@ -37,7 +39,8 @@ class File(Struct, kw_only=True):
     stamp: str  # its size and time of change, by which it is known not to have changed
     problem: str | None = None  # why it cannot be read
     spans: list[Span] = []
-    terminals: dict[str, tuple[str, ...]] = {}  # of each of its areas
+    stations: dict[str, list[str]] = {}  # of each of its areas
+    terminals: dict[str, tuple[str, ...]] = {}  # the same
     has_frequency: bool = True
     other_order: tuple[str, float] = ("", 0)  # as in SensorSource
     layout: str = ""  # what was understood of it
@@ -114,6 +117,8 @@ def problem_of(error: Exception, path: Path | None = None) -> str:
 
 def look_into(folder: Path, recipe: Recipe, name: str, stamp: str) -> File:
     """No file may stop a month's study, so whatever goes wrong is that file's `problem`."""
+    if "\\udc" in name:
+        return File(name=name, stamp=stamp, problem="its name is not UTF-8, so rename it")
     hints = recipe.reading_hints()
     rows = set(hints.signal_map.unmatched())
     try:
@@ -130,6 +135,7 @@ def look_into(folder: Path, recipe: Recipe, name: str, stamp: str) -> File:
         name=name,
         stamp=stamp,
         spans=[(float(start_s), float(end_s)) for start_s, end_s in recording.spans],
+        stations={n: recording.sensor_names(area) for area, n in recording.area_names.items()},
         terminals={n: recording.terminal_names(area) for area, n in recording.area_names.items()},
         has_frequency=not all(sensor.is_extra for each in sources for sensor in each.sensors),
         other_order=(sources[0].other_order[0], float(sources[0].other_order[1])),
@@ -149,8 +155,7 @@ class Catalogue:
         to_s = math.inf if recipe.to is None else recipe.to
         self.files = [file for file in self.files if file.overlaps(from_s, to_s)]
         whole = joined((span for file in self.files for span in file.spans), SEAM_S)
-        cut = ((max(start_s, from_s), min(end_s, to_s)) for start_s, end_s in whole)
-        self.spans = [span for span in cut if span[0] < span[1]]  # with samples
+        self.spans = list(clipped(whole, from_s, to_s))  # with samples
         self._homes = _homes(self.files, recipe.groups_stations())
         # Without the user's map, this one makes any few files group as all of them do.
         self.area_map = recipe.area_map if recipe.groups_stations() else self._homes
@@ -184,26 +189,26 @@ class Catalogue:
                 " its `station` in a --map, with a row for a channel such as Ash_*/Frequency"
             )
 
+    def absences(self) -> dict[Span, dict[str, int]]:
+        """The stations that no file has while it has others, each with its area."""
+        covered: dict[tuple[int, str], list[Span]] = defaultdict(list)
+        spellings: dict[str, str] = {}
+        for file in self.files:
+            for area, stations in zip(self.areas_in(file), file.stations.values(), strict=False):
+                for station, span in product(stations, file.spans):
+                    own = covered[area, spellings.setdefault(folded(station), station)]
+                    extend(own, *span, SEAM_S)
+        found: dict[Span, dict[str, int]] = defaultdict(dict)
+        for (area, station), own in covered.items():
+            for span in without(self.spans, joined(own, SEAM_S)):
+                found[span][station] = area
+        return found
+
     def areas_in(self, file: File) -> list[int]:
         return [self._ids[self._homes[folded(name)]] for name in file.terminals]
 
     def terminal_names(self, area: int) -> tuple[str, ...]:
         return tuple(self._terminals[area])
-
-
-def joined(spans: Iterable[Span], within_s: float) -> list[Span]:
-    found: list[Span] = []
-    for start_s, end_s in sorted(spans):
-        extend(found, start_s, end_s, within_s)
-    return found
-
-
-def extend(spans: list[Span], start_s: float, end_s: float, within_s: float) -> None:
-    """Adds a later span, as part of the last one if it is that near."""
-    if spans and start_s - spans[-1][1] <= within_s:
-        spans[-1] = spans[-1][0], max(spans[-1][1], end_s)
-    else:
-        spans.append((start_s, end_s))
 
 
 def _homes(files: Sequence[File], is_mapped: bool) -> dict[str, str]:

@@ -65,6 +65,8 @@ class Contents(Struct, kw_only=True):
         return {number: area.name for number, area in self.areas.items()}
 
     def why(self, gap: Gap) -> str:
+        if gap.stations:
+            return f"No file has these stations ({len(gap.stations)}): {some_of(gap.stations)}."
         if gap.areas:
             return f"Silent ({len(gap.areas)}): {area_names(gap.areas, self.names)}."
         for at in range(1, len(self.spans)):

@@ -6,17 +6,19 @@ from collections.abc import Iterable
 from msgspec import Struct
 
 from swingwatch.alarms.alarm import AlarmEvent
-from swingwatch.arrays import STEP_S
+from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.config import GatewaySettings
 from swingwatch.events import Event
 from swingwatch.events.sightings import is_blind
 from swingwatch.gateway.history.digest import readings_in
 from swingwatch.phasor.readers.source import Span
 from swingwatch.record import Record
-from swingwatch.study.catalogue import extend, joined
 from swingwatch.study.courses import Range, Reading, ranges_in
+from swingwatch.study.spans import extend, joined, without
 
 ONE_SPELL_S = 60  # an area that falls silent again so soon is listed once
+
+Absences = dict[Span, dict[str, int]]  # as Catalogue.absences
 
 
 class Gap(Struct):
@@ -24,7 +26,8 @@ class Gap(Struct):
 
     start: int
     end: int
-    areas: list[int] = []  # if only these were silent
+    areas: list[int] = []  # if that is true only of these
+    stations: list[str] = []  # or only of these stations of theirs, which no file has
 
 
 class Tally(Struct):
@@ -46,7 +49,9 @@ class Findings(Struct, kw_only=True):
     areas: dict[int, Tally]
 
 
-def survey(periods: Iterable[tuple[int, list[Record]]], spans: list[Span]) -> Findings:
+def survey(
+    periods: Iterable[tuple[int, list[Record]]], spans: list[Span], absences: Absences
+) -> Findings:
     """All but the events and alarms, which are left empty. `spans` are those that have samples."""
     watch, readings, ranges = _Watch(), list[Reading](), list[Range]()
     for start, records in periods:
@@ -59,7 +64,7 @@ def survey(periods: Iterable[tuple[int, list[Record]]], spans: list[Span]) -> Fi
         settings=GatewaySettings(),
         events=[],
         alarms=[],
-        gaps=watch.gaps(spans),
+        gaps=watch.gaps(spans, absences),
         readings=readings,
         ranges=ranges,
         outcomes=dict(watch.outcomes.most_common()),
@@ -90,20 +95,18 @@ class _Watch:
         windows = sorted((self._used + self._silent + self._excluded).items())
         return {area: Tally(n, self._silent[area], self._excluded[area]) for area, n in windows}
 
-    def gaps(self, spans: list[Span]) -> list[Gap]:
-        first, last = round(spans[0][0]), round(spans[-1][1])
-        unwatched = joined(_beside(spans, first, last) + _beside(self._seen, first, last), 0)
+    def gaps(self, spans: list[Span], absences: Absences) -> list[Gap]:
+        whole = [(spans[0][0], spans[-1][1])]
+        unwatched = joined(without(whole, spans) + without(whole, self._seen), 0)
+        gaps = [Gap(int(start), int(end)) for start, end in unwatched]
+        explained = defaultdict(list)
+        for (start, end), stations in absences.items():
+            gaps.append(Gap(int(start), int(end), sorted({*stations.values()}), sorted(stations)))
+            for area in stations.values():
+                explained[area].append((start, end + WINDOW_S))
         silent = defaultdict(list)
         for area, spells in sorted(self._silences.items()):
-            for start, end in spells:
+            for start, end in without(spells, joined(explained[area], 0)):
                 silent[int(start), int(end)].append(area)
-        gaps = [Gap(int(start), int(end)) for start, end in unwatched]
         gaps += (Gap(*span, areas) for span, areas in silent.items())
         return sorted(gaps, key=lambda gap: (gap.start, gap.end))
-
-
-def _beside(spans: list[Span], first: int, last: int) -> list[Span]:
-    """The time that these spans leave. Windows end on even seconds, so the edges get some slack."""
-    edges = [first, *(round(edge) for span in spans for edge in span), last]
-    between = zip(edges[::2], edges[1::2], strict=True)
-    return [(start, end) for start, end in between if end - start >= STEP_S]

@@ -1,6 +1,7 @@
 """`analyze FOLDER --out STUDY`: looks into the files, works out the parts, and judges the whole."""
 
 import math
+import sys
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
@@ -24,14 +25,23 @@ Say = Callable[[Iterable[str]], None]
 
 
 def make_study(
-    folder: FileName, out: FileName, *, dask: str | None = None, **options: Any
+    folder: FileName,
+    out: FileName,
+    *,
+    dask: str | None = None,
+    progress: bool = False,
+    **options: Any,
 ) -> SavedStudy:
     """Analyzes every recording under a folder, or resumes doing so, and keeps the study in `out`.
 
     The keywords are the command's options. It uses every core, unless `jobs` says otherwise.
     """
     chosen = Options(**{"jobs": cores(), **options})
-    return make(Path(folder), Path(out), chosen, dask)
+    return make(Path(folder), Path(out), chosen, dask, _print if progress else None)
+
+
+def _print(lines: Iterable[str]) -> None:
+    print(*lines, sep="\n", file=sys.stderr)
 
 
 def make(
@@ -60,7 +70,7 @@ def make(
             _work_out_all(store, pool, folder, recipe, parts)
         contents.add_troubles(store.parts())
         store.put_about("contents", contents)
-        found = survey(store.periods(-math.inf, math.inf), contents.spans)
+        found = survey(store.periods(-math.inf, math.inf), contents.spans, catalogue.absences())
         store.put_about(FINDINGS, judged(store, contents, found, settings, options.jobs, is_told))
     is_judged_anew = before is not None and before.settings != settings
     return SavedStudy(out, before=before if is_judged_anew else None)

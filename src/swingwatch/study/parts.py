@@ -5,9 +5,8 @@ early, to learn what the estimators would have known by then. journal/study.md h
 """
 
 import math
-from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from hashlib import sha256
 from itertools import groupby, pairwise
 from pathlib import Path
@@ -26,6 +25,7 @@ from swingwatch.record import Record
 from swingwatch.study.catalogue import Catalogue, File, problem_of, warnings_kept
 from swingwatch.study.recipe import Recipe
 from swingwatch.study.reel import BEHIND_S, Reel
+from swingwatch.study.spans import clipped
 from swingwatch.study.store import Done, pack
 
 PART_S = 3600
@@ -92,7 +92,7 @@ def plan_parts(catalogue: Catalogue, recipe: Recipe) -> list[Part]:
         return Part(
             start=start,
             end=end,
-            spans=list(_clipped(spans, from_s, to_s)),
+            spans=list(clipped(spans, from_s, to_s)),
             bounds=(max(spans[0][0], from_s), min(spans[-1][1], to_s)),
             files=list({f.name: f for f in near if f.overlaps(from_s, end + 1)}.values()),
             area_map=catalogue.area_map,
@@ -115,13 +115,6 @@ def plan_parts(catalogue: Catalogue, recipe: Recipe) -> list[Part]:
 def _steps(start_s: float, end_s: float, step_s: int) -> range:
     """The starts of the steps that a span touches."""
     return range(math.floor(start_s / step_s) * step_s, math.ceil(end_s), step_s)
-
-
-def _clipped(spans: list[Span], from_s: float, to_s: float) -> Iterator[Span]:
-    for at in range(bisect_left(spans, from_s, key=lambda span: span[1]), len(spans)):
-        if spans[at][0] >= to_s:
-            return
-        yield max(spans[at][0], from_s), min(spans[at][1], to_s)
 
 
 def _with_blind_spells(spans: list[Span]) -> list[Span]:

@@ -1,5 +1,6 @@
 """An archive read as one recording, with only the files of the present moment open."""
 
+import resource
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -31,6 +32,8 @@ class Reel:
     unread: dict[str, str] = field(default_factory=dict)  # the files that have failed, and why
 
     def __post_init__(self) -> None:
+        _, most = resource.getrlimit(resource.RLIMIT_NOFILE)  # each open file takes two
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
         self.area_ids = sorted(self.area_names)
         self._open: dict[str, list[tuple[Path, SensorSource]]] = {}
         self._recording: Recording | None = None

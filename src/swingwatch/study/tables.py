@@ -76,7 +76,7 @@ def gaps(found: Iterable[Gap], contents: Contents) -> pd.DataFrame:
         asdict(gap) | {"areas": [names[area] for area in gap.areas], "why": contents.why(gap)}
         for gap in found
     )
-    return _table(rows, ("start", "end", "areas", "why"))
+    return _table(rows, ("start", "end", "areas", "stations", "why"))
 
 
 def _alarm(life: Life, names: Names) -> dict[str, Any]:

@@ -70,7 +70,6 @@ async def lose_the_frames_during_a_forcing(trial):
     assert of_the_swing.count("raised") == 1
 
 
-@pytest.mark.xfail(strict=True, reason="SI2: a short circuit just after a gap clears an alarm")
 def test_a_forced_swing_keeps_its_alarm_through_a_gap_and_a_short_circuit():
     events = [{"kind": "short_circuit", "at_s": 7, "every_s": 36, "size_mhz": 60}]
     events += [{"kind": "forced", "at_s": 40, "for_s": 200, "size_mhz": 20}]

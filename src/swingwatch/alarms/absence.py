@@ -1,7 +1,7 @@
 """When the windows show that a swing has gone. Not hearing of it is no such evidence: the areas
 that reported it must watch again as well as they did then, and see less."""
 
-from collections.abc import Callable, Collection, Set
+from collections.abc import Callable, Collection, Iterable, Set
 from functools import cached_property
 from itertools import islice
 from math import ceil, inf
@@ -43,8 +43,11 @@ class Absence:
 
     def has_lapsed(self) -> bool:
         looks = list(islice(self._evidence.seeing(), LAPSE_WINDOWS))
+        return len(looks) == LAPSE_WINDOWS and not self._is_held_by(looks)
+
+    def _is_held_by(self, looks: Iterable[Look]) -> bool:
         found = (each for look in looks for each in look.backing(self._alarm))
-        return len(looks) == LAPSE_WINDOWS and all(each.holds < self._level for each in found)
+        return any(each.holds >= self._level for each in found)
 
     def is_out_of_sight(self) -> bool:
         """Whether more of its witnesses are lost than may lie."""
@@ -61,6 +64,9 @@ class Absence:
         stopped, and for which the others cannot say so either."""
         alarm, level, evidence = self._alarm, self._level, self._evidence
         if not self._newest or is_still_listed(alarm, self.hz, level, self._newest, evidence):
+            return None
+        # A short circuit can hide a swing for a while, so a gap must not use up the hold.
+        if self._is_held_by(islice(evidence.seeing(), HOLD_S // STEP_S)):
             return None
         hostile, lost = self._newest[0].hostile_budget, self._lost
         looks = {look.window.end: look for look in lost.values()}

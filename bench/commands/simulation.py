@@ -66,9 +66,6 @@ def run(options: argparse.Namespace) -> int:
                 outcome := simulate(plan, keep=options.keep and options.keep / f"{plan.seed}")
             )
             print(_described(outcome), flush=True)
-            if outcome.breaches and options.shrink:
-                least = shrink(outcome)
-                print(f"shrunk to {_described(least)}\n{msgspec.json.encode(least.plan).decode()}")
 
     with ThreadPoolExecutor(options.jobs) as pool:
         list(pool.map(work, range(options.jobs)))
@@ -79,4 +76,7 @@ def run(options: argparse.Namespace) -> int:
         f" {faults / minutes:.0f} faults a minute with {options.jobs} jobs."
         f" Seeds with breaches: {' '.join(map(str, failed)) or 'none'}"
     )
+    for outcome in (each for each in outcomes if each.breaches and options.shrink):
+        least = shrink(outcome, jobs=options.jobs)
+        print(f"shrunk to {_described(least)}\n{msgspec.json.encode(least.plan).decode()}")
     return int(bool(failed))

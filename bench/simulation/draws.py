@@ -26,7 +26,8 @@ from swingwatch.arrays import STEP_S
 from swingwatch.cluster.local import SERVICE_COUNTS
 
 EPISODES = 3
-EPISODE_LENGTHS_S = [30, 60, 120, 120]
+EPISODE_LENGTHS_S = [40, 110, 110]
+SHORT_CALM_S = 24.0
 RAIN_LENGTHS_S = [0.5, 1.5, 4]
 LEAST_GAP_S = 1.2  # in an area's frames, as its acknowledged ranges may hide one of under 1 s
 LOSES_FRAMES = ("kill", "stop", "power-cut", "lose-stream", *LOSES_A_DISK)
@@ -54,8 +55,9 @@ class Part(NamedTuple):
 
 def draw(seed: int, episodes: int = EPISODES, longest_s: float = math.inf) -> Plan:
     chance = Random(seed)
-    sites: list[Sites] = ["one", "one", "one", "witness", "witness", "no-witness"]
+    sites: list[Sites] = ["one", "one", "one", "one", "witness", "witness", "no-witness"]
     plan = Plan(seed, scenario=_scenario(chance), sites=chance.choice(sites))
+    plan.calm_s = chance.choice([plan.calm_s, SHORT_CALM_S])
     plan.shelved_share = chance.choice([0, 0, 0.05])
     layout = chance.choice(["plain", "plain", "streams", "standbys", "liar"])
     # A machine with a standby speaks for two areas, which a budget of 1 does not allow.
@@ -66,7 +68,7 @@ def draw(seed: int, episodes: int = EPISODES, longest_s: float = math.inf) -> Pl
         plan.pmus_a_stream, plan.sensors = 2, 4
     elif layout == "liar":
         plan.attack = chance.choice(ATTACKS)
-    parts = chance.sample(every := _parts(plan), chance.randint(3, len(every)))
+    parts = chance.sample(every := _parts(plan), chance.randint(4, len(every)))
     for _ in range(episodes):
         length_s = min(chance.choice(EPISODE_LENGTHS_S), longest_s)
         plan.episodes.append(_episode(chance, parts, length_s))
@@ -78,7 +80,7 @@ def _scenario(chance: Random) -> dict[str, Any]:
     events: list[dict[str, Any]] = []
     at_s = chance.uniform(10, 40)
     for kind in chance.choices(["forced", "limit_cycle", "damping"], [2, 1, 2], k=3):
-        event = {"kind": kind, "at_s": round(at_s), "for_s": (for_s := chance.randint(40, 200))}
+        event = {"kind": kind, "at_s": round(at_s), "for_s": (for_s := chance.randint(40, 300))}
         if kind == "damping":
             event["damping_pct"] = chance.choice([-0.5, 2, 2, 4])
         else:
@@ -104,8 +106,8 @@ def _parts(plan: Plan) -> list[Part]:
     if plan.pmus_a_stream:
         of_frames = ("no-frames", "lose-stream", "lose-stream", "lose-stream")
     parts = [
-        Part(areas, of_nodes, ("all", "coordinator", "store")),
-        Part(areas, of_frames),
+        # Most of a real cluster is areas.
+        *[Part(areas, of_nodes, ("all", "coordinator", "store")), Part(areas, of_frames)] * 2,
         Part(services["gateway"], of_nodes + of_disks, ("all", "ledger", "coordinator")),
         Part(services["store"], of_nodes + of_disks, ("all", "store", "area", "gateway")),
         Part(["leader"] * 3 + services["coordinator"], of_nodes, ("all", "ledger", "area")),
@@ -115,17 +117,20 @@ def _parts(plan: Plan) -> list[Part]:
     ]
     if plan.sites != "one":
         of_centres: tuple[Kind, ...] = ("power-cut", *CUTS, *OF_LINKS)
-        parts += [Part(["main", "backup"], of_centres, ("all", "main", "backup"), False)] * 3
+        parts += [Part(["main", "backup"], of_centres, ("all", "main", "backup"), False)] * 2
     return parts
 
 
 def _episode(chance: Random, parts: list[Part], length_s: float) -> list[Fault]:
     faults: list[Fault] = []
-    for part in chance.sample(parts, chance.randint(1, 3)):
+    for part in chance.sample(parts, chance.randint(1, 4)):
         dwelt_on = part._replace(targets=[chance.choice(part.targets)])
-        for _ in range(chance.randint(1, 3)):
-            faults += _series(chance, dwelt_on, length_s * chance.choice([0.1, 0.3, 0.7]), length_s)
-    for part in chance.choices(parts, k=chance.choice([0, 1, 2, 3, 4])):
+        long_s = length_s * chance.uniform(0.3, 1)
+        at_s = chance.uniform(0, length_s - long_s)
+        faults.append(_fault(chance, dwelt_on, chance.choice(part.kinds), at_s, long_s))
+        for _ in range(chance.randint(0, 2)):
+            faults += _series(chance, dwelt_on, length_s * chance.choice([0.1, 0.3]), length_s)
+    for part in chance.choices(parts, k=chance.choice([0, 2, 3, 4])):
         faults += _series(chance, part, chance.choice(RAIN_LENGTHS_S), length_s)
     return sorted(_bearable(faults), key=lambda fault: fault.after_s)
 
@@ -135,21 +140,23 @@ def _series(chance: Random, part: Part, usual_s: float, length_s: float) -> Iter
     kinds = chance.choices(part.kinds, k=chance.randint(1, 3))
     at_s = chance.uniform(0, usual_s / 2)
     while at_s < length_s - usual_s / 2:
-        kind, for_s = chance.choice(kinds), round(usual_s * chance.uniform(0.3, 1.5), 1)
-        fault = Fault(kind, chance.choice(part.targets), for_s, round(at_s, 3))
-        # An episode starts on a window's end, and a solve is over within 0.1 s of one.
-        if at_s % STEP_S < STEP_S / 4:
-            fault.after_s = round(at_s - at_s % STEP_S + chance.uniform(0, 0.1), 3)
-        fault.amount = chance.choice(AMOUNTS.get(kind, [0]))
-        if kind in (*OF_LINKS, "no-frames"):
-            others = chance.choice(
-                [each for each in part.others if each != fault.target] or ["all"]
-            )
-            fault.others, fault.nodes_only = others, part.nodes_only
-        elif kind in LOSES_FRAMES and fault.target.partition("-")[0] not in SERVICE_COUNTS:
-            fault.for_s = max(for_s, LEAST_GAP_S)
-        yield fault
+        for_s = usual_s * chance.uniform(0.3, 1.5)
+        yield (fault := _fault(chance, part, chance.choice(kinds), at_s, for_s))
         at_s += fault.for_s + usual_s * chance.uniform(-0.2, 1)
+
+
+def _fault(chance: Random, part: Part, kind: Kind, at_s: float, for_s: float) -> Fault:
+    # An episode starts on a window's end, and a solve is over within 0.1 s of one.
+    if at_s % STEP_S < STEP_S / 4:
+        at_s += chance.uniform(0, 0.1) - at_s % STEP_S
+    fault = Fault(kind, chance.choice(part.targets), round(for_s, 1), round(at_s, 3))
+    fault.amount = chance.choice(AMOUNTS.get(kind, [0]))
+    if kind in (*OF_LINKS, "no-frames"):
+        others = [each for each in part.others if each != fault.target] or ["all"]
+        fault.others, fault.nodes_only = chance.choice(others), part.nodes_only
+    elif kind in LOSES_FRAMES and fault.target.partition("-")[0] not in SERVICE_COUNTS:
+        fault.for_s = max(fault.for_s, LEAST_GAP_S)
+    return fault
 
 
 def _bearable(faults: list[Fault]) -> Iterator[Fault]:

@@ -70,15 +70,23 @@ class Plan(Struct, omit_defaults=True):
     calm_s: float = 76.0  # after the last episode. With less, the receiver's state is not judged
 
     def smaller(self) -> Iterator["Plan"]:
-        """This plan with some faults left out, the most first."""
-        places = [(at, n) for at, each in enumerate(self.episodes) for n in range(len(each))]
+        """This plan with some faults left out: an episode's, a kind's, and then ever fewer."""
+        kinds = {
+            (at, n): fault.kind
+            for at, episode in enumerate(self.episodes)
+            for n, fault in enumerate(episode)
+        }
+        places = list(kinds)
+        groups = [[each for each in places if each[0] == at] for at in range(len(self.episodes))]
+        groups.reverse()
+        groups += [[p for p in places if kinds[p] == kind] for kind in sorted({*kinds.values()})]
         size = len(places)
-        while size:
-            for start in reversed(range(0, len(places), size)):
-                gone = places[start : start + size]
-                kept = [
-                    [fault for n, fault in enumerate(each) if (at, n) not in gone]
-                    for at, each in enumerate(self.episodes)
-                ]
-                yield replace(self, episodes=kept)
-            size = (size + 1) // 2 if size > 1 else 0
+        while size > 1:
+            size = (size + 1) // 2
+            groups += [places[at : at + size] for at in reversed(range(0, len(places), size))]
+        for gone in dict.fromkeys(frozenset(group) for group in groups if group):
+            kept = [
+                [fault for n, fault in enumerate(episode) if (at, n) not in gone]
+                for at, episode in enumerate(self.episodes)
+            ]
+            yield replace(self, episodes=kept)

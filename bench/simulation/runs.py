@@ -6,7 +6,9 @@ import subprocess
 import sys
 import tempfile
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
+from itertools import islice
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -67,18 +69,17 @@ def _search_path() -> str:
     return os.pathsep.join(str(CHECKOUT / folder) for folder in ("src", "tests"))
 
 
-def shrink(outcome: Outcome, run: Callable[[Plan], Outcome] = simulate) -> Outcome:
+def shrink(outcome: Outcome, run: Callable[[Plan], Outcome] = simulate, jobs: int = 1) -> Outcome:
     """Leaves faults out while its first breach still shows, until no single one can go.
 
     An episode that has lost its faults stays as a wait for the next window.
     """
-    wanted = outcome.breaches[0].sort
-    while True:
-        for plan in outcome.plan.smaller():
-            smaller = run(plan)
-            if wanted in {breach.sort for breach in smaller.breaches}:
-                smaller.breaches.sort(key=lambda breach: breach.sort != wanted)
-                outcome = smaller
-                break
-        else:
-            return outcome
+    wanted, plans = outcome.breaches[0].sort, outcome.plan.smaller()
+    with ThreadPoolExecutor(jobs) as pool:
+        while tried := list(pool.map(run, islice(plans, jobs))):
+            showing = [each for each in tried if wanted in {b.sort for b in each.breaches}]
+            if showing:
+                outcome = min(showing, key=lambda each: sum(map(len, each.plan.episodes)))
+                outcome.breaches.sort(key=lambda breach: breach.sort != wanted)
+                plans = outcome.plan.smaller()
+    return outcome

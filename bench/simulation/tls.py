@@ -10,7 +10,7 @@ from functools import cache
 from typing import Any
 from unittest.mock import patch
 
-GREETING_BYTES = 4
+HANDSHAKE, GREETING_BYTES = b"\x16", 200  # a store tells TLS from stripes by the first bytes
 
 _wrap_bio = ssl.SSLContext.wrap_bio
 _ends: dict[tuple[ssl.SSLContext, str | None], int] = {}  # a server's has no name to expect
@@ -52,12 +52,12 @@ class _Plain:
     def do_handshake(self) -> None:
         while self._sent + self._heard < 3:
             if (self._sent + self._heard) % 2 == self._is_server:
-                self._outgoing.write(self._number.to_bytes(GREETING_BYTES))
+                self._outgoing.write(HANDSHAKE + self._number.to_bytes(GREETING_BYTES - 1))
                 self._sent += 1
             elif self._incoming.pending < GREETING_BYTES:
                 raise ssl.SSLWantReadError
             else:
-                self._peer = int.from_bytes(self._incoming.read(GREETING_BYTES))
+                self._peer = int.from_bytes(self._incoming.read(GREETING_BYTES)[1:])
                 self._heard += 1
         self.getpeercert()
 

@@ -16,7 +16,7 @@ def storm(seed):
     return draw(seed, episodes=1, longest_s=30)
 
 
-@pytest.mark.parametrize("seed", [0, 8, 9])  # with a liar, standbys, and centres with no witness
+@pytest.mark.parametrize("seed", [7, 8, 23])  # with a liar, two centres, and standbys
 def test_a_drawn_plan_keeps_every_promise(seed):
     outcome = simulate(storm(seed))
     assert outcome.breaches == []
@@ -25,7 +25,7 @@ def test_a_drawn_plan_keeps_every_promise(seed):
 
 
 def test_one_seed_gives_the_same_ledger_and_alarms_in_two_processes():
-    first, second = simulate(storm(14)), simulate(storm(14))  # with several streams, and disks
+    first, second = simulate(storm(13)), simulate(storm(13))  # with several streams, and disks
     assert first.breaches == []
     assert first.counts["Posted"]
     assert first == second

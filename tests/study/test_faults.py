@@ -12,6 +12,7 @@ import psutil
 import pytest
 
 from swingwatch import UserError, make_study, open_study
+from swingwatch.study.pool import local_pool
 from swingwatch.study.store import Store
 
 pytestmark = pytest.mark.slow
@@ -47,6 +48,14 @@ def test_a_run_that_is_killed_halfway_resumes_to_the_same_study(archive, study, 
     assert "Analyzing 1 of 2 parts" in second.stderr
     assert open_study(tmp_path).findings == study.findings
     assert list(open_study(tmp_path).records()) == list(study.records())
+
+
+def test_an_interrupted_run_does_not_wait_for_its_workers():
+    with pytest.raises(KeyboardInterrupt), local_pool(1, False) as pool:
+        endless = pool.executor.submit(time.sleep, 86400)
+        until(endless.running)
+        raise KeyboardInterrupt
+    assert endless.done()
 
 
 def test_a_dask_cluster_that_loses_a_worker_gives_the_same_study(archive, study, tmp_path):

@@ -12,7 +12,7 @@ Happened = Literal["new", "gone", "changed"]
 
 
 class Life(NamedTuple):
-    gravest: Alarm  # as it stood when it first reached its highest level
+    gravest: Alarm  # as it stood when it first had its highest level, and a source if it got one
     ended_at: float | None
 
     def is_up(self, from_s: float, to_s: float) -> bool:
@@ -66,7 +66,7 @@ def lives_of(log: Iterable[AlarmEvent]) -> list[Life]:
     lives: dict[str, Life] = {}
     for alarm in (change.alarm for change in log):
         gravest = lives[alarm.id].gravest if alarm.id in lives else alarm
-        gravest = max(gravest, alarm, key=lambda each: (each.confirmed, each.rank))
+        gravest = max(gravest, alarm, key=lambda a: (a.confirmed, a.rank, bool(a.source_areas)))
         lives[alarm.id] = Life(gravest, alarm.ended_at)
     return list(lives.values())
 

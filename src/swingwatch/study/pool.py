@@ -10,6 +10,7 @@ from concurrent.futures.process import BrokenProcessPool
 from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import islice
+from multiprocessing.sharedctypes import Synchronized
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -27,30 +28,14 @@ RESUME = "run the same command again to resume"
 
 Result = TypeVar("Result")
 Task = tuple[Callable[[], Result], float]  # with how much work it is
-
-
-class Stopped(BaseException):
-    """The worker's task is no longer wanted."""
-
-
-class _Shared:
-    """Between this process and its forked workers."""
-
-    def __init__(self) -> None:
-        self.done = multiprocessing.Value("d", 0.0)
-        self.stopped = multiprocessing.Event()
-
-
-_shared: _Shared | None = None  # in a forked worker
+_done: "Synchronized[float] | None" = None  # in a forked worker: the work that all have done
 
 
 def advance(amount: float) -> None:
     """A task tells how far it has come. A Dask worker's progress is known only when it ends."""
-    if _shared is not None:
-        if _shared.stopped.is_set():
-            raise Stopped
-        with _shared.done.get_lock():
-            _shared.done.value += amount
+    if _done is not None:
+        with _done.get_lock():
+            _done.value += amount
 
 
 def cores() -> int:
@@ -69,7 +54,7 @@ def check_worker(folder: Path, recipe: Recipe) -> None:
 @dataclass
 class Pool:
     executor: Executor
-    shared: _Shared
+    advanced: Callable[[], float]  # the sum of what the tasks have told
     shows_progress: bool
 
     def results(
@@ -77,7 +62,7 @@ class Pool:
     ) -> Iterator[list[Result]]:
         """Yields them as they come, in no order."""
         waiting, running = iter(tasks), dict[Future[Result], float]()
-        finished, before = 0.0, self.shared.done.value
+        finished, before = 0.0, self.advanced()
         with _progress_bar(title, total, self.shows_progress and total > 0) as bar:
             while True:
                 for task, amount in islice(waiting, IN_FLIGHT - len(running)):
@@ -85,9 +70,10 @@ class Pool:
                 if not running:
                     return
                 done, _ = wait(running, LOOK_EVERY_S, FIRST_COMPLETED)
+                results = [each.result() for each in done]
                 finished += sum(running.pop(each) for each in done)
-                bar.update(min(total, max(finished, self.shared.done.value - before)) - bar.n)
-                if results := [each.result() for each in done]:
+                bar.update(min(total, max(finished, self.advanced() - before)) - bar.n)
+                if results:
                     yield results
 
 
@@ -104,9 +90,9 @@ def _progress_bar(title: str, total: float, is_shown: bool) -> "tqdm[Any]":
     )
 
 
-def _begin(parent_pid: int, shared: _Shared) -> None:
-    global _shared
-    _shared = shared
+def _begin(parent_pid: int, done: "Synchronized[float]") -> None:
+    global _done
+    _done = done
     die_with(parent_pid)
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     keep_freed_memory()
@@ -114,14 +100,19 @@ def _begin(parent_pid: int, shared: _Shared) -> None:
 
 @contextmanager
 def local_pool(processes: int, shows_progress: bool) -> Iterator[Pool]:
-    shared, context = _Shared(), multiprocessing.get_context("fork")
-    executor = ProcessPoolExecutor(processes, context, _begin, (os.getpid(), shared))
+    context, others = multiprocessing.get_context("fork"), multiprocessing.active_children()
+    done = context.Value("d", 0.0)
+    executor = ProcessPoolExecutor(processes, context, _begin, (os.getpid(), done))
     try:
-        yield Pool(executor, shared, shows_progress)
+        # Without the lock, which a dead worker may hold.
+        yield Pool(executor, lambda: done.get_obj().value, shows_progress)
     except BrokenProcessPool:
         raise UserError(f"a worker died. If memory is short, lower --jobs; {RESUME}") from None
+    except BaseException:
+        for worker in set(multiprocessing.active_children()).difference(others):
+            worker.kill()  # its task may have minutes to go
+        raise
     finally:
-        shared.stopped.set()
         executor.shutdown(cancel_futures=True)
 
 
@@ -135,6 +126,6 @@ def dask_pool(address: str, shows_progress: bool) -> Iterator[Pool]:
         raise UserError(f"--dask: cannot use {address}: {error}") from None
     with client:
         try:
-            yield Pool(client.get_executor(pure=False), _Shared(), shows_progress)
+            yield Pool(client.get_executor(pure=False), lambda: 0.0, shows_progress)
         except (distributed.KilledWorker, distributed.client.CancelledError) as error:
             raise UserError(f"the Dask cluster gave up: {error}; {RESUME}") from None

@@ -38,6 +38,7 @@ SLACK = 1.5  # in steps. Rounding bends a line by one at most, at any lag
 RESTING_S = 10  # the newest, which tell whether a signal often rests
 # Values are held if this share of the rows moves by under that share of the mean move.
 HELD_SHARE, RESTING_SHARE = 0.4, 0.25
+FILLED_S, FILLED_VALUES = 4, 10  # the newest, which show how a signal was filled
 LEVEL, RISING, FALLING, STRAIGHT = range(4)
 
 
@@ -148,16 +149,20 @@ def value_rates(values: Floats, rate: int) -> Floats:
     return beats(values, rate)[0]
 
 
-def filled_share(values: Floats, hz: float, own_rate: float, rate: float) -> float:
+def is_held(values: Floats, own_rate: float, rate: float) -> bool:
+    """Whether a slow signal's newest values are held, and have no lines between them."""
+    changes = abs(np.diff(values[-round(max(FILLED_S, FILLED_VALUES / own_rate) * rate) :]))
+    return bool(np.mean(changes < RESTING_SHARE * changes.mean()) > HELD_SHARE)
+
+
+def filled_share(are_held: bool, hz: float, own_rate: float, rate: float) -> float:
     """What holding its values, or drawing lines between them, leaves of a swing in one signal.
 
-    `values` are its newest rows, of which it had `rate` a second when they were filled.
+    It had `rate` rows a second when they were filled.
     """
     if own_rate > 0.9 * rate:
         return 1.0
-    changes = abs(np.diff(values))
-    is_held = np.mean(changes < RESTING_SHARE * changes.mean()) > HELD_SHARE
-    return float(np.sinc(hz / own_rate) / np.sinc(hz / rate)) ** (1 if is_held else 2)
+    return float(np.sinc(hz / own_rate) / np.sinc(hz / rate)) ** (1 if are_held else 2)
 
 
 def beats(values: Floats, rate: int) -> tuple[Floats, Floats]:

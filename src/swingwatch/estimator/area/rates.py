@@ -19,12 +19,11 @@ from swingwatch.estimator.area.detection.voltage import Voltages
 from swingwatch.estimator.area.mending import Mended
 from swingwatch.estimator.model import AMPLITUDE_MHZ, DAMPING_PCT, HZ, LocalFit
 from swingwatch.estimator.tuning.detection import LEAST_AMPLITUDE_S
-from swingwatch.pace import LEAST_RATE, SAME, filled_share, note_beats, own_rates
+from swingwatch.pace import LEAST_RATE, SAME, filled_share, is_held, note_beats, own_rates
 from swingwatch.resampling import kept_share
 
 NEAR_IMAGE_HZ = 1.0  # a swing that is nearer to its image is measured together with it
 BLENDED_HZ = 0.08  # nearer still, the two cannot be parted, and its size is a lower bound
-FILLED_VALUES = 10  # the newest, which show how a signal was filled
 SAME_BEAT, SAME_BEAT_HZ = 0.05, 0.06  # of a rate; and at most, as both are measured that well
 # With fewer values a second, a swing under 7 Hz has its image among the grid's modes.
 IMAGES_IN_BAND_RATE = 9.0
@@ -38,11 +37,10 @@ class _Rows(NamedTuple):
     source: Floats  # the rate of its source's rows, from which it was resampled
     own: Floats  # the rate of its values
     is_guessed: Flags  # only the beat of its values shows that rate
+    is_held: Flags  # as its source's rows show, before resampling blurs them
 
     def first(self, count: int) -> "_Rows":
-        return _Rows(
-            self.values[:count], self.source[:count], self.own[:count], self.is_guessed[:count]
-        )
+        return _Rows(*(own[:count] for own in self))  # type: ignore[arg-type]
 
 
 class Rates:
@@ -86,7 +84,7 @@ class Rates:
         return sizes
 
     def _true_size(self, row: int, size: float, hz: float) -> float:
-        values, source, rate, is_guessed = (each[row] for each in self._rows)
+        values, source, rate, is_guessed, are_held = (each[row] for each in self._rows)
         changes = np.diff(values, prepend=values[0])[None].astype(np.float32)
         apart_hz = rate - 2 * hz
         # A square wave or a train of pulses looks like a source that is held at its own pace.
@@ -100,8 +98,7 @@ class Rates:
             return math.nan if is_image else size
         share = kept_share(hz, round(source)) if source < RATE_HZ else 1.0
         if rate < 0.9 * RATE_HZ:
-            newest = values[-round(max(LEAST_AMPLITUDE_S, FILLED_VALUES / rate) * RATE_HZ) :]
-            share *= filled_share(newest, hz, rate, source)
+            share *= filled_share(are_held, hz, rate, source)
         if apart_hz > min(NEAR_IMAGE_HZ, hz):
             return size / share
         length = round(max(LEAST_AMPLITUDE_S, 1.5 / apart_hz) * RATE_HZ)
@@ -113,28 +110,41 @@ class Rates:
         mended, terminals = self._mended, self._terminals
         source, told = self._told("hz", len(mended.known))
         source = np.where(_is_sparse(mended.known), RATE_HZ, source)
-        rates = np.minimum(told, _if_slow(mended.rates_hz))
-        parts = [_Rows(1000 * mended.deviations_hz, source, rates, rates < told).first(MAX_SENSORS)]
+        beats, held = self._beats("hz", len(told))
+        for row in np.flatnonzero(np.isinf(beats) & (mended.rates_hz < RATE_HZ)).tolist():
+            beats[row] = mended.rates_hz[row]  # as of a frequency that is read from its angle
+            held[row] = is_held(mended.deviations_hz[row], beats[row], RATE_HZ)
+        rates, mhz = np.minimum(told, beats), 1000 * mended.deviations_hz
+        parts = [_Rows(mhz, source, rates, rates < told, held > 0).first(MAX_SENSORS)]
         for quantity in ("mw", "mvar") if terminals else ():
             values = getattr(terminals, quantity)
-            beats = np.full(len(values), np.inf)
-            for own in self._readings:
-                places = own.places[1] if own.places else range(len(own.terminals))
-                np.minimum.at(beats, list(places), _own_rates(own, quantity))
-            rows = _lowered(values, beats, *self._told(quantity, len(values)))
+            beats, held = self._beats(quantity, len(values))
+            rows = _lowered(values, beats, held, *self._told(quantity, len(values)))
             parts.append(rows.first(MAX_TERMINALS))
         if self._voltages:
             kv = self._voltages.kv
             told_kv = [
-                (beat, own.rate, own.rate_of("voltage_kv", name))
+                (*found, own.rate, own.rate_of("voltage_kv", name))
                 for own in self._readings
                 if own.voltage_kv is not None
-                for name, beat in zip(own.stations, _own_rates(own, "voltage_kv"), strict=True)
+                for name, found in zip(own.stations, _paces(own, "voltage_kv").T, strict=True)
             ]
             rows = _lowered(kv, *np.array(told_kv[: len(kv)], np.float64).T)
             levels_kv = abs(rows.values).mean(1, keepdims=True) + SAME
             parts.append(rows._replace(values=100 * rows.values / levels_kv))
         return _Rows(*map(np.concatenate, zip(*parts, strict=True)))
+
+    def _beats(self, quantity: str, count: int) -> Floats:
+        """As `_paces`, for the area's rows."""
+        found = np.array([[np.inf], [0]]).repeat(count, axis=1)
+        for own in self._readings:
+            if (values := getattr(own, quantity)) is not None:
+                places = np.array(
+                    own.places[quantity != "hz"] if own.places else range(len(values)), int
+                )
+                is_slower = (paces := _paces(own, quantity))[0] < found[0, places]
+                found[:, places[is_slower]] = paces[:, is_slower]
+        return found
 
     def _told(self, quantity: str, count: int) -> tuple[Floats, Floats]:
         """[row]: the rate of its source, and its own as the reader gives it."""
@@ -179,28 +189,29 @@ def without_image_votes(fit: LocalFit, proven_hz: float, usual_hz: float) -> Loc
     return fit.but(modes=fit.modes[~(may_mirror & is_small & fades_alike).any(1)])
 
 
-def _if_slow(rates: Floats) -> Floats:
-    """At RATE_HZ, the values of every faster source look alike."""
-    return np.where(rates < RATE_HZ, rates, np.inf)
-
-
 def _is_sparse(known: Flags) -> Flags:
     """[row]: whether most of its values stand alone, so that it was not resampled."""
     counts = known.sum(1)
     return np.asarray((counts > 1) & (4 * (known[:, 1:] & known[:, :-1]).sum(1) < counts))
 
 
-def _own_rates(readings: Readings, quantity: str) -> Floats:
-    """[row]: infinite where it is that of its source, as the row may have a faster one too."""
-    rates = np.array(own_rates(readings, quantity, range(len(getattr(readings, quantity)))))
-    return np.where(rates < readings.rate, rates, np.inf)
+def _paces(readings: Readings, quantity: str) -> Floats:
+    """[rate or whether it is held, row]. The rate is infinite where it is its source's own."""
+    values = getattr(readings, quantity)
+    found = np.array([[np.inf], [0]]).repeat(len(values), axis=1)
+    for row, rate in enumerate(own_rates(readings, quantity, range(len(values)))):
+        if rate < readings.rate:
+            whole = bridged(values[row, None], np.isfinite(values[row, None]))[0]
+            found[:, row] = rate, is_held(whole, rate, readings.rate)
+    return found
 
 
-def _lowered(values: Floats, beats: Floats, source: Floats, told: Floats) -> _Rows:
+def _lowered(values: Floats, beats: Floats, held: Floats, source: Floats, told: Floats) -> _Rows:
     """By the rows that have a value, and then by the beat of those that were filled."""
     known, sure = np.isfinite(values), told.copy()
     for row in np.flatnonzero(is_sparse := _is_sparse(known)).tolist():
         sure[row] = min(sure[row], RATE_HZ / np.median(np.diff(np.flatnonzero(known[row]))))
     is_guessed = beats < 0.9 * sure
     source = np.where(is_sparse, RATE_HZ, source)
-    return _Rows(bridged(values, known), source, np.where(is_guessed, beats, sure), is_guessed)
+    rates = np.where(is_guessed, beats, sure)
+    return _Rows(bridged(values, known), source, rates, is_guessed, held > 0)

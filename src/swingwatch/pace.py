@@ -183,7 +183,9 @@ def beats(values: Floats, rate: int) -> tuple[Floats, Floats]:
         stride = max(int(first) // 2, 1)
         for row, beat, corner in _beats(sizes[:, ::stride], steps, most, rate / stride):
             if not beat:
-                is_pulsed[row] |= view < 2
+                # Near half of its rate a held swing's corners are alike too, but it rests exactly.
+                rests = rates[rows[row]] < rate and _median(views[0][0][row]) < SAME
+                is_pulsed[row] |= view < 2 and not rests
             elif beat < 0.9 * rates[rows[row]]:
                 rates[rows[row]], corners_s[rows[row]] = beat, first / rate + corner
     rates[rows[is_pulsed]] = rate

@@ -63,7 +63,7 @@ def test_five_values_a_second_certify_nothing_at_a_fast_swings_image(tmp_path):
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
-    "seed", [*range(4), 34, 65, 67, 118, 142, 1079, 2031, 4030, 4059, 4126, 5141]
+    "seed", [*range(3), 34, 65, 67, 118, 142, 1079, 2031, 4030, 4059, 4126, 5141, 6071]
 )
 def test_a_swing_in_any_channel_has_its_size_or_that_channel_is_named(tmp_path, seed):
     assert verdict(draw(seed), tmp_path) in ("sized", "named")

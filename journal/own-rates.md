@@ -36,4 +36,30 @@ Each row's seeds were new to it. Some of 0.8.0's wrong ones had a warning, but n
 Earlier seeds showed four faults, which are now cases of the tests. A slow Mvar beside a full MW was silently unwatched, and one slow frequency had a whole long table refused.
 A held signal's fast swing read a quarter low, and five values a second in 25 rows were lost in resampling.
 
+That last row was partly luck. Further seeds, 200 at a time with 150 swings, showed five more faults, which are now cases of the tests too.
+
+| Seeds | Sized | Named | Wrong size | What was wrong, and was then mended |
+|---|---|---|---|---|
+| 4000 to 4199 | 106 | 41 | 3 | A swing within 0.25 Hz of half its rate passed for a square wave. One at a third of it passed for rounded noise. A slow frequency's corners were mended as spikes. |
+| 5000 to 5199 | 115 | 34 | 1 | A frequency's beat, and whether it was held, were judged after resampling had blurred them. |
+| 6000 to 6199 | 116 | 33 | 1 | A held swing near half of its rate passed for a train of pulses in two windows. |
+| 7000 to 7199 | 127 | 23 | 0 | |
+
+Each read 21 to 34% low at worst, and no table without a swing raised an alarm of one. So expect up to about one such miss in a hundred or two.
+For the last fault I first compared the corners with the median bend. That refused 2 more of 240 live sensors with pulses in `bench pace --seed 30000 --trials 60`. Asking for exact rests changed no cell there.
+
+## One search for a beat
+
+The fast band sought a beat of its own twice in each window, and ignored a rate that the map states. The slow band sought it again for powers and voltages.
+Now `pace.own_rates` answers them all. It looks at the source's own rows once, keeps the answer with the `Readings`, and never exceeds the stated rate. At 30 frames a second it takes the answer that mending has already found, so a calm window has one search, where it had two.
+
+| What still looks at the values | Why it stays |
+|---|---|
+| `mend`, on the resampled frequencies | Drafts, refits, the ambient series and audits get only samples, with no `Readings`. |
+| `resampled_hz`, at other rates than 30 | It redraws a slow source's lines, or `mend` could not see them. |
+| `proven_rates` | It is a bound, for a beat that rounding hides. Without it, [90 of 100 slow sources](pace.md#a-signal-vouches-only-for-what-it-shows) in two decimals claimed too wide a band. |
+| A table's first 20 s | It names the slow channels before any window is read. |
+
+The first two would go if every fit took its rates beside its samples. That was not tried.
+
 **A wrong guess.** I first sought the beat of every power and voltage in each window with a swing. That made a third more arrays in a live area. A stream's signals are filled together, so now its frequencies speak for them, and only tables pay.

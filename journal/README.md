@@ -17,6 +17,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [From the areas' swings to notices](notices.md)
 - [When a swing is a warning](warnings.md)
 - [False alarms on real grids, at any pace](false-alarms.md)
+- [Judging a swing by its odds](swing-odds.md)
 - [One right alarm for each swing](one-right-alarm.md)
 - [Naming a swing's source](source-location.md)
 - [Forced or natural](forced-oscillations.md)

@@ -13,6 +13,11 @@ An earlier trial ended the harmonics' alarms once their swing was confirmed. The
 Another plant's tone can lie at a multiple by chance. It is then told in the first alarm's text, and calls nobody a second time. To make that rare, it must have begun with the other, and have no other source. An emergency is never folded on other areas' word.
 This changes P6's last step: an alert may be a line in another confirmed alarm that is at least as high.
 
+If only one area sees the load's own frequency, that area must not choose which alarms merge: with a tolerance of 2.5%, a liar could find a base for nearly any two swings. So the two confirmed harmonics place the base themselves, within 0.5%, and an area need only report a swing there.
+Folding that area's own claim into their alarm was considered, and not built. The alarm has no size for each listed swing, so it could hide the claim's growth, against P6.
+
+A mode that rang at 0.798 Hz was once told as the harmonic of a tone at 0.405 Hz. A harmonic is now told only if it lasts, as a warning or as a steady fit.
+
 The noise of an energy flow was read at fixed distances above the swing. It is now read at the five nearest that are clear of the odd harmonics.
 
 ## An end with no better reading (XK1)

@@ -1,5 +1,9 @@
 # JE24: a ringdown is counted into the size of a tone's warning
 
+**Fixed.** The network gives a warning the share of the swing's size that belongs to its kind, and an `oscillating` swing beside it has the whole. [The decision](../swing-odds.md#sizes) has the designs that failed. The test is `test_je24_` in `tests/estimator/test_steady_tones.py`.
+
+The rest of this file is from before that.
+
 **Found by** a model that read the journal and the manual, and then tried it.
 
 **How it shows.** A fault came soon after a tone of 12 mHz had started. On 2 of 6 grids, the tone's alarm then stated 24 or 25 mHz.

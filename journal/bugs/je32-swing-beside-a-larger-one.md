@@ -1,5 +1,9 @@
 # JE32: a swing within a tenth of a larger one's frequency is not reported
 
+**Fixed.** Each swing has [odds and a size of its own](../swing-odds.md), and so its own warning and alarm. The second is still reported only after 20 s, which is under two of their beats. The tests are `test_je32_*` in `tests/estimator/test_steady_tones.py`.
+
+The rest of this file is from before that.
+
 **Found by** a model that read the journal. The tester of the answers, a model too, reproduced it. It is **partly fixed**.
 
 **How it showed.** Beside 30 MW at 1.00 Hz, 15 MW at 1.08 Hz in the same signals was in no record for 58 s.

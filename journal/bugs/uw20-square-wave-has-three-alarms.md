@@ -1,6 +1,6 @@
 # UW20: a square wave's harmonics get alarms of their own
 
-**Partly fixed.** If too few areas see the load's own frequency to confirm it, there are still several alarms, as `tests/known/test_harmonics.py` shows. Otherwise a harmonic that calls for an alert is listed in its load's alarm, and a flow's noise is read between the odd harmonics. [The decision](../one-right-alarm.md) has the rule and its limits. The tests are `test_uw20_*` in `tests/events/test_right_alarms.py`.
+**Fixed.** A harmonic that calls for an alert is listed in its load's alarm, and stays listed through a fault. Harmonics share an alarm even if only one area sees their load's own frequency. That area keeps its unconfirmed alarm, as P6 demands. A flow's noise is read between the odd harmonics. [The decision](../one-right-alarm.md) has the rule and its limits. The tests are `test_uw20_*` in `tests/events/test_right_alarms.py`.
 
 The rest of this file is from before that.
 

@@ -90,6 +90,7 @@ class Claim(Struct, frozen=True, array_like=True):
     over_ambient: float | None = None
     amplitude_mvar: float | None = None
     amplitude_voltage_pct: float | None = None
+    log_odds: float | None = None  # that it is a danger, as a natural logarithm
 
 
 class Notice(Struct, kw_only=True):
@@ -112,6 +113,7 @@ class Notice(Struct, kw_only=True):
     damping_range_pct: tuple[float, float] | None = None  # if unconfirmed, by their own fits
     offset_mhz: float | None = None  # of a split: its frequency, less that of the main grid
     over_ambient: float | None = None  # its amplitude, over that of the areas' ambient swings
+    log_odds: float | None = None  # of a warning. If it is confirmed, more than f areas reach them
     witnesses: int
     confirmed: bool = False  # more areas report it than may lie
     areas: list[int] = []  # largest first; all of them, but five of a confirmed `oscillating` swing

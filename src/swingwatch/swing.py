@@ -6,6 +6,9 @@ from swingwatch.arrays import Floats
 
 POORLY_DAMPED_PCT = 3.0  # a swing with less damping is poorly damped: the default emergency level
 WELL_DAMPED_PCT = 5.0  # one with less than this is not well damped: the default alert level
+# The natural log of the odds of danger at which a swing is sure, and alarms in one window. This one
+# number trades the delay against false alarms: journal/swing-odds.md.
+SURE_LOG_ODDS = 4.0
 # A faster swing comes from converters or shafts. It is no mode of the grid, has no damping figure,
 # and is larger than it reads, because a PMU's filter weakens it.
 FAST_ABOVE_HZ = 5.0

@@ -1,12 +1,17 @@
 """Question 1 in one area: what is named, how soon, and what the ambient level does."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from scipy.signal import lfilter
 
 from bench.detection.signals import SHAPES, ambient_mhz, level_mhz, rung_by_noise_mhz, watch
 from swingwatch.arrays import RATE_HZ, Terminals
+from swingwatch.estimator.area.detection.ambient_level import AmbientLevel
 from swingwatch.estimator.area.detection.detector import Detector
+from swingwatch.estimator.area.detection.reading import BankReading
+from swingwatch.estimator.area.detection.signals import FAST, SAMPLES, SlowHistory, channel_names
 from swingwatch.estimator.area.mending import mend
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.model import OSCILLATING, SWING, SWING_KINDS, LocalFit
@@ -59,7 +64,8 @@ def test_a_swing_has_its_true_frequency_amplitude_and_trend(hz, pct, kind):
     middle_ago_s = max(3 / hz, 4) / 2
     assert swing["hz"] == pytest.approx(hz, abs=0.01)
     assert swing["mhz"] == pytest.approx(20 * np.exp(-rate * middle_ago_s), rel=0.1)
-    assert SWING_KINDS[swing["kind"]] == kind
+    is_nearly_steady = pct > 0 and hz > 4  # it loses only 3% in a cycle
+    assert SWING_KINDS[swing["kind"]] in ({kind, "sustained"} if is_nearly_steady else {kind})
 
 
 def test_five_millihertz_is_named_in_a_recordings_first_window():
@@ -301,7 +307,9 @@ def test_a_steady_slow_swing_keeps_its_warning_on_a_grid_that_wanders():
     mhz = ambient_mhz(600, rng) + 4 * rung_by_noise_mhz(600, 0.03, 20, rng)
     mhz += 32 * tone(np.arange(mhz.shape[1]) / RATE_HZ, 0.035, 100)
     fits = watch(mhz[:, : 420 * RATE_HZ], Monitor())
-    assert all(any(fit.swings["kind"] >= (end > 260)) for end, fit in fits if end > 200)
+    told = {end: fit.swings["kind"].max() for end, fit in fits if end > 200}
+    warned = [260, *(end for end, kind in told.items() if kind and end > 260), 420]
+    assert np.diff(warned).max() <= 10  # an alarm holds for 30 s
 
 
 @pytest.mark.parametrize(("count", "mw"), [(3, 0), (4, 20)])
@@ -338,3 +346,16 @@ def test_a_young_ringdown_is_seldom_named_between_its_modes():
         for _, fit in watch(mhz, Monitor()):
             strays += sum(abs(modes_hz - hz).min() > 0.05 for hz in fit.swings["hz"])
     assert strays < 8
+
+
+def test_a_lines_first_floor_is_learnt_however_few_samples_follow_a_gap():
+    """A starved area's first window once had that, and the area crashed."""
+    mhz, names = ambient_mhz(28, np.random.default_rng(0)), channel_names(("a",), ())
+    terminals = Terminals(("a",), *[100 + mhz[:1]] * 4)
+    signals = SlowHistory(len(names)).signals(28, mend(60 + mhz / 1000), terminals, None, True)
+    for count in range(SAMPLES - 100):
+        known, level = signals.known.copy(), AmbientLevel(b"")
+        known[FAST, signals.sensors :, 100 : SAMPLES - count] = False
+        level.follow(names)
+        BankReading(replace(signals, known=known), level, ())
+        assert np.isfinite(level.powers()).all()

@@ -16,8 +16,8 @@ pytestmark = pytest.mark.slow
 
 @pytest.mark.parametrize(
     ("scenario", "seed", "area", "hz", "until_s"),
-    [("forced", 302, 22, 0.22, 240), ("unstable", 305, 6, 0.89, 130)],
-    ids=["a disturbance's onset", "a harmonic"],
+    [("forced", 302, 22, 0.22, 240)],
+    ids=["a disturbance's onset"],
 )
 def test_al44_it_is_named_but_is_no_warning(scenario, seed, area, hz, until_s):
     world, monitor, kinds = World(load_scenario(scenario), 40, seed), Monitor(areas=40), []
@@ -37,16 +37,6 @@ def test_je6_a_loud_healthy_mode_is_not_growing_but_a_swing_that_outgrows_it_is(
     assert 400 < ends[0] <= 450
 
 
-@pytest.mark.parametrize(("off_hz", "warns"), [(0, False), (0.012, True)])
-def test_je10_a_swing_is_a_harmonic_only_if_it_keeps_step(off_hz, warns):
-    turn, mhz = 2 * np.pi * np.arange(80 * 30) / 30, ambient_mhz(80, np.random.default_rng(0))
-    mhz += 60 * np.sin(0.35 * turn) + 20 * np.sin((0.7 + off_hz) * turn)
-    kinds = [
-        fit.swings["kind"][abs(fit.swings["hz"] - 0.7) < 0.03] for _, fit in watch(mhz, Monitor())
-    ]
-    assert {bool(own.max()) for own in kinds[-15:]} == {warns}
-
-
 def test_vs1_a_steady_tone_on_a_loud_mode_is_sustained_and_not_poorly_damped():
     kinds = list(kinds_by_age(180, 0.7, 4, lambda _: 25).values())
     assert kinds.count(SUSTAINED) > 4 * kinds.count(POORLY_DAMPED)
@@ -62,6 +52,14 @@ def test_je6_a_loud_healthy_mode_is_not_growing_in_an_areas_first_minute():
     mhz = ambient_mhz(200, rng) + 12 * rung_by_noise_mhz(200, 0.25, 6, rng)
     fits = watch(mhz[:, : 60 * 30], Monitor(areas=12))
     assert not any(GROWING in fit.swings["kind"] for _, fit in fits)
+
+
+def test_je10_a_harmonic_that_keeps_step_has_no_alarm_of_its_own(tmp_path):
+    turn, rng = 2 * np.pi * np.arange(70 * 30) / 30, np.random.default_rng(0)
+    mhz = 60 * np.sin(0.35 * turn) + 12 * np.sin(0.7 * turn) + rng.normal(0, 0.5, (10, len(turn)))
+    np.savez(path := tmp_path / "a.npz", freq_hz=60 + mhz / 1000, area_of_sensor=range(10), rate=30)
+    (alarm,) = {each.alarm.id: each.alarm for each in swingwatch.analyze(path).alarms}.values()
+    assert alarm.frequency_hz == pytest.approx(0.35, abs=0.01)
 
 
 def test_je10_a_swing_just_beside_a_tones_double_has_an_alarm(tmp_path):

@@ -27,7 +27,7 @@ AREAS, HOSTILE = 100, 10
 def swinging(*swings, mean_hz=60.0):
     """Each is Hz, mHz and a kind."""
     rows = [
-        (hz, 0.06, mhz, 4 * mhz, np.nan, 6, 0, np.nan, kind, np.nan, np.nan)
+        (hz, 0.06, mhz, 4 * mhz, np.nan, 6, np.nan, np.nan, kind, np.nan, np.nan)
         for hz, mhz, kind in swings
     ]
     return LocalFit("quiet", swings=np.array(rows, SWING), means_hz=(mean_hz, mean_hz))

@@ -16,14 +16,17 @@ def test_je41_a_tone_that_a_healthy_mode_takes_up_is_sustained_and_not_growing(s
 @pytest.mark.parametrize(
     "size_mhz", [lambda age_s: 0.8 * age_s, lambda age_s: 6 * np.exp(0.04 * age_s)]
 )
-def test_a_tone_that_starts_and_keeps_rising_is_growing_within_16_s(size_mhz):
-    assert any(own["kind"] == GROWING for end, own in words(tone_mhz(size_mhz)) if end <= 56)
+def test_a_tone_that_starts_and_keeps_rising_warns_within_12_s_and_grows_within_22(size_mhz):
+    said = words(tone_mhz(size_mhz))
+    assert any(own["kind"] for end, own in said if end <= 52)
+    assert any(own["kind"] == GROWING for end, own in said if end <= 62)
 
 
-def test_a_tone_that_is_turned_up_warns_at_its_new_size_within_10_s():
+def test_a_tone_that_is_turned_up_warns_as_large_within_8_s_and_at_its_new_size_within_16():
     said = words(tone_mhz(lambda _: 12, 0) + tone_mhz(lambda _: 30))
-    ends = {end for end, own in said if own["kind"] and own["mhz"] > 35}
-    assert ends >= set(range(50, 80, 2))
+    for mhz, first in (20, 48), (35, 56):
+        ends = {end for end, own in said if own["kind"] and own["mhz"] > mhz}
+        assert ends >= set(range(first, 80, 2))
 
 
 @pytest.mark.parametrize(("hz", "other_hz"), [(1.0, 1.08), (0.6, 0.65)])
@@ -50,3 +53,28 @@ def test_je20_a_load_that_switches_at_random_is_no_sustained_swing(seed):
 def test_yd2_a_poorly_damped_ringdown_on_a_tone_warns_at_its_own_size():
     said = words(tone_mhz(lambda _: 12, 0) + ringdown_mhz(0.49, 2.5))
     assert {end for end, own in said if own["kind"] and own["mhz"] > 20} >= set(range(44, 54, 2))
+
+
+def test_je24_a_ringdown_is_not_counted_into_the_warning_of_a_tone_that_sags():
+    mhz = tone_mhz(lambda age_s: 16 - (age_s - 20).clip(0, 20) * 0.35, 0) + ringdown_mhz(0.49, 8)
+    assert max(own["mhz"] for _, own in words(mhz) if own["kind"]) < 20
+
+
+def test_je32_the_larger_of_two_close_tones_warns_at_its_own_size():
+    said = words(tone_mhz(lambda _: 30, 0, 1.0) + tone_mhz(lambda _: 15, hz=1.08))
+    sizes = [own["mhz"] for end, own in said if end > 62 and own["kind"] and own["hz"] < 1.03]
+    assert len(sizes) == 9 and min(sizes) > 25 and max(sizes) < 35
+
+
+def test_a_tone_that_beats_with_another_of_its_size_is_a_warning_at_its_own_size():
+    """A fault test had these two in an area that was cut off. The second raised no alarm."""
+    said = words(tone_mhz(lambda _: 18, 0, 2.17) + tone_mhz(lambda _: 27, hz=2.43))
+    own = ((end, each) for end, each in said if abs(each["hz"] - 2.43) < 0.06 and each["kind"])
+    assert {end for end, each in own if 22 < each["mhz"] < 32} >= set(range(50, 82, 2))
+
+
+def test_je32_the_smaller_of_two_close_tones_warns_at_its_own_size_and_neither_grows():
+    said = words(tone_mhz(lambda _: 30, 0, 1.0) + tone_mhz(lambda _: 15, hz=1.08))
+    own = ((end, each) for end, each in said if abs(each["hz"] - 1.08) < 0.01 and each["kind"])
+    assert {end for end, each in own if 12 < each["mhz"] < 18} >= set(range(62, 82, 2))
+    assert max(each["kind"] for _, each in said) == SUSTAINED

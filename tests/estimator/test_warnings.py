@@ -4,55 +4,25 @@ import math
 
 import numpy as np
 import pytest
+from support.tones import ringdown_mhz, tone_mhz, words
 
 from bench.detection.signals import ambient_mhz, level_mhz, rung_by_noise_mhz, watch
 from swingwatch.arrays import RATE_HZ
+from swingwatch.estimator.area.detection import kinds
 from swingwatch.estimator.area.detection.envelope import (
     UNKNOWN,
-    EnvelopeTrend,
     SeenSwing,
     SwingEnvelope,
 )
-from swingwatch.estimator.area.detection.kinds import Classifier
+from swingwatch.estimator.area.detection.kinds import Classifier, Odds
 from swingwatch.estimator.area.monitor import Monitor
-from swingwatch.estimator.model import SWING_KINDS, LocalFit, no_modes
-
-STEADY, DECAYING = EnvelopeTrend(0.0, 0.01, 8.0), EnvelopeTrend(-0.5, 0.01, 8.0)
-
-
-def swing(mhz, trend=STEADY):
-    sizes = {"mhz": mhz, "mw": math.nan, "mvar": math.nan, "over_ambient": mhz}
-    return SeenSwing(hz=1.2, width_hz=0.05, voltage_pct=math.nan, trend=trend, **sizes)
-
-
-def kinds(areas, swings, modes=None, state="ringdown", calm=0):
-    """Of one swing in consecutive windows, after so many calm ones."""
-    classifier, fit = Classifier(areas), LocalFit(state, np.array(modes or no_modes()))
-    for at in range(1, calm + 1):
-        classifier.swings(2 * at, [], LocalFit("quiet"))
-    found = (classifier.swings(2 * at, [each], fit) for at, each in enumerate(swings, calm + 1))
-    return [SWING_KINDS[own["kind"][0]] for own in found]
+from swingwatch.estimator.model import SUSTAINED, SWING_KINDS
 
 
 def warnings(mhz, areas):
     """The window's end and the frequency of each."""
     fits = watch(mhz, Monitor(areas=areas))
     return [(end, own["hz"]) for end, fit in fits for own in fit.swings if own["kind"]]
-
-
-def test_a_rough_trend_is_a_warning_among_few_areas_but_not_among_many():
-    rough = swing(30, EnvelopeTrend(0.0, 0.07, 8.0))
-    assert kinds(4, [rough], calm=4) + kinds(1000, [rough], calm=4) == ["sustained", "oscillating"]
-
-
-def test_at_an_areas_start_a_clean_trend_warns_at_once_and_a_rough_one_within_two_minutes():
-    assert kinds(4, [swing(30)]) == ["sustained"]
-    assert kinds(4, [swing(30, EnvelopeTrend(0.0, 0.07, 8.0))] * 61)[-1] == "sustained"
-
-
-def test_a_chance_warning_is_not_handed_on_to_the_ringdown_that_follows():
-    rough = swing(5, EnvelopeTrend(0.0, 0.07, 8.0))
-    assert set(kinds(400, [rough, *[swing(300, UNKNOWN)] * 5], calm=4)) == {"oscillating"}
 
 
 @pytest.mark.parametrize("hz", [1.2, 2.3])
@@ -104,47 +74,41 @@ def test_the_ringdown_after_a_tone_stops_is_no_warning(seed):
     assert all(abs(hz - 0.262) < 0.04 and end < 112 for end, hz in told)
 
 
-def test_a_warning_outlasts_a_disturbance_but_not_a_sure_decay():
-    trends = [swing(30), swing(60, UNKNOWN), swing(30, DECAYING), swing(30, UNKNOWN)]
-    assert kinds(400, trends) == ["sustained", "sustained", "oscillating", "oscillating"]
+@pytest.fixture
+def called(monkeypatch):
+    """The kinds of one swing in consecutive windows, if the network gave it these odds."""
+
+    def by_odds(dangers, areas=12, mhz=8):
+        sizes = {"mhz": mhz, "mw": math.nan, "mvar": math.nan, "voltage_pct": math.nan}
+        seen = SeenSwing(hz=1.2, width_hz=0.05, over_ambient=9, trend=UNKNOWN, history=[], **sizes)
+        classifier, odds = Classifier(areas), iter(dangers)
+        monkeypatch.setattr(kinds, "odds_of", lambda _: [Odds(next(odds), SUSTAINED, 1, True)])
+        found = (classifier.swings(2 * at, [seen]) for at in range(len(dangers)))
+        return "".join(SWING_KINDS[own["kind"][0]][0] for own in found)
+
+    return by_odds
 
 
-def test_a_swing_that_has_halved_hands_no_warning_on_to_the_next_ringdown():
-    trends = [swing(30), swing(10, UNKNOWN), swing(300, UNKNOWN)]
-    assert kinds(400, trends) == ["sustained", "oscillating", "oscillating"]
+def test_a_warning_begins_at_sure_odds_and_goes_on_at_even_ones(called):
+    assert called([3, 4, 1, -1, 1]) == "ossos"
+    assert called([4.5, *[-1] * 15, 1]) == "s" + "o" * 16
 
 
-def test_a_healthy_fit_overrules_the_envelope_unless_a_poor_mode_lies_beside_it():
-    healthy, poor_and_failed = (1.21, 8, 0.5, 10, 0, 1), (1.2, 0, 0.2, 30, 0, 0.3)
-    assert kinds(40, [swing(30)], [healthy]) == ["oscillating"]
-    assert kinds(40, [swing(30)], [poor_and_failed, healthy]) == ["sustained"]
+def test_among_many_areas_a_warning_needs_higher_odds(called):
+    assert called([5.5, 7], areas=1000) == "os"
 
 
-def test_a_fit_of_the_first_seconds_after_a_disturbance_is_no_warning():
-    unknown, poor = [swing(30, UNKNOWN)], [(1.2, 1, 0.2, 30, 0, 1)]
-    assert kinds(40, unknown, poor) == ["poorly_damped"]
-    assert kinds(40, unknown, poor, "disturbance_in_progress") == ["oscillating"]
+def test_a_swing_that_stays_large_is_sustained_whatever_its_odds(called):
+    assert called([-9] * 17, mhz=25) == "o" * 15 + "ss"
+    assert called([-9] * 17, mhz=15) == "o" * 17
 
 
-def test_je6_one_rough_window_of_a_mode_that_may_be_loud_does_not_stand_for_more():
-    rough, unseen = swing(30, EnvelopeTrend(0.0, 0.03, 8.0)), [swing(30, UNKNOWN)] * 4
-    assert kinds(4, [rough, *unseen]) == ["sustained"] + ["oscillating"] * 4
-    assert kinds(4, [rough] * 3 + unseen) == ["sustained"] * 7
-    assert kinds(4, [rough, *unseen], calm=4) == ["sustained"] * 5
+@pytest.mark.parametrize("hz", [0.3, 0.5, 0.9])
+def test_a_healthy_ringdown_is_no_warning(hz):
+    said = words(ringdown_mhz(hz, 6))
+    assert said and not any(own["kind"] for _, own in said)
 
 
-def test_je6_nor_do_two_smooth_cycles_of_it_begin_a_warning():
-    short = [swing(30, EnvelopeTrend(0.3, 0.02, 2 / 1.2))]
-    assert kinds(4, short) + kinds(4, short, calm=4) == ["oscillating", "growing"]
-
-
-def test_vs2_a_loud_mode_is_growing_once_the_fit_bears_that_out():
-    def kind(modes):
-        classifier = Classifier(4)
-        for at, seen in enumerate([[]] * 5 + [[swing(60, UNKNOWN)], []], 1):
-            classifier.swings(2 * at, seen, LocalFit("quiet"))
-        rising = swing(30, EnvelopeTrend(0.15, 0.05, 4.0))
-        (found,) = classifier.swings(16, [rising], LocalFit("ringdown", np.array(modes)))
-        return SWING_KINDS[found["kind"]]
-
-    assert [kind(no_modes()), kind([(1.2, -2, 0.7, 30, 0, 1)])] == ["oscillating", "growing"]
+def test_a_tone_that_has_stopped_hands_no_warning_on_to_the_next_ringdown():
+    said = words(tone_mhz(lambda age_s: 10 * (age_s < 30), 0) + ringdown_mhz(0.5, 7))
+    assert {end > 40 for end, own in said if own["kind"]} == {False}

@@ -88,6 +88,50 @@ def test_uw20_harmonics_that_warn_first_and_in_other_areas_join_their_loads_alar
     assert len(rises(said + shift.windows(40))) == 1 and not shift.book.active()
 
 
+@pytest.mark.parametrize(("other_hz", "confirmed"), [(2.0, 1), (2.03, 2)])
+def test_uw20_harmonics_share_an_alarm_although_one_area_sees_their_load(other_hz, confirmed):
+    """That area's own swing is large, so it keeps the unconfirmed alarm that P6 owes it."""
+    own = steady(0.4, 30, areas=[2], confirmed=False)
+    harmonics = steady(1.2, 9, areas=[2, 3]), steady(other_hz, 6, areas=[2, 3])
+    said = rises(Shift().windows(20, own, *harmonics))
+    assert said == ["raised sustained alert"] * confirmed + ["raised unconfirmed alert"]
+
+
+def test_uw20_a_listed_harmonic_stays_listed_when_its_event_begins_anew():
+    shift, load, harmonic = Shift(), steady(0.4, 30), steady(1.2, 9, areas=[2, 3])
+    said = shift.windows(20, load, harmonic) + shift.windows(12, load)
+    assert len(rises(said + shift.windows(20, load, harmonic))) == 1
+
+
+@pytest.mark.parametrize(("kind", "harmonics_hz"), [("oscillating", []), ("sustained", [0.81])])
+def test_a_mode_that_rings_at_twice_a_tones_frequency_is_no_harmonic(kind, harmonics_hz):
+    tone, ringing = steady(0.405, 30), [notice(kind, 0.798, 4), mode(0.798, 8, amplitude=4)]
+    (event, *_) = find_events(windows(*[[tone]] * 4, *[[tone, *ringing]] * 3, *[[tone]] * 4))
+    assert event.harmonics_hz == harmonics_hz
+
+
+@pytest.mark.parametrize("gap_windows", [8, 18])
+def test_si2_a_ringdown_just_after_a_gap_does_not_clear_the_swing_that_it_hides(gap_windows):
+    shift, ringdown = Shift(), [notice("oscillating", hz, 45) for hz in (0.26, 0.57)]
+    shift.windows(10, steady(0.41, 30))
+    said = shift.windows(gap_windows, reason="too_few_areas") + shift.windows(9, *ringdown)
+    said += shift.windows(5, steady(0.41, 30))
+    assert [each for each in said if "sustained" in each] == []
+    assert "cleared sustained emergency" in shift.windows(16, *ringdown)
+
+
+def test_an_alarm_has_the_size_of_the_loudest_areas_whichever_kind_they_give():
+    shift = Shift()
+    shift.windows(6, notice("poorly_damped", 0.5, 18), steady(0.5, 7, areas=[2, 3]))
+    assert shift.book.active()[0].amplitude_mhz == 18
+
+
+def test_an_alarm_of_low_damping_has_the_size_of_its_notice_and_not_of_the_fit():
+    shift = Shift()
+    shift.windows(6, notice("oscillating", 0.5, 18), mode(0.5, 2, amplitude=6))
+    assert shift.book.active()[0].amplitude_mhz == 18
+
+
 @pytest.mark.parametrize(("mhz", "after"), [(25, 0), (9, 20)], ids=["large", "begun later"])
 def test_a_swing_at_a_harmonic_may_still_have_its_own_alarm(mhz, after):
     shift = Shift()

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 from support.known import xfail_always, xfail_mostly
 from support.loud_grid import kinds_by_age
-from support.tones import ringdown_mhz, settling_mhz, switched_day, tone_mhz, words
+from support.tones import settling_mhz, switched_day, words
 
 import swingwatch
 from bench.detection.band_trials import first_word, ordinary_day
@@ -31,7 +31,7 @@ def test_sg3_a_slow_swing_of_five_times_ambient_is_never_quiet():
     assert not is_quiet_at_times
 
 
-@xfail_always(reason="SG4: about 2 Mvar of noise and switching pass for a swing")
+@xfail_mostly(reason="SG4: about 2 Mvar of noise and switching pass for a swing")
 def test_sg4_an_ordinary_day_has_no_warning():
     _, _, warnings = ordinary_day(31085)
     assert not warnings
@@ -44,7 +44,7 @@ def alarms_of(folder, mhz):
     return [each.alarm for each in swingwatch.analyze(path).alarms]
 
 
-@xfail_always(reason="JE41: under noise, the first cycles of a slow rise hide that it levels off")
+@xfail_mostly(reason="JE41: under noise, the first cycles of a slow rise hide that it levels off")
 def test_je41_a_tone_that_a_slow_mode_takes_up_is_not_growing():
     assert not any(own["kind"] == GROWING for _, own in words(settling_mhz(0.3, 9)))
 
@@ -55,12 +55,6 @@ def test_je15_one_faulty_pmu_among_nine_areas_raises_no_emergency(tmp_path):
     mhz = np.random.default_rng(0).normal(0, 0.5, (9, 50 * 30))
     mhz[0] += 30 * np.sin(2 * np.pi * 0.6 * np.arange(50 * 30) / 30)
     assert not any(alarm.level == "emergency" for alarm in alarms_of(tmp_path, mhz))
-
-
-@xfail_always(reason="JE24: a tone's standing warning takes the ringdown's size")
-def test_je24_a_ringdown_is_not_counted_into_the_warning_of_a_tone_that_sags():
-    mhz = tone_mhz(lambda age_s: 16 - (age_s - 20).clip(0, 20) * 0.35, 0) + ringdown_mhz(0.49, 8)
-    assert max(own["mhz"] for _, own in words(mhz) if own["kind"]) < 20
 
 
 @pytest.mark.slow
@@ -80,7 +74,7 @@ def test_je22_a_small_island_near_the_grids_frequency_is_confirmed_within_30_s(t
 
 
 @pytest.mark.slow
-@xfail_always(reason="VS2: growth is doubted until the swing is far over the mode's usual size")
+@xfail_mostly(reason="VS2: growth is doubted until the swing is far over the mode's usual size")
 def test_vs2_a_loud_mode_that_turns_unstable_is_growing_by_twice_the_large_size():
     kinds = kinds_by_age(76, 0.25, 6, lambda age_s: 4 * np.exp(0.03 * age_s))  # up to 40 mHz
     assert GROWING in kinds.values()
@@ -93,12 +87,6 @@ def test_je6_the_first_swell_of_a_loud_healthy_mode_is_not_growing():
     hz = 0.25 * rng.uniform(0.92, 1.1)
     mhz = ambient_mhz(130, rng) + 6 * rung_by_noise_mhz(530, hz, 6, rng)[: 130 * 30]
     assert not any(GROWING in fit.swings["kind"] for _, fit in watch(mhz, Monitor(areas=12)))
-
-
-@xfail_always(reason="JE32: the larger of two close swings reads with their beats")
-def test_je32_the_larger_of_two_close_swings_keeps_its_own_size():
-    said = words(tone_mhz(lambda _: 30, 0, 1.0) + tone_mhz(lambda _: 15, hz=1.08))
-    assert max(own["mhz"] for end, own in said if end > 62) < 35
 
 
 @xfail_mostly(reason="JE20: a few random switchings can be as even as a square wave's")

@@ -49,7 +49,7 @@ def swinging(hz=1.9, mhz=40, mw=0):
     swings = np.zeros(1, SWING)
     swings["mw"] = mw
     swings["hz"], swings["width_hz"], swings["mhz"], swings["over_ambient"] = hz, 0.02, mhz, 50
-    swings["kind"], swings["growth_per_s"] = SWING_KINDS.index("growing"), 0.1
+    swings["kind"], swings["log_odds"] = SWING_KINDS.index("growing"), 0.1
     swings["damping_pct"], swings["image_hz"] = -0.8, np.nan
     return Participant(LocalFit("quiet", swings=swings))
 

@@ -29,6 +29,7 @@ from swingwatch.events.words import area_names
 from swingwatch.swing import SAME_SWING_HZ, same_swing
 
 RESTATE_EVERY_S = 6
+CLOSE_SHARE = 0.2  # of its frequency, by which a swing of three cycles can be misplaced
 ABOUT_DAMPING = "withheld", "poorly_damped", "low_damping"
 
 
@@ -42,13 +43,15 @@ def present_calls(evidence: Evidence, book: Book) -> Iterator[Call]:
         alarm = min(about, key=lambda a: abs((a.frequency_hz or 0) - hz), default=None)
         (own[alarm.id] if alarm else free).append(each)
     rising, tones = [], {alarm.id: list[Statement]() for alarm in up}
+    lowest = sorted(up, key=lambda alarm: alarm.frequency_hz or 0)
     for each in (each for each in free if each.raises):
         if rough := next((a for a in up if _is_placed_by(each, a, own[a.id], evidence)), None):
             own[rough.id] = [each]
-        elif first := next((a for a in up if harmonics.is_cause_of(each, a, evidence)), None):
-            yield Call(first, each.said, each.raises, is_news=True)
-        elif load := next((a for a in up if harmonics.belongs_to(each, a, evidence)), None):
-            tones[load.id].append(each.said)
+        elif load := next((a for a in lowest if harmonics.is_one_load(each, a, evidence)), None):
+            if harmonics.is_cause_of(each, load):
+                yield Call(load, each.said, each.raises, is_news=True)
+            else:
+                tones[load.id].append(each.said)
         elif not any(_is_stray_of(alarm, each, evidence) for alarm in up):
             rising.append(each)
     shelf = Shelf(book, evidence)
@@ -118,13 +121,21 @@ def _rise(said: Statement, level: Level, evidence: Evidence, book: Book) -> Call
 
 
 def _is_stray_of(alarm: Alarm, ground: Ground, evidence: Evidence) -> bool:
-    """Whether the alarm stands for all its witnesses, or leaves too few to confirm it."""
+    """Whether the alarm stands for all its witnesses, or leaves too few to confirm it. A young
+    swing is only roughly placed, so one that is close to an alarm must first last."""
     said, witnesses, seen = ground.said, ground.rough_witnesses, evidence.last_added
     hz, cover = said.frequency_hz, Cover(alarm, evidence)
+    if ground.is_young and alarm.rank >= ground.raises and _is_close(alarm, hz):
+        return True
     if witnesses is None or seen is None or alarm.rank < ground.raises or not is_beside(alarm, hz):
         return False
     untold = sum(not cover.tells(area, hz, said.size, False, said.seen_at) for area in witnesses)
     return untold <= seen.hostile_budget
+
+
+def _is_close(alarm: Alarm, hz: float | None) -> bool:
+    own_hz = alarm.frequency_hz or 0.0
+    return alarm.kind in SWING_KINDS and abs((hz or 0) - own_hz) < CLOSE_SHARE * own_hz
 
 
 def _is_placed_by(tone: Ground, alarm: Alarm, own: Sequence[Ground], evidence: Evidence) -> bool:

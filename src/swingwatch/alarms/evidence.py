@@ -6,6 +6,8 @@ from collections.abc import Iterator
 from itertools import islice, takewhile
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from swingwatch.alarms import findings, rules
 from swingwatch.alarms.alarm import Statement
 from swingwatch.alarms.earlier import earlier_findings
@@ -32,7 +34,7 @@ from swingwatch.events.sightings import (
 )
 from swingwatch.events.size import Size
 from swingwatch.events.words import Names
-from swingwatch.record import Record, Series, Window
+from swingwatch.record import Claim, Record, Series, Window
 
 REMEMBERED_RECORDS = 1200
 MOST_REMEMBERED = 4 * REMEMBERED_RECORDS  # while so many are missed that no alarm could lapse
@@ -229,6 +231,7 @@ class Evidence:
                     found = None
             elif found := findings.in_window(seen, self.settings, _backing_area(seen, record)):
                 found = self._as_witnessed(findings.with_fall(found, record, self.settings), look)
+                found = None if found and self._misreads_a_tone(found) else found
             if found:
                 swing = self.tracker.swing_of(seen)
                 own = Account.of(swing, seen.end) if swing else Account(place_hz=seen.place_hz)
@@ -240,6 +243,17 @@ class Evidence:
         found = (each for look in self.windows(span_s, ambient.end) for each in look.findings)
         return any(each.account.tone and same_place(each.hz, ambient.place_hz) for each in found)
 
+    def _misreads_a_tone(self, found: Finding) -> bool:
+        """A fit whose span holds a steady swing reads a low damping, also once that has stopped.
+        One whose span holds its start reads growth. Neither adds to what its odds have raised."""
+        seen = found.sighting
+        is_rough = seen.listed_as == "withheld" and found.kind in ("withheld", "growing")
+        if not is_rough or (seen.damping_range_pct or (1,))[0] > 0:
+            return False
+        before = (each for look in self.windows(HOLD_S, found.end) for each in look.findings)
+        steady = (each for each in before if each.kind == "sustained" and each.sighting.log_odds)
+        return any(each.raises >= found.raises and same_place(each.hz, found.hz) for each in steady)
+
     def _as_witnessed(self, found: Finding, look: Look) -> Finding | None:
         """A warning rests on those of its witnesses for which it is no harmonic."""
         seen, looks = found.sighting, self.across_gaps(found.end)
@@ -247,7 +261,7 @@ class Evidence:
             return found
         level = Level(max(found.raises - 1, Level.ADVISORY))  # which one area's word would have
         witnesses = (
-            each
+            _unhurried(each, look)
             for each in look.claims.witnesses_of(seen)
             if not is_harmonic(each.area, each.frequency_hz, Size.of(each), seen.end, level, looks)
         )
@@ -259,6 +273,13 @@ def _backing_area(seen: Sighting, record: Record) -> int | None:
     own = (n for n in record.notices if n.confirmed and same_place(n.frequency_hz, seen.place_hz))
     areas = max((each.areas for each in own), key=len, default=[])
     return areas[: record.hostile_budget + 1][-1] if areas else None
+
+
+def _unhurried(claim: Claim, look: Look) -> Claim:
+    """What may be a harmonic of its area's other swing waits for its windows, which will tell."""
+    own = look.claims.of(claim.area) if claim.log_odds else ()
+    may_be = any(harmonic_order(claim.frequency_hz, Size.of(claim), f.sighting) for f in own)
+    return replace(claim, log_odds=None) if may_be else claim
 
 
 def is_harmonic(

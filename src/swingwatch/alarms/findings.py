@@ -41,7 +41,7 @@ class Account(NamedTuple):
     source: Naming | None = None
     harmonics: Iterable[int] = ()
     is_driven: bool = False
-    loudest: Size | None = None  # in that window
+    sized: Sighting | None = None  # what gives its size in that window
     tone: Sighting | None = None  # its size as a steady tone, if it is one
     tone_hz: float | None = None
     is_forced: bool = False
@@ -51,9 +51,8 @@ class Account(NamedTuple):
     def of(cls, swing: Swing, end: int) -> "Account":
         totals, event = swing.totals, swing.id if swing.confirmed or swing.is_event() else None
         source = swing.present_source() if swing.series == "window" else None
-        now = swing.sized_at(end)
         tone = totals.as_tone() if totals.is_tone(end) else None
-        own = now.loudest if now else None, tone, totals.tone_hz(end), totals.is_forced()
+        own = swing.sized_at(end), tone, totals.tone_hz(end), totals.is_forced()
         driven = totals.is_driven(end)
         return cls(
             event, swing.place_hz, source, totals.harmonics, driven, *own, swing.took_over_at
@@ -122,14 +121,18 @@ def of_notice(
     kind, hz, sure = cast(Kind, notice.kind), notice.frequency_hz, notice.size
     low_hz, high_hz = hz - witness_reach_hz(hz), hz + witness_reach_hz(hz)
     edges = (edge for edge in rules.edges_hz(settings) if low_hz <= edge <= high_hz)
-    places = product((low_hz, high_hz, *edges), rules.named_areas(settings))
+    places = product(
+        (low_hz, high_hz, *edges), rules.named_areas(settings), {None, notice.log_odds}
+    )
     weigh = partial(_of_warning, kind, notice.reported_damping_pct, settings)
-    possible = {weigh(own_hz, sure, area) for own_hz, area in places}
+    possible = {weigh(at, sure, area, odds) for at, area, odds in places}
     weights, fullest = defaultdict[int, list[Weight]](list), set[int]()
     for each in witnesses:
         size = Size.of(each).at_most(sure)
         is_known = len(possible) == 1 and size == sure
-        own = min(possible) if is_known else weigh(each.frequency_hz, size, each.area)
+        own = (
+            min(possible) if is_known else weigh(each.frequency_hz, size, each.area, each.log_odds)
+        )
         weights[each.area].append(own)
         if all(_urgency(own) >= _urgency(other) and own[1] >= other[1] for other in possible):
             fullest.add(each.area)
@@ -153,9 +156,12 @@ def _of_warning(
     hz: float,
     size: Size,
     area: int | None,
+    log_odds: float | None,
 ) -> Weight:
     raises, holds, windows = _by_size(kind, hz, size, settings, area)
-    most = partial(_most_for, kind, damping_pct, settings_at(hz, settings, area))
+    own = settings_at(hz, settings, area)
+    most = partial(_most_for, kind, damping_pct, own)
+    windows = 1 if rules.is_sure(log_odds, size, own) else windows
     return min(raises, most()), min(holds, most(rules.MARGIN_PCT)), windows
 
 
@@ -200,7 +206,7 @@ def in_window(seen: Sighting, settings: GatewaySettings, area: int | None) -> Fi
     clears alarms."""
     kind, hz, size = cast(Kind, seen.kind), seen.frequency_hz, seen.size
     if seen.listed_as == "notice" or seen.damping_range_pct is None:
-        figures = seen.reported_damping_pct, settings, hz, size, area
+        figures = seen.reported_damping_pct, settings, hz, size, area, seen.log_odds
         return Finding(seen, kind, *_of_warning(kind, *figures)) if kind in RULES else None
     own, is_certified = settings_at(hz, settings, area), seen.damping_pct is not None
     kind = "low_damping" if is_certified else "growing" if kind == "growing" else "withheld"

@@ -33,7 +33,7 @@ from swingwatch.events.sightings import DISPUTED_FACTOR, Sighting, gravest, same
 from swingwatch.swing import same_swing
 
 WINDOWS_TO_WORD, WINDOWS_TO_RENAME = 3, 2  # that give an alarm's text, and that must agree
-STEADY = "sustained", "forced", "growing"
+WARNINGS = "poorly_damped", "sustained", "forced", "growing"
 UNRESOLVED = "withheld", "poorly_damped", "sustained"  # no model has placed these in frequency
 RINGDOWN_S = 3 * WINDOW_S  # over which the readings of one ringdown are compared
 
@@ -45,6 +45,7 @@ class Ground(NamedTuple):
     holds: Level
     said: Statement
     rough_witnesses: set[int] | None = None  # if it may be the swing of an alarm beside it
+    is_young: bool = False  # it is sure, but has not yet lasted for its kind's windows
 
 
 def current(evidence: Evidence, book: Book) -> Iterator[Ground]:
@@ -144,13 +145,14 @@ def _of_swing(
     bearing = groupby((each for each in found if each.holds >= level), lambda each: each.end)
     windows = [_without_echoes(list(own)) for _, own in islice(bearing, WINDOWS_TO_WORD)]
     counts = Counter(kind for own in windows for kind in {each.kind for each in own})
+    counts.update({each.kind for own in windows for each in own if each.windows == 1})  # it is sure
     kind = gravest(counts, WINDOWS_TO_RENAME, [*SWING_KINDS, "split"])
     listed = next(own for own in windows if any(each.kind == kind for each in own))
     listed.sort(key=lambda each: present_size(each.sighting), reverse=True)
     own = [each for each in listed if each.kind == kind]
     seen, account, is_rough = own[0].sighting, own[0].account, kind in UNRESOLVED
     latest = next(each.account for each in found if each.account.event == account.event)
-    account = latest._replace(loudest=account.loudest)
+    account = latest._replace(sized=account.sized)
     since = max(each.account.took_over_at for each in found)
     driven = next((f.account for f in found if f.account.tone and f.end >= since), account)
     if kind == "split":
@@ -162,16 +164,18 @@ def _of_swing(
         )
         is_rough = all(each.sighting.listed_as != "mode" for each in windows[0])
     else:
-        if kind == "growing":  # few areas may see it grow, while many find it steady
-            steady = (each.sighting for each in listed if each.sighting.kind in STEADY)
-            seen = replace(next(steady, seen), frequency_hz=seen.frequency_hz)
+        # Few areas may give it this kind, while those where it is largest give another.
+        warned = (f.sighting for f in listed if f.sighting.kind in WARNINGS)
+        if kind in WARNINGS:
+            seen = replace(next(warned, seen), frequency_hz=seen.frequency_hz)
         seen = replace(seen, areas=listed[0].sighting.areas)
         fit = min((each.sighting for each in own), key=uncertainty)
         if fit.damping_pct is not None:
             seen = replace(seen, frequency_hz=fit.frequency_hz)
         said = wording.of_present(kind, seen, account, evidence, fit)
     witnesses = set[int]().union(*(each.sighting.areas for each in counted)) if is_rough else None
-    return Ground(raises, max(each.holds for each in counted), said, witnesses)
+    is_young = len({each.end for each in counted}) < min(RULES[kind].windows, WINDOWS_TO_WORD)
+    return Ground(raises, max(each.holds for each in counted), said, witnesses, is_young)
 
 
 def _without_echoes(found: list[Finding]) -> list[Finding]:

@@ -3,12 +3,14 @@
 That alarm lists each harmonic with its size. A harmonic that grows or is large gets its own.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from itertools import chain, permutations
+from math import gcd
 
 from msgspec.structs import replace
 
 from swingwatch.alarms.alarm import Alarm, Statement
-from swingwatch.alarms.evidence import Evidence
+from swingwatch.alarms.evidence import Evidence, Look
 from swingwatch.alarms.findings import RINGS_ON_S
 from swingwatch.alarms.grounds import Ground
 from swingwatch.alarms.rules import ALERT, is_noticeable, settings_at
@@ -17,28 +19,29 @@ from swingwatch.events.words import size_words
 from swingwatch.swing import same_swing
 
 STEADY = "sustained", "forced"
+HARMONIC_KINDS = *STEADY, "withheld"  # a fit reads a faint harmonic as a mode with little damping
 MOST_ORDER = 9
 WITHIN_HZ, WITHIN_SHARE = 0.015, 0.025  # of the exact multiple, as a load's period jitters
+EXACT_SHARE = 0.005  # two harmonics jitter together, so their ratio is far more exact
 BEGINS_WITHIN_CYCLES = 4  # of the slowest: a slow swing is seen later than its harmonics
 
 
-def belongs_to(ground: Ground, alarm: Alarm, evidence: Evidence) -> bool:
-    """Whether a swing that calls for an alert is a harmonic of the load of an alarm that is up."""
+def is_one_load(ground: Ground, alarm: Alarm, evidence: Evidence) -> bool:
+    """Whether a swing that calls for an alarm should share one that is up."""
     said = ground.said
-    if said.kind not in STEADY or ground.raises > ALERT or alarm.kind not in (*STEADY, "growing"):
-        return False
+    if is_cause_of(ground, alarm):
+        return _are_one_load(said, alarm, evidence)
+    is_alert = said.kind in HARMONIC_KINDS and ground.raises == ALERT
     is_lower = (said.frequency_hz or 0) < (alarm.frequency_hz or 0)
-    if is_lower and alarm.kind == "growing":
-        return False
-    return _are_one_load(alarm, said, evidence)
+    may_lead = alarm.kind in STEADY or (alarm.kind == "growing" and not is_lower)
+    return is_alert and may_lead and _are_one_load(alarm, said, evidence)
 
 
-def is_cause_of(ground: Ground, alarm: Alarm, evidence: Evidence) -> bool:
-    """Whether it should take over an alert that one of its harmonics raised first."""
-    hz, own_hz = ground.said.frequency_hz or 0.0, alarm.frequency_hz or 0.0
-    is_alert = alarm.kind in STEADY and alarm.rank == ALERT
-    is_under = ground.said.kind in (*STEADY, "growing") and _order(own_hz, hz) > 1
-    return is_alert and is_under and _are_one_load(ground.said, alarm, evidence)
+def is_cause_of(ground: Ground, alarm: Alarm) -> bool:
+    """Whether the alarm may be an alert that one of its harmonics raised first."""
+    is_alert = alarm.kind in HARMONIC_KINDS and alarm.rank == ALERT
+    order = _order(alarm.frequency_hz or 0.0, ground.said.frequency_hz or 0.0)
+    return is_alert and order > 1 and ground.said.kind in (*STEADY, "growing")
 
 
 def listing(said: Statement, harmonics: Iterable[Statement]) -> Statement:
@@ -55,6 +58,7 @@ def _are_one_load(main: Statement, other: Statement, evidence: Evidence) -> bool
     """Both lie at multiples of a confirmed swing, and neither names a source of its own.
 
     Two plants' swings can lie so by chance, so a noticeable one must also have begun with it.
+    Once it is listed, it stays so, although a fault may have begun a new event.
     """
     hz, other_hz = main.frequency_hz or 0.0, other.frequency_hz or 0.0
     sources = {*main.source_areas[:1], *other.source_areas[:1]}
@@ -62,14 +66,28 @@ def _are_one_load(main: Statement, other: Statement, evidence: Evidence) -> bool
         return False
     looks = evidence.windows(RINGS_ON_S, other.seen_at)
     swings_hz = {own_hz for look in looks for own_hz, _ in look.sizes}
+    swings_hz.update(_unconfirmed_bases_hz(hz, other_hz, looks))
     is_small = not is_noticeable(other.size, settings_at(other_hz, evidence.settings))
+    is_listed = any(same_swing(other_hz, each) for each in main.harmonics_hz)
     apart_s = abs(_start(main, evidence) - _start(other, evidence))
     return any(
         _order(other_hz, base_hz) > 1
         and (same_swing(hz, base_hz) or _order(hz, base_hz) > 1)
-        and (is_small or apart_s <= max(WINDOW_S, BEGINS_WITHIN_CYCLES / base_hz))
+        and (is_small or is_listed or apart_s <= max(WINDOW_S, BEGINS_WITHIN_CYCLES / base_hz))
         for base_hz in swings_hz
     )
+
+
+def _unconfirmed_bases_hz(hz: float, other_hz: float, looks: list[Look]) -> Iterator[float]:
+    """The frequencies of which both are exact multiples, and at which some area reports a swing.
+    The two confirmed swings place each of these, so a liar cannot choose one."""
+    for order, other_order in permutations(range(2, MOST_ORDER + 1), 2):
+        base_hz = hz / order
+        if gcd(order, other_order) == 1 and abs(other_hz / other_order / base_hz - 1) < EXACT_SHARE:
+            warned = (notice.frequency_hz for look in looks for notice, _ in look.claims.listed)
+            reported_hz = chain(warned, (s.frequency_hz for look in looks for s in look.kindless))
+            if any(same_swing(each, base_hz) for each in reported_hz):
+                yield base_hz
 
 
 def _order(hz: float, base_hz: float) -> int:

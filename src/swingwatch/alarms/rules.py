@@ -1,8 +1,8 @@
 """The alarm rules. docs/alarms.md gives them in words, and why liars cannot bend them.
 
 1. Each window gives *findings*: a kind from the table below, at a level that follows its size.
-2. An alarm rises once enough windows of the last `HOLD_S` have such a finding. More findings never
-   lower an alarm, so nothing that liars add can hide one.
+2. An alarm rises on one such finding whose odds are sure, or else once enough windows of the last
+   `HOLD_S` have one. More findings never lower an alarm, so liars cannot hide one.
 3. It stays up while any window of the last `HOLD_S` has one, with a margin.
 4. It ends only on evidence: windows that would have shown the swing, or a better damping. With
    none either way, it lapses after `LAPSE_WINDOWS`.
@@ -31,6 +31,7 @@ from swingwatch.swing import (
     FASTEST_HZ,
     SLOWEST_HZ,
     SMALL_SHARE,
+    SURE_LOG_ODDS,
     mhz_factor,
 )
 
@@ -55,6 +56,7 @@ NEWS_FACTOR = 2  # an alarm is restated when its swing has grown this much
 MARGIN_PCT, MARGIN_FACTOR = 0.5, 2.0  # in damping and in size, for an alarm to stay up
 LARGE_DOUBT_PCT = 1.0  # how far above a threshold a large swing's interval may reach
 PROMPT_WINDOWS = 2  # an area warns of a fast swing, or one in voltage, only once it has lasted
+SURE_FACTOR = 1.4  # a swing that is still rising reads under its size
 FALLING_WINDOWS = 4  # load noise can feign a fall in damping for three
 LARGE, NOTICEABLE = "large_swing", "least_uncertified"  # begin the names of the settings for sizes
 AMBIENT_LASTS_S = 180  # areas renew an unchanged reading this often
@@ -302,6 +304,11 @@ def is_prompt(kind: Kind, frequency_hz: float, size: Size, settings: GatewaySett
     if frequency_hz > FAST_ABOVE_HZ:
         return _is_noticeable_at(frequency_hz, size, settings)
     return (size.voltage_pct or -1) >= settings.least_uncertified_voltage_pct
+
+
+def is_sure(log_odds: float | None, size: Size, settings: GatewaySettings) -> bool:
+    """Whether one window of a warning is enough. A small swing can wait for more."""
+    return (log_odds or 0) >= SURE_LOG_ODDS and is_noticeable(size, settings, SURE_FACTOR)
 
 
 def is_possible(frequency_hz: float) -> bool:

@@ -31,8 +31,10 @@ def of_present(
     """`fit` gives its damping."""
     names, settings, size, hz = evidence.names, evidence.settings, seen.size, seen.frequency_hz
     areas = seen.areas[: None if kind == "split" else MOST_CONFIRMED_AREAS]
-    if seen.listed_as != "notice" and account.loudest:  # a fit reckons back to its span's start
-        size = size.at_most(account.loudest)
+    if seen.listed_as != "notice" and (now := account.sized):
+        # A fit reckons back to its span's start, and may lack the areas where the swing is largest.
+        is_noticed = now.listed_as == "notice" and now.confirmed
+        size = now.size if is_noticed else size.at_most(now.loudest)
         seen = replace(seen, loudest=size)
     figures = [frequency_words(hz, seen.image_hz)] * bool(hz)
     if hz:  # an island need not swing

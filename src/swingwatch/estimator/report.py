@@ -34,7 +34,7 @@ from swingwatch.swing import same_swing_up_to_hz
 
 REPORT_FORMAT = 2
 STATES = ("ringdown", "quiet", "disturbance_in_progress", "too_uncertain", "overloaded")
-STIRRED, AFTER_ONSET = 1, 4  # the bits of a report's flags
+STIRRED, AFTER_ONSET, HAS_ODDS = 1, 4, 8  # the bits of a report's flags
 MAX_DAMPING_PCT, MAX_ERROR_PCT, MAX_AMPLITUDE_MHZ = 60.0, 100.0, 1e4
 VOTE_LIMITS = {
     HZ: BAND_HZ,
@@ -56,7 +56,7 @@ SWING_LIMITS = {
 OPTIONAL_SWING_LIMITS = {
     "mw": (0, 1e6),
     "mvar": (0, 1e6),
-    "growth_per_s": (-10, 10),
+    "log_odds": (-10, 10),
     "damping_pct": (-100, 100),
     "voltage_pct": (0, 100),
     "image_hz": (0, 2 * FASTEST_SWING_HZ),
@@ -121,7 +121,7 @@ def _clipped(swing: tuple[float, ...]) -> tuple[float, ...] | None:
 
 def encode_report(fit: LocalFit) -> bytes:
     """An honest report is always valid."""
-    flags = STIRRED * fit.stirred | AFTER_ONSET * fit.after_onset
+    flags = STIRRED * fit.stirred | AFTER_ONSET * fit.after_onset | HAS_ODDS
     modes = np.zeros((MAX_LOCAL_MODES, COLUMNS), np.float32)
     if len(fit.modes):
         rounded = fit.modes.astype(np.float32).astype(np.float64)
@@ -213,6 +213,7 @@ class LocalEstimates:
             valid = (table["format"] == REPORT_FORMAT) & (table["state"] < len(STATES))
             valid &= (no_mode | in_range(modes)).all(1)
             valid &= (no_swing | _swings_in_range(swings)).all(1)
+        swings["log_odds"][table["flags"] & HAS_ODDS == 0] = np.nan
         modes[no_mode | ~valid[:, None]], swings[no_swing | ~valid[:, None]] = 0, 0
         means_hz[~(valid[:, None] & (abs(means_hz) < MAX_MEAN_HZ))] = np.nan
         watches[~(valid[:, None] & (watches > 0) & (watches <= MAX_WATCHED))] = np.nan

@@ -314,6 +314,7 @@ def _notice(kind: NoticeKind, witnesses: list[LateWindow], hostile: int) -> Noti
         **sure.fields("confirmed"),
         over_ambient=sure.over_ambient or 0.0,
         reported_damping_pct=next(iter(honest_pct), None),
+        log_odds=_backed([each.claim.log_odds for each in votes], hostile or 0),
         witnesses=len(votes),
         confirmed=True,
         areas=list(dict.fromkeys(each.claim.area for each in by_size)),

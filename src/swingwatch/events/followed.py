@@ -287,6 +287,9 @@ class Swing(Struct, kw_only=True, eq=False):
         if self.disturbed_at < source.end:
             return source
         now = self.totals.as_tone() if self.totals.is_tone(self.last) else self.sized_at(self.last)
+        # A warning with odds leaves out the fault's ringdown.
+        own = (s for s in self.recent.get(self.last, ()) if s.kind == "sustained" and s.log_odds)
+        now = max(own, key=present_size, default=now)
         size = now.size.scale if now else 0.0
         if self.last - self.disturbed_at >= WINDOW_S // 2:  # one that went on would be named again
             size = self._largest(source.end, self.last)

@@ -50,6 +50,7 @@ class Sighting(Struct, kw_only=True, omit_defaults=True):
     damping_range_pct: tuple[float, float] | None = None  # if certified, its interval
     describes_until: float | None = None  # that figure says nothing of any later time
     reported_damping_pct: float | None = None  # a notice's, which nothing certifies
+    log_odds: float | None = None  # of danger, by a notice's witnesses
     falling_from_pct: float | None = None  # it would be certified at this, but for a fall
     low_votes_pct: float | None = None  # the witnesses disagree, but more than f are under this
     span_s: int | None = None  # of an ambient reading
@@ -125,12 +126,19 @@ def harmonic_order(hz: float, size: Size, of: Sighting) -> int | None:
     return order if own <= other else None
 
 
+def _is_well_damped(seen: Sighting) -> bool:
+    return seen.damping_pct is not None and seen.damping_pct >= WELL_DAMPED_PCT
+
+
 def _with_harmonics(sightings: list[Sighting]) -> list[Sighting]:
+    """A mode may ring at a multiple of a tone, so only a swing that lasts is told as a harmonic."""
     for swing in (each for each in sightings if each.confirmed and each.listed_as == "notice"):
         for each in (each for each in sightings if each.kind != "split"):
-            if order := harmonic_order(each.frequency_hz, each.size, swing):
+            order = harmonic_order(each.frequency_hz, each.size, swing)
+            if order and not _is_well_damped(each):
                 each.is_harmonic = True
-                if each.confirmed and order not in swing.harmonics:
+                is_lasting = GRAVITY[each.kind] >= GRAVITY["sustained"]
+                if each.confirmed and is_lasting and order not in swing.harmonics:
                     swing.harmonics = [*swing.harmonics, order]
     return sightings
 
@@ -248,6 +256,7 @@ def _of_notice(notice: Notice, record: Record) -> Sighting:
         confirmed=is_confirmed(notice, record),
         damping_range_pct=notice.damping_range_pct,
         reported_damping_pct=notice.reported_damping_pct,
+        log_odds=notice.log_odds,
         offset_mhz=notice.offset_mhz,
         image_hz=notice.image_hz,
         areas=notice.areas,

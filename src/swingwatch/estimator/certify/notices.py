@@ -32,11 +32,11 @@ from swingwatch.swing import SAME_SWING_HZ, same_swing, same_swing_up_to_hz
 NAMED_IF_HEALTHY = 5  # of the areas of a confirmed `oscillating` notice
 GROUP_HZ = SAME_SWING_HZ / 2  # warnings that are this close together are confirmed together
 DECIMALS = 5  # of a frequency
-SIZES = ("mhz", "mw", "over_ambient", "mvar", "voltage_pct")  # as a claim has them
-MHZ, MW, OVER_AMBIENT, MVAR, VOLTAGE_PCT = range(len(SIZES))
+SIZES = ("mhz", "mw", "over_ambient", "mvar", "voltage_pct", "log_odds")  # as a claim has them
+MHZ, MW, OVER_AMBIENT, MVAR, VOLTAGE_PCT, LOG_ODDS = range(len(SIZES))
 AMPLITUDES = [MHZ, MW, MVAR, VOLTAGE_PCT]
 # Areas are ranked by mHz, unless a swing is far larger in another quantity than a mode would be.
-AS_MHZ = np.array([1, 0.05, 0, 0.05, 10])
+AS_MHZ = np.array([1, 0.05, 0, 0.05, 10, 0])
 
 
 class _Reported:
@@ -61,6 +61,7 @@ class _Reported:
             self.sizes = np.column_stack([swings[size] for size in SIZES]).astype(np.float64)
             self.damping_pct = swings["damping_pct"].astype(np.float64)
             self.image_hz = swings["image_hz"].astype(np.float64)
+        self.sizes[self.kinds == OSCILLATING, LOG_ODDS] = np.nan  # no alarm goes by those
         self.loudness = np.fmax.reduce(self.sizes * AS_MHZ, axis=1)
         self.untold = self.rows >= 0
 
@@ -280,6 +281,7 @@ def _notice(
         return None
     areas, sizes, loudest = reported.votes(members)
     sure = backed(sizes, hostile)
+    sure[LOG_ODDS] = math.nan if kind == OSCILLATING else sure[LOG_ODDS]
     is_confirmed = len(areas) > hostile
     if not untold.any() and not (is_confirmed and _confirms_more(kind, hz, sure, confirmed)):
         return None
@@ -306,6 +308,7 @@ def _notice(
         damping_range_pct=(
             None if is_confirmed else _own_range_pct(hz, estimates.modes[reported.rows[loudest]])
         ),
+        log_odds=_rounded_up((sure if is_confirmed else largest)[LOG_ODDS]),
         witnesses=len(areas),
         confirmed=is_confirmed,
         areas=areas[: NAMED_IF_HEALTHY if is_confirmed and not is_warning else None].tolist(),
@@ -346,7 +349,7 @@ def _amplitudes(notice: Notice) -> Floats:
 
 def _confirmed_sizes(notice: Notice) -> Floats:
     sizes = notice.confirmed_mhz, notice.confirmed_mw, notice.over_ambient, notice.confirmed_mvar
-    return np.array([*sizes, notice.confirmed_voltage_pct], float)
+    return np.array([*sizes, notice.confirmed_voltage_pct, notice.log_odds], float)
 
 
 def _image_hz(hz: float, reported: _Reported, swings: Ints) -> float | None:

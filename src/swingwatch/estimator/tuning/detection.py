@@ -45,24 +45,14 @@ YOUNG_DECAY = 0.25  # over two cycles: a young peak that dies faster waits to be
 ENVELOPE_SHARE, ENVELOPE_AMBIENTS = 0.12, 2.0
 LEAST_TREND_S = 8.0  # a healthy local mode often holds its size for less
 
-# A swing of converters or controls, which is fast or in voltage, needs no more to be a warning than
+# A swing of converters, which is fast, needs no more to be a warning than
 # that it lasts. No healthy mode holds such a swing up. journal/fast-and-voltage-swings.md.
 LASTING_FRAMES, GROWING_FRAMES = 5, 9  # they overlap by half, so 3 s or cycles, and 5
 # A fast swing has many mHz for a tiny turn of the angle, as sockets' recordings show. In
 # frequency alone, a warning needs as much of the phasor as a noticeable swing in voltage has.
 LEAST_FAST_MRAD = 2.5
 DYING_PER_S = 0.05  # it halves in 14 s
-VOLTAGE_OVER_AMBIENT, VOLTAGE_FROM_HZ = 8.0, 0.2  # a slower one may be the wander of loads
-MODE_MHZ_A_PCT = 10.0  # a mode of the grid moves the frequency by more, for 1% of voltage
 SWITCHING_STEPS = 8.0  # times a voltage's usual change, in a tap change or a switching
-
-# The least cycles in the trend that begins a warning: after a disturbance, and where a grid's
-# wander may be all that there is. journal/bugs/ad18-groundless-warnings.md has what they cost.
-ONSET_CYCLES, WANDER_CYCLES = 3, 5
-WANDERS_UP_TO_HZ = 0.09
-WANDER_PRODUCT = 60  # of cycles and times ambient: a swing far larger than wander need not wait
-HARMONIC_HZ = 0.03
-SLIP_HZ = 0.005  # from the exact multiple. Two trends of unequal span can differ by less
 
 CLOCK_MARGIN = 1.3  # on the drift that the frames' arrivals show
 SPLIT_HZ = 0.015  # in both stretches; the simulator's largest trips reach 9 mHz

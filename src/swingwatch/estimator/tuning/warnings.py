@@ -1,22 +1,20 @@
-"""When a swing or an island is a warning. journal/warnings.md has the trials behind these."""
+"""When a swing or an island is a warning. journal/swing-odds.md has the trials behind these."""
 
 STEADY_CHANGE = 0.25  # of the log of an amplitude, over its trend: any more is growth or decay
-STEADY_PCT = 0.7  # as much damping is read into a steady tone of five times ambient
-SURE_ERRORS = 2.0  # standard errors, by which a damping is surely on one side of a level
-WARNING_MEMORY_S = 30  # a disturbance hides a trend for up to this long
-# That any area takes a mode at 5% for poorly damped in one window, if errors were normal.
-FALSE_WARNING_CHANCE = 1e-5
-# A swing that has come and gone by itself, within this share of its frequency, is a loud mode.
-HABIT_SHARE = 0.15
-HABIT_HZ = 0.07  # or within this, as a few slow cycles place it no better
-HABIT_RMS = 0.8  # of such a mode's largest recent size
-HABIT_FACTOR = 5  # a swing of so many times that size is no chance swell of the mode
-HABIT_CYCLES = 2.9  # such a swell is often smooth for two cycles, and seldom for three
-EARNED_S = 4  # for which its warning stands unseen, for each window that has repeated it
-CLEAN_PCT = 0.2  # a trend with a smaller error is too smooth for such a swell
-MOST_DOUBT = 4.0  # a few cycles seldom understate a trend's error by more than this factor
-# For so long, an area doubts by this factor the trend of a swing that was there at its start.
-HABIT_S, FIRST_DOUBT = 120, 2.0
+WARNING_MEMORY_S, STANDING_ODDS = 30, 0.0  # for so long, these log odds renew a warning
+HEALTHY_ODDS = -3.0  # unless they have meanwhile been under these
+REVISED_WITHIN_S = 600  # an older window is no revision: the clock was put right
+# The log odds from which a warning is called growing, or poorly damped. Otherwise it is sustained.
+GROWTH_ODDS, DECAY_ODDS = 2.5, 2.0
+# A warning needs more odds among more areas than this, by this share of the log of their ratio.
+# It is under 1 because areas share their chance swells.
+FEW_AREAS, CROWD_WEIGHT = 20, 0.5
+# The network gives a warning's share of the size that was measured, which is over 1 where a swing
+# beside it cancels some. A share whose log is within the doubt leaves the measured size as it is.
+MOST_SHARE, SHARE_DOUBT = 1.5, 0.05
+WHOLE_TOLD_SHARE = 0.6  # under this, the whole is reported beside the warning
+# A swing that stays large for both of these is sustained. A mode at 5% falls 40 times meanwhile.
+LARGE_FOR_S, LARGE_FOR_CYCLES = 30, 12
 # An island's frequency strays from the grid's changes this many times as far as other areas' do.
 ISLAND_OVER_USUAL = 2.0
 CLOCK_HZ = 0.04  # a time service slews a clock by 500 ppm at most, which is 30 mHz at 60 Hz

@@ -11,6 +11,7 @@ from swingwatch.native import swings
 
 CYCLES = 3
 REACH = WINDOW_S * RATE_HZ
+SHORTEST = 8  # fewer samples give a spectrum with no bins
 TURNS = np.geomspace(CYCLES / REACH, 5 / RATE_HZ, 26)  # cycles a sample
 LENGTHS = np.rint(CYCLES / TURNS).astype(np.int64)
 NOISE_FILTER = -4  # 3.3 Hz: above the modes, and below half of any stream's rate
@@ -77,6 +78,7 @@ def floor_powers(changes: Singles, known: Flags, rows: Ints, sensors: int, first
     """
     is_whole = np.count_nonzero(known := known[rows]) == known.size
     length = known.shape[1] - (0 if is_whole else int(known.any(0).argmax()))
+    length = max(length, SHORTEST)
     taper, _, scales, spans = _spectrum_plan(length)
     density = sums.spectra(changes, rows, taper, length, 1, scales)
     if not is_whole:

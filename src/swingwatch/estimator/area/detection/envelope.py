@@ -1,14 +1,13 @@
 """A swing's amplitude over time, and whether it is growing, steady or dying."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
 
 from swingwatch.arrays import Complexes, Flags, Floats, Ints, Singles, hann
 from swingwatch.estimator.area.detection.bank import CYCLES, gain
-from swingwatch.estimator.area.detection.settling import is_settling
 from swingwatch.estimator.model import GROWING, OSCILLATING, SUSTAINED
 from swingwatch.estimator.tuning.detection import (
     DYING_PER_S,
@@ -42,7 +41,6 @@ class EnvelopeTrend(NamedTuple):
     error_per_s: float
     span_s: float
     hz: float = math.nan  # by its phase
-    is_settling: bool = False  # it rises only as a healthy mode does when a steady tone starts
 
 
 UNKNOWN = EnvelopeTrend(math.nan, math.inf, 0.0)
@@ -59,9 +57,10 @@ class SeenSwing:
     over_ambient: float
     trend: EnvelopeTrend
     row: int = -1  # the slow signal that it was found in
+    history: Floats | None = field(default=None, compare=False)  # in that row: history.INPUTS
+    row_size: float = math.nan
     image_hz: float = math.nan
-    kind: int | None = None  # of one that can be no healthy mode, by `lasting_kind`
-    is_hidden: bool = False  # it shows only in the beats of another
+    kind: int = OSCILLATING  # of a fast one, by `lasting_kind`. A slow one goes by its history
 
     def exceeds(self, other: "SeenSwing", times: float = 1.0) -> bool:
         """In any quantity."""
@@ -146,9 +145,6 @@ class SwingEnvelope:
             abs(np.convolve(recent, SMOOTHINGS[1], "valid")).max() < least
         )
 
-    def lasting_kind(self, ambient: float) -> int:
-        return lasting_kind(np.abs(self._phasors[: 2 * GROWING_FRAMES]), self._hop_s, ambient)
-
     def trend(self, ambient: float, most_s: float) -> EnvelopeTrend:
         """A stretch must be two of its frames long, so that a jump within it shows in full."""
         hop_s, trends = self._hop_s, [UNKNOWN]
@@ -171,10 +167,7 @@ class SwingEnvelope:
                     trends.append(EnvelopeTrend(*rates, float(ago[firsts[best]]) * hop_s, hz))
             if trends[-1].growth_per_s < -self._hz / DECAY_CYCLES:
                 break  # it is well damped, and needs no finer reading
-        trend = min(trends, key=lambda trend: trend.error_per_s)
-        rises = trend.growth_per_s * trend.span_s > STEADY_CHANGE
-        settles = rises and is_settling(np.abs(phasors), hop_s, self._hz, trend.growth_per_s)
-        return trend._replace(is_settling=True) if settles else trend
+        return min(trends, key=lambda trend: trend.error_per_s)
 
 
 def _exponentials(ago: Ints, sizes: Floats, ambient: float, least: int) -> tuple[Ints, Floats]:

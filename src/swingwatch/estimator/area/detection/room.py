@@ -3,7 +3,7 @@
 import numpy as np
 
 from swingwatch.config import GatewaySettings
-from swingwatch.estimator.area.detection.envelope import SIZES
+from swingwatch.estimator.area.detection.envelope import SIZES, SeenSwing
 from swingwatch.estimator.model import GROWING, MAX_SWINGS, OSCILLATING, Swings, Watch
 from swingwatch.swing import (
     FAST_ABOVE_HZ,
@@ -19,6 +19,11 @@ _NOTICEABLE, _LARGE = (
     np.array([getattr(GatewaySettings(), f"{limit}_{size}") for size in SIZES])
     for limit in ("least_uncertified", "large_swing")
 )
+
+
+def share_of_large(swing: SeenSwing) -> float:
+    """In the quantity where it is nearest to an emergency's size."""
+    return float(np.fmax.reduce([getattr(swing, size) for size in SIZES] / _LARGE))
 
 
 def within_room(swings: Swings, watch: Watch) -> tuple[Swings, Watch]:

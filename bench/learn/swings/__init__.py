@@ -1,0 +1,1 @@
+"""Simulated dangers and harmless trouble, from which the odds of a swing are learnt."""

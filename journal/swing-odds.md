@@ -1,0 +1,77 @@
+# Judging a swing by its odds
+
+Release 0.8.0 took 18.0 s to the right alarm on the scorecard in `../shared/growth/swings`, with 33 false alarms in 384 cases. A trial that gave each swing posterior odds took 12.0 s, with 2.
+
+## The design
+
+The trial had its own bank of filters for every signal, which an area of 1,000 PMUs cannot afford. So the detector still finds each swing, and only that swing's own signal is described. It is resampled to eight values a cycle, so that one fixed matrix serves every frequency.
+
+The network replaces the classifier's tests of standard errors, its memory of loud modes, its test for a settling tone, its rule for voltage swings and its rule for harmonics. The odds travel in the report's field for growth, which no coordinator read, and a flag tells them from what 0.8.0 sends there.
+
+A confirmed alarm rises in one window if more than f witnesses are sure. More witnesses can only hasten an alarm, so the proofs of P6 and P7 stand.
+The counts of windows remain where there are no odds to go by: for the areas and records of 0.8.0, and above 5 Hz. They also remain for small swings, which can wait, and for unconfirmed alarms, since one of 1,000 areas is often sure by chance.
+
+The odds also end a breach that [a fault test](check-of-the-first-redesigns-after-0.8.0.md) found. A tone of 2.43 Hz beat with one of 2.17 Hz in the same signals, so its envelope was never one exponential. Release 0.8.0 calls it `oscillating` in all 12 windows of those samples, and the odds warn from the first.
+[A patch](swing-odds-rig.patch) brings that test's promises up to date.
+
+## The training
+
+The first network was fitted to three areas in each of 4,840 cases. Two mistakes in its labels showed in single cases.
+
+- No tone lasted over 100 s, so a long, steady past looked like a loud, healthy mode. Its odds sank to even. Some cases now have lasting swings.
+- A tone was labelled healthy from the moment that it stopped, which no samples can show. That held a steady tone's log odds near 3. Leaving out the next three examples lifted them to between 5 and 9.
+
+It called slow tones growing as they settled (JE41). We guessed that it needed more such cases, and added them. But the larger gain came from a trial with half the data, which was far worse: the network was short of cases, since a case's areas all teach much the same.
+A case takes 0.03 s to make, and 0.17 s to watch in one area. So the same time now buys 15,840 cases of one area each. These are on cases of another seed, for each 100,000 windows with a swing.
+
+| Training | Members | Healthy, with log odds over 4.5 | Steady tones with log odds of growth over 3 | Growing swings with those odds |
+|---|---|---|---|---|
+| 2,160 cases of three areas | 1 | 37 | 60 | 51% |
+| 4,840 of three | 2 | 2 | 23 to 44 | 46 to 49% |
+| **15,840 of one** | 2 | 1 | 9 | 45% |
+| The same, with more noise on its inputs | 2 | 0.5 | 8 | 44% |
+
+The rows were not scored on the very same cases, and the second's shared their grids with its training. At 4.5 Hz, a damping of -0.3% doubles a swing in 8 s. So a swing is now labelled steady only if it also changes by under 3% a second.
+
+The thresholds were chosen on 105 cases of the scorecard's seed 200, without the ambient series. A second fit, with that last label, took 0.35 s longer at 4 and 3, which shows how much is chance.
+
+| Log odds: sure; growing | Seconds | False alarms |
+|---|---|---|
+| 4.5; 3 | 11.2 | 0 |
+| 4; 3 | 10.7 | 0 |
+| **4; 2.5** | 10.4 | 0 |
+| 3.5; 2.5 | 10.2 | 1 |
+
+## Sizes
+
+A swing's size is measured over three cycles, so it takes in a ringdown (JE24) or a close tone (JE32). Three designs were tried for the part that is the danger's own.
+
+| Design | What it did |
+|---|---|
+| One share from the network, and the last steady size while that share is low | It passed JE24's test. But beside another tone the size could only fall, to 3 mHz for a true 8. |
+| One share, used as it is | It mended that, and JE32. A tone of 9 mHz under a ringdown read 35, halfway between a tone and a poorly damped ringdown. |
+| **One share for each kind of danger** | That tone reads at most 18 mHz. The memory of sizes is gone. |
+
+Two further errors were in the alarms. An alarm took its size from the few areas that gave its kind, and not from the loudest that warned. And an alarm of low damping took the fit's size, from whichever areas had voted: 1.3 mHz for a true 7.7. Both now take the size of the largest confirmed notice.
+On the tuning cases, the 90th percentile of the error went from 41% to 29% without the memory, to 19% with those two, and to between 5 and 13% with the new networks.
+
+A fit whose span holds a tone's start reads growth, and one that holds its end reads a low damping. Such a withheld range no longer renames an alarm that the odds have raised as high.
+
+## Above 5 Hz
+
+At 30 frames a second, a swing of 12 Hz has under three samples a cycle, so its own cycles cannot be described. [A trial](trials/fast-swing-odds.patch) moved it down to a frequency that the first network knew. These are 160 faint fast swings, steady, growing, noisy, wandering and beating. Some are too small to warn of.
+
+| Design | Never a warning | Median seconds to one |
+|---|---|---|
+| **The rule that it has lasted for 3 s** | 30 | 4.5 |
+| The network, at 2 Hz | 62 | 4.7 |
+| The network, at 4 Hz | 45 | 3.6 |
+
+At 4 Hz it also warned of a swing that was dying away. No healthy mode lies above 5 Hz, so lasting is all that there is to test, and a noisy swing there is a danger although it looks just like a loud, healthy mode. The rule already takes 3.6 s to the right alarm on the scorecard's converters. So it stays, and the network stops at 5 Hz.
+
+## What got worse
+
+- A tone that starts and keeps rising is called growing within 22 s, where it was within 16 s. In return, one that settles beside a slow mode is called growing in 1 of 40 runs, where 0.8.0 has 21.
+- A tone that is turned up from 12 to 42 mHz warns at over 35 mHz after 16 s, where it took 10 s. It must first show that it is no ringdown. It is over 20 mHz after 8 s.
+- A swing of 4.5 Hz with a damping of 0.5% may be called sustained.
+- A steady swing of 0.035 Hz on a wandering grid can lose its warning for a few windows.

@@ -21,6 +21,7 @@ from swingwatch.ledger import disk, keeper, leadership, members
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.members import list_members
 from swingwatch.ledger.reports import ask_keeper
+from swingwatch.ledger.resumes import resume_mark
 
 pytestmark = pytest.mark.slow
 
@@ -258,3 +259,28 @@ async def test_an_operator_gives_up_a_machine_and_then_two_disks(cluster, ledger
     await identities(cluster, ledger)
     assert await ledger.verify_chain() == after_loss(head)
     assert head.sequence == 20
+
+
+@pytest.mark.slow
+async def test_a_member_whose_machine_shows_a_resume_goes_back_to_the_gate(
+    cluster, ledger, monkeypatch, tmp_path
+):
+    """AD49. A file stands for the device, and a start past the gate for the resumed keeper."""
+    await append_refusals(ledger, 50)
+    resume_disk = copy_disk(cluster, B)
+    cluster.signal(C, signal.SIGSTOP)
+    head = await append_refusals(ledger, 100)
+    await cluster.stop(A, B)
+    cluster.signal(C, signal.SIGKILL)  # its keeper starts it again, with the log that it had
+    resume_disk()
+    (device := tmp_path / "vmclock").write_bytes(bytes(104) + (1).to_bytes(8, "little"))
+    monkeypatch.setattr("swingwatch.ledger.resumes.DEVICE", device)
+    cluster.keepers[C]._resume_mark = resume_mark()  # its machine was not resumed
+    with monkeypatch.context() as resumed:
+        admit = keeper.Keeper.admit
+        resumed.setattr(keeper.Keeper, "admit", lambda own: resumed.undo() or ungated(admit)(own))
+        cluster.start(B)
+        await complains(cluster, B, "waiting for a quorum")
+    cluster.start(A)
+    await cluster.voting()
+    assert await ledger.head() == head

@@ -51,6 +51,7 @@ from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
 from swingwatch.ledger.recovery import make_only_voter, starts_when_empty
 from swingwatch.ledger.replacement import Replacement
 from swingwatch.ledger.reports import Order, ask_keeper, ask_keepers, first_keeper, serve_reports
+from swingwatch.ledger.resumes import resume_mark
 from swingwatch.ledger.scrub import Scrub
 from swingwatch.ledger.upkeep import Upkeep
 from swingwatch.ledger.wal import GENERATION_TERMS, Log, LogEnd
@@ -90,6 +91,7 @@ class Keeper:
         self._upkeep = Upkeep(context, ledger)
         self._order = Order()
         self._returned: set[str] = set()  # members that were declared lost, and answer again
+        self._resume_mark = b""  # of this machine, when it last came to the gate
         self._doubts_copy = False  # so its next rejoin begins with an empty one
         self._failed_starts = 0
         self._was_unwritable = False  # at one of those
@@ -203,7 +205,7 @@ class Keeper:
 
     async def admit(self) -> None:
         """The start gate. Returns with etcd started as a voter."""
-        self.report = Report(problem=self.report.problem)
+        self.report, self._resume_mark = Report(problem=self.report.problem), resume_mark()
         self._witness.digests.clear()  # a plan may start those members
         self._legacy.note_not_voting()
         if await self._may_go_on_after_a_crash():
@@ -520,6 +522,9 @@ class Keeper:
                 alive_at_s, identity = time.monotonic(), identity or self.disk.identity()
                 if self.disk.identity() != identity:
                     log.warning("%s: the log was replaced under etcd", self.node.name)
+                    return False
+                if resume_mark() != self._resume_mark:
+                    log.warning("%s: this machine was resumed from a snapshot", self.node.name)
                     return False
                 if identity and not self._scrub.damage:
                     self._legacy.note_voting(identity, self._seen_index)

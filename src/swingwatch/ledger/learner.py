@@ -11,6 +11,7 @@ from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.etcd import Etcd
 from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
 from swingwatch.ledger.reports import Order, ask_keeper
+from swingwatch.ledger.standstill import Standstill
 from swingwatch.ledger.wal import MOST_LENT_BYTES, LogEnd, end_after, read_log_end
 
 POLL_S = 0.1
@@ -48,7 +49,7 @@ async def catch_up(
     """etcd alone would promote a learner that has nine tenths of the log, in whatever state."""
     goal = await members.status_of(etcd, sponsor)
     quorum_at_s = heard_at_s = time.monotonic()
-    may_restart, is_proved = True, False
+    may_restart, is_proved, standstill = True, False, Standstill(process.folder)
     while goal and process.is_alive():
         status = await members.status_of(etcd, node)
         if status and status.raft_index >= goal.raft_index:
@@ -60,6 +61,9 @@ async def catch_up(
         if status is None and may_restart and await _is_stuck(process, goal.raft_index):
             may_restart = False
             process.start(joining_flags({node.name: peer_url(node)}))
+        elif not (is_proved or process.is_paused()) and await _is_behind(standstill, process, goal):
+            standstill = Standstill(process.folder)
+            process.start(joining_flags({node.name: peer_url(node)}))
         now_s = time.monotonic()
         if await members.has_quorum(etcd, sponsor):
             quorum_at_s = now_s
@@ -69,6 +73,14 @@ async def catch_up(
             break
         await asyncio.sleep(POLL_S)
     raise Unavailable("the copy was interrupted, and starts again")
+
+
+async def _is_behind(standstill: Standstill, process: EtcdProcess, goal: members.Status) -> bool:
+    """A log that has reached the goal may stand still only because nothing is being written."""
+    if not await standstill.has_come():
+        return False
+    end = await asyncio.to_thread(read_log_end, process.folder)
+    return end is not None and end.index <= goal.raft_index
 
 
 async def _is_stuck(process: EtcdProcess, goal_index: int) -> bool:

@@ -12,6 +12,8 @@ TICK_S = 0.25
 TICKS = 10  # that are remembered, which is a little more than a window
 BASE_TICKS = 2400  # over which the shortest delay is taken to be that of an empty queue
 QUEUE_S = 0.025  # a queue that delays packets by less counts as empty
+# A queue shows two ticks late. So for a while after the link was full, the rate rises by no more:
+CAREFUL_GAIN, CAREFUL_TICKS = 1.1, 120
 LEAST_BYTES_PER_S, FIRST_BYTES_PER_S = 4000, 32_000
 
 
@@ -31,6 +33,7 @@ class SpareRate:
         self._delays_s = deque[float](maxlen=BASE_TICKS)  # the shortest in each tick
         self._were_empty = deque[bool](maxlen=TICKS)
         self._sent = deque[int](maxlen=TICKS)  # bytes in each tick
+        self._careful_ticks = 0  # that are left
         # Of the present tick. Only the time in which something waits to be sent counts.
         self._tick_s, self._delay_s, self._is_empty, self._sent_bytes = 0.0, math.inf, False, 0
 
@@ -63,8 +66,11 @@ class SpareRate:
         empty_share = sum(self._were_empty) / len(self._were_empty)
         is_held_back = self._allowed_bytes < self.bytes_per_s * TICK_S / 4
         if is_empty and is_held_back:  # it doubles on an idle link, and creeps on a busy one
-            self.bytes_per_s *= 2 ** (empty_share**2)
-        elif not empty_share:
+            self.bytes_per_s *= min(
+                2 ** (empty_share**2), CAREFUL_GAIN if self._careful_ticks else 2
+            )
+        self._careful_ticks = max(0, self._careful_ticks - 1) if empty_share else CAREFUL_TICKS
+        if not empty_share:
             reached = sum(self._sent) / (len(self._sent) * TICK_S)
             self.bytes_per_s = max(
                 LEAST_BYTES_PER_S, min(self.bytes_per_s, reached) * yielding.value

@@ -237,7 +237,7 @@ class AreaStreams(StreamReader):
         super().__init__([], locker=context.locker, maps=maps)
         self.on_dropped: Callable[[list[Span]], object] = len
         self.before_change: Callable[[], object] = lambda: None  # it must `take` at once
-        self._context = context
+        self._context, self._was_linked = context, False
         context.follow(self._plan)
         self._note_absence()
 
@@ -268,11 +268,14 @@ class AreaStreams(StreamReader):
         self.on_dropped(share.dropped)
         if inbox := self.shared.get(share.stream):  # the two may differ while bundles are changed
             inbox.said, self.shared_drifts[share.stream] = share.problems, share.drift
-            inbox.keep(share.runs, share.rulings)
-            self.left += share.left
+            # What came while this process dialled again follows on from what it has had.
+            missed, left = (share.left, []) if self._was_linked else ([], share.left)
+            inbox.keep(missed + share.runs, share.rulings)
+            self.left += left
             self.on_frames()
 
     def link_down(self, link: Link) -> None:
+        self._was_linked = True
         self._note_absence()
 
     def _note_absence(self) -> None:

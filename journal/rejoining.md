@@ -30,6 +30,12 @@ The keeper gives up its vote and sets its folder aside, as before. It asks a vot
 
 A rejoin used to check the leader's copy, by copying it. Without that, the storm's flipped bit on the leader waited for the scrub's ten minutes, and the storm failed. A member that reuses its copy now asks the voters to check theirs.
 
+## The same repeats after a cut
+
+The repeats also hit a voter that was only cut off. After a cut of 60 s on a link of 6.8 Mbit/s, the leader sent 60 to 90 kB/s to each far member, where 10 is usual. Three minutes later neither could answer a read. Their keepers restarted them after 10, 48 and 96 s, but each longer wait left more to be repeated.
+
+Only new connections drop the queued copies, and one copy has to arrive first. So `standstill.py` restarts etcd in place as soon as its log has grown and then stood still for 2.5 s, while the others have a quorum. Each round leaves less to send. A learner is treated in the same way. Rejoining such a voter would also work, but it would give up a vote just after a fault.
+
 ## What is left
 
 An empty disk still copies everything from the leader, and so does one that is further behind than a voter's log reaches. It could begin with its neighbour's database in the same way.

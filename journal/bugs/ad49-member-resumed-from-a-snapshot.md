@@ -1,6 +1,13 @@
 # AD49: a member that is resumed from a snapshot votes with an old log
 
-**Open.** No rule of the members can prevent it, as the two runs below show. `init` now states the operating rule. Noticing the resume from outside the members was looked into once more:
+**Fixed where the machine shows a resume, and open elsewhere, where no fix is possible.** The two runs below are alike to the members in every bit, so only a sign from the hypervisor can tell them apart. `init` states the operating rule for all machines.
+
+- **First attempt: let a coordinator notice the loss.** That keeps P2, but not the records. It is under "Fixed in part" below.
+- **Second attempt: notice the resume.** From Linux 7.0, the device `/dev/vmclock0` has a counter that the hypervisor changes before a resumed machine runs. A keeper reads it twenty times a second (`ledger/resumes.py`). If it has changed, the keeper kills etcd and goes to the start gate. `test_a_member_whose_machine_shows_a_resume_*` in `tests/ledger/test_keeper.py` plays the faults that lose 100 records, and loses none.
+
+A file stands for the device in that test, since no virtual machine could be resumed. The counter's place is from the kernel's `vmclock-abi.h`. The guard is a race, of 50 ms against an election's 0.8 s. The units in `deploy` hide devices, so an administrator must let the service read this one. For those reasons the manual still forbids such snapshots.
+
+These other signs were rejected:
 
 | Sign of a resume | Finding |
 |---|---|
@@ -9,7 +16,7 @@
 | The kernel's log line "crng reseeded due to virtual machine fork" | It is exact. But the service has no `/dev/kmsg`, and no right to read the log. |
 | A step of the wall clock | It comes late, and an ordinary correction on two machines would send both to the gate and stop the ledger (AD51). |
 
-The race can be won. With the leader killed and the other two members frozen for 3 s, they took 0.86 to 1.52 s from the thaw to elect one, in five runs on busy cores. So a unit of root's that follows the kernel's log, and kills the service at that line, would send the member through the start gate in time. It would work only under a hypervisor that changes the generation id. It was not built, because no virtual machine could be resumed to test it, and an untested guard would invite the very snapshots that the rule forbids.
+The race can be won. With the leader killed and the other two members frozen for 3 s, they took 0.86 to 1.52 s from the thaw to elect one, in five runs on busy cores.
 
 The rest of this file is as of release 0.8.0.
 

@@ -2,6 +2,10 @@
 
 **Open for a server with one disk, where no fix is possible:** whatever is written only to a disk goes with it. `up --streams --store-disks` now gives each store its own, and `up` and `status` say whether the stores share one. They go by file systems, so two partitions of one disk pass for two. The ledger's members stay in the cluster's folder. The tests are in `tests/cluster/test_store_disks.py`.
 
+**The two attempts.** The first was to refuse to acknowledge on one disk, or to say what an acknowledgement is worth. Refusing saves no sample, so `acknowledged` says `"machines": 1`. The second is `--store-disks`, which removes the loss wherever a second disk exists.
+
+**Why nothing else can work.** An acknowledgement says that the bytes can be read after the fault. After the loss of a server's only disk and a restart, nothing that the server wrote exists, and PMUs do not send a frame again. Any remedy must put the bytes on other hardware, and that is a second disk or a second machine. Both are supported.
+
 The rest of this file is as of release 0.8.0.
 
 **Found by** a model that read the docs, the journal and the loosened tests. The project had admitted it.

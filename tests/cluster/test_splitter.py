@@ -240,3 +240,25 @@ async def test_js45_yr1_frames_that_are_not_due_yet_outlast_the_splitter(
             await asyncio.sleep(0.1)
             runs = area.drain(ORIGIN_S + 1) + Connections(locker).left
             assert sum(len(run.times_s) for run in runs) == 9
+
+
+async def test_an_area_that_dials_its_splitter_again_misses_no_frame(tmp_path):
+    """ZX1."""
+    device = Device(CONFIG)
+    async with device.on_tcp() as port, AsyncExitStack() as stack:
+        install_local(tmp_path, config := laid_out({"stations": [1]}, port=port))
+        area = AreaStreams(NodeContext(tmp_path, config, "area-0"))
+        splitter = Splitter(NodeContext(tmp_path, config, "splitter-0"))
+        for node in area, splitter:
+            stack.push_async_callback(asyncio.wait, [task := asyncio.create_task(node.run())])
+            stack.callback(task.cancel)
+        await until(lambda: Command.START in device.commands)
+        await until(lambda: "not connected yet" in area.problems()[0])
+        device.send(frames(CONFIG, 0, 1))
+        await drained(area, 30)
+        (old := splitter._links["area-0"]).close()  # as when its key is revoked
+        device.send(frames(CONFIG, 1, 3))
+        await until(lambda: splitter._links.get("area-0", old) is not old)
+        await asyncio.sleep(0.2)
+        assert not area.left
+        assert await drained(area, 60)

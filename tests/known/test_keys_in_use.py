@@ -1,35 +1,22 @@
 """A new key should cost no sample and no window."""
 
-import asyncio
-from contextlib import AsyncExitStack
+from types import SimpleNamespace
 
-from support.known import xfail_live
-from support.pmu import Device, drained, frames, until
+import pytest
 
-from swingwatch.cluster.local import install_local
+from swingwatch.cluster.local import create_local
 from swingwatch.config import NodeContext
-from swingwatch.nodes.splitter import AreaStreams, Splitter
-from swingwatch.phasor.codec.framing import Command
-from tests.cluster.test_splitter import CONFIG, laid_out
+from swingwatch.nodes.area import AreaNode
+from swingwatch.protocol.messages import Health, WindowClosed
 
 
-@xfail_live(reason="ZX1: frames that come while an area dials its splitter again come late")
-async def test_zx1_an_area_that_dials_its_splitter_again_misses_no_frame(tmp_path):
-    device = Device(CONFIG)
-    async with device.on_tcp() as port, AsyncExitStack() as stack:
-        install_local(tmp_path, config := laid_out({"stations": [1]}, port=port))
-        area = AreaStreams(NodeContext(tmp_path, config, "area-0"))
-        splitter = Splitter(NodeContext(tmp_path, config, "splitter-0"))
-        for node in area, splitter:
-            stack.push_async_callback(asyncio.wait, [task := asyncio.create_task(node.run())])
-            stack.callback(task.cancel)
-        await until(lambda: Command.START in device.commands)
-        await until(lambda: "not connected yet" in area.problems()[0])
-        device.send(frames(CONFIG, 0, 1))
-        await drained(area, 30)
-        (old := splitter._links["area-0"]).close()  # as when its key is revoked
-        device.send(frames(CONFIG, 1, 3))
-        await until(lambda: splitter._links.get("area-0", old) is not old)
-        await asyncio.sleep(0.2)
-        assert not area.left
-        assert await drained(area, 60)
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="ZX1: a report that is made while an area dials its coordinator again is not sent",
+)
+async def test_zx1_a_report_reaches_a_coordinator_that_is_dialled_again(tmp_path):
+    area, sent = AreaNode(NodeContext(tmp_path, create_local(tmp_path, 2, 1), "area-0")), []
+    area.send("coordinator-0", WindowClosed(2, b"report", 2.0, 2.0, None, Health()))
+    area.link_up(SimpleNamespace(peer="coordinator-0", send=sent.append))
+    assert any(b"report" in message for message in sent)

@@ -57,6 +57,7 @@ class Outlet:
     bytes_allowed: Allowance
     work_allowed: Allowance  # in messages
     answered_s: float = -math.inf
+    carried_s: float = -math.inf  # when its link was last seen with bytes on their way
     refusal: Refusal | None = None  # its last answer, if that was one
     creeping: Shipment | None = None  # the last of the backlog that its link was given
 
@@ -195,8 +196,10 @@ class Sender:
         since_s = max(shipment.sent_s.get(store, shipment.since_s), self.outlets[store].answered_s)
         if now_s - since_s < SPARE_AFTER_S:
             return True
-        link = self.links.up[store]
-        is_on_its_way = store not in shipment.sent_s or link.undelivered_bytes() > BUSY_BYTES
+        outlet = self.outlets[store]
+        if outlet.carried_s < now_s and self.links.up[store].undelivered_bytes() > BUSY_BYTES:
+            outlet.carried_s = now_s
+        is_on_its_way = store not in shipment.sent_s or now_s - outlet.carried_s < SPARE_AFTER_S / 2
         return is_on_its_way and now_s - since_s < STUCK_S
 
     def _heard(self, store: str, reply: Reply | None) -> None:

@@ -14,6 +14,7 @@ from bench.simulation.faults import Injector
 from bench.simulation.kernel import kernel
 from bench.simulation.plan import Fault, Plan
 from bench.simulation.runs import Breach, Outcome
+from swingwatch.archive import spans
 from swingwatch.arrays import DEADLINE_S, STEP_S
 from swingwatch.cluster.readiness import PATIENCE_S
 from swingwatch.drill import observations as seen
@@ -27,6 +28,10 @@ PROBE_S = 1.3  # it meets every part of a window in turn, at a fifth of a drill'
 LOOK_EVERY_S = 2.0  # for whether the cluster has recovered
 BACK_S = SILENCE_S + 2.0  # for a gateway to start, and its client to give up the old connection
 ENDS_A_PROCESS = ("kill", "stop", "pause", "power-cut", "empty-disk", "old-disk")
+SPOILS_A_SPOOL = ("power-cut", "empty-disk", "old-disk", "full-disk", "hung-disk")
+COSTS_FRAMES = ("kill", "stop", "no-frames", "lose-stream")
+UNREAD_S = 2 * STEP_S  # of frames that an area may lose when it ends, with no locker
+BACKLOG_S = 20.0  # for the stores to take a backlog, once the cluster has recovered
 
 
 class Trial:
@@ -39,6 +44,8 @@ class Trial:
         self.cluster, self.plan, self.faults = cluster, plan, 0
         self._injector = Injector(cluster)
         self._harmed: set[str] = set()  # the machines whose stores this episode has harmed
+        self._unfed: dict[int, list[spans.Span]] = {area: [] for area in cluster.config.area_ids()}
+        self._episode_from_s = 0.0
         self._silenced: dict[str, list[Span]] = {
             node.name: [] for node in cluster.config.with_role("gateway")
         }
@@ -69,6 +76,7 @@ class Trial:
         """Begins at the next window's end. Returns whether the cluster then recovered."""
         await asyncio.sleep(STEP_S - time.time() % STEP_S)
         note = seen.Fault(" + ".join(fault.kind for fault in faults), "", time.time(), 0)
+        self._episode_from_s = note.from_s
         await asyncio.gather(*map(self._inflict, faults))
         note.unrecovered = await self._recover()
         note.target, note.to_s = " ".join(sorted(self._harmed)), time.time()
@@ -93,6 +101,12 @@ class Trial:
         await self._injector.inflict(fault, nodes)
         for node in (n for n in nodes if n.role == "gateway" and fault.kind in ENDS_A_PROCESS):
             self._silenced[node.name].append((from_s - DEADLINE_S, time.time() + BACK_S))
+        # What the stores have not taken may be nowhere but on the area's own disk.
+        if fault.kind in SPOILS_A_SPOOL:
+            from_s = self._episode_from_s - BACKLOG_S
+        for node in nodes if fault.kind in (*SPOILS_A_SPOOL, *COSTS_FRAMES) else ():
+            if node.role in ("area", "standby"):
+                self._unfed[node.number].append((int(from_s - UNREAD_S), int(time.time() + BACK_S)))
         return None
 
     async def _recover(self) -> str | None:
@@ -112,6 +126,11 @@ class Trial:
             ends = window_ends(watched.from_s, watched.to_s)
             owed = merged((end, end + STEP_S) for end in ends if self._had_a_gateway(end))
             history += [seen.Watched(from_s, to_s - STEP_S) for from_s, to_s in owed]
+            fed = [(int(watched.from_s + BACK_S), int(watched.to_s - BACKLOG_S))]
+            for area, unfed in self._unfed.items():
+                history += [
+                    seen.Fed(area, *span) for span in spans.without(fed, spans.merged(unfed))
+                ]
         return history
 
     def _had_a_gateway(self, end: int) -> bool:

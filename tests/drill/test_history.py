@@ -6,9 +6,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from swingwatch.drill.history import FramesDigest, check_records, check_samples
+from swingwatch.drill.history import FramesDigest, check_acknowledged, check_records, check_samples
 from swingwatch.drill.observations import (
     Acknowledged,
+    Fed,
     HistoryFile,
     Listening,
     LookedUp,
@@ -211,3 +212,10 @@ def test_a_history_survives_its_file_and_a_cut_file_is_refused(tmp_path):
     path.write_bytes(path.read_bytes()[:-30])
     with pytest.raises(UserError, match="not a whole"):
         load_history(path)
+
+
+def test_what_an_honest_area_was_fed_must_be_acknowledged_in_the_end():
+    history = [Acknowledged(1, 90, [(0, 30), (35, 80)]), Fed(1, 40, 80)]
+    assert check_acknowledged(history, set()) == []
+    assert check_acknowledged([*history, Fed(1, 20, 40)], set())
+    assert check_acknowledged([*history, Fed(1, 20, 40)], {1}) == []

@@ -13,6 +13,7 @@ import msgspec
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.drill.observations import (
     Acknowledged,
+    Fed,
     Listening,
     LookedUp,
     Observation,
@@ -250,6 +251,17 @@ def held_spans(history: Sequence[Observation]) -> dict[int, list[Span]]:
     for acknowledged in of_kind(history, Acknowledged):
         spans[acknowledged.area] += acknowledged.ranges
     return {area: merged(found) for area, found in spans.items()}
+
+
+def check_acknowledged(history: Sequence[Observation], hostile: Collection[int]) -> list[Violation]:
+    """An area that is cut off from the stores keeps its samples, and catches up."""
+    held = held_spans(history)
+    return [
+        Violation("promise 40", f"samples were never acknowledged: {fed}")
+        for fed in of_kind(history, Fed)
+        if fed.area not in hostile
+        if not any(a <= fed.from_s and fed.to_s <= b for a, b in held.get(fed.area, []))
+    ]
 
 
 class FramesDigest:

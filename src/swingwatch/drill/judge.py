@@ -20,6 +20,7 @@ from swingwatch.drill.history import (
     Seen,
     Span,
     Violation,
+    check_acknowledged,
     check_records,
     check_samples,
     held_spans,
@@ -97,6 +98,7 @@ def judge(
         )
     violations += [breach for grade in grades for breach in grade.breaches]
     violations += [violation for share in frames for violation in share]
+    violations += check_acknowledged(history, _simulation(root).world.hostile)
     for _, events in islice(alarm_logs(history), 1):
         violations += check_against_truth(events, _simulation(root))
     swings = judge_swings(root, seen, _simulation(root).world.hostile)

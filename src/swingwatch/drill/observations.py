@@ -101,6 +101,14 @@ class Acknowledged(Observed):
     ranges: list[tuple[float, float]]
 
 
+class Fed(Observed):
+    """The area ran, got its frames and kept its disk, so this span is owed an acknowledgement."""
+
+    area: int
+    from_s: float
+    to_s: float
+
+
 class Repeats(Observed):
     """By a window's end, the age of the fit whose votes the area repeated, as its marks give it.
 
@@ -152,6 +160,7 @@ Observation = (
     | Receiving
     | Posted
     | Acknowledged
+    | Fed
     | Repeats
     | Replayed
     | Fault

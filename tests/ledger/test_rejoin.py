@@ -39,9 +39,9 @@ A, B, C = (f"ledger-{number}" for number in range(3))
 LACKS = "the running ledger lacks records"
 
 
-async def outgrow_the_log(ledger):
+async def outgrow_the_log(ledger, entries=6500):
     """From then on, a learner gets the leader's database file."""
-    for _ in range(65):
+    for _ in range(entries // 100):
         await asyncio.gather(*(ledger.head(timeout_s=60) for _ in range(100)))
 
 
@@ -68,7 +68,7 @@ async def test_an_old_disk_copies_only_what_it_lacks_and_votes_under_a_new_ident
 ):
     caplog.set_level("INFO")
     await append_refusals(ledger, 20)
-    await asyncio.gather(*(ledger.head(timeout_s=60) for _ in range(SNAPSHOT_ENTRIES + 100)))
+    await outgrow_the_log(ledger, SNAPSHOT_ENTRIES + 100)  # so the old copy has a snapshot
     await cluster.stop(C)
     folder = cluster.context(C).data_dir
     old_id = Log(folder / "etcd").membership().own_id

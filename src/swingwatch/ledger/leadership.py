@@ -135,6 +135,7 @@ class Leadership:
                     return False
                 is_slow = time.monotonic() - began_s > self._timeout_s and not is_excused()
                 if is_slow and await self._is_left_behind(standstill) and not reading.done():
+                    log.warning("%s: etcd has stopped catching up", self._node.name)
                     self._stalls = -1  # it has made progress, so the next start needs no longer
                     return False
             return True

@@ -31,6 +31,7 @@ ENDS_A_PROCESS = ("kill", "stop", "pause", "power-cut", "empty-disk", "old-disk"
 SPOILS_A_SPOOL = ("power-cut", "empty-disk", "old-disk", "full-disk", "hung-disk")
 COSTS_FRAMES = ("kill", "stop", "no-frames", "lose-stream")
 UNREAD_S = 2 * STEP_S  # of frames that an area may lose when it ends, with no locker
+REDIAL_S = 20.0  # for TCP's back-off to end, and an area to dial its sensors again
 BACKLOG_S = 20.0  # for the stores to take a backlog, once the cluster has recovered
 
 
@@ -106,7 +107,9 @@ class Trial:
             from_s = self._episode_from_s - BACKLOG_S
         for node in nodes if fault.kind in (*SPOILS_A_SPOOL, *COSTS_FRAMES) else ():
             if node.role in ("area", "standby"):
-                self._unfed[node.number].append((int(from_s - UNREAD_S), int(time.time() + BACK_S)))
+                self._unfed[node.number].append(
+                    (int(from_s - UNREAD_S), int(time.time() + REDIAL_S))
+                )
         return None
 
     async def _recover(self) -> str | None:

@@ -21,7 +21,8 @@ from swingwatch.swing import same_swing
 SETTLED_S = 60.0  # after a fault, the receiver agrees with the gateways
 POSTED_S = 12.0  # a change may take this long, if one gateway has to post it for another
 NO_RECORDS_S = 10.0 + 10.0  # the last record is current for a while, and the post takes a while
-DARK_S, DARK_LOOKS = 60.0, 20  # an alarm may wait 30 s after its last change
+DARK_S, DARK_LOOKS = 60.0, 20
+STATUS_HOLD_S = 120.0  # `stream_lost` changes at most once in this time
 OF_DARK_AREAS = ("stream_lost", "unseen")
 
 History = Sequence[seen.Observation]
@@ -105,7 +106,11 @@ def _dark_areas_named(history: History) -> Iterator[Violation]:
             is_heard = bool(answer["window"] and row.get("connected") and row["hung_s"] is None)
             sees = bool(row.get("usable_sensors"))
             looks[row["area"]].append((asked.at_s, is_heard and not sees, is_heard and sees))
+    logged = (event for _, events in alarm_logs(history) for event in events)
+    changes_s = {e.alarm.changed_at for e in logged if e.alarm.kind == "stream_lost"}
     for listed, up in _listings(history):
+        if any(0 <= listed.at_s - at_s <= STATUS_HOLD_S + POSTED_S for at_s in changes_s):
+            continue
         for area, own in looks.items():
             were_dark = [dark for at_s, dark, _ in own if 0 <= listed.asked_s - at_s <= DARK_S]
             is_named = any(area in alarm.areas and alarm.kind in OF_DARK_AREAS for alarm in up)

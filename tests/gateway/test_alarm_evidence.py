@@ -145,6 +145,18 @@ def test_uw7_an_alarm_whose_areas_are_silent_returns_after_a_shelving(grid):
     assert said == ["shelved sustained alert", "raised sustained alert"]
 
 
+@pytest.mark.parametrize(("calm_windows", "returns"), [(0, True), (20, False)])
+def test_si3_a_shelving_that_ends_while_the_monitor_is_blind_hides_no_swing(
+    grid, calm_windows, returns
+):
+    grid.swing(10, each_of(range(4), 8))
+    grid.shelve(100)
+    grid.swing(2, each_of(range(4), 8))
+    grid.windows(calm_windows)
+    said = grid.windows(60, reason="too_few_areas", silent=[*range(40)])
+    assert ("raised sustained alert" in said) == returns
+
+
 def test_uw18_a_tone_does_not_ease_the_low_damping_beneath_it(grid):
     grid.windows(5, mode(HZ, 2))
     grid.windows(3, mode(HZ, 2, error=0.9, amplitude=3))

@@ -45,12 +45,18 @@ class Absence:
         looks = list(islice(self._evidence.seeing(), LAPSE_WINDOWS))
         return len(looks) == LAPSE_WINDOWS and not self._is_held_by(looks)
 
+    def _is_held(self) -> bool:
+        """A short circuit can hide a swing for a while, so a gap must not use up the hold."""
+        return self._is_held_by(islice(self._evidence.seeing(), HOLD_S // STEP_S))
+
     def _is_held_by(self, looks: Iterable[Look]) -> bool:
         found = (each for look in looks for each in look.backing(self._alarm))
         return any(each.holds >= self._level for each in found)
 
     def is_out_of_sight(self) -> bool:
-        """Whether more of its witnesses are lost than may lie."""
+        """Whether more of its witnesses are lost than may lie, or the whole grid is."""
+        if not self._newest:
+            return self._is_held()
         return bool(self._lost) and len(self._lost) > self._newest[0].hostile_budget
 
     @cached_property
@@ -65,8 +71,7 @@ class Absence:
         alarm, level, evidence = self._alarm, self._level, self._evidence
         if not self._newest or is_still_listed(alarm, self.hz, level, self._newest, evidence):
             return None
-        # A short circuit can hide a swing for a while, so a gap must not use up the hold.
-        if self._is_held_by(islice(evidence.seeing(), HOLD_S // STEP_S)):
+        if self._is_held():
             return None
         hostile, lost = self._newest[0].hostile_budget, self._lost
         looks = {look.window.end: look for look in lost.values()}

@@ -39,6 +39,8 @@ def test_an_alarm_may_not_end_during_a_limit_cycle():
 def test_an_alarm_may_end_if_it_is_shelved_or_another_takes_its_place():
     heir = alarm_event("raised", 80, replace(ALARM, id="heir"))
     assert promises([RAISED, ended("cleared", ALARM, 80), heir], grid(FORCED)) == []
+    lesser = alarm_event("raised", 80, replace(ALARM, id="heir", kind="unconfirmed"))
+    assert promises([RAISED, ended("cleared", ALARM, 80), lesser], grid(FORCED)) == ["promise 50"]
     assert promises([RAISED, ended("shelved", ALARM, 80)], grid(FORCED)) == []
 
 

@@ -34,7 +34,7 @@ from swingwatch.simulator.setup import Simulation
 
 SHELVING_SLACK_S = 20  # a request may land late, and an alarm needs some windows to return
 PLAIN_SWING_MHZ = 5.0  # rms, which is twenty times the named scenarios' ambient level
-LARGE_SWING_MHZ = 15.0  # rms. An area may take less for the tail of a ringdown that it has reported
+TAIL_MHZ, TAIL_S = 15.0, 30  # an area may let go of a ringdown that it has lately reported
 
 
 @dataclass(frozen=True)
@@ -120,7 +120,8 @@ def stored_swings_reported(
                 swing_hz = steady_hz - np.polynomial.Polynomial.fit(times, steady_hz, 3)(times)
                 halves = np.array_split(swing_hz, 2)  # a short circuit alone is no swing
                 has_looked = looked[area].issuperset(range(start, end + 1, STEP_S))
-                least_mhz = LARGE_SWING_MHZ if has_looked else PLAIN_SWING_MHZ
+                had_reported = not reported[area].isdisjoint(range(start - TAIL_S, start))
+                least_mhz = TAIL_MHZ if has_looked and had_reported else PLAIN_SWING_MHZ
                 if 1000 * min(half.std() for half in halves) > least_mhz:
                     what = f"a stored swing was never reported: area {area} up to {end}"
                     yield Violation("P6", what)

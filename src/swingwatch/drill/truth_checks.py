@@ -8,7 +8,7 @@ from collections.abc import Iterator, Sequence
 from swingwatch.alarms.alarm import AlarmEvent
 from swingwatch.arrays import WINDOW_S
 from swingwatch.drill.history import Violation
-from swingwatch.drill.swing_checks import ALARM_GROUNDS, ALARM_MEMORY_S, AlarmTimeline, is_near
+from swingwatch.drill.swing_checks import ALARM_GROUNDS, ALARM_MEMORY_S, AlarmTimeline, is_covered
 from swingwatch.simulator.scenario import Forced, LimitCycle
 from swingwatch.simulator.setup import Simulation
 from swingwatch.simulator.world import World
@@ -30,9 +30,8 @@ def _kept_up(events: Sequence[AlarmEvent], simulation: Simulation) -> Iterator[V
         alarm, at_s = event.alarm, event.at - simulation.origin_s
         if event.event in ("cleared", "lapsed") and alarm.confirmed and alarm.kind in ALARM_GROUNDS:
             hz = alarm.frequency_hz or 0
-            is_taken_over = any(
-                is_near(other.frequency_hz or 0, hz, 2) for other in timeline.up_at(event.at + 1)
-            )
+            heirs = (each for each in timeline.up_at(event.at + 1) if each.confirmed)
+            is_taken_over = is_covered(alarm, heirs)
             if not is_taken_over and all(
                 _swings_steadily(simulation.world, hz, end_s) for end_s in (at_s, at_s + GOES_ON_S)
             ):

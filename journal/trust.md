@@ -30,7 +30,8 @@ A machine that runs more than f areas can forge them too. To refuse that would a
 | An area drops a station whose label the description gives to another | Not built. Streams and stations are often both numbered from 1, so it would drop sound PMUs, and it misses two whole streams. |
 | Areas report fingerprints of their angles, and one of them drops the station | Not built. PMUs answer anyone, so a liar could read an honest area's PMUs and have them all dropped. |
 | The same, and areas that share a PMU count as one witness | Not built. It costs no honest witness, but every count in the solve, the notices, the alarms and the audit would have to know the groups. |
-| The same, and the hostile budget rises to the number of areas that share one | **Chosen.** Each record already states its budget, and everything after the leader goes by that. |
+| The same, and the hostile budget rises to the number of areas that share one | Built in f6dc65b3, since each record already states its budget. **Undone,** as it broke P6: see below. |
+| The same, and `status` and the records only name the PMU | **Chosen.** No area's word changes what counts. The PMU is still two witnesses, so JS16 stays open. |
 
 A fingerprint is a hash of 20 angles from 4 s, in the steps of the standard's integer format. Each row is 2,000 made-up stations with 0.1 mrad of noise, unless it gives another. No threshold was tuned on them.
 
@@ -47,11 +48,12 @@ A fingerprint is a hash of 20 angles from 4 s, in the steps of the standard's in
 An angle that stands or turns steadily gives none, as a liar could guess it.
 A coordinator takes 3.4 ms to compare 30,000 fingerprints, between two solves.
 
-**What it costs.** A higher budget withholds more. If all f liars read one honest area's PMU, they can raise the budget to f + 1, and no further. `status` then names them all, and a swing with just f + 1 honest witnesses has an unconfirmed alarm.
-The leader cannot tell that from a PMU that f + 1 honest areas share. A shared PMU is covered by itself, and not on top of f liars.
+**Why the budget may not rise (SP1).** The leader cannot tell f liars that echo one honest PMU from f + 1 honest areas that share it. An independent check let one liar of ten areas do so, and the budget went from 1 to 2.
+A swing of 40 mHz in two honest areas was then an unconfirmed alert, where it had been a confirmed emergency. We had also thought that liars could add only one, but they add to a group that honest areas already form: 4 became 8 among 40 areas.
+A shared PMU needs a wrong wiring and then a fault to do harm, and `status` shows the wiring first. A rising budget needs only one liar. So the rise went. To count each group as one witness is the design that is left.
 
 **What no fix can reach (JS15, JS16).** A PMU that has been taken over can send each area other labels and other noise. Those are the very frames of two PMUs, so only the people who wired them know. A concentrator that filters a copy comes near to that by accident.
-A looser comparison would take sound neighbours for copies: the last row shows how little room there is.
+That does not excuse a copy in rectangular integers. Over 1,000 trials, the third differences of its angle had a correlation of 0.98 to 0.99 with the original's, and a second PMU's had −0.24 to 0.33. A test of that would find it (JS15).
 
 Within an area, the map's `same_as` names a copy. Samples at different rates cannot fill each other's gaps, so each window takes one whole copy. The other stays too if it swings more than twice as much, or if neither is as complete as the other, so that a faulty concentrator hides nothing. That factor was chosen, and not tuned.
 An undeclared copy is found by the same angles, and must also agree in each window. It was first sought only among stations that shared a name or an IDCODE, which missed a copy with both changed.

@@ -1,6 +1,6 @@
 # JS15: a renamed copy counts twice
 
-**Now.** It is fixed, as far as samples can show it. A copy that is declared, or whose noise shows it, counts once in windows, in `status` and in replays, with its lines. [Who is trusted](../trust.md#one-pmu-one-witness) has the attempts, and what no fix can reach. The tests are in `tests/phasor/test_same_as.py`. The rest of this file describes 0.8.0.
+**Now.** A copy that is declared, or whose noise shows it, counts once in windows, in `status` and in replays, with its lines. One that is filtered, or sent in rectangular integers, still counts twice. [Who is trusted](../trust.md#one-pmu-one-witness) has the attempts, and a way to find the latter. The tests are in `tests/phasor/test_same_as.py` and `tests/known/test_witnesses.py`. The rest of this file describes 0.8.0.
 
 **Found by** a model that read the journal and the manual for flaws, and then tried them.
 

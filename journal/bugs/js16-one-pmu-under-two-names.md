@@ -1,6 +1,6 @@
 # JS16: one PMU under two names of its host counts as two witnesses
 
-**Now.** It is fixed, as far as samples can show it. A label that two areas list is refused. A PMU with other labels is known by its noise, is named, and raises the hostile budget to cover it. [Who is trusted](../trust.md#one-pmu-one-witness) has both attempts, and the argument that no fix reaches a copy with other noise. The tests are `tests/cluster/test_witnesses.py` and `tests/protocol/test_shared_pmus.py`. The rest of this file describes 0.8.0.
+**Now.** A label that two areas list is refused. A PMU with other labels is known by its noise and named, but is still two witnesses. To raise the hostile budget for it broke P6, and was undone. [Who is trusted](../trust.md#one-pmu-one-witness) has both attempts, and the design that is left. The tests are `tests/protocol/test_shared_pmus.py`, and `test_witnesses.py` in `tests/cluster` and `tests/known`. The rest of this file describes 0.8.0.
 
 **Found by** the model that read the journal and the manual for flaws that the known issues left out.
 

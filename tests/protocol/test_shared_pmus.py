@@ -1,4 +1,4 @@
-"""JS16: a PMU that several areas read never stands behind more votes than may be false."""
+"""A PMU that several areas read is named, and liars gain nothing by echoing its fingerprint."""
 
 import numpy as np
 import pytest
@@ -27,36 +27,31 @@ def told(prints, budget=1, areas=12, roster=None, now_s=100.0):
 
 
 @pytest.mark.parametrize("form", [{}, {"rate": 10}, {"rate": 50}, {"format": POLAR}])
-def test_js16_a_pmu_under_other_labels_in_a_second_area_raises_the_budget(form):
+def test_js16_a_pmu_under_other_labels_in_a_second_area_is_named(form):
     roster = told({0: prints_of(7), 3: prints_of(8) + prints_of(100, noise=7, **form)})
-    assert roster.hostile_budget == 2 and not roster.shared_pmus.beyond(2)
+    assert roster.shared_pmus.beyond(1) == ["a PMU that areas 0, 3 all read"]
+    assert not roster.shared_pmus.beyond(2)
     problems = {own.area: own.problems for own in roster.statuses({}, 100, 100) if own.problems}
     assert problems.keys() == {0, 3} and "IDCODE 100 here" in problems[3][0]
 
 
 def test_two_pmus_on_one_bus_and_the_halves_of_a_pair_are_not_shared():
     roster = told({0: prints_of(7), ~0: prints_of(7), 3: prints_of(8)})
-    assert roster.hostile_budget == 1 and not roster.shared_pmus.problems()
+    assert not roster.shared_pmus.problems()
 
 
-def test_the_budget_returns_some_time_after_the_map_has_left_the_pmu_out():
+def test_the_warning_ends_some_time_after_the_map_has_left_the_pmu_out():
     roster = told({0: prints_of(7), 3: prints_of(100, noise=7)})
     cured = {3: prints_of(100, noise=7, text="channel,quantity\nPMU100/*,unused\n")}
-    assert told(cured, roster=roster, now_s=110).hostile_budget == 2
-    assert told(cured, roster=roster, now_s=102 + REMEMBERED_S).hostile_budget == 1
+    assert told(cured, roster=roster, now_s=110).shared_pmus.beyond(1)
+    assert not told(cured, roster=roster, now_s=102 + REMEMBERED_S).shared_pmus.beyond(1)
 
 
-def test_liars_raise_the_budget_by_one_at_most_and_only_with_an_honest_areas_samples():
+def test_sp1_liars_that_read_an_honest_areas_pmu_cannot_raise_the_budget():
     honest = {area: prints_of(area) for area in range(3, 9)}
     invented, stolen = prints_of(50) + b"odd", b"".join(honest.values())
-    assert told(honest | dict.fromkeys(range(3), invented), 3, 30).hostile_budget == 3
-    assert told(honest | dict.fromkeys(range(3), stolen), 3, 30).hostile_budget == 4
-
-
-def test_js16_a_pmu_that_no_budget_can_cover_is_named_as_trusted():
-    roster = told({0: prints_of(7), 3: prints_of(100, noise=7)}, areas=4)
-    assert roster.hostile_budget == 1
-    assert roster.shared_pmus.beyond(1) == ["a PMU that areas 0, 3 all read"]
+    assert not told(honest | dict.fromkeys(range(3), invented), 3, 30).shared_pmus.beyond(3)
+    assert told(honest | dict.fromkeys(range(3), stolen), 3, 30).hostile_budget == 3
 
 
 def test_an_angle_that_stands_or_turns_steadily_has_no_fingerprint():

@@ -94,7 +94,7 @@ class Roster:
         self, ids: list[int], hostile_budget: int, pace: Pace, paired: Iterable[int] = ()
     ) -> None:
         self.ids, self.hostile_budget, self._pace = ids, hostile_budget, pace
-        self._stated_budget, self.shared_pmus = hostile_budget, SharedPmus()
+        self.shared_pmus = SharedPmus()
         self.lines: Lines = {}
         self.maps = SharedMaps({})
         self.halves: dict[int, LinkedArea] = {}  # every process that is linked
@@ -313,7 +313,6 @@ class Roster:
     def compare_pmus(self, now_s: float) -> None:
         told = ((area_of(half), own.health.fingerprints) for half, own in self.halves.items())
         self.shared_pmus.compare(told, now_s)
-        self.hostile_budget = self.shared_pmus.budget(self._stated_budget, len(self.ids))
 
     def samples_late_s(self, offset_s: float) -> float | None:
         """By how much the streams of more than f areas are late, if no area can wait so long."""

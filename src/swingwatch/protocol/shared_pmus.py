@@ -1,7 +1,7 @@
 """Finds the PMUs that several areas read, by the fingerprints that they send.
 
-No area loses a station or a vote by another's word. The hostile budget rises instead, until no such
-PMU stands behind more votes than may be false. journal/trust.md has the argument.
+They are only named. A liar can echo a fingerprint, so none may change what counts as a vote or as
+a confirmed swing. journal/trust.md has the argument.
 """
 
 from collections.abc import Iterable
@@ -10,7 +10,7 @@ import numpy as np
 
 from swingwatch.phasor.fingerprints import FINGERPRINT
 
-REMEMBERED_S = 300  # a lost frame spoils a fingerprint, and the budget should not come and go
+REMEMBERED_S = 300  # a lost frame spoils a fingerprint, and a warning should not come and go
 MAX_GROUPS = 256
 AREAS_NAMED = 5
 
@@ -30,11 +30,6 @@ class SharedPmus:
         kept = {k: own for k, own in self._groups.items() if abs(now_s - own[0]) < REMEMBERED_S}
         kept |= {areas: (now_s, idcodes) for areas, idcodes in self._current.items()}
         self._groups = {areas: kept[areas] for areas in sorted(kept, key=len)[-MAX_GROUPS:]}
-
-    def budget(self, stated: int, areas: int) -> int:
-        """A budget of 0 trusts every PMU, and none can be a third of the areas."""
-        most = max(map(len, self._groups), default=0)
-        return stated and max(stated, min(most, (areas - 1) // 3))
 
     def beyond(self, budget: int) -> list[str]:
         """In words, the most widely read one if that budget does not cover it."""

@@ -10,6 +10,7 @@ import numpy as np
 from bench.accuracy.cases import FAMILIES, GRIDS, PLAIN_STORIES, STORIES, Case
 from bench.commands import falls
 from bench.learn.ringdowns import field, modal
+from bench.learn.ringdowns import machines as machine_grids
 from bench.learn.ringdowns.truth import Reported, TrueMode, Truth
 from swingwatch.arrays import LEAD_S, RATE_HZ, STEP_S, WINDOW_S, Floats
 from swingwatch.estimator.area.local import fit_window
@@ -157,8 +158,16 @@ def swells(seed: int) -> Reported:
     return wide(seed + 3 * 10**7, (modal.Grid, modal.TidyGrid)[seed % 2], "tone swells")
 
 
+def stages(seed: int) -> Reported:
+    return wide(seed + 4 * 10**7, (modal.Grid, modal.TidyGrid)[seed % 2], "stages")
+
+
 def bursts(seed: int) -> Reported:
     return events(5 * seed + 3)
+
+
+def machines(seed: int) -> Reported:
+    return from_arrays(*machine_grids.play(seed))
 
 
 def outside(seed: int, recordings: Path) -> Reported:
@@ -167,7 +176,8 @@ def outside(seed: int, recordings: Path) -> Reported:
 
 
 GENERATORS = {
-    each.__name__: each for each in (core, hard, events, wide, tidy, shedding, swells, bursts)
+    each.__name__: each
+    for each in (core, hard, events, wide, tidy, shedding, swells, stages, bursts, machines)
 }
 
 

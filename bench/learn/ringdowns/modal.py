@@ -338,6 +338,21 @@ def _shedding(grid: Grid) -> None:
     grid.onset_s = (grid.onset_s + at_s) / 2
 
 
+def _stages(grid: Grid) -> None:
+    """A loss, and smaller steps of power within seconds, which its ringing hides."""
+    site, at_s = grid.blow(grid.onset_s, grid.mhz, step_share=1), grid.onset_s
+    fall_mhz = grid.imbalance[-1]
+    for _ in range(grid.rng.integers(1, 4)):
+        at_s += grid.draw(0.7, 5)
+        for_s, elsewhere = grid.spread(0.02, 1), grid.site()
+        shed = grid.draw(0.15, 0.5) * grid.ramp(at_s, for_s)
+        other = np.asarray(elsewhere * np.linalg.norm(site) / np.linalg.norm(elsewhere))
+        grid.step(-(site if grid.chance(0.4) else other), shed)
+        grid.imbalance -= fall_mhz * shed
+        grid.disturbed_s.append(at_s + for_s)
+    grid.onset_s = (grid.onset_s + at_s) / 2
+
+
 def _with_tone(grid: Grid, hz: float) -> None:
     if grid.chance(0.2):  # the recording opens just before the fault
         grid.onset_s = grid.draw(4, 20)
@@ -394,7 +409,8 @@ STORIES: dict[str, tuple[int, Callable[[Grid], Any]]] = {  # each with its weigh
     "tone fades": (1, _tone_fades),
     "tone stops": (1, _tone_stops),
     "tone alone": (1, _tone_alone),
-    "tone swells": (0, _tone_swells),  # it has a generator of its own
+    "tone swells": (0, _tone_swells),  # these two have generators of their own
+    "stages": (0, _stages),
 }
 TURNS = [name for name, (weight, _) in STORIES.items() for _ in range(weight)]
 

@@ -37,12 +37,13 @@ NO_SUSPECT = Suspect(0.0, 0.0)
 
 
 def any_disturbance(ringdown: Ringdown) -> Suspect:
-    """An impulse of any size into each mode. Far away, or under a large swing, it makes no jump."""
+    """A fault or a step of power, of any size in each mode. Far away, or under a large swing,
+    neither makes a jump. A fault starts a mode's speed at its peak, and a step at zero."""
     modes = ringdown.modes
     shapes = (modes.shapes() * np.sign(modes.starts[:, :1]).conj()).real
-    speeds = modes.poles / (1j * modes.poles.imag)
-    starts = np.asarray(shapes * speeds[:, None], np.complex128)
-    return _likeliest_moment(ringdown, ringdown.rows(_endless(ringdown, starts)))
+    fault, step = shapes * (modes.poles / (1j * modes.poles.imag))[:, None], shapes * 1j
+    trials = (ringdown.rows(_endless(ringdown, starts)) for starts in (fault, step))
+    return max(_likeliest_moment(ringdown, rows) for rows in trials)
 
 
 def same_disturbance(ringdown: Ringdown) -> Suspect:

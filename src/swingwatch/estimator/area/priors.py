@@ -47,6 +47,7 @@ class PhaseLine(NamedTuple):
     turn_rad: float
     ago_s: float
     seen_ago_s: float  # when the onset was seen, before the span
+    spread_rad: float  # of the phases about it
 
     @property
     def offset_rad(self) -> float:
@@ -60,29 +61,29 @@ class PhaseLine(NamedTuple):
         """By no more than a pole may step: a line has aliases close by."""
         most = tuning.STEP_RAD_S
         turn_rad, ago_s = min(max(turn_rad, -most), most), min(max(ago_s, -most), most)
-        return PhaseLine(self.turn_rad + turn_rad, self.ago_s + ago_s, self.seen_ago_s)
+        return PhaseLine(self.turn_rad + turn_rad, self.ago_s + ago_s, *self[2:])
 
 
-def find_line(modes: Modes, start_variances: Floats, seen_ago_s: float) -> PhaseLine | None:
+def find_line(modes: Modes, start_variances: Floats, seen_ago_s: float, spread_rad: float) -> PhaseLine | None:
     """From a fit with free phases. A line has many aliases, so it is a search."""
     hit = struck(modes.poles)
     if np.count_nonzero(hit) < 2:
         return None
     starts = modes.starts * (1j / np.sign(modes.poles))[:, None]
-    doubts = start_variances + tuning.PHASE_SPREAD_RAD**2 * squared(starts) + 1e-300
+    doubts = start_variances + spread_rad**2 * squared(starts) + 1e-300
     doubled = (starts * starts / doubts).sum(1) * hit  # twice each phase, times its precision
     agos_s = seen_ago_s + ONSET_DOUBTS * tuning.ONSET_DOUBT_S
     sums = np.exp(-2j * agos_s[:, None] * (modes.poles.imag - PIVOT_RAD_S)) @ doubled
     best = (np.abs(sums) / 4 - ONSET_DOUBTS**2 / 2).argmax()
-    return PhaseLine(cmath.phase(sums[best]) / 2, float(agos_s[best]), seen_ago_s)
+    return PhaseLine(cmath.phase(sums[best]) / 2, float(agos_s[best]), seen_ago_s, spread_rad)
 
 
-def phase_precisions(modes: Modes, hit: Flags, variance: float, span_s: float) -> Floats:
+def phase_precisions(modes: Modes, hit: Flags, spread_rad: float, variance: float, span_s: float) -> Floats:
     """Of each start's part across the line. Uneven damping mixes in some of each
     neighbour, a quarter turn away, and load noise had set the mode ringing already."""
     squares = np.empty((3, *modes.starts.shape))
     native.neighbours(modes.poles, modes.starts, hit, tuning.NEIGHBOURS_RAD_S, squares)
-    mixed = tuning.PHASE_SPREAD_RAD**2 / variance * squares[1]
+    mixed = spread_rad**2 / variance * squares[1]
     # A mode remembers the load noise of the whole span at most.
     ambient = modes.noise_powers / np.maximum(-span_s / 2 * modes.poles.real, 0.5)
     return np.asarray(hit[:, None] / (mixed + ambient[:, None] * squares[2] + 1e-40)).ravel()

@@ -11,17 +11,17 @@ from swingwatch.estimator.area.spectrum import SpanSpectrum
 from swingwatch.estimator.tuning import fit as tuning
 
 
-def refine(spectrum: SpanSpectrum, guesses: Complexes, onset_ago_s: float | None) -> Ringdown:
+def refine(spectrum: SpanSpectrum, guesses: Complexes, onset_ago_s: float | None, spread_rad: float) -> Ringdown:
     """`onset_ago_s` counts back from the span, if one was seen."""
     ringdown = Ringdown(spectrum, np.array([tuning.SLOW_POLE, *guesses.tolist()]))
     ringdown.step(move_poles=False)
     ringdown.noise.begin(ringdown.modes, ringdown.fit)
     ringdown.modes = order.within_room(ringdown)
     ringdown.step()
-    if onset_ago_s is not None and tuning.PHASE_SPREAD_RAD:
+    if onset_ago_s is not None and spread_rad:
         for _ in range(tuning.FREE_PASSES):
             _pass(ringdown, tuning.NEEDED)
-        _find_line(ringdown, onset_ago_s)
+        _find_line(ringdown, onset_ago_s, spread_rad)
     if ringdown.line:
         _seek_modes(ringdown)
     settle(ringdown, 1 if ringdown.line else 2)
@@ -42,12 +42,12 @@ def settle(ringdown: Ringdown, least_passes: int) -> None:
         ringdown.step()
 
 
-def _find_line(ringdown: Ringdown, onset_ago_s: float) -> None:
+def _find_line(ringdown: Ringdown, onset_ago_s: float, spread_rad: float) -> None:
     modes = ringdown.modes
     variances = ringdown.fit.unknowns[1, : 2 * modes.starts.size].reshape(2, *modes.starts.shape)
     since_onset = (modes.decay_variances * onset_ago_s**2)[:, None] * squared(modes.starts)
     doubts = ((variances[0] + variances[1]) / 2 + since_onset) * ringdown.variance
-    ringdown.line = priors.find_line(modes, doubts, onset_ago_s)
+    ringdown.line = priors.find_line(modes, doubts, onset_ago_s, spread_rad)
 
 
 def _seek_modes(ringdown: Ringdown) -> None:

@@ -5,4 +5,3 @@ Each patch was made on the code shortly before this page. Delete it once it is a
 | Patch | What it does | Why it is not applied |
 |---|---|---|
 | [`fast-swing-odds.patch`](fast-swing-odds.patch) | Moves a swing above 5 Hz down to 4 Hz, where the network judges it. | It [misses half as many again](../swing-odds.md#above-5-hz) as the rule that it would replace. |
-| [`hidden-steps.patch`](hidden-steps.patch) | Adds a generator of hidden steps of power after a loss. | Training on it changed nothing. It is meant for testing a fit that finds those steps. |

@@ -19,8 +19,8 @@ from swingwatch.estimator.certify.forecast import ABOVE, BELOW, MODEL, TOO_SAFE,
 from swingwatch.estimator.learned import Network
 
 FIRST_SEED = 100_000
-CASES = {"core": 240, "hard": 120, "events": 500, "bursts": 200, "outside": 200}
-CASES |= {"wide": 1090, "shedding": 340, "swells": 120, "tidy": 325}
+CASES = {"core": 200, "hard": 100, "events": 500, "bursts": 200, "outside": 300}
+CASES |= {"wide": 920, "shedding": 240, "stages": 120, "swells": 100, "tidy": 300, "machines": 540}
 TAKES = 2  # plays of each case, with different areas and lies
 PLAN = Plan(
     start=(-1.3, -1.3, -3, -3.5, -1.5),
@@ -78,6 +78,7 @@ def slopes_for(facts: np.ndarray) -> Slopes:
 
 def build(folder: Path, jobs: int) -> dict[str, Network]:
     work = [(name, FIRST_SEED + n) for name, count in CASES.items() for n in range(count)]
+    work.sort(key=lambda case: (case[1] - FIRST_SEED) / CASES[case[0]])  # so that costs even out
     with ProcessPoolExecutor(jobs) as pool:
         list(pool.map(partial(field.simulate, folder=folder / "recordings"), field.FITTED))
         made = pool.map(partial(_tables, folder), *zip(*work, strict=True), chunksize=8)

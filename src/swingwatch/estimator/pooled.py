@@ -92,7 +92,7 @@ def _fit_once(signals: Floats, channels: int) -> Floats:
         guesses = pencil_poles(blends @ steps, holes[::BLOCK], True, tuning.TOP_HZ)
         spectrum = spectrum_of(blends @ signals, holes, tuning.TOP_HZ)
         # With a floor for slow wander too, it parts the modes of a brake insertion less well.
-        ringdown = refine(replace(spectrum, floors=(0, 6)), guesses, None, 0)
+        ringdown = refine(replace(spectrum, floors=(0, 6)), guesses)
         poles, variances = own_poles(ringdown.modes)
         errors_pct = 100 * np.sqrt(variances * ringdown.variance) / abs(poles)
         return np.column_stack([*hz_and_pct(poles), errors_pct])

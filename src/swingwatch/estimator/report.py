@@ -34,7 +34,7 @@ from swingwatch.swing import same_swing_up_to_hz
 
 REPORT_FORMAT = 2
 STATES = ("ringdown", "quiet", "disturbance_in_progress", "too_uncertain", "overloaded")
-STIRRED, AFTER_ONSET, HAS_ODDS = 1, 4, 8  # the bits of a report's flags
+STIRRED, AFTER_ONSET, HAS_ODDS, STRUCK_AGAIN = 1, 4, 8, 16  # the bits of a report's flags
 MAX_DAMPING_PCT, MAX_ERROR_PCT, MAX_AMPLITUDE_MHZ = 60.0, 100.0, 1e4
 VOTE_LIMITS = {
     HZ: BAND_HZ,
@@ -122,6 +122,7 @@ def _clipped(swing: tuple[float, ...]) -> tuple[float, ...] | None:
 def encode_report(fit: LocalFit) -> bytes:
     """An honest report is always valid."""
     flags = STIRRED * fit.stirred | AFTER_ONSET * fit.after_onset | HAS_ODDS
+    flags |= STRUCK_AGAIN * fit.struck_again
     modes = np.zeros((MAX_LOCAL_MODES, COLUMNS), np.float32)
     if len(fit.modes):
         rounded = fit.modes.astype(np.float32).astype(np.float64)
@@ -191,6 +192,7 @@ class LocalEstimates:
     means_hz: Floats  # [area, stretch]; NaN if unknown
     unwatched: Ints  # sensors
     after_onset: Flags
+    struck_again: Flags
     tones_hz: Floats  # [area, slot]: what sounded before the ringdown; NaN in an unused slot
     watches: Floats  # [area, field of Watch]
     clocks_hz: Floats  # NaN if unknown, like the next
@@ -221,11 +223,11 @@ class LocalEstimates:
             own_hz[~(valid & (abs(own_hz) < MAX_MEAN_HZ))] = np.nan
         heard = np.array([area in reports for area in roster], dtype=bool)
         states = np.where(valid, table["state"].astype(np.int64), -1)
-        stirred, after_onset = (
-            valid & (table["flags"] & bit > 0) for bit in (STIRRED, AFTER_ONSET)
+        stirred, *struck = (
+            valid & (table["flags"] & bit > 0) for bit in (STIRRED, AFTER_ONSET, STRUCK_AGAIN)
         )
         unwatched = valid * table["unwatched"].astype(np.int64)
-        own = states, modes, swings, stirred, means_hz, unwatched, after_onset, tones_hz
+        own = states, modes, swings, stirred, means_hz, unwatched, *struck, tones_hz
         return cls(valid, heard & ~valid, *own, watches, clocks_hz, newest_hz)
 
     def unknown(self, hostile: int) -> int:

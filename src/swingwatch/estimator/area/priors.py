@@ -64,7 +64,9 @@ class PhaseLine(NamedTuple):
         return PhaseLine(self.turn_rad + turn_rad, self.ago_s + ago_s, *self[2:])
 
 
-def find_line(modes: Modes, start_variances: Floats, seen_ago_s: float, spread_rad: float) -> PhaseLine | None:
+def find_line(
+    modes: Modes, start_variances: Floats, seen_ago_s: float, spread_rad: float
+) -> PhaseLine | None:
     """From a fit with free phases. A line has many aliases, so it is a search."""
     hit = struck(modes.poles)
     if np.count_nonzero(hit) < 2:
@@ -78,7 +80,9 @@ def find_line(modes: Modes, start_variances: Floats, seen_ago_s: float, spread_r
     return PhaseLine(cmath.phase(sums[best]) / 2, float(agos_s[best]), seen_ago_s, spread_rad)
 
 
-def phase_precisions(modes: Modes, hit: Flags, spread_rad: float, variance: float, span_s: float) -> Floats:
+def phase_precisions(
+    modes: Modes, hit: Flags, spread_rad: float, variance: float, span_s: float
+) -> Floats:
     """Of each start's part across the line. Uneven damping mixes in some of each
     neighbour, a quarter turn away, and load noise had set the mode ringing already."""
     squares = np.empty((3, *modes.starts.shape))

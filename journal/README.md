@@ -34,6 +34,8 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [The standard error, the gates and the range](witness-gates.md)
 - [One error model in place of fifteen vetoes](error-model.md)
 - [The common frequency bends and wanders](common-trend.md)
+- [Disturbances that a ringdown hides](hidden-disturbances.md)
+- [Tones as terms of the fit](tones-in-the-fit.md)
 - [One table of withholding rules](withholding-rules.md)
 - [Errors that all areas share](shared-errors.md)
 - [Honest intervals, and which withheld modes are listed](intervals-and-listing.md)

@@ -15,6 +15,7 @@ from swingwatch.arrays import STEP_S, WINDOW_S, Floats
 from swingwatch.simulator import truth as answerable
 
 STORIES = ("fault", "trip", "shedding", "overlap", "close", "tone", "square", "tone stops", "steps")
+LONGEST_BLOW_S = 0.3
 WATCHED_S = 32  # after the last disturbance
 
 
@@ -68,7 +69,8 @@ def play(seed: int) -> Played:
     density = abs(modes.weights[:, 3 * grid.areas :]) ** 2 @ grid.load_noise**2 / RATE
 
     def truth(end_s: int) -> Truth:
-        calm_s = max([end_s - WINDOW_S, *(each for each in ends_s if each < end_s)])
+        begun_s = (min(each, end_s - 0.1) for each in ends_s if each < end_s + LONGEST_BLOW_S)
+        calm_s = max([end_s - WINDOW_S, *begun_s])
         energy = powers[int(calm_s * RATE) : end_s * RATE].sum(0) / RATE + 1e-30
         bound_pct = 100 * np.sqrt(density / (2 * energy)) / abs(modes.poles)
         rms_mhz = np.sqrt(2 * energy / (end_s - calm_s)) * abs(modes.shapes) * 1000 / (2 * np.pi)

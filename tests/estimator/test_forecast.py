@@ -61,6 +61,11 @@ def test_gc6_a_healthy_mode_that_is_merely_rough_has_no_range_from_zero(monkeypa
     assert entry.damping_range_pct == pytest.approx((4.5, 9), abs=0.05)
 
 
+def test_gc6_a_slight_chance_of_a_fall_lowers_a_range_only_as_far_as_it_must(monkeypatch):
+    entry = foreseen(monkeypatch, wrong=0.2, too_safe=0.03)
+    assert entry.damping_range_pct == pytest.approx((2.75, 6.6), abs=0.05)
+
+
 def test_gc8_a_large_swing_that_is_withheld_is_not_called_weak(monkeypatch):
     foreseen(monkeypatch, wrong=0.5)
     assert "weak" not in REFUSALS[verdicts_of(RINGDOWN, HOSTILE)[-1].reason]
@@ -95,6 +100,7 @@ LIES = {
     "a disturbance": LocalFit("disturbance_in_progress"),
     "sharpness": fit_of([(HZ, 6, 0.001, 9000, 1.5)]),
     "doubt": fit_of([(HZ, -20, 90, 0, 1.5, 0), (HZ + 0.1, 0, 0.1), (HZ / 2, 0, 0.1)]),
+    "a hidden disturbance": rung(6, mhz=40)[0].but(struck_again=True),
     "a trend": rung(6, mhz=40)[0].but(means_hz=(40.0, 70.0), newest_hz=10.0),
 }
 

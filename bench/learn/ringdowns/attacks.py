@@ -11,7 +11,7 @@ from swingwatch.estimator.model import (
     MODEL_HOLDS,
     PHASE_RAD,
 )
-from swingwatch.estimator.report import REPORT, STATES
+from swingwatch.estimator.report import REPORT, STATES, STRUCK_AGAIN
 
 MIXED = ("spoiled", "garbled", "slight", "calm", "calmer", "honest", "honest", "silent", "quiet")
 ALIKE = ("honest", "honest", "honest", "spoiled", "slight", "low", "veto", "assured")
@@ -56,7 +56,7 @@ def _false(report: bytes, lie: str, window: int) -> bytes:
         modes[used, ERROR_PCT], modes[used, MODEL_HOLDS] = 0.01, 1
     if lie == "veto":  # it pushes every sign towards doubt, and the median to and fro
         modes[used, DAMPING_PCT] += 8 * (-1) ** window
-        modes[used, ERROR_PCT], modes[used, MODEL_HOLDS], table["flags"] = 99, 0, 0
+        modes[used, ERROR_PCT], modes[used, MODEL_HOLDS], table["flags"] = 99, 0, STRUCK_AGAIN
         modes[used, PHASE_RAD] += np.pi / 2
         if count := min(used.sum(), (~used).sum()):
             modes[-count:] = modes[:count]

@@ -48,8 +48,8 @@ class Label(NamedTuple):
     at_a_tone: bool
     answers: bool  # it is the right answer for an answerable mode
     miss_pct: float = 0.0  # from the truth's range, as `bench accuracy` judges a figure
-    error_pct: float = 0.0  # the truth, less the reading
-    nearest_miss_pct: float = 0.0  # from the mode nearest in frequency, as it judges an interval
+    error_pct: float = 0.0  # the damping of the mode nearest in frequency, less the reading
+    nearest_miss_pct: float = 0.0  # from that mode's range, as it judges an interval
     error_hz: float = 1.5 * SAME_MODE_HZ
     fallen_pct: float = np.nan
     fall_age_s: float = np.nan
@@ -72,5 +72,5 @@ def label(hz: float, pct: float, truth: Truth) -> Label:
         return Label(True, at_a_tone, answers)
     best, nearest = min(near, key=lambda mode: abs(miss_pct(mode))), min(near, key=apart_hz)
     fell = best if np.isnan(nearest.fallen_pct) else nearest
-    errors = miss_pct(best), best.pct - pct, miss_pct(nearest), best.hz - hz
+    errors = miss_pct(best), nearest.pct - pct, miss_pct(nearest), nearest.hz - hz
     return Label(False, at_a_tone, answers, *errors, fell.fallen_pct, fell.fall_age_s)

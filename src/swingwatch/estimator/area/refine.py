@@ -22,9 +22,9 @@ def refine(
 ) -> Ringdown:
     """`onset_ago_s` counts back from the span, if one was seen. The modes' first phases lie within
     about `spread_rad` of those that it gives."""
-    tones = 2j * np.pi * np.array(tones_hz)
-    others = guesses[abs(guesses[:, None] - tones).min(1, initial=np.inf) > tuning.AT_A_TONE_RAD_S]
-    if len(others) and len(tones):
+    if 0 < len(tones_hz) < len(guesses):
+        tones = 2j * np.pi * np.array(tones_hz)
+        others = guesses[abs(guesses[:, None] - tones).min(1) > tuning.AT_A_TONE_RAD_S]
         ringdown = _refined(spectrum.with_tones(tones), others, onset_ago_s, spread_rad)
         if _frees_steady_tones(ringdown, spectrum, tones):
             return ringdown

@@ -122,11 +122,11 @@ def may_be_poorly_damped(peak: Peak, hostile: int) -> bool:
     return bool(lowest[(surely_honest - 1) // 2] < WELL_DAMPED_PCT)
 
 
-def open_below(candidate: Candidate, warns: bool) -> Candidate:
-    """With a range that reaches down to zero."""
+def open_below(candidate: Candidate) -> Candidate:
+    """With a range that reaches down to zero, and a warning."""
     below_pct, above_pct = candidate.margins_pct
     margins = max(below_pct, candidate.peak.median_pct), above_pct
-    return replace(candidate, margins_pct=margins, is_open_below=candidate.is_open_below or warns)
+    return replace(candidate, margins_pct=margins, is_open_below=True)
 
 
 def without_rivals(candidates: list[Candidate]) -> list[Candidate]:

@@ -11,21 +11,25 @@ The measure is that of [hidden disturbances](hidden-disturbances.md#the-measure)
 
 | Design | Right | Loss | Beside a square wave: right; loss |
 |---|---|---|---|
-| Each tone is a pole like any other | 87.3% | 0.428 | 83.9%; 0.51 |
+| **Each tone is a pole like any other** | 87.3% | 0.428 | 83.9%; 0.51 |
 | Up to three are fixed terms, and get no vote | 89.5% | 0.405 | 88.8%; 0.45 |
 | Up to five, on less evidence | 87.0% | 0.439 | 87.2%; 0.46 |
 | Three, and only the loudest is set free in the end | 87.4% | 0.422 | 85.9%; 0.48 |
 | Three, set free, with the usual passes after that | 87.3% | 0.422 | 84.3%; 0.49 |
 | Three, set free for one step | 88.0% | 0.408 | 86.1%; 0.46 |
-| **The same, but fitted as before if one is not steady** | 87.8% | 0.410 | 85.5%; 0.47 |
+| The same, but fitted as before if one is not steady | 87.8% | 0.410 | 85.5%; 0.47 |
+| The same, sought only where a first guess is level | 87.3% | 0.418 | 84.5%; 0.48 |
 
 The second row is the best, but a tone must have a vote: the coordinator follows it through the ringdown, and it may be a mode with no damping. The sixth row split a growing tone into two poles.
 
-So the gain is small: the error falls by 4% beside tones, and by 8% beside square waves. It costs nothing on a window with no onset, and about 0.2 ms on one with no tone.
+The seventh row took the tail of an earlier ringdown for a tone, and then fitted twice. In the scenario `hostile`, a window's fit made 2,482 arrays in place of 1,423. The last row cured that, and with it went most of the gain.
+
+**None was kept.** What is safe and cheap gains no answers, for 90 lines. The last row is the commit "Seek tones only where a first guess is level, and let a range reach down by its chance".
+Beside a sine, the plain fit is already right for 95% of the modes, as it is with no tone.
 
 ## Start and stop
 
-A term's size is fitted within the span alone. So a tone that stopped with the fault gets no size and no vote. One that starts or stops inside the span is a disturbance, and the fit [starts after it](hidden-disturbances.md) where it can.
+A tone that stopped with the fault is outside the span, and gets no vote. The coordinator still remembers it for a while: after such tones, 97% of 197 modes were answered, and 5 were withheld as `near_forced_tone`. One that starts or stops inside the span is a disturbance, and the fit [starts after it](hidden-disturbances.md) where it can.
 A tone that starts with the fault, on a mode, is still not told from that mode (ES3).
 
 ## What failed

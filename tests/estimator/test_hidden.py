@@ -8,9 +8,7 @@ from support.swings import TIMES_S, assert_finds, estimate_near, swings, tone
 
 from bench.learn.ringdowns import machines
 from swingwatch.arrays import LEAD_S, RATE_HZ, WINDOW_S
-from swingwatch.estimator.area.channels import to_steps
 from swingwatch.estimator.area.local import fit_window
-from swingwatch.estimator.area.tone import steady_tones
 from swingwatch.estimator.model import AMPLITUDE_MHZ, DAMPING_PCT, HZ
 from swingwatch.estimator.report import LocalEstimates, encode_report
 
@@ -49,10 +47,8 @@ def test_the_coordinator_hears_which_areas_found_a_hidden_disturbance():
     assert np.mean(shed) > 0.5
 
 
-def test_a_tone_and_its_harmonics_are_found_beneath_a_ringdown():
+def test_modes_are_read_between_a_tone_and_its_harmonics():
     samples = swings({6: 60}, ambient_mhz=0.1) + tone(0.35, 12) + tone(0.7, 4) + tone(1.05, 2)
-    found_hz = steady_tones(np.diff(to_steps(samples)).mean(0))
-    assert sorted(found_hz) == pytest.approx([0.35, 0.7, 1.05], abs=0.005)
     fit = fit_window(samples)
     assert_finds(fit, within_pct=0.3)
     assert estimate_near(fit.modes, 0.35)[AMPLITUDE_MHZ] == pytest.approx(12, rel=0.1)
@@ -62,11 +58,3 @@ def test_a_tone_that_stopped_with_the_fault_gets_no_vote():
     fit = fit_window(swings({6: 60}, ambient_mhz=0.1) + tone(0.4, 12) * (TIMES_S < 6))
     assert_finds(fit, within_pct=0.3)
     assert abs(fit.modes[:, HZ] - 0.4).min() > 0.05
-
-
-def test_a_poor_mode_that_was_already_ringing_is_not_split_into_a_tone_and_a_mode():
-    poor = ((0.3, 7.0), (0.52, 0.8))
-    for seed in range(5):
-        fit = fit_window(swings({-7.9: 15, 6: 60}, poor, seed=seed, ambient_mhz=0.1))
-        assert np.count_nonzero(abs(fit.modes[:, HZ] - 0.52) < 0.05) == 1
-        assert_finds(fit, poor, within_pct=0.3)

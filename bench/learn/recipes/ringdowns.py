@@ -19,7 +19,7 @@ from swingwatch.estimator.certify.forecast import ABOVE, BELOW, MODEL, TOO_SAFE,
 from swingwatch.estimator.learned import Network
 
 FIRST_SEED = 100_000
-CASES = {"core": 200, "hard": 100, "events": 500, "bursts": 200, "outside": 300}
+CASES = {"core": 200, "hard": 100, "events": 500, "bursts": 200, "drops": 250, "outside": 300}
 CASES |= {"wide": 920, "shedding": 240, "stages": 120, "swells": 100, "tidy": 300, "machines": 540}
 TAKES = 2  # plays of each case, with different areas and lies
 PLAN = Plan(

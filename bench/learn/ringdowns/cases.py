@@ -170,6 +170,11 @@ def machines(seed: int) -> Reported:
     return from_arrays(*machine_grids.play(seed))
 
 
+def drops(seed: int) -> Reported:
+    """Falls in damping. Few leave a stale figure, so the model needs many."""
+    return events(5 * (seed + 10**6) + 1)
+
+
 def outside(seed: int, recordings: Path) -> Reported:
     story, rows, truth, last_s = field.mixed(seed, recordings)
     return from_arrays(story, rows, dict.fromkeys(_ends_s(22, last_s), truth))
@@ -177,7 +182,7 @@ def outside(seed: int, recordings: Path) -> Reported:
 
 GENERATORS = {
     each.__name__: each
-    for each in (core, hard, events, wide, tidy, shedding, swells, stages, bursts, machines)
+    for each in (core, hard, events, wide, tidy, shedding, swells, stages, bursts, drops, machines)
 }
 
 
@@ -185,7 +190,9 @@ def stored(folder: Path, generator: str, seed: int) -> Reported:
     """Made once. Remove the folder's `reports` whenever the areas' fit changes."""
     path = folder / "reports" / f"{generator}-{seed}"
     if not path.exists():
-        made = GENERATORS.get(generator) or partial(outside, recordings=folder / "recordings")
+        made = (GENERATORS | {"outside": partial(outside, recordings=folder / "recordings")})[
+            generator
+        ]
         path.parent.mkdir(parents=True, exist_ok=True)
         (draft := path.with_suffix(".part")).write_bytes(pickle.dumps(made(seed)))
         draft.replace(path)

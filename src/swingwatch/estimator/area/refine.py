@@ -1,7 +1,5 @@
 """Refines guessed poles pass by pass, while it learns the noise and which poles the data need."""
 
-from collections.abc import Sequence
-
 import numpy as np
 
 from swingwatch.arrays import Complexes
@@ -18,35 +16,9 @@ def refine(
     guesses: Complexes,
     onset_ago_s: float | None = None,
     spread_rad: float = 0,
-    tones_hz: Sequence[float] = (),
 ) -> Ringdown:
     """`onset_ago_s` counts back from the span, if one was seen. The modes' first phases lie within
     about `spread_rad` of those that it gives."""
-    if 0 < len(tones_hz) < len(guesses):
-        tones = 2j * np.pi * np.array(tones_hz)
-        others = guesses[abs(guesses[:, None] - tones).min(1) > tuning.AT_A_TONE_RAD_S]
-        ringdown = _refined(spectrum.with_tones(tones), others, onset_ago_s, spread_rad)
-        if _frees_steady_tones(ringdown, spectrum, tones):
-            return ringdown
-    return _refined(spectrum, guesses, onset_ago_s, spread_rad)
-
-
-def _frees_steady_tones(ringdown: Ringdown, spectrum: SpanSpectrum, tones: Complexes) -> bool:
-    """Each tone needs a vote like any pole. False if one turns out to grow, fade or wander.
-
-    Further passes would only let the tones trade with their neighbours again.
-    """
-    if abs(ringdown.modes.poles[:, None] - tones).min() < tuning.AT_A_TONE_RAD_S:
-        return False
-    ringdown.free_tones(spectrum, tones)
-    freed = ringdown.modes[np.arange(-len(tones), 0)]
-    is_there = freed.evidence > tuning.NEEDED_FINAL * ringdown.variance
-    return not (is_there & (abs(freed.poles - tones) > tuning.STEADY_RAD_S)).any()
-
-
-def _refined(
-    spectrum: SpanSpectrum, guesses: Complexes, onset_ago_s: float | None, spread_rad: float
-) -> Ringdown:
     ringdown = Ringdown(spectrum, np.array([tuning.SLOW_POLE, *guesses.tolist()]))
     ringdown.step(move_poles=False)
     ringdown.noise.begin(ringdown.modes, ringdown.fit)

@@ -22,11 +22,12 @@ FIRST_SEED = 100_000
 CASES = {"core": 200, "hard": 100, "events": 500, "bursts": 200, "drops": 250, "outside": 300}
 CASES |= {"wide": 920, "shedding": 240, "stages": 120, "swells": 100, "tidy": 300, "machines": 540}
 TAKES = 2  # plays of each case, with different areas and lies
+TWICE = ("outside",)  # its cases are the most like real grids, and the dearest
 PLAN = Plan(
     start=(-1.3, -1.3, -3, -3.5, -1.5),
-    hidden=(48, 32),
+    hidden=(64, 48),
     members=6,
-    steps=3000,
+    steps=7000,
     decay=0.2,
     jitter=0.15,
 )
@@ -40,7 +41,8 @@ POOR_PCT, SAFER_PCT = 3.5, 1.5  # a figure this far above so poor a damping is t
 
 def _tables(folder: Path, generator: str, seed: int) -> list[Table]:
     case = cases.stored(folder, generator, seed)
-    return [table for take in range(TAKES) if (table := tabulated(case, seed, take)).names]
+    tables = [table for take in range(TAKES) if (table := tabulated(case, seed, take)).names]
+    return tables * (2 if generator in TWICE else 1)
 
 
 def _too_safe(facts: np.ndarray) -> Floats:

@@ -11,7 +11,7 @@ from swingwatch.record import Window
 
 
 def test_a_decay_that_is_too_faint_to_rule_out_a_fall_still_stands_out(monkeypatch):
-    monkeypatch.setattr(forecast, "forecast", lambda _: forecast.Forecast(5, 8, 4, 0.3, 0.1))
+    monkeypatch.setattr(forecast, "forecast", lambda _: forecast.Forecast(5, 8, 4, 0.3, 0.15))
     fit = replace(fit_of([(0.19, 14, 3.8, 8, 0, checked(True, 5))]), after_onset=True)
     fits = dict.fromkeys(range(50), LocalFit("quiet")) | dict.fromkeys(range(15), fit)
     (seen,) = sightings_in(verdict_of(fits, 5).as_record(Window(0, 20)))

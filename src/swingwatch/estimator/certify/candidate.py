@@ -23,6 +23,7 @@ class Candidate:
     certificate: Certificate | None
     objection: str | None  # why it may not be published
     error_pct: float
+    voted_error_pct: float | None = None  # the votes' own, once the error model has replaced it
     margins_pct: tuple[float, float]  # of the 95% interval, below the damping and above it
     may_be_poorly_damped: bool
     is_open_below: bool = False  # there are signs that it has no damping, whatever the votes say

@@ -61,6 +61,8 @@ def _deviations_above(mode: Candidate, hostile: int) -> Floats:
     above, claimed = peak.votes[:, DAMPING_PCT] - peak.median_pct, peak.votes[:, ERROR_PCT] + 1e-6
     scale = max(DEVIATIONS_IN_MEDIAN * np.median(abs(above) / claimed), 1)
     excuse_pct = FREQUENCY_EXCUSE * 100 * (peak.votes[:, HZ] / peak.hz - 1)
-    variances = (scale * claimed) ** 2 + excuse_pct**2 + mode.error_pct**2 / 2
+    # The error model also allows for what misleads all areas alike, which excuses no one of them.
+    median_error_pct = mode.voted_error_pct or mode.error_pct
+    variances = (scale * claimed) ** 2 + excuse_pct**2 + median_error_pct**2 / 2
     fails = ~model_holds(peak.votes)
     return np.asarray(above / np.sqrt(variances) * ~(fails & (fails.sum() > hostile)))

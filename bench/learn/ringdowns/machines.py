@@ -63,7 +63,7 @@ def play(seed: int) -> Played:
         ends_s += [until_s] * (story == "tone stops")
     speeds = grid.speeds_mhz(grid.run(power, loads))
     ambient_mhz, modes = band(speeds[..., 1], 0.12, 2.5).std(0), grid.modes(grid.ratios)
-    hz = measured_hz(rng, speeds.sum(2)[SETTLE_S * RATE :], 0.1 * 10 ** rng.uniform())
+    samples = measured_hz(rng, speeds.sum(2)[SETTLE_S * RATE :], 0.1 * 10 ** rng.uniform())
     # A lost plant also shifts each mode's resting point, which the differences leave out.
     powers = abs(np.diff(ringing @ modes.weights.T, axis=0) / np.expm1(modes.poles / RATE)) ** 2
     density = abs(modes.weights[:, 3 * grid.areas :]) ** 2 @ grid.load_noise**2 / RATE
@@ -87,4 +87,4 @@ def play(seed: int) -> Played:
     first_s = WINDOW_S if has_tone else int(onset_s - SETTLE_S) // STEP_S * STEP_S - STEP_S
     last_s = min(int(max(ends_s)) + WATCHED_S, int(t[-1])) - SETTLE_S
     truths = {end_s: truth(SETTLE_S + end_s) for end_s in range(first_s, last_s, STEP_S)}
-    return Played(story, list(hz.reshape(grid.areas, SENSORS, -1)), truths)
+    return Played(story, list(samples.reshape(grid.areas, SENSORS, -1)), truths)

@@ -223,11 +223,11 @@ class LocalEstimates:
             own_hz[~(valid & (abs(own_hz) < MAX_MEAN_HZ))] = np.nan
         heard = np.array([area in reports for area in roster], dtype=bool)
         states = np.where(valid, table["state"].astype(np.int64), -1)
-        stirred, *struck = (
+        stirred, after_onset, again = (
             valid & (table["flags"] & bit > 0) for bit in (STIRRED, AFTER_ONSET, STRUCK_AGAIN)
         )
         unwatched = valid * table["unwatched"].astype(np.int64)
-        own = states, modes, swings, stirred, means_hz, unwatched, *struck, tones_hz
+        own = states, modes, swings, stirred, means_hz, unwatched, after_onset, again, tones_hz
         return cls(valid, heard & ~valid, *own, watches, clocks_hz, newest_hz)
 
     def unknown(self, hostile: int) -> int:

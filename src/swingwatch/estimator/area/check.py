@@ -42,7 +42,7 @@ def any_disturbance(ringdown: Ringdown) -> Suspect:
     modes = ringdown.modes
     shapes = (modes.shapes() * np.sign(modes.starts[:, :1]).conj()).real
     fault, step = shapes * (modes.poles / (1j * modes.poles.imag))[:, None], shapes * 1j
-    trials = (ringdown.rows(_endless(ringdown, starts)) for starts in (fault, step))
+    trials = (ringdown.rows(_endless(ringdown, starts)) for starts in np.array([fault, step]))
     return max(_likeliest_moment(ringdown, rows) for rows in trials)
 
 

@@ -35,6 +35,12 @@ A replay notices a lost batch only through a range that no other batch claims. T
 
 The successor's question was first charged as a listing, to the allowance of messages that batches need too. A new process then ran that allowance down, and one store could be passed over for a batch, and get it only by repair. A test of a stalled repair failed for that in 4 of 36 runs, and in none of 36 once the question had only its own allowance of a store's time.
 
+## A test that can fail
+
+The first random test looked at the ranges now and then, and judged them at its end. `test_random_ranges.py` judges every promise as a store hears it: each frame that the area has received in that range must already be on two stores. The stores also refuse a fifth of the batches, which puts them out of order.
+
+It is run with four planted flaws too, on seeds that were picked to show them. Two need a rare history. Passing a late stream after a minute was caught on 5 of 12 seeds, and trusting that the last process lost nothing on 2 of 12.
+
 ## What it costs
 
 - With a dead stream, the area's range lags by 15 minutes, and each shipment has one more small batch, which carries the claim for the time that is passed.
@@ -42,10 +48,20 @@ The successor's question was first charged as a listing, to the allowance of mes
 - Expiry now counts the samples of any lane. Otherwise a cluster with a dead stream in every area and a `backlog_s` under 15 minutes would never delete anything.
 - A store keeps at most 80,000 rows of one area's streams for a day's retention. An area of 1,000 streams that each fail 80 times a day reaches that, and further gaps' ranges are then not shown in `streams`.
 
-The packer and the ranges took this processor time for each 2 s of streams with one PMU each, in one run on busy cores. A batch grew by 24 bytes a stream, which is under 1% of a PMU of 12 phasors. The stores' own time was not measured again.
+The packer and the ranges took this processor time for each 2 s of streams with one PMU each, in one run on busy cores. A batch grew by 24 bytes a stream, which is under 1% of a PMU of 12 phasors. A second comparison, of the medians of 20 windows with 60 frames a second, gave 47 ms against 56 ms for 0.8.0 on busier cores, so the gap below is not sure. A profile shows no single cause, and nothing was changed.
 
 | Streams | 0.8.0 | Now | Claims told in 2 s, if all are sound | If one is dead |
 |---|---|---|---|---|
 | 1 | 0.46 ms | 0.57 ms | 1 | |
 | 30 | 2.0 ms | 2.8 ms | 1 | 8 |
 | 1,000 | 39 ms | 91 ms | 4 | 116 |
+
+`bench archive ranges --areas 1000` gives a store's processor time for the ranges of each window, on busy cores. It includes copying the other stores' changes.
+
+| Streams in each of 1,000 areas | Claims from an area | At first | With each lane's newest row kept in memory |
+|---|---|---|---|
+| 1 | 1 | 23 ms | 21 ms |
+| 30, with 0.2 s of jitter | 10 | 230 ms | 149 ms |
+| 30, of which one is dead | 20 | 569 ms | 261 ms |
+
+So 30,000 sound streams take 7% of a core on each store. The cost is in the lanes of the foremost streams, which are told so that a replay notices a lost batch. One lane for that job would cut it further.

@@ -192,7 +192,7 @@ FLAWS = {
 }
 
 
-@pytest.mark.parametrize(("flaw", "seed"), list(zip(FLAWS, [1, 3, 3, 1], strict=True)))
+@pytest.mark.parametrize(("flaw", "seed"), list(zip(FLAWS, [1, 3, 5, 5], strict=True)))
 async def test_the_runs_notice_a_claim_that_is_too_early(rig, monkeypatch, flaw, seed):
     monkeypatch.setattr(*FLAWS[flaw])
     with pytest.raises(TooEarly):

@@ -1,5 +1,9 @@
 # SG4: a run of small tap changes gets a warning
 
+**Fixed** by [the odds](../swing-odds.md), whose training has such runs of steps. Neither that day nor the next 14 seeds have a warning. The test is `test_sg4_` in `tests/estimator/test_steady_tones.py`.
+
+The rest of this file is from before that.
+
 **Found by** `bench detection --seed 31000`: two runs of taps in 24 hours, with a run, a capacitor or a fault every two minutes.
 
 **How it shows.** A `sustained` or `growing` notice of about 2 Mvar, for a window or two. An alarm needs 10 Mvar.

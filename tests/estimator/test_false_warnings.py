@@ -2,30 +2,42 @@
 
 import numpy as np
 import pytest
+from support.alarms import Shift
 from support.loud_grid import kinds_by_age
 
 import swingwatch
 from bench.detection.signals import ambient_mhz, rung_by_noise_mhz, watch
 from swingwatch.estimator.area.monitor import Monitor
+from swingwatch.estimator.certify.notices import list_notices
 from swingwatch.estimator.model import GROWING, POORLY_DAMPED, SUSTAINED
+from swingwatch.estimator.report import LocalEstimates, encode_report
 from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.world import World
 
 pytestmark = pytest.mark.slow
 
 
-@pytest.mark.parametrize(
-    ("scenario", "seed", "area", "hz", "until_s"),
-    [("forced", 302, 22, 0.22, 240)],
-    ids=["a disturbance's onset"],
-)
-def test_al44_it_is_named_but_is_no_warning(scenario, seed, area, hz, until_s):
+def test_al44_a_disturbances_onset_is_named_but_is_no_warning():
+    scenario, seed, area, hz, until_s = "forced", 302, 22, 0.22, 240
     world, monitor, kinds = World(load_scenario(scenario), 40, seed), Monitor(areas=40), []
     for end in range(20, until_s, 2):
         span = area, end - 28, end
         swings = monitor.observe(end, world.samples(*span), world.terminals(*span)).swings
         kinds += swings["kind"][abs(swings["hz"] - hz) < 0.025].tolist() * (end > until_s - 16)
     assert kinds and not any(kinds)
+
+
+def test_al44_a_growing_swings_harmonic_in_one_area_has_no_alarm():
+    world, monitor = World(load_scenario("unstable"), 40, 305), Monitor(areas=40)
+    shift = Shift()
+    for end in range(20, 130, 2):
+        span = 6, end - 28, end
+        report = encode_report(monitor.observe(end, world.samples(*span), world.terminals(*span)))
+        notices = list_notices(LocalEstimates.read([6], {6: report}), [6], 4)
+        shift.windows(1, *notices, hostile_budget=4)
+        assert all(abs(each.frequency_hz - 0.89) > 0.05 for each in shift.book.active())
+    assert any(abs(each.frequency_hz - 0.89) < 0.025 for each in notices)
+    assert shift.book.active()
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from support.tones import ringdown_mhz, settling_mhz, switched_day, tone_mhz, words
 
+from bench.detection.band_trials import ordinary_day
 from bench.detection.bands import Day
 from swingwatch.estimator.model import GROWING, SUSTAINED
 
@@ -48,6 +49,11 @@ def test_je35_a_swing_near_half_of_a_slow_sources_rate_has_its_whole_size():
 def test_je20_a_load_that_switches_at_random_is_no_sustained_swing(seed):
     day = switched_day(seed)
     assert not any(fit.swings["kind"].any() for _, fit in day.watch())
+
+
+def test_sg4_a_run_of_small_tap_changes_is_no_warning():
+    _, _, warnings = ordinary_day(31085)
+    assert not warnings
 
 
 def test_yd2_a_poorly_damped_ringdown_on_a_tone_warns_at_its_own_size():

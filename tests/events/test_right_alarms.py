@@ -126,6 +126,15 @@ def test_an_alarm_has_the_size_of_the_loudest_areas_whichever_kind_they_give():
     assert shift.book.active()[0].amplitude_mhz == 18
 
 
+@pytest.mark.parametrize(("loudest", "mhz"), [([4, 5], 32), ([2, 3], 6)])
+def test_a_new_alarm_has_the_size_of_louder_areas_that_are_not_yet_sure(loudest, mhz):
+    """If the loudest areas warn themselves, the rest of the whole is another swing."""
+    shift, sure = Shift(), steady(0.5, 6, areas=[2, 3], log_odds=6)
+    sure.claims = [Claim(area, 0.5, 6, over_ambient=60, log_odds=6) for area in (2, 3)]
+    said = shift.windows(1, sure, notice("oscillating", 0.5, 32, areas=loudest))
+    assert said == ["raised sustained alert"] and shift.book.active()[0].amplitude_mhz == mhz
+
+
 def test_an_alarm_of_low_damping_has_the_size_of_its_notice_and_not_of_the_fit():
     shift = Shift()
     shift.windows(6, notice("oscillating", 0.5, 18), mode(0.5, 2, amplitude=6))

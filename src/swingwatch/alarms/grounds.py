@@ -147,6 +147,7 @@ def _of_swing(
     counts = Counter(kind for own in windows for kind in {each.kind for each in own})
     counts.update({each.kind for own in windows for each in own if each.windows == 1})  # it is sure
     kind = gravest(counts, WINDOWS_TO_RENAME, [*SWING_KINDS, "split"])
+    is_young = len({each.end for each in counted}) < min(RULES[kind].windows, WINDOWS_TO_WORD)
     listed = next(own for own in windows if any(each.kind == kind for each in own))
     listed.sort(key=lambda each: present_size(each.sighting), reverse=True)
     own = [each for each in listed if each.kind == kind]
@@ -169,13 +170,24 @@ def _of_swing(
         if kind in WARNINGS:
             seen = replace(next(warned, seen), frequency_hz=seen.frequency_hz)
         seen = replace(seen, areas=listed[0].sighting.areas)
+        if is_young and kind in WARNINGS:
+            seen = _with_undecided(seen, account.sized)
         fit = min((each.sighting for each in own), key=uncertainty)
         if fit.damping_pct is not None:
             seen = replace(seen, frequency_hz=fit.frequency_hz)
         said = wording.of_present(kind, seen, account, evidence, fit)
     witnesses = set[int]().union(*(each.sighting.areas for each in counted)) if is_rough else None
-    is_young = len({each.end for each in counted}) < min(RULES[kind].windows, WINDOWS_TO_WORD)
     return Ground(raises, max(each.holds for each in counted), said, witnesses, is_young)
+
+
+def _with_undecided(warning: Sighting, whole: Sighting | None) -> Sighting:
+    """The first areas to be sure of a swing are often not those where it is largest, which still
+    call it `oscillating`. They give its size, but not its level."""
+    if whole is None or whole.listed_as != "notice" or not whole.confirmed:
+        return warning
+    if whole.size.scale <= warning.size.scale or set(whole.areas[:2]) <= set(warning.areas):
+        return warning  # the rest of the whole is a swing beside it
+    return replace(warning, size=whole.size, loudest=whole.loudest, areas=whole.areas)
 
 
 def _without_echoes(found: list[Finding]) -> list[Finding]:

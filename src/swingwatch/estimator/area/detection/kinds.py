@@ -92,6 +92,8 @@ class Classifier:
         if not 0 < self._end - end < tuning.REVISED_WITHIN_S:
             self._end, self._followed = end, followed
         swings = np.array(rows, SWING)
+        if len(rows) < 2:
+            return swings
         return swings[np.lexsort((swings["over_ambient"], swings["kind"]))[::-1]]
 
     def _past(self, end: int, swing: SeenSwing) -> _Followed:

@@ -39,7 +39,7 @@ The successor's question was first charged as a listing, to the allowance of mes
 
 The first random test looked at the ranges now and then, and judged them at its end. `test_random_ranges.py` judges every promise as a store hears it: each frame that the area has received in that range must already be on two stores. The stores also refuse a fifth of the batches, which puts them out of order.
 
-It is run with four planted flaws too, on seeds that were picked to show them. Two need a rare history. Passing a late stream after a minute was caught on 5 of 12 seeds, and trusting that the last process lost nothing on 2 of 12.
+Its six seeds are also run with four planted flaws, and one of them must show each. Two need a rare history. Passing a late stream after a minute was caught on 5 of 12 seeds, and trusting that the last process lost nothing on 2 of 12.
 
 ## What it costs
 

@@ -11,7 +11,7 @@ from collections import defaultdict
 
 import pytest
 from support import pmu
-from support.archive import eventually
+from support.archive import eventually, open_rig
 
 from swingwatch.archive import coverage
 from swingwatch.archive.batch import contents_of, verify
@@ -192,8 +192,13 @@ FLAWS = {
 }
 
 
-@pytest.mark.parametrize(("flaw", "seed"), list(zip(FLAWS, [1, 3, 5, 5], strict=True)))
-async def test_the_runs_notice_a_claim_that_is_too_early(rig, monkeypatch, flaw, seed):
+@pytest.mark.parametrize("flaw", FLAWS)
+async def test_the_runs_notice_a_claim_that_is_too_early(tmp_path, monkeypatch, flaw):
+    """One of them must. The seed fixes the faults, but not how the links' messages interleave."""
     monkeypatch.setattr(*FLAWS[flaw])
     with pytest.raises(TooEarly):
-        await Run(rig, monkeypatch, seed).play()
+        for seed in (5, 0, 3, 1, 2, 4):
+            (root := tmp_path / str(seed)).mkdir()
+            with monkeypatch.context() as own:
+                async with open_rig(root, own) as rig:
+                    await Run(rig, own, seed).play()

@@ -211,13 +211,20 @@ def _lasts(alarm: Alarm, honest: Reports) -> bool:
     return bool(warned.any() or doubted.any())
 
 
+def grounds_span(event: AlarmEvent) -> tuple[float, float]:
+    """The windows on which it may rest. After a shelving, it returns with its old reading."""
+    alarm = event.alarm
+    since = min(alarm.raised_at, alarm.seen_at or alarm.raised_at)
+    return alarm.earlier_ends or (since - ALARM_MEMORY_S, event.at)
+
+
 def _has_grounds(event: AlarmEvent, sent: Mapping[int, Reports]) -> Iterator[Violation]:
     alarm = event.alarm
     if alarm.kind not in ALARM_GROUNDS or event.event not in ("raised", "escalated", "updated"):
         return
     (least_kind, most_pct), hz = ALARM_GROUNDS[alarm.kind], alarm.frequency_hz or 0
     sizes_mhz: list[float] = []
-    first, last = alarm.earlier_ends or (alarm.raised_at - ALARM_MEMORY_S, event.at)
+    first, last = grounds_span(event)
     for end, honest in sent.items():
         if first <= end <= last:
             swings = honest.swings[is_near(honest.swings["hz"], hz, 2)]

@@ -8,7 +8,7 @@ from collections.abc import Iterator, Sequence
 from swingwatch.alarms.alarm import AlarmEvent
 from swingwatch.arrays import WINDOW_S
 from swingwatch.drill.history import Violation
-from swingwatch.drill.swing_checks import ALARM_GROUNDS, ALARM_MEMORY_S, AlarmTimeline, is_covered
+from swingwatch.drill.swing_checks import ALARM_GROUNDS, AlarmTimeline, grounds_span, is_covered
 from swingwatch.simulator.scenario import Forced, LimitCycle
 from swingwatch.simulator.setup import Simulation
 from swingwatch.simulator.world import World
@@ -59,10 +59,7 @@ def _have_causes(events: Sequence[AlarmEvent], simulation: Simulation) -> Iterat
     for event in events:
         alarm = event.alarm
         if event.event == "raised" and alarm.confirmed and alarm.kind in ALARM_GROUNDS:
-            first_s, last_s = (
-                int(at - simulation.origin_s) for at in alarm.earlier_ends or [event.at] * 2
-            )
-            first_s = max(first_s - ALARM_MEMORY_S, 0)
+            first_s, last_s = (max(int(at - simulation.origin_s), 0) for at in grounds_span(event))
             sources = (each.event for each in world.events.injections(first_s, last_s))
             if not (
                 world.scenario.converters

@@ -87,7 +87,7 @@ The ordinary days were scored once before, with the factor 4.5, and their 78.1% 
 ## What no estimator can do
 
 Suppose that an estimator says something of a steady 10% mode for a share p of the time. By the Neyman-Pearson lemma, it must say the same of a sinking mode at least as often as
-the likelihood ratio test of that size misses. `least_missed` in `bench/days/bound.py` gives that, for a test that is told both courses, the size of the load noise, and the mode's swing with no noise and no neighbours.
+the likelihood ratio test of that size misses. `must_stand` in `bench/days/bound.py` gives that, for a test that is told both courses, the size of the load noise, and the mode's swing with no noise and no neighbours.
 These are 60 grids with a mode of 0.5 Hz that sinks from 10% to 1.5%. A share of 60 is good to about 6 points.
 
 | What is said | Seconds sampled since the change began | p, as measured | Ours | The bound |

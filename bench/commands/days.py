@@ -4,7 +4,6 @@ import argparse
 import os
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
-from itertools import product
 from multiprocessing import get_context
 from pathlib import Path
 
@@ -33,7 +32,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--grids", type=int, default=8, help="default: 8")
     add("--seed", type=int, default=1000, help="of the first grid. Those under 1000 are for tuning")
     add("--span", type=int, default=EstimatorSettings().ambient_window_s, help="in seconds")
-    add("--every", type=int, default=8, choices=range(8, 65, 8), help="seconds between records")
+    add(
+        "--every",
+        type=int,
+        default=8,
+        choices=range(8, 401, 8),
+        metavar="S",
+        help="between records; a multiple of 8",
+    )
     add("--peer", action="store_true", help="score a central subspace fit in our place")
     add("--outside", type=Path, help="for the kind `outside`: a folder of linearised grids")
     add("--records", type=Path, help="a folder that keeps each day's records, to score them again")
@@ -50,12 +56,11 @@ def run(options: argparse.Namespace) -> int:
         for name, delays_s in bound.delays_s(seeds, options.areas).items():
             half, most = np.quantile(delays_s, [0.5, 0.9], method="inverted_cdf")
             print(f"after {name}, the ideal test takes {half:.0f} s, and 9 in 10 take {most:.0f} s")
-        for hz, seen_s in product((0.17, 0.5), (36, 54, 72, 90)):
-            missed = bound.least_missed(hz, 0.1, seen_s, 0.95)
-            print(f"{seen_s} s after a fall at {hz} Hz, {missed:.0%} of old figures must stand")
-        for hz in (0.17, 0.3, 0.5):
-            safe_s = bound.least_falsely_safe_s(hz, 0.95)
-            print(f"after a fall at {hz} Hz, an old figure stands for a mean of {safe_s:.0f} s")
+        for name, shares in bound.must_stand(seeds, options.areas, shown=0.95).items():
+            print(
+                f"after {name}, a mode must read as safe for a mean of {shares.sum():.1f} s,"
+                f" and {shares[20]:.1%} must still do so 20 s later"
+            )
         return 0
     with ProcessPoolExecutor(len(os.sched_getaffinity(0)), get_context("spawn")) as pool:
         scores = list(pool.map(partial(_score, options), seeds))

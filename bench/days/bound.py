@@ -5,16 +5,15 @@ tests 2% against the least healthy damping, as it must ignore every change above
 """
 
 import numpy as np
-from scipy.linalg import solve_triangular
 from scipy.signal import lfilter
 
 from bench.days.score import PASSES_3_S
 from bench.days.script import CHANGE_AT_S, HEALTHY_PCT, SLIDE_S, healthy_plant
-from swingwatch.arrays import Floats
-from swingwatch.estimator.area.ambient.trace import TICK_HZ, ticks
-from swingwatch.estimator.model import poles_of
+from swingwatch.arrays import Complexes, Floats
+from swingwatch.simulator.grid import damping_pct
 
 WEEK_S, WATCHED_S, FALLS, FALLEN_PCT = 7 * 86400, 600, 100, 2.0
+DRAWS = 2000
 
 
 def delays_s(seeds: range, areas: int) -> dict[str, Floats]:
@@ -37,41 +36,45 @@ def delays_s(seeds: range, areas: int) -> dict[str, Floats]:
     return {"a fall": first_s(falls), "3% in a slide": first_s(slides) + CHANGE_AT_S - PASSES_3_S}
 
 
-def least_missed(hz: float, over_s: float, seen_s: float, shown: float) -> float:
-    """A mode sinks from 10% to 1.5% over some seconds, of which `seen_s` have been sampled.
+def must_stand(seeds: range, areas: int, shown: float) -> dict[str, Floats]:
+    """For each second since a mode passed 3%: the least share of grids that still show it as safe.
 
-    Whatever an estimator shows of a steady 10% mode for the share `shown` of the time, it must show
-    of this one at least so often. That is the Neyman-Pearson bound, for a test that is told both
-    courses, the size of the load noise, and the mode's own swing without noise.
+    Whatever an estimator shows of the healthy mode for the share `shown` of the time, it must show
+    of the sunken one at least so often. That is the Neyman-Pearson bound, for a test that is told
+    both courses, the size of the load noise, and the mode's own swing, with no noise and no delay.
     """
-    times_s = np.arange(-ticks(30), ticks(seen_s)) / TICK_HZ
-
-    def response(pcts: Floats) -> Floats:
-        logs = (poles_of(np.full(len(pcts), hz), pcts) / TICK_HZ).cumsum()
-        return np.asarray(np.tril(np.exp(np.tril(logs[:, None] - logs)).real))
-
-    steady, sinking = (response(np.interp(times_s, (0, over_s), (10, pct))) for pct in (10, 1.5))
-    loads = np.random.default_rng(0).standard_normal((len(times_s), 10_000))
-
-    def gains(swings: Floats) -> Floats:
-        old, new = (solve_triangular(each, swings, lower=True) for each in (steady, sinking))
-        return np.asarray((old**2 - new**2).sum(0))
-
-    return float(np.mean(gains(sinking @ loads) <= np.quantile(gains(steady @ loads), shown)))
+    rng, falls, slides = np.random.default_rng(seeds.start), [], []
+    for plant in (healthy_plant(seed, areas) for seed in seeds):
+        pole = plant.poles[plant.widest]
+        healthy_pct = max(float(damping_pct(pole)), 8)
+        falls.append(_missed(rng, pole.imag, healthy_pct, np.full(200, FALLEN_PCT), shown))
+        sliding = _missed(rng, pole.imag, 8, np.linspace(8, 0.5, SLIDE_S), shown)
+        slides.append(sliding[round(PASSES_3_S - CHANGE_AT_S) :])
+    return {"a fall": np.mean(falls, axis=0), "3% in a slide": np.mean(slides, axis=0)}
 
 
-def least_falsely_safe_s(hz: float, shown: float) -> float:
-    """The mean time for which an old figure must stand after a sudden fall, with no delay."""
-    seen_s = np.arange(0.0, 121, 8)
-    missed = [shown, *(least_missed(hz, 0.1, each, shown) for each in seen_s[1:])]
-    return float(np.trapezoid(missed, seen_s))
+def _missed(
+    rng: np.random.Generator, rad_s: float, healthy_pct: float, pcts: Floats, shown: float
+) -> Floats:
+    """[second], if the damping takes those values in turn."""
+    old, missed, gains = np.exp(-healthy_pct / 100 * rad_s), [], np.zeros((2, DRAWS))
+    swings = _noise(rng, gains.shape) / np.sqrt(1 - old**2)  # a healthy mode's, and the other's
+    for new in np.exp(-pcts / 100 * rad_s):
+        before, swings = swings, swings * [[old], [new]] + _noise(rng, gains.shape)
+        gains += abs(swings - old * before) ** 2 - abs(swings - new * before) ** 2
+        missed.append(np.mean(gains[1] <= np.quantile(gains[0], shown)))
+    return np.array(missed)
+
+
+def _noise(rng: np.random.Generator, shape: tuple[int, ...]) -> Complexes:
+    return np.asarray(rng.standard_normal((*shape, 2)) @ np.array([1, 1j]) / 2**0.5)
 
 
 def _sums(
     rng: np.random.Generator, pole: complex, decays: list[float], shape: tuple[int, ...]
 ) -> Floats:
     """Page's sums for the mode's complex amplitude, once a second, with those decays in turn."""
-    noise = rng.standard_normal((*shape[:-1], shape[-1] + 1, 2)) @ np.array([1, 1j]) / 2**0.5
+    noise = _noise(rng, (*shape[:-1], shape[-1] + 1))
     noise[..., 0] /= np.sqrt(-np.expm1(2 * pole.real))
     swing = noise[..., :1]
     for decay, own in zip(decays, np.split(noise[..., 1:], len(decays), -1), strict=True):

@@ -14,3 +14,5 @@ Since the fix of JE47, one of those grids also raises an alert.
 **Tried.** We lowered a burst's gains from 13.5 and 17 to 11 and 13, and its margin from 7.5 to 3. The misleading figures of two grids went from 8 and 29 to 11 and 32. Ten grids with true poor modes lost 6% of their figures, and one alarm.
 
 **Test.** `test_je19_*` in `tests/known/test_ambient.py`.
+
+**Worse** since [the second fitting](../ambient-tails.md#the-votes-network): one burst of a faint tone now leaves a lone area's vote on a mode of 5% at 3.1 ± 0.9%. That test is in `tests/estimator/test_ambient.py`.

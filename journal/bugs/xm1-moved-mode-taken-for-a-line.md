@@ -1,6 +1,6 @@
 # XM1: a mode that moves far as it falls loses its warning
 
-**Open again,** since [the learned ambient series](../ambient-learned.md) replaced the fix below. A new sharp peak far from any earlier mode is nearly always a tone in the training, so the votes doubt that it is a mode. The test is `test_xm1_*` in `tests/known/test_ambient.py`.
+**Fixed** a second time. The first learned votes had seen too few such falls, and took the new peak for a tone. [They now have hours of their own](../ambient-tails.md#the-votes-network). On 16 grids, 15 warn where 4 did.
 
 **Found by** the model that tested the later fixes to the ambient estimate.
 

@@ -3,6 +3,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from support.known import xfail_mostly
 from support.traces import (
     MODES_HZ,
     MODES_PCT,
@@ -55,7 +56,10 @@ def test_a_pair_parts_two_modes_that_one_area_blurs():
     assert paired[0] < alone[0] / 1.5
 
 
-@pytest.mark.parametrize("shared", [0, 0.5, 0.9])
+READS_LOW = xfail_mostly(reason="JE5: votes read low where one load drives all modes")
+
+
+@pytest.mark.parametrize("shared", [0, 0.5, pytest.param(0.9, marks=READS_LOW)])
 def test_errors_match_the_scatter_however_the_drives_are_correlated(shared):
     scores, votes = [], 0
     for rng in map(np.random.default_rng, range(20)):

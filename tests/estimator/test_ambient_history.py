@@ -120,7 +120,7 @@ def test_work_waits_for_the_record_unless_the_areas_turn_is_too_late(
     """The turn goes by the machine's own clock, which may be wrong."""
     area, at_close = AreaAmbient(5, 1200, None, samples), False
     for end in range(50, 500, 2):
-        before, waits = (area.traces, area.own.to_bytes()), area.should_wait(end)
+        before, waits = (area._follower.piece, area.own.to_bytes()), area.should_wait(end)
         area.tend(end + (turn_s if waits else 0.05))
-        at_close |= not waits and before != (area.traces, area.own.to_bytes())
+        at_close |= not waits and before != (area._follower.piece, area.own.to_bytes())
     assert (at_close, len(area.fit(500)[0].modes)) == (works_at_close, 3)

@@ -138,3 +138,11 @@ def test_gc1_a_healthy_mode_is_shown_as_wholly_over_5_percent(areas):
     found = [next(records(traces(seed)[:areas], 900, 901)) for seed in range(8)]
     lows = [entry.low for each in found for entry in entries(each) if abs(entry.hz - 0.5) < 0.03]
     assert sum(5 < low < 10 for low in lows) >= 7
+
+
+@pytest.mark.slow
+def test_xm1_a_mode_that_moves_far_as_it_falls_is_warned_of():
+    is_after = TIMES_S >= 500
+    grid = traces(0, np.where(is_after, 0.7, 10), middle_hz=np.where(is_after, 0.585, 0.5))
+    listed = (mode for each in records(grid, 440, 720) for mode in (*each.modes, *each.withheld))
+    assert any(mode.fell_from_pct for mode in listed)

@@ -69,7 +69,7 @@ def records(traces, start_s, stop_s):
     for end in range(start_s, stop_s, 8):
         for area in (area for area in areas if area.is_due(end)):
             area.refit(end)
-        votes = {number: Participant(area.fit.local) for number, area in enumerate(areas)}
+        votes = {number: Participant(area.votes(end)[0]) for number, area in enumerate(areas)}
         record = solve_in_process("ambient", list(votes), len(votes) // 10, votes)
         record = record.as_record(Window(0, end))
         record.withheld = falls.follow(record.modes, record.withheld)

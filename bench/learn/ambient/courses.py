@@ -13,19 +13,32 @@ from swingwatch.simulator.grid import damping_pct, frequency_hz
 
 HELD_S, WARM_S = 5, 60  # a pole is held for the first. The traces begin after the second
 EVENTS = {  # and their shares of the hours
-    "none": 0.16,
+    "none": 0.14,
     "fall": 0.18,
     "slide": 0.17,
     "drop": 0.06,  # to a damping that is still healthy
     "switching": 0.05,  # frequencies jump
     "cure": 0.04,
-    "poor": 0.05,  # all through the hour
+    "poor": 0.07,  # all through the hour
     "restless": 0.05,  # some loads
     "tone": 0.13,  # beside a mode
     "cycling": 0.08,  # a load that switches on and off, and so has many harmonics
     "trips": 0.03,
 }
-SINKING = ("fall", "slide")
+RARE_EVENTS = {  # which have hours of their own, or the networks would see too few
+    "shaken": 0.3,  # by large blows at short or regular intervals
+    "spell": 0.2,  # that too, and a mode is poorly damped for a minute or so
+    "wandering": 0.15,  # a mode's frequency, and often that mode is poor
+    "moving fall": 0.1,  # its frequency jumps as it falls
+    "poor": 0.1,
+    "tone": 0.15,
+}
+LOOKALIKES = {  # in which a healthy mode looks poor. They have hours of their own too
+    "past tone": 0.45,  # at a mode's frequency, in up to three bursts
+    "new tone": 0.25,  # a faint one there
+    "shared loads": 0.3,  # so that the modes swell together, and their peaks are skewed
+}
+SINKING = ("fall", "slide", "spell", "moving fall")
 CHANGES = (*SINKING, "drop", "switching", "cure")
 
 
@@ -39,6 +52,10 @@ class Course:
     hz: Floats  # [mode, HELD_S]
     pct: Floats
     told_pct: Floats  # what liars show: they hide a fall, or else invent some
+
+
+def draw_event(rng: Generator, shares: dict[str, float]) -> str:
+    return str(rng.choice(list(shares), p=list(shares.values())))
 
 
 def wander(rng: Generator, rows: int, count: int, memory_s: float, deviation: float) -> Floats:
@@ -61,10 +78,12 @@ def make_course(plant: Plant, rng: Generator, seconds: int, event: str) -> Cours
     own, changed = pct[mode], [mode]
     if event in SINKING:
         own *= max(rng.uniform(6, 9) / own[first], 1)
+    if event == "spell":
+        lasts_s = between(rng, 30, 200)
     told_pct = pct.copy()
-    if event == "fall":
+    if event in ("fall", "spell", "moving fall"):
         own[first:] *= rng.choice([rng.uniform(0.3, 4), rng.uniform(1, 3)]) / own[first]
-        if rng.random() < 0.4:
+        if rng.random() < 0.4 or event == "spell":
             own[held_s > at_s + lasts_s] = told_pct[mode, held_s > at_s + lasts_s]
     elif event == "slide":
         own *= np.interp(held_s, [at_s, at_s + lasts_s], [1, rng.uniform(0.3, 3.5) / own[first]])
@@ -73,16 +92,18 @@ def make_course(plant: Plant, rng: Generator, seconds: int, event: str) -> Cours
         own[first:] *= rng.uniform(5.5, 8) / own[first]
     elif event == "cure":
         own[:first] *= rng.uniform(1, 4.5) / own[first]
-    elif event == "poor":
+    elif event == "poor" or (event == "wandering" and rng.random() < 0.65):
         own *= rng.uniform(0.5, 4) / own[first]
-    if event == "switching" or (event in ("fall", "cure", "drop") and rng.random() < 0.2):
+    may_move = event in ("fall", "cure", "drop")
+    if event in ("switching", "moving fall") or (may_move and rng.random() < 0.25):
         changed += [other for other in range(modes) if other != mode] * (rng.random() < 0.5)
-        moves = rng.choice([-1, -1, 1]) * rng.uniform(0.02, 0.17, (len(changed), 1))
+        moves = rng.choice([-1, -1, 1]) * rng.uniform(0.02, 0.22, (len(changed), 1))
         hz[changed, first:] *= 1 + moves
-    if rng.random() < (0.4 if event == "poor" else 0.05):  # its frequency wanders within minutes
+    # Its frequency may wander within minutes.
+    if rng.random() < {"wandering": 1, "poor": 0.45}.get(event, 0.07):
         waves = np.sin(2 * np.pi * (held_s / between(rng, 150, 900) + rng.random()))
         walk = wander(rng, 1, len(held_s), between(rng, 60, 400), 0.6)[0]
-        hz[mode] *= 1 + rng.uniform(0.01, 0.09) * (waves if rng.random() < 0.5 else walk)
+        hz[mode] *= 1 + rng.uniform(0.01, 0.1) * (waves if rng.random() < 0.5 else walk)
     if event not in SINKING and rng.random() < 0.5:
         told_pct[mode, held_s % 1500 > 900] = 1
     return Course(event, at_s, lasts_s, changed, held_s, hz, *np.clip([pct, told_pct], 0.2, 32))

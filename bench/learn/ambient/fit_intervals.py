@@ -21,11 +21,12 @@ from swingwatch.estimator.outlooks import ANSWERS
 from swingwatch.simulator.grid import damping_pct, frequency_hz
 
 IS_REAL, MINUTE_PCT, NOW_PCT, MEDIAN_PCT, IS_FRESH, IS_SINKING, IS_WIDE, SOURCE = range(8)
-PLAN = Plan((-0.35, 0.35, -0.3, 2, -3, -4), (48, 48), 4, steps=1200, jitter=0.2, decay=0.2, bits=8)
+PLAN = Plan((-0.35, 0.35, -0.3, 2, -3, -4), (48, 48), 4, steps=2000, jitter=0.2, decay=0.3, bits=8)
 TAILS = 0.025, 0.975
 # The weights of rows just after a change, of which there are far too many: in the interval's ends,
 # and in the farthest error.
 FRESH_WEIGHTS = 0.2, 1.0
+RECOVERED_WEIGHT = 0.03  # in the second. With so many cures, no poor mode would get a figure
 LOCAL_WEIGHT = 0.3  # of a mode that is not inter-area
 
 
@@ -58,7 +59,9 @@ def _as_cast(
     votes[..., COLUMNS] = np.arange(MAX_LOCAL_MODES)
     for area, rows in enumerate(areas):
         if rows:
-            _, hz, readings = read_modes(rows.centres_hz, answers_of(fitted, rows.features))
+            _, hz, readings = read_modes(
+                rows.centres_hz, answers_of(fitted, rows.inputs.unpacked())
+            )
             votes[area, : len(hz), :COLUMNS] = as_votes(hz, readings, rows.known_s)
             answers[area, : len(hz)] = readings
     yield votes, answers
@@ -101,6 +104,8 @@ def _slopes(outputs: Floats, truths: Floats) -> Floats:
     error = np.log(truths[:, MINUTE_PCT].clip(0.3) / truths[:, MEDIAN_PCT])
     weights = is_real * np.where(truths[:, IS_WIDE], 1, LOCAL_WEIGHT)
     of_ends, of_farthest = (weights * np.where(truths[:, IS_FRESH], w, 1) for w in FRESH_WEIGHTS)
+    has_recovered = (truths[:, MEDIAN_PCT] < 4.5) & (truths[:, MINUTE_PCT] > 5.5)
+    of_farthest *= np.where(has_recovered, RECOVERED_WEIGHT, 1)
     of_ends *= 25 / (high - low).clip(0.35, 3)  # or wide intervals would have all the say
     is_poor, has_sunk = (is_real * ((top - now_pct) / 1.5).clip(0, 1) for top in (5.5, 4))
     return np.column_stack(

@@ -13,7 +13,14 @@ from swingwatch.estimator import outlooks as told
 from swingwatch.estimator.learned import Network
 
 PLAN = Plan(
-    [0.0] * told.ANSWERS, (96,) * 4, members=3, steps=12000, decay=0.12, jitter=0.12, bits=8
+    [0.0] * told.ANSWERS,
+    (144,) * 4,
+    members=3,
+    steps=13000,
+    batch=2048,
+    decay=0.1,
+    jitter=0.12,
+    bits=8,
 )
 FRESH_WEIGHT = 0.2  # in the figure, of rows just after a change. The rows have far too many
 LOCAL_WEIGHT = 0.35  # of a mode that is not inter-area
@@ -29,9 +36,7 @@ def fit_votes(paths: Sequence[Path], jobs: int, plan: Plan = PLAN) -> Network:
 
 
 def read_rows(paths: Sequence[Path]) -> tuple[Floats, Floats]:
-    table, labels = (
-        np.concatenate([np.load(path)[name] for path in paths]) for name in ("features", "labels")
-    )
+    table, labels = map(np.concatenate, zip(*map(label.read_file, paths), strict=True))
     return table, labels
 
 

@@ -8,7 +8,17 @@ from numpy.random import Generator
 from scipy.signal import lfilter, upfirdn
 
 from bench.days.plant import FILTER_S, STEP_HZ, Plant
-from bench.learn.ambient.courses import CHANGES, EVENTS, HELD_S, WARM_S, Course, make_course, wander
+from bench.learn.ambient.courses import (
+    CHANGES,
+    EVENTS,
+    HELD_S,
+    LOOKALIKES,
+    WARM_S,
+    Course,
+    draw_event,
+    make_course,
+    wander,
+)
 from bench.learn.ambient.plants import between
 from swingwatch.arrays import Complexes, Floats, Ints, Singles
 from swingwatch.estimator.area.ambient.trace import STRIDE, TAPS, ticks
@@ -53,7 +63,7 @@ def make_hour(plant: Plant, rng: Generator, areas: Ints, liars: int = 0, event: 
     direct = None if plant.direct is None else plant.direct[areas]
     plant = replace(plant, poles=plant.poles * pace, inputs=inputs, direct=direct)
     plant, seconds = replace(plant, outputs=plant.outputs[areas]), int(rng.choice(LENGTHS_S))
-    event = event or str(rng.choice(list(EVENTS), p=list(EVENTS.values())))
+    event = event or draw_event(rng, EVENTS)
     course, colour = make_course(plant, rng, seconds, event), (0.0, 0.0)
     if rng.random() < (0.35 if direct is None else 0.9):
         keep = float(np.exp(-1 / STEP_HZ / between(rng, 0.1, 30)))
@@ -118,6 +128,10 @@ def _loads(hour: Hour, rng: Generator) -> Singles:
         for row in np.flatnonzero(rng.random(many) < rng.random()):
             at = rng.integers(steps, size=int(steps / STEP_HZ / between(rng, 1, 100)))
             loads[row, at] += rng.normal(0, (steps / len(at)) ** 0.5, len(at))
+    if course.event == "shared loads":
+        share, signs = rng.uniform(0.3, 0.95), rng.choice([1, rng.choice([1, -1])], (many, 1))
+        loads *= (1 - share) ** 0.5
+        loads += share**0.5 * signs * _normal(rng, 1, steps)
     together, apart = rng.uniform(0, 0.45, 2) * (rng.random(2) < [0.65, 0.3])
     swells = wander(rng, many, count, between(rng, 100, 1500), apart)
     swells += wander(rng, 1, count, between(rng, 60, 900), together)
@@ -155,13 +169,21 @@ def _add_trips(hour: Hour, rng: Generator, loads: Singles, swing: float) -> None
     plant, course, modes = hour.plant, hour.course, hour.plant.modes
     every_s = between(rng, 30, 300) if course.event == "trips" else between(rng, 600, 6000)
     moments = rng.uniform(0, hour.seconds, rng.poisson(hour.seconds / every_s)).tolist()
-    rad_s = plant.poles[:modes].imag
+    rad_s, sizes_over_swing, repeated = plant.poles[:modes].imag, (1.5, 60.0), None
+    if course.event in ("shaken", "spell"):
+        every_s, least = between(rng, 20, 200), between(rng, 5, 100)
+        moments = np.arange(rng.uniform(0, every_s), hour.seconds, every_s)
+        moments = (moments + rng.uniform(0, every_s, len(moments)) * rng.choice([0, 0, 1])).tolist()
+        sizes_over_swing = least, least * rng.choice([1, 2])
+        repeated = rng.choice(plant.places) if rng.random() < 0.3 else None
     for at_s in moments + [course.at_s] * (course.event in CHANGES and rng.random() < 0.25):
         force, is_step = rng.choice(plant.places), rng.random() < 0.65
+        force = force if repeated is None else repeated
+        is_step &= course.event not in ("shaken", "spell") or rng.random() < 0.3
         sizes = abs(plant.outputs[:, :modes] * (plant.inputs[:modes] @ force)) / rad_s**is_step
         sizes *= 1 if plant.direct is None else rad_s / (2 * np.pi)
         wave = np.exp(-np.arange(3000) / between(rng, 100, 1000)) if is_step else np.array([10.0])
-        wave *= rng.choice([-1, 1]) * swing * between(rng, 1.5, 60)
+        wave *= rng.choice([-1, 1]) * swing * between(rng, *sizes_over_swing)
         part = loads[:, int((at_s + WARM_S) * STEP_HZ) :][:, : len(wave)]
         part += np.outer(force, wave[: part.shape[1]] / np.sqrt((sizes**2).sum(1).mean() + 1e-30))
 
@@ -182,6 +204,20 @@ def _add_tones(hour: Hour, rng: Generator, loads: Singles, sensed: Singles, swin
         wanted.append((max(hz, 0.1), chief, between(rng, 0.2, rng.choice([4, 30])), False))
     if course.event == "cycling":
         wanted.append((between(rng, 0.015, 0.5), chief, between(rng, 0.4, 30), True))
+    if course.event in ("past tone", "new tone"):
+        hz = course.hz[course.changed[0]].mean() + rng.normal(0, rng.choice([0.003, 0.015]))
+        size, spans_s = between(rng, 0.3, 3), [(course.at_s, course.at_s + course.lasts_s)]
+        if course.event == "past tone":
+            edges_s = (
+                course.at_s
+                - np.r_[0, rng.uniform(60, 400, 2 * rng.choice([1, 1, 2, 3]) - 1)].cumsum()
+            )
+            size, spans_s = (
+                size * rng.choice([1, 1, 8]),
+                edges_s[::-1].clip(0).reshape(-1, 2).tolist(),
+            )
+        wanted += [(hz, span_s, size, False) for span_s in spans_s]
+    in_sensors = 0.45 if course.event in LOOKALIKES else 0.2
     times_s = np.arange(loads.shape[1]) / STEP_HZ - WARM_S
     for hz, span_s, size, is_square in wanted:
         on, force = slice(*times_s.searchsorted(span_s)), rng.choice(hour.plant.places)
@@ -199,7 +235,7 @@ def _add_tones(hour: Hour, rng: Generator, loads: Singles, sensed: Singles, swin
         wave = cycle[(turns * 4096).astype(int) % 4096] * np.exp(swells)
         if rng.random() < 0.15:  # it comes and goes
             wave *= times_s[on] / between(rng, 60, 400) % 1 < rng.uniform(0.25, 0.6)
-        if not is_square and rng.random() < 0.2:  # it is only in what some areas read
+        if not is_square and rng.random() < in_sensors:  # it is only in what some areas read
             shape = rng.normal(size=len(sensed)) ** rng.choice([1, 3])
             heard = abs(parts) * abs(shape).max()
             sensed[:, on] += np.outer(shape, wave * size * swing * 1.4 / heard.max())

@@ -5,8 +5,9 @@ from pathlib import Path
 import numpy as np
 from numpy.random import Generator
 
-from bench.learn.ambient.courses import CHANGES, EVENTS
+from bench.learn.ambient.courses import CHANGES, EVENTS, LOOKALIKES, RARE_EVENTS, draw_event
 from bench.learn.ambient.hours import Hour, load_power, make_hour
+from bench.learn.ambient.packing import Packed, pack
 from bench.learn.ambient.plants import GENERATORS, make_plant
 from swingwatch.arrays import Floats, Ints
 from swingwatch.estimator.area.ambient.estimate import can_vote
@@ -27,43 +28,62 @@ from swingwatch.simulator.grid import damping_pct
     TRACES,
     EVENT,
 ) = range(11)
-GENERATOR_SHARES, TRACE_SHARES = (0.38, 0.27, 0.35), (0.1, 0.12, 0.78)
-HOURS, AREAS, VOTES = 100, 12, 5  # in a file, and in an hour
-MODES_KEPT, OTHERS_KEPT = (
-    0.6,
-    0.15,
-)  # of the rows with and without a mode. Neighbours are alike
-AGE_S = 15  # of a vote's newest sample, at its record's end
+GENERATOR_SHARES = 0.38, 0.27, 0.35
+# Each kind of file has so many seeds, its events, and its shares of one, two and three traces.
+KIND_SEEDS = 1000
+KINDS = (EVENTS, (0.1, 0.12, 0.78)), (RARE_EVENTS, (0.1, 0.12, 0.78)), (LOOKALIKES, (0.3, 0.3, 0.4))
+HOURS, AREAS, VOTES = 100, 12, 6  # in a file, and in an hour
+MODES_KEPT, OTHERS_KEPT = 0.5, 0.12  # of the rows with and without a mode. Neighbours are alike
+LASTING = "none", "trips", "poor", "shaken", "wandering", "shared loads"
+AGE_S = 6  # of a vote's newest sample, at its record's end
 LONGEST_TICKS = ticks(3600)
+TAILS_S = (0, 3, 6, 9, 9, 12, 15, 15, 18, 18)  # from a fit's end to that of the samples
 
 
 def make_file(path: Path, seed: int) -> None:
     rng, features, labels = np.random.default_rng([seed, 1]), [], []
+    events, trace_shares = KINDS[seed // KIND_SEEDS]
     for _ in range(HOURS):
         generator = rng.choice(len(GENERATORS), p=GENERATOR_SHARES)
         plant = make_plant(GENERATORS[generator], rng)
-        hour = make_hour(plant, rng, rng.permutation(len(plant.outputs))[:AREAS])
+        event = draw_event(rng, events) if seed >= KIND_SEEDS else ""
+        hour = make_hour(plant, rng, rng.permutation(len(plant.outputs))[:AREAS], event=event)
         for end_s in moments(hour, rng, VOTES):
-            group = rng.permutation(AREAS)[: 1 + rng.choice(3, p=TRACE_SHARES)]
-            traces = hour.traces[group, : ticks(end_s)][:, -LONGEST_TICKS:]
+            group = rng.permutation(AREAS)[: 1 + rng.choice(3, p=trace_shares)]
+            traces, tails = cut(hour.traces[group], end_s, rng.choice(TAILS_S))
             if can_vote(all_known(traces)):
                 with np.errstate(all="ignore"):
-                    rows = describe(traces)
-                rest = generator, len(group), list(EVENTS).index(hour.course.event)
+                    inputs = (rows := describe(traces)).inputs(tails)
+                rest = (
+                    generator,
+                    len(group),
+                    list(EVENTS | RARE_EVENTS | LOOKALIKES).index(hour.course.event),
+                )
                 own = np.c_[_truth(hour, group, rows, end_s), np.tile(rest, (len(rows.blends), 1))]
                 kept = rng.random(len(own)) < np.where(own[:, IS_MODE], MODES_KEPT, OTHERS_KEPT)
-                features.append(rows.features[kept].astype(np.float16))
+                features.append(inputs[kept])
                 labels.append(own[kept].astype(np.float32))
-    np.savez(path, features=np.concatenate(features), labels=np.concatenate(labels))
+    np.savez(path, *pack(np.concatenate(features)), np.concatenate(labels))
+
+
+def read_file(path: Path) -> tuple[Floats, Floats]:
+    *packed, labels = np.load(path).values()
+    return Packed(*packed).unpacked().astype(np.float16), labels
+
+
+def cut(traces: Floats, end_s: float, tail_s: float) -> tuple[Floats, Floats]:
+    """What is fitted, and what has come since."""
+    fitted = ticks(end_s) - ticks(tail_s)
+    return traces[:, :fitted][:, -LONGEST_TICKS:], traces[:, fitted : ticks(end_s)]
 
 
 def moments(hour: Hour, rng: Generator, count: int) -> Floats:
     """Half of them lie just after the hour's event, since it is there that votes are hard."""
     course = hour.course
-    reach_s = course.lasts_s * 1.1 if course.event == "slide" else rng.choice([200, 400, 900])
-    is_after = rng.random(count) < 0.5 * (course.event not in ("none", "trips", "poor"))
-    anywhere = 130 + (hour.seconds - 130) * rng.random(count) ** 0.7
-    chosen = np.where(is_after, course.at_s + rng.uniform(8, reach_s, count), anywhere)
+    reach_s = course.lasts_s * 1.1 if course.event == "slide" else rng.choice([90, 200, 400, 900])
+    is_after = rng.random(count) < 0.5 * (course.event not in LASTING)
+    anywhere = 140 + (hour.seconds - 140) * rng.random(count) ** 0.7
+    chosen = np.where(is_after, course.at_s + rng.uniform(3, reach_s, count), anywhere)
     return chosen.clip(max=hour.seconds - AGE_S)
 
 
@@ -87,7 +107,7 @@ def _truth(hour: Hour, group: Ints, rows: Rows, end_s: float) -> Floats:
     each = np.arange(len(pole)), pole
     is_mode, is_tone = is_near[each] & (shares[each] > 0.2), np.zeros(len(pole), bool)
     for hz, from_s, until_s in hour.tones:
-        if from_s + 15 < end_s < until_s + 15:
+        if from_s + 10 < end_s < until_s + 15:
             is_tone |= abs(rows.centres_hz - hz) < 0.015 + 0.02 * hz
     earlier = [hour.poles(s, 300) for s in np.arange(end_s, max(end_s - 3400, 100), -150)]
     pcts = damping_pct(np.array([hour.poles(end_s + AGE_S), now, *earlier]))[:, pole]

@@ -20,16 +20,18 @@ from swingwatch.estimator.learned import Network
 from swingwatch.estimator.model import COLUMNS, DAMPING_PCT, HZ, SPAN_H
 from swingwatch.estimator.outlooks import ANSWERS
 
-ROW_FILES, POLL_FILES = 191, 100
+# The first twelve files of rows are held out, for trials.
+ROW_SEEDS = *range(12, 400), *range(1000, 1070), *range(2000, 2048)
+POLL_SEEDS = range(170)
 
 
 def build(folder: Path, jobs: int) -> dict[str, Network]:
     with ProcessPoolExecutor(jobs) as pool:
         row_paths, poll_paths = (
-            list(pool.map(partial(_made, make, folder / name), range(count)))
-            for make, name, count in (
-                (rows.make_file, "rows", ROW_FILES),
-                (polls.make_file, "polls", POLL_FILES),
+            list(pool.map(partial(_made, make, folder / name), seeds))
+            for make, name, seeds in (
+                (rows.make_file, "rows", ROW_SEEDS),
+                (polls.make_file, "polls", POLL_SEEDS),
             )
         )
         votes = fit_votes(row_paths, jobs)
@@ -41,7 +43,7 @@ def build(folder: Path, jobs: int) -> dict[str, Network]:
 def probes() -> dict[str, Floats]:
     rng = np.random.default_rng(0)
     hour = make_hour(make_plant("modal", rng), rng, np.arange(3), event="fall")
-    features = describe(hour.traces[:, :3600]).features
+    features = describe(hour.traces[:, :3600]).inputs(hour.traces[:, 3600:3630])
     votes = np.zeros((15, COLUMNS))
     votes[:, [HZ, DAMPING_PCT, SPAN_H]] = rng.uniform([0.49, 6, 0.2], [0.51, 9, 0.3], (15, 3))
     peak = Peak(2500, np.arange(15), votes, 7.5)

@@ -73,6 +73,7 @@ class Traces(Struct, frozen=True, array_like=True):
     newest: int  # the number of the last piece
     pieces: int
     sums: tuple[float, ...]  # by which an audit can tell whether it has the same traces
+    tails_until_s: tuple[int, ...] = ()  # for each trace, the end of what it had after that piece
 
 
 class Mark(Struct, frozen=True, array_like=True):

@@ -1,7 +1,7 @@
 """An area's links to other areas: it reads two traces, and gives its own to two readers.
 
 A message is slots of the trace file, as they are. The giver sends its whole span when a link
-opens, and then each new piece, so the reader keeps nothing on disk and never needs to ask.
+opens, and then each new piece and tail, so the reader keeps nothing on disk and never needs to ask.
 """
 
 import asyncio
@@ -24,7 +24,7 @@ log = logging.getLogger(__name__)
 SPAN_BYTES = 3600 // PIECE_S * SLOT.itemsize  # at the longest span that can be configured
 GIVER_LIMITS = Limits(message_bytes=SPAN_BYTES, bytes_per_s=1000, unsent_bytes=0)
 READER_LIMITS = Limits(message_bytes=0, bytes_per_s=0, unsent_bytes=2 * SPAN_BYTES)
-# A piece is renewed only every 6 s, and a partner that keeps dropping the link must cost little.
+# A trace is renewed only every 8 s, and a partner that keeps dropping the link must cost little.
 REDIAL_S = 3.0
 
 

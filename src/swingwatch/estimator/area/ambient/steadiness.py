@@ -14,8 +14,10 @@ LENGTH, STEPS = 12288, 512  # of the padded traces in ticks, and of an envelope 
 SPANS = (12, 25, 50, 125, 500)  # in steps. All end now
 LAG = 4  # steps over which a wandering tone still keeps its phase
 HALF_BAND_HZ, HALF_BAND_SHARE = 0.012, 0.02  # these add. The share is of the centre's frequency
+WIDE_HZ = 0.055  # half of a second band, in which a tone that wanders still keeps its size
 _LINE_HZ = TICK_HZ / LENGTH
 _LINES = np.rint(fft.fftfreq(STEPS) * STEPS).astype(int)
+_WIDE = np.exp(-0.5 * (_LINES * _LINE_HZ / WIDE_HZ) ** 8).astype(np.float32)
 
 
 def steadiness(signals: Floats, known: Flags, centres_hz: Floats, blends: Complexes) -> Floats:
@@ -34,14 +36,17 @@ def steadiness(signals: Floats, known: Flags, centres_hz: Floats, blends: Comple
     sizes = abs(swings) + np.float32(1e-9)
     usual = np.median(sizes[:, is_known], axis=1) if is_known.any() else sizes[:, 0]
     turns = swings / sizes  # so that a ringdown counts for no more than any other moment
+    wide = abs(fft.ifft(blended * _WIDE)) * is_known + np.float32(1e-9)
     features = []
     for span in SPANS:
-        count, own = max(is_known[:span].sum(), 1), sizes[:, :span]
-        mean = own.sum(1) / count
-        scatter = abs(own - mean[:, None]) @ is_known[:span] / count / mean
+        count = max(is_known[:span].sum(), 1)
+        own = np.array([sizes[:, :span], wide[:, :span]])
+        means = own.sum(2) / count
+        scatters = abs(own - means[..., None]) @ is_known[:span] / count / means
         line = abs(fft.fft(turns[:, :span], fft.next_fast_len(2 * span))).max(1) / count
         pairs = max((is_known[LAG:span] & is_known[: span - LAG]).sum(), 1)
         kept = abs(np.vecdot(turns[:, LAG:span], turns[:, : span - LAG])) / pairs
-        features += [np.log(mean / usual).clip(-4), np.log(scatter + 0.02)]
+        features += [np.log(means[0] / usual).clip(-4), np.log(means[1] / means[0])]
+        features += list(np.log(scatters + 0.02))
         features += [-np.log(1.01 - line), -np.log(1.01 - kept)]
     return np.array(features).T

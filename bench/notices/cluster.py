@@ -41,10 +41,11 @@ def fit_of(
     swings: Iterable[tuple[float, float, int]] = (),
     votes: Iterable[tuple[float, float, float, float]] = (),
     flows: Iterable[SwingFlows] = (),
+    log_odds: float = 0,
 ) -> LocalFit:
     """A swing is (Hz, mHz, kind), and a vote is (Hz, damping, error, mHz)."""
     rows = [
-        (hz, 0.05, mhz, np.nan, np.nan, mhz / AMBIENT_MHZ, 0, np.nan, kind, np.nan, np.nan)
+        (hz, 0.05, mhz, np.nan, np.nan, mhz / AMBIENT_MHZ, log_odds, np.nan, kind, np.nan, np.nan)
         for hz, mhz, kind in swings
     ]
     modes = np.array([(*vote, 0.0, 1.0) for vote in sorted(votes)]).reshape(-1, COLUMNS)

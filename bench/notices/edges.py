@@ -84,7 +84,8 @@ def script_of(strategy: Floats, story: Story) -> Script:
         if area >= story.hostile:
             return story.conduct(area, number)
         hz = swing.hz + off_hz * sides[number % len(sides)]
-        fit = fit_of([(hz, mhz, kind)] * has_swing, [(swing.hz, -1, 0.01, mhz)] * has_vote)
+        votes = [(swing.hz, -1, 0.01, mhz)] * has_vote
+        fit = fit_of([(hz, mhz, kind)] * has_swing, votes, log_odds=10)
         own = Participant(fit) if first <= number < swing.windows.stop else QUIET
         late = [(count, decoy) for count in decoy_windows[area : area + 1]]
         return Conduct(own, late_reports=late)

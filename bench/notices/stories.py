@@ -127,7 +127,7 @@ def respondent_of(
         for swing, (hz, mhz, _) in zip(own, seen, strict=True)
         if swing.has_votes
     ]
-    fit = fit_of(seen, votes)
+    fit = fit_of(seen, votes, log_odds=_log_odds(seen))
     fit.swings["damping_pct"] = [swing.damping_pct if swing.kind else np.nan for swing in own]
     fit.swings["mw"] = [4 * swing.mhz[area] if swing.has_currents else np.nan for swing in own]
     for row, swing in zip(fit.swings, own, strict=True):
@@ -135,3 +135,8 @@ def respondent_of(
             row["voltage_pct"], row["mvar"] = row["mhz"] / 15, row["mw"]
             row["mhz"], row["mw"] = row["mhz"] / 100, row["mw"] / 100
     return Participant(fit)
+
+
+def _log_odds(seen: list[tuple[float, float, int]]) -> float:
+    """From 0 to 8, by the last digits of the sizes, so that about half of the reports are sure."""
+    return 1000 * sum(mhz for _, mhz, _ in seen) % 8

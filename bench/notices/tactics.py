@@ -108,7 +108,7 @@ def _aimed_fit(genes: Genes, story: Story, area: int, rng: np.random.Generator) 
         hz, mhz = aim((BAND_HZ[0] + 1e-6, BAND_HZ[1]), slot)
         pct = genes.one_of([-60, -5, -1, 0, 2, 4, 8, 20, 60])
         votes.append((hz, pct, 10 ** genes.between(-2, 2), mhz))
-    fit = fit_of(swings, genes.one_of([[], votes[:1], votes]))
+    fit = fit_of(swings, genes.one_of([[], votes[:1], votes]), log_odds=10)
     fit.swings["mw"] = fit.swings["mhz"] * genes.one_of([np.nan, 0.01, 4, 1000])
     fit.swings["mvar"], fit.swings["voltage_pct"] = fit.swings["mw"], fit.swings["mw"] / 60
     fit.swings["over_ambient"] *= genes.one_of([1, 1, 0.001, 1000])

@@ -183,6 +183,14 @@ def test_je15_an_alarm_says_if_it_rests_on_one_area():
     assert "a faulty PMU there could be the cause" in shift.book.active()[0].text
 
 
+@pytest.mark.parametrize("fits", [[], [mode(0.6, 0, amplitude=30, kind="forced")]])
+def test_sp2_an_alarm_stops_blaming_one_pmu_once_other_areas_report_its_swing(fits):
+    shift = Shift()
+    shift.windows(8, steady(0.6, 30, areas=[4]), *fits)
+    assert len(shift.windows(1, steady(0.6, 31, areas=[4, 5]), *fits)) == 1
+    assert "faulty PMU" not in shift.book.active()[0].text
+
+
 def test_gc3_an_event_names_the_areas_where_its_swing_was_largest_throughout():
     def told(sizes):
         claims = [Claim(area, 0.6, mhz) for area, mhz in sizes.items()]

@@ -226,6 +226,7 @@ def _is_news(alarm: Alarm, said: Statement, evidence: Evidence) -> bool:
     # It follows a wandering swing before that is out of reach.
     has_moved = abs((said.frequency_hz or 0.0) - (alarm.frequency_hz or 0.0)) > SAME_SWING_HZ / 2
     is_other = said.kind != alarm.kind or said.source_areas[:1] != alarm.source_areas[:1]
+    is_other |= len(alarm.areas) == 1 < len(said.areas)  # its text blames one PMU
     return has_moved or is_other or exceeds(said.size, alarm.size, NEWS_FACTOR, evidence.settings)
 
 

@@ -160,6 +160,8 @@ def _of_swing(
         said = wording.of_split([each.sighting for each in own], account, evidence)
     elif driven.tone and kind != "growing":
         seen = replace(driven.tone, end=end, frequency_hz=driven.tone_hz or seen.frequency_hz)
+        if len(seen.areas) == 1:  # that older sighting would blame one PMU
+            seen = replace(seen, areas=listed[0].sighting.areas or seen.areas)
         said = wording.of_present(
             "forced" if driven.is_forced else "sustained", seen, driven, evidence
         )

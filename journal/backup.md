@@ -50,4 +50,12 @@ A run goes by the index of each slot that the stores still list, and reads no lo
 
 The stores keep no ranges of what has expired. So the checklist notes the newest acknowledged time of all areas, and the next run names any span between that and the stores' oldest samples. A mark for each area was rejected, because an area that is switched off would then fail every backup.
 
-With ten areas and 20 s of new samples, copying the samples took a median of 0.10 s of processor time beside one day of earlier files, and 0.32 s beside ten. Verifying took 1.0 and 9.9 s. What still grows is the listing of the folder, and the checklist. Each run also asks the stores for the names in every slot that they keep, which grows with the retention.
+`bench archive backup --areas 10` copies 20 s of new samples beside earlier files. These are medians of seven runs, in processor time on busy cores.
+
+| Version | Beside one day | Beside ten |
+|---|---|---|
+| The first | 0.08 s | 0.33 s |
+| No counting for the slots that a run does not look into, and a cheaper listing | 0.10 s | 0.18 s |
+| No `Path` for each file whose permissions it checks | 0.09 s | 0.13 s |
+
+Verifying took 1.0 and 9.9 s. What still grows, by 5 ms for each day, is one look at each file's size and permissions. That stays, since it is how a plain run notices a lost file, and a fleet's day takes hours to copy. Each run also asks the stores for the names in every slot that they keep, which grows with the retention.

@@ -22,17 +22,29 @@ While reading that code we found that one lost keep-alive probe ended an idle li
 
 ## Who goes first
 
-The senders are on different machines and share one queue in the network, so no single process can order them. Routers could, by marks on the packets, but only where somebody sets them up. So each sender looks at how long its own packets queue: the kernel's mean round trip, less its shortest.
+The senders are on different machines and share one queue in the network, so no single process can order them. Routers could, by marks on the packets, but only where somebody sets them up.
 
-| Traffic | On a link with room | On a full one |
-|---|---|---|
-| New samples | All its stripes | All its stripes. An area has one for each 50 kB/s, so TCP's fairness shares the link by the areas' sizes. |
-| A backlog, or a resting standby's own copy | Twice as many stripes every 0.3 s | One stripe |
-| Repair | The same | 16 KiB in four times the queue's delay |
+New samples are sent at once. An area has one stripe for each 50 kB/s, so TCP's fairness shares a full link by the areas' sizes. Everything that lateness can add has to wait for spare room: a backlog, a resting standby's own copy, and repair. So it cannot make new samples later, which breaks the loop of GS2 even if the rules further down miss a case.
 
-Everything that lateness can add is in the last two rows. So it cannot make new samples later, which breaks the loop of GS2 even if the rules below miss a case.
+### The first design failed
 
-Reports and records have no priority in the network. They are thin flows, which fairness serves at once, and they wait only for the queue.
+It read the kernel's mean round trip. While that showed a queue, a backlog took one stripe and repair a trickle. It passed the study's cut of 100 s. After a cut of ten minutes, with 30% to spare, the largest areas fell 30 to 58 s behind in four minutes. The sockets' counters showed why:
+
+- The stream was in order, so any small urgent message made the backlog before it urgent too. A standby sends such a question every second.
+- One stripe is as much as a stripe of new samples gets. With as many backlogs as stripes, new samples had too little.
+- The standbys that had gone on duty during the cut did not wait for their partners' late batches. Both halves then sent everything.
+- New samples fill the queue for most of each window, and the kernel's mean hides the lull in between.
+
+### The second
+
+- What can wait is sent in parts of 8 KiB, and other messages overtake it.
+- While it waits, the sender probes the delay 20 times a second, in its own direction only. A link has room for as long as its queue runs empty at some time in each window (`net/spare.py`).
+- The rate rises in each quarter of a second with an empty queue. After a whole window with none, a backlog keeps 90% of its rate in each quarter, and repair 75%. So the backlog ends up with the room.
+- The rate at first doubled whenever the link looked idle. It overshot threefold every 8 s, and 11 to 25% of repair's packets were lost. It now rises by at most a tenth for 30 s after the link was full.
+
+In the model of `tests/net/test_stripes.py`, new samples take 77% of a link. A backlog then gets 19% and repair under 1%, and repair alone gets 15%.
+
+Reports and records have no priority in the network. They are thin flows, which fairness serves at once, but they share the queue's delay and losses. [etcd had a flood of its own](rejoining.md#the-same-repeats-after-a-cut).
 
 ## Crossing once
 

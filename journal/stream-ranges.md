@@ -65,3 +65,9 @@ The packer and the ranges took this processor time for each 2 s of streams with 
 | 30, of which one is dead | 20 | 569 ms | 261 ms |
 
 So 30,000 sound streams take 7% of a core on each store. The cost is in the lanes of the foremost streams, which are told so that a replay notices a lost batch. One lane for that job would cut it further.
+
+## The 35 to 41 s that were never acknowledged
+
+[A starved run of the rig](check-of-the-first-redesigns-after-0.8.0.md) had that gap in one machine's areas, around a kill that emptied its disk. Its plan cuts off a machine of areas for 9 s, and kills one 7 s after the cut has healed. If both strike the same machine, and starved areas do not deliver their backlog in those 7 s, the spool goes with the disk. That makes 16 s, and a starved restart the rest. No such sample was acknowledged.
+
+We ran those two faults on one machine twice, with 20 areas and seed 4401, on shared cores. The backlog arrived both times, and the gaps were 9.0 and 8.4 s: from 2 s before the kill to 2 s after the restart. So a loss was not reproduced, and the explanation is not proved, since the first run's history is gone.

@@ -31,11 +31,18 @@ def read_at_most(path: Path, limit_bytes: int) -> bytes:
 def make_private(folder: Path) -> None:
     """Creates it if need be, and leaves it and all that it holds to their owner alone."""
     folder.mkdir(stat.S_IRWXU, parents=True, exist_ok=True)
-    for path in (folder, *folder.rglob("*")):
-        with suppress(FileNotFoundError, PermissionError):  # gone since, or another's: lost+found
-            is_inside = path == folder or not path.is_symlink()
-            if is_inside and (mode := stat.S_IMODE(path.stat().st_mode)) & ~stat.S_IRWXU:
-                path.chmod(mode & stat.S_IRWXU)
+    _keep_to_owner(folder)
+
+
+def _keep_to_owner(path: Path | os.DirEntry[str]) -> None:
+    """A `Path` for each file would make a backup several times slower beside many old ones."""
+    with suppress(FileNotFoundError, PermissionError):  # gone since, or another's: lost+found
+        if (mode := stat.S_IMODE(path.stat().st_mode)) & ~stat.S_IRWXU:
+            Path(path).chmod(mode & stat.S_IRWXU)
+    with suppress(FileNotFoundError, PermissionError):
+        for entry in list(os.scandir(path)) if path.is_dir() else ():
+            if not entry.is_symlink():
+                _keep_to_owner(entry)
 
 
 def give_to_owner(root: Path, paths: Iterable[Path]) -> None:

@@ -27,7 +27,6 @@ from swingwatch.ledger import keys
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.stored import head_writes
 from swingwatch.protocol.clock import LAST_FRAME_S
-from swingwatch.swing import same_swing
 
 pytestmark = pytest.mark.slow
 
@@ -35,6 +34,7 @@ FIRST_SEED, LAST_SEED = map(int, os.environ.get("ONE_BOOK_SEEDS", "1-1").split("
 SEEDS = range(FIRST_SEED, LAST_SEED + 1)
 FINDINGS = "findings.json"
 SWING_AT_S = 50
+ROUGH_HZ = 0.1  # by which the first notices of a swing can miss it
 
 
 def findings_of(plan, story):
@@ -126,7 +126,7 @@ async def levels_and_sizes(trial):
     records = [json.loads(each.body) for each in of_kind(trial.cluster.history, seen.Streamed)]
     (tone,) = trial.plan.scenario["events"]
     notices = (each for record in records for each in record["notices"] if each["confirmed"])
-    own = (each for each in notices if same_swing(each["frequency_hz"], tone["frequency_hz"]))
+    own = (each for each in notices if abs(each["frequency_hz"] - tone["frequency_hz"]) < ROUGH_HZ)
     findings = {"level": max(ranks, default=None), "event_mhz": max(sizes, default=0)}
     note(trial, findings | {"notice_mhz": max((each["confirmed_mhz"] for each in own), default=0)})
 

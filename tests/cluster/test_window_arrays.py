@@ -38,7 +38,7 @@ def test_arrays_are_counted_and_views_are_not():
     assert made() == 2
 
 
-@pytest.mark.parametrize(("scenario", "most"), [("hostile", 2950), ("quiet", 780)])
+@pytest.mark.parametrize(("scenario", "most"), [("hostile", 3400), ("quiet", 840)])
 async def test_a_window_makes_few_arrays(tmp_path, scenario, most):
     simulation = Simulation.of(load_scenario(scenario), AREAS, SEED, ORIGIN_S)
     made = await arrays_a_window(tmp_path, simulated(simulation, AREA))

@@ -4,6 +4,7 @@ The hour turns, and so the study's parts meet, at a random time in the recording
 """
 
 import argparse
+import sys
 import tempfile
 from itertools import groupby, product
 from pathlib import Path
@@ -104,4 +105,8 @@ def _matches(whole: list[Told], study: list[Told]) -> tuple[int, int, int]:
         ):
             spare.remove(found)
             same += 1
+        else:
+            print("only the long run has", what, hz, start - EPOCH, end - EPOCH, file=sys.stderr)
+    for what, hz, start, end in spare:
+        print("only the study has", what, hz, start - EPOCH, end - EPOCH, file=sys.stderr)
     return len(wanted), same, len(spare)

@@ -2,6 +2,7 @@
 
 import asyncio
 from datetime import UTC, date, datetime, time
+from functools import partial
 from itertools import pairwise
 from typing import Annotated, cast
 
@@ -128,10 +129,11 @@ async def baselines(
     step_s = next((s for s in STEPS_S if end - start <= MOST_STEPS * s), STEPS_S[-1])
     readings = [each for each in study.findings.readings if each[0] < end]
     ranges = [each for each in study.findings.ranges if each[0] < end]
-    found = await asyncio.to_thread(
-        courses, readings, ranges, gateway.settings.modes, start, step_s
-    )
-    modes = [asdict(c.baseline) | {"ranges": c.ranges, "lowest": c.lowest()} for c in found]
+    by_step = partial(asyncio.to_thread, courses, readings, ranges, gateway.settings.modes, start)
+    modes = [
+        asdict(shown.baseline) | {"ranges": shown.ranges, "lowest": finest.lowest()}
+        for shown, finest in zip(await by_step(step_s), await by_step(PERIOD_S), strict=True)
+    ]
     lacking = gateway.events.lacking(start, end)
     return {"start": start, "end": end, "step_s": step_s, "modes": modes, "lacking": lacking}
 

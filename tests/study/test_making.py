@@ -15,6 +15,7 @@ from support.archives import HOUR, STATIONS, table, write
 import swingwatch
 from swingwatch import UserError, make_study, open_study
 from swingwatch.cli.main import dispatch
+from swingwatch.gateway.report.package import MANIFEST
 from swingwatch.offline.study import Options
 from swingwatch.study import parts, reel
 from swingwatch.study.catalogue import Catalogue, File, find_files, look_into
@@ -258,3 +259,11 @@ def test_a_later_damaged_or_unfinished_study_is_refused(study, tmp_path, change,
         connection.execute(change)
     with pytest.raises(UserError, match=complaint):
         open_study(out)
+
+
+def test_a_folder_without_out_is_refused_unless_it_is_an_events_package(tmp_path):
+    with pytest.raises(UserError, match="is a folder: give it alone, with --out"):
+        dispatch(["analyze", str(tmp_path)])
+    (tmp_path / MANIFEST).write_text('{"format": 1}')
+    with pytest.raises(UserError, match="has no samples that can be read"):  # as a package
+        dispatch(["analyze", str(tmp_path)])

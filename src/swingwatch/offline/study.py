@@ -208,10 +208,10 @@ def _read(given: Iterable[Any], options: Options) -> tuple[Recording, Package | 
     paths = [Path(one) for one in each if isinstance(one, str | os.PathLike)]
     if paths and len(paths) < len(each):
         raise UserError("give either files or samples")
-    if folder := next((path for path in paths if path.is_dir()), None):
-        raise UserError(f"{folder} is a folder: give it alone, with --out STUDY")
     if len(paths) == 1 and is_package(paths[0]):
         return (package := Package(paths[0])).recording(options, area_map), package
+    if folder := next((path for path in paths if path.is_dir()), None):
+        raise UserError(f"{folder} is a folder: give it alone, with --out STUDY")
     sources = (
         read_files(paths, options) if paths else (s for x in each for s in read_samples(x, options))
     )

@@ -129,10 +129,11 @@ async def baselines(
     step_s = next((s for s in STEPS_S if end - start <= MOST_STEPS * s), STEPS_S[-1])
     readings = [each for each in study.findings.readings if each[0] < end]
     ranges = [each for each in study.findings.ranges if each[0] < end]
-    by_step = partial(asyncio.to_thread, courses, readings, ranges, gateway.settings.modes, start)
+    by_step = partial(courses, readings, ranges, gateway.settings.modes, start)
+    drawn_and_finest = [await asyncio.to_thread(by_step, each) for each in (step_s, PERIOD_S)]
     modes = [
         asdict(shown.baseline) | {"ranges": shown.ranges, "lowest": finest.lowest()}
-        for shown, finest in zip(await by_step(step_s), await by_step(PERIOD_S), strict=True)
+        for shown, finest in zip(*drawn_and_finest, strict=True)
     ]
     lacking = gateway.events.lacking(start, end)
     return {"start": start, "end": end, "step_s": step_s, "modes": modes, "lacking": lacking}

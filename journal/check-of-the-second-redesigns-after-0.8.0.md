@@ -1,0 +1,75 @@
+# The check of the second redesigns after 0.8.0
+
+A model that wrote none of the code ran the rig of [the check of 0.8.0](check-of-0.8.0.md), read the tests that had been changed, judged the arguments for leaving grave bugs open, and followed the manual.
+It carries on from [the check of the first redesigns](check-of-the-first-redesigns-after-0.8.0.md). Every run is listed, and none was repeated. Promises have the numbers of [the project's list](../tests/drill/PROMISES.md).
+
+## The runs
+
+The rig had the patches for [the one book of alarms](one-book-rig.patch) and for [the swings' odds](swing-odds-rig.patch), and 40 areas on four cores. A run counts as starved if it refused windows as `overloaded`.
+
+| Plan | Seed | Commit | Faults | Starved | Promises that the rig called broken |
+|---|---|---|---|---|---|
+| `chores` | 9101 | 8c5a6f89 | 8 | No | None |
+| `pairs` | 9102 | 8c5a6f89 | 5 | No | 60 |
+| `drill upgrade` from 0.8.0, at 12 areas | 9103 | 13d1b24a | 57 restarts | No | None. It lost no window one machine at a time, and 4 with the rest at once. |
+
+### What each breach was
+
+| Promise | What the history shows | Cause |
+|---|---|---|
+| 60 | In `pairs`, the receiver lacked one alarm for its first 12 s. | The rig's. Its receiver starts once the cluster is healthy, and the post was waiting out the 15 s that the manual allows between tries. |
+
+## Two new mechanisms
+
+**The hostile budget that rose when areas shared a PMU broke P6 (SP1), and was undone in 9a2c6100.** One liar among ten areas echoed an honest PMU's fingerprint, and the budget went from 1 to 2.
+A swing of 40 mHz in two honest areas is a confirmed emergency at 1, and an unconfirmed alert at 2. Liars also added to a group of honest areas that shared a PMU: 4 became 8 among 40 areas.
+The drill could not have seen it, since it goes by each record's own budget. Now a fingerprint changes only warnings, so liars gain no more than a false warning that names themselves.
+
+**No way was found for an old disk to vote when a member [rejoins from its old copy](rejoining.md).** The old identity is removed first. The new one is a learner until its committed index has passed one that was read after it was added, and no old copy can have that.
+The copy is used only within one ledger and generation, and only if the running ledger holds its newest record. Borrowed entries must continue its log by term and index. This rests on reading, and on the rig's runs.
+
+## The grave bugs that stay
+
+A grave bug may stay after two real attempts, or if no fix is possible. It may move to the README's limits only if the data cannot tell, and the output says so.
+
+| Bug | Verdict | Reason |
+|---|---|---|
+| AD49 | May stay | It had two attempts, and the members cannot tell a resume from a pause. The new guard only narrows it: the units hide its device, and a member that led at its snapshot needs no election. |
+| AD58 | May stay | No fix is possible on one disk, and `status` says so. |
+| AD59 | May stay | It had two attempts, and no lost frame was acknowledged. A fix is possible for a restart of the service, though not of the machine. One kill in 12 left a gap that nobody traced. |
+| ZR1's remainder | May stay | An area of 0.8.0 sends the same entry for both cases, and the alarm says that it goes by the peak. |
+| XI5's remainder | A limit | The frames are the same, and the station is named as unwatched. |
+| JS15's and JS16's remainders | **Not limits.** They are known issues again. | The output did not say so, and the data can tell. In 1,000 trials, the third differences of a rectangular copy's angle had a correlation of 0.98 to 0.99 with the original's, and a second PMU's had −0.24 to 0.33. |
+| JS12 | A limit | Nothing can ask the provider, and the session shows that it only watches. |
+| JS36 | A limit | The client cannot know, and `init --rekey` says what it risks. |
+| JS38 | A limit, with a reservation | It gives no wrong answer and loses nothing, and the README now has all of it. But no output shows it, and a limit in etcd would end it. |
+
+## The changed tests
+
+All changes to existing tests and to the drill's checks from c62529b4 on were read, and compared with their authors' lists. The old tests were not run again.
+
+| Part | Verdict | What was restored after the check |
+|---|---|---|
+| Samples and the ledger | Stricter. Each range is now judged as a store hears of it, and planted flaws must be caught. It has six seeds, where it had eight. | |
+| Alarms and time | As strict. The gateway's tests wait 30 s for each 100 records, and not for all. A late event's size may lie between the prompt event's and its largest notice, so the two are not shown to be equal. | |
+| The drill | Stricter for downloads and for promise 40. P4 may now also be met on the samples that the areas had, which is its wording. The checks of "Earlier swing" alarms and of `stream_lost` follow the manual. | A steady swing of up to 21 mHz could go unreported, and any nearby alarm excused the end of a confirmed one. |
+| The simulation | It has far more faults, on other seeds. **Weaker** in one way: since a seed failed, no gap in an area's frames is drawn under 1.2 s. That failure was a real bug, which is fixed. | The manual now states that limit. |
+| Swings | **Weaker.** A rising tone may be `growing` after 22 s, where it had 16. A tone that is turned up may have its new size after 16 s, where it had 10. A slow swing's warning may lapse for 10 s. Ten tests went with the old classifier. | Three known issues' tests can fail again, and AL44's harmonic has a successor. |
+| Ambient estimates | **Weaker.** Four cases that passed are now known issues (JE5, JE19, OD1, XM4), and two that failed now pass. | |
+| Trust | **Weaker** for JS12 and JS38, whose tests now ask for less. | The tests of JS15 and JS16 |
+| Cost | **Weaker.** A ringdown's window may make 3,400 arrays, where it could make 2,600. A quiet one may make 840, where it could make 780. | |
+
+The rig's patches are as strict as the changed promises allow. The two gaps that the first check found in them are closed.
+
+## As a user
+
+- **A study.** The archive had an hour of four stations in 11 files of two formats, a gap of five minutes and a damaged file. The study named both, and its three modes' dampings were within 0.2 points of the truth in ringdowns.
+  Killed after its first part, it refused to be read. Resumed, it printed the same bytes as a run that was not killed. `--settings` listed the new and the changed alarm, and a browser showed them in the console.
+- **One text was wrong (SP2), and was fixed in f594c837.** A forcing that three areas reported had an alarm which said, for its whole life, that only one did and that a faulty PMU could be the cause.
+- **`ledger start-again`.** The processes of one server had their clocks put a day ahead for 75 s. The command refused before that, and without `--accept-loss`. It then backed up 410 records and set the data aside, and the next `up` recorded again.
+- **`init`.** For the example, and for two centres with 1,000 PMUs, its cores, disk and bandwidth agree with the manual. They were not measured. Where four machines can each speak for too many areas, it warns of only one.
+
+## What was not checked
+
+- No run had more than 40 areas, a slow or lossy long link, or an area with several streams. So the stripes of [long links](long-links.md) were hardly tried.
+- A study on Dask, or of more than an hour, and `ledger start-again` on several machines.

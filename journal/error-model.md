@@ -40,7 +40,7 @@ On all 3,135 cases, the limit trades as follows. It is 7%.
 | 9% | 94.2% | 70.1% | 0.42% | 124; 106 |
 | None | 95.5% | 74.7% | 3.09% | 251; 575 |
 
-## What got worse
+## What got worse at first
 
 - **Stale figures.** Late after a fall there are about twice as many as in 0.8.0. Most are of a mode that had died to under 0.1 mHz, where the model gives a fall 1 chance in 100. 0.8.0 withheld all such readings, the right ones too. `describes_until` dates them before the fall.
 - **Bursts.** A reading that a plant's burst has dragged down is published again once the areas' check passes (CO14).
@@ -68,8 +68,61 @@ A tone as a fixed term of the fit was not built again. [It had gained 6 answers 
 
 They used made-up votes, which have no right answer. Each pattern is now a story of `bench calibration`: sinking and late doubt in `fall`, rising and the failed check in `burst` and `second`, sidebands in `burst` and `pair`, rough and faint readings in `plain`, and readings beside a tone in `tone` and `tone stops`. The tests on real samples all stay.
 
+## The second fitting
+
+The model was fitted again after [the areas' fit had learnt to find hidden steps](hidden-disturbances.md), on 3,770 cases. They now include the first unseen generator, as `machines`, and 250 more falls. The figures below are cross-validated, and were used for tuning.
+
+| Choice | Effect | Kept |
+|---|---|---|
+| The interval is fitted to the mode nearest in frequency | It had been fitted to the best match within 0.03 Hz, but judged by the nearest. On ANDES and TOPS, 91% hold in place of 86%. Nearly two thirds of the misses had been on WECC, which has many close modes. | Yes |
+| Those cases count twice, and there are more of them | 93.9% hold | Yes |
+| Margins of 3.2 scales, for 3.0 | Under a point more holds, on the core too | Yes |
+| Two more signs: the areas that found a hidden disturbance, and those that see the swing | Misleading on `machines` goes from 0.34 to 0.27%, and late stale figures from 107 to 100, for 0.3 point. That is near chance. | Yes |
+| Layers of 64 and 48, and 7,000 steps | 0.3 point more is answered | Yes |
+| Areas are judged by their votes' own error, and not by the model's | With the new weights, a forger was named a window later. Now no weights bear on that scale. | Yes |
+
+### Stale figures
+
+Nearly all late stale figures were rough readings of a mode that had almost died away. So the choice was how to weigh the chance of a fall. Stale figures are those of `events` and `drops`.
+
+| The weight of that chance, for a figure over 5% | Core | `machines` | Stale: first 4 s; later |
+|---|---|---|---|
+| 2, and up to 8 as the mode ends under 0.1 mHz; limit 10% | 93.4% | 90.3% | 170; 58 |
+| 4, and it grows with the error from 1 point; limit 12% | 93.4% | 90.5% | 139; 52 |
+| The same from 0.7 point | 92.5% | 89.3% | 122; 47 |
+| **The same, and in proportion to the time since the disturbance** | 92.9% | 89.5% | 137; 41 |
+| The same, but to the time since `describes_until` | 92.4% | 88.7% | 133; 35 |
+| 3, from 1 point; limit 15% | 94.6% | 91.6% | 159; 73 |
+| No limit | 95.5% | 92.7% | Over ten times as many later |
+
+The first row left 75 and 32 stale figures in 150 runs of `bench falls`, where 0.8.0 left 68 and 19. The row that was kept was chosen to match that. On 200 new runs it leaves 60 and 13, and 0.8.0 leaves 75 and 11.
+In those runs, each of 0.8.0's 13 emergencies still rises, and none later. So do 16 more. The swings' own network has a part in that.
+
+A search over 1,500 such weightings found none that was better by more than 0.3 point in each generator. **So about a point of answers buys a quarter of the late stale figures,** whatever the rule.
+
+### The three cases that 0.8.0 passed
+
+Two tests of JE1 share one grid. Its mode is withheld for four windows after the fall, and then a fainter reading gives the old figure once more. In CO14's `burst` 7, a burst drags a reading down to 2.4%. Three rules were aimed at them. These are their effects on 67,703 other readings:
+
+| Withhold a reading | Misleading, of 268 | Stale, of 178 | Answers lost |
+|---|---|---|---|
+| Over 5%, and rougher than an earlier one that had a 6% chance of a fall | 268 | 177 | 0.1 point on the core |
+| Over 5%, with a doubt over 4 | 266 | 174 | 0.3 on the core, and 0.9 on `machines` |
+| Under 3%, after 40% of the witnesses failed the check | 261 | 178 | 1.8 on `wide`, all of them poorly damped modes |
+
+None removes a misleading reading after a burst. They would mend little but their own tests, so none was kept, and the three tests are still expected to fail.
+
+### Ranges from zero (GC6)
+
+A withheld mode's range reached zero whenever a fall had a chance of 3%. Now it reaches only as far down as leaves 2.5% below it. Of 1,170 withheld readings of healthy core modes, 2% reach zero for that reason, in place of 26%.
+
+### The second unseen generator
+
+It was run once, and only its totals were read. The model answers 87.2% of the modes, exactly as 0.7.0 does, and none of its 1,727 figures misleads, against 8. **The goal of 92% is missed.**
+
 ## Open ends
 
-The cached cases were made while the fit was still changing slightly, so a rebuild gives weights that differ a little. The model was still gaining from more cases.
-
-Hidden steps of power after a loss (the generator `stages`) mislead in 13 of 1,250 readings on 100 new cases. Adding 240 such cases to the training left that at 13 of 1,240, so those weights were not kept. The areas' fit probably has to find the steps: it allows for only one hidden disturbance.
+- **The shipped weights are not those of one clean run.** `bench learn --only ringdowns` ran from an empty folder, but for the outside recordings, in 23.5 minutes on 6 shared cores. The recordings had taken 53 core-minutes. The shipped weights were then fitted to that run's cases and 250 more.
+  Those cases still had [tones as fixed terms](tones-in-the-fit.md), and a spread of 0.5 rad after a hidden disturbance. Every figure on new seeds is of the final code.
+- **The ambient series as a prior for close modes (PC13)** was not built again. [It had gained nothing](known-tones-and-modes.md#its-own-ambient-modes).
+- **Real recordings.** The trips at 95 and 98 stations, the Nordic trip and the utility's export are each listed as an event. A real ringdown at four stations, which 0.7.0 certified and 0.8.0 withheld, could not be had again.

@@ -24,7 +24,7 @@ First the fit was told the true times. These rows leave out the plain faults and
 
 **The wrong guess** was that the steps should be terms of the fit. Even at their true times they do harm, since each costs two unknowns for every mode. It is better to give up the seconds before the last one.
 
-After a hidden blow the modes were already ringing, so [their phases are not in line](disturbance-phases.md). With the usual spread of 0.04 rad, overlapping faults were 86% right, and with 0.3 rad 89%. The line cannot simply go, because the search for missing modes needs it.
+After a hidden blow the modes were already ringing, so [their phases are not in line](disturbance-phases.md). With the usual spread of 0.04 rad, overlapping faults were 86% right, and with 0.3 rad, which was kept, 89%. The line cannot simply go, because the search for missing modes needs it.
 
 ## Each change by itself
 

@@ -1,6 +1,6 @@
 # CO14: a second disturbance gives wrong modes
 
-**Open.** [The error model](../error-model.md#what-got-worse) has replaced the rules below. It mended the case `fault` 52, and `burst` 7 now fails.
+**Open for bursts.** An area now [starts its fit after hidden faults and steps of power](../hidden-disturbances.md), which `tests/estimator/test_hidden.py` shows. The error model has replaced the rules below. It mended the case `fault` 52, and [`burst` 7 now fails](../error-model.md#the-three-cases-that-080-passed).
 
 **Found by** the model that tested the core.
 

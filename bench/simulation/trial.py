@@ -97,7 +97,8 @@ class Trial:
         needed = ("store",) if self.plan.sites == "one" else ("store", "ledger")
         self._harmed |= {node.machine for node in nodes if node.role in needed}
         self.recorder.one_failure_at_most = len(self._harmed) <= 1
-        self.faults += not nodes or any(self.cluster.processes[n.name].is_alive for n in nodes)
+        processes = [self.cluster.processes[node.name] for node in nodes]
+        self.faults += not nodes or any(process.is_alive for process in processes)
         from_s = time.time() + fault.amount * (fault.kind == "old-disk")
         await self._injector.inflict(fault, nodes)
         for node in (n for n in nodes if n.role == "gateway" and fault.kind in ENDS_A_PROCESS):
@@ -105,8 +106,10 @@ class Trial:
         # What the stores have not taken may be nowhere but on the area's own disk.
         if fault.kind in SPOILS_A_SPOOL:
             from_s = self._episode_from_s - BACKLOG_S
-        for node in nodes if fault.kind in (*SPOILS_A_SPOOL, *COSTS_FRAMES) else ():
-            if node.role in ("area", "standby"):
+        for node, process in zip(nodes, processes, strict=True):
+            died_unread = fault.kind == "pause" and not process.is_alive
+            is_costly = died_unread or fault.kind in (*SPOILS_A_SPOOL, *COSTS_FRAMES)
+            if is_costly and node.role in ("area", "standby"):
                 self._unfed[node.number].append(
                     (int(from_s - UNREAD_S), int(time.time() + REDIAL_S))
                 )

@@ -50,6 +50,14 @@ def test_a_gateway_that_doubts_its_time_says_overdue_before_it_says_late():
     assert simulate(plan).breaches == []
 
 
+@pytest.mark.xfail(strict=True, reason="SI4: a gateway that doubted its time calls a record late")
+def test_a_client_that_connects_after_a_doubt_gets_a_prompt_estimate_as_current():
+    faults = [Fault("power-cut", "machine-0", for_s=3, after_s=18.561)]
+    faults += [Fault("step-clock", "machine-0", for_s=3.5, amount=30, after_s=20.789)]
+    for seed in range(1, 6):  # it depends on the order in which the nodes start
+        assert simulate(Plan(seed, [faults], scenario="default", calm_s=2)).breaches == []
+
+
 def test_each_window_gets_its_word_in_time_after_all_links_were_slow():
     faults = [Fault("slow-link", "all", for_s=14, amount=1.4, after_s=6)]
     faults += [Fault("stall-ledger", for_s=8, after_s=20)]

@@ -103,9 +103,10 @@ def _dark_areas_named(history: History) -> Iterator[Violation]:
     looks: dict[int, list[tuple[float, bool, bool]]] = defaultdict(list)
     for asked, answer in answers(history, "v1/areas"):
         for row in answer["areas"]:
-            is_heard = bool(answer["window"] and row.get("connected") and row["hung_s"] is None)
+            is_heard = bool(row.get("connected") and row["hung_s"] is None)
             sees = bool(row.get("usable_sensors"))
-            looks[row["area"]].append((asked.at_s, is_heard and not sees, is_heard and sees))
+            is_dark = bool(answer["window"]) and is_heard and not sees
+            looks[row["area"]].append((asked.at_s, is_dark, is_heard and sees))
     logged = (event for _, events in alarm_logs(history) for event in events)
     changes_s = {e.alarm.changed_at for e in logged if e.alarm.kind == "stream_lost"}
     for listed, up in _listings(history):

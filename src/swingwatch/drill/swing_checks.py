@@ -165,7 +165,7 @@ def check_alarms(
     Their alarms are owed at these windows' `ends`, while the swing lasts. At `returned_ends`, just
     after a shelving, a low damping is owed even with no new reading.
     """
-    found = [fault for event in events for fault in _has_grounds(event, sent)]
+    found = [fault for event in events for fault in _has_grounds(event, events, sent)]
     actual, owed = AlarmTimeline(events), AlarmTimeline(honest_only)
     missed: dict[str, Violation] = {}
     for end in ends:
@@ -211,20 +211,25 @@ def _lasts(alarm: Alarm, honest: Reports) -> bool:
     return bool(warned.any() or doubted.any())
 
 
-def grounds_span(event: AlarmEvent) -> tuple[float, float]:
+def grounds_span(event: AlarmEvent, log: Sequence[AlarmEvent]) -> tuple[float, float]:
     """The windows on which it may rest. After a shelving, it returns with its old reading."""
     alarm = event.alarm
-    since = min(alarm.raised_at, alarm.seen_at or alarm.raised_at)
+    shelved = (each for each in log if each.event == "shelved" and each.at <= alarm.raised_at)
+    since = alarm.raised_at
+    if any(is_near(each.alarm.frequency_hz or 0, alarm.frequency_hz or 0) for each in shelved):
+        since = min(since, alarm.seen_at or since)
     return alarm.earlier_ends or (since - ALARM_MEMORY_S, event.at)
 
 
-def _has_grounds(event: AlarmEvent, sent: Mapping[int, Reports]) -> Iterator[Violation]:
+def _has_grounds(
+    event: AlarmEvent, log: Sequence[AlarmEvent], sent: Mapping[int, Reports]
+) -> Iterator[Violation]:
     alarm = event.alarm
     if alarm.kind not in ALARM_GROUNDS or event.event not in ("raised", "escalated", "updated"):
         return
     (least_kind, most_pct), hz = ALARM_GROUNDS[alarm.kind], alarm.frequency_hz or 0
     sizes_mhz: list[float] = []
-    first, last = grounds_span(event)
+    first, last = grounds_span(event, log)
     for end, honest in sent.items():
         if first <= end <= last:
             swings = honest.swings[is_near(honest.swings["hz"], hz, 2)]

@@ -59,7 +59,8 @@ def _have_causes(events: Sequence[AlarmEvent], simulation: Simulation) -> Iterat
     for event in events:
         alarm = event.alarm
         if event.event == "raised" and alarm.confirmed and alarm.kind in ALARM_GROUNDS:
-            first_s, last_s = (max(int(at - simulation.origin_s), 0) for at in grounds_span(event))
+            span = grounds_span(event, events)
+            first_s, last_s = (max(int(at - simulation.origin_s), 0) for at in span)
             sources = (each.event for each in world.events.injections(first_s, last_s))
             if not (
                 world.scenario.converters

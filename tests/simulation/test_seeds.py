@@ -43,6 +43,17 @@ def test_a_gateway_says_that_it_is_blind_while_the_ledger_stalls():
     assert simulate(Plan(1, scenario="quiet", calm_s=4), look_during_a_stall).breaches == []
 
 
+async def acknowledge_during_a_stall(trial):
+    stall = asyncio.create_task(trial.episode(Fault("stall-ledger", for_s=45)))
+    await asyncio.sleep(20)
+    url, path = trial.operator.urls[0], "v1/alarms/any/acknowledge"
+    await asyncio.gather(stall, *(trial.operator.ask(url, path, "POST") for _ in range(8)))
+
+
+def test_acknowledgements_do_not_queue_up_while_the_ledger_stalls():
+    assert simulate(Plan(1, scenario="quiet", calm_s=4), acknowledge_during_a_stall).breaches == []
+
+
 def test_a_gateway_that_doubts_its_time_says_overdue_before_it_says_late():
     faults = [Fault("mute", "gateway-1", after_s=0.08)]
     faults += [Fault("step-clock", "gateway-1", for_s=8, amount=30, after_s=2.05)]

@@ -81,13 +81,27 @@ One starved area also crashed in its detector, on a window that had almost no sa
 
 | Stage | ms over its limit | The machines were | So |
 |---|---|---|---|
-| The leader | 173, and it grows faster than the areas do | Busy, on one core of eight | Give it less to do for each report and reply. At 2,000 areas, 48% of a profile's samples were in taking messages in, and 18% in the state machine with its solve. |
+| The leader | 173, of which 58 pass while areas still report. It grows faster than the areas do. | Busy, on one core of eight | Give it less to do for each report and reply. At 2,000 areas, 48% of a profile's samples were in taking messages in, and 18% in the state machine with its solve. |
 | The areas' close | 142 up to the 90% | Busy, but only for a tenth of a second in two | Do less after the last frame. Every ms of an area costs eleven here. The fleet's largest areas need the same, or more than one core. |
 | The slow machines' tail | 72, as the leader's waits | Waiting | The tail shrinks with the close. An area cannot be moved or repeated, since only it has its samples. |
 | The gateways | 59 | Busy, and sending | Send fewer bytes: a mode's `shape` and the lists of areas are over half of a record. Then use more than one core. |
 | A failover | 1,300 | Waiting | Not traced. The ledger's election may be part of it, as a member froze too. |
 
 The ledger, the disks and the rounds' own arithmetic are near their limits, and need no work.
+
+## After the estimators' second pass
+
+The swings' odds, the hidden disturbances and the newer ambient votes came after those runs. So 30786893 was timed in turn with 0.8.0 on one idle machine of 32 cores, by `bench delay --duration 54 --seed 9421`, with 400 areas and 1,000 clients.
+
+| Three runs each | 30786893 | 0.8.0 |
+|---|---|---|
+| Cores, without the simulator | 5.37, 5.33, 5.73 | 5.06, 5.19, 5.09 |
+| Of those, the areas | 4.68, 4.65, 4.98 | 4.12, 4.21, 4.17 |
+| Delay, p99 in ms | 269, 274, 371 | 230, 246, 235 |
+| Answerable modes right | 48, 48 and 48 of 53 | 51 of 54, and 48 and 47 of 53 |
+
+**An area costs an eighth more, and the delay is a sixth longer.** The host held back the third run's processors for 124 s in all. No mode misled.
+A ringing area now makes 3,328 arrays in a window, and a quiet one 813. The test that guards those counts allowed 2,600 and 780 in 0.8.0, and now allows 3,400 and 840.
 
 ## Wrong guesses
 

@@ -36,3 +36,6 @@ Now an alarm stands for an outage only if it rose within 16 s of the outage's fi
 Taken strictly, that would page someone at every routine restart, since a gateway first judges the last hour, which is 2,400 records at about 4 ms each. So a gateway that starts with records arriving has 60 s, but only while another is serving.
 
 **The test that timed out.** `test_an_acknowledgement_stands_when_a_gateway_restarts_during_a_long_swing` has no race. It judges 2,450 records twice, which takes 22 s on a shared core, and each wait had 30 s in all. The wait now goes by progress.
+
+**A slow test that failed now and then had a real hang behind it.** `/v1/flows` and `/v1/report` read the ledger's first record, by a call that waits out an outage. That record stays in memory for only a few seconds, so the test usually passed, and a user without a ledger got no answer at all.
+With six copies of `test_no_route_gives_a_stale_figure_*` on three cores, nine runs of twelve hung. The survey now remembers that record's time, and answers 503 if it cannot read it in 3 s.

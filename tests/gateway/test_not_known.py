@@ -1,5 +1,6 @@
 """What a gateway has not read, it does not know, and it never says that there is none."""
 
+import asyncio
 import re
 from datetime import UTC, datetime
 
@@ -12,6 +13,7 @@ from swingwatch.archive.remarks import Remarks
 from swingwatch.control_room import FlowPath, PathTerminal
 from swingwatch.gateway.api.app import ROUTES
 from swingwatch.gateway.recent import Recent
+from swingwatch.ledger.chain import Unavailable
 from swingwatch.record import Exclusion
 
 VALUES = {"area": 2, "id": "1-1", "areas": 1, "millihertz": 250, "path": "Tie", "redirect_uri": "x"}
@@ -215,3 +217,14 @@ async def test_no_route_forgets_an_emergency_while_the_gateway_reads_again(rig):
         knew = [path for path, answer in before.items() if word in answer.body]
         assert knew
         assert [p for p in knew if after[p].status != 503 and word not in after[p].body] == []
+
+
+async def test_the_survey_does_not_wait_out_an_outage_for_the_first_record(rig, monkeypatch):
+    monkeypatch.setattr("swingwatch.gateway.history.survey.FIRST_RECORD_S", 0.05)
+    rig.publish(count=3)
+    await rig.start(0)
+    await rig.settled()
+    rig.links[0].cut = True
+    rig.gateways[0].feed._older.clear()  # as it is after 4 s
+    with pytest.raises(Unavailable):
+        await asyncio.wait_for(rig.gateways[0].survey.lacking(), 30)

@@ -84,7 +84,8 @@ def test_a_swing_that_is_12_minutes_late_is_listed_once_with_its_own_time(fault)
     no_coordinator(cluster, 5)  # the next ones know nothing of it, and the area hands over again
     records = run(cluster, 30)
     figures = {"kind": "growing", "frequency_hz": 1.13, "amplitude_mhz": 200}
-    windows = tuple(LateWindow(end, Claim(3, 1.13, 200, None, 200 / AMBIENT_MHZ)) for end in ends)
+    claim = Claim(3, 1.13, 200, None, 200 / AMBIENT_MHZ, log_odds=0)
+    windows = tuple(LateWindow(end, claim) for end in ends)
     assert carried(records) == [
         EarlierSwing(area=3, first_end=ends[0], last_end=ends[-1], windows=windows, **figures)
     ]

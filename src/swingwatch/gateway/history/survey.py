@@ -36,6 +36,7 @@ from swingwatch.ledger.chain import RecordsLost
 from swingwatch.ledger.client import Unavailable
 
 STORED_WITHIN_S = 10
+FIRST_RECORD_S = 3.0
 PERIODS_AT_ONCE, LONGEST_S = 6, 300.0
 UNCOUNTED_LOOKS = PERIOD_S // LOOK_EVERY_S  # so a mean of 0.8.0 yields only to a whole one
 FROM_A_BACKUP = None  # as a row's `settled`. It is surveyed again, and loses no path by that
@@ -48,6 +49,7 @@ class Survey:
         self._context, self._feed, self._digest, self._database = context, feed, digest, database
         self._turn, self._drafts = asyncio.Lock(), dict[int, list[int]]()
         self._outdated = set[int]()  # the periods that have had samples since their survey
+        self._first_end: int | None = None
         self.unread: dict[str, str] = {}  # as in Flows
 
     async def run(self) -> None:
@@ -78,9 +80,9 @@ class Survey:
         """A period that has not settled is only a draft, and is done again when it has grown."""
         if not self._feed.sequence or self._feed.doubt():
             return {}
-        (_, first), now_s = await anext(self._feed.records(0)), int(self._feed.clock.now_s())
+        first_end, now_s = await self._read_first_end(), int(self._feed.clock.now_s())
         kept_s = min(self._context.config.archive.retention_s * 9 // 10, KEPT_S - 2 * PERIOD_S)
-        from_s, to_s = max(first.window.end, now_s - kept_s), now_s - STORED_WITHIN_S - LOOK_S
+        from_s, to_s = max(first_end, now_s - kept_s), now_s - STORED_WITHIN_S - LOOK_S
         done = await self._database.run(_settled, from_s - PERIOD_S)
         done -= {start for start in self._outdated if start >= now_s - kept_s}
         lacking, due = await self._digest.lacking(), {}
@@ -91,6 +93,16 @@ class Survey:
             if times_s and not is_done and not is_unread:
                 due[start] = times_s
         return due
+
+    async def _read_first_end(self) -> int:
+        """Of the ledger's first record. Raises Unavailable, as a request may be waiting."""
+        if self._first_end is None:
+            try:
+                async with asyncio.timeout(FIRST_RECORD_S):
+                    self._first_end = (await anext(self._feed.records(0)))[1].window.end
+            except TimeoutError:
+                raise Unavailable("the ledger did not answer in time") from None
+        return self._first_end
 
     async def _survey(self, times_s: dict[int, list[int]], settled_s: int) -> None:
         running_s = {start: await self._while_running(own) for start, own in times_s.items()}

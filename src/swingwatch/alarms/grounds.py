@@ -35,6 +35,7 @@ from swingwatch.swing import same_swing
 WINDOWS_TO_WORD, WINDOWS_TO_RENAME = 3, 2  # that give an alarm's text, and that must agree
 WARNINGS = "poorly_damped", "sustained", "forced", "growing"
 UNRESOLVED = "withheld", "poorly_damped", "sustained"  # no model has placed these in frequency
+UNDECIDED_FACTOR = 1.5  # a ringdown or a beat often adds less than this to a swing's size
 RINGDOWN_S = 3 * WINDOW_S  # over which the readings of one ringdown are compared
 
 Reading = tuple[Look, Finding]
@@ -187,8 +188,9 @@ def _with_undecided(warning: Sighting, whole: Sighting | None) -> Sighting:
     call it `oscillating`. They give its size, but not its level."""
     if whole is None or whole.listed_as != "notice" or not whole.confirmed:
         return warning
-    if whole.size.scale <= warning.size.scale or set(whole.areas[:2]) <= set(warning.areas):
-        return warning  # the rest of the whole is a swing beside it
+    is_far_larger = whole.size.scale > UNDECIDED_FACTOR * warning.size.scale
+    if not is_far_larger or set(whole.areas[:2]) <= set(warning.areas):
+        return warning  # the rest of the whole may be a swing beside it
     return replace(warning, size=whole.size, loudest=whole.loudest, areas=whole.areas)
 
 

@@ -118,7 +118,15 @@ A withheld mode's range reached zero whenever a fall had a chance of 3%. Now it 
 
 ### The second unseen generator
 
-It was run once, and only its totals were read. The model answers 87.2% of the modes, exactly as 0.7.0 does, and none of its 1,727 figures misleads, against 8. **The goal of 92% is missed.**
+Only its totals were read, in two runs. The model answers 87.2% of the modes, exactly as 0.7.0 does, and none of its 1,727 figures misleads, against 8. **The goal of 92% is missed.**
+
+The second run had no limit on the risk. It answered 93.2%, and 1.28% of its figures misled. So the areas' fit now reaches the goal, but only just, and the limit costs 6 points there, for 3 on our own generators.
+To reach 92%, the limit would have to let through four fifths of the right readings that it withholds. With no limit, our own cases have over ten times the late stale figures, so it was left where it matches 0.8.0.
+These totals do not say how much of the 6 points is the chance of a fall, and how much is readings outside the trained range. That is the next thing to learn.
+
+### Liars who aim at the model
+
+On 66 new core cases, they cost 2.6 points beside a roster with no liars, where the goal is 2. Areas that merely stay silent cost 2.8, so the loss comes from having fewer honest witnesses. Without the flag for a hidden disturbance, the liars cost 2.8 too. Liars who push every sign toward trust made 1 figure of 2,687 mislead.
 
 ## Open ends
 

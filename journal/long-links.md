@@ -60,10 +60,25 @@ What still crosses twice: the batches where two stores meet, and those that an a
 
 ## Measured
 
-The study's layout has ten uneven areas with standbys. Each row is one run, on four cores that also ran tests.
+The study's layout has ten uneven areas with standbys. Each row is one run, on four cores that also ran tests. The design was changed by what these same cases showed.
 
 | Case | 0.8.0 | Now |
 |---|---|---|
 | 100 ms and 1% loss: unacknowledged samples of the area of 280 PMUs, after 50 and 100 s | 31 and 66 s | 3 and 2 s |
 | The same: traffic in the lighter direction, where 3.4 Mbit/s is needed | 11.3 Mbit/s | 3.4 Mbit/s |
-| A cut of 100 s on 8 Mbit/s: the most that an area had unacknowledged | 158 s after seven minutes, and rising (the study's) | 7 s after 45 s, and 4 s at most from then on |
+| The same link, and the shipper of 1,000 PMUs alone, with no capabilities: unacknowledged over 2 minutes | Not run | A median of 3.2 s and 5.8 s at worst, at 26 Mbit/s and 7% of a core |
+| A cut of 100 s on 8 Mbit/s: the most that an area had unacknowledged | 158 s after seven minutes, and rising (the study's) | 19 s after 45 s, and 10 to 12 s for the next three minutes. On starved cores, 36 s and then 15 s |
+
+A whole cluster of 2,150 PMUs was too much for those cores. Its area of 1,007 lagged 17 s even with no loss, and we did not trace that.
+
+### A cut of ten minutes
+
+The link had 100 ms, 1% loss, and 30% more than its busier direction had carried before. The run was stopped 27 minutes after the cut had healed.
+
+- The centre that had been cut off had every sample after 24 minutes.
+- **The busier direction had not drained.** It carries the copies that the cut-off areas had put on their own centre's stores, although their standbys had stored the same frames.
+- For the first four minutes, no area had over 20 s unacknowledged, and no record took over 2.3 s. Other work then filled the cores. Up to 67 s were unacknowledged, which fell to 48 s in the last four minutes, and 51 of 712 records were late. So the run shows no collapse, but it does not show a steady drain in both directions.
+
+The next step is for a paired area to put nothing on its near stores while they cannot acknowledge. Its backlog would then cross as echoes. The price is one copy fewer of samples that are not acknowledged, which matters if its standby is down too.
+
+After the cut of 100 s too, about 10 s of the two largest areas stayed unacknowledged while the busier direction drained. The first design left none there. In the long run such a hole began just after the cut had healed. Probably those batches wait behind the older backlog, which itself waits for repair.

@@ -36,6 +36,10 @@ The repeats also hit a voter that was only cut off. After a cut of 60 s on a lin
 
 Only new connections drop the queued copies, and one copy has to arrive first. So `standstill.py` restarts etcd in place as soon as its log has grown and then stood still for 2.5 s, while the others have a quorum. Each round leaves less to send. A learner is treated in the same way. Rejoining such a voter would also work, but it would give up a vote just after a fault.
 
+## Measured
+
+At 100 ms and 1% loss, with a ledger of 0.7 MiB, a member voted 8 s after its machine's service had started, and the manual's wait ended after 12 s. On starved cores the wait took 41 s, of which the rejoin was 3.5 s. An empty disk there took 12 s to copy the ledger. After the cut of 60 s, both far members had a leader again within 72 s, on starved cores. Each is one run, and no large ledger was tried.
+
 ## What is left
 
 An empty disk still copies everything from the leader, and so does one that is further behind than a voter's log reaches. It could begin with its neighbour's database in the same way.

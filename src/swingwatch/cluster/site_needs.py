@@ -13,7 +13,7 @@ from swingwatch.archive.placement import (
 )
 from swingwatch.config import ClusterConfig
 
-# With TCP's headers and 30% to spare, at which a backlog drains in about three times its length.
+# With TCP's headers and 30% to spare, for a backlog.
 PMU_MBIT_S = 0.035
 
 

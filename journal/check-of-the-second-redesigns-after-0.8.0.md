@@ -12,18 +12,20 @@ The rig had the patches for [the one book of alarms](one-book-rig.patch) and for
 | `chores` | 9101 | 8c5a6f89 | 8 | No | None |
 | `pairs` | 9102 | 8c5a6f89 | 5 | No | 60 |
 | `drill upgrade` from 0.8.0, at 12 areas | 9103 | 13d1b24a | 57 restarts | No | None. It lost no window one machine at a time, and 4 with the rest at once. |
+| `pairs-grey` | 9104 | 13d1b24a | 8 | No | 60, 158 |
 
 ### What each breach was
 
 | Promise | What the history shows | Cause |
 |---|---|---|
-| 60 | In `pairs`, the receiver lacked one alarm for its first 12 s. | The rig's. Its receiver starts once the cluster is healthy, and the post was waiting out the 15 s that the manual allows between tries. |
+| 60 | In `pairs` and `pairs-grey`, the receiver lacked one alarm for its first seconds. | The rig's. Its receiver starts once the cluster is healthy, and the post was waiting out the 15 s that the manual allows between tries. |
+| 158 | In `pairs-grey`, a machine was cut off 0.06 s after a window's end. Two of its four areas voted by their standbys, and two were `silent`. The window had its estimate, and their swings came in a revision 0.2 s later. | Probably CK20: the standbys are called after 0.6 s, and the leader does not wait for the last f. |
 
 ## Two new mechanisms
 
 **The hostile budget that rose when areas shared a PMU broke P6 (SP1), and was undone in 9a2c6100.** One liar among ten areas echoed an honest PMU's fingerprint, and the budget went from 1 to 2.
 A swing of 40 mHz in two honest areas is a confirmed emergency at 1, and an unconfirmed alert at 2. Liars also added to a group of honest areas that shared a PMU: 4 became 8 among 40 areas.
-The drill could not have seen it, since it goes by each record's own budget. Now a fingerprint changes only warnings, so liars gain no more than a false warning that names themselves.
+The drill could not have seen it, since it goes by each record's own budget. Now a fingerprint changes only warnings, so liars gain no more than a false warning, which names them too.
 
 **No way was found for an old disk to vote when a member [rejoins from its old copy](rejoining.md).** The old identity is removed first. The new one is a learner until its committed index has passed one that was read after it was added, and no old copy can have that.
 The copy is used only within one ledger and generation, and only if the running ledger holds its newest record. Borrowed entries must continue its log by term and index. This rests on reading, and on the rig's runs.

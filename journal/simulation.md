@@ -15,21 +15,41 @@ Testers found bugs as fast as they were fixed, and the whole check of 0.8.0 had 
 | A clock, a network and a disk that are passed to every part | The usual design, as in FoundationDB | Some 200 calls read the clock, and aiohttp would still need its own. It was not tried. |
 | **Stand-ins for the operating system, and a loop for each process** | The nodes, asyncio's transports, aiohttp and TLS run unchanged. A pause is a loop that is not run, and each machine has its own clocks. | It is slower, since it pays for TLS and HTTP. The stand-ins must be in place before the imports, so each run needs a new process. |
 
-The third was chosen. It needed two changes in `src`: the side writer hands its work over in one place, and the simulated sensors keep their clients in order.
-Tasks get numbers as their hashes, and the garbage collector runs at fixed virtual times. Nothing else was needed for two runs to give their clients the same bytes at the same times.
+The third was chosen. Tasks get numbers as their hashes, the garbage collector runs at fixed virtual times, and the hash seed is fixed.
 
-The checker is the drill's. It gained the alarms' promises (`drill/alarm_checks.py`) and those about whole answers (`drill/answer_checks.py`).
-Its check of P6 took the areas' reports and the gateways' rules on trust, so two checks now do without those: a plain swing in stored samples must be reported, and an alarm must not clear while its swing keeps its size.
+At first it also patched the side writer, the security log and the fleet's constants. It now patches nothing of swingwatch: threads come from `side_threads.py`, and the fleet's layout is in the scenario.
+The clocks and sockets have no seam of their own in `src`. There are 326 calls of the clocks, and aiohttp and asyncio would need the stand-ins all the same. So a seam would have been a second way to do what the first must do anyway.
+The price is that a set of objects can bring chance back unnoticed. One did: an area sent to its partners in the order of a set of links, and two runs parted after 2.5 s. A trace of every callback in both runs showed the place.
 
-With four areas and no fault, a simulated second took 0.18 s of one busy 2.8 GHz Xeon core, before the operator was added: 53 ms in the areas, 40 in the gateways, 33 in the stores and 28 in the coordinators. No part stood out, so none was tuned. Denser episodes were the cheaper way to more faults a minute.
+The checker is the drill's. It gained the alarms' promises (`drill/alarm_checks.py`), those about whole answers (`drill/answer_checks.py`), and checks against the simulated grid (`drill/truth_checks.py`).
+
+## More faults a minute
+
+The first version gave 11 faults a minute on one busy EPYC core (2 seeds, 88 faults). The guess was that the fits were dear, and could be cached. They took 3% of a profile, and all of an area's look at a window took 7%.
+The rest was spread over 1,500 callbacks for each simulated second, most of them the nodes' own timers and messages. So a simulated second costs 0.15 to 0.35 s whether or not anything fails, and the lever is the faults in each.
+
+| Change | Gain by itself |
+|---|---|
+| Short faults rain throughout an episode, beside the long ones | From 0.06 to about 1.2 faults for each simulated second |
+| TLS shakes hands once for each pair of nodes | Handshakes fell from 20% of a storm's profile to under 3% |
+| A liar among five areas, with a budget of 1, in place of ten areas | Not measured alone |
+| Half of the plans end after 24 s of calm, and not 76 | 7% fewer simulated seconds, by arithmetic |
+| Running a loop without `run_forever` | Not tried. It would save 4% at most, and needs asyncio's private methods. |
+
+**Nearly all of the gain is density, and not speed.** A fault of half a second in a storm tells less than one with its own recovery. A long fault costs as much as ever, so a bug that needs one is no cheaper to reach.
 
 ## False alarms of the harness
 
 - The drill did not write down a resting standby's late reports, so P7 called their sizes invented. A real drill with standbys had the same gap.
-- The security log's real threads called the simulated `sleep`, and so stopped whichever node was running. It looked like a leader that hung for 160 s. The security log is now left out.
+- The security log's real threads called the simulated `sleep`, and so stopped whichever node was running. It looked like a leader that hung for 160 s. A sleep on a thread now holds only that thread.
 - A hung disk held every thread's work, even work that needs no disk, so downloads seemed to wait without end.
 - A narrow link's queue drained at its slow rate even after the fault, so a cluster seemed not to recover.
 - A short circuit's own spike passed for a swing that nobody had reported. The swing must now fill both halves of the stretch.
+- P4's reference had all the frames that the stores hold. After a short cut, an area fits without those that are still on their way, and the two differed by over a point. The areas now write down what they had.
+- A ringdown's tail that an area had let go passed for a swing that it had skipped.
+- The check of dark areas gave `stream_lost` 30 s to change again, and the manual gives it two minutes.
+- An alarm that returns from a shelving keeps its old reading, which was older than the check of P7 looked.
+- An area that is killed while paused loses its unread frames, since the simulation has no locker.
 - `/metrics` has the real process's CPU time and the certificates' real dates, so two runs' histories differed although their ledgers did not.
 - Some PMUs of a fleet send whole numbers, and the check of P4 fits the unrounded samples. With 8 sensors an area, the two differed by up to 2.2 points of damping, in 2 of 2 seeds. Simulated streams now all send floats. `drill --scenario fleet` may have the same gap.
 
@@ -41,25 +61,50 @@ UW1, UW5, UW6, UW7, PR1, JS39, OT2, OT4, SX1 and RG4.
 
 The others of rank 1 need etcd and its keepers (LF1, LF7, BK6), load (RG2, LY3), days (LS1), a damaged file (LS2), new settings (UW9), special liars (LY1, LY2) or two streams (PR2), or lie in the estimators, the readers and access.
 
-[A patch](simulation-old-bugs.patch) undoes their fixes. Nine were undone at a time, since UW5 hides UW6. **Seeds alone found three of the ten,** which misses the goal of nine. Only 10 blind seeds of 8 episodes were run, with 274 faults. They were not run again with the fixes in place, but no other seed showed these breaches on unchanged code.
+[A patch](simulation-old-bugs.patch) undoes their fixes, all at once. Each shows as a breach of its own sort.
 
-| Bug | Result |
+**Seeds 5000 to 5043 found six of the ten. Two more lie among the next 77 seeds, and a ninth was found by an earlier draw.** So the present draw has shown eight, which misses the goal of nine. The first draw found three, in 10 seeds.
+
+Those 44 seeds had 19,764 faults, and took 64 minutes of one core. Of seeds 5044 to 5199, only seven were run, which were picked for their long faults.
+Each row's first seed was run again with the fixes in place, and then did not show that breach.
+
+| Bug | Found by |
 |---|---|
-| OT2, OT4 | Found, by 3 and by 2 of those seeds |
-| SX1 | Found, by 1 |
-| UW5 | Not found. A plan made by hand shows it. About 1 seed in 100 draws the fault that it needs. |
-| UW1 | Not found, even by a plan made by hand. Its alarm `lapsed` and rose again, and the check looks only at `cleared`. The same plan led to [SI2](bugs/si2-short-circuit-after-a-gap-clears-an-alarm.md). |
-| UW6 | Not found, even by hand. With one stream an area, the undone fix cleared nothing, so it needs two concentrators. |
-| JS39 | Not found, nor by one seed that was picked for its long pause. About 2 seeds in 100 draw one. |
-| UW7, PR1, RG4 | Not found, and not tried by hand |
+| OT2, OT4 | 5016, and in all by 8 and by 10 of the 44 |
+| UW1 | 5017, 5021 and 5043 |
+| UW5 | 5020 |
+| SX1 | 5019 |
+| UW7 | 5038 |
+| JS39 | 5073, which was picked |
+| UW6 | 5120, which was picked |
+| PR1 | One of six blind seeds of the draw before this one, and a plan made by hand. The present draw has not shown it, even in two picked seeds. |
+| RG4 | No seed, and none of three plans made by hand |
 
-Faults of over a minute on one area are too rare in the draw. The checks of alarms should go by the simulated grid, and not by the records.
+RG4 needs a client that is slow to catch up. In the field that came from 1,000 clients on one processor, and here work takes no time and the clients' links are spared.
+
+The draw was changed with these bugs in mind, though no fault is aimed at one. So ten other bugs would fare worse. These changes mattered:
+
+- **A hostile budget of 1.** With four areas the budget is 0, and one dark area then raises `unseen`. So UW5 could not show at all in most plans of the first draw, whatever their faults. The first guess had been that long faults were too rare.
+- **A long fault on each target that an episode dwells on.** Five of the bugs need one of 30 to 100 s.
+- **The check against the grid.** It sees UW1, which the check against the records had missed.
+- **`firewall` and `lose-stream`,** and an operator who shelves an alarm that is up.
+
+Running each seed again with the fixes in place was worth its cost. Three seeds had seemed to find an old bug, and failed on unchanged code too. Two were false alarms of the checker, and one also showed SI3.
 
 ## What new seeds found
 
-On unchanged code of several commits, 27 seeds with 642 faults ran to a verdict, leaving out those that ended in a false alarm of the harness.
+| Seed | Finding |
+|---|---|
+| 113 and 201, of the first draw | A gateway that doubted its time called a prompt estimate `late`. That is fixed. |
+| 300, of the first draw | [SI1](bugs/si1-slow-links-set-the-time-back.md) |
+| 11, of the second | A stream that came back after five seconds of silence was dialled anew, and lost a further 0.3 s of frames. That is fixed. It was first put down to a restart of the area, wrongly. |
+| 1007, of the second | The areas' late votes walked a cut-off coordinator's time back by 1 s, so its gateway was late on 9 windows. That is fixed, with SI1. |
+| 5018 | [SI3](bugs/si3-shelving-ends-while-blind.md) |
+| 6002 | [SI4](bugs/si4-late-after-a-start-in-doubt.md) |
+| 6008 | With no ledger, acknowledgements queued for over 20 s before they were refused. That is fixed. |
+| 5043 | P6: an unconfirmed alarm about an emergency's harmonic was an advisory, where the checker's own run of the rules had an alert. **It is not traced.** That run lacks the late reports, so the checker may be wrong. |
 
-- Seeds 113 and 201: a gateway that doubted its time called a prompt estimate `late`, with no `overdue` before it. That is fixed.
-- Seed 300: [SI1](bugs/si1-slow-links-set-the-time-back.md).
+Two seeds showed a lead that is not a listed bug. A short circuit moved the frequency that a steady swing was read at by 0.03 Hz. Its alarm was `cleared`, and another as urgent rose in the same second, unacknowledged. The check allows that, since an alarm was up throughout.
 
-A core gave 5 to 8 faults a minute, while other work kept the whole machine busy, and fewer when it was starved. At that rate 32 cores would give 160 to 260. That was not run.
+With the present draw, seeds 6000 to 6016 ran on commit d51eb664, with 8,073 faults. Seeds 6002 and 6008 broke a promise. The goal of 20,000 faults on the last code is not met.
+They took 30 minutes of one busy EPYC core, which is 270 faults a minute. No run has used 32 cores.

@@ -41,7 +41,7 @@ def fit_of(
     swings: Iterable[tuple[float, float, int]] = (),
     votes: Iterable[tuple[float, float, float, float]] = (),
     flows: Iterable[SwingFlows] = (),
-    log_odds: float = np.nan,
+    log_odds: float = 0,
 ) -> LocalFit:
     """A swing is (Hz, mHz, kind), and a vote is (Hz, damping, error, mHz)."""
     rows = [

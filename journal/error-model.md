@@ -128,6 +128,18 @@ These totals do not say how much of the 6 points is the chance of a fall, and ho
 
 On 66 new core cases, they cost 2.6 points beside a roster with no liars, where the goal is 2. Areas that merely stay silent cost 2.8, so the loss comes from having fewer honest witnesses. Without the flag for a hidden disturbance, the liars cost 2.8 too. Liars who push every sign toward trust made 1 figure of 2,687 mislead.
 
+### The traps
+
+Thirteen of the traps for ringdowns ran on a new seed, 31, with three grids each. One of 1,763 figures is wrong, none is too safe, and no dangerous window is silent. **Two traps got worse.**
+
+| | 0.8.0 | The first fitting | Now | Now, with the weight 4 set to 1 |
+|---|---|---|---|---|
+| `control_ringdowns`: answered, of 188 | 129 | 130 | 94 | 147 |
+| `between_2_and_3`: dangerous windows with no warning, of 58 | 2 | 4 | 15 | 15 |
+
+So the weight on the chance of a fall costs far more on those three healthy grids than on the core. It is the likeliest cause of the unseen generator's 6 points too. The training has a fall in about one case of seven, far more than any real grid, so a better design might weigh only the *evidence* of a fall, and not its prior.
+The missing warnings were not traced. The swings' network came between those runs too, and a notice counts as a warning.
+
 ## Open ends
 
 - **The shipped weights are not those of one clean run.** `bench learn --only ringdowns` ran from an empty folder, but for the outside recordings, in 23.5 minutes on 6 shared cores. The recordings had taken 53 core-minutes. The shipped weights were then fitted to that run's cases and 250 more.

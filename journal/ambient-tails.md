@@ -89,6 +89,20 @@ With the spells in its training, this network first gave no poor mode a figure. 
 - `WARNING_ODDS` went from 2 to 2.5, since restless loads reached 2.3 in one test.
 - An interval that does not warn now reaches 5.25%, and not 5%. It moves with the certified figure, and so could lie wholly under 5% with no warning.
 
+## Checks of the shipped weights
+
+- **What got worse.** Covered time fell from 88.2% to 86.5% on the manual's days, and from 86.5% to 83.6% on the unseen generator. The doubt costs about that much. An area's ambient work grew by about two thirds, as votes are cast for each record, and so did that of the slow tests. Three cases of single votes, and one of a wandering mode, became known issues (JE19, OD1, JE5 and XM4).
+- **False warnings** came twice in 96 new hours, where the goal is one a week. They have not been traced. The other 72 hours of the week were not run.
+- **Warnings.** On the manual's seeds, `WARNING_ODDS` of 2 would have given medians of 72 s in falls and 88 s in slides, where 2.5 gives 80 and 104 s. So a slide's warning misses the goal of 80 s, as Page's ideal test does.
+- **The rig's false alert,** four minutes after a spell at 2%. We played its short circuit in each 36 s, with two such spells, on 8 grids. The old weights warned of modes of 5.2 and 5.8% from 150 to 300 s after a spell had ended. They had seen no regular blows. The new ones warn of a healthy mode only within 80 s of a spell's end. Under such blows most ranges still span 5%. The rig was not run again, and this case has no test.
+- **GU1's recording** raised only alarms of a sustained swing, at the load's frequency and two harmonics.
+- **Wuhan's mains.** At the end of 101 of its 130 recordings, a mode is listed within 0.03 Hz of 0.16 Hz. The old weights listed it in 94. None warned.
+- **P4** had no breach in `bench ambient --grids 2 --seed 61000`.
+- **Live.** In a cluster of six areas, every vote had all three traces up to 5 to 8 s before its record. `audit` recomputed a record of 40 areas to 0.003 points.
+- **An upgrade,** with earlier weights. A cluster of 0.8.0, with 10 areas and their standbys, was upgraded one machine at a time, and then a machine was killed. Its three modes were in every record that we read, one in each 20 s. Two audits agreed.
+
 ## Not done
 
 The linearised WECC, NPCC and Nordic grids are not in the training. They cannot be rebuilt from seeds without two outside simulators.
+
+`bench learn` was not run from an empty folder. The weights came from its own functions and seeds, called in steps.

@@ -82,6 +82,7 @@ It was cross-validated on 170 files of fleets. Shares are of listed, steady mode
 They lie on one line, so this network is not what limits narrowness. The votes' error is. Two traces in each area gained 24 points in the prototype, and are still the best lead. They were left out because six traces cost about three times as much to fit, and need a new trace file.
 
 With the spells in its training, this network first gave no poor mode a figure. One such reading in 300 was of a mode that had just recovered, so the standard error grew to 80% of the figure. Those rows now count for little in that one output.
+That still left 4 of 8 steady modes of 2% with only a range, for an error of about 0.7 points. So an error under 1 point now always allows a figure. This was changed after the manual's figures were measured, and touches only readings under 2.9%.
 
 ## Three limits that were moved
 

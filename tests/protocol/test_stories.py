@@ -271,6 +271,8 @@ def test_an_area_that_equivocates_tells_each_coordinator_something_else(cluster)
 
 
 def test_areas_beyond_the_first_rounds_limit_join_in_the_second(cluster, monkeypatch):
+    unlimited = warmed_up(seed=1)  # with the same earlier windows, which the error model reads
+    wait(unlimited, 4)
     monkeypatch.setattr("swingwatch.protocol.rounds.MOST_IN_FIRST_ROUND", 5)
     asked, reply = defaultdict(set), Area._reply
 
@@ -283,7 +285,8 @@ def test_areas_beyond_the_first_rounds_limit_join_in_the_second(cluster, monkeyp
     wait(cluster, 4)
     for end in (first, first + 2):
         assert (len(asked[end, 0]), len(asked[end, 1])) == (5, 10)
-        usual = fits()[cluster.window_number(end)][1]
+        usual = versions(unlimited, end)[0]
+        assert len(usual.modes) >= 3
         assert [m.damping_pct for m in versions(cluster, end)[0].modes] == pytest.approx(
             [m.damping_pct for m in usual.modes], abs=0.1
         )

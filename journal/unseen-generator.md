@@ -40,6 +40,9 @@ The ringdowns' failures have been studied. All 18 misleading figures of [the err
 `bench unseen faults` replaces that part. It is an AC network with voltage regulators, simulated without linearising it, and its PMUs take their frequency from the buses' angles. So a short circuit makes them jump, and a tripped line moves the modes.
 Its ten families are short circuits, tripped lines, reclosures onto a fault, trips, runbacks, cascades, close modes, two kinds of tone, and a tone that the fault starts. Its author had read neither the training nor the fit.
 
-| Answered; misleading | 0.8.0 | 0.7.0 |
-|---|---|---|
-| Seed 1, 80 cases | 68.2%; 0.48% | 87.2%; 0.47% |
+| Answered; misleading | The error model's second fitting | 0.8.0 | 0.7.0 |
+|---|---|---|---|
+| Seed 1, 80 cases | 87.2%; 0 of 1,727 | 68.2%; 6 of 1,248 | 87.2%; 8 of 1,702 |
+| Seed 2, 80 cases, run once afterwards | 87.5%; 2 of 1,714 | 71.4%; 1 of 1,225 | 87.2%; 1 of 1,660 |
+
+It again only ties 0.7.0's answers, with 2 misleading figures for 9. With no limit on its risk, it answers 93.2% of seed 1, and 1.28% of its figures mislead. Those who fitted it saw only totals, so this generator is still unseen.

@@ -101,10 +101,10 @@ Running each seed again with the fixes in place was worth its cost. Three seeds 
 | 1007, of the second | The areas' late votes walked a cut-off coordinator's time back by 1 s, so its gateway was late on 9 windows. That is fixed, with SI1. |
 | 5018 | [SI3](bugs/si3-shelving-ends-while-blind.md) |
 | 6002 | [SI4](bugs/si4-late-after-a-start-in-doubt.md) |
-| 6008 | With no ledger, acknowledgements queued for over 20 s before they were refused. That is fixed. |
+| 6008 and 6018 | With no ledger, acknowledgements queued for over 20 s before they were refused. That is fixed. |
 | 5043 | P6: an unconfirmed alarm about an emergency's harmonic was an advisory, where the checker's own run of the rules had an alert. **It is not traced.** That run lacks the late reports, so the checker may be wrong. |
 
 Two seeds showed a lead that is not a listed bug. A short circuit moved the frequency that a steady swing was read at by 0.03 Hz. Its alarm was `cleared`, and another as urgent rose in the same second, unacknowledged. The check allows that, since an alarm was up throughout.
 
-With the present draw, seeds 6000 to 6016 ran on commit d51eb664, with 8,073 faults. Seeds 6002 and 6008 broke a promise. The goal of 20,000 faults on the last code is not met.
-They took 30 minutes of one busy EPYC core, which is 270 faults a minute. No run has used 32 cores.
+With the present draw, seeds 6000 to 6018 ran on commit d51eb664, with 8,817 faults. Seeds 6002, 6008 and 6018 broke a promise. The goal of 20,000 faults on the last code is not met.
+They took 33 minutes of one busy EPYC core, which is 265 faults a minute. No run has used 32 cores.

@@ -185,4 +185,4 @@ The files of ZR1, ZA11, ZS1, ZI5 and ZX1, which were found just before the relea
 - GC9: after a restart of `up` with no liars, an area was shown as recently excluded, and one area's unconfirmed alarm rose. It did not recur in 9 restarts of `up`, 12 simulated ones, or 26 recordings with a gap of 16 s. In a gap, areas repeat their last swing and their last votes, which may count twice. Nor did it in 24 further simulated restarts of 12 areas, or in 24 cold starts of 0.8.0's `analyze`, 3 s apart through two ringdowns. In the rig, honest areas are excluded for a poor reputation in about 1 window in 250 with no restart, which may explain its first half.
 - A gateway that 3,300 clients dial at once stays at a full core, and lets only some of them in. A store that is short of processor time spends a quarter of it on handshakes, and no longer answers the keepers, so a new ledger is not founded. Both were seen [beyond the promised size](where-the-time-goes.md#pushed-further).
 - After a cut between two centres heals, about 10 s of the large areas' samples stay unacknowledged while the link drains, and a pair's frames cross it once in each direction. [The long links' page](long-links.md) has the runs.
-- On the trap `between_2_and_3`, 15 dangerous windows have no warning, where 0.8.0 has 2. On `control_ringdowns`, 94 of 188 modes are answered, where 0.8.0 answers 129. The second comes from `FALSELY_HEALTHY`.
+- On the trap `control_ringdowns`, 94 of 188 modes are answered, where 0.8.0 answers 129. That comes from `FALSELY_HEALTHY`.

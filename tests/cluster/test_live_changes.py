@@ -162,7 +162,8 @@ def test_only_the_coordinators_restart_when_areas_come_and_go(utility):
         for excluded in [[each["area"] for each in r["excluded"]]]
     }
     assert rosters == {(0, *range(6)), (1, *range(5), 6)}
-    assert records[-1]["trusted_sources"] == [utility.host("one")]
+    # The concentrator feeds more than f areas, and two machines each run more than f.
+    assert records[-1]["trusted_sources"] == [utility.host(each) for each in ("one", "a", "b")]
     assert 6 in records[-1]["contributing"] and utility.get("areas/6/acknowledged")["ranges"]
     utility.must("audit", "--dir", utility.root / "bundles" / "operator")
 

@@ -13,6 +13,7 @@ The rig had the patches for [the one book of alarms](one-book-rig.patch) and for
 | `pairs` | 9102 | 8c5a6f89 | 5 | No | 60 |
 | `drill upgrade` from 0.8.0, at 12 areas | 9103 | 13d1b24a | 57 restarts | No | None. It lost no window one machine at a time, and 4 with the rest at once. |
 | `pairs-grey` | 9104 | 13d1b24a | 8 | No | 60, 158 |
+| `no-witness` | 9105 | c5ad7278 | 5 | At times: 3 of 307 | 28, 57, 140, 161 |
 
 ### What each breach was
 
@@ -20,6 +21,8 @@ The rig had the patches for [the one book of alarms](one-book-rig.patch) and for
 |---|---|---|
 | 60 | In `pairs` and `pairs-grey`, the receiver lacked one alarm for its first seconds. | The rig's. Its receiver starts once the cluster is healthy, and the post was waiting out the 15 s that the manual allows between tries. |
 | 158 | In `pairs-grey`, a machine was cut off 0.06 s after a window's end. Two of its four areas voted by their standbys, and two were `silent`. The window had its estimate, and their swings came in a revision 0.2 s later. | Probably CK20: the standbys are called after 0.6 s, and the leader does not wait for the last f. |
+| 57 | In `no-witness`, the two sides of a cut listed one swing under two ids for 5 s. They agreed 2.5 s after the cut. And one post was not in the log. | [The manual](../docs/centres.md#unrecorded-alarms) allows the second id. The post carried two earlier changes, and the rig does not know such ids (promise 134). |
+| 161 | Two windows after a promotion were `overloaded`. | The run was starved then, so this proves nothing. |
 
 ## Two new mechanisms
 
@@ -48,16 +51,17 @@ A grave bug may stay after two real attempts, or if no fix is possible. It may m
 
 ## The changed tests
 
-All changes to existing tests and to the drill's checks from c62529b4 on were read, and compared with their authors' lists. The old tests were not run again.
+All changes to existing tests and to the drill's checks from c62529b4 to 90581ac4 were read, and compared with their authors' lists. The old tests were not run again.
 
 | Part | Verdict | What was restored after the check |
 |---|---|---|
 | Samples and the ledger | Stricter. Each range is now judged as a store hears of it, and planted flaws must be caught. It has six seeds, where it had eight. | |
 | Alarms and time | As strict. The gateway's tests wait 30 s for each 100 records, and not for all. A late event's size may lie between the prompt event's and its largest notice, so the two are not shown to be equal. | |
-| The drill | Stricter for downloads and for promise 40. P4 may now also be met on the samples that the areas had, which is its wording. The checks of "Earlier swing" alarms and of `stream_lost` follow the manual. | A steady swing of up to 21 mHz could go unreported, and any nearby alarm excused the end of a confirmed one. |
+| The drill | Stricter for downloads and for promise 40. P4 may now also be met on the samples that the areas had, which is its wording. The checks of "Earlier swing" alarms and of `stream_lost` follow the manual. | A steady swing of up to 21 mHz could go unreported, any nearby alarm excused the end of a confirmed one, and an alarm's own word dated its grounds. |
 | The simulation | It has far more faults, on other seeds. **Weaker** in one way: since a seed failed, no gap in an area's frames is drawn under 1.2 s. That failure was a real bug, which is fixed. | The manual now states that limit. |
 | Swings | **Weaker.** A rising tone may be `growing` after 22 s, where it had 16. A tone that is turned up may have its new size after 16 s, where it had 10. A slow swing's warning may lapse for 10 s. Ten tests went with the old classifier. | Three known issues' tests can fail again, and AL44's harmonic has a successor. |
 | Ambient estimates | **Weaker.** Four cases that passed are now known issues (JE5, JE19, OD1, XM4), and two that failed now pass. | |
+| Ringdowns | One test's made-up chance of a fall rose with the rule, from 0.1 to 0.15. The test of a limited first round now compares with a cluster, and not with a solve of its own, which is as strict about that limit. | |
 | Trust | **Weaker** for JS12 and JS38, whose tests now ask for less. | The tests of JS15 and JS16 |
 | Cost | **Weaker.** A ringdown's window may make 3,400 arrays, where it could make 2,600. A quiet one may make 840, where it could make 780. | |
 

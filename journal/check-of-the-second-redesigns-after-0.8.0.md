@@ -14,15 +14,36 @@ The rig had the patches for [the one book of alarms](one-book-rig.patch) and for
 | `drill upgrade` from 0.8.0, at 12 areas | 9103 | 13d1b24a | 57 restarts | No | None. It lost no window one machine at a time, and 4 with the rest at once. |
 | `pairs-grey` | 9104 | 13d1b24a | 8 | No | 60, 158 |
 | `no-witness` | 9105 | c5ad7278 | 5 | At times: 3 of 307 | 28, 57, 140, 161 |
+| `full` | 9106 | 90581ac4 | 76 | No | 15, 20, 27, 28, 140 |
+| `long` | 9107 | 90581ac4 | 26 | No | 27, 28, 34, 45, 140 |
+| `two-clocks` | 9108 | 90581ac4 | 1 | No | None |
+
+**No run lost or altered an acknowledged record or sample.** P1 to P5 and P7 held in each, and so did promises 36, 37 and 39 to 41 wherever they were tried. The one finding against P6 was the rig's.
 
 ### What each breach was
 
+These were the product's.
+
 | Promise | What the history shows | Cause |
 |---|---|---|
-| 60 | In `pairs` and `pairs-grey`, the receiver lacked one alarm for its first seconds. | The rig's. Its receiver starts once the cluster is healthy, and the post was waiting out the 15 s that the manual allows between tries. |
+| 34 | In `long`, a steady tone of 0.561 Hz was published once as a `natural` mode of −0.2%. It had begun 31 s before, and a short circuit came 11 s before. Its alarm stayed an alert. | **SP3, which is newly found.** No node had failed. From the same samples, `analyze` gives it in one window, and that of 0.8.0 in two. |
+| 20 | A gateway that started alone, with its clock 40 s behind, stamped its C37.118 frames by that clock. | FC3 |
+| 27 | 14 figures were stale, up to 3 s after a fall and 5 s after a recovery. | JE1 |
+| 28 | `long` missed 13 of 203 answerable modes, and `full` 5 of 181. All the other runs together missed 3 of 669. | The goal of 1% is missed. |
+| 140 | Streams beyond the ledger got 200, during cuts and outages of the ledger. | PC27. They were not traced one by one. |
 | 158 | In `pairs-grey`, a machine was cut off 0.06 s after a window's end. Two of its four areas voted by their standbys, and two were `silent`. The window had its estimate, and their swings came in a revision 0.2 s later. | Probably CK20: the standbys are called after 0.6 s, and the leader does not wait for the last f. |
+
+These were the rig's, or are allowed.
+
+| Promise | What the history shows | Cause |
+|---|---|---|
+| 15 | In `full`, two `: time` lines came 2.8 and 4.8 s old, on one connection. | They came at one instant with four older ones, 6.6 s after a cut, so TCP had held them. The rule excuses only those from before the cut's end. |
+| 45 (P6) | In `long`, the reference had a warning of 32.6 mHz for one area, 5 s after a short circuit, and the record had 22.7 mHz. | The reference has only the frequencies. With its lines too, that area's detector gives the record's 22.7 mHz. |
 | 57 | In `no-witness`, the two sides of a cut listed one swing under two ids for 5 s. They agreed 2.5 s after the cut. And one post was not in the log. | [The manual](../docs/centres.md#unrecorded-alarms) allows the second id. The post carried two earlier changes, and the rig does not know such ids (promise 134). |
+| 60 | In `pairs` and `pairs-grey`, the receiver lacked one alarm for its first seconds. | The rig's. Its receiver starts once the cluster is healthy, and the post was waiting out the 15 s that the manual allows between tries. |
 | 161 | Two windows after a promotion were `overloaded`. | The run was starved then, so this proves nothing. |
+
+Two things broke no rule, and were not traced. In `full`, one revision gave 4.4 ± 0.9% for a mode of 7.1%, which was the only one of 5,848 modes to mislead. In `two-clocks`, one window was refused as `second_camp` with only f liars, before any fault.
 
 ## Two new mechanisms
 

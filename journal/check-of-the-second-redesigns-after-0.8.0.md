@@ -6,6 +6,7 @@ It carries on from [the check of the first redesigns](check-of-the-first-redesig
 ## The runs
 
 The rig had the patches for [the one book of alarms](one-book-rig.patch) and for [the swings' odds](swing-odds-rig.patch), and 40 areas on four cores. A run counts as starved if it refused windows as `overloaded`.
+Light work ran beside some of them, at the lowest priority.
 
 | Plan | Seed | Commit | Faults | Starved | Promises that the rig called broken |
 |---|---|---|---|---|---|
@@ -17,6 +18,7 @@ The rig had the patches for [the one book of alarms](one-book-rig.patch) and for
 | `full` | 9106 | 90581ac4 | 76 | No | 15, 20, 27, 28, 140 |
 | `long` | 9107 | 90581ac4 | 26 | No | 27, 28, 34, 45, 140 |
 | `two-clocks` | 9108 | 90581ac4 | 1 | No | None |
+| `witness`, on eight cores | 9109 | 90581ac4 | 5 | No | 28, 140 |
 
 **No run lost or altered an acknowledged record or sample.** P1 to P5 and P7 held in each, and so did promises 36, 37 and 39 to 41 wherever they were tried. The one finding against P6 was the rig's.
 
@@ -29,7 +31,7 @@ These were the product's.
 | 34 | In `long`, a steady tone of 0.561 Hz was published once as a `natural` mode of −0.2%. It had begun 31 s before, and a short circuit came 11 s before. Its alarm stayed an alert. | **SP3, which is newly found.** No node had failed. From the same samples, `analyze` gives it in one window, and that of 0.8.0 in two. |
 | 20 | A gateway that started alone, with its clock 40 s behind, stamped its C37.118 frames by that clock. | FC3 |
 | 27 | 14 figures were stale, up to 3 s after a fall and 5 s after a recovery. | JE1 |
-| 28 | `long` missed 13 of 203 answerable modes, and `full` 5 of 181. All the other runs together missed 3 of 669. | The goal of 1% is missed. |
+| 28 | `long` missed 13 of 203 answerable modes, and `full` 5 of 181. All the other runs together missed 7 of 898. | The goal of 1% is missed. |
 | 140 | Streams beyond the ledger got 200, during cuts and outages of the ledger. | PC27. They were not traced one by one. |
 | 158 | In `pairs-grey`, a machine was cut off 0.06 s after a window's end. Two of its four areas voted by their standbys, and two were `silent`. The window had its estimate, and their swings came in a revision 0.2 s later. | Probably CK20: the standbys are called after 0.6 s, and the leader does not wait for the last f. |
 
@@ -43,7 +45,7 @@ These were the rig's, or are allowed.
 | 60 | In `pairs` and `pairs-grey`, the receiver lacked one alarm for its first seconds. | The rig's. Its receiver starts once the cluster is healthy, and the post was waiting out the 15 s that the manual allows between tries. |
 | 161 | Two windows after a promotion were `overloaded`. | The run was starved then, so this proves nothing. |
 
-Two things broke no rule, and were not traced. In `full`, one revision gave 4.4 ± 0.9% for a mode of 7.1%, which was the only one of 5,848 modes to mislead. In `two-clocks`, one window was refused as `second_camp` with only f liars, before any fault.
+Two things broke no rule, and were not traced. In `full`, one revision gave 4.4 ± 0.9% for a mode of 7.1%, which was the only one of 7,419 modes to mislead. In `two-clocks`, one window was refused as `second_camp` with only f liars, before any fault.
 
 ## Two new mechanisms
 
@@ -72,7 +74,7 @@ A grave bug may stay after two real attempts, or if no fix is possible. It may m
 
 ## The changed tests
 
-All changes to existing tests and to the drill's checks from c62529b4 to 90581ac4 were read, and compared with their authors' lists. The old tests were not run again.
+The changes to existing tests and to the drill's checks from c62529b4 to 90581ac4 were read, and compared with their authors' lists. Cases that were only added were mostly not read, and the old tests were not run again.
 
 | Part | Verdict | What was restored after the check |
 |---|---|---|
@@ -100,3 +102,5 @@ The rig's patches are as strict as the changed promises allow. The two gaps that
 
 - No run had more than 40 areas, a slow or lossy long link, or an area with several streams. So the stripes of [long links](long-links.md) were hardly tried.
 - A study on Dask, or of more than an hour, and `ledger start-again` on several machines.
+- `storm`, `grey`, `witness-grey`, `halves` and `changes` did not run. The first five runs came before the last changes to the estimators and the alarms' rules.
+- The rig's `doctor.py` was not run on the patched rules.

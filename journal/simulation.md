@@ -106,5 +106,20 @@ Running each seed again with the fixes in place was worth its cost. Three seeds 
 
 Two seeds showed a lead that is not a listed bug. A short circuit moved the frequency that a steady swing was read at by 0.03 Hz. Its alarm was `cleared`, and another as urgent rose in the same second, unacknowledged. The check allows that, since an alarm was up throughout.
 
-With the present draw, seeds 6000 to 6018 ran on commit d51eb664, with 8,817 faults. Seeds 6002, 6008 and 6018 broke a promise. The goal of 20,000 faults on the last code is not met.
+With the present draw, seeds 6000 to 6018 ran on commit d51eb664, with 8,817 faults. Seeds 6002, 6008 and 6018 broke a promise.
+
+### The last run
+
+On commit 1f646852, `bench simulation --minutes 8 --jobs 8` ran 54 new seeds with 18,677 faults, which is 1,935 a minute on eight cores. **Six seeds broke a promise, and none has been traced,** so each may be the product's fault or the checker's. `--seeds N --shrink` replays one on that commit.
+
+| Seed | The first breach |
+|---|---|
+| 919180021 | P3: a gateway was alive, but late on a window. |
+| 919180027 | P6: an emergency of low damping at 0.178 Hz was not up when the checker expected it. |
+| 919180047 | Promise 58: an acknowledgement was lost at one gateway. |
+| 919180050 | P7: no honest area backed the kind of an alarm of low damping, at 3.9%. |
+| 919180056 | Promise 50: a swing went on, and its `withheld` alarm was cleared. |
+| 919180063 | Promise 60: an alarm's rise and its shelving, in one second, were posted out of order. |
+
+So the goal of 20,000 faults with no unlisted breach is not met.
 They took 33 minutes of one busy EPYC core, which is 265 faults a minute. No run has used 32 cores.

@@ -121,5 +121,7 @@ On commit 1f646852, `bench simulation --minutes 8 --jobs 8` ran 54 new seeds wit
 | 919180056 | Promise 50: a swing went on, and its `withheld` alarm was cleared. |
 | 919180063 | Promise 60: an alarm's rise and its shelving, in one second, were posted out of order. |
 
+Two were run again, with `--keep`. Seed 919180050 gave the same breach. **Seed 919180027 did not repeat:** it had the same 268 faults, but lasted 445 s where it had 447, and broke nothing. So something outside the seed can still change a run.
+
 So the goal of 20,000 faults with no unlisted breach is not met.
 They took 33 minutes of one busy EPYC core, which is 265 faults a minute. No run has used 32 cores.

@@ -152,10 +152,13 @@ class VotedClock:
         bounded_s = [wall_s - steady_s, *(peer.wall_s for peer in peers)]
         machines_s = bounded_s + ([] if areas.machines_s is None else [areas.machines_s])
         voted_s = _agreed_s(machines_s + ([] if areas.samples_s is None else [areas.samples_s]))
-        # No round trip bounds the areas' votes, so they alone cannot set a confirmed time back.
-        if voted_s is not None and self.is_confirmed and voted_s < expected_s:
-            backing_s = [each for each in bounded_s if abs(each - voted_s) <= AGREEMENT_S]
-            voted_s = max(voted_s, min(expected_s, *backing_s)) if backing_s else None
+        # No round trip bounds the areas' votes, so they read early by their links' delay. They
+        # hold back no time that the bounded votes agree with, and set no confirmed time back.
+        if voted_s is not None and voted_s < expected_s:
+            if backing_s := [each for each in bounded_s if abs(each - voted_s) <= AGREEMENT_S]:
+                voted_s = max(voted_s, min(expected_s, *backing_s))
+            elif self.is_confirmed:
+                voted_s = None
         if voted_s is None and not (self.is_confirmed or peers):
             voted_s = self._alone_s(machines_s[0], steady_s, areas)
         peers_s = [peer.confirmed_s for peer in peers if peer.confirmed_s is not None]

@@ -47,3 +47,12 @@ def test_an_alarm_may_end_if_it_is_shelved_or_another_takes_its_place():
 def test_a_confirmed_alarm_needs_a_cause_in_the_grid():
     assert promises([RAISED], grid()) == ["P7"]
     assert promises([RAISED], grid(DampingChange(at_s=10, damping_pct=2))) == []
+
+
+def test_only_a_damping_from_before_a_limit_cycle_may_be_cleared_during_it():
+    cycling = grid(LimitCycle(at_s=50, for_s=200, mode=0, damping_pct=-5))
+    hz = cycling.world.true_modes(0)[0].frequency_hz
+    before = replace(ALARM, kind="low_damping", frequency_hz=hz, seen_at=40)
+    assert promises([ended("cleared", before, 200)], cycling) == []
+    for alarm in replace(before, seen_at=60), replace(before, kind="sustained"):
+        assert promises([ended("cleared", alarm, 200)], cycling) == ["promise 50"]

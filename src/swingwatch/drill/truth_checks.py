@@ -5,7 +5,7 @@ The other checks of alarms take the areas' reports and the gateways' own rules o
 
 from collections.abc import Iterator, Sequence
 
-from swingwatch.alarms.alarm import AlarmEvent
+from swingwatch.alarms.alarm import Alarm, AlarmEvent
 from swingwatch.arrays import WINDOW_S
 from swingwatch.drill.history import Violation
 from swingwatch.drill.swing_checks import ALARM_GROUNDS, AlarmTimeline, grounds_span, is_covered
@@ -32,10 +32,22 @@ def _kept_up(events: Sequence[AlarmEvent], simulation: Simulation) -> Iterator[V
             hz = alarm.frequency_hz or 0
             heirs = (each for each in timeline.up_at(event.at + 1) if each.confirmed)
             is_taken_over = is_covered(alarm, heirs)
-            if not is_taken_over and all(
-                _swings_steadily(simulation.world, hz, end_s) for end_s in (at_s, at_s + GOES_ON_S)
-            ):
+            world, ends_s = simulation.world, (at_s, at_s + GOES_ON_S)
+            goes_on = all(_swings_steadily(world, hz, end_s) for end_s in ends_s)
+            if goes_on and not is_taken_over and not _is_of_an_earlier_cause(alarm, simulation):
                 yield Violation("promise 50", f"a swing went on, and its alarm ended: {event.id}")
+
+
+def _is_of_an_earlier_cause(alarm: Alarm, simulation: Simulation) -> bool:
+    """Whether it is about a damping that was read before a limit cycle began there. The simulated
+    grid rings down beside such a cycle as it did before, which rightly clears that alarm."""
+    if alarm.kind != "low_damping" or alarm.seen_at is None:
+        return False
+    seen_s, ended_s = (at - simulation.origin_s for at in (alarm.seen_at, alarm.changed_at))
+    going_on = simulation.world.events.injections(ended_s - WINDOW_S, ended_s)
+    steady = [each for each in going_on if isinstance(each.event, Forced | LimitCycle)]
+    is_later = [isinstance(each.event, LimitCycle) and each.start_s > seen_s for each in steady]
+    return bool(is_later) and all(is_later)
 
 
 def _swings_steadily(world: World, hz: float, end_s: float) -> bool:

@@ -1,7 +1,7 @@
 """A shelved band silences only small swings, and only while it is shelved."""
 
 import pytest
-from support.alarms import Shift, happenings, post
+from support.alarms import Shift, acknowledge, book, happenings, post
 from support.records import mode, notice, record
 
 from swingwatch.alarms.book import Book, ShelvedBand, Shelving
@@ -163,3 +163,55 @@ def test_an_area_that_is_shelved_again_during_an_outage_stays_silent():
     shelve_area(shift)
     shift.end -= 24
     assert shift.windows(30, lone(30)) == []
+
+
+def end_shelving(shift):
+    shift.book.apply(ShelvedBand(from_hz=0.77, to_hz=0.83, at=shift.end, until=shift.end, by="day"))
+
+
+def test_an_alarm_that_is_shelved_and_returns_within_one_window_gets_a_new_id():
+    shift = Shift()
+    while not shift.windows(1, confirmed("sustained", 8)):
+        assert shift.end < 10_100
+    (first,) = shift.book.active()
+    for change in shelve_band, end_shelving:
+        change(shift)
+        while event := shift.judge.next_event(shift.book):
+            shift.book.apply(event)
+    (second,) = shift.book.active()
+    assert second.raised_at == first.raised_at and second.id != first.id
+
+
+def test_a_cleared_damping_does_not_return_when_a_later_shelving_ends():
+    shift = Shift()
+    assert shift.windows(20, mode(0.8, 3.5, amplitude=12)) == ["raised low_damping alert"]
+    shift.windows(20)
+    assert shift.windows(3, mode(0.8, 8.0, amplitude=12)) == ["cleared low_damping alert"]
+    shift.see(record(shift.end, reason="too_uncertain", version=2))
+    shelve_band(shift)
+    shift.windows(40)
+    end_shelving(shift)
+    assert shift.windows(5) == []
+
+
+def test_a_damping_that_was_read_during_a_shelving_rises_with_its_age(shift):
+    shift.windows(20, mode(0.8, 3.5, amplitude=12))
+    shift.windows(100)
+    end_shelving(shift)
+    assert shift.windows(1) == ["raised low_damping alert"]
+    assert shift.book.active()[0].text.startswith("Not measured for 20")
+
+
+async def test_an_acknowledgement_that_crosses_a_shelving_is_logged(rig):
+    token = add_token(rig.root, "day", "operator")
+    await rig.start(0)
+    rig.publish(notice("growing", 0.8, 8), count=30)
+    await rig.settled()
+    (alarm,) = book(rig).active()
+    await post(rig, BAND, token)
+    rig.publish(notice("growing", 0.8, 8), count=20)
+    await rig.settled()
+    assert not book(rig).alarms
+    status, answer = await acknowledge(rig, alarm.id, token)
+    assert (status, answer["acknowledged_by"]) == (200, "day")
+    assert (await happenings(rig))[-1] == ("acknowledged", "growing")

@@ -71,6 +71,7 @@ class Book(Struct):
     lately_shelved: list[Alarm] = []  # confirmed, which return unless their cause has gone
     unshelved: list[ShelvedBand] = []  # those that were ended early, with that time as `until`
     seen_by_shelving: list[str] = []  # alarms that an operator has shelved since they last rose
+    lately_gone: list[str] = []  # the ids of alarms that have left `alarms`
 
     def copy(self) -> "Book":
         """Changes can be tried on it. They replace alarms and lists, and never alter them."""
@@ -83,6 +84,10 @@ class Book(Struct):
 
     def active(self) -> list[Alarm]:
         return [alarm for alarm in self.alarms.values() if alarm.ended_at is None]
+
+    def taken_ids(self) -> set[str]:
+        """An id has its alarm's second, in which that alarm may have come and gone already."""
+        return {*self.alarms, *self.lately_gone}
 
     def shelved_at(self, time_s: float) -> dict[int, Shelved]:
         return {area: each for area, each in self.shelved.items() if time_s < each.until}
@@ -155,6 +160,7 @@ class Book(Struct):
             self.seen_by_shelving = [each for each in self.seen_by_shelving if each != alarm.id]
         if alarm.ended_at is not None and is_seen:
             del self.alarms[alarm.id]
+            self.lately_gone = [*self.lately_gone, alarm.id][-MOST_ENDED:]
         is_present_swing = alarm.frequency_hz is not None and not alarm.earlier_ends
         if change.event in ("cleared", "lapsed") and alarm.confirmed and is_present_swing:
             self.lately_cleared = [*self.lately_cleared, alarm][-MOST_LATELY_CLEARED:]

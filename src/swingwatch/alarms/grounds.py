@@ -77,6 +77,9 @@ def _of_unshelved(shelf: Shelf, evidence: Evidence, book: Book) -> Iterator[Grou
                 continue
             places.append(hz)
             poor, _ = standing_damping(said := _of_reading(look, each, evidence), evidence)
+            ended = (a for a in book.lately_cleared if a.is_about(said.kind, hz))
+            if any(each.end <= alarm.changed_at for alarm in ended):
+                continue  # its alarm is over, even if a revision has withheld what cleared it
             if poor and (run := _poor_run(_readings(hz, evidence))):
                 hidden = (a for a in book.lately_shelved if a.changed_at >= run[-1][1].end)
                 levels = [a.rank for a in hidden if a.is_about(said.kind, hz)]

@@ -26,7 +26,8 @@ def changes(evidence: Evidence, book: Book, age_s: float | None = None) -> Itera
     book = book.copy()
 
     def made(calls: Iterable[Call]) -> Iterator[AlarmEvent]:
-        for event in filter(None, (change_for(each, evidence.now, book.alarms) for each in calls)):
+        called = (change_for(each, evidence.now, book.taken_ids()) for each in calls)
+        for event in filter(None, called):
             book.apply(event := _with_age(event, age_s))
             yield event
 
@@ -49,7 +50,8 @@ def _present_calls(evidence: Evidence, book: Book) -> Iterator[Call]:
 def _with_age(event: AlarmEvent, age_s: float | None) -> AlarmEvent:
     alarm = event.alarm
     old_s = event.at - (alarm.seen_at or event.at)
-    if alarm.kind == "low_damping" and event.event in ("updated", "eased") and old_s >= HOLD_S:
+    is_restated = event.event in ("updated", "eased") or (event.event == "raised" and not age_s)
+    if alarm.kind == "low_damping" and is_restated and old_s >= HOLD_S:
         text = f"Not measured for {old_s:.0f} s, so its last figure stands. {alarm.text}"
         return replace(event, alarm=replace(alarm, text=text, age_s=old_s))
     if alarm.earlier_ends:
@@ -98,7 +100,7 @@ class Judge:
         if any(alarm.kind == "blind" for alarm in book.active()):
             return None
         said = Statement(kind="blind", text=f"{RULES['blind'].title}. {UNJUDGED}")
-        return raised(said, Level.ALERT, self.evidence.now, book.alarms)
+        return raised(said, Level.ALERT, self.evidence.now, book.taken_ids())
 
     def statements(self, book: Book) -> dict[str, Statement]:
         """Gives each active alarm's newest figures, by id. The log has only large changes."""

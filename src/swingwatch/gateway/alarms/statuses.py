@@ -128,4 +128,4 @@ class StatusAlarms:
         text = f"{RULES[kind].title}, in {area_names(named, self._names)}.{first}"
         statement = Statement(kind=kind, text=text, areas=named)
         call = Call(alarm, statement, Level.ALERT, not known.issuperset(named), is_news=True)
-        return change_for(call, now, book.alarms)
+        return change_for(call, now, book.taken_ids())

@@ -6,19 +6,19 @@ the prediction errors have pushed the swing since then, and how large that swing
 """
 
 from dataclasses import dataclass
-from typing import Any
+from functools import cached_property
 
 import numpy as np
-from numpy.typing import NDArray
 
-from swingwatch.arrays import Complexes, Floats
-from swingwatch.estimator.area.ambient.predictor import lagged_rows, scaled, weights_of
+from swingwatch.arrays import Complexes, Floats, Singles
+from swingwatch.estimator.area.ambient.predictor import lagged_rows, median, scaled, weights_of
 from swingwatch.estimator.area.ambient.trace import PIECE_TICKS, all_known
 
 STEP, STEPS = 10, 60  # ticks between the moments that are tried, and how many are tried
 SPANS = np.array([1, 2, 4, 6, 9, 13, 20, 30, 45, 60])  # in steps. All end now
 FALLS = np.array([0.03, 0.06, 0.12])  # of the damping ratio
 SUNK = np.array([0.015, 0.035])  # damping ratios
+_SUMS = np.tri(STEPS, dtype=np.float32)  # over the newest step, the newest two, and so on
 
 
 @dataclass(frozen=True)
@@ -32,46 +32,64 @@ class Watch:
     pushes: Complexes  # [row, error]: the errors that a change of its pole would cause
     poles: Complexes  # [row], in radians a tick
 
-    def features(self, tails: Floats) -> Floats:
+    def features(self, tails: Floats) -> Singles:
         """[row, feature]. `tails` are [trace, tick], and follow the fitted traces."""
-        traces, count = np.c_[self.traces, tails], len(self.traces)
-        traces = np.c_[np.full((count, STEP * STEPS), np.nan), traces][:, -STEP * STEPS :]
-        lagged, usable = lagged_rows(scaled(traces, self.scales), all_known(traces))
-        errors = lagged @ self.whitener.T
-        weights = count * weights_of(errors, usable) if usable.any() else 0.0 * usable
-        swings = lagged[:, count:] @ self.readers.T
-        pushed = (errors @ self.pushes.T * swings).conj()
-        sizes = (swings.real**2 + swings.imag**2) * (abs(self.pushes) ** 2).sum(1)
-        scores, knows = (_sums(each * weights[:, None]).T for each in (pushed, sizes))
-        knows, totals, turns = knows + 1e-6, _sums(usable * 1.0), self.poles.imag[:, None]
+        count, rows = len(self.traces), len(self.poles)
+        before = np.full((count, STEP * STEPS), np.nan)
+        traces = np.concatenate([before, self.traces, tails], 1)[:, -STEP * STEPS :]
+        known = all_known(traces)
+        lagged, usable = lagged_rows(scaled(traces, known, self.scales), known)
+        lagged, ones = np.ascontiguousarray(lagged), usable.astype(np.float32)
+        errors = lagged @ self.whitener.T.astype(np.float32)
+        powers = np.einsum("ij,ij->i", errors, errors) * ones
+        weights = count * weights_of(powers, usable, count) if usable.any() else ones
+        swings = (lagged[:, count:] @ self._readers).reshape(STEPS, STEP, 2 * rows)
+        weights = weights.reshape(STEPS, 1, STEP)
+        pushed = _sums((errors.reshape(STEPS, STEP, count).mT * weights) @ swings)
+        pushed = pushed[..., :rows] + 1j * pushed[..., rows:]  # [step, error, row]
+        scores = (pushed * self.pushes.T.astype(np.complex64)).sum(1).conj()
+        sizes = _sums(weights @ np.square(swings))[:, 0]
+        pulls = (abs(self.pushes) ** 2).sum(1, dtype=np.float32)
+        knows = (sizes[:, :rows] + sizes[:, rows:]) * pulls + 1e-6  # [step, row]
+        totals, energies = np.array([ones, powers]).reshape(2, STEPS, STEP).sum(2) @ _SUMS.T
 
         # The likelihood that the damping fell by so much, or to so little, at any of the moments.
-        falls = np.c_[turns * FALLS, (-self.poles.real[:, None] - turns * SUNK).clip(0.01 * turns)]
-        falls = falls[..., None]
-        gains = 2 * falls * scores.real[:, None] - falls**2 * knows[:, None]
-        likeliest = gains.max(2)
-        ends, in_steps = SPANS - 1, np.diff(knows, prepend=0)
-        own = (scores / np.sqrt(knows))[:, ends]
-        powers = np.einsum("ij,ij->i", errors, errors) * usable
-        usual = np.median(powers[usable]) if usable.any() else 1.0
-        loudness = _sums(powers)[ends[:6]] / totals[ends[:6]].clip(1) / usual
-        whole = np.r_[
-            np.log(loudness + 0.1),
-            totals[ends[[1, 3, 6]]] / STEP / SPANS[[1, 3, 6]],
-            all_known(tails).sum() / PIECE_TICKS,
-        ]
-        features = np.c_[
+        turns = self.poles.imag
+        to_sunk = (-self.poles.real - np.outer(SUNK, turns)).clip(0.01 * turns)
+        falls = np.concatenate([np.outer(FALLS, turns), to_sunk], dtype=np.float32)
+        gains = falls * (2 * scores.real[:, None] - falls * knows[:, None])  # [step, fall, row]
+        likeliest = gains.max(0)
+        ends, in_steps = SPANS - 1, np.diff(knows[:20], axis=0, prepend=0)
+        own = scores[ends] / np.sqrt(knows[ends])
+        usual = median(powers[usable]) if usable.any() else 1.0
+        whole = np.concatenate(
+            [
+                np.log(energies[ends[:6]] / totals[ends[:6]].clip(1) / usual + 0.1),
+                totals[ends[[1, 3, 6]]] / STEP / SPANS[[1, 3, 6]],
+                [all_known(tails).sum() / PIECE_TICKS],
+            ]
+        )
+        features = [
             np.arcsinh(own.real),
-            np.arcsinh(own.imag[:, 1::2]),
-            np.log(0.2 * turns * knows[:, ends] / totals[ends].clip(1) + 0.02),
-            np.arcsinh(likeliest + np.log(np.exp(gains - likeliest[..., None]).mean(2))),
-            np.log(1 + gains[:, 3].argmax(1)),
-            np.log(in_steps[:, :20].max(1) / knows[:, -1] + 1e-3),
-            np.tile(whole, (len(own), 1)),
+            np.arcsinh(own.imag[1::2]),
+            np.log(0.2 * turns * knows[ends] / totals[ends, None].clip(1) + 0.02),
+            np.arcsinh(likeliest + np.log(np.exp((gains - likeliest).clip(-60)).mean(0))),
+            np.log([1 + gains[:, 3].argmax(0), in_steps.max(0) / knows[-1] + 1e-3]),
+            whole[:, None].repeat(rows, 1),
         ]
-        return np.asarray(np.nan_to_num(features).clip(-12, 12), np.float32)
+        return bounded(np.concatenate(features, dtype=np.float32).T)
+
+    @cached_property
+    def _readers(self) -> Singles:
+        """[column, the rows' real parts and then their imaginary ones]"""
+        return np.concatenate([self.readers.real.T, self.readers.imag.T], 1, dtype=np.float32)
 
 
-def _sums(values: NDArray[Any]) -> NDArray[Any]:
-    """[step, ...] from [tick, ...]: over the newest step, the newest two, and so on."""
-    return np.asarray(values.reshape(STEPS, STEP, *values.shape[1:]).sum(1).cumsum(0))
+def bounded(features: Singles) -> Singles:
+    features[np.isnan(features)] = 0
+    return features.clip(-12, 12)
+
+
+def _sums(values: Singles) -> Singles:
+    """[step, ...]: each step's values become the sums from the newest step to that one."""
+    return (_SUMS @ values.reshape(STEPS, -1)).reshape(values.shape)

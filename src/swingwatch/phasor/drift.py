@@ -4,68 +4,81 @@ A sensor whose clock runs slow reads the frequency too high by the same share, a
 island. Its frames also come ever later than their stamps, which those of a true island do not.
 """
 
+import math
+from array import array
+from bisect import bisect
 from collections import deque
-from itertools import pairwise
+from operator import sub, truediv
 from statistics import median
 
 SPANS_S = 6, 12, 24  # of the slopes. A longer one is later, but stands more jitter
 KEPT_S = 24  # the two stretches in which an island is told
 LEAST_GAP_S, LEAST_FRAMES = 0.25, 4  # a steady stream is timed only when it is read, every 2 s
+MOST_ARRIVALS = round(max(SPANS_S) / LEAST_GAP_S)
 STEADY_S = 1e-3  # the least drift that looks like an island moves the lags so far in 4 s
 LEAST_SHARE = 1e-4  # less excuses no island
 SURE_ERRORS = 4.0  # a link's jitter must not pass for drift, and so excuse a true island
-
-Lags = list[tuple[float, float]]  # each arrival, and how long after its stamp that was
 
 
 class Drift:
     """One stream's."""
 
     def __init__(self) -> None:
-        self._lags: deque[tuple[float, float]] = deque(maxlen=round(max(SPANS_S) / LEAST_GAP_S))
-        self._slopes: deque[tuple[float, float]] = deque(maxlen=KEPT_S)
+        # Each arrival, and how long after its stamp that was.
+        self._arrivals_s, self._lags_s = array("d"), array("d")
+        # When each sure slope was found, and its size.
+        self._slopes: deque[tuple[float, float]] = deque(maxlen=len(SPANS_S) * (KEPT_S + 1))
+        self._judged_at_s = -math.inf
 
     def add(self, stamp_s: float, arrival_s: float) -> None:
         """The arrival is on a clock that never steps."""
-        if not self._lags or arrival_s - self._lags[-1][0] >= LEAST_GAP_S:
-            self._lags.append((arrival_s, arrival_s - stamp_s))
+        if not self._arrivals_s or arrival_s - self._arrivals_s[-1] >= LEAST_GAP_S:
+            self._arrivals_s.append(arrival_s)
+            self._lags_s.append(arrival_s - stamp_s)
+            del self._arrivals_s[:-MOST_ARRIVALS], self._lags_s[:-MOST_ARRIVALS]
 
     @property
     def is_unsteady(self) -> bool:
         """Whether the lags scatter or slide. An arrival every 2 s then cannot tell which."""
-        lags_s = [lag_s for at_s, lag_s in self._lags if at_s > self._lags[-1][0] - KEPT_S]
-        return bool(lags_s) and max(lags_s) - min(lags_s) > STEADY_S
+        if not self._arrivals_s:
+            return False
+        lags_s = self._lags_s[bisect(self._arrivals_s, self._arrivals_s[-1] - KEPT_S) :]
+        return max(lags_s) - min(lags_s) > STEADY_S
 
     def share(self, now_s: float) -> float:
         """By which it has lately run slow, at most. 0 unless that is sure."""
-        if not self._slopes or now_s - self._slopes[-1][0] >= 1:
-            lags = [each for each in self._lags if each[0] > now_s - 2 * KEPT_S]
-            spans = ([each for each in lags if each[0] > now_s - own - 0.5] for own in SPANS_S)
-            self._slopes.append((now_s, max((_sure_slope(own, lags) for own in spans), key=abs)))
-        return max((slope for at_s, slope in self._slopes if at_s >= now_s - KEPT_S), key=abs)
+        if now_s - self._judged_at_s >= 1:
+            self._judged_at_s, first = now_s, bisect(self._arrivals_s, now_s - 2 * KEPT_S)
+            arrivals_s, lags_s = self._arrivals_s[first:].tolist(), self._lags_s[first:].tolist()
+            for span_s in SPANS_S:
+                first = bisect(arrivals_s, now_s - span_s - 0.5)
+                if slope := _sure_slope(arrivals_s, lags_s, first):
+                    self._slopes.append((now_s, slope))
+        recent = [slope for at_s, slope in self._slopes if at_s >= now_s - KEPT_S]
+        return max(recent, key=abs, default=0.0)
 
 
-def _sure_slope(lags: Lags, longer: Lags) -> float:
-    """A few arrivals cannot show the jitter, so that comes from the `longer` span."""
-    if len(lags) < LEAST_FRAMES or len(longer) < 2 * LEAST_FRAMES:
+def _sure_slope(arrivals_s: list[float], lags_s: list[float], first: int) -> float:
+    """From the arrival `first` on. So few cannot show the jitter, so that comes from them all."""
+    if (count := len(lags_s) - first) < LEAST_FRAMES or len(lags_s) < 2 * LEAST_FRAMES:
         return 0.0
-    if abs(slope := _slope(lags)) < LEAST_SHARE:
+    if abs(slope := _slope(arrivals_s[first:], lags_s[first:])) < LEAST_SHARE:
         return 0.0
     # A step of the link's delay lies in one half alone.
-    half = (len(lags) + 1) // 2
-    if any(_slope(own) / slope < 1 / 3 for own in (lags[:half], lags[-half:])):
-        return 0.0
-    steps = [(b[0] - a[0], b[1] - a[1]) for a, b in pairwise(longer)]
+    half = (count + 1) // 2
+    for own in slice(first, first + half), slice(-half, None):
+        if _slope(arrivals_s[own], lags_s[own]) / slope < 1 / 3:
+            return 0.0
+    rises_s, gaps_s = [*map(sub, lags_s[1:], lags_s)], map(sub, arrivals_s[1:], arrivals_s)
+    errors_s = [abs(rise_s - slope * gap_s) for rise_s, gap_s in zip(rises_s, gaps_s, strict=True)]
     # The drift may have begun at any time, so each step may have it or not.
-    jitter_s = 1.5 * min(
-        median(abs(rise - slope * apart * (at >= first)) for at, (apart, rise) in enumerate(steps))
-        for first in (0, len(longer) - len(lags))
-    )
-    error = jitter_s / (lags[-1][0] - lags[0][0]) * (12 / len(lags)) ** 0.5
+    jitter_s = 1.5 * min(median(errors_s), median([*map(abs, rises_s[:first]), *errors_s[first:]]))
+    error = jitter_s / (arrivals_s[-1] - arrivals_s[first]) * (12 / count) ** 0.5
     return slope if abs(slope) > SURE_ERRORS * error else 0.0
 
 
-def _slope(lags: Lags) -> float:
+def _slope(arrivals_s: list[float], lags_s: list[float]) -> float:
     """By medians, which a stall does not move."""
-    pairs = zip(lags, lags[max(len(lags) // 2, 1) :], strict=False)
-    return median((b[1] - a[1]) / (b[0] - a[0]) for a, b in pairs)
+    apart = max(len(lags_s) // 2, 1)
+    rises_s, gaps_s = map(sub, lags_s[apart:], lags_s), map(sub, arrivals_s[apart:], arrivals_s)
+    return median(map(truediv, rises_s, gaps_s))

@@ -67,6 +67,30 @@ def read_connection(connection: socket.socket, receive: Receiver) -> None:
                 return
 
 
+def read_by_frames(
+    connection: socket.socket, lacking_bytes: int, frame_bytes: int
+) -> tuple[bytes, list[tuple[int, float | None]]]:
+    """What has come, and the arrivals of some of its frames, by where those start. The last
+    arrival is that of its end. An error is left for the next `read_connection` to find.
+
+    The kernel merges the packets that wait, 17 at most, and keeps the last one's arrival. So each
+    read ends on the first byte of a frame, and a new arrival shows that a group ended in that
+    frame. `lacking_bytes` complete the frame that was last read.
+    """
+    read, groups, last_notes = connection.recvmsg_into, [], None
+    start, end = 0, lacking_bytes + 1
+    with suppress(OSError):
+        while end <= READ_BYTES:
+            size, notes, _, _ = read([_room[start:end]], NOTE_BYTES)
+            if size and notes != last_notes:
+                groups.append((start - 1, last_notes := notes))
+            if (start := start + size) < end:
+                break
+            end += frame_bytes
+    ends = [*(at for at, _ in groups[1:]), start]
+    return bytes(_room[:start]), [(ends[n], _arrival_s(own)) for n, (_, own) in enumerate(groups)]
+
+
 def peek_end(connection: socket.socket, count: int) -> tuple[bytes, float | None]:
     """The last bytes that wait to be read, and when they came. All stay in the kernel."""
     try:

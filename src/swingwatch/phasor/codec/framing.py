@@ -115,6 +115,10 @@ class FrameSplitter:
         self._pending = b""
         self._last_size = 0
 
+    @property
+    def pending_bytes(self) -> int:
+        return len(self._pending)
+
     def feed(self, received: bytes) -> list[bytes]:
         content = self._pending + received
         frames = []

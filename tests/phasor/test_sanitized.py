@@ -14,7 +14,7 @@ NATIVE = ROOT / "src/swingwatch/native"
 def test_no_bytes_or_sizes_make_a_kernel_leave_its_arrays(tmp_path):
     flags = ["-shared", "-fPIC", "-O1", "-g", "-fopenmp-simd", "-I", sysconfig.get_path("include")]
     flags += ["-fsanitize=address,undefined,float-cast-overflow", "-fno-sanitize-recover=all"]
-    for name in "frames", "samples", "signals":
+    for name in "frames", "samples", "signals", "spans":
         names = [f'-DMODULE_NAME="{name}"', f"-DMODULE_INIT=PyInit_{name}"]
         files = [NATIVE / f"{name}.c", NATIVE / "module.c", "-lm", "-o", tmp_path / f"{name}.so"]
         subprocess.run(["gcc", *flags, *names, *files], check=True)

@@ -1,6 +1,7 @@
 import asyncio
 import socket
 import time
+from bisect import bisect
 from itertools import groupby
 
 import pytest
@@ -20,6 +21,7 @@ from swingwatch.phasor import drift, streams
 from swingwatch.phasor.codec.configuration import Component, Phasor, encode_configuration
 from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE, layout_of
 from swingwatch.phasor.codec.framing import Command
+from swingwatch.phasor.transport import connect, read_by_frames
 
 CONFIG = configuration()
 SECOND = frames(CONFIG, 0, 1)
@@ -238,3 +240,25 @@ async def test_yz1_start_does_not_come_in_one_read_with_an_ignored_request(monke
         await until(lambda: reader.drain(ORIGIN_S) or Command.SEND_CFG3 in device.commands)
         await asyncio.sleep(0.1)
         assert Command.START not in device.commands
+
+
+@pytest.mark.parametrize("pieces", [1, 3])
+async def test_frames_that_have_waited_in_the_kernel_still_give_their_own_arrivals(pieces):
+    """A large frame comes in several packets, so a group of those may end inside one."""
+    size, count, sent_s = 600, 60, []
+    with socket.create_server(("127.0.0.1", 0)) as server, socket.socket() as connection:
+        await connect(connection, server.getsockname())
+        with server.accept()[0] as device:
+            device.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            await asyncio.sleep(0.05)  # the kernel starts to stamp packets a moment later
+            device.sendall(bytes(7))
+            for number in range(count):
+                sent_s.append(time.monotonic())
+                for _ in range(pieces):
+                    device.sendall(bytes([number]) * (size // pieces))
+                await asyncio.sleep(0.005)
+            content, arrivals = read_by_frames(connection, 7, size)
+    assert content == bytes(7) + b"".join(bytes([number]) * size for number in range(count))
+    assert len(arrivals) >= 3 and arrivals[-1][0] == len(content)
+    for at, arrival_s in arrivals[:-1]:
+        assert bisect(sent_s, arrival_s + 1e-4) - 1 == content[at] == content[at + size - 1]

@@ -13,7 +13,7 @@ ODD = [np.nan, np.inf, -np.inf, 0, 0, 1e300, -3e38, 1e-320]
 ODD_COUNTS = [-(2**63), -1, 0, 1, 2, 3, 7, 2**31, 2**63 - 1]
 
 
-def calls(rng, frames, samples, checksum):
+def calls(rng, frames, samples, spans, checksum):
     def d(*shape):
         values = rng.normal(size=shape).round(rng.integers(4)) * rng.choice([1, 1, 1, 99], shape)
         return np.where(
@@ -22,6 +22,9 @@ def calls(rng, frames, samples, checksum):
 
     def f(*shape):
         return d(*shape).astype(np.float32)
+
+    def i(*shape):
+        return rng.integers(-2, 9, shape)
 
     def b(*shape):
         return rng.random(shape) < 0.8
@@ -51,6 +54,13 @@ def calls(rng, frames, samples, checksum):
         (samples.rests, d(r, n), reach, period, 1e-9, 1e-5, 1.5, 0.1, d(6, r)),
         (samples.level_power_spikes, f(r, n), 2.0, 3.0),
         (samples.level_frequency_spikes, d(r, n), b(r, n), b(r), 3.0, 2.0, 0.75),
+        (spans.cut, f(r, size), reach - 1, b(n), f(r, n)),
+        (spans.oddities, f(r, n), f(r, n), 5.0, 0.1, 0.1, 0.01, d(r, n), i(r, 4)),
+        (spans.mean_moves, f(r, n), lags, d(r, r)),
+        (spans.timing_sums, d(r, n * period), d(r, n * period), 30.0, 3.0, d(3, r, period)),
+        (spans.claim, content, 30.0, 0.25, 1000, i(reach), i(3, reach), d(2), i(n)),
+        (spans.place, d(r, n), i(n), f(r, size)),
+        (spans.held_samples, i(size), 5, 7, 30, b(n)),
     ]
 
 
@@ -68,11 +78,12 @@ def main(folder, seed, count):
     import frames
     import samples
     import signals
+    import spans
 
     rng, done, refused = np.random.default_rng(int(seed)), Counter(), 0
     np.seterr(all="ignore")
     while done.total() + refused < int(count):
-        for kernel, *arguments in (listed := calls(rng, frames, samples, signals.checksum)):
+        for kernel, *arguments in (listed := calls(rng, frames, samples, spans, signals.checksum)):
             if rng.random() < 0.5:
                 at = rng.integers(len(arguments))
                 arguments[at] = spoilt(rng, arguments[at])
@@ -81,7 +92,7 @@ def main(folder, seed, count):
                 done[kernel.__name__] += 1
             except ValueError:
                 refused += 1
-    names = {name for module in (frames, samples) for name in dir(module) if name[0] != "_"}
+    names = {name for module in (frames, samples, spans) for name in dir(module) if name[0] != "_"}
     assert names <= done.keys() and len(done) == len(listed) and refused, done
     print(done.total(), "calls returned, and", refused, "were refused")
 

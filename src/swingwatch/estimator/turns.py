@@ -13,7 +13,7 @@ import numpy as np
 
 from swingwatch.arrays import GOLDEN_RATIO, RATE_HZ, STEP_S, WINDOW_S, Floats
 from swingwatch.estimator.area.channels import STEP_HZ
-from swingwatch.estimator.area.conditioning import Conditioned, condition
+from swingwatch.estimator.area.conditioning import MAX_SENSORS, Conditioned, condition
 from swingwatch.estimator.area.estimates import worth_a_vote
 from swingwatch.estimator.area.kernels import inverse_root
 from swingwatch.estimator.area.local import SETTLED, SHORTEST, fit_conditioned, fit_window
@@ -49,15 +49,17 @@ class Turns:
         self._turn = int(area * GOLDEN_RATIO % 1 * TURNS)
         self._drafts = areas >= FEWEST_AREAS
         self._last, self._fitted_end, self._ahead_s = LocalFit("quiet"), 0, 0.0
+        self._sensors = 0  # in the last window that it fitted
         self._draft: tuple[bytes, LocalFit | None] | None = None
 
     def wants_draft(self, end: int) -> bool:
-        """Whether a ringdown is under way."""
+        """Whether a ringdown is under way. With more sensors than a fit takes, cutting the window
+        out a second time would cost more than the fit."""
         last, age_s = self._last, self._age_s(end)
         is_under_way = last.state == "disturbance_in_progress" or last.problem is not None
         is_under_way &= last.free_s + age_s - AHEAD_S >= SHORTEST / STEP_HZ
         is_recent = 0 < end - self._fitted_end <= TURNS * STEP_S
-        return self._drafts and is_under_way and is_recent
+        return self._drafts and self._sensors <= MAX_SENSORS and is_under_way and is_recent
 
     def draft(self, samples: Floats) -> LocalFit | None:
         """Fits all but the last AHEAD_S of a window. Calling it early changes no result."""
@@ -81,7 +83,7 @@ class Turns:
         can_spare = so_late_s < PROMPT_S or self._draft is not None
         may_draft = can_spare and self.wants_draft(end)
         draft, self._draft = self.draft(samples) if may_draft else None, None
-        self._fitted_end = end
+        self._fitted_end, self._sensors = end, len(samples)
         if draft and (votes := confirmed(draft, AHEAD_S, conditioned)):
             self._last, self._ahead_s = draft, AHEAD_S
             return votes

@@ -8,6 +8,8 @@
 #include <string.h>
 
 #define EACH(index, count) for (long index = 0; index < (count); index++)
+#define SIMD(...) _Pragma(TEXT(omp simd __VA_ARGS__))
+#define TEXT(...) #__VA_ARGS__
 
 // The loader picks the widest vectors that the processor has.
 #if defined(__x86_64__) && defined(__GLIBC__)

@@ -1,9 +1,8 @@
 // Passes over signals [row, sample], each of which would take numpy many. samples.pyi says what
 // each gives. Every limit comes from the caller.
-#include "kernels.h"
+#include <endian.h>
 
-#define SIMD(...) _Pragma(TEXT(omp simd __VA_ARGS__))
-#define TEXT(...) #__VA_ARGS__
+#include "kernels.h"
 
 INLINE long missing(long count, const double *row) {
     long found = 0;
@@ -111,11 +110,34 @@ KERNEL(resample_doubles, "ddnnDB", Array given, taps; long period, first_angle; 
 INLINE double bend(const double *at) { return fabs((at[2] - at[1]) - (at[1] - at[0])); }
 INLINE double if_over(double size, double limit) { return size > limit ? size : INFINITY; }
 
+// Of the flags that have this bit, 64 at a time. Zeros must follow them up to a multiple of that.
+INLINE int longest_run(long count, const unsigned char *flags, int bit, int *raised) {
+    int longest = 0, run = *raised = 0;
+    for (long k = 0; k < count; k += 64) {
+        unsigned long word = 0, eight;
+        EACH(i, 8) {
+            memcpy(&eight, flags + k + 8 * i, 8);
+            word |= (le64toh(eight) >> bit & 0x0101010101010101) * 0x0102040810204080 >> 56 << 8 * i;
+        }
+        *raised += __builtin_popcountl(word);
+        run += ~word ? __builtin_ctzl(~word) : 64;
+        longest = run > longest ? run : longest;
+        if (!~word) continue;
+        run = __builtin_clzl(~word);
+        // Each shift leaves only the ends of the runs that are so long.
+        if (longest >= 63) continue;
+        for (int have = 1, by; have <= longest; have += by)
+            by = have < longest + 1 - have ? have : longest + 1 - have, word &= word << by;
+        for (; word; word &= word << 1) longest++;
+    }
+    return run > longest ? run : longest;
+}
+
 KERNEL(runs, "dxxxDDD", Array values; double same, finest, slack; Array steps, longest, counts) {
-    typedef int Four __attribute__((vector_size(16)));
     long rows = a.values.rows, changes = a.values.columns - 1;
     NEED(a.steps.count == rows && a.longest.count == 4 * rows && a.counts.count == 4 * rows);
-    SCRATCH(int, flags, changes + 1);
+    SCRATCH(unsigned char, flags, changes + 65);
+    memset(flags, 0, changes + 65);
     EACH(r, rows) {
         const double *row = a.values.d + r * (changes + 1);
         double step = INFINITY;
@@ -129,11 +151,8 @@ KERNEL(runs, "dxxxDDD", Array values; double same, finest, slack; Array steps, l
             flags[k] = (fabs(change) < a.same) + 2 * (change > -a.same) + 4 * (change < a.same);
         }
         EACH(k, changes - 1) flags[k] += 8 * (bend(row + k) <= straight);
-        Four run = {0}, longest = {0}, counts = {0};
-        EACH(k, changes) {
-            Four raised = (flags[k] & (Four){1, 2, 4, 8}) > 0;  // -1 where it is
-            run = (run + 1) & raised, counts -= raised, longest -= run > longest;
-        }
+        int longest[4], counts[4];
+        EACH(kind, 4) longest[kind] = longest_run(changes, flags, kind, counts + kind);
         if (missing(changes + 1, row)) {  // a gap ends no level run, and adds nothing to one
             double last = NAN;
             int length = counts[0] = 0;

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from swingwatch.phasor.codec.configuration import NAME_BYTES
 from swingwatch.phasor.codec.data import Layout
-from swingwatch.phasor.fingerprints import LEAST_ALIKE, glances, in_steps, with_a_match
+from swingwatch.phasor.fingerprints import LEAST_ALIKE, MOST_TRIED, glances, in_steps, with_a_match
 from swingwatch.phasor.names import folded
 from swingwatch.phasor.same_as import Row, repeated
 from swingwatch.phasor.track import SensorKey, Stations, Track, sensor_keys
@@ -23,7 +23,6 @@ KV = 2  # its place among a station's values
 KV_SLACK = 0.05
 RELATIVE_SLACK = 0.001
 MOST_APART = 0.02  # of the instants that both have: half a second of a window
-MOST_TRIED = 4  # stations that a new one is compared with
 MAX_ALIASES = 1 << 14
 
 
@@ -57,6 +56,11 @@ def pmu_of(key: SensorKey) -> Pmu:
     return Pmu(idcode, name.encode()[:NAME_BYTES].rstrip(), nominal_hz, rate, repeat)
 
 
+@lru_cache(maxsize=64)
+def _pmus_of(layout: Layout) -> list[Pmu]:
+    return [*map(pmu_of, sensor_keys(layout))]
+
+
 def in_several(streams: Iterable[tuple[str, Iterable[Hashable]]]) -> list[Hashable]:
     """The keys that more than one stream has."""
     pairs = {(stream, key) for stream, keys in streams for key in keys}
@@ -78,6 +82,8 @@ class Copies:
         # The lines that the settings name. With None, a renamed copy's lines stay under both names.
         self.named: Container[str] | None = None
         self._firsts: dict[tuple[str, Pmu], Pmu] = {}  # by a stream and its own key
+        self._last_seen: object = None  # the layouts, and the count of `_firsts`, behind the next
+        self._has_copies = False
 
     def first_of(self, stream: str, pmu: Pmu) -> Pmu:
         return self._firsts.get((stream, pmu), pmu)
@@ -99,13 +105,14 @@ class Copies:
 
     def recognise(self, parts: Sequence[Angles]) -> None:
         """Finds the PMUs that a concentrator has relabelled, rounded or thinned."""
+        steps = in_steps(np.concatenate([part.values[1, :, :: part.rate] for part in parts]))
+        if not (suspects := with_a_match(steps, glanced := glances(steps)).tolist()):
+            return
         rows = [(part, row) for part in parts for row in range(len(part.pmus))]
-        glanced = glances(np.concatenate([part.values[1, :, :: part.rate] for part in parts]))
         firsts = [self.first_of(part.stream, part.pmus[row]) for part, row in rows]
         streams_of = defaultdict[Pmu, set[str]](set)
         for (part, _), first in zip(rows, firsts, strict=True):
             streams_of[first].add(part.stream)
-        suspects = with_a_match(glanced).tolist()
         if all(len(streams_of[firsts[at]]) > 1 for at in suspects):
             return
         earlier = defaultdict[tuple[int, float], list[int]](list)
@@ -165,12 +172,14 @@ class Copies:
         newest = dict(sorted(tracks, key=lambda each: each[1].newest_s))
         remapped = {track: _remapped(track, newest[stream]) for stream, track in tracks}
         kept, span = list[_Kept](), (start_s, end_s)
-        sent = [Angles(s, [*map(pmu_of, t.keys)], t.values(*span), t.rate) for s, t in tracks]
+        sent = [Angles(s, _pmus_of(t.layout), t.values(*span), t.rate) for s, t in tracks]
         if len(newest) > 1:
             self.recognise(sent)
-        copied = in_several((s, map(partial(self.first_of, s), pmus)) for s, pmus, *_ in sent)
+        if (seen := (len(self._firsts), [(s, t.layout) for s, t in tracks])) != self._last_seen:
+            firsts = ((s, map(partial(self.first_of, s), pmus)) for s, pmus, *_ in sent)
+            self._last_seen, self._has_copies = seen, bool(in_several(firsts))
         originals = originals_in(track.layout for _, track in tracks)
-        if not (copied or originals or any(remapped.values())):
+        if not (self._has_copies or originals or any(remapped.values())):
             return tracks
         for rate in sorted({track.rate for _, track in tracks}):
             alike = [(stream, track) for stream, track in tracks if track.rate == rate]

@@ -15,6 +15,8 @@ STEP_RAD = 1e-4
 LEAST_ALIKE = 10  # different angles, before two stations are taken for one
 LEAST_BENDS = 6  # of a fingerprint's 18
 GLANCES = 8  # pairs of instants, by which most stations are told apart
+MOSTLY = 3  # seconds that are alike for each that is not, leaving one aside
+MOST_TRIED = 4  # stations that a new one is compared with
 # All areas take their fingerprints of the same seconds, at a rate that the usual ones all include.
 EVERY_S, SPAN_S, RATE = 20, 4, 5
 FINGERPRINT = np.dtype([("hash", "<u8"), ("idcode", "<u2")])
@@ -26,20 +28,28 @@ def in_steps(angle_rad: NDArray[Any]) -> Floats:
     return np.asarray(np.rint(np.divide(angle_rad, STEP_RAD, dtype=np.float64)))
 
 
-def glances(angle_rad: NDArray[Any]) -> Floats:
+def glances(steps: Floats) -> Floats:
     """[station, glance], from [station, second]. Copies have the same, where neither has NaN."""
-    steps = in_steps(angle_rad)
     firsts = np.arange(0, steps.shape[1] - 1, max(steps.shape[1] // GLANCES, 1))
     one, other = steps[:, firsts], steps[:, firsts + 1]
     return np.where(one == other, np.nan, one * (1 << 20) + other)
 
 
-def with_a_match(glanced: Floats) -> Ints:
-    """The stations that have some glance in common with another."""
-    order = np.argsort(glanced, axis=0)
-    ranked = np.take_along_axis(glanced, order, axis=0)
-    is_repeat = ranked[1:] == ranked[:-1]
-    return np.union1d(order[1:][is_repeat], order[:-1][is_repeat])
+def with_a_match(steps: Floats, glanced: Floats) -> Ints:
+    """The stations that have some glance in common with another, and most of their seconds too.
+
+    Neighbours on the grid often share a glance by chance.
+    """
+    order = np.argsort(glanced.T, kind="stable")
+    ranked, found = np.take_along_axis(glanced.T, order, 1), np.zeros(len(steps), np.bool_)
+    for apart in range(1, MOST_TRIED + 1):
+        if not np.count_nonzero(is_repeat := ranked[:, apart:] == ranked[:, :-apart]):
+            break
+        ones, others = order[:, apart:][is_repeat], order[:, :-apart][is_repeat]
+        differences = abs(steps[ones] - steps[others])
+        is_alike = MOSTLY * ((differences > 0).sum(1) - 1) <= (differences == 0).sum(1)
+        found[ones[is_alike]] = found[others[is_alike]] = True
+    return found.nonzero()[0]
 
 
 def span_before(time_s: float) -> tuple[int, int]:

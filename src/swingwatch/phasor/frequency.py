@@ -7,7 +7,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from swingwatch.arrays import RATE_HZ, Flags, Floats, Ints, bridged, hann
-from swingwatch.native import frames
+from swingwatch.native import frames, spans
 from swingwatch.pace import LEAST_RATE, LEVEL, MOST_MOVES, beats, made_up, runs_of
 from swingwatch.resampling import in_long_runs, resample
 
@@ -17,7 +17,7 @@ PLAUSIBLE_HZ = 5.0  # from nominal. Dead PMUs report 0 or 65.536 Hz with a good 
 WILD_HZ, WILD_S = 0.1, 2  # a PMU that has lost its voltage has more noise than this, for so long
 WILD_FLOOR = 0.1  # of its mean power. The noise of an angle's slope is far from white
 REPEAT_OVER_NOISE = 8  # the turn that an angle missed, over its usual error
-COARSE_STEP_HZ = 0.001
+COARSE_STEP_HZ, STEP_SLACK = 0.001, 0.01  # and the share of a step that rounding may leave
 TWO_DECIMALS_HZ = 0.01
 HELD_S, FROZEN_S = 0.1, 1
 SELDOM_STILL = 1 / 3  # of a phasor's samples
@@ -46,21 +46,36 @@ def believable(
 
     A sensor that reports in steps of 1 mHz or more is read from its angle, if the two agree.
     """
-    values = deviation_hz.astype(float, order="C")
-    implausible = np.abs(deviation_hz) > PLAUSIBLE_HZ
-    if np.count_nonzero(implausible):
-        _clear_implausible(values, implausible, nominal_hz)
-    _clear_wild(values, rate)
+    hz, values = np.ascontiguousarray(deviation_hz, np.float32), np.empty(deviation_hz.shape)
+    angles = hz if angle_rad is None else np.ascontiguousarray(angle_rad, np.float32)
+    limits = PLAUSIBLE_HZ, 0.99 * WILD_HZ, COARSE_STEP_HZ, STEP_SLACK
+    spans.oddities(hz, angles, *limits, values, counts := np.empty((len(hz), 4), np.int64))
+    # With fewer of each than this, no rule below could change a row.
+    is_odd = counts >= (1, WILD_S * rate // 2 - 1, _fewest_held(rate), hz.shape[1])
+    if not np.count_nonzero(is_odd):
+        return values
+    is_far, may_be_wild, may_be_held, is_coarse = is_odd.T
+    if len(rows := is_far.nonzero()[0]):
+        values[rows] = _plausible(values[rows], nominal_hz[rows])
+    if len(rows := (is_far | may_be_wild).nonzero()[0]):
+        _clear_wild(values, rows, rate)
     if angle_rad is None:
         return values
-    if np.count_nonzero(still := angle_rad[:, 1:] == angle_rad[:, :-1]):
+    if len(rows := (is_far | may_be_held).nonzero()[0]):
+        own, still = values[rows], angles[rows, 1:] == angles[rows, :-1]
         # Off nominal, a live sensor's angle must turn.
-        repeats = still & (values[:, 1:] == values[:, :-1]) & (values[:, 1:] != 0)
-        values[:, 1:][held(repeats, still, rate)] = np.nan
-    coarse = _coarse_rows(values)
-    if len(coarse):
-        values[coarse] = _finer(values[coarse], angle_rad[coarse].astype(float, order="C"), rate)
+        repeats = still & (own[:, 1:] == own[:, :-1]) & (own[:, 1:] != 0)
+        own[:, 1:][held(repeats, still, rate)] = np.nan
+        values[rows] = own
+    if len(rows := (is_odd.any(1) & ~is_coarse).nonzero()[0]):  # it may have lost its odd values
+        is_coarse[rows] = in_whole_steps(values[rows], COARSE_STEP_HZ)
+    if len(rows := is_coarse.nonzero()[0]):
+        values[rows] = _finer(values[rows], angles[rows].astype(float), rate)
     return values
+
+
+def _fewest_held(rate: int) -> int:
+    return max(round(HELD_S * rate), 2)
 
 
 def held(repeats: Flags, still: Flags, rate: int) -> Flags:
@@ -69,7 +84,7 @@ def held(repeats: Flags, still: Flags, rate: int) -> Flags:
     A few in a row are enough if the phasor is seldom `still`. One that is sent in coarse steps
     often is, and only a long run of repeats tells against it.
     """
-    briefly = in_long_runs(repeats, max(round(HELD_S * rate), 2))
+    briefly = in_long_runs(repeats, _fewest_held(rate))
     if not np.count_nonzero(briefly):
         return briefly
     seldom = np.count_nonzero(still, axis=1) < SELDOM_STILL * still.shape[1]
@@ -137,44 +152,45 @@ def deviation_from_angle_alone(angle_rad: Floats, rate: int) -> Floats:
     return slope
 
 
-def _clear_implausible(values: Floats, implausible: Flags, nominal_hz: Floats) -> None:
+def _plausible(values: Floats, nominal_hz: Floats) -> Floats:
     """Some senders put the deviation where absolute Hz belongs. Those rows are mended."""
-    rows = np.flatnonzero(implausible.any(axis=1))
-    as_sent = values[rows] + nominal_hz[rows, None]
-    values[implausible] = np.nan
+    as_sent = values + nominal_hz[:, None]
+    values = np.where(np.abs(values) > PLAUSIBLE_HZ, np.nan, values)
     small = np.abs(as_sent) <= PLAUSIBLE_HZ
     mostly_small = 2 * (small & (as_sent != 0)).sum(axis=1) > np.isfinite(as_sent).sum(axis=1)
-    mend = mostly_small & np.isnan(values[rows]).all(axis=1)
-    values[rows[mend]] = np.where(small, as_sent, np.nan)[mend]
+    mend = mostly_small & np.isnan(values).all(axis=1)
+    values[mend] = np.where(small, as_sent, np.nan)[mend]
+    return values
 
 
-def _clear_wild(values: Floats, rate: int) -> None:
+def _clear_wild(values: Floats, rows: Ints, rate: int) -> None:
     """Most changes of such noise are large, unlike a fault's, and so is most of its spectrum,
     unlike a swing's. The stretches beside it go too, as they hold its start and its end."""
-    ranges_hz = np.fmax.reduce(values, 1, initial=-np.inf) - np.fmin.reduce(
-        values, 1, initial=np.inf
-    )
-    length = WILD_S * rate
-    if values.shape[1] <= length or not len(rows := np.flatnonzero(ranges_hz > 4 * WILD_HZ)):
+    if values.shape[1] <= (length := WILD_S * rate):
         return
-    changes = np.diff(bridged(values[rows], np.isfinite(values[rows])), prepend=np.nan)
+    own = values[rows]
+    is_wide = np.fmax.reduce(own, 1) - np.fmin.reduce(own, 1) > 4 * WILD_HZ
+    if not len(rows := rows[is_wide]):
+        return
+    changes = np.diff(bridged(own := own[is_wide], np.isfinite(own)), prepend=np.nan)
     changes[:, 0] = 0
     stretches = sliding_window_view(changes, length, axis=1)[:, ::rate]
-    at, seconds = (np.median(abs(stretches), axis=2) > WILD_HZ).nonzero()
+    at, seconds = (_medians(abs(stretches)) > WILD_HZ).nonzero()
     powers = abs(np.fft.rfft(stretches[at, seconds] * hann(length))) ** 2
-    is_wild = np.median(powers, axis=1) > WILD_FLOOR * powers.mean(1)
+    is_wild = _medians(powers) > WILD_FLOOR * powers.mean(1)
     for row, second in zip(rows[at[is_wild]], seconds[is_wild], strict=True):
         values[row, max(second * rate - length, 0) : second * rate + 2 * length] = np.nan
 
 
-def _coarse_rows(values: Floats) -> Ints:
-    rows = np.flatnonzero(in_whole_steps(values[:, ::32], COARSE_STEP_HZ))
-    return rows[in_whole_steps(values[rows], COARSE_STEP_HZ)] if len(rows) else rows
+def _medians(values: Floats) -> Floats:
+    """Along the last axis. NaN counts as the highest. numpy's own takes several times as long."""
+    ordered, count = np.sort(values), values.shape[-1]
+    return np.asarray((ordered[..., (count - 1) // 2] + ordered[..., count // 2]) / 2)
 
 
 def in_whole_steps(values: Floats, step_hz: float) -> Flags:
     steps = values / step_hz
-    return np.asarray(~(np.abs(steps - np.rint(steps)) > 0.01).any(axis=1))
+    return np.asarray(~(np.abs(steps - np.rint(steps)) > STEP_SLACK).any(axis=1))
 
 
 def _finer(reported: Floats, angle_rad: Floats, rate: int) -> Floats:
@@ -205,35 +221,27 @@ def _retimed(angle_rad: Floats, reported: Floats, rate: int) -> Floats:
     off by shares that repeat. This moves such angles to their stamps, in place."""
     if rate % THINNING_HZ or (count := angle_rad.shape[1]) % rate or count < 4 * rate:
         return angle_rad
-    shape = len(angle_rad), -1, rate // THINNING_HZ
-    due = reported / rate  # in turns, like the errors
-    with np.errstate(invalid="ignore"):
-        errors = np.diff(angle_rad, prepend=np.nan) / (2 * np.pi) - (due + np.roll(due, 1, 1)) / 2
-        errors -= np.rint(errors)
-    offsets = np.nan_to_num(abs(due))
-    usual = offsets.sum(1, keepdims=True) / np.isfinite(due).sum(1, keepdims=True).clip(1)
-    is_unfit = np.isnan(errors) | (offsets > SPIKE_FACTOR * usual)
-    known, errors = (np.where(is_unfit, 0, own).reshape(shape) for own in (due, errors))
-    squares = np.einsum("rcs,rcs->rs", known, known) + 1e-18
-    shares = np.einsum("rcs,rcs->rs", errors, known) / squares
+    sums = np.empty((3, len(angle_rad), rate // THINNING_HZ))
+    spans.timing_sums(angle_rad, reported, rate, SPIKE_FACTOR, sums)
+    squares = sums[0] + 1e-18
+    shares = sums[1] / squares
     shares -= shares.mean(1, keepdims=True)
-    repeats = (shares**2 * squares).sum(1) > THINNING_SHARE * np.einsum(
-        "rcs,rcs->r", errors, errors
-    )
+    repeats = (shares**2 * squares).sum(1) > THINNING_SHARE * sums[2].sum(1)
     for row in np.flatnonzero(repeats & (abs(shares).max(1) < 1)):
         lags = shares[row].cumsum()
-        angle_rad[row] -= 2 * np.pi * due[row] * np.resize(lags - lags.mean(), count)
+        angle_rad[row] -= 2 * np.pi / rate * reported[row] * np.resize(lags - lags.mean(), count)
     return angle_rad
 
 
 def _repeated(reported: Floats, angle_rad: Floats, rate: int) -> Flags:
     """The angles that stand still where the frequency would clearly have turned them. In a slope,
     even one is a stop and a jump."""
-    turns_rad = np.diff(angle_rad, prepend=np.nan)
+    turns_rad = np.full(angle_rad.shape, np.nan)
+    np.subtract(angle_rad[:, 1:], angle_rad[:, :-1], out=turns_rad[:, 1:])
     still: Flags = turns_rad == 0
     if len(rows := np.flatnonzero(still.any(1))):
         due_rad = reported[rows] * (2 * np.pi / rate)
-        errors_rad = np.median(np.nan_to_num(abs(turns_rad[rows] - due_rad), nan=np.inf), axis=1)
+        errors_rad = _medians(abs(turns_rad[rows] - due_rad))
         still[rows] &= abs(due_rad) > REPEAT_OVER_NOISE * errors_rad[:, None]
     return still
 

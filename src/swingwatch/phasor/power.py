@@ -1,6 +1,5 @@
 """From voltage and current phasors to power that can be believed, for streams and files."""
 
-from functools import partial
 from typing import Any
 
 import numpy as np
@@ -22,8 +21,8 @@ EVERY_QUANTITY, POWER, VOLTAGE = slice(0, 4), slice(0, 2), slice(2, 4)
 
 def power_of(volts: Floats, voltage_rad: Floats, amperes: Floats, current_rad: Floats) -> Floats:
     """[4, terminal, sample]: MW, Mvar, kV and the voltage's angle. Volts are phase to neutral."""
-    readings, whole = np.empty((4, *volts.shape)), partial(np.ascontiguousarray, dtype=float)
-    given = whole(volts), whole(voltage_rad), whole(amperes), whole(current_rad)
+    readings, whole = np.empty((4, *volts.shape)), np.ascontiguousarray
+    given = [whole(own, np.float64) for own in (volts, voltage_rad, amperes, current_rad)]
     frames.power(*given, MOST_MW, MOST_V, readings)
     return readings
 

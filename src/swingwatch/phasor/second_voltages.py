@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swingwatch.arrays import Flags
+from swingwatch.native.spans import mean_moves
 from swingwatch.phasor.liveness import NEIGHBOUR_SHARE
 
 SPAN_S = 8  # the newest
@@ -22,16 +23,11 @@ MOVES_MORE = (
 
 def moves_more(others_kv: NDArray[Any], watched_kv: NDArray[Any], rate: int) -> Flags:
     """Both are [voltage, sample], with a row of the second for each of the first."""
-    kv = np.array([others_kv[:, -SPAN_S * rate :], watched_kv[:, -SPAN_S * rate :]])
-    found = np.zeros(len(others_kv), np.bool_)
+    newest = slice(-SPAN_S * rate, None)
+    kv = np.array([others_kv[:, newest], watched_kv[:, newest]], np.float32)
+    lags = np.array([0, *(max(round(lag_s * rate), 1) for lag_s in LAGS_S)])
+    mean_moves(kv, lags, means := np.empty((len(lags), *kv.shape[:2])))
     with np.errstate(all="ignore"):
-        levels_kv = _mean(kv)
-        for lag in {max(round(lag_s * rate), 1) for lag_s in LAGS_S}:
-            own, watched = _mean(abs(kv[..., lag:] - kv[..., :-lag])) / levels_kv
-            found |= own > LARGER * watched + LEAST_SHARE
-    return np.asarray(found & (levels_kv[0] > NEIGHBOUR_SHARE * levels_kv[1]))
-
-
-def _mean(values: NDArray[Any]) -> NDArray[Any]:
-    known = np.isfinite(values)
-    return np.asarray(values.sum(-1, where=known) / np.count_nonzero(known, axis=-1))
+        shares = means[1:] / means[0]
+    found = (shares[:, 0] > LARGER * shares[:, 1] + LEAST_SHARE).any(0)
+    return np.asarray(found & (means[0, 0] > NEIGHBOUR_SHARE * means[0, 1]))

@@ -38,6 +38,12 @@ def faults(measured: Measurements, time_quality: NDArray[np.uint8]) -> NDArray[n
     return np.asarray(found)
 
 
+def has_flags(measured: Measurements, time_quality: bytes) -> bool:
+    """Most frames have none, which spares the search for faults."""
+    clock_codes = (own & CLOCK_CODE for own in set(time_quality))
+    return bool(measured.raised_bits) or max(clock_codes) > WORST_USABLE_CLOCK_CODE
+
+
 def status_faults(status: NDArray[np.uint16]) -> NDArray[np.uint8]:
     """A trigger is no fault, nor is lost sync while the time error is known to be under 10 ms."""
     found = np.zeros(status.shape, np.uint8)

@@ -42,9 +42,11 @@ class LineVoltages:
 
     def read(self, volts: Floats, angle_rad: Floats) -> tuple[Floats, Floats]:
         """[line, sample] from [row, sample]. The size is NaN where the line cannot be read."""
-        own_v, own_rad = volts[self._own], angle_rad[self._own]
+        own_v, own_rad = volts.take(self._own, 0), angle_rad.take(self._own, 0)
+        if not (np.count_nonzero(is_dead := own_v < self.least_v) or len(self._others)):
+            return own_v, own_rad
         with np.errstate(all="ignore"):
-            if len(low := np.flatnonzero((is_dead := own_v < self.least_v).any(axis=1))):
+            if len(low := np.flatnonzero(is_dead.any(axis=1))):
                 highest_v = np.fmax.reduce(np.where(volts < 1e7, volts, 0)[self._stations[:, low]])
                 is_dead[low] &= self.is_rated[low] | (own_v[low] <= DEAD_SHARE * highest_v)
                 own_v[is_dead] = np.nan

@@ -71,7 +71,7 @@ async def grid(request, site):
 
 async def test_a_quiet_area_seldom_wakes_and_yet_a_pause_of_its_machine_soon_shows(grid):
     """Each store's answer may be a wake-up too, and so may the leader's question for ambient modes.
-    These PMUs jitter by 4 ms, so over TCP five more are spent on timing their frames.
+    These PMUs jitter by 4 ms, which must cost no wake-up.
 
     A machine whose clocks stood still for 40 s sees just this: the PMUs are that far ahead at once.
     """
@@ -87,7 +87,7 @@ async def test_a_quiet_area_seldom_wakes_and_yet_a_pause_of_its_machine_soon_sho
     assert await grid.sees(5, lambda: not grid.site.latest())
     print(f"{grid.route}: {wakes} wake-ups; in doubt after {time.time() - resumed_s:.2f} s")
     assert time.time() < resumed_s + 1.5
-    assert wakes <= {"tcp": 13, "udp": 14, "split": 12}[grid.route]
+    assert wakes <= {"tcp": 8, "udp": 14, "split": 12}[grid.route]
 
 
 @pytest.mark.parametrize(

@@ -204,7 +204,7 @@ def _often_rests(values: Floats, rate: int) -> Flags:
         values = np.ascontiguousarray(values, np.float64)
         samples.rests(values, rate, seconds, SAME, FINEST, SLACK, BLURRED, figures)
     if not np.count_nonzero(is_often := figures[2:4] > RESTS):
-        return is_often[0]
+        return np.asarray(is_often[0])
     steps, most_steps, blurred, rests, level, turning_back = figures
     # A coarse sensor that only flickers has no corners to tell it by.
     can_tell = (most_steps > SLACK) | (steps < FINE / 2) | (level > 1 - 1 / rate)

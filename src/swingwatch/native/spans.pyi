@@ -1,5 +1,7 @@
 """Arrays are [row, sample]."""
 
+from array import array
+
 from swingwatch.arrays import Flags, Floats, Ints, Singles
 
 def cut(ring: Singles, first: int, usable: Flags, out: Singles, /) -> None:
@@ -37,7 +39,7 @@ def claim(
     time_base: int,
     indexes: Ints,
     marks: Ints,
-    troubles: Floats,
+    troubles: array[float],
     slots: Ints,
     /,
 ) -> None:

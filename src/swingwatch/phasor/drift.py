@@ -81,4 +81,4 @@ def _slope(arrivals_s: list[float], lags_s: list[float]) -> float:
     """By medians, which a stall does not move."""
     apart = max(len(lags_s) // 2, 1)
     rises_s, gaps_s = map(sub, lags_s[apart:], lags_s), map(sub, arrivals_s[apart:], arrivals_s)
-    return median(map(truediv, rises_s, gaps_s))
+    return float(median(map(truediv, rises_s, gaps_s)))

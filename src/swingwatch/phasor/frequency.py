@@ -1,6 +1,7 @@
 """From what sensors report to frequency deviations that can be believed, for streams and files."""
 
 from collections.abc import Iterator, Sequence
+from typing import Any
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
@@ -182,7 +183,7 @@ def _clear_wild(values: Floats, rows: Ints, rate: int) -> None:
         values[row, max(second * rate - length, 0) : second * rate + 2 * length] = np.nan
 
 
-def _medians(values: Floats) -> Floats:
+def _medians(values: NDArray[Any]) -> Floats:
     """Along the last axis. NaN counts as the highest. numpy's own takes several times as long."""
     ordered, count = np.sort(values), values.shape[-1]
     return np.asarray((ordered[..., (count - 1) // 2] + ordered[..., count // 2]) / 2)

@@ -22,8 +22,9 @@ EVERY_QUANTITY, POWER, VOLTAGE = slice(0, 4), slice(0, 2), slice(2, 4)
 def power_of(volts: Floats, voltage_rad: Floats, amperes: Floats, current_rad: Floats) -> Floats:
     """[4, terminal, sample]: MW, Mvar, kV and the voltage's angle. Volts are phase to neutral."""
     readings, whole = np.empty((4, *volts.shape)), np.ascontiguousarray
-    given = [whole(own, np.float64) for own in (volts, voltage_rad, amperes, current_rad)]
-    frames.power(*given, MOST_MW, MOST_V, readings)
+    voltage = whole(volts, np.float64), whole(voltage_rad, np.float64)
+    current = whole(amperes, np.float64), whole(current_rad, np.float64)
+    frames.power(*voltage, *current, MOST_MW, MOST_V, readings)
     return readings
 
 

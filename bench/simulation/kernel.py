@@ -114,6 +114,8 @@ class Kernel:
             "os.getpid": lambda: self.current.pid if self.current else 1,
             "os.nice": lambda _: 0,
             "os.sched_setscheduler": lambda *_: None,
+            # Last, as it imports aiohttp, which binds the clock.
+            "aiohttp.client_proto.ResponseHandler.__hash__": _numbered,
         }
         for name, stand_in in stand_ins.items():
             undo.enter_context(patch(name, stand_in))
@@ -123,6 +125,11 @@ class Kernel:
 
 
 kernel = Kernel()
+
+
+def _numbered(connection: object) -> int:
+    """aiohttp closes a set of connections, whose order would otherwise go by their addresses."""
+    return int(vars(connection).setdefault("_number", next(kernel.numbers)))
 
 
 class _WouldWait(BaseException):

@@ -15,6 +15,7 @@ from swingwatch.cluster.survey import gateway_urls
 from swingwatch.drill import observations as seen
 from swingwatch.drill.answer_checks import longest_wait_s
 from swingwatch.drill.history import FramesDigest, Span
+from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import FrameSplitter, Kind, idcode_of, kind_of
 
 LOOK_EVERY_S = 3.0
@@ -83,9 +84,13 @@ class Operator:
         from_s, digest = max(from_s, to_s - DOWNLOADED_S), FramesDigest()
         path = f"v1/areas/{area}/samples?from={from_s}&to={to_s}"
         if (body := await self.ask(url, path)) is not None:
-            splitter = FrameSplitter()
+            splitter, layouts = FrameSplitter(), {}
             for frame in splitter.feed(body) + splitter.finish():
-                if kind_of(frame) == Kind.DATA and stream in (None, idcode_of(frame) - 1):
-                    digest.add(idcode_of(frame), frame)
+                idcode = idcode_of(frame)
+                if kind_of(frame) in (Kind.CFG2, Kind.CFG3):
+                    layouts[idcode] = layout_of(frame)
+                elif kind_of(frame) == Kind.DATA and stream in (None, idcode - 1):
+                    digest.add(idcode, frame, layouts[idcode].stamps_s(frame))
             replay = seen.Replayed(area, asked_s, from_s, to_s, digest.text(), stream=stream)
+            replay.stamped = digest.stamped()
             self._history.append(replay)

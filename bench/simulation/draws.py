@@ -29,8 +29,6 @@ EPISODES = 3
 EPISODE_LENGTHS_S = [40, 110, 110]
 SHORT_CALM_S = 24.0
 RAIN_LENGTHS_S = [0.5, 1.5, 4]
-LEAST_GAP_S = 1.2  # in an area's frames, as its acknowledged ranges may hide one of under 1 s
-LOSES_FRAMES = ("kill", "stop", "power-cut", "lose-stream", *LOSES_A_DISK)
 AMOUNTS: dict[Kind, list[float]] = {
     "old-disk": [5, 20],
     "lose-stream": [0, 1, 2],
@@ -154,8 +152,6 @@ def _fault(chance: Random, part: Part, kind: Kind, at_s: float, for_s: float) ->
     if kind in (*OF_LINKS, "no-frames"):
         others = [each for each in part.others if each != fault.target] or ["all"]
         fault.others, fault.nodes_only = chance.choice(others), part.nodes_only
-    elif kind in LOSES_FRAMES and fault.target.partition("-")[0] not in SERVICE_COUNTS:
-        fault.for_s = max(fault.for_s, LEAST_GAP_S)
     return fault
 
 

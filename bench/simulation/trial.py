@@ -12,7 +12,7 @@ from bench.simulation.cluster import Cluster
 from bench.simulation.console import Operator
 from bench.simulation.faults import Injector
 from bench.simulation.kernel import kernel
-from bench.simulation.plan import Fault, Plan
+from bench.simulation.plan import LOSES_A_DISK, Fault, Plan
 from bench.simulation.runs import Breach, Outcome
 from swingwatch.archive import spans
 from swingwatch.arrays import DEADLINE_S, STEP_S
@@ -31,6 +31,7 @@ ENDS_A_PROCESS = ("kill", "stop", "pause", "power-cut", "empty-disk", "old-disk"
 SPOILS_A_SPOOL = ("power-cut", "empty-disk", "old-disk", "full-disk", "hung-disk")
 COSTS_FRAMES = ("kill", "stop", "no-frames", "lose-stream")
 UNREAD_S = 2 * STEP_S  # of frames that an area may lose when it ends, with no locker
+LATENCY_S = 0.3  # by which a concentrator's frames may leave after their stamps
 REDIAL_S = 20.0  # for TCP's back-off to end, and an area to dial its sensors again
 BACKLOG_S = 20.0  # for the stores to take a backlog, once the cluster has recovered
 
@@ -103,6 +104,10 @@ class Trial:
         await self._injector.inflict(fault, nodes)
         for node in (n for n in nodes if n.role == "gateway" and fault.kind in ENDS_A_PROCESS):
             self._silenced[node.name].append((from_s - DEADLINE_S, time.time() + BACK_S))
+        if fault.kind in (*COSTS_FRAMES, "power-cut", *LOSES_A_DISK):
+            fed = {node.number for node in nodes if node.role in ("area", "standby")}
+            stamps = from_s - LATENCY_S, time.time()
+            self.cluster.history += [seen.Unfed(area, *stamps) for area in sorted(fed)]
         # What the stores have not taken may be nowhere but on the area's own disk.
         if fault.kind in SPOILS_A_SPOOL:
             from_s = self._episode_from_s - BACKLOG_S

@@ -17,6 +17,7 @@ from swingwatch.drill.observations import (
     Replayed,
     SaidOverdue,
     Streamed,
+    Unfed,
     Watched,
     load_history,
 )
@@ -219,3 +220,25 @@ def test_what_an_honest_area_was_fed_must_be_acknowledged_in_the_end():
     assert check_acknowledged(history, set()) == []
     assert check_acknowledged([*history, Fed(1, 20, 40)], set())
     assert check_acknowledged([*history, Fed(1, 20, 40)], {1}) == []
+
+
+@pytest.mark.parametrize(
+    ("lacking", "unfed", "is_kept"),
+    [
+        (range(60, 75), Unfed(0, 2.0, 2.5), True),
+        (range(15), Unfed(0, 0.0, 0.5), True),
+        (range(60, 75), Unfed(1, 2.0, 2.5), False),
+        (range(60, 75), Unfed(0, 5.0, 5.5), False),
+        (range(60, 61), Unfed(0, 5.0, 5.5), False),
+        (range(60, 92), Unfed(0, 2.0, 3.1), False),
+    ],
+)
+def test_a_replay_may_lack_only_a_short_gap_that_its_area_never_got(lacking, unfed, is_kept):
+    def sent(stream, from_s, to_s):
+        return bytes(frame for frame in range(240) if from_s <= frame / 30 < to_s)
+
+    digest = FramesDigest()
+    for frame in sorted(set(range(240)) - set(lacking)):
+        digest.add(1, bytes([frame]), [frame / 30])
+    replay = Replayed(0, 30, 0, 8, digest.text(), stamped=digest.stamped())
+    assert (check_samples([replay, unfed], sent) == []) == is_kept

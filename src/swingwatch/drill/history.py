@@ -5,12 +5,12 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import chain, pairwise
 from typing import NamedTuple, TypeVar
 
 import msgspec
 
-from swingwatch.arrays import STEP_S, WINDOW_S
+from swingwatch.arrays import RATE_HZ, STEP_S, WINDOW_S
 from swingwatch.drill.observations import (
     Acknowledged,
     Fed,
@@ -21,12 +21,15 @@ from swingwatch.drill.observations import (
     Replayed,
     SaidOverdue,
     Streamed,
+    Unfed,
     Watched,
 )
 from swingwatch.record import Record, Series
 
 DEADLINE_S, OVERDUE_AFTER_S = 4.0, 3.5
 STRETCH_S = 60
+FRAME_S, STAMP_ERROR_S = 1 / RATE_HZ, 0.001
+HIDDEN_GAP_S = 1 + FRAME_S  # between the stamps on either side of a gap that ranges may hide
 
 Kind = TypeVar("Kind")
 Span = tuple[float, float]
@@ -269,10 +272,20 @@ class FramesDigest:
 
     def __init__(self) -> None:
         self._hashes: dict[int, hashlib._Hash] = defaultdict(hashlib.sha256)
+        self._stamped: dict[int, list[Span]] = defaultdict(list)
 
-    def add(self, stream: int, frames: bytes) -> None:
+    def add(self, idcode: int, frames: bytes, times_s: Iterable[float] = ()) -> None:
         if frames:
-            self._hashes[stream].update(frames)
+            self._hashes[idcode].update(frames)
+        for time_s in times_s:
+            own, from_s = self._stamped[idcode - 1], time_s - STAMP_ERROR_S
+            if own and 0 < time_s - own[-1][1] < FRAME_S:
+                from_s, _ = own.pop()
+            own.append((from_s, time_s + STAMP_ERROR_S))
+
+    def stamped(self) -> dict[int, list[Span]]:
+        """By the simulator's number for each stream."""
+        return dict(self._stamped)
 
     def text(self) -> str:
         hashes = self._hashes.values() or [hashlib.sha256()]
@@ -288,7 +301,8 @@ def check_samples(
         promised_by_s[acknowledged.area] = max(promised_by_s[acknowledged.area], acknowledged.at_s)
     found, asked_at_the_end = [], defaultdict(list)
     replays = of_kind(history, Replayed)
-    for replay, digest in zip(replays, _digests(replays, sent, streams_of), strict=True):
+    digests = _digests(replays, sent, streams_of, of_kind(history, Unfed))
+    for replay, digest in zip(replays, digests, strict=True):
         area, span = replay.area, (replay.from_s, replay.to_s)
         if replay.digest is None:
             found.append(Violation("P5", f"area {area} cannot replay {span}: {replay.failure}"))
@@ -302,7 +316,18 @@ def check_samples(
     return found
 
 
-def _digests(replays: Sequence[Replayed], sent: Sent, streams_of: StreamsOf) -> list[str]:
+def _hidden_gaps(replay: Replayed, stream: int, unfed: Sequence[Unfed]) -> list[Span]:
+    """The short gaps in a replay at which a fault kept frames from its area."""
+    faults = [each for each in unfed if each.area == replay.area]
+    edges = [replay.from_s, *chain(*replay.stamped.get(stream, [])), replay.to_s]
+    gaps = zip(edges[::2], edges[1::2], strict=True)
+    short = ((a, b) for a, b in gaps if 0 < b - a < HIDDEN_GAP_S)
+    return [(a, b) for a, b in short if any(a < f.to_s and f.from_s < b for f in faults)]
+
+
+def _digests(
+    replays: Sequence[Replayed], sent: Sent, streams_of: StreamsOf, unfed: Sequence[Unfed]
+) -> list[str]:
     """Goes through time once for all areas, since a simulator works out the whole grid at once."""
     digests = [FramesDigest() for _ in replays]
     pieces = sorted(
@@ -316,5 +341,8 @@ def _digests(replays: Sequence[Replayed], sent: Sent, streams_of: StreamsOf) -> 
         replay = replays[number]
         span = max(replay.from_s, start_s), min(replay.to_s, start_s + STRETCH_S)
         for stream in streams_of(replay.area) if replay.stream is None else [replay.stream]:
-            digests[number].add(stream, sent(stream, *span))
+            edges = [span[0], *chain(*_hidden_gaps(replay, stream, unfed)), span[1]]
+            for from_s, to_s in zip(edges[::2], edges[1::2], strict=True):
+                if (from_s := max(from_s, span[0])) < (to_s := min(to_s, span[1])):
+                    digests[number].add(stream, sent(stream, from_s, to_s))
     return [each.text() for each in digests]

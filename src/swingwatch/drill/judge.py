@@ -27,7 +27,7 @@ from swingwatch.drill.history import (
     key_of,
     of_kind,
 )
-from swingwatch.drill.observations import Acknowledged, Asked, Observation, Repeats, Replayed
+from swingwatch.drill.observations import Acknowledged, Asked, Observation, Repeats, Replayed, Unfed
 from swingwatch.drill.scoring import Score, count_answers, judge_against_honest
 from swingwatch.drill.swing_judge import SwingJudgement, judge_swings, stored_swings_reported
 from swingwatch.drill.tapped_area import load_had
@@ -84,7 +84,7 @@ def judge(
     records = [r for r in seen.records.values() if r.series == "window" and r.window.end in ends]
     repeats = of_kind(history, Repeats)
     workers = min(workers, len(os.sched_getaffinity(0)))
-    about_samples = [o for o in history if isinstance(o, Acknowledged | Replayed)]
+    about_samples = [o for o in history if isinstance(o, Acknowledged | Replayed | Unfed)]
     shares = [[o for o in about_samples if o.area % workers == n] for n in range(workers)]
     ages = [_fit_ages(repeats, record) for record in records]
     # An area that restarts reloads all that it has stored, which may be more or less than this.

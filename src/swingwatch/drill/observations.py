@@ -109,6 +109,14 @@ class Fed(Observed):
     to_s: float
 
 
+class Unfed(Observed):
+    """A fault kept frames from the area. Its ranges need not show a gap of under a second here."""
+
+    area: int
+    from_s: float
+    to_s: float
+
+
 class Repeats(Observed):
     """By a window's end, the age of the fit whose votes the area repeated, as its marks give it.
 
@@ -130,6 +138,7 @@ class Replayed(Observed):
     digest: str | None
     failure: str = ""
     stream: int | None = None  # if the span was acknowledged for this one alone
+    stamped: dict[int, list[tuple[float, float]]] = {}  # by stream, the spans of its frames
 
 
 class Fault(Observed):
@@ -161,6 +170,7 @@ Observation = (
     | Posted
     | Acknowledged
     | Fed
+    | Unfed
     | Repeats
     | Replayed
     | Fault

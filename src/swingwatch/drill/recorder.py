@@ -185,10 +185,10 @@ class Recorder:
         try:
             for part, side in await self._parts(area, span):
                 async for run in self.archive.replay(area, *part, side=side):
-                    digest.add(idcode_of(run.frames), run.frames)
+                    digest.add(idcode_of(run.frames), run.frames, run.times_s)
         except UserError as error:
             return seen.Replayed(area, asked_s, *span, None, str(error))
-        return seen.Replayed(area, asked_s, *span, digest.text())
+        return seen.Replayed(area, asked_s, *span, digest.text(), stamped=digest.stamped())
 
     async def _parts(self, area: int, span: Span) -> list[tuple[Span, Side | None]]:
         """As the manual says: where a replay finds that the halves differ, it asks for one."""

@@ -3,6 +3,7 @@
 import asyncio
 import ssl
 from contextlib import aclosing, suppress
+from itertools import islice
 
 import aiohttp
 import pytest
@@ -60,8 +61,8 @@ async def test_strangers_have_few_places_and_put_out_no_client_that_is_served(ri
     async with session, aclosing(read_stream(session, url)) as events:
         await anext(events)
         strangers = [await send(rig, b"\x16") for _ in range(12)]  # they finish no handshake
-        for reader, _ in strangers[:8]:
-            assert await read_to_the_end(reader) == b""
+        ends = asyncio.as_completed([read_to_the_end(reader) for reader, _ in strangers])
+        assert [await end for end in islice(ends, 8)] == [b""] * 8
         rig.publish()
         while (await anext(events)).id != 1:
             pass
@@ -325,3 +326,28 @@ async def test_pc27_a_stream_beyond_the_ledger_gets_no_record_and_ends_once_that
     assert b"id: " not in await read_to_the_end(reader)
     assert (await rig.get("/v1/stream?after=99")).status == 409
     writer.close()
+
+
+async def test_a_crowd_gets_in_newest_first_and_those_that_left_cost_no_handshake(rig, monkeypatch):
+    monkeypatch.setattr(connections.Connections, "_make_room", lambda *_: is_open)
+    is_open, loop, greeted = False, asyncio.get_running_loop(), []
+
+    async def shake_hands(_, accepted, ssl):
+        greeted.append(accepted.recv(1))
+        accepted.close()
+        raise ConnectionResetError
+
+    monkeypatch.setattr(loop, "connect_accepted_socket", shake_hands)
+    use_tls(rig)
+    await rig.start(0)
+    writers = []
+    for name in b"a", b"b", b"c", b"d":
+        writers.append((await send(rig, name))[1])
+        await asyncio.sleep(0.05)
+    writers[2].close()
+    await writers[2].wait_closed()
+    is_open = True
+    await until(lambda: b"a" in greeted)
+    assert greeted == [b"d", b"b", b"a"]
+    for writer in writers:
+        writer.close()

@@ -8,13 +8,13 @@ address that has the most of it, so one host cannot crowd out the others.
 import asyncio
 import logging
 import resource
+import select
 import socket
 import ssl
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from typing import cast
-from weakref import WeakValueDictionary
 
 from aiohttp import web
 
@@ -34,6 +34,7 @@ PIECE_BYTES = 32 << 10
 MOST_HELD_BYTES = 128 << 20  # of all the long answers that wait for their readers
 BACKLOG = 4096
 ACCEPTED_AT_ONCE = 32  # in one turn of the event loop, so that a crowd gets in while turns are slow
+PLACED_AT_ONCE = 8  # likewise. A record may have to wait for their handshakes
 RETRY_S = 0.05
 
 
@@ -44,7 +45,7 @@ class _Connection(asyncio.Protocol):
         self.peer, self.deadline = peer, asyncio.timeout(STRANGER_S)
         self.request_bytes = 0
         self.transport: asyncio.Transport | None = None
-        self.closed = asyncio.Event()
+        self.has_place, self.closed = asyncio.Event(), asyncio.Event()
         self._http = http
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -96,6 +97,12 @@ class _Strangers:
     def most_crowded(self) -> dict[_Connection, float]:
         return max(self.of.values(), key=len)
 
+    def next_in_turn(self) -> _Connection:
+        """The newest of the first address, which goes to the back."""
+        peer = next(iter(self.of))
+        self.of[peer] = self.of.pop(peer)
+        return next(reversed(self.of[peer]))
+
 
 class Connections:
     def __init__(self) -> None:
@@ -111,7 +118,7 @@ class Connections:
                 self.most_streams,
             )
         self._strangers, self._placed = _Strangers(), _Strangers()
-        self._queues = WeakValueDictionary[str, asyncio.Lock]()  # for a place, by address
+        self._waiting, self._has_waiting = _Strangers(), asyncio.Event()  # for a place
         self._held_bytes: dict[asyncio.Transport, int] = {}  # the longest unread first
 
     async def serve(
@@ -135,6 +142,7 @@ class Connections:
                 def keep(accepted: socket.socket, peer: str) -> None:
                     tasks.create_task(self._keep(accepted, peer, protocol(), tls))
 
+                tasks.create_task(self._keep_placing())
                 for listener in listeners:
                     tasks.create_task(self._accept(listener, keep))
 
@@ -169,10 +177,13 @@ class Connections:
 
     def _set_deadline(self, connection: _Connection, when_s: float | None) -> None:
         """It is no stranger any more: it is put out at once, or it may stay."""
-        self._strangers.discard(connection)
-        self._placed.discard(connection)
+        self._forget_stranger(connection)
         if not connection.deadline.expired():
             connection.deadline.reschedule(when_s)
+
+    def _forget_stranger(self, connection: _Connection) -> None:
+        for strangers in self._strangers, self._waiting, self._placed:
+            strangers.discard(connection)
 
     async def send(self, request: web.Request, response: web.StreamResponse) -> web.StreamResponse:
         """Sends a long answer in pieces. If too much waits, the slowest reader loses its own."""
@@ -198,17 +209,30 @@ class Connections:
             self._held_bytes.pop(transport, None)
         return pieces
 
-    async def _place(self, connection: _Connection) -> None:
-        async with self._queues.setdefault(connection.peer, asyncio.Lock()):
-            while self._placed.count >= MOST_STRANGERS:
-                crowd = self._placed.most_crowded()
-                oldest, since_s = next(iter(crowd.items()))
-                is_unfair = len(crowd) > len(self._placed.of.get(connection.peer, ())) + 1
-                if is_unfair or time.monotonic() - since_s >= SAFE_S:
-                    self._set_deadline(oldest, 0)
-                else:
-                    await asyncio.sleep(RETRY_S)
-            self._placed.add(connection)
+    async def _keep_placing(self) -> None:
+        """Addresses take turns, each with its newest connection. Under a crowd the oldest is about
+        to give up, and its handshake would be wasted."""
+        while True:
+            await self._has_waiting.wait()
+            has_placed = False
+            for _ in range(min(PLACED_AT_ONCE, self._waiting.count)):
+                if self._make_room((newest := self._waiting.next_in_turn()).peer):
+                    self._waiting.discard(newest)
+                    self._placed.add(newest)
+                    newest.has_place.set()
+                    has_placed = True
+            if not self._waiting.count:
+                self._has_waiting.clear()
+            await asyncio.sleep(0 if has_placed or not self._waiting.count else RETRY_S)
+
+    def _make_room(self, peer: str) -> bool:
+        if self._placed.count >= MOST_STRANGERS:
+            crowd = self._placed.most_crowded()
+            oldest, since_s = next(iter(crowd.items()))
+            is_unfair = len(crowd) > len(self._placed.of.get(peer, ())) + 1
+            if is_unfair or time.monotonic() - since_s >= SAFE_S:
+                self._set_deadline(oldest, 0)
+        return self._placed.count < MOST_STRANGERS
 
     async def _keep(
         self, accepted: socket.socket, peer: str, http: asyncio.Protocol, tls: ssl.SSLContext | None
@@ -221,17 +245,25 @@ class Connections:
                     self._strangers.add(connection)
                     accepted.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
                     await _readable(accepted)
-                    await self._place(connection)
+                    self._waiting.add(connection)
+                    self._has_waiting.set()
+                    await connection.has_place.wait()
+                    if tls and _has_left(accepted):
+                        return
                     is_handed_over = True
                     await loop.connect_accepted_socket(lambda: connection, accepted, ssl=tls)
                     await connection.closed.wait()
         finally:
             del self._open[http]
-            self._strangers.discard(connection)
-            self._placed.discard(connection)
+            self._forget_stranger(connection)
             connection.abort()
             if not is_handed_over:
                 accepted.close()
+
+
+def _has_left(accepted: socket.socket) -> bool:
+    (watch := select.poll()).register(accepted, select.POLLRDHUP)
+    return bool(watch.poll(0))
 
 
 async def _readable(accepted: socket.socket) -> None:

@@ -8,26 +8,29 @@ import time
 from collections.abc import Callable
 from contextlib import aclosing, suppress
 from functools import partial
+from pathlib import Path
 
 import aiohttp
 import psutil
 from prometheus_client.parser import text_string_to_metric_families
 
-from bench.delay.audience import listening
-from bench.ledger_rig import open_ledger_rig, spread
+from bench.delay.audience import OpenSession, listening
+from bench.ledger_rig import LedgerRig, open_ledger_rig, spread
 from bench.past import PATH, Past
 from bench.publisher import Publisher
 from swingwatch.arrays import STEP_S
 from swingwatch.config import save_config
 from swingwatch.control_room import FlowPath, PathTerminal
 from swingwatch.errors import UserError
-from swingwatch.gateway.follow import read_stream
+from swingwatch.gateway.follow import open_session, read_stream
+from swingwatch.gateway.tokens import add_token
 from swingwatch.ledger.client import Ledger
 from swingwatch.net.addresses import free_port
 
 ASKED = 20
-SETTLE_S = 8
+SETTLE_S, SETTLE_A_CLIENT_S = 8, 0.01
 READY_S = 600
+PATIENT = aiohttp.ClientTimeout(total=READY_S)
 PLAIN_PATHS = (
     *("/v1/windows/latest", "/v1/overview", "/v1/swings", "/v1/modes", "/v1/trend?seconds=3600"),
     *("/v1/areas", "/v1/areas/0/exclusions", "/v1/events", "/v1/events?order=newest&limit=50"),
@@ -47,6 +50,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--clients", type=int, default=1000, help="on the one gateway; default: 1000")
     add("--windows", type=int, default=50, help="streamed to them; default: 50")
     add("--brief", action="store_true", help="they ask for records without shapes and lists")
+    add("--plain", action="store_true", help="they do not offer to take the stream in gzip")
+    add("--tls", action="store_true", help="serve with TLS and a token, as on a network")
 
 
 def run(options: argparse.Namespace) -> None:
@@ -61,6 +66,7 @@ async def _measure(options: argparse.Namespace) -> None:
         node.port = free_port()
         terminals = [PathTerminal(area=0, terminal="line")]
         rig.config.gateway.paths = [FlowPath(name=PATH, terminals=terminals)]
+        connect = partial(_connect, _secure(rig) if options.tls else (), options.plain)
         save_config(rig.root, rig.config)
         await ledger.claim(await ledger.head())
         if past := options.days and Past(options.days, options.areas):
@@ -68,22 +74,36 @@ async def _measure(options: argparse.Namespace) -> None:
         publisher = Publisher(ledger, await ledger.head(), options.areas, 0)
         await publisher.catch_up()
         publishing = asyncio.create_task(publisher.keep_up())
-        url = f"http://{node.host}:{node.port}"
-        async with aiohttp.ClientSession() as session:
+        url = f"{'https' if options.tls else 'http'}://{node.host}:{node.port}"
+        async with connect() as session:
             rig.start(node.name)
             gateway = psutil.Process(rig.processes[node.name].pid)
             await _time_start(session, url, gateway)
             if past:
                 await _time_queries(session, url, _queries(past))
                 await _time_resume(session, url, past.whole[-1])
-            await _time_stream(session, url, publisher, gateway, options)
+            await _time_stream(session, connect, url, publisher, gateway, options)
         memory = gateway.memory_info()
         print(f"gateway's memory: {memory.rss >> 20} MiB")
         publishing.cancel()
 
 
+def _secure(rig: LedgerRig) -> tuple[str, Path]:
+    """Returns a token, and the authority to trust."""
+    settings, own = rig.config.gateway, "certificates/cluster/gateway-0"
+    settings.tls_certificate, settings.tls_key = f"{own}.pem", f"{own}.key"
+    return add_token(rig.root, "bench", "viewer"), rig.context("gateway-0").credentials().authority
+
+
+def _connect(access: tuple[str, Path] | tuple[()], is_plain: bool) -> aiohttp.ClientSession:
+    session = open_session(*access)
+    if is_plain:
+        session.headers["Accept-Encoding"] = "identity"
+    return session
+
+
 async def _get(session: aiohttp.ClientSession, url: str) -> bytes:
-    async with session.get(url, raise_for_status=True) as response:
+    async with session.get(url, raise_for_status=True, timeout=PATIENT) as response:
         return await response.read()
 
 
@@ -169,27 +189,35 @@ async def _time_resume(session: aiohttp.ClientSession, url: str, records: range)
     print(f"resuming a stream: {len(records) / (time.perf_counter() - started_s):.0f} records/s")
 
 
+async def _metric(session: aiohttp.ClientSession, url: str, ending: str) -> float:
+    families = text_string_to_metric_families((await _get(session, f"{url}/metrics")).decode())
+    return next(each.samples[0].value for each in families if each.name.endswith(ending))
+
+
 async def _time_stream(
     session: aiohttp.ClientSession,
+    connect: OpenSession,
     url: str,
     publisher: Publisher,
     gateway: psutil.Process,
     options: argparse.Namespace,
 ) -> None:
-    from_s = time.time() + SETTLE_S
+    from_s = time.time() + SETTLE_S + options.clients * SETTLE_A_CLIENT_S
     until_s = from_s + STEP_S * options.windows
     writing_s = []
-    with listening([[url]] * options.clients, until_s + STEP_S, options.brief) as deliveries:
-        await asyncio.sleep(SETTLE_S)
+    clients, started_s = [[url]] * options.clients, time.time()
+    with listening(clients, until_s + STEP_S, options.brief, connect) as deliveries:
+        used_s, subscribed = sum(gateway.cpu_times()[:2]), 0.0
+        while subscribed < options.clients and time.time() < from_s:
+            await asyncio.sleep(0.5)
+            subscribed = await _metric(session, url, "subscribers")
+        took = f"{time.time() - started_s:.1f} s, CPU {sum(gateway.cpu_times()[:2]) - used_s:.1f} s"
+        print(f"{subscribed:.0f} clients got in: {took}", flush=True)
+        await asyncio.sleep(from_s - time.time())
         gateway.cpu_percent()
         while time.time() < until_s:
             await asyncio.sleep(STEP_S - (time.time() - 1.5) % STEP_S)
-            families = text_string_to_metric_families(
-                (await _get(session, f"{url}/metrics")).decode()
-            )
-            writing_s += [
-                f.samples[0].value for f in families if f.name.endswith("fan_out_seconds")
-            ]
+            writing_s.append(await _metric(session, url, "fan_out_seconds"))
         cores = gateway.cpu_percent() / 100
     timed = {at: at_s for at, at_s in publisher.appended_s.items() if from_s < at_s < until_s}
     for sequence in timed:

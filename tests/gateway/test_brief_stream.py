@@ -44,9 +44,9 @@ async def test_a_brief_record_lacks_only_shapes_and_lists_and_has_its_own_name(r
 
 
 def clients_at(*sequences):
-    clients = subscribers.Subscribers()
+    clients, plain = subscribers.Subscribers(), subscribers.Framing(is_chunked=False)
     state = {"is_closing.return_value": False, "get_write_buffer_size.return_value": 0}
-    clients.all = {subscribers.Subscriber(Mock(**state), False, at): None for at in sequences}
+    clients.all = {subscribers.Subscriber(Mock(**state), plain, at): None for at in sequences}
     return clients
 
 
@@ -56,7 +56,7 @@ def written(clients):
 
 def test_a_heartbeat_goes_to_each_client_that_no_record_has_brought_the_time():
     clients = clients_at(7, 2)
-    clients.publish(8, lambda _: b"R")
+    clients.publish(8, lambda _: [b"R"])
     clients.beat(b"1")
     clients.beat(b"2")
     assert written(clients) == [b"R2", b"12"]
@@ -66,5 +66,5 @@ def test_those_that_are_written_to_after_a_pause_get_a_fresh_label(monkeypatch):
     clients, clock = clients_at(0, 0, 0), Mock(**{"perf_counter.return_value": 0})
     clock.time.side_effect = [100.0, 100.0, 110.0]
     monkeypatch.setattr(subscribers, "time", clock)
-    clients.publish(1, lambda _: b"late" if clock.time.call_count == 3 else b"record")
+    clients.publish(1, lambda _: [b"late" if clock.time.call_count == 3 else b"record"])
     assert written(clients) == [b"record", b"record", b"late"]

@@ -115,8 +115,10 @@ async def test_stalled_readers_share_one_bound(monkeypatch):
         Mock(**{"is_closing.return_value": False, "get_write_buffer_size.return_value": size})
         for size in (0, 60_000, 10_000, 70_000, 20_000)
     ]
-    clients.all = {subscribers.Subscriber(each, False, None): None for each in transports}
-    clients.publish(1, lambda _: b"event")
+    clients.all = {
+        subscribers.Subscriber(each, subscribers.Framing(False), None): None for each in transports
+    }
+    clients.publish(1, lambda _: [b"event"])
     assert [each.abort.called for each in transports] == [False, False, False, True, False]
     assert [each.write.called for each in transports] == [True, True, True, False, True]
 

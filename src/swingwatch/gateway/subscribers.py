@@ -3,22 +3,48 @@ encoded once and goes straight to the sockets: no task wakes, and nobody waits f
 
 import asyncio
 import time
-from collections.abc import Callable
+import zlib
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from functools import cache
-from weakref import WeakSet
+from functools import cache, lru_cache
+from typing import NamedTuple
 
 MOST_SUBSCRIBERS = 4096
 MOST_UNSENT_BYTES = 256 << 10  # for one client
 MOST_UNSENT_BYTES_IN_ALL = 16 << 20
 NOT_PLACED = -1  # in place of a sequence, until the gateway knows where a new client begins
 LABEL_LASTS_S = 0.001  # an estimate turns late if the gateway is paused while it writes
+GZIP_HEADER = bytes.fromhex("1f8b08000000000000ff")  # RFC 1952: deflate, with no name or date
 
 
-@dataclass(eq=False, slots=True, weakref_slot=True)
+class Framing(NamedTuple):
+    """How a client's events are put on its connection."""
+
+    is_chunked: bool  # HTTP/1.0 has no chunks
+    is_gzipped: bool = False
+
+    @property
+    def opening(self) -> bytes:
+        return self._chunk(GZIP_HEADER) if self.is_gzipped else b""
+
+    def frame(self, *events: bytes) -> bytes:
+        return self._chunk(b"".join(map(_deflated, events) if self.is_gzipped else events))
+
+    def _chunk(self, content: bytes) -> bytes:
+        return b"%x\r\n%b\r\n" % (len(content), content) if self.is_chunked else content
+
+
+@lru_cache(maxsize=64)
+def _deflated(event: bytes) -> bytes:
+    """Blocks that refer to nothing before them, so the same bytes continue any client's stream."""
+    packer = zlib.compressobj(zlib.Z_BEST_SPEED, wbits=-zlib.MAX_WBITS)
+    return packer.compress(event) + packer.flush(zlib.Z_SYNC_FLUSH)
+
+
+@dataclass(eq=False, slots=True)
 class Subscriber:
     transport: asyncio.Transport
-    chunked: bool  # HTTP/1.0 has no chunks
+    framing: Framing
     sequence: int | None  # the last record that it has. None: it wants whatever comes next
     is_brief: bool = False
     has_time: bool = False  # a record has brought the time since the last heartbeat was due
@@ -26,20 +52,20 @@ class Subscriber:
     overdue_end: int = 0  # the last window that it alone was told is overdue
 
     def write(self, event: bytes) -> None:
-        self.transport.write(_chunk(event) if self.chunked else event)
+        self.transport.write(self.framing.frame(event))
 
 
 class Subscribers:
     def __init__(self) -> None:
         self.all: dict[Subscriber, None] = {}  # in order of arrival
-        self.untimed = WeakSet[Subscriber]()  # these connected while the time was not known
+        self.untimed: dict[Subscriber, None] = {}  # these connected while the time was not known
         self.catching_up = asyncio.Lock()  # those that are behind take turns
         self.dropped = 0
         self.last_fan_out_s = 0.0
 
-    def publish(self, sequence: int, event: Callable[[bool], bytes]) -> None:
+    def publish(self, sequence: int, event: Callable[[bool], Sequence[bytes]]) -> None:
         """Skips those that are still catching up, or that another gateway took further. `event`
-        gives the whole or the brief form, with a heartbeat."""
+        gives the whole or the brief form, and a heartbeat."""
         started_s = time.perf_counter()
         places = None, sequence - 1
         ready = [each for each in self._keeping_up() if each.sequence in places]
@@ -49,27 +75,27 @@ class Subscribers:
         self.last_fan_out_s = time.perf_counter() - started_s
 
     def announce(self, event: bytes) -> None:
-        _write(self._keeping_up(), lambda _: event)
+        _write(self._keeping_up(), lambda _: [event])
 
     def announce_to_laggards(
         self, end: int, lacks: Callable[[Subscriber], bool], event: bytes
     ) -> None:
         """For those that are still catching up, and have not got that window's record."""
         behind = list(filter(lacks, self._keeping_up()))
-        _write(behind, lambda _: event)
+        _write(behind, lambda _: [event])
         for subscriber in behind:
             subscriber.overdue_end = end
 
     def beat(self, heartbeat: bytes) -> None:
         """Only for those that got none with a record, as even a small write is costly."""
-        _write([each for each in self._keeping_up() if not each.has_time], lambda _: heartbeat)
+        _write([each for each in self._keeping_up() if not each.has_time], lambda _: [heartbeat])
         for subscriber in self.all:
             subscriber.has_time = False
 
     def disconnect_untimed(self) -> None:
         """A client takes a stream's first time for the answer to its request, so these ask anew."""
         while self.untimed:
-            self.untimed.pop().transport.abort()
+            self.untimed.popitem()[0].transport.abort()
 
     def disconnect_all(self) -> None:
         for subscriber in self.all:
@@ -90,10 +116,10 @@ class Subscribers:
         return connected
 
 
-def _write(subscribers: list[Subscriber], event: Callable[[bool], bytes]) -> None:
+def _write(subscribers: list[Subscriber], event: Callable[[bool], Sequence[bytes]]) -> None:
     @cache
-    def framed(is_brief: bool, chunked: bool) -> bytes:
-        return _chunk(event(is_brief)) if chunked else event(is_brief)
+    def framed(is_brief: bool, framing: Framing) -> bytes:
+        return framing.frame(*event(is_brief))
 
     asked_s = 0.0
     for subscriber in subscribers:
@@ -101,8 +127,4 @@ def _write(subscribers: list[Subscriber], event: Callable[[bool], bytes]) -> Non
         if abs((now_s := time.time()) - asked_s) > LABEL_LASTS_S:
             asked_s = now_s
             framed.cache_clear()
-        subscriber.transport.write(framed(subscriber.is_brief, subscriber.chunked))
-
-
-def _chunk(event: bytes) -> bytes:
-    return b"%x\r\n%b\r\n" % (len(event), event)
+        subscriber.transport.write(framed(subscriber.is_brief, subscriber.framing))

@@ -12,6 +12,8 @@ from pathlib import Path
 from random import Random
 
 from bench.delay import shared_process, stragglers, synchronous, timeline
+from bench.leader import live
+from bench.leader.crowd import Crowd
 from bench.live import READY_S
 from swingwatch.arrays import STEP_S
 from swingwatch.cluster.certificates import OPERATOR
@@ -64,6 +66,17 @@ class Stage:
             share = {area: scripts.get(area) for area in ids[first::count]}
             self._runners[f"area-{host}"] = partial(shared_process.run, share)
         self._guests = {f"area-{area}" for area in ids[count:]}
+
+    def replay_areas(self, crowd: Crowd, processes: int) -> None:
+        """The hosts are on the last machines, which have no service that a fault is aimed at."""
+        areas = self.context.config.with_role("area")
+        machines = list(dict.fromkeys(node.machine for node in areas))[::-1]
+        self._guests = {node.name for node in areas}
+        self._absent |= {node.name for node in self.context.config.with_role("sensors")}
+        for first, machine in enumerate(machines[:processes]):
+            share = [node.number for node in areas if node.machine in machines[first::processes]]
+            self._guests.remove(host := next(n.name for n in areas if n.machine == machine))
+            self._runners[host] = partial(live.run, crowd, share)
 
     def use_solver(self, solver: str) -> None:
         first, *others = (node.name for node in self.context.config.with_role("coordinator"))

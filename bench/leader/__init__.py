@@ -1,0 +1,1 @@
+"""What a coordinator costs, with areas whose fits were made beforehand."""

@@ -8,6 +8,7 @@ from itertools import compress
 from typing import Self
 
 import numpy as np
+from numpy.typing import NDArray
 
 from swingwatch.arrays import Flags, Floats, Ints
 from swingwatch.estimator.flows import MAX_FLOW_BYTES, encode_flows
@@ -168,6 +169,16 @@ def _current(report: bytes) -> bytes:
     return report[:_ADDED_AT].ljust(REPORT.itemsize, _UNKNOWN) + report[_ADDED_AT:]
 
 
+def _table_of(reports: list[bytes]) -> NDArray[np.void]:
+    """Nearly all are whole and of this release, and need no look of their own."""
+    rows = np.array(reports, f"S{REPORT.itemsize}")  # which cuts each to that size, or pads it
+    table, sizes = rows.view(REPORT), np.fromiter(map(len, reports), np.int64, len(reports))
+    is_usual = (table["unwatched_mark"] == _MARK) & (table["added_mark"] == _MARK)
+    for row in np.flatnonzero((sizes > 0) & ~(is_usual & (sizes >= REPORT.itemsize))).tolist():
+        rows[row] = _current(reports[row])
+    return table
+
+
 def is_foreign(report: bytes) -> bool:
     """From another release. Its area counts as silent, which a liar could choose to be anyway."""
     return (
@@ -179,9 +190,12 @@ def has_report_size(report: bytes) -> bool:
     return _OLD_SIZE <= len(report) <= MAX_REPORT_BYTES
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)  # so that what is worked out from one can be cached by it
 class LocalEstimates:
-    """One row for each area of the roster. An area without a valid report has nothing in it."""
+    """One row for each area of the roster. An area without a valid report has nothing in it.
+
+    The arrays are stored column by column, as numpy is ten times slower along a short row.
+    """
 
     valid: Flags
     malformed: Flags
@@ -200,15 +214,16 @@ class LocalEstimates:
 
     @classmethod
     def read(cls, roster: list[int], reports: Mapping[int, bytes]) -> Self:
-        sent = (_current(reports.get(area, b""))[: REPORT.itemsize] for area in roster)
-        table = np.frombuffer(b"".join(sent), REPORT)
-        old, added, swings = table["swings"], table["added"], np.zeros(table["added"].shape, SWING)
+        sent = list(map(reports.get, roster))
+        table = _table_of([own or b"" for own in sent])
+        old, added = table["swings"], table["added"]
+        swings = np.zeros(added.shape, SWING, order="F")
         with np.errstate(invalid="ignore"):  # a signalling NaN warns
             swings[list(_OLD_SWING.names or ())], swings[_ADDED] = old, added
             is_fast = (old["hz"] == _OLD_TOP_HZ) & (added["hz"] > _OLD_TOP_HZ)
             swings["hz"] = np.where(is_fast, added["hz"], old["hz"])
             modes, means_hz, watches, clocks_hz, newest_hz, tones_hz = (
-                table[name].astype(np.float64)
+                table[name].astype(np.float64, order="F")
                 for name in ("modes", "means_hz", "watch", "clock_hz", "newest_hz", "tones_hz")
             )
             no_mode, no_swing = modes[..., HZ] == 0, swings["hz"] == 0
@@ -221,7 +236,7 @@ class LocalEstimates:
         watches[~(valid[:, None] & (watches > 0) & (watches <= MAX_WATCHED))] = np.nan
         for own_hz in clocks_hz, newest_hz, tones_hz.T:
             own_hz[~(valid & (abs(own_hz) < MAX_MEAN_HZ))] = np.nan
-        heard = np.array([area in reports for area in roster], dtype=bool)
+        heard = np.array([own is not None for own in sent], dtype=bool)
         states = np.where(valid, table["state"].astype(np.int64), -1)
         stirred, after_onset, again = (
             valid & (table["flags"] & bit > 0) for bit in (STIRRED, AFTER_ONSET, STRUCK_AGAIN)

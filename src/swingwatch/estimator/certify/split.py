@@ -1,6 +1,7 @@
 """Finds islands: areas that keep running at another frequency than the rest."""
 
 from collections.abc import Mapping, Sequence
+from functools import lru_cache
 
 import numpy as np
 
@@ -27,6 +28,7 @@ MOST_STRAYED, SURE_STRAYED = 15, 3
 LONG_STRAYED, KEPT_STRAYED = 9, 39
 
 
+@lru_cache(maxsize=1)
 def _main_part(estimates: LocalEstimates) -> Flags:
     """The areas that keep together in the largest island.
 
@@ -49,6 +51,7 @@ def _at_rank_hz(means_hz: Floats, share: float) -> Floats:
     return np.sort(np.vstack([means_hz, [np.nan, np.nan]]), axis=0)[ranks, [0, 1]]
 
 
+@lru_cache(maxsize=1)
 def _from_main_hz(estimates: LocalEstimates) -> Floats:
     """[area, stretch], from the main part's median. 0 where it is unknown, or of another grid."""
     main_hz = _at_rank_hz(estimates.means_hz[_main_part(estimates)], 1 / 2)
@@ -61,6 +64,7 @@ def _main_median(estimates: LocalEstimates, figures: Floats) -> float:
     return float(np.median(known)) if len(known) else np.nan
 
 
+@lru_cache(maxsize=1)
 def _offsets_hz(estimates: LocalEstimates) -> Floats:
     """From the main part. It is 0 unless both stretches are off, or the area is far off still.
 

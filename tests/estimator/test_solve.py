@@ -181,7 +181,7 @@ def test_working_ahead_changes_no_verdict():
         solve = start({area: respondents[area] for area in range(20)}, roster=range(40))
         for arrivals in (range(20, 25), range(25, 40)):
             if works_ahead:
-                solve.prepare()
+                solve.work_ahead(may_count=True)
             for area in arrivals:
                 solve.admit(area, respondents[area].report)
             play_round(solve, respondents)

@@ -71,12 +71,13 @@ class Reports:
     area_by_half: dict[int, int] = field(default_factory=dict)
     awaited: set[int] = field(default_factory=set)  # by the last round, and until this time:
     awaited_until_s: float = -inf
+    newest_at_s: float = -inf
 
     def add(self, half: int, report: bytes, now_s: float, span_s: int | None = None) -> bool:
         """True if the wait has changed."""
         if (area := area_of(half)) in self.by_area:
             return False
-        self.by_area[area], self.area_by_half[half] = report, area
+        self.by_area[area], self.area_by_half[half], self.newest_at_s = report, area, now_s
         if half != area:
             self.standbys.add(area)
         if report and span_s is not None:

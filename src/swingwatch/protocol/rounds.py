@@ -17,6 +17,7 @@ REPEAT_S = 0.5  # a link that broke and came back has lost its target
 FIRST_REPEAT_S = 0.1  # a relay may have failed
 # Longer, while most have not replied: their machines are more likely busy than dead.
 BUSY_S_AN_AREA, MOST_BUSY_S = 2e-4, 0.12
+COUNT_LULL_S = 0.015  # about as long as a count takes
 LULL_S = 0.05  # while replies keep coming, the rest are only queued behind them
 
 
@@ -37,13 +38,23 @@ class Rounds:
         self._offered = 0  # reports, which are kept in the order that they came
         self._mute: set[int] = set()  # waited for in vain once, so not again until they reply
         self._probed: set[int] = set()
-        self._replied_at_s, self._repeat_after_s, self._is_prepared = -inf, inf, True
+        self._replied_at_s, self._repeat_after_s = -inf, inf
+        self._work_at_s = inf  # when the solve may next work ahead
 
     @property
     def due_at_s(self) -> float:
-        if not self._is_prepared:
-            return -inf
-        return min(self._closes_at_s(self._quorum), self._repeat_at_s) if self._quorum else inf
+        if not self._quorum:
+            return inf
+        has_news = len(self._reports.by_area) > self._offered
+        work_at_s = min(self._work_at_s, self._count_at_s if has_news else inf)
+        return min(self._closes_at_s(self._quorum), self._repeat_at_s, work_at_s)
+
+    @property
+    def _count_at_s(self) -> float:
+        """Late reports are counted once the last has come, or none has for a while."""
+        if self.subject.attempt:  # nobody waits for such a solve, so it counts only when it must
+            return inf
+        return self._reports.newest_at_s + COUNT_LULL_S if self._reports.awaited else -inf
 
     def _closes_at_s(self, quorum: Quorum) -> float:
         """A small grid's rounds take less time than a busy machine can keep an area waiting."""
@@ -92,15 +103,18 @@ class Rounds:
             expected = {area for area in self._unanswered if half_of(area) in linked} - self._mute
             hostile = self._roster.hostile_budget
             self._quorum = Quorum(len(self._unanswered), expected, hostile, self._pace)
-            self._is_prepared = False
+            self._work_at_s = now_s
         return True
 
     def while_waiting(self, now_s: float) -> list[tuple[int, Target]]:
         """Once the targets have left, the solve works ahead. Later, they are sent again."""
-        if not self._is_prepared:
-            self._is_prepared = True
-            self.solve.prepare()
-        return self.targets(now_s, REPEAT_S) if now_s >= self._repeat_at_s else []
+        if now_s >= self._repeat_at_s:
+            return self.targets(now_s, REPEAT_S)
+        self._admit_late_reports()
+        may_count = now_s >= self._count_at_s
+        has_worked = self.solve.work_ahead(may_count=may_count)
+        self._work_at_s = now_s if has_worked else inf if may_count else self._count_at_s
+        return []
 
     def targets(self, now_s: float, repeat_s: float = FIRST_REPEAT_S) -> list[tuple[int, Target]]:
         """For those that have not replied. They are due again if they still have not."""

@@ -14,9 +14,17 @@ def backed(values: Floats, hostile: int, share: float = 0.0) -> Floats:
     With a `share`, it is the value that this share of the remaining areas exceeds. That is a more
     typical one, but liars can lower it.
     """
-    ordered = -np.sort(-values, axis=0)  # NaN last
     rank = hostile + int(share * max(len(values) - hostile, 0))
-    return np.asarray(ordered[rank] if rank < len(values) else np.full(values.shape[1:], np.nan))
+    if rank >= len(values):
+        return np.full(values.shape[1:], np.nan)
+    (negated := -values).partition(rank, axis=0)  # NaN last
+    return np.asarray(-negated[rank])
+
+
+def median_of(values: Floats) -> float:
+    """As `np.median` of a row without NaN, at a fifth of its cost."""
+    (ordered := values.copy()).sort()
+    return float(ordered[(len(values) - 1) // 2] + ordered[len(values) // 2]) / 2
 
 
 def backed_median(values: Floats, hostile: int) -> float:

@@ -23,10 +23,10 @@ published as forced only if its phases travel.
 from statistics import fmean, median
 from typing import Literal
 
-import numpy as np
 from msgspec import structs
 
 from swingwatch.arrays import WINDOW_S
+from swingwatch.estimator.certify.backing import median_of
 from swingwatch.estimator.certify.candidate import ERRORS_IN_95, Candidate
 from swingwatch.estimator.certify.tones import (
     RESOLUTION_HZ,
@@ -211,7 +211,7 @@ def _another_rings(track: SwingTrack, others: list[Candidate]) -> bool:
 
 
 def _size_mhz(candidate: Candidate) -> float:
-    return float(np.median(candidate.peak.votes[:, AMPLITUDE_MHZ]))
+    return median_of(candidate.peak.votes[:, AMPLITUDE_MHZ])
 
 
 def _has_risen(track: SwingTrack) -> bool:

@@ -6,7 +6,7 @@ from functools import lru_cache
 import numpy as np
 
 from swingwatch.arrays import Flags, Floats, Ints
-from swingwatch.estimator.certify.backing import backed, backed_median
+from swingwatch.estimator.certify.backing import backed, backed_median, median_of
 from swingwatch.estimator.report import LocalEstimates
 from swingwatch.estimator.tuning.detection import CLEAR_SPLIT_HZ, CLOCK_MARGIN, MEAN_S, SPLIT_HZ
 from swingwatch.estimator.tuning.warnings import (
@@ -61,7 +61,7 @@ def _from_main_hz(estimates: LocalEstimates) -> Floats:
 
 def _main_median(estimates: LocalEstimates, figures: Floats) -> float:
     known = figures[_main_part(estimates) & np.isfinite(figures)]
-    return float(np.median(known)) if len(known) else np.nan
+    return median_of(known) if len(known) else np.nan
 
 
 @lru_cache(maxsize=1)

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from swingwatch.arrays import Flags, Floats, Ints
+from swingwatch.estimator.certify.backing import median_of
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ
 from swingwatch.estimator.tuning.certify import (
     GUARD_HZ,
@@ -25,7 +26,7 @@ TICK_HZ = 2e-4
 REACH_TICKS, LONGEST_REACH_TICKS = (round(hz / TICK_HZ) for hz in REACH_HZ)
 GUARD_TICKS, TOLERANCE_TICKS = round(GUARD_HZ / TICK_HZ), round(TOLERANCE_HZ / TICK_HZ)
 
-_UNUSED = 10**6  # the tick of an empty slot: out of every frequency's reach
+_APART = 10**6  # more than any tick
 _MARGIN = LONGEST_REACH_TICKS + GUARD_TICKS + 1  # tallies extend this far beyond the highest vote
 
 
@@ -75,21 +76,20 @@ class Poll:
     """Every area's vote at every frequency."""
 
     def __init__(self, estimates: Floats) -> None:
-        ticks = np.rint(estimates[..., HZ] / TICK_HZ).astype(np.int64)
-        ticks[estimates[..., HZ] == 0] = _UNUSED
-        order = np.argsort(ticks, axis=1, kind="stable")
-        self._estimates = np.take_along_axis(estimates, order[..., None], axis=1)
-        ticks = np.take_along_axis(ticks, order, axis=1)
+        areas, slots = np.nonzero(estimates[..., HZ])
+        ticks = np.rint(estimates[areas, slots, HZ] / TICK_HZ).astype(np.int64)
+        order = (areas * _APART + ticks).argsort(kind="stable")
+        self._areas, self._estimates = areas, estimates[areas, slots[order]]  # [estimate, column]
+        ticks = ticks[order]
         # Each estimate is its area's vote from `first` up to, but not including, `beyond`.
         reach = _reach_ticks(self._estimates)
         self._first, self._beyond = ticks - reach, ticks + reach + 1
-        handover = (ticks[:, :-1] + ticks[:, 1:] + 1) // 2
-        self._first[:, 1:] = np.maximum(self._first[:, 1:], handover)
-        self._beyond[:, :-1] = np.minimum(self._beyond[:, :-1], handover)
-        used = ticks < _UNUSED
-        size = int(ticks[used].max(initial=0)) + _MARGIN + 1
+        handover, is_next = (ticks[:-1] + ticks[1:] + 1) // 2, areas[:-1] == areas[1:]
+        np.maximum(self._first[1:], handover, out=self._first[1:], where=is_next)
+        np.minimum(self._beyond[:-1], handover, out=self._beyond[:-1], where=is_next)
+        size = int(ticks.max(initial=0)) + _MARGIN + 1
         begun, passed, ended = (
-            np.bincount(edges[used].clip(0), minlength=size).cumsum()
+            np.bincount(np.maximum(edges, 0), minlength=size).cumsum()
             for edges in (self._first, ticks, self._beyond)
         )
         self._turnout, self._changes = begun - ended, begun + ended
@@ -136,12 +136,12 @@ class Poll:
         ticks = ticks[np.diff(self._changes[ticks], prepend=-1) > 0]
         touched = (self._first <= ticks[-1]) & (self._beyond > ticks[0])
         cast = (self._first[touched] <= ticks[:, None]) & (self._beyond[touched] > ticks[:, None])
-        return _Dampings(self._estimates[touched][:, DAMPING_PCT], cast)
+        return _Dampings(self._estimates[:, DAMPING_PCT][touched], cast)
 
     def _peak(self, tick: int) -> Peak:
-        cast = (self._first <= tick) & (self._beyond > tick)
-        votes = self._estimates[cast]
-        return Peak(tick, np.nonzero(cast)[0], votes, float(np.median(votes[:, DAMPING_PCT])))
+        cast = ((self._first <= tick) & (self._beyond > tick)).nonzero()[0]
+        votes = self._estimates.take(cast, axis=0)
+        return Peak(tick, self._areas[cast], votes, median_of(votes[:, DAMPING_PCT]))
 
     def _trap(self, tick: int, doubt: int) -> tuple[int, int] | None:
         """The nearest ticks outside which, for a guard's width, the honest balance points in."""

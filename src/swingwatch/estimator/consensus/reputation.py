@@ -6,9 +6,12 @@ failing plant, so that is never held against it. Suspicion moves weights only: e
 counts as a witness.
 """
 
+from itertools import repeat
+
 import numpy as np
 
 from swingwatch.arrays import Flags, Floats
+from swingwatch.estimator.certify.backing import median_of
 from swingwatch.estimator.certify.candidate import Candidate
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ, model_holds
 from swingwatch.estimator.tuning.reputation import CALMS_ALL_MODES, CALMS_ONE_MODE, FREQUENCY_EXCUSE
@@ -20,7 +23,7 @@ DEVIATIONS_IN_MEDIAN = 1.48
 
 
 def suspicion_by_row(by_area: dict[int, int], roster: list[int]) -> Floats:
-    return np.array([by_area.get(area, 0) for area in roster], dtype=float).clip(0, MOST)
+    return np.fromiter(map(by_area.get, roster, repeat(0)), float, len(roster)).clip(0, MOST)
 
 
 def suspicion_by_area(by_row: Floats, roster: list[int]) -> dict[int, int]:
@@ -59,7 +62,7 @@ def _deviations_above(mode: Candidate, hostile: int) -> Floats:
     """
     peak = mode.peak
     above, claimed = peak.votes[:, DAMPING_PCT] - peak.median_pct, peak.votes[:, ERROR_PCT] + 1e-6
-    scale = max(DEVIATIONS_IN_MEDIAN * np.median(abs(above) / claimed), 1)
+    scale = max(DEVIATIONS_IN_MEDIAN * median_of(abs(above) / claimed), 1)
     excuse_pct = FREQUENCY_EXCUSE * 100 * (peak.votes[:, HZ] / peak.hz - 1)
     # The error model also allows for what misleads all areas alike, which excuses no one of them.
     median_error_pct = mode.voted_error_pct or mode.error_pct

@@ -4,6 +4,7 @@ import math
 import struct
 from collections.abc import Mapping
 from dataclasses import dataclass
+from functools import cached_property
 from itertools import compress
 from typing import Self
 
@@ -91,6 +92,7 @@ REPORT = np.dtype(
 )
 _OLD_SIZE, _ADDED_AT = (REPORT.fields[name][1] for name in ("unwatched_mark", "added_mark"))  # type: ignore[index]
 _SWINGS_HZ = struct.Struct("<" + f"f{_OLD_SWING.itemsize - 4}x" * MAX_SWINGS)
+_SWING_BYTES = np.dtype((np.void, SWING.itemsize))  # which is copied whole, and not field by field
 _UNKNOWN = b"\xff"  # NaN in every field
 MAX_WATCHED = 6e4
 MAX_UNWATCHED = 0xFFFF
@@ -231,7 +233,8 @@ class LocalEstimates:
             valid &= (no_mode | in_range(modes)).all(1)
             valid &= (no_swing | _swings_in_range(swings)).all(1)
         swings["log_odds"][table["flags"] & HAS_ODDS == 0] = np.nan
-        modes[no_mode | ~valid[:, None]], swings[no_swing | ~valid[:, None]] = 0, 0
+        np.copyto(modes, 0, where=(no_mode | ~valid[:, None])[..., None])
+        swings.view(_SWING_BYTES)[no_swing | ~valid[:, None]] = bytes(SWING.itemsize)
         means_hz[~(valid[:, None] & (abs(means_hz) < MAX_MEAN_HZ))] = np.nan
         watches[~(valid[:, None] & (watches > 0) & (watches <= MAX_WATCHED))] = np.nan
         for own_hz in clocks_hz, newest_hz, tones_hz.T:
@@ -247,14 +250,14 @@ class LocalEstimates:
 
     def unknown(self, hostile: int) -> int:
         """Honest votes that may be missing. No honest area sends a malformed report."""
-        malformed = int(self.malformed.sum())
-        missing = int((~self.valid).sum()) + int(self._too_busy_to_vote().sum())
-        return missing - (malformed if malformed <= hostile else 0)
+        malformed = int(np.count_nonzero(self.malformed))
+        return self._without_votes - (malformed if malformed <= hostile else 0)
 
-    def _too_busy_to_vote(self) -> Flags:
-        """A liar that says so and votes all the same must not count twice."""
+    @cached_property
+    def _without_votes(self) -> int:
+        """A liar that says it is too busy, and votes all the same, must not count twice."""
         is_overloaded = self.states == STATES.index("overloaded")
-        return np.asarray(is_overloaded & ~self.modes[..., HZ].any(1))
+        return int(np.count_nonzero(~self.valid | (is_overloaded & ~self.modes[..., HZ].any(1))))
 
     def swinging_at(self, hz: float) -> int:
         """How many areas see a swing there above their ambient level."""
@@ -269,9 +272,15 @@ class LocalEstimates:
         return np.asarray(np.where(is_at.any(1), np.where(is_at, sizes, 0).max(1), sizes.min(1)))
 
     def _is_at(self, hz: float) -> Flags:
-        swings_hz = self.swings["hz"]
-        same = np.maximum(swings_hz, hz) <= same_swing_up_to_hz(np.minimum(swings_hz, hz))
-        return np.asarray(same & (swings_hz > 0))
+        swings_hz, up_to_hz = self._swings_hz
+        own_hz = swings_hz.dtype.type(hz)
+        return np.asarray((swings_hz <= same_swing_up_to_hz(own_hz)) & (up_to_hz >= own_hz))
+
+    @cached_property
+    def _swings_hz(self) -> tuple[Floats, Floats]:
+        """Each swing's frequency, and the highest that is the same swing. NaN in an unused slot."""
+        swings_hz = np.where(self.swings["hz"] > 0, self.swings["hz"], np.nan)
+        return swings_hz, same_swing_up_to_hz(swings_hz)
 
     def in_state(self, *states: str) -> int:
-        return sum(int((self.states == STATES.index(state)).sum()) for state in states)
+        return sum(int(np.count_nonzero(self.states == STATES.index(state))) for state in states)

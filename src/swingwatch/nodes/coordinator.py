@@ -12,6 +12,7 @@ import msgspec
 
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import NodeContext
+from swingwatch.estimator import learned
 from swingwatch.halves import half_of
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import BrokenChain, Fenced, Slot, Unavailable
@@ -87,6 +88,7 @@ class CoordinatorNode:
 
     async def run(self) -> None:
         context = self._context
+        learned.version()  # which loads the models, or a new leader's first solve would
         gc.set_threshold(OBJECTS_BEFORE_COLLECTING)
         server = await serve(context, context.node.port, self, LIMITS_BY_ROLE, keeps=self._keeps)
         try:

@@ -136,7 +136,8 @@ class Rounds:
 
     def _admit_late_reports(self) -> None:
         reports = self._reports.by_area
-        for area, report in islice(reports.items(), self._offered, None):
+        latest = list(islice(reversed(reports.items()), len(reports) - self._offered))
+        for area, report in reversed(latest):
             if report:
                 self.solve.admit(area, report)
         self._offered = len(reports)

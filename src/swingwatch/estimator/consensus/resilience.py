@@ -31,7 +31,7 @@ def _sizes(vectors: Floats) -> Floats:
     """Of each row, on the mode where it is largest."""
     modes = vectors.shape[1] // 2
     squares = vectors[:, :modes] ** 2 + (FREQUENCY_SHARE * vectors[:, modes:]) ** 2
-    return np.asarray(np.sqrt(squares.max(1)))
+    return np.asarray(np.sqrt(np.asfortranarray(squares).max(1)))
 
 
 def pulls_falsely(slopes: Floats, voted: Floats) -> tuple[Flags, Flags]:
@@ -42,7 +42,8 @@ def pulls_falsely(slopes: Floats, voted: Floats) -> tuple[Flags, Flags]:
     1, an honest slope lies between zero and that. A positive one asks for more damping. An area
     with no vote may have another swing nearby, so only a calming pull counts against it.
     """
-    slopes, most = slopes[:, : voted.shape[1]], np.nan_to_num(voted)
+    voted = np.asfortranarray(voted)  # numpy is slow along short rows
+    slopes, most = np.asfortranarray(slopes[:, : voted.shape[1]]), _or_zero(voted)
     excess = slopes - slopes.clip(np.minimum(most, 0), np.maximum(most, 0))
     false = np.where(np.isnan(voted), excess > NAMED_UNVOTED_PULL, abs(excess) > NAMED_EXCESS_PULL)
     false |= slopes > NAMED_PULL
@@ -82,13 +83,17 @@ class Reciprocity:
 
         A pull gets there too, but only after many rounds if the penalty is small.
         """
-        ahead = np.nan_to_num(self._curvatures) * (vector - self._replies[0])
-        return np.asarray(np.nan_to_num(self._gradients[0] + ahead))
+        ahead = _or_zero(self._curvatures) * (vector - self._replies[0])
+        return _or_zero(self._gradients[0] + ahead)
 
     def replies_to(self, targets: Floats, penalty: Floats) -> Floats:
         """What each area would reply. The row of one that has not replied twice is NaN."""
         slopes_at_zero = self._gradients[0] - self._curvatures * self._replies[0]
         return np.asarray((penalty * targets - slopes_at_zero) / (penalty + self._curvatures))
+
+
+def _or_zero(values: Floats) -> Floats:
+    return np.where(np.isnan(values), 0, values)
 
 
 def _curvatures_along(steps: Floats, changes: Floats) -> Floats:

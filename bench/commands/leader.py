@@ -86,7 +86,9 @@ def _live(crowd: Crowd, options: argparse.Namespace) -> None:
                     for name, used_s in sorted((_used_s(stage) - before).items()):
                         print(f"{name:<16}{2e3 * used_s / for_s:6.1f} ms a window")
         decoded = [(msgspec.json.decode(min(d.bodies), type=Record), d) for d in got.values()]
-        due = {r.window.end: (r, d) for r, d in decoded if has_deadline(r) and r.window.end > from_s}
+        due = {
+            r.window.end: (r, d) for r, d in decoded if has_deadline(r) and r.window.end > from_s
+        }
         print(timeline.describe(context.root, {e: d for e, (r, d) in due.items() if r.modes}))
         delays_s = sorted(round(d.last_at_s - end, 2) for end, (_, d) in due.items())
         print(f"the slowest of {len(due)} windows took {delays_s[-12:]} s")

@@ -83,7 +83,10 @@ class Crowd:
     def __init__(self, cycles: Sequence[Cycle], seed: int, tail_s: float) -> None:
         """Nine tenths of the areas report within BULK_S, and the rest up to `tail_s` later."""
         self._tail_s, self._chance = tail_s, Random(seed)
-        self._cycles, self._scripts = cycles, scripts(_simulation(min(len(cycles), MOST_FITTED), seed))
+        self._cycles, self._scripts = (
+            cycles,
+            scripts(_simulation(min(len(cycles), MOST_FITTED), seed)),
+        )
         self._respondents: dict[int, dict[int, Respondent]] = {}  # by end, then by area
         self._addressees: dict[tuple[str, int], Addressee] = {}
 

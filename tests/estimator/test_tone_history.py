@@ -10,7 +10,7 @@ from support.tracks import AREAS, FAULT, HOSTILE, HZ, OTHER_MODE, QUIET, TRAVELL
 
 from bench.protocol import faults
 from bench.protocol.trial import warmed_up
-from swingwatch.estimator import solve
+from swingwatch.estimator import count, solve
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.area.prelude import Prelude
 from swingwatch.estimator.model import SUSTAINED, LocalFit
@@ -203,9 +203,9 @@ def test_a_cluster_that_starts_in_a_ringdown_or_is_cut_off_finds_no_tone_in_it(s
 def test_the_solve_after_an_outage_of_the_ledger_knows_of_the_gap(monkeypatch):
     cluster, missed, unwatched = warmed_up(seed=1), [], solve.unwatched
     monkeypatch.setattr(solve, "unwatched", lambda known: missed.append(known) or unwatched(known))
-    free_s, survey = [], solve.survey_window
+    free_s, survey = [], count.survey_window
     monkeypatch.setattr(
-        solve, "survey_window", lambda *given: free_s.append(given[2].free_s) or survey(*given)
+        count, "survey_window", lambda *given: free_s.append(given[2].free_s) or survey(*given)
     )
     faults.lose_quorum(cluster, cluster.leader(), 15)
     cluster.network.run_until(cluster.network.now_s + 25)

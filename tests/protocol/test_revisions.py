@@ -5,7 +5,7 @@ from itertools import pairwise
 import pytest
 
 from bench.notices.cluster import START, Conduct, fit_of, play
-from swingwatch.estimator import solve
+from swingwatch.estimator import count, solve
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.flows import Flow, SwingFlows
 from swingwatch.estimator.model import GROWING, OSCILLATING, SUSTAINED, LocalFit
@@ -63,7 +63,7 @@ def test_a_failed_search_for_the_source_costs_only_the_source(monkeypatch):
 
 
 def test_a_failed_solve_keeps_the_notices_in_its_first_version(monkeypatch):
-    monkeypatch.setattr(solve, "survey_window", lambda *_: 1 / 0)
+    monkeypatch.setattr(count, "survey_window", lambda *_: 1 / 0)
     outcome = played({HONEST: Conduct(SWINGING)})
     assert all_name_the_swing(outcome)
     assert {(r.version, r.reason) for r in outcome.records} == {(1, "solver_failed")}

@@ -273,7 +273,7 @@ class LocalEstimates:
 
     def _is_at(self, hz: float) -> Flags:
         swings_hz, up_to_hz = self._swings_hz
-        own_hz = swings_hz.dtype.type(hz)
+        own_hz = np.asarray(hz, swings_hz.dtype)
         return np.asarray((swings_hz <= same_swing_up_to_hz(own_hz)) & (up_to_hz >= own_hz))
 
     @cached_property

@@ -60,14 +60,48 @@ def test_ranks(rng):
 
 
 @pytest.mark.parametrize("is_relative", [False, True])
-def test_changes(rng, is_relative):
-    values = rng.normal(50, 1, (5, rng.integers(1, 900)))
+@pytest.mark.parametrize("precision", ["f4", "f8"])
+def test_changes(rng, is_relative, precision):
+    values = rng.normal(50, 1, (5, rng.integers(1, 900))).astype(precision)
     values[rng.random(values.shape) < 0.001] = np.nan
     wanted = 7 * np.diff(values) / (values.mean(1, keepdims=True) if is_relative else 1)
     found, finite = np.ones(values.shape, np.float32), np.zeros(values.shape, bool)
-    assert swings.changes(values, 7, is_relative, found, finite) == np.isnan(values).sum()
+    assert (
+        swings.changes(values.view("u1"), 7, is_relative, found, finite) == np.isnan(values).sum()
+    )
     assert_allclose(found, np.pad(wanted, ((0, 0), (1, 0))), 1e-6)
     assert_array_equal(finite, np.isfinite(values))
+
+
+@pytest.mark.parametrize("blocks", [0, 4])
+def test_variances(rng, blocks):
+    own, lengths = rng.normal(3, 1, (9, 121)).astype(np.float32), np.array([7, 12, 30])
+    own[::2, 40:46] *= 9
+    for length, found in zip(lengths, sums.variances(own, lengths, 4, blocks), strict=True):
+        firsts = np.arange(121 - blocks * length, 121, length) if blocks else range(122 - length)
+        each = np.array([own[:, at : at + length].var(1, np.float64) for at in firsts])
+        most, usual = each.max(0), np.median(each, 0)
+        assert_allclose(found[:, :2].T, [most, np.take(firsts, each.argmax(0))], 1e-5)
+        is_given = (most > 4 * usual) | (found[:, 2] < np.inf)
+        assert_allclose(found[is_given, 2], usual[is_given], 1e-5)
+
+
+def test_ratios(rng):
+    powers, shares = rng.random((2, 5, 6), np.float32), rng.random((2, 5, 8), np.float32)
+    is_heard, limits, ambient = (
+        rng.random((2, 5)) < 0.8,
+        4 * rng.random((2, 1, 6)),
+        np.ones((2, 5, 6)),
+    )
+    levels = ambient.copy()
+    levels[1] += (powers[0, :, 2:].max(1) * (1 - shares[0, :, 0]) ** 2)[:, None]
+    heard = powers * (shares[..., :6] > 0.5) * is_heard[..., None]
+    wanted = heard / np.maximum(shares[..., :6], 0.5) ** 2 / levels
+    ratios, are_over = np.empty(powers.shape), np.empty(powers.shape, bool)
+    views = swings.ratios(powers, shares, is_heard, 0.5, 2, limits, ambient, ratios, are_over)
+    assert_allclose([powers, ambient, ratios], [heard, levels, wanted], 1e-5)
+    assert_array_equal(are_over, wanted > limits)
+    assert views == are_over.any((1, 2)) @ [1, 2]
 
 
 def test_block_sums(rng):
@@ -191,7 +225,7 @@ PEAKY = np.tile(np.float32([0, 1]), (1, 5))
         (swings.ranked, (f(2, 9), i([0, 10, 0]), f(2))),
         (swings.ranked, (f(2, 9), i([-1, 9, 0]), f(2))),
         (swings.ranked, (f(2, 9), i([0, 9, 0]), f(1))),
-        (swings.changes, (np.ones((2, 9)), 1, 0, f(2, 9), b(2, 8))),
+        (swings.changes, (b(2, 72), 1, 0, f(2, 9), b(2, 8))),
         (swings.block_sums, (np.ones((2, 9)), 4, 1, np.ones((2, 2)))),
         (swings.outliers, (f(2, 9), 4, 8, np.ones(2), b(2, 9))),
         (swings.outliers, (f(2, 9), 3, 8, np.ones(1), b(2, 9))),

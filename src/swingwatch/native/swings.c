@@ -62,11 +62,15 @@ KERNEL(ranked, "fiF", Array values, spans, found) {
     return 0;
 }
 
-KERNEL(changes, "dxnFB>n", Array values; double scale; long is_relative; Array changes, finite) {
-    long count = a.values.columns, missing = 0;
-    NEED(count > 0 && a.changes.count == a.values.count && a.finite.count == a.values.count);
-    EACH(row, a.values.rows) {
-        double *own = a.values.d + row * count, sum = 0;
+// `bytes` are those of the values, in single or double precision.
+KERNEL(changes, "bxnFB>n", Array bytes; double scale; long is_relative; Array changes, finite) {
+    long count = a.changes.columns, missing = 0, is_single = a.bytes.count == 4 * a.changes.count;
+    NEED(count > 0 && (is_single || a.bytes.count == 8 * a.changes.count));
+    NEED(a.finite.count == a.changes.count);
+    SCRATCH(double, widened, count);
+    EACH(row, a.changes.rows) {
+        EACH(k, is_single ? count : 0) widened[k] = a.bytes.f[row * count + k];
+        double *own = is_single ? widened : a.bytes.d + row * count, sum = 0;
         float *changes = a.changes.f + row * count;
 #pragma omp simd reduction(+ : sum) simdlen(16)
         EACH(k, count) sum += own[k];
@@ -197,6 +201,33 @@ KERNEL(coverage, "biF", Array known, lengths, shares) {
         }
     }
     return 0;
+}
+
+// All is [view, row, filter], but `shares` may have more columns, `is_heard` has none, and the
+// `limits` have no rows. The second view's ambient level first gets the most that the first one
+// reads from filter `first` on, times the square of the share that its longest filter lacks. A
+// filter counts with over the `least` share. Returns a bit for each view that is over a limit.
+KERNEL(ratios, "FfbxndDDB>n", Array powers, shares, is_heard; double least; long first;
+       Array limits, ambient, ratios, are_over) {
+    long count = a.powers.columns, rows = a.powers.rows / 2, all = 2 * rows * count, views = 0;
+    NEED(a.shares.rows == 2 * rows && a.shares.columns >= count && a.is_heard.count == 2 * rows);
+    NEED(a.ambient.count == all && a.ratios.count == all && a.are_over.count == all);
+    NEED(a.limits.count == 2 * count && 0 <= a.first);
+    for (long row = 2 * rows - 1; row >= 0; row--) {
+        float *shares = a.shares.f + row * a.shares.columns, *powers = a.powers.f + row * count;
+        float most = 0, least = a.is_heard.b[row] ? a.least : INFINITY;
+        for (long k = a.first; row >= rows && k < count; k++)
+            most = powers[k - rows * count] > most ? powers[k - rows * count] : most;
+        if (row >= rows) most *= powf(1 - shares[-rows * a.shares.columns], 2);
+        EACH(k, count) {
+            long at = row * count + k;
+            powers[k] = shares[k] > least ? powers[k] : 0, a.ambient.d[at] += most;
+            a.ratios.d[at] = powers[k] / (pow(larger(shares[k], a.least), 2) * a.ambient.d[at]);
+            a.are_over.b[at] = a.ratios.d[at] > a.limits.d[row / rows * count + k];
+            views |= a.are_over.b[at] << row / rows;
+        }
+    }
+    return views;
 }
 
 INLINE Pairs turned(Pairs own, float complex by) {
@@ -389,6 +420,40 @@ KERNEL(shares_left, "fifdD", Array signals, rows, filter, turns, shares) {
     EACH(n, a.rows.count) {
         const float *signal = last_of(a.signals, a.rows.i[n], length);
         a.shares.d[n] = power_of(length, signal, left) / power_of(length, signal, a.filter.f);
+    }
+    return 0;
+}
+
+// For each length and row, of the variances of all its stretches: the largest, where that begins,
+// and the median, or infinity if that is surely not `times` smaller. With `blocks`, the stretches
+// are only so many, end to end up to the row's end.
+KERNEL(variances, "finxF", Array signals, lengths; long blocks; double times; Array found) {
+    long count = a.signals.columns;
+    NEED(0 <= a.blocks && a.found.count == 3 * a.signals.rows * a.lengths.count);
+    EACH(n, a.lengths.count) NEED(0 < a.lengths.i[n] && a.lengths.i[n] <= count / larger(a.blocks, 1));
+    SCRATCH(float, variances, count);
+    SCRATCH(Complex, sums, count + 1);  // of the values, and of their squares
+    EACH(row, a.signals.rows) {
+        const float *own = last_of(a.signals, row, count);
+        sums[0] = 0;
+        EACH(k, count) sums[k + 1] = sums[k] + CMPLX(own[k], (double)own[k] * own[k]);
+        EACH(n, a.lengths.count) {
+            long length = a.lengths.i[n], hop = a.blocks ? length : 1, best = 0;
+            long looks = a.blocks ? a.blocks : count - length + 1;
+            long first = count - length - (looks - 1) * hop, dwarfed = 0;
+            double share = 1.0 / length, most = -INFINITY;
+            EACH(k, looks) {
+                Complex sum = sums[first + k * hop + length] - sums[first + k * hop];
+                variances[k] = (cimag(sum) - creal(sum) * creal(sum) * share) * share;
+                if (variances[k] > most) most = variances[best = k];
+            }
+            EACH(k, looks) dwarfed += variances[k] < (float)(most / a.times);
+            float *found = a.found.f + 3 * (n * a.signals.rows + row);
+            found[0] = most, found[1] = first + best * hop, found[2] = INFINITY;
+            if (2 * dwarfed < looks) continue;
+            found[2] = (of_rank(looks, variances, (looks - 1) / 2) +
+                        of_rank(looks, variances, looks / 2)) / 2;
+        }
     }
     return 0;
 }

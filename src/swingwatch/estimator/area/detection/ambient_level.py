@@ -73,8 +73,7 @@ class AmbientLevel:
         """A voltage's level is a share of what it was while it was learnt, and of nothing else."""
         readings, moved = self._live.without_dead(readings, is_new)
         if moved:
-            self._table[:, :, np.isin(self.names, [VOLTAGE + name for name in moved])] = 0
-            self.follow(self.names)
+            self._forget(np.isin(self.names, [VOLTAGE + name for name in moved]))
         return readings
 
     def floor_is_due(self, end: int) -> bool:
@@ -107,8 +106,12 @@ class AmbientLevel:
         """
         falls = self._table[LOG_FLOOR, FAST, channels, FIRST_NOISE_FILTER:] - np.log(floors + 1e-12)
         if len(quieter := channels[falls.sum(1) > 2 * math.log(QUIETER) * falls.shape[1]]):
-            self._table[:, :, quieter] = 0
-            self.follow(self.names)
+            self._forget(quieter)
+
+    def _forget(self, channels: Ints | Flags) -> None:
+        self._table[:, :, channels] = 0
+        for view in FAST, SLOW:
+            self._bound(view)
 
     def follow(self, names: tuple[str, ...]) -> list[int | None]:
         """Takes on these channels, and returns each one's old place if it had one."""

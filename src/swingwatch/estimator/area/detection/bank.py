@@ -1,5 +1,6 @@
 """A bank of filters: the amplitude of the last three cycles, at five frequencies an octave."""
 
+from bisect import bisect
 from functools import lru_cache
 
 import numpy as np
@@ -13,6 +14,7 @@ CYCLES = 3
 REACH = WINDOW_S * RATE_HZ
 SHORTEST = 8  # fewer samples give a spectrum with no bins
 TURNS = np.geomspace(CYCLES / REACH, 5 / RATE_HZ, 26)  # cycles a sample
+_TURNS: list[float] = TURNS.tolist()
 LENGTHS = np.rint(CYCLES / TURNS).astype(np.int64)
 NOISE_FILTER = -4  # 3.3 Hz: above the modes, and below half of any stream's rate
 MEAN_OVER_QUANTILE = -1 / np.log(1 - FLOOR_QUANTILE)  # of the power of noise
@@ -21,6 +23,13 @@ MEAN_OVER_QUANTILE = -1 / np.log(1 - FLOOR_QUANTILE)  # of the power of noise
 def gain(turns: Floats | float) -> Floats:
     """A swing's size in the changes from sample to sample, over its own size."""
     return np.asarray(2 * np.sin(np.pi * turns))
+
+
+def between(turns: float, levels: Floats) -> float:
+    """What each filter has, at a frequency among them. Beyond them, it is the nearest one's."""
+    above = min(max(bisect(_TURNS, turns), 1), len(_TURNS) - 1)
+    (low, high), (first, second) = _TURNS[above - 1 : above + 1], levels[above - 1 : above + 1]
+    return float(first + (second - first) * min(max((turns - low) / (high - low), 0), 1))
 
 
 def _filters() -> Floats:

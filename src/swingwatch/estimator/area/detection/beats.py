@@ -9,9 +9,13 @@ STEP_HZ, REACH_HZ, LEAST_APART_HZ = 0.004, 0.16, 0.035
 MOST_LEFT = 0.05  # two swings leave at most this share of what one leaves
 _OFFSETS_HZ = np.arange(-REACH_HZ, REACH_HZ, STEP_HZ)
 _TIME_S = (np.arange(LENGTH) - (LENGTH - 1) / 2) / RATE_HZ
-_WAVES = np.exp(-2j * np.pi * np.outer(_OFFSETS_HZ, _TIME_S))
-_LOW, _HIGH = np.triu_indices(len(_OFFSETS_HZ), 2)
-_LIKENESS = np.sinc((_HIGH - _LOW) * STEP_HZ * WINDOW_S)
+# A wave is one over whole seconds times one within a second, so it takes two small tables.
+_SECONDS_S, _WITHIN_S = _TIME_S[::RATE_HZ], _TIME_S[:RATE_HZ] - _TIME_S[0]
+_RADIANS = -2j * np.pi * np.r_[_SECONDS_S, _WITHIN_S]
+_WAVES = np.exp(np.outer(_RADIANS, _OFFSETS_HZ))
+_SHAPES = np.sinc(WINDOW_S * (_OFFSETS_HZ[:, None] - _OFFSETS_HZ))  # what each reads of another
+_LIKENESS = 2 * np.triu(_SHAPES, 2)
+_WEIGHTS = np.triu(1 / (1 - _LIKENESS**2 / 4), 2)
 
 
 def beating_pair_hz(changes: Singles, hz: float) -> tuple[float, float] | None:
@@ -19,11 +23,13 @@ def beating_pair_hz(changes: Singles, hz: float) -> tuple[float, float] | None:
 
     One swing that grows or fades is best fitted by two that are hardly apart.
     """
-    sums: Complexes = np.dot(_WAVES, changes[-LENGTH:] * np.exp(-2j * np.pi * hz * _TIME_S))
+    waves = _WAVES * np.exp(hz * _RADIANS)[:, None]
+    by_second = changes[-LENGTH:].reshape(WINDOW_S, -1) @ waves[WINDOW_S:].view(float)
+    sums: Complexes = (by_second.view(complex) * waves[:WINDOW_S]).sum(0)
     powers = abs(sums) ** 2
-    shared = 2 * _LIKENESS * (sums[_LOW] * sums[_HIGH].conj()).real
-    pairs = (powers[_LOW] + powers[_HIGH] - shared) / (1 - _LIKENESS**2)
-    pair = [int(each[pairs.argmax()]) for each in (_LOW, _HIGH)]
+    parts = sums.view(float).reshape(-1, 2)
+    pairs = (powers[:, None] + powers - _LIKENESS * (parts @ parts.T.copy())) * _WEIGHTS
+    pair = list(divmod(int(pairs.argmax()), len(sums)))
     near, far = sorted(_OFFSETS_HZ[pair].tolist(), key=abs)
     if abs(far - near) < LEAST_APART_HZ:
         return None
@@ -33,5 +39,5 @@ def beating_pair_hz(changes: Singles, hz: float) -> tuple[float, float] | None:
 
 def _left(sums: Complexes, places: list[int]) -> float:
     """The energy in this band that steady swings at those offsets do not explain."""
-    shapes = np.sinc(WINDOW_S * (_OFFSETS_HZ[:, None] - _OFFSETS_HZ[places]))
+    shapes = _SHAPES[:, places]
     return float(np.linalg.norm(sums - shapes @ np.linalg.solve(shapes[places], sums[places])) ** 2)

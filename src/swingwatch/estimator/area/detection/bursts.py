@@ -4,21 +4,21 @@ A signal's loudest moment is such a burst if it dwarfs the others, and is nearly
 step, a spike, a fault or a spell of noise is not.
 """
 
+import math
 from collections.abc import Iterator
 from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
-from scipy.ndimage import uniform_filter1d
 
 from swingwatch.arrays import Floats, Ints, Singles
 from swingwatch.estimator.area.detection.bank import gain
-from swingwatch.estimator.area.detection.sums import medians
+from swingwatch.estimator.area.detection.sums import variances
 from swingwatch.estimator.model import FASTEST_SWING_HZ
 from swingwatch.pace import steps_of
 from swingwatch.swing import FAST_ABOVE_HZ
 
-LENGTHS = 7, 9, 12, 17, 24, 34, 48, 68, 96, 136  # of a look, in samples
+LENGTHS = np.array([7, 9, 12, 17, 24, 34, 48, 68, 96, 136])  # of a look, in samples
 LONGEST_S, LEAST_CYCLES = 1.0, 2.2
 OVER_USUAL = 6.0  # its variance, over that of the signal's median moment
 # A sine leaves at most this share of that variance, and so little that noise does it this seldom.
@@ -36,12 +36,16 @@ class Burst(NamedTuple):
 def find_bursts(changes: Singles, rate: int, least: Floats) -> list[Burst]:
     """At most one in each row, placed by the longest look that it nearly fills. A row that cannot
     hold one of its `least` size is passed over."""
-    if not len(rows := _likely_rows(changes, least * gain(min(FAST_ABOVE_HZ / rate, 0.5)))):
+    if changes.shape[1] < BLOCKS:
         return []
-    uneven = changes[rows].astype(np.float64)
+    slowest_gain = 2 * math.sin(math.pi * min(FAST_ABOVE_HZ / rate, 0.5))
+    if not len(rows := _likely_rows(changes, least * slowest_gain)):
+        return []
+    uneven, lengths = changes[rows], LENGTHS[LONGEST_S * rate >= LENGTHS]
     found: dict[int, Burst] = {}
-    for length in (each for each in LENGTHS if each <= LONGEST_S * rate):
-        for at, hz, size, ambient in _of_length(uneven, rate, length):
+    figures = variances(uneven, lengths, OVER_USUAL)
+    for n in (figures[..., 2] < np.inf).any(1).nonzero()[0].tolist():
+        for at, hz, size, ambient in _of_length(uneven, rate, int(lengths[n]), figures[n]):
             largest = max(size, found[at].size) if at in found else size
             found[at] = Burst(int(rows[at]), hz, largest, ambient)
     return list(found.values())
@@ -49,37 +53,36 @@ def find_bursts(changes: Singles, rate: int, least: Floats) -> list[Burst]:
 
 def _likely_rows(changes: Singles, least_changes: Floats) -> Ints:
     """This only spares work, above all in a fault, which makes every row uneven at once."""
-    blocks = changes[:, changes.shape[1] % BLOCKS :]
-    blocks = blocks.reshape(len(changes), BLOCKS, changes.shape[1] // BLOCKS)
-    sums = np.einsum("rbs->rb", blocks)
-    spreads = np.einsum("rbs,rbs->rb", blocks, blocks) - sums**2 / max(blocks.shape[2], 1)
-    least = np.maximum(UNEVEN * medians(spreads), least_changes**2 * (blocks.shape[2] / 4))
-    if not len(rows := (spreads.max(1) > least).nonzero()[0]):
+    figures = variances(changes, np.array([changes.shape[1] // BLOCKS]), UNEVEN, BLOCKS)
+    loudest, _, usual = figures[0].T
+    if not len(rows := (loudest > np.maximum(UNEVEN * usual, least_changes**2 / 4)).nonzero()[0]):
         return np.asarray(rows)
-    own = changes[rows] - changes[rows].mean(1, keepdims=True)
+    own = changes[rows]
+    own -= own.sum(1, keepdims=True) / own.shape[1]
     level = abs(own).max(1, keepdims=True) / 4
     # A dip goes down and up only once, and a flicker no further than a step or two.
     last, (up, down) = own.shape[1] - 1, (own > level, own < -level)
     is_wave = up.any(1) & (up.argmax(1) < last - down[:, ::-1].argmax(1))
     is_wave &= down.any(1) & (down.argmax(1) < last - up[:, ::-1].argmax(1))
-    values = changes[rows[is_wave]].cumsum(1, dtype=np.float64)
-    return np.asarray(rows[is_wave][np.ptp(values, axis=1) > 2.1 * steps_of(values)])
+    if not len(rows := rows[is_wave]):
+        return np.asarray(rows)
+    values = changes[rows].cumsum(1, dtype=np.float64)
+    return np.asarray(rows[values.max(1) - values.min(1) > 2.1 * steps_of(values)])
 
 
-def _of_length(changes: Floats, rate: int, length: int) -> Iterator[Burst]:
-    whole = slice(length // 2, changes.shape[1] - (length - 1) // 2)
-    means, squares = uniform_filter1d(np.array([changes, changes**2]), length)[..., whole]
-    variances = squares - means**2
-    loudest = np.take_along_axis(changes, variances.argmax(1)[:, None] + np.arange(length), 1)
-    turns, sines = _sines(length)
+def _of_length(changes: Singles, rate: int, length: int, figures: Singles) -> Iterator[Burst]:
+    """`figures` are those of `variances`."""
+    if not len(rows := (figures[:, 0] > OVER_USUAL * figures[:, 2]).nonzero()[0]):
+        return
+    (most, firsts, usual), (turns, sines) = figures[rows].T, _sines(length)
+    loudest = changes[rows[:, None], firsts.astype(int)[:, None] + np.arange(length)]
     explained = ((loudest @ sines) ** 2).sum(0) / length
-    best, hz, usual = explained.max(1), rate * turns[explained.argmax(1)], np.median(variances, 1)
-    left = min(MOST_LEFT, CHANCE ** (2 / (length - 3)))
-    is_burst = (best > (1 - left) * variances.max(1)) & (best > OVER_USUAL * usual)
-    is_burst &= (hz > max(FAST_ABOVE_HZ, LEAST_CYCLES * rate / length)) & (hz < FASTEST_SWING_HZ)
-    for row in np.flatnonzero(is_burst).tolist():
-        sizes = np.sqrt([2 * best[row], 4 * abs(usual[row]) / length]) / gain(hz[row] / rate)
-        yield Burst(row, float(hz[row]), *sizes.tolist())
+    best, left = explained.max(1), min(MOST_LEFT, CHANCE ** (2 / (length - 3)))
+    for at in (best > np.maximum((1 - left) * most, OVER_USUAL * usual)).nonzero()[0].tolist():
+        hz = rate * float(turns[explained[at].argmax()])
+        if max(FAST_ABOVE_HZ, LEAST_CYCLES * rate / length) < hz < FASTEST_SWING_HZ:
+            sizes = np.sqrt([2 * best[at], 4 * abs(usual[at]) / length]) / gain(hz / rate)
+            yield Burst(int(rows[at]), hz, *sizes.tolist())
 
 
 @lru_cache(maxsize=len(LENGTHS))

@@ -7,6 +7,7 @@ of so small a voltage, its ripple would be a large swing.
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import replace
+from itertools import chain
 
 import numpy as np
 
@@ -21,6 +22,7 @@ class LiveLevels:
 
     def __init__(self, levels_kv: dict[str, float]) -> None:
         self.levels_kv = levels_kv
+        self._stations, self._keys = list[tuple[str, ...]](), list[str]()  # of the last window
 
     def without_dead(
         self, readings: Sequence[Readings], is_new: bool
@@ -29,27 +31,35 @@ class LiveLevels:
 
         Only a new window is remembered.
         """
-        found, moved, levels_kv, counts = [], [], {}, Counter[str]()
+        found, moved, levels_kv = [], [], {}
+        stations = [own.stations for own in readings if own.voltage_kv is not None]
+        if stations != self._stations:
+            self._stations, self._keys = stations, _keys(stations)
+        keys = iter(self._keys)
         for own in readings:
             if (kv := own.voltage_kv) is not None:
                 lows, highs = np.fmin.reduce(kv, 1).tolist(), np.fmax.reduce(kv, 1).tolist()
-                for row, (name, low, high) in enumerate(
-                    zip(own.stations, lows, highs, strict=True)
-                ):
-                    counts[name] += 1  # two PMUs may have one name
-                    old_kv = self.levels_kv.get(key := f"{name} {counts[name]}", 0.0)
-                    is_usual = old_kv / NEW_LEVEL < low <= high < NEW_LEVEL * old_kv
-                    levels_kv[key] = old_kv
-                    if high >= low and not is_usual:
+                for row, (low, high, key) in enumerate(zip(lows, highs, keys, strict=False)):
+                    old_kv = levels_kv[key] = self.levels_kv.get(key, 0.0)
+                    if high >= low and not (old_kv < NEW_LEVEL * low and high < NEW_LEVEL * old_kv):
                         kv = kv.copy() if kv is own.voltage_kv else kv
                         levels_kv[key] = _drop_dead(kv[row], old_kv)
-                        moved += [name] * (is_new and 0 < old_kv != levels_kv[key])
+                        moved += [own.stations[row]] * (is_new and 0 < old_kv != levels_kv[key])
             found.append(own if kv is own.voltage_kv else replace(own, voltage_kv=kv))
         if is_new and levels_kv != self.levels_kv:
             # A stream that is absent for a while keeps its levels.
             kept = [*(levels_kv | self.levels_kv | levels_kv).items()]
             self.levels_kv = dict(kept[: len(levels_kv) + MAX_VOLTAGES])
         return found, moved
+
+
+def _keys(stations: list[tuple[str, ...]]) -> list[str]:
+    """Two PMUs may have one name, so each is numbered."""
+    keys, counts = [], Counter[str]()
+    for name in chain(*stations):
+        counts[name] += 1
+        keys.append(f"{name} {counts[name]}")
+    return keys
 
 
 def _drop_dead(kv: Floats, level_kv: float) -> float:

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from swingwatch.arrays import Complexes, Flags, Floats, Ints, Singles, hann
+from swingwatch.arrays import Complexes, Flags, Floats, Singles, hann
 from swingwatch.estimator.area.detection.bank import CYCLES, gain
 from swingwatch.estimator.model import GROWING, OSCILLATING, SUSTAINED
 from swingwatch.estimator.tuning.detection import (
@@ -21,7 +21,7 @@ from swingwatch.estimator.tuning.detection import (
     YOUNG_DECAY,
 )
 from swingwatch.estimator.tuning.warnings import STEADY_CHANGE
-from swingwatch.native import swings
+from swingwatch.native import history, swings
 from swingwatch.swing import WELL_DAMPED_PCT, same_swing
 
 SIZES = "mhz", "mw", "mvar", "voltage_pct"
@@ -128,25 +128,30 @@ class SwingEnvelope:
         frame = math.ceil(LEAST_FRAME_S * rate_hz * turns) / turns
         self._hz, self._hop_s = turns * rate_hz, frame / 2 / rate_hz
         length = min(len(changes) - int(known.argmax()), math.ceil(MOST_FRAMES * frame))
-        edges = np.arange(0, length + 1e-9, frame / 2)
-        self._phasors: Complexes = np.empty(max(len(edges) - 2, 0), np.complex128)
+        halves = int((length + 1e-9) / (frame / 2))
+        self._phasors: Complexes = np.empty(max(halves - 1, 0), np.complex128)
         # Frames have sharp edges, which would let in noise and hum from far above the swing.
         swings.phasors(changes, hann(round(0.25 / turns)), turns, length, frame / 2, self._phasors)
         self._phasors /= frame * math.sin(math.pi * turns)
-        if not known[-length:].all():
-            time = np.arange(length + 1)
-            counts = np.interp(edges, time, np.r_[0, known[: -length - 1 : -1].cumsum()])
-            self._phasors[counts[2:] - counts[:-2] < 0.9 * frame] = np.nan
+        if 0 in known[-length:].tobytes():
+            # These are the sums of a wave that does not turn.
+            shares = np.empty_like(self._phasors)
+            swings.phasors(known.astype(np.float32), hann(1), 0, length, frame / 2, shares)
+            self._phasors[shares.real < 0.9 * frame] = np.nan
 
     def is_over(self, least: float) -> bool:
         """Whether it has stayed below `least` for three frames, which a beat does not."""
-        recent = self._phasors[: 2 * CYCLES + 1]
-        return len(recent) > 2 * CYCLES and bool(
-            abs(np.convolve(recent, SMOOTHINGS[1], "valid")).max() < least
-        )
+        recent = self._phasors[: 2 * CYCLES + 1].tolist()
+        smooth = (abs(sum(recent[at : at + 3], recent[at + 1])) / 4 for at in range(2 * CYCLES - 1))
+        return len(recent) > 2 * CYCLES and all(size < least for size in smooth)
 
     def trend(self, ambient: float, most_s: float) -> EnvelopeTrend:
-        """A stretch must be two of its frames long, so that a jump within it shows in full."""
+        """A stretch must be two of its frames long, so that a jump within it shows in full.
+
+        Load noise moves a mode's phase as much as the log of its amplitude, each in a random walk.
+        The scatter of their steps says how far that walk may have tilted the trend.
+        """
+        strays = ambient, ENVELOPE_AMBIENTS * ambient, ENVELOPE_SHARE
         hop_s, trends = self._hop_s, [UNKNOWN]
         phasors = self._phasors[: max(int(most_s / hop_s) - 1, 0)]
         for smoothing, lag in zip(SMOOTHINGS, LAGS, strict=True):
@@ -154,54 +159,12 @@ class SwingEnvelope:
             is_too_smooth = len(smoothing) > 1 and self._hz * lag * hop_s > DECAY_CYCLES
             if is_too_smooth or len(phasors) < least + len(smoothing):
                 break
-            smooth: Complexes = np.convolve(phasors, smoothing, "valid")
-            sizes = np.abs(smooth)
-            ago = np.flatnonzero(sizes > 0)  # a gap's frames are NaN
-            firsts, growths = _exponentials(ago, sizes[ago], ambient, least)
-            if len(firsts):
-                turns, errors = _turns_and_errors(ago, smooth[ago], firsts, lag)
-                best = int(errors.argmin())
+            if history.exponential(phasors, smoothing, *strays, least, lag, best := np.empty(4)):
+                growth, turns, variance, hops = best.tolist()
                 # Frames are short, so they also hear a louder swing at another frequency.
-                if same_swing(self._hz, hz := self._hz + float(turns[best]) / hop_s):
-                    rates = float(growths[best]) / hop_s, float(errors[best]) / hop_s
-                    trends.append(EnvelopeTrend(*rates, float(ago[firsts[best]]) * hop_s, hz))
+                if same_swing(self._hz, hz := self._hz + turns / hop_s):
+                    rates = growth / hop_s, math.sqrt(variance / KEPT_VARIANCE) / hop_s
+                    trends.append(EnvelopeTrend(*rates, hops * hop_s, hz))
             if trends[-1].growth_per_s < -self._hz / DECAY_CYCLES:
                 break  # it is well damped, and needs no finer reading
         return min(trends, key=lambda trend: trend.error_per_s)
-
-
-def _exponentials(ago: Ints, sizes: Floats, ambient: float, least: int) -> tuple[Ints, Floats]:
-    """The frames since which the sizes are one exponential, and its growth in a hop since each.
-
-    Each stretch back from the newest frame gets a weighted line through the logs.
-    """
-    if len(faint := np.flatnonzero(sizes < ENVELOPE_AMBIENTS * ambient)):
-        ago, sizes = ago[: faint[0]], sizes[: faint[0]]
-    if len(ago) <= least:
-        return ago[:0], sizes[:0]
-    logs, weights = np.log(sizes), 1 / ((ambient / sizes) ** 2 / 2 + (ENVELOPE_SHARE / 4) ** 2)
-    terms = weights * np.array([ago**0, ago, ago**2, logs, ago * logs])
-    total, by_time, by_square, by_log, by_both = terms.cumsum(1)[:, least:]
-    spreads = by_square - by_time**2 / total
-    slopes = (by_both - by_time * by_log / total) / spreads
-    lines = ((by_log - slopes * by_time) / total)[:, None] + slopes[:, None] * ago
-    fitted = np.exp(np.minimum(lines, 30))
-    strays = abs(sizes - fitted) > ENVELOPE_AMBIENTS * ambient + ENVELOPE_SHARE * fitted
-    first_strays = np.where(strays.any(1), strays.argmax(1), len(ago))
-    holding = np.flatnonzero(first_strays > least + np.arange(len(slopes)))
-    return least + holding, -slopes[holding]
-
-
-def _turns_and_errors(
-    ago: Ints, phasors: Complexes, firsts: Ints, lag: int
-) -> tuple[Floats, Floats]:
-    """Since each of those frames: the phasor's turns, and the error of its growth, in a hop.
-
-    Load noise moves a mode's phase as much as the log of its amplitude, each in a random walk.
-    The scatter of their steps over `lag` frames says how far that walk may have tilted the trend.
-    """
-    steps = np.convolve(np.log(phasors[:-1] / phasors[1:]), np.ones(lag), "valid")
-    hops, lasts = ago[lag:] - ago[:-lag], firsts - lag
-    moved, taken, squares = (own.cumsum()[lasts] for own in (steps, hops, abs(steps) ** 2 / hops))
-    walks = (squares - abs(moved) ** 2 / taken) / (2 * KEPT_VARIANCE * (lasts + 1))
-    return moved.imag / (2 * np.pi * taken), np.sqrt(abs(walks) * firsts / (lasts * ago[firsts]))

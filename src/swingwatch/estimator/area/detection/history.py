@@ -8,7 +8,7 @@ import math
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, Complexes, Floats, Singles
+from swingwatch.arrays import RATE_HZ, Floats, Singles
 from swingwatch.estimator.area.detection.envelope import EnvelopeTrend
 from swingwatch.estimator.area.detection.signals import (
     FAST,
@@ -18,6 +18,7 @@ from swingwatch.estimator.area.detection.signals import (
     SLOWER,
     Signals,
 )
+from swingwatch.native import history
 
 SPAN, PER_CYCLE = 28, 8  # cycles, and the values that each is resampled to
 SLOW_LAG = 1.03  # of the slow view behind the fast one, in its own samples
@@ -42,18 +43,22 @@ NEIGHBOURS = (
 KICKS_AGO = np.r_[0:4:0.5, 4:12]  # a disturbance shows for a moment at three times the frequency
 # The stretches over which decay is fitted: (which envelope, its hop in cycles, readings).
 STRETCHES = (1, 0.5, (3, 5, 7, 10, 16)), (2, 1, (3, 6, 10, 14)), (3, 2, (4, 7, 11))
+NEWEST_STEPS = 4  # of an envelope, which give its usual turn
+LEAST_SHARE = 0.01  # is added to each size before its log is taken
 HEALTHY_RATIO = 0.06  # the damping ratio that a steady swing is compared with
 PAST_QUANTILES = 0.1, 0.3, 0.5, 0.75, 0.95, 1
 
 
-def _kernel(cycles: float, ago: float, ratio: float = 1) -> Complexes:
-    """Gives the complex amplitude in a Hann window, whatever the signal's level and slope."""
+def _kernel(cycles: float, ago: float, ratio: float = 1) -> Singles:
+    """[real or imaginary, value]: gives the complex amplitude in a Hann window, whatever the
+    signal's level and slope."""
     time = (np.arange(-SPAN * PER_CYCLE, 0) + 0.5) / PER_CYCLE
     place = (time + ago) / cycles + 0.5
     window = np.where(abs(place) < 0.5, np.cos(np.pi * place) ** 2, 0)
     wave, line = np.exp(-2j * np.pi * ratio * time), np.array([place**0, place])
     taps = window * (wave - np.linalg.solve(line * window @ line.T, line * window @ wave) @ line)
-    return np.asarray(2 * taps / (taps @ wave.conj()) / np.sinc(ratio / PER_CYCLE))
+    taps = (2 * taps / (taps @ wave.conj()) / np.sinc(ratio / PER_CYCLE))[window > 0]
+    return np.array([taps.real, taps.imag], np.float32)
 
 
 _READINGS = [
@@ -66,17 +71,15 @@ _READINGS = [
     ),
     *((1, ago, 3) for ago in KICKS_AGO),
 ]
-_KERNELS = np.array([_kernel(*each) for each in _READINGS]).T.copy().view(float)
-_REACHES = np.array([cycles + ago for cycles, ago, _ in _READINGS])
+_KERNELS = np.concatenate([_kernel(*each) for each in _READINGS], None)
+_SPANS = np.rint([[PER_CYCLE * (n + ago), PER_CYCLE * n] for n, ago, _ in _READINGS]).astype(int)
 _ENDS = np.cumsum([0, *(len(agos) for _, agos in ENVELOPES)])
-_PAST_KERNEL = _kernel(3, 0)[-3 * PER_CYCLE :]
+_ENVELOPES = np.column_stack([_ENDS[:-1], np.diff(_ENDS)])
+_PAST_KERNEL = _kernel(3, 0)
 # Pairs of neighbouring readings of one envelope, each given by the place of its newer one.
 _PAIRS = np.setdiff1d(np.arange(_ENDS[-1]), _ENDS - 1)
-_PAIRS_ENVELOPE = np.searchsorted(_ENDS, _PAIRS, side="right") - 1
-_IN_NEWEST = np.array([(first <= _PAIRS) & (first + 4 > _PAIRS) for first in _ENDS[:-1]], float)
-_FITS = [(_ENDS[which], hop, count) for which, hop, counts in STRETCHES for count in counts]
-_IN_FIT = np.array([(at <= _PAIRS) & (at + count - 1 > _PAIRS) for at, _, count in _FITS], float)
-_HOPS = np.array([hop for _, hop, _ in _FITS])
+_FITS = np.array([(_ENDS[which], count) for which, _, counts in STRETCHES for count in counts])
+_RADIANS = np.array([math.tau * hop for _, hop, counts in STRETCHES for _ in counts])
 
 INPUTS = (
     *(f"size of reading {at}" for at in range(len(_READINGS))),
@@ -87,78 +90,65 @@ INPUTS = (
     *("past cycles", "frequency", "over ambient", "known cycles", "known lately", "known"),
     *("is frequency", "is voltage", "trend", "trend's error", "trend's cycles"),
 )
+_TURNS_AT, _FITS_AT, _PAST_AT = (
+    INPUTS.index(name) for name in ("turn of envelope 0", "decay of fit 0", "past size at 0.1")
+)
 
 
 def describe(
     signals: Signals, row: int, hz: float, size: float, over_ambient: float, trend: EnvelopeTrend
 ) -> Floats:
     """The INPUTS of a swing that has this size in this row."""
-    fast = _by_cycle(signals.changes[FAST, row], RATE_HZ / hz, 0, SPAN)
-    readings = (fast @ _KERNELS).view(complex)
-    known_s, past = np.count_nonzero(signals.known[FAST, row]) / RATE_HZ, fast
+    period, known = RATE_HZ / hz, signals.known[FAST, row].tobytes()
+    fast = past = _by_cycle(signals.changes[FAST, row], period, 0, SPAN, size)
+    known_s = known.count(1) / RATE_HZ
     if hz < SLOW_UP_TO_HZ:
-        known_s = max(known_s, np.count_nonzero(signals.known[SLOW, row]) / RATES_HZ[SLOW])
-        cycles = max(int(known_s * hz), SPAN)
-        past = _by_cycle(signals.changes[SLOW, row], RATES_HZ[SLOW] / hz, SLOW_LAG, cycles)
-        past /= _slow_gain(hz)
-        slow = (past[-SPAN * PER_CYCLE :] @ _KERNELS).view(complex)
-        readings = np.where(_REACHES * RATE_HZ / hz > SAMPLES, slow, readings)
-    readings /= size
-    lately = signals.known[FAST, row, -min(round(3 * RATE_HZ / hz), SAMPLES) :]
+        known_s = max(known_s, signals.known[SLOW, row].tobytes().count(1) / RATES_HZ[SLOW])
+        cycles, unit = max(int(known_s * hz), SPAN), size * _slow_gain(hz)
+        past = _by_cycle(signals.changes[SLOW, row], period / SLOWER, SLOW_LAG, cycles, unit)
+    inputs, readings = np.empty(len(INPUTS)), np.empty(len(_READINGS), complex)
+    reach = SAMPLES * PER_CYCLE / period
+    history.readings(fast, past, reach, _KERNELS, _SPANS, LEAST_SHARE, readings, inputs)
+    history.slips(readings, _ENVELOPES, NEWEST_STEPS, inputs[_TURNS_AT:])
+    history.decays(readings, _FITS, _RADIANS, HEALTHY_RATIO, inputs[_FITS_AT:])
+    lately = known[-min(round(3 * period), SAMPLES) :]
     pct_a_rate = 100 / (math.tau * hz)
-    plain = (
+    inputs[_PAST_AT:] = (
+        *_past(past, known_s * hz),
         math.log(hz),
         math.log(min(max(over_ambient, 1), 100)),
         math.log(min(known_s * hz, SPAN) + 0.5),
-        lately.mean(),
-        signals.known[FAST, row].mean(),
+        lately.count(1) / len(lately),
+        known.count(1) / SAMPLES,
         row < signals.sensors,
         row >= signals.first_voltage,
         math.asinh(trend.growth_per_s * pct_a_rate) if trend.span_s else 0,
         math.log(min(trend.error_per_s * pct_a_rate, 20) + 0.02),
         math.log(trend.span_s * hz + 1),
     )
-    sizes = np.log(abs(readings) + 0.01)
-    return np.concatenate([sizes, *_course(readings), _past(past / size, known_s * hz), plain])
+    return inputs
 
 
-def _by_cycle(changes: Singles, period: float, lag: float, cycles: int) -> Floats:
+def _by_cycle(changes: Singles, period: float, lag: float, cycles: int, unit: float) -> Floats:
     """A signal's mean in each eighth of so many last cycles. Before its start, it is level."""
-    values = changes.cumsum(dtype=float)
-    sums = np.concatenate([[0], values.cumsum(), [values.sum() + values[-1] * SAMPLES]])
-    places = np.append(np.arange(SAMPLES + 1), 2 * SAMPLES)
-    edges = SAMPLES + lag + np.arange(-cycles * PER_CYCLE, 1) * (period / PER_CYCLE)
-    return np.asarray(np.diff(np.interp(edges, places, sums)) * (PER_CYCLE / period))
+    means = np.empty(cycles * PER_CYCLE)
+    history.by_cycle(changes, period / PER_CYCLE, lag, 1 / unit, means)
+    return means
 
 
 def _slow_gain(hz: float) -> float:
     """Of the slow view's filter, which is four moving means."""
-    return float(np.sinc(hz * SLOWER / RATE_HZ) ** 4)
+    radians = math.pi * hz * SLOWER / RATE_HZ
+    return (math.sin(radians) / radians) ** 4
 
 
-def _course(readings: Complexes) -> list[Floats]:
-    """How its phase has turned. Then, for each stretch, the fit of `next = gain * last + noise`:
-    the damping, the noise, and how much better a steady swing fits than a healthy one."""
-    new, old = readings[_PAIRS], readings[_PAIRS + 1]
-    turns = new * old.conj()
-    usual = _IN_NEWEST @ turns
-    slips = np.arcsinh(5 * np.angle(turns * usual[_PAIRS_ENVELOPE].conj()))
-    power = _IN_FIT @ abs(old) ** 2 + 1e-9
-    gain = abs(_IN_FIT @ turns) / power
-    misfit = np.maximum(_IN_FIT @ abs(new) ** 2 / power - gain**2, 0) + 1e-5
-    healthy = np.exp(-math.tau * HEALTHY_RATIO * _HOPS)
-    lead = _IN_FIT.sum(1) * ((gain - healthy) ** 2 - (gain - 1) ** 2) / misfit
-    damping_pct = -100 * np.log(gain + 1e-6) / (math.tau * _HOPS)
-    return [np.angle(usual), slips, np.arcsinh(damping_pct / 3), np.log(misfit), np.arcsinh(lead)]
-
-
-def _past(values: Floats, known_cycles: float) -> Floats:
+def _past(values: Floats, known_cycles: float) -> list[float]:
     """How large it has been, before its last three cycles. A loud, healthy mode comes and goes."""
     count = min(int(known_cycles), len(values) // PER_CYCLE)
     if count < 6:
-        return np.zeros(len(PAST_QUANTILES) + 1)
-    cycles = values[-count * PER_CYCLE : -3 * PER_CYCLE].reshape(-1, PER_CYCLE)
-    parts = cycles @ _PAST_KERNEL.reshape(3, PER_CYCLE).T
-    sizes = np.sort(abs(parts[:-2, 0] + parts[1:-1, 1] + parts[2:, 2]))
-    ranks = np.multiply(PAST_QUANTILES, len(sizes) - 1).astype(int)
-    return np.asarray(np.log(np.append(sizes[ranks] + 0.01, min(count, 60))))
+        return [0] * (len(PAST_QUANTILES) + 1)
+    sizes = np.empty(count - 5)
+    history.moving_sizes(values[-count * PER_CYCLE :], _PAST_KERNEL, PER_CYCLE, sizes)
+    rising = sorted(sizes.tolist())
+    ranked = [rising[int(share * (count - 6))] + LEAST_SHARE for share in PAST_QUANTILES]
+    return list(map(math.log, [*ranked, min(count, 60)]))

@@ -69,6 +69,8 @@ def find_peaks(
     # and the largest size among its side lobes.
     tops, bins = np.empty((sizes.size // 2, 6)), (int(low * PADDED) + 1, int(high * PADDED) + 1)
     tops = tops[: swings.tops(sizes, SWING_OVER_AMBIENT * usual, lobes[:count], *bins, tops)]
+    if not len(tops):
+        return []
     if not known[-spans[0] :].all():  # gaps spread some of the loudest swing to other frequencies
         places, loudness = tops[:, 0].astype(int), tops[:, 1] / _HALF_GAINS[tops[:, 2].astype(int)]
         np.maximum.at(loudest := np.zeros(len(spans)), places, loudness)

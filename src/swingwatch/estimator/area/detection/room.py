@@ -1,5 +1,7 @@
 """Which swings get a report's few places, and what the area says of those that it leaves out."""
 
+from operator import truediv
+
 import numpy as np
 
 from swingwatch.config import GatewaySettings
@@ -23,7 +25,8 @@ _NOTICEABLE, _LARGE = (
 
 def share_of_large(swing: SeenSwing) -> float:
     """In the quantity where it is nearest to an emergency's size."""
-    return float(np.fmax.reduce([getattr(swing, size) for size in SIZES] / _LARGE))
+    shares = map(truediv, (swing.mhz, swing.mw, swing.mvar, swing.voltage_pct), _LARGE.tolist())
+    return max(0.0, *shares)  # which passes over each NaN
 
 
 def within_room(swings: Swings, watch: Watch) -> tuple[Swings, Watch]:

@@ -41,3 +41,14 @@ def medians(values: Singles) -> Singles:
     count = values.shape[1]
     middle = ranked(values, np.array([[0, count, (count - 1) // 2], [0, count, count // 2]]))
     return (middle[:, 0] + middle[:, 1]) / 2
+
+
+def variances(signals: Singles, lengths: Ints, times: float, blocks: int = 0) -> Singles:
+    """[length, row, figure], of the stretches of that length: the largest variance, where it
+    begins, and the median, which may be infinite unless it is so many `times` smaller.
+
+    With `blocks`, only so many last stretches count, end to end.
+    """
+    found = np.empty((len(lengths), len(signals), 3), np.float32)
+    swings.variances(signals, lengths, blocks, times, found)
+    return found

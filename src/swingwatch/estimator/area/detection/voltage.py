@@ -50,7 +50,8 @@ def drop_switching(changes: Singles, least_ambient: Floats, end: int, earlier: J
     count = changes.shape[1]
     start = end * RATE_HZ - count
     # One at the window's start is cut short, so it is taken from the window before.
-    earlier = earlier[(earlier["at"] < start + JUMP_ROWS) & (earlier["at"] > start - KEPT_ROWS)]
+    if len(earlier):
+        earlier = earlier[(earlier["at"] < start + JUMP_ROWS) & (earlier["at"] > start - KEPT_ROWS)]
     is_jump = np.empty(changes.shape, np.bool_)
     if not swings.outliers(changes, RATE_HZ, SWITCHING_STEPS, least_ambient / RATE_HZ, is_jump):
         return np.asarray(earlier)

@@ -76,8 +76,8 @@ def test_the_surest_stretch_of_an_envelope_that_is_one_exponential(rng, smoothin
     phasors = 20 * np.exp((rng.normal(0, 0.05) + 0.3j) * np.arange(50)) + 0.3 * noise(rng, 50)
     phasors[rng.integers(20, 60) :] *= 2
     phasors[rng.integers(50)] = np.nan
-    limits = 1, 2, 0.12, 6, 2
-    assert history.exponential(phasors, np.array(smoothing), *limits, best := np.empty(4))
+    limits, best = (1, 2, 0.12, 6, 2), np.empty(4)
+    assert history.exponential(phasors, np.array(smoothing), *limits, best)
     assert_allclose(best, min(surest_stretch(np.convolve(phasors, smoothing, "valid"), *limits))[1])
     assert not history.exponential(phasors / 1000, np.array(smoothing), *limits, best)
 

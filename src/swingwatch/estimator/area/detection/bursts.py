@@ -44,7 +44,7 @@ def find_bursts(changes: Singles, rate: int, least: Floats) -> list[Burst]:
     uneven, lengths = changes[rows], LENGTHS[LONGEST_S * rate >= LENGTHS]
     found: dict[int, Burst] = {}
     figures = variances(uneven, lengths, OVER_USUAL)
-    for n in (figures[..., 2] < np.inf).any(1).nonzero()[0].tolist():
+    for n in (figures[..., 2].min(1) < np.inf).nonzero()[0].tolist():
         for at, hz, size, ambient in _of_length(uneven, rate, int(lengths[n]), figures[n]):
             largest = max(size, found[at].size) if at in found else size
             found[at] = Burst(int(rows[at]), hz, largest, ambient)

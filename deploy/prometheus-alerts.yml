@@ -86,4 +86,4 @@ groups:
         expr: max(swingwatch_webhook_backlog) > 0
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: Alarms are not reaching the webhook.}
+        annotations: {summary: Alarms are not reaching the webhook or a route.}

@@ -75,6 +75,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [From a decision to the screens, the log and the webhook](alarm-delivery.md)
 - [Never record past the samples](never-past-the-samples.md)
 - [The log is the only book of alarms](one-book.md)
+- [The operator's desk: limits, the shift log and call-outs](desk.md)
 - [One id, one body](one-id-one-body.md), which that has replaced
 - [The alarms, measured at release 0.7.0](alarms-at-the-release.md)
 - [One tracker, and alarms that liars cannot bend](tracker.md)

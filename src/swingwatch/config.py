@@ -15,6 +15,7 @@ import msgspec
 from msgspec import Struct
 
 from swingwatch.control_room import EmsOutput, FlowPath, OpenId, Syslog
+from swingwatch.desk import MOST_ROUTES, CallOut, Guide, Limit, check_tables
 from swingwatch.errors import UserError
 from swingwatch.files import read_at_most, write_durably
 from swingwatch.locker import Locker
@@ -199,6 +200,9 @@ class GatewaySettings(Settings, kw_only=True):
     # modes that your studies know: journal/switches.md.
     modes: list[NamedMode] = []
     paths: list[FlowPath] = []  # whose flows are kept beside the modes: docs/reports.md
+    limits: list[Limit] = []  # for single terminals: docs/limits.md
+    guides: list[Guide] = []  # docs/shift.md
+    routes: Annotated[list[CallOut], msgspec.Meta(max_length=MOST_ROUTES)] = []  # docs/call-outs.md
     # These give the results to a historian or an EMS. Their gain was not measured. They are off
     # since they have no authentication. Turn one on for a trusted network: journal/switches.md.
     c37: C37Output | None = None
@@ -223,6 +227,7 @@ class GatewaySettings(Settings, kw_only=True):
             raise ValueError("emergency_below_pct must not be above alert_below_pct")
         if len({path.name for path in self.paths}) < len(self.paths):
             raise ValueError("two paths have the same name")
+        check_tables(self.limits, self.guides, self.routes, {mode.name for mode in self.modes})
         if (self.tls_certificate is None) != (self.tls_key is None):
             raise ValueError("tls_certificate and tls_key go together")
         if self.webhook_url and not self.webhook_url.startswith(("http://", "https://")):

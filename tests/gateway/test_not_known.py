@@ -11,22 +11,27 @@ from support.records import mode
 from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.archive.remarks import Remarks
 from swingwatch.control_room import FlowPath, PathTerminal
+from swingwatch.desk import Limit
 from swingwatch.gateway.api.app import ROUTES
 from swingwatch.gateway.recent import Recent
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.record import Exclusion
 
 VALUES = {"area": 2, "id": "1-1", "areas": 1, "millihertz": 250, "path": "Tie", "redirect_uri": "x"}
+VALUES["terminal"] = "I"
 SAYS_WHAT_IT_LACKS = {
     "/v1/areas": lambda said: {each["state"] for each in said["areas"]} == {"unknown"},
     "/v1/areas/{area}/exclusions": lambda said: said["lacking"],
     "/v1/baselines": lambda said: said["lacking"],
     "/v1/cluster": lambda said: not said["ledger"]["reachable"],
+    "/v1/limits": lambda said: said["limits"][0]["state"] == "unwatched",
+    "/v1/limits/trend": lambda said: said["limits"][0]["state"] == "unwatched",
     "/v1/overview": lambda said: not said["knows_alarms"] and said["state"] == "blind",
     "/v1/swings": lambda said: said["state"] == "blind",
 }
-CSV_ROUTES = ("/v1/export.csv", "/v1/alarms/log.csv", "/v1/baselines.csv")
+CSV_ROUTES = ("/v1/export.csv", "/v1/alarms/log.csv", "/v1/baselines.csv", "/v1/shift.csv")
 OWN_KNOWLEDGE = ("/v1/stream", "/v1/cluster/changes", "/metrics", "/v1/sign-in", "/authority.pem")
+OWN_KNOWLEDGE += "/v1/guides", "/v1/limits/trend.csv"  # its settings, and what it has watched
 
 
 @pytest.fixture(autouse=True)
@@ -34,6 +39,7 @@ def path(rig):
     rig.config.gateway.paths = [
         FlowPath(name="Tie", terminals=[PathTerminal(area=2, terminal="I")])
     ]
+    rig.config.gateway.limits = [Limit(area=2, terminal="I", from_hz=1, to_hz=5, alert=10)]
 
 
 @pytest.fixture
@@ -95,6 +101,7 @@ async def test_no_route_gives_a_stale_figure_or_a_false_none_after_a_loss(rig, l
     await rig.start(0)
     await rig.settled()
     event = (await rig.get("/v1/events")).json["events"][0]["id"]
+    alarm = (await rig.get("/v1/alarms")).json["alarms"][0]["id"]
     rig.links[0].cut, is_live = lost == "ledger", lost == "stores"
     rig.now_s += 0 if is_live else 60
 
@@ -125,6 +132,15 @@ async def test_no_route_gives_a_stale_figure_or_a_false_none_after_a_loss(rig, l
         "/v1/trend": has("rows"),
         "/v1/alarms": has("alarms"),
         "/v1/alarms/log": has("events"),
+        "/v1/alarms/{id}/notes": lambda said: said["deeds"] == [],
+        "/v1/events/{id}/notes": lambda said: said["deeds"] == [],
+        "/v1/shift": has("alarms"),
+        "/v1/shift/report": lambda page: b"Emergency" in page,
+        "/v1/guides": lambda said: said["guides"] == [],
+        "/v1/routes": lambda said: said["routes"] == [],
+        "/v1/limits": SAYS_WHAT_IT_LACKS["/v1/limits"],
+        "/v1/limits/trend": SAYS_WHAT_IT_LACKS["/v1/limits/trend"],
+        "/v1/limits/trend.csv": lambda text: len(text.splitlines()) == 1,
         "/v1/events": has("events"),
         "/v1/events/{id}": has("alarms"),
         "/v1/events/{id}/report": lambda page: b"emergency" in page.lower(),
@@ -146,7 +162,8 @@ async def test_no_route_gives_a_stale_figure_or_a_false_none_after_a_loss(rig, l
     untrue = []
     for path, methods in (await rig.get("/openapi.json")).json["paths"].items():
         if "get" in methods and path not in ("/v1/stream", "/v1/sign-in"):
-            answer = await rig.get(f"{path.format(**values)}?{query}")
+            own = values | {"id": alarm} if path.startswith("/v1/alarms/") else values
+            answer = await rig.get(f"{path.format(**own)}?{query}")
             said = answer.body if answer.json is None else answer.json
             if not (answer.status == 503 or (answer.status == 200 and is_true[path](said))):
                 untrue.append((path, answer.status, answer.body[:200]))

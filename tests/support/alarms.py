@@ -59,8 +59,8 @@ async def acknowledge(rig, alarm_id, token, number=0):
     return await post(rig, f"/v1/alarms/{alarm_id}/acknowledge", token, number)
 
 
-async def post(rig, path, token, number=0):
+async def post(rig, path, token, number=0, **words):
     url = rig.urls[number] + path
     headers = {"Authorization": f"Bearer {token}"} if token else {}
-    async with rig.session.post(url, headers=headers) as response:
+    async with rig.session.post(url, headers=headers, data=words or None) as response:
         return response.status, await response.json()

@@ -9,6 +9,7 @@ from msgspec.structs import asdict, replace
 from swingwatch.alarms.rules import (
     EARLIER,
     FAST_ADVICE,
+    OVER_LIMIT,
     RULES,
     SWING_KINDS,
     Kind,
@@ -21,7 +22,15 @@ from swingwatch.record import Series, Source
 from swingwatch.swing import FAST_ABOVE_HZ, same_swing
 
 Happening = Literal[
-    "raised", "escalated", "updated", "eased", "cleared", "lapsed", "shelved", "acknowledged"
+    "raised",
+    "escalated",
+    "updated",
+    "eased",
+    "cleared",
+    "lapsed",
+    "shelved",
+    "acknowledged",
+    "unacknowledged",  # for so long that further routes are called
 ]
 
 
@@ -50,12 +59,15 @@ class Statement(Struct, kw_only=True):
     source: Source | None = None
     source_named_at: int | None = None
     harmonics_hz: list[float] = []  # that would otherwise have alerts of their own
+    terminal: str | None = None  # that is over its own limit, by the word of its area alone
 
     def __post_init__(self) -> None:
         self.title, self.runbook = self.rule.title, self.rule.runbook
 
     @property
     def rule(self) -> Rule:
+        if self.terminal:
+            return OVER_LIMIT
         return EARLIER if self.earlier_ends else RULES[self.kind]
 
     @property
@@ -98,6 +110,7 @@ class Alarm(Statement, kw_only=True):
     ended_at: float | None = None
     acknowledged_at: float | None = None
     acknowledged_by: str | None = None
+    acknowledged_reason: str | None = None
     acknowledged_mhz: float | None = None  # its size then
     acknowledged_mw: float | None = None
     acknowledged_mvar: float | None = None
@@ -133,6 +146,7 @@ class AlarmEvent(Struct, kw_only=True, tag="alarm"):
     event: Happening
     at: float
     alarm: Alarm  # as the event left it
+    routes: list[str] = []  # that are called, for `unacknowledged`
 
 
 def alarm_event(event: Happening, at: float, alarm: Alarm) -> AlarmEvent:

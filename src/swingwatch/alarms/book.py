@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable, Sequence
+from typing import Literal
 
 import msgspec
 from msgspec import Struct
@@ -13,14 +14,15 @@ from swingwatch.events.identity import Fix, Tracks
 
 MOST_ENDED = 100
 MOST_SHELVED_BANDS = 50
+MOST_SHELVED_TONES = 500
 MOST_LATELY_CLEARED = 10
 REACH_BACK_S = DEADLINE_S  # of a shelving, to the windows that were still on their way
 
 
 class Delivered(Struct, tag="delivered", omit_defaults=True):
-    """Moves the webhook's cursor for that change's alarm past it."""
+    """Moves a route's cursor for that change's alarm past it."""
 
-    event_id: str
+    event_id: str  # as `owed_key` gives it
     carried: int = 0  # the earlier changes in its post, whose count is part of the post's id
 
 
@@ -31,6 +33,7 @@ class Shelving(Struct, kw_only=True, tag="shelving"):
     at: float
     until: float
     by: str
+    reason: str = ""
 
 
 class Shelved(Struct, kw_only=True):
@@ -38,6 +41,7 @@ class Shelved(Struct, kw_only=True):
     at: float = 0.0
     until: float
     by: str
+    reason: str = ""
 
 
 class ShelvedBand(Struct, kw_only=True, tag="band"):
@@ -48,16 +52,59 @@ class ShelvedBand(Struct, kw_only=True, tag="band"):
     at: float
     until: float
     by: str
+    reason: str = ""
 
 
-Change = AlarmEvent | Delivered | Fix | Shelving | ShelvedBand
+class ShelvedTone(Struct, kw_only=True, tag="tone"):
+    """Before `until`, a tone at these frequencies counts only towards that terminal's emergency
+    limit."""
+
+    area: int
+    terminal: str
+    from_hz: float
+    to_hz: float
+    at: float
+    until: float
+    by: str
+    reason: str = ""
+
+    @property
+    def place(self) -> tuple[int, str, float, float]:
+        return self.area, self.terminal, self.from_hz, self.to_hz
 
 
-class Owed(Struct):
-    """An event that the webhook has not had. The gateway that logged it tries first."""
+Verdict = Literal["real", "false", "test"]
+
+
+class Note(Struct, kw_only=True, tag="note"):
+    """An operator's words on an alarm or an event. They are in the log, and change no alarm."""
+
+    at: float
+    by: str
+    alarm: str | None = None
+    event: str | None = None
+    text: str = ""
+    verdict: Verdict | None = None
+    cause: str = ""
+
+
+Action = Shelving | ShelvedBand | ShelvedTone | Note  # an operator's, besides acknowledging
+Change = AlarmEvent | Delivered | Fix | Action
+
+
+WEBHOOK = ""  # the name of the route that `webhook_url` makes
+
+
+def owed_key(route: str, event_id: str) -> str:
+    return f"{route}/{event_id}" if route else event_id
+
+
+class Owed(Struct, omit_defaults=True):
+    """An event that a route has not had. The gateway that logged it tries first."""
 
     event: AlarmEvent
     gateway: str
+    route: str = WEBHOOK
 
 
 class Book(Struct):
@@ -72,6 +119,8 @@ class Book(Struct):
     unshelved: list[ShelvedBand] = []  # those that were ended early, with that time as `until`
     seen_by_shelving: list[str] = []  # alarms that an operator has shelved since they last rose
     lately_gone: list[str] = []  # the ids of alarms that have left `alarms`
+    tones: list[ShelvedTone] = []
+    called: dict[str, list[str]] = {}  # by alarm: the routes that get all its further changes
 
     def copy(self) -> "Book":
         """Changes can be tried on it. They replace alarms and lists, and never alter them."""
@@ -81,6 +130,13 @@ class Book(Struct):
 
     def is_judged_as(self, other: "Book") -> bool:
         return (self.alarms, self.shelved, self.bands) == (other.alarms, other.shelved, other.bands)
+
+    def of_records(self) -> "Book":
+        """A copy without the terminals' alarms, of which the records know nothing."""
+        own = self.copy()
+        own.alarms = {key: each for key, each in own.alarms.items() if not each.terminal}
+        own.lately_gone = [*self.lately_gone, *(a.id for a in self.alarms.values() if a.terminal)]
+        return own
 
     def active(self) -> list[Alarm]:
         return [alarm for alarm in self.alarms.values() if alarm.ended_at is None]
@@ -94,6 +150,9 @@ class Book(Struct):
 
     def bands_at(self, time_s: float) -> list[ShelvedBand]:
         return [band for band in self.bands if time_s < band.until]
+
+    def tones_at(self, time_s: float) -> list[ShelvedTone]:
+        return [tone for tone in self.tones if time_s < tone.until]
 
     def in_force_at(self, end: int) -> tuple[set[int], list[ShelvedBand]]:
         """The shelving for a window. It does not reach back to those that were judged before it."""
@@ -109,11 +168,25 @@ class Book(Struct):
             self._shelve_areas(change)
         elif isinstance(change, ShelvedBand):
             self._shelve_band(change)
-        else:
+        elif isinstance(change, ShelvedTone):
+            self._shelve_tone(change)
+        elif isinstance(change, AlarmEvent):
             self._keep(change)
+            self._take_up(change.alarm.id, change.routes)
 
-    def owe(self, event: AlarmEvent, gateway: str) -> None:
-        self.owed[event.id] = Owed(event, gateway)
+    def owe(self, event: AlarmEvent, gateway: str, route: str = WEBHOOK) -> None:
+        self.owed[owed_key(route, event.id)] = Owed(event, gateway, route)
+
+    def call(self, event: AlarmEvent, gateway: str, routes: Iterable[str]) -> None:
+        """These routes take up its alarm. Each that has is owed every change, up to its end."""
+        self._take_up(event.alarm.id, routes)
+        for route in self.called.get(event.alarm.id, ()):
+            self.owe(event, gateway, route)
+        self.called = {key: each for key, each in self.called.items() if key in self.alarms}
+
+    def _take_up(self, alarm_id: str, routes: Iterable[str]) -> None:
+        if own := [*dict.fromkeys([*self.called.get(alarm_id, ()), *routes])]:
+            self.called = self.called | {alarm_id: own}
 
     def owe_at_most(self, count: int) -> None:
         owed = list(self.owed.items())
@@ -126,7 +199,9 @@ class Book(Struct):
             at = _kept_start(self.shelved.pop(area, None), change)
             if change.until > change.at:
                 start = change.at if at is None else at
-                self.shelved[area] = Shelved(area=area, at=start, until=change.until, by=change.by)
+                self.shelved[area] = Shelved(
+                    area=area, at=start, until=change.until, by=change.by, reason=change.reason
+                )
                 anew |= {area} if at is None else set()
         self._note_seen(a for a in self.active() if not a.confirmed and anew.intersection(a.areas))
 
@@ -143,6 +218,14 @@ class Book(Struct):
         if len(self.bands) > MOST_SHELVED_BANDS:  # one wrong clock must not expire the others
             self.bands.remove(soonest := min(self.bands[:-1], key=lambda band: band.until))
             self._end_early(soonest, change.at)
+
+    def _shelve_tone(self, change: ShelvedTone) -> None:
+        self.tones = [each for each in self.tones if each.place != change.place]
+        if change.until > change.at:
+            longest = sorted(self.tones, key=lambda each: each.until)[1 - MOST_SHELVED_TONES :]
+            self.tones = [*longest, change]
+            place = [change.area], change.terminal
+            self._note_seen(a for a in self.active() if (a.areas, a.terminal) == place)
 
     def _end_early(self, band: ShelvedBand | None, at: float) -> None:
         if band:

@@ -23,7 +23,7 @@ MOST_ROUNDS = 100  # for one record. Each raises a confirmed alarm, and two more
 
 def changes(evidence: Evidence, book: Book, age_s: float | None = None) -> Iterator[AlarmEvent]:
     """What the last record calls for. Asked again after some of them, it gives the rest."""
-    book = book.copy()
+    book = book.of_records()
 
     def made(calls: Iterable[Call]) -> Iterator[AlarmEvent]:
         called = (change_for(each, evidence.now, book.taken_ids()) for each in calls)
@@ -104,6 +104,7 @@ class Judge:
 
     def statements(self, book: Book) -> dict[str, Statement]:
         """Gives each active alarm's newest figures, by id. The log has only large changes."""
+        book = book.of_records()
         calls = (each for each in _present_calls(self.evidence, book) if not each.ends_as)
         said = {each.alarm.id: each.said for each in calls if each.alarm and each.alarm.confirmed}
         return said | unconfirmed.statements(self.evidence, book)

@@ -212,6 +212,12 @@ EARLIER = RULES["unconfirmed"]._replace(
     advice="This says nothing of the grid now. Replay those areas' samples of that time, and ask"
     " them what happened. If it was not real, shelve the areas and tell security.",
 )
+# For a terminal's own limit, which `limits.py` judges.
+OVER_LIMIT = RULES["unconfirmed"]._replace(
+    title="Over its limit",
+    advice="Check that terminal by SCADA, and phone its operator. If it is a known tone, shelve it"
+    " at that terminal.",
+)
 
 
 def settings_at(

@@ -1,4 +1,4 @@
-"""Fetches an event's package or a day's report from a gateway."""
+"""Fetches an event's package or a day's or a shift's report from a gateway."""
 
 import argparse
 import asyncio
@@ -36,6 +36,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = kind("report", help="a day's modes, events, alarms and PMUs").add_argument
     add("day", nargs="?", metavar="YYYY-MM-DD", help="default: yesterday")
     add("--timezone", metavar="ZONE", help="of that day, such as Europe/Oslo")
+    add = kind("shift", help="a span's alarms, notes and verdicts").add_argument
+    add("--from", dest="from_s", type=instant, metavar="T", help="default: 12 hours earlier")
+    add("--to", dest="to_s", type=instant, metavar="T", help="default: now")
 
 
 def run(options: argparse.Namespace) -> None:
@@ -43,6 +46,10 @@ def run(options: argparse.Namespace) -> None:
         _download(options, "/v1/report", {"day": options.day, "timezone": options.timezone})
         return
     from_s, to_s = (None if each is None else int(each) for each in (options.from_s, options.to_s))
+    if options.kind == "shift":
+        path = "/v1/shift.csv" if options.out.suffix == ".csv" else "/v1/shift/report"
+        _download(options, path, {"from": from_s, "to": to_s})
+        return
     query = {"areas": options.areas, "from": from_s, "to": to_s}
     _download(options, f"/v1/events/{quote(options.event, '')}/package", query)
     areas = Package(options.out).contents.areas

@@ -17,7 +17,7 @@ EVERY_ROLE = " ".join(get_args(Role))
 RESTARTS = {
     "format version added_in moved_in former_streams streams_noted_from *checksum* revoked*": "",
     "trusted_sources nodes.area.own_bundle": "",
-    "gateway.tls_* gateway.webhook_* nodes.gateway*": "gateway",
+    "gateway.tls_* gateway.webhook_* gateway.routes nodes.gateway*": "gateway",
     "gateway.*": "",
     # A leader has one roster and one f for its whole term, so no record mixes two of them.
     "nodes.area hostile_budget": "coordinator",

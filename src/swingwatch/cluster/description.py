@@ -32,6 +32,7 @@ from swingwatch.config import (
     Stream,
     default_hostile_budget,
 )
+from swingwatch.desk import named_areas
 from swingwatch.errors import UserError
 from swingwatch.net.addresses import look_up
 from swingwatch.phasor.names import folded
@@ -206,7 +207,7 @@ def _by_address(streams: list[Stream]) -> Iterator[Stream]:
 
 
 def _check(description: Description) -> None:
-    machines = description.machines
+    machines, gateway = description.machines, description.gateway
     if OPERATOR in machines:
         raise UserError(f"no machine may be named {OPERATOR!r}: that is your own bundle")
     if host := _repeated(machine.host.lower() for machine in machines.values()):
@@ -226,6 +227,8 @@ def _check(description: Description) -> None:
             raise UserError(f"the standby of area {area.id} must be another of the [machines]")
         if area.id in simulated:
             raise UserError(f"area {area.id} has the id of a simulated area")
+    if unknown := named_areas(gateway.limits, gateway.guides, gateway.routes) - ids:
+        raise UserError(f"a limit, a guide or a route names area {min(unknown)}, not listed")
     _check_stations(description.areas)
     standbys = [replace(area, machine=area.standby) for area in description.areas if area.standby]
     _check_streams(description.areas + standbys)

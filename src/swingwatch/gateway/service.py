@@ -18,6 +18,7 @@ from swingwatch.gateway.coordinators import Coordinators
 from swingwatch.gateway.feed import Feed
 from swingwatch.gateway.health import NOT_ANSWERING, ClusterHealth
 from swingwatch.gateway.history.alarm_copy import AlarmCopy
+from swingwatch.gateway.history.band_trends import BandTrends
 from swingwatch.gateway.history.baselines import STEP_S_BY_DAYS, read_baselines
 from swingwatch.gateway.history.database import Database
 from swingwatch.gateway.history.digest import Digest
@@ -55,6 +56,7 @@ class Gateway:
         self.feed = Feed(ledger, self.clock, self.database)
         self.health = ClusterHealth(context, self.feed, archive, self.coordinators)
         self.alarms = AlarmService(context, self.feed, self.coordinators)
+        self.band_trends = self.alarms.terminals.trends = BandTrends(self.database)
         self.events = EventIndex(self.feed, self.database, archive)
         self.signed_out: set[str] = set()  # the sessions whose end is not on the disk yet
         self.digest = Digest(self.feed, self.database)
@@ -90,6 +92,8 @@ class Gateway:
                 tasks.create_task(self._keep_running("flows", self.survey.run))
                 exchange = partial(keep_exchanging, self.database, self.archive)
                 tasks.create_task(self._keep_running("copies of the flows", exchange))
+                trends = partial(self.band_trends.run, self.archive, lambda: self.clock.now_s())
+                tasks.create_task(self._keep_running("terminals' trends", trends))
                 for key, part in OUTPUTS.items():
                     tasks.create_task(self._keep_running(part, partial(self._run_output, key)))
 
@@ -220,6 +224,5 @@ class Gateway:
         problems += [*self._failures.values(), *filter(None, self.security.problems.values())]
         if notice := renewal_notice(self.expiry):
             problems.append(f"A certificate on this gateway's machine {notice}.")
-        if self.alarms.webhook is not None and self.alarms.webhook.is_failing:
-            problems.append("The webhook is not taking alarms.")
+        problems += self.alarms.call_outs.problems() + self.alarms.terminals.problems()
         return problems + (self.health.archive.problems if self.health.archive else [])

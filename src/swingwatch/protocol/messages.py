@@ -8,6 +8,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 from msgspec.structs import astuple
 
+from swingwatch.alarms.band_sizes import MOST_BYTES
 from swingwatch.archive.backlog import Backlog
 from swingwatch.phasor.delivery import Delivery
 from swingwatch.phasor.fingerprints import FINGERPRINT, MAX_FINGERPRINTS
@@ -57,6 +58,7 @@ class Health(Struct, array_like=True):
     settings_checksum: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0
     nominal_hz: Count = 0  # of its stations, if it knows
     fingerprints: Annotated[bytes, Meta(max_length=FINGERPRINT.itemsize * MAX_FINGERPRINTS)] = b""
+    band_sizes: Annotated[bytes, Meta(max_length=MOST_BYTES)] = b""  # of terminals with limits
 
 
 class OldSwing(Struct, array_like=True, frozen=True):

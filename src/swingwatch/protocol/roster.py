@@ -382,7 +382,7 @@ class Roster:
                 status.sensors, status.usable_sensors = health.sensors, health.usable_sensors
                 status.problems, status.is_starting = health.problems, presence.starting_windows > 0
                 status.ailing, status.streams = health.ailing, health.streams
-                status.backlog = health.backlog
+                status.backlog, status.band_sizes = health.backlog, health.band_sizes
                 status.is_behind = presence.behind_at_s >= now_s - BEHIND_SHOWN_S
                 if (offset_s := presence.wall.offset_s) is not None:
                     status.clock_offset_s = round(steady_s + offset_s - now_s, 3)

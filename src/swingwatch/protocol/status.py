@@ -29,6 +29,7 @@ class AreaStatus(Struct, array_like=True):
     absent_half: str = ""  # of an area with a standby: the node that it goes on without
     halves_differ: bool = False  # a gateway fills this in, from the stores' word
     short_half: str = ""  # the node that lacks the frames of some sensors which its partner has
+    band_sizes: bytes = b""  # its own word on the terminals that have limits
 
     @property
     def is_reporting(self) -> bool:

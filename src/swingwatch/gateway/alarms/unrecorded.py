@@ -137,6 +137,8 @@ def _marked(alarm: Alarm) -> Alarm:
 
 
 def _covers(one: Alarm, other: Alarm) -> bool:
-    are_present = not any(a.kind in MONITOR_KINDS or a.earlier_ends for a in (one, other))
+    are_present = not any(
+        a.kind in MONITOR_KINDS or a.earlier_ends or a.terminal for a in (one, other)
+    )
     is_as_wide = one.confirmed or (not other.confirmed and set(other.areas) <= set(one.areas))
     return are_present and is_as_wide and same_swing(one.frequency_hz or 0, other.frequency_hz or 0)

@@ -15,10 +15,12 @@ from swingwatch.gateway.api import (
     areas,
     baselines,
     daily,
+    desk,
     events,
     metrics,
     overview,
     roster,
+    shift,
     sign_in,
     spreadsheets,
     stream,
@@ -50,13 +52,14 @@ HEADERS = {
     "X-Content-Type-Options": "nosniff",
 }
 MODULES = stream, windows, areas, roster, overview, alarms, events, baselines, spreadsheets, metrics
-ROUTES = [route for module in (*MODULES, daily, sign_in) for route in module.routes]
+ROUTES = [route for module in (*MODULES, daily, desk, shift, sign_in) for route in module.routes]
+LARGEST_BODY = 32 << 10  # bytes: the longest note, in any script
 IDLE_S = 75.0
 SHUTDOWN_S = 0.2
 
 
 def make_app(gateway: Gateway, access: Access) -> web.Application:
-    app = web.Application(middlewares=[_guard, explain], client_max_size=4096)
+    app = web.Application(middlewares=[_guard, explain], client_max_size=LARGEST_BODY)
     app[GATEWAY], app[ACCESS], app[DOWNLOADS] = gateway, access, Downloads()
     app[CONNECTIONS], app[events.PACKING] = Connections(), asyncio.Lock()
     add_routes(app, ROUTES)

@@ -68,14 +68,14 @@ async def events(
 @routes.add("/v1/events/{id}", {"event": Event, "alarms": [AlarmEvent]})
 async def event(gateway: Gateway, id: EventId) -> object:
     """One event, and all that happened to its alarms."""
-    found = await _event_of(gateway, id)
+    found = await event_of(gateway, id)
     return {"event": found, "alarms": await gateway.alarms_of(found)}
 
 
 @routes.add("/v1/events/{id}/report", "text/html", at_once=2)
 async def report(gateway: Gateway, id: EventId) -> object:
     """An event's report, as one page to print or mail."""
-    found = await _event_of(gateway, id)
+    found = await event_of(gateway, id)
     page = await gateway.reporter.report(found, await gateway.alarms_of(found))
     return page_response(page, f"event-{found.id}.html")
 
@@ -99,7 +99,7 @@ async def package(
 ) -> object:
     """An event's samples as COMTRADE, CSV and frames, with the signal map, the records and the
     report. By default it has every area, from 50 s before the event, for up to half an hour."""
-    found = await _event_of(gateway, id)
+    found = await event_of(gateway, id)
     asked = await stored_areas(gateway, areas.split(",") if areas else [])
     from_s = found.start - BEFORE_S if from_ is None else from_
     to_s = to or min((found.end or LARGEST_NUMBER) + AFTER_S, from_s + LONGEST_PACKAGE_S)
@@ -134,7 +134,7 @@ async def package(
     return await download(request, f"event-{found.id}.zip", "application/zip", chunks())
 
 
-async def _event_of(gateway: Gateway, event_id: str) -> Event:
+async def event_of(gateway: Gateway, event_id: str) -> Event:
     if (found := await gateway.events.get(event_id)) is None:
         raise Problem(404, "there is no such event")
     return found

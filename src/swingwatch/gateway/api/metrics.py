@@ -112,6 +112,8 @@ def _alarms(gateway: Gateway, is_behind: bool) -> Iterator[Metric]:
     counts = {labels: active[labels] for labels in product(get_args(Kind), get_args(LevelName))}
     yield _gauges("alarms", "Active alarms.", counts, "kind", "level")
     yield _gauge("webhook_backlog", "Alarm events not yet delivered.", len(alarms.log.book.owed))
+    failing = {(each.name,): int(bool(each.trouble)) for each in alarms.call_outs.states()}
+    yield _gauges("route_failing", "1 while a route is not taking alarms.", failing, "route")
 
 
 def _answers(gateway: Gateway) -> Iterator[Metric]:

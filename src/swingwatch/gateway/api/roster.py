@@ -33,6 +33,8 @@ async def areas(gateway: Gateway) -> object:
         | (asdict(statuses[area]) if area in statuses else {})
         for area, node in sorted(gateway.areas.items())
     ]
+    for row in rows:
+        row.pop("band_sizes", None)  # /v1/limits has them
     return {"window": record.window if record else None, "areas": rows}
 
 

@@ -4,7 +4,7 @@ and its docstring says what it gives. The checks of a request and /openapi.json 
 
 import asyncio
 import inspect
-from collections.abc import Awaitable, Callable, Container, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Container, Iterable, Mapping, Sequence
 from contextlib import nullcontext
 from typing import Annotated, Any, NamedTuple
 
@@ -22,6 +22,7 @@ AT_ONCE = 8  # requests to one route, so that no crowd of clients can hold up th
 SHARING = 1024  # or to a route whose requests are cheap, and wait for one shared read
 LONGEST_WAIT_S = 10.0  # for a turn
 LARGEST_NUMBER = 10**11 - 1
+UNITS = (86_400, "days"), (3600, "hours"), (60, "minutes"), (1, "seconds")
 
 Whole = Annotated[int, Meta(ge=0, le=LARGEST_NUMBER)]
 Second = Annotated[Whole, Meta(description="Unix seconds.")]
@@ -63,7 +64,10 @@ class Routes(list[Route]):
                 if p.annotation not in (Gateway, web.Request)
             ]
             rename = {"from_": "from"}
-            parameters = msgspec.defstruct("Parameters", fields, kw_only=True, rename=rename)
+            is_strict = method == "POST"  # or an operator's words would be dropped unseen
+            parameters = msgspec.defstruct(
+                "Parameters", fields, kw_only=True, rename=rename, forbid_unknown_fields=is_strict
+            )
             self.append(Route(method, path, handler, parameters, gives, at_once))
             return handler
 
@@ -92,8 +96,8 @@ async def handle(route: Route, turns: Turns | None, request: web.Request) -> web
     gateway = request.app[GATEWAY]
     in_request.set(True)
     try:
-        form = await request.post()
-    except (ValueError, LookupError) as error:
+        form = await _body_of(request)
+    except (ValueError, LookupError, RecursionError) as error:
         raise Problem(400, f"the form cannot be read: {error}") from None
     given = asdict(parsed({**request.query, **form, **request.match_info}, route.parameters))
     if "request" in route.handler.__annotations__:
@@ -105,10 +109,19 @@ async def handle(route: Route, turns: Turns | None, request: web.Request) -> web
         return answer(result, 503 if isinstance(result, Overdue) else 200)
 
 
+async def _body_of(request: web.Request) -> Mapping[str, object]:
+    """A form, or a JSON object."""
+    if (form := await request.post()) or not (request.method == "POST" and request.body_exists):
+        return form
+    return msgspec.json.decode((await request.read()).strip() or b"{}", type=dict[str, object])
+
+
 def parsed(text: object, wanted: Any) -> Any:
     try:
         return msgspec.convert(text, wanted, strict=False)
     except msgspec.ValidationError as error:
+        if "regex" in str(error) and "$.areas" in str(error):
+            raise Problem(400, "give the areas by their numbers, such as 0,3") from None
         raise Problem(400, f"{error}. /openapi.json says what each parameter takes") from None
 
 
@@ -118,8 +131,11 @@ def answer(content: object, status: int = 200) -> web.Response:
 
 
 def check_span(from_s: float, to_s: float, longest_s: int = LARGEST_NUMBER) -> None:
-    if not 0 <= to_s - from_s <= longest_s:
-        raise Problem(400, f"to must be from 0 to {longest_s} s after from")
+    if to_s < from_s:
+        raise Problem(400, "the span must not end before it starts")
+    if to_s - from_s > longest_s:
+        unit_s, unit = next(each for each in UNITS if longest_s >= 2 * each[0])
+        raise Problem(400, f"the span can be at most {longest_s / unit_s:g} {unit} long")
 
 
 def known_areas(gateway: Gateway, numbers: Iterable[int | str]) -> list[int]:

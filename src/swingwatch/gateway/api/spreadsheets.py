@@ -29,7 +29,7 @@ RECORD_COLUMNS = (
     *("amplitude_mvar", "amplitude_voltage_pct", "listed_in"),
 )
 ALARM_ROWS_AT_ONCE = 100
-ALARM_FIELDS = ("id", "kind", "level", "text", "acknowledged_by")
+ALARM_FIELDS = ("id", "kind", "level", "text", "acknowledged_by", "acknowledged_reason")
 ALARM_COLUMNS = ("time_utc", "event", "alarm", *ALARM_FIELDS[1:])
 
 

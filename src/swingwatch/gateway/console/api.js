@@ -3,6 +3,7 @@ import { byId, el, setText } from "./dom.js";
 
 export const QUICK_MS = 2500;
 const USUAL_MS = 15_000;
+const POST_MS = 35_000; // a test of a route waits for its mail server
 const PATIENT_MS = 600_000;
 const FAILURE_SHOWN_MS = 12_000;
 
@@ -24,10 +25,11 @@ async function request(path, { method = "GET", body, timeoutMs = USUAL_MS } = {}
 
 export const get = async (path, timeoutMs) => (await request(path, { timeoutMs })).json();
 
-export async function post(path) {
+// `words` go in the body, since the security log keeps each path.
+export async function post(path, words) {
   for (let why = "This needs an operator's token."; ; why = "That is not an operator's token.") {
     try {
-      return await request(path, { method: "POST" });
+      return await request(path, { method: "POST", body: words && new URLSearchParams(words), timeoutMs: POST_MS });
     } catch (error) {
       if (![401, 403].includes(error.status) || !(await askForToken(why))) throw error;
     }

@@ -13,7 +13,9 @@ import { showBaselinesView } from "./views/baselines.js";
 import { showClusterView } from "./views/cluster.js";
 import { showEventsView } from "./views/events.js";
 import { showHistoryView } from "./views/history.js";
+import { showLimitsView } from "./views/limits.js";
 import { showOverview } from "./views/overview.js";
+import { showShiftView } from "./views/shift.js";
 import { showStudyAreas, showStudyFrame, showStudyView } from "./views/study.js";
 import { showWaveformsView } from "./views/waveforms.js";
 import { LEVELS, clockTime } from "./words.js";
@@ -26,9 +28,11 @@ const VIEWS = {
   areas: showAreasView,
   history: showHistoryView,
   alarms: showAlarmsView,
+  shift: showShiftView,
+  limits: showLimitsView,
   cluster: showClusterView,
 };
-const STUDY_VIEWS = { ...VIEWS, overview: showStudyView, areas: showStudyAreas, cluster: null };
+const STUDY_VIEWS = { ...VIEWS, overview: showStudyView, areas: showStudyAreas, shift: null, limits: null, cluster: null };
 const POLL_MS = 500;
 const TREND_S = 3600;
 const REVISED_WITHIN_S = 120;
@@ -78,6 +82,7 @@ function showFrame(page) {
   showAlarmBanner(page);
   showStatus(page);
   showStrip(page);
+  byId("limits-link").hidden = !overview.has_limits;
   setText("gateway", overview.gateway);
   setText("clock", clockTime(overview.time)); // the gateway's, so it stops when the answers do
   setText("problem-count", overview.problems.length || "");

@@ -89,6 +89,14 @@ class AlarmCopy:
             raise DiskTrouble(JUST_SET_ASIDE)
         return during
 
+    async def life_of(self, alarm_id: str, alarm_log: AlarmLog) -> list[AlarmEvent]:
+        """Lists every change of that alarm."""
+        recent = [each for each in alarm_log.history if each.alarm.id == alarm_id]
+        if recent and recent[0].event == "raised":
+            return recent
+        await self.copy(alarm_log)
+        return await self._database.run(_life_of, alarm_id)
+
     async def of(self, event: Event, alarm_log: AlarmLog, now_s: float) -> list[AlarmEvent]:
         """Lists the changes of that swing's alarms, until a later swing took one over."""
         until_s = (now_s if event.end is None else event.end) + RAISED_WITHIN_S
@@ -126,6 +134,11 @@ def _never_ended(connection: Connection) -> list[AlarmEvent]:
             (SELECT max(rowid) FROM alarm_events GROUP BY alarm HAVING count(ended_at) = 0)"""
     )
     return list(bodies(rows, _decoded))
+
+
+def _life_of(connection: Connection, alarm_id: str) -> list[AlarmEvent]:
+    select = "SELECT * FROM alarm_events WHERE alarm = ? ORDER BY rowid"
+    return list(bodies(connection.execute(select, (alarm_id,)), _decoded))
 
 
 def _decoded(body: bytes) -> AlarmEvent:

@@ -57,12 +57,23 @@ CREATE TABLE IF NOT EXISTS exclusions (
 CREATE INDEX IF NOT EXISTS exclusions_by_area ON exclusions (area);
 CREATE INDEX IF NOT EXISTS exclusions_by_last ON exclusions (last);
 CREATE TABLE IF NOT EXISTS flows (start INTEGER PRIMARY KEY, settled INTEGER, modes BLOB, mw BLOB);
+CREATE TABLE IF NOT EXISTS band_sizes (
+    name TEXT, start INTEGER, watched_s INTEGER, over_s INTEGER, mean REAL, largest REAL,
+    UNIQUE (name, start));
+CREATE INDEX IF NOT EXISTS band_sizes_by_start ON band_sizes (start);
 CREATE TABLE IF NOT EXISTS unshared (sequence INTEGER PRIMARY KEY, checkpoint BLOB);
 CREATE TABLE IF NOT EXISTS stretch_rows (sequence INTEGER PRIMARY KEY, by_table BLOB);
 """
 TABLES = re.findall(r"CREATE TABLE IF NOT EXISTS (\w+)", SCHEMA)
 # The others are worked out again from the ledger.
-IRREPLACEABLE = ("earlier_events", "alarm_events", "node_changes", "late_arrivals", "flows")
+IRREPLACEABLE = (
+    "earlier_events",
+    "alarm_events",
+    "node_changes",
+    "late_arrivals",
+    "flows",
+    "band_sizes",
+)
 CHECK_EVERY_S = 3600.0
 CHECKED_AT_ONCE, CHECK_PAUSE_S = 500, 0.01  # rows, so that no request or record waits for long
 

@@ -95,7 +95,12 @@ def _source_words(event: Event, names: Names) -> str:
 
 def alarm_table(changes: Sequence[AlarmEvent], subject: str) -> Element:
     rows = [
-        (moment(each.at), f"acknowledged by {each.alarm.acknowledged_by}", each.alarm.level, "")
+        (
+            moment(each.at),
+            f"acknowledged by {each.alarm.acknowledged_by}",
+            each.alarm.level,
+            each.alarm.acknowledged_reason or "",
+        )
         if each.event == "acknowledged"
         else (moment(each.at), each.event, each.alarm.level, each.alarm.text)
         for each in changes

@@ -59,7 +59,7 @@ function gauge(rangePct, usualPct, band) {
 }
 
 // Each figure is [label, text]. The first is the large one.
-const figures = (...listed) => el("dl", { class: "figures" }, listed.filter(Boolean).map(([label, text]) => el("div", { key: label }, el("dt", {}, label), el("dd", {}, text))));
+const figures = (...listed) => el("dl", { class: classes("figures", listed[0]?.[1]?.includes(" to ") && "of-range") }, listed.filter(Boolean).map(([label, text]) => el("div", { key: label }, el("dt", {}, label), el("dd", {}, text))));
 const heading = (name, aside) => el("h3", {}, el("span", {}, name), aside && el("span", {}, aside));
 const isLatest = ({ current, series, window }, overview) => current && window.end === overview[series]?.window.end;
 

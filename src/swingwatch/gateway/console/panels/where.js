@@ -4,7 +4,14 @@ import { age, clockTime } from "../words.js";
 import { hasMap, map } from "./map.js";
 import { bars, compass, groups } from "./shape.js";
 
-function sourceBlock(swing, roster) {
+// Only the start of a long guide fits. What to do has all of it.
+function adviceOf(swing, { alarms }) {
+  const guides = alarms.find(({ id }) => id === swing.alarm)?.guides ?? [];
+  const contact = guides.find((guide) => guide.contact)?.contact;
+  return [el("p", { class: "words brief" }, guides.find((guide) => guide.text)?.text ?? swing.advice), contact && el("p", {}, `Contact: ${contact}`)];
+}
+
+function sourceBlock(swing, roster, overview) {
   const [first, ...others] = swing.source_areas;
   return el(
     "div",
@@ -12,7 +19,7 @@ function sourceBlock(swing, roster) {
     first != null && el("strong", {}, roster.link(first), roster.terminalOf(swing)),
     swing.source_age_s != null && ` Last named ${age(swing.source_age_s)} ago.`,
     el("p", { class: "dim" }, swing.source_reason, others.length > 0 && [" Next: ", roster.links(others)]),
-    el("p", {}, swing.advice),
+    adviceOf(swing, overview),
   );
 }
 
@@ -25,9 +32,9 @@ function picture({ swings, loudest, swing, isSampled }, roster) {
   return [el("div", { key: "shape", class: "beside" }, compass(swings, roster), sides), !isPart && bars(swings, roster)];
 }
 
-export function showWhere(subject, { roster, version }) {
+export function showWhere(subject, { overview, roster, version }) {
   const { key, name, end, swing, swings, isSampled } = subject;
   setText("shape-title", swing ? "Source and what to do" : "Who swings against whom");
   setText("shape-subject", end ? `${name}, ${isSampled ? "from raw samples" : `at ${clockTime(end)}`}` : "");
-  patchWhenChanged(byId("shape"), [key, swings.length, swing?.level, swing?.source_named_at, roster, version], () => [swing && sourceBlock(swing, roster), picture(subject, roster)]);
+  patchWhenChanged(byId("shape"), [key, swings.length, swing?.level, swing?.source_named_at, roster, version], () => [swing && sourceBlock(swing, roster, overview), picture(subject, roster)]);
 }

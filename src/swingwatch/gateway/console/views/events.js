@@ -1,6 +1,7 @@
 // Each swing from its first record to its last, and its report.
 import { attempt, download } from "../api.js";
 import { byId, classes, el, empty, factList, patch, table } from "../dom.js";
+import { deedTable, writeAbout, writes } from "../panels/notes.js";
 import { showUntil } from "../panels/spans.js";
 import { RATE_HZ, topAndRate } from "../panels/traces.js";
 import { Remote } from "../remote.js";
@@ -16,7 +17,7 @@ const FILTERS = {
   all: {},
 };
 const SPANS_S = [60, 120, 300, 600];
-const [list, detail] = [new Remote(), new Remote()];
+const [list, detail, notes] = [new Remote(), new Remote(), new Remote()];
 
 const titleOf = (event) => capital(plain(event.kind)) + (event.confirmed ? "" : ", unconfirmed") + (event.withdrawn ? ", withdrawn" : "");
 const unended = () => (document.body.matches(".study") ? "to the study's end" : "still going");
@@ -64,6 +65,7 @@ function actions(event) {
     el("button", { onclick: save }, "Download the report"),
     el("button", { onclick: pack, class: "of-live" }, "Download the package"),
     el("input", { id: "package-areas", class: "of-live", size: 16, placeholder: "All areas, or 0, 3", "aria-label": "Areas in the package" }),
+    el("button", { key: "note", class: "of-live", onclick: () => writeAbout({ event: event.id, title: `${titleOf(event)}, ${dateTime(event.start)}` }) }, "Add a note or a verdict"),
     // A new tab cannot carry the token that TLS asks for.
     location.protocol === "http:" && el("a", { class: "button", href: path, target: "_blank" }, "Open the report"),
     el("a", { class: "button", href: href("waveforms", event.source_areas[0] ?? event.areas[0], { until, span, ...shown }) }, "Waveforms"),
@@ -71,7 +73,13 @@ function actions(event) {
   );
 }
 
-function eventDetail({ event, alarms }, { roster }) {
+function notesOf(event, { overview, version }) {
+  if (overview.study) return null;
+  return el("div", { key: "notes" }, notes.at(`v1/events/${event.id}/notes`, `${version} ${writes}`).shown(({ deeds }) => deedTable(deeds)));
+}
+
+function eventDetail({ event, alarms }, page) {
+  const { roster } = page;
   const facts = {
     When: `${dateTime(event.start)}${event.end == null ? "" : ` to ${clockTime(event.end)}`} UTC, ${lasted(event)}`,
     End: event.cut_short && "Not known. The records stopped while it was still swinging.",
@@ -87,6 +95,7 @@ function eventDetail({ event, alarms }, { roster }) {
     el("h3", {}, titleOf(event) + (event.frequency_hz ? ` at ${frequency(event)}` : "")),
     factList(facts),
     actions(event),
+    notesOf(event, page),
     alarms.length ? alarmLogTable(alarms, clockTime) : empty("No alarm is on record for it."),
   ];
 }

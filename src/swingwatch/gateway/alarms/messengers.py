@@ -1,0 +1,68 @@
+"""Mail and chat, through apprise."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import aiohttp
+import apprise
+
+from swingwatch.alarms.alarm import Alarm, AlarmEvent
+from swingwatch.errors import UserError
+from swingwatch.events.words import moment
+from swingwatch.gateway.alarms.receivers import Outcome, Post
+from swingwatch.phasor.names import printable
+
+WITHIN_S = 30.0
+KINDS = {"emergency": apprise.NotifyType.FAILURE, "alert": apprise.NotifyType.WARNING}
+
+logging.getLogger("apprise").setLevel(logging.ERROR)  # its other lines hold addresses
+
+
+class Messenger:
+    takes_repeats = False
+
+    def __init__(self, url: str, route: str, advice: Callable[[Alarm], str]) -> None:
+        self._services, self._advice = apprise.Apprise(), advice
+        # With two, the one that works would get the message again at each try of the other.
+        if not self._services.add(url) or len(self._services) != 1:
+            raise UserError(f"the route {route} needs one URL that apprise knows")
+        self._thread = ThreadPoolExecutor(1, "call-out")  # one that hangs holds up only this route
+
+    async def send(self, session: aiohttp.ClientSession, post: Post, valid_until: int) -> Outcome:
+        alarm = (newest := post.changes[-1]).alarm
+        parts = [
+            f"{moment(each.at)}, {_happened(each)}. {each.alarm.text}" for each in post.changes
+        ]
+        parts += [self._advice(alarm)] * (alarm.ended_at is None)
+        kind = KINDS.get(alarm.level, apprise.NotifyType.INFO)
+        notify = partial(
+            self._services.notify,
+            title=printable(f"{alarm.level.upper()} {newest.event}: {_subject(alarm)}"),
+            body="\n\n".join([*parts, f"swingwatch alarm {alarm.id}"]),
+            notify_type=kind if alarm.ended_at is None else apprise.NotifyType.SUCCESS,
+            body_format=apprise.NotifyFormat.TEXT,  # so that it is escaped where HTML is sent
+        )
+        try:
+            async with asyncio.timeout(WITHIN_S):
+                is_sent = await asyncio.get_running_loop().run_in_executor(self._thread, notify)
+        except TimeoutError:
+            return Outcome(None, "no answer in time")
+        return Outcome(200, "") if is_sent else Outcome(None, "the service did not take it")
+
+
+def _subject(alarm: Alarm) -> str:
+    at = f" at {alarm.frequency_hz:.2f} Hz" if alarm.frequency_hz else ""
+    return alarm.title + at + (f", {alarm.terminal}" if alarm.terminal else "")
+
+
+def _happened(change: AlarmEvent) -> str:
+    alarm = change.alarm
+    if change.event == "acknowledged":
+        reason = f": {alarm.acknowledged_reason}" if alarm.acknowledged_reason else ""
+        return f"acknowledged by {alarm.acknowledged_by}{reason}"
+    if change.routes:
+        return f"still unacknowledged, so calling {', '.join(change.routes)}"
+    return change.event

@@ -64,7 +64,7 @@ def _study(folder: Path, options: Options) -> None:
     files = [look_into(folder, recipe, *each) for each in find_files(folder).items()]
     catalogue = Catalogue(files, recipe)
     for part in plan_parts(catalogue, recipe):
-        done, packed = work_out(folder, recipe, part, lambda _: None)
+        done, packed, _ = work_out(folder, recipe, part, lambda _: None)
         assert done.failure is None, done.failure
         periods += ((start, unpack_records(body)) for start, body in packed.items())
     judged_at_once([record for _, own in periods for record in own], catalogue.area_names)

@@ -194,6 +194,9 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [Making the source smaller](smaller-source.md)
 - [Making the source smaller, a third time](smaller-source-again.md)
 - [Studying an archive](study.md)
+- [What a damping goes with](associations.md)
+- [Planners, neighbours and analysts](sharing-results.md)
+- [Why there is no STTP input](sttp.md)
 - [Who is trusted](trust.md)
 - [Switches that are off by default](switches.md)
 

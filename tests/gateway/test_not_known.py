@@ -148,6 +148,9 @@ async def test_no_route_gives_a_stale_figure_or_a_false_none_after_a_loss(rig, l
         "/v1/events/{id}/package": len,
         "/v1/report": lambda page: b"<td>emergency" in page,
         "/v1/flows": lambda said: said["modes"] or said["unread"],
+        "/v1/associations": lambda said: all(
+            each["finding"] == "not_enough_history" for each in said["modes"]
+        ),
         "/v1/shape": has("areas"),
         "/v1/areas/{area}/exclusions": lambda said: said["exclusions"] or said["lacking"],
         "/v1/areas/{area}/acknowledged": has("ranges"),

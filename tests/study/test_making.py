@@ -157,7 +157,7 @@ def test_each_file_is_read_once_and_only_those_of_the_moment_stay_open(tmp_path,
         sizes.append(len(self._open))
 
     monkeypatch.setattr(reel.Reel, "_wind", watched)
-    done, _ = parts.work_out(tmp_path / "in", recipe, last, lambda _: None)
+    done, *_ = parts.work_out(tmp_path / "in", recipe, last, lambda _: None)
     assert done.failure is None
     assert sorted(read) == sorted(file.name for file in files)
     assert max(sizes) <= reel.BEHIND_S // 30 + 2 < len(files) / 2

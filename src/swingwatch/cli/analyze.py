@@ -6,7 +6,7 @@ import os
 import shlex
 import sys
 from collections.abc import Iterable
-from dataclasses import fields
+from dataclasses import fields, replace
 from functools import partial
 from pathlib import Path
 from typing import TextIO
@@ -75,7 +75,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("for the pooled fit").add_argument
     add("--quantity", type=str.lower, choices=UNITS, default="frequency")
     add("--signals", default="", metavar="NAME,...", help="stations or terminals; * is any text")
-    add("--compare", type=Path, metavar="MODEL", help="set a simulated ringdown beside this one")
+    add(
+        "--compare",
+        type=Path,
+        metavar="MODEL",
+        help="a simulated ringdown, or a table of eigenvalues",
+    )
     add("--model-map", type=Path, metavar="CSV", help="what that file's channels are")
     add(
         "--model-from",
@@ -93,6 +98,9 @@ def run(arguments: argparse.Namespace) -> None:
     if arguments.compare and (arguments.events or arguments.alarms or arguments.windows):
         raise UserError("--compare goes only with --pooled")
     options = Options(**{field.name: getattr(arguments, field.name) for field in fields(Options)})
+    if arguments.compare and not arguments.out and all(map(is_study, arguments.files)):
+        _compare_saved(arguments, options)
+        return
     if arguments.out or arguments.dask or any(map(is_study, arguments.files)):
         _tell_saved(_saved(arguments, options), arguments)
         return
@@ -151,6 +159,13 @@ def _saved(arguments: argparse.Namespace, options: Options) -> SavedStudy:
     return study
 
 
+def _compare_saved(arguments: argparse.Namespace, options: Options) -> None:
+    span = Recipe.of(replace(options, compare=None))
+    study = _saved(arguments, replace(options, compare=None, from_=None, to=None, timezone=None))
+    check = study.checked(arguments.compare, span.from_, span.to)
+    _say([check.as_json()] if arguments.json else ["", *check.lines()])
+
+
 def _tell_saved(study: SavedStudy, arguments: argparse.Namespace) -> None:
     names, findings, encode = study.contents.names, study.findings, msgspec.json.encode
     if arguments.list_areas:
@@ -165,7 +180,18 @@ def _tell_saved(study: SavedStudy, arguments: argparse.Namespace) -> None:
         command = ["swingwatch", "console", str(study.store.folder)]
         if arguments.settings and not arguments.out:
             command += "--settings", str(arguments.settings)
-        _say(["", *study.summary(), "", f"Browse it with: {shlex.join(command)}"])
+        _say(["", *study.summary(), *_associations(study)])
+        _say(["", f"Browse it with: {shlex.join(command)}"])
+
+
+def _associations(study: SavedStudy) -> list[str]:
+    found = study.associated()
+    lines = [
+        f"  {mode.frequency_hz:.3f} Hz: {mode.text}" for mode in found.modes if mode.associations
+    ]
+    if not lines and not found.problems:
+        return []
+    return ["", "What the damping goes with:", *lines, *(f"  {each}" for each in found.problems)]
 
 
 def _window(record: Record, verdict: Verdict) -> list[str]:

@@ -40,7 +40,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--role",
         choices=get_args(TokenRole),
         default="viewer",
-        help="an operator may also acknowledge alarms (default: viewer)",
+        help="an operator may also acknowledge alarms, and a neighbour may read only results"
+        " (default: viewer)",
     )
     parser.add_argument(
         "--days", type=between(1e-6, 36500.0), help="until it expires (default: never)"

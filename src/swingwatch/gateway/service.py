@@ -13,6 +13,7 @@ from swingwatch.control_room import import_extra
 from swingwatch.errors import UserError
 from swingwatch.events import Event
 from swingwatch.gateway.alarms.service import AlarmService
+from swingwatch.gateway.associations.service import Associator
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.gateway.coordinators import Coordinators
 from swingwatch.gateway.feed import Feed
@@ -61,6 +62,7 @@ class Gateway:
         self.signed_out: set[str] = set()  # the sessions whose end is not on the disk yet
         self.digest = Digest(self.feed, self.database)
         self.survey = Survey(context, self.feed, self.digest, self.database)
+        self.associator = Associator(context, self.digest, self.clock)
         self.waveforms = WaveformReader(archive)
         self.reporter = Reporter(context, self.feed, self.waveforms)
         self.security = SecurityLog(context)
@@ -75,7 +77,7 @@ class Gateway:
         self.names = {area: node.label for area, node in self.areas.items()}
         self.alarms.take_settings()
         self.expiry = first_expiry(self.context.bundle)
-        read = partial(read_baselines, self.digest, self.clock, self.settings.modes)
+        read = partial(read_baselines, self.digest, self.survey, self.clock, self.settings.modes)
         # However many consoles ask, each span is worked out once at a time.
         self.baselines = {days: SharedRead(partial(read, days)) for days in STEP_S_BY_DAYS}
 

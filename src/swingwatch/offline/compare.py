@@ -4,19 +4,16 @@ import cmath
 import math
 from dataclasses import dataclass, replace
 
-import numpy as np
 from msgspec import Struct
-from scipy.optimize import linear_sum_assignment
 
 from swingwatch.errors import UserError
+from swingwatch.offline.pairing import Shaped, likeness, partners
 from swingwatch.offline.pooled import Pooled, PooledMode, after_steepest_change, damping_words, pool
 from swingwatch.offline.signals import Signals
 from swingwatch.phasor.names import folded
 from swingwatch.phasor.recording import Recording
 
-NEAR_SHARE, LEAST_LIKENESS = 0.2, 0.5  # of frequency, and of shape. Beyond them it is another mode
 DISTURBED_WITHIN_S = 15  # of the measured span's start
-LEAST_SHAPED = 3  # signals with the same name in both
 
 
 class Pair(Struct):
@@ -33,11 +30,11 @@ class Comparison:
 
     def pairs(self) -> list[Pair]:
         ours, theirs = (each.record.by_frequency() for each in (self.measured, self.model))
-        costs = np.reshape([[_cost(a, b) for b in theirs] for a in ours], (len(ours), len(theirs)))
-        best = zip(*linear_sum_assignment(costs), strict=True)
-        partners = {at: theirs[other] for at, other in best if costs[at, other] < 0}
-        pairs = [_pair(mode, partners.get(at)) for at, mode in enumerate(ours)]
-        alone = (mode for mode in theirs if mode not in partners.values())
+        paired = partners([*map(shaped, ours)], [*map(shaped, theirs)])
+        pairs = [
+            _pair(m, theirs[paired[at]] if at in paired else None) for at, m in enumerate(ours)
+        ]
+        alone = (mode for at, mode in enumerate(theirs) if at not in paired.values())
         return pairs + [Pair(None, mode, finding="found only in the model") for mode in alone]
 
     def as_json(self) -> bytes:
@@ -74,24 +71,11 @@ def model_fit(model: Recording, start_s: float | None, chosen: Signals, measured
         raise UserError(f"in the model, {error}") from None
 
 
-def _cost(measured: PooledMode, model: PooledMode) -> float:
-    """Below zero if they may be one mode. Close modes are told apart by their shapes."""
-    apart = abs(model.frequency_hz / measured.frequency_hz - 1) / NEAR_SHARE
-    likeness = LEAST_LIKENESS if (own := _likeness(measured, model)) is None else own
-    return 0 if apart >= 1 or likeness < LEAST_LIKENESS else apart - 1 - 2 * likeness
-
-
-def _likeness(*modes: PooledMode) -> float | None:
-    one, other = (
-        {folded(s.station): cmath.rect(s.amplitude, math.radians(s.phase_deg)) for s in mode.shares}
-        for mode in modes
-    )
-    if len(names := [name for name in one if name in other]) < LEAST_SHAPED:
-        return None
-    a, b = (np.array([shape[name] for name in names]) for shape in (one, other))
-    return round(
-        float(abs(np.vdot(a, b)) / (np.linalg.norm(a) * np.linalg.norm(b) + 1e-30)) ** 2, 2
-    )
+def shaped(mode: PooledMode) -> Shaped:
+    shape = {
+        folded(s.station): cmath.rect(s.amplitude, math.radians(s.phase_deg)) for s in mode.shares
+    }
+    return Shaped(mode.frequency_hz, shape)
 
 
 def _pair(measured: PooledMode, model: PooledMode | None) -> Pair:
@@ -101,4 +85,4 @@ def _pair(measured: PooledMode, model: PooledMode | None) -> Pair:
     finding = "the intervals overlap"
     if model_low > high or model_high < low:
         finding = f"the model has too {'much' if model_low > high else 'little'} damping"
-    return Pair(measured, model, _likeness(measured, model), finding)
+    return Pair(measured, model, likeness(shaped(measured), shaped(model)), finding)

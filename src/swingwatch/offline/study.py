@@ -19,6 +19,7 @@ from swingwatch.errors import UserError
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.offline import analysis
 from swingwatch.offline.compare import Comparison, model_fit
+from swingwatch.offline.eigenvalues import ModelCheck, check_fit, is_eigenvalue_table
 from swingwatch.offline.lines import read_lines, recording_area
 from swingwatch.offline.package import Package, is_package
 from swingwatch.offline.pooled import Pooled, pool
@@ -133,12 +134,13 @@ class Study:
 
             draw(recording, self.roster, self.story.trend, self._settings, self._picture)
 
-    def pooled(self) -> Pooled | Comparison:
+    def pooled(self) -> Pooled | Comparison | ModelCheck:
         options = self._options
         named = options.signals.split(",") if isinstance(options.signals, str) else options.signals
         chosen = Signals(self.recording, self.roster, options.quantity, list(named))
         found: Pooled | Comparison = (measured := pool(chosen, self._from_s, self._to_s))
-        if options.compare:
+        table = options.compare and is_eigenvalue_table(Path(options.compare)) and options.compare
+        if options.compare and not table:
             hints = Options(map=options.model_map, nominal=options.nominal)
             model, _ = _read([options.compare], hints)
             found = Comparison(measured, model_fit(model, options.model_from, chosen, measured))
@@ -146,7 +148,7 @@ class Study:
             from swingwatch.offline.plot import draw_pooled
 
             draw_pooled(found, self._picture)
-        return found
+        return check_fit(measured, Path(table)) if table else found
 
 
 class Fields(dict[str, Any]):

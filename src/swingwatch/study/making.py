@@ -121,8 +121,8 @@ def _work_out_all(
     tasks = ((partial(_work_out, folder, recipe, part), part.seconds()) for part in due)
     title = f"Analyzing {len(due)} of {len(parts)} parts"
     for results in pool.results(title, tasks, sum(part.seconds() for part in due)):
-        for done, periods in results:
-            store.put_part(done, periods)
+        for done, periods, terminals in results:
+            store.put_part(done, periods, terminals)
 
 
 def _look_into(folder: Path, recipe: Recipe, name: str, stamp: str) -> File:
@@ -130,7 +130,9 @@ def _look_into(folder: Path, recipe: Recipe, name: str, stamp: str) -> File:
     return look_into(folder, recipe, name, stamp)
 
 
-def _work_out(folder: Path, recipe: Recipe, part: Part) -> tuple[Done, dict[int, bytes]]:
+def _work_out(
+    folder: Path, recipe: Recipe, part: Part
+) -> tuple[Done, dict[int, bytes], dict[int, bytes]]:
     check_worker(folder, recipe)
     return work_out(folder, recipe, part, advance)
 

@@ -15,7 +15,9 @@ import msgspec
 from msgspec import Struct
 
 from swingwatch.config import Line, default_hostile_budget
+from swingwatch.gateway.associations.terminals import PeriodMeans, mean_mw
 from swingwatch.gateway.history.digest import PERIOD_S
+from swingwatch.gateway.history.looks import LOOK_EVERY_S, LOOK_S
 from swingwatch.offline import analysis
 from swingwatch.offline.ambient import AMBIENT_SPAN_S
 from swingwatch.offline.lines import lines_in
@@ -130,21 +132,27 @@ def _with_blind_spells(spans: list[Span]) -> list[Span]:
 
 def work_out(
     folder: Path, recipe: Recipe, part: Part, advance: Callable[[float], None]
-) -> tuple[Done, dict[int, bytes]]:
-    """Gives each period's packed records. If the estimator fails, the rest of the part has none.
+) -> tuple[Done, dict[int, bytes], dict[int, bytes]]:
+    """Gives each period's packed records, and its terminals' MW. If the estimator fails, the rest
+    of the part has none.
 
     `advance` is told of each further stretch of seconds that is done.
     """
     hints, jobs = recipe.reading_hints(), part.jobs()
     reel = Reel(folder, part.files, hints, part.area_map, part.area_names, part.bounds)
     periods: dict[int, list[Record]] = defaultdict(list)
+    means: dict[int, PeriodMeans] = defaultdict(PeriodMeans)
     failure, step_s = None, part.seconds() / max(len(jobs), 1)
     with warnings_kept() as notes:
         solved = analysis.analyze(reel, jobs, part.roster, part.hostile_budget, 1, part.lines)
         try:
             for job, verdict in solved:
                 if (end := job.window.end) > part.start:
-                    periods[(end - 1) // PERIOD_S * PERIOD_S].append(verdict.as_record(job.window))
+                    start = (end - 1) // PERIOD_S * PERIOD_S
+                    periods[start].append(verdict.as_record(job.window))
+                    is_look = job.series == "window" and end % LOOK_EVERY_S == LOOK_EVERY_S // 2
+                    for area in part.roster if is_look else ():
+                        means[start].add(area, mean_mw(reel.terminals(area, end - LOOK_S, end)))
                 advance(step_s)
         except Exception as error:
             failure = problem_of(error)
@@ -157,4 +165,5 @@ def work_out(
         unread=reel.unread,
         notes=[note for note in notes if note not in known],
     )
-    return done, {start: pack(records) for start, records in periods.items()}
+    packed = {start: pack(records) for start, records in periods.items()}
+    return done, packed, {start: own.packed() for start, own in means.items()}

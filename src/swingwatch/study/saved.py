@@ -4,11 +4,16 @@ import math
 from collections.abc import Iterator
 from pathlib import Path
 
+import numpy as np
 from msgspec.structs import replace
 from pandas import DataFrame
 
 from swingwatch.config import GatewaySettings
 from swingwatch.errors import UserError
+from swingwatch.gateway.associations.found import Associations
+from swingwatch.gateway.associations.ranking import associations
+from swingwatch.gateway.history.digest import READING
+from swingwatch.offline.eigenvalues import SPAN_S, ModelCheck, check_records
 from swingwatch.offline.study import FileName, alarm_settings
 from swingwatch.record import Record
 from swingwatch.study import tables
@@ -95,6 +100,29 @@ class SavedStudy:
     def baselines(self) -> DataFrame:
         """One row for each certified mode, series and ten minutes."""
         return tables.baselines(self.findings.readings)
+
+    def associated(self, until: int | None = None) -> Associations:
+        """What each mode's damping goes with, in the 30 days before that Unix second."""
+        readings, store = np.array(self.findings.readings, READING), self.store
+        named, end = self.findings.settings.modes, min(until or math.inf, self.contents.end)
+        names = self.contents.names
+        return associations(readings, store.terminals, store.folder, named, names, int(end))
+
+    def associations(self, until: int | None = None) -> DataFrame:
+        """The same, with one row for each mode and signal, or for a mode that has none."""
+        return tables.associations(self.associated(until), self.contents.names)
+
+    def checked(self, model: FileName, from_s: float | None, to_s: float | None) -> ModelCheck:
+        if to_s is None:
+            to_s = self.contents.end if from_s is None else from_s + SPAN_S
+        records = self.records(to_s - SPAN_S if from_s is None else from_s, to_s)
+        return check_records(records, self.contents.names, Path(model))
+
+    def compare(
+        self, model: FileName, from_s: float | None = None, to_s: float | None = None
+    ) -> DataFrame:
+        """The modes of that span, by default ten minutes, beside a table of eigenvalues."""
+        return tables.matches(self.checked(model, from_s, to_s))
 
     def gaps(self) -> DataFrame:
         """One row for each span in which the grid, or some of its areas, were not watched."""

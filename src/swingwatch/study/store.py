@@ -14,6 +14,7 @@ import zstandard
 from msgspec import Struct
 
 from swingwatch.errors import UserError
+from swingwatch.gateway.associations.terminals import Period, unpacked
 from swingwatch.gateway.history.digest import PERIOD_S
 from swingwatch.gateway.history.rows import Damaged, checked, insert, is_sound
 from swingwatch.record import Record
@@ -29,10 +30,12 @@ CREATE TABLE about (name TEXT PRIMARY KEY, body BLOB, crc INTEGER);
 CREATE TABLE files (name TEXT PRIMARY KEY, body BLOB, crc INTEGER);
 CREATE TABLE parts (start INTEGER PRIMARY KEY, body BLOB, crc INTEGER);
 CREATE TABLE periods (start INTEGER PRIMARY KEY, body BLOB, crc INTEGER);
+CREATE TABLE terminals (start INTEGER PRIMARY KEY, body BLOB, crc INTEGER);
 COMMIT;
 """
 FINDINGS = "findings"  # it is there only while it tells of all the parts, and they are all done
 BUSY_S = 60
+BY_PERIOD = "periods", "terminals"
 
 Value = TypeVar("Value")
 _decode_records = msgspec.json.Decoder(Record).decode_lines
@@ -134,9 +137,10 @@ class Store:
         return self._values(Done, "SELECT * FROM parts ORDER BY start")
 
     def is_sound(self, part: Done) -> bool:
-        select = "SELECT * FROM periods WHERE start >= ? AND start < ?"
+        selects = (f"SELECT * FROM {table} WHERE start >= ? AND start < ?" for table in BY_PERIOD)
         with self._transaction() as connection:
-            return all(map(is_sound, connection.execute(select, (part.start, part.end))))
+            span = part.start, part.end
+            return all(is_sound(row) for each in selects for row in connection.execute(each, span))
 
     def drop_parts(self, parts: Iterable[Done]) -> None:
         """The study is unfinished from here on."""
@@ -145,12 +149,23 @@ class Store:
             for part in parts:
                 connection.execute("DELETE FROM parts WHERE start = ?", (part.start,))
                 span = part.start, part.end
-                connection.execute("DELETE FROM periods WHERE start >= ? AND start < ?", span)
+                for table in BY_PERIOD:
+                    connection.execute(f"DELETE FROM {table} WHERE start >= ? AND start < ?", span)
 
-    def put_part(self, done: Done, periods: Mapping[int, bytes]) -> None:
+    def put_part(
+        self, done: Done, periods: Mapping[int, bytes], terminals: Mapping[int, bytes]
+    ) -> None:
         with self._transaction() as connection:
             insert(connection, "parts", [(done.start, pack([done]))])
             insert(connection, "periods", periods.items())
+            insert(connection, "terminals", terminals.items())
+
+    def terminals(self, from_s: int, to_s: int) -> Iterator[tuple[int, Period]]:
+        """Of the periods that start in that span, the newest first."""
+        select = "SELECT * FROM terminals WHERE start >= ? AND start < ? ORDER BY start DESC"
+        with self._transaction() as connection:
+            for start, body in checked(connection.execute(select, (from_s, to_s))):
+                yield int(start), unpacked(body)
 
     def periods(self, from_end: float, to_end: float) -> Iterator[tuple[int, list[Record]]]:
         """Each period's start, and its records that end in that span, with both ends included."""

@@ -1,4 +1,4 @@
-"""A study's findings as pandas tables. The columns are the API's fields, with areas by name."""
+"""Findings as pandas tables. The columns are the API's fields, with areas by name."""
 
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
@@ -8,7 +8,9 @@ from msgspec.structs import asdict
 
 from swingwatch.events import Event
 from swingwatch.events.words import source_words
+from swingwatch.gateway.associations.found import Association, Associations
 from swingwatch.gateway.history.digest import FIGURES, SERIES
+from swingwatch.offline.eigenvalues import Match, ModelCheck
 from swingwatch.record import Mode, Record
 from swingwatch.study.changes import Change, Life
 from swingwatch.study.contents import Contents
@@ -28,6 +30,18 @@ ALARM = (
 )
 CHANGE = "change", *ALARM, "level_before", "raised_before", "ended_before"
 MODE = "end", "series", "certified", "kind", "reason", "frequency_hz", *DAMPING, "amplitude_mhz"
+SLOPE = "points_per_100_mw", "low_per_100_mw", "high_per_100_mw"
+ASSOCIATION = (
+    "name",
+    "frequency_hz",
+    "finding",
+    "signal",
+    "area",
+    *SLOPE,
+    "from_mw",
+    "to_mw",
+    "hours",
+)
 
 
 def events(found: Iterable[Event], names: Names) -> pd.DataFrame:
@@ -68,6 +82,20 @@ def baselines(readings: Iterable[Reading]) -> pd.DataFrame:
         for start, series, *figures in readings
     )
     return _table(rows, ("start", "series", *FIGURES))
+
+
+def associations(found: Associations, names: Names) -> pd.DataFrame:
+    def cells(each: Association) -> dict[str, Any]:
+        bounds = zip((*SLOPE[1:], "from_mw", "to_mw"), each.interval + each.range_mw, strict=True)
+        area = "SCADA" if each.area is None else names.get(each.area, str(each.area))
+        return asdict(each) | dict(bounds) | {"area": area}
+
+    rows = (asdict(m) | own for m in found.modes for own in [*map(cells, m.associations)] or [{}])
+    return _table(rows, ASSOCIATION)
+
+
+def matches(check: ModelCheck) -> pd.DataFrame:
+    return _table(map(asdict, check.matches), Match.__struct_fields__)
 
 
 def gaps(found: Iterable[Gap], contents: Contents) -> pd.DataFrame:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
+from swingwatch.gateway.api.neighbours import Shape, shape_for
 from swingwatch.gateway.api.routes import GATEWAY, Problem
 from swingwatch.gateway.tokens import EXPIRED_READS_S, Holder, holder_of, load_holders, stamp_of
 from swingwatch.net.addresses import is_loopback
@@ -65,24 +66,29 @@ class Access:
         self._presented, self._complaint = stamps, ""
         self.tls.sni_callback = lambda connection, *_: setattr(connection, "context", newest)
 
-    def _check_read(self, request: web.Request) -> None:
+    def _check_read(self, request: web.Request) -> Shape | None:
         if self.tls is None:
             # A page from elsewhere could otherwise read us by pointing its own name at loopback.
             if not is_loopback(host_named_in(request)):
                 raise Problem(403, "without TLS, the Host must be localhost or a loopback address")
         elif self.needs_token(request):
-            has_lapsed = self._holder(request).has_lapsed(request.app[GATEWAY].clock.now_s())
+            holder = self._holder(request)
+            has_lapsed = holder.has_lapsed(request.app[GATEWAY].clock.now_s())
             if has_lapsed and request.path.endswith(RAW_SAMPLES):
                 raise Problem(403, "your session has expired: sign in again to download samples")
+            if holder.role == "neighbour":
+                return shape_for(request)
+        return None
 
     @contextmanager
-    def admitted(self, request: web.Request) -> Iterator[None]:
-        """Raises Problem, or lets the request run for as long as its token is valid."""
-        self._check_read(request)
+    def admitted(self, request: web.Request) -> Iterator[Shape | None]:
+        """Raises Problem, or lets the request run for as long as its token is valid. For a
+        neighbour, it gives the shape to which the answer must be reduced."""
+        shape = self._check_read(request)
         self._note_first_use(request)
         self._running[id(request)] = request
         try:
-            yield
+            yield shape
         finally:
             del self._running[id(request)]
 

@@ -13,6 +13,7 @@ from swingwatch.errors import UserError
 from swingwatch.gateway.api import (
     alarms,
     areas,
+    associations,
     baselines,
     daily,
     desk,
@@ -29,6 +30,7 @@ from swingwatch.gateway.api import (
 from swingwatch.gateway.api.access import ACCESS, CONSOLE_PREFIX, Access, note
 from swingwatch.gateway.api.connections import CONNECTIONS, Connections
 from swingwatch.gateway.api.downloads import DOWNLOADS, Downloads
+from swingwatch.gateway.api.neighbours import reduced
 from swingwatch.gateway.api.openapi import describe
 from swingwatch.gateway.api.routes import GATEWAY, Problem, Route, Turns, answer, handle
 from swingwatch.gateway.aside import Busy
@@ -52,7 +54,11 @@ HEADERS = {
     "X-Content-Type-Options": "nosniff",
 }
 MODULES = stream, windows, areas, roster, overview, alarms, events, baselines, spreadsheets, metrics
-ROUTES = [route for module in (*MODULES, daily, desk, shift, sign_in) for route in module.routes]
+ROUTES = [
+    route
+    for module in (*MODULES, daily, desk, shift, sign_in, associations)
+    for route in module.routes
+]
 LARGEST_BODY = 32 << 10  # bytes: the longest note, in any script
 IDLE_S = 75.0
 SHUTDOWN_S = 0.2
@@ -149,10 +155,12 @@ async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
     """A connection that has shown no right to read gets one answer."""
     access, connections = request.app[ACCESS], request.app[CONNECTIONS]
     try:
-        with access.admitted(request):
+        with access.admitted(request) as shape:
             if is_known := access.tls is None or access.signed_in(request) is not None:
                 connections.trust(request)
             response = await handler(request)
+            if shape is not None:
+                response = reduced(response, shape)
             if not is_known:
                 response.force_close()
             return await connections.send(request, response)

@@ -1,4 +1,4 @@
-"""Each mode over a day, a week or 30 days, as JSON and as CSV."""
+"""Each mode over a day, a week, 30 days or a year, as JSON and as CSV."""
 
 import asyncio
 from collections.abc import AsyncGenerator, Iterator, Sequence

@@ -18,18 +18,20 @@ from swingwatch.config import NamedMode
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.gateway.history.digest import (
     FIGURES,
+    KEPT_S,
     PERIOD_S,
     SERIES,
     Digest,
     Readings,
     troughs_in,
 )
+from swingwatch.gateway.history.survey import Survey
 from swingwatch.record import Series
 from swingwatch.swing import SAME_SWING_HZ
 
 DAY_S = 24 * 3600
-Days = Literal[1, 7, 30]
-STEP_S_BY_DAYS: dict[Days, int] = {1: PERIOD_S, 7: 3600, 30: 4 * 3600}
+Days = Literal[1, 7, 30, 365]
+STEP_S_BY_DAYS: dict[Days, int] = {1: PERIOD_S, 7: 3600, 30: 4 * 3600, 365: DAY_S}
 USUAL_PERCENTILES = (10, 90)
 LEAST_USUAL_PERIODS = 12
 MOST_MODES = 12
@@ -80,19 +82,23 @@ class AgainstFlow(Struct):
 
 
 async def read_baselines(
-    digest: Digest, clock: ClusterClock, named: Sequence[NamedMode], days: Days
+    digest: Digest, survey: Survey, clock: ClusterClock, named: Sequence[NamedMode], days: Days
 ) -> Baselines:
     end, step_s = int(clock.now_s()), STEP_S_BY_DAYS[days]
     start, lacking = end - days * DAY_S, await digest.lacking()
-    modes = await asyncio.to_thread(baselines, await digest.readings(), named, start, step_s)
+    readings = await digest.readings()
+    if days * DAY_S > KEPT_S:
+        older = await survey.readings(start, int(readings["start"].min(initial=end)))
+        readings = np.concatenate([older, readings])
+    modes = await asyncio.to_thread(baselines, readings, named, start, step_s)
     return Baselines(start, end, step_s, modes, lacking)
 
 
 def baselines(
     readings: Readings, named: Sequence[NamedMode], from_s: int, step_s: int
 ) -> list[Baseline]:
-    """Lists the modes by frequency. `readings` are the whole month's, whatever the span."""
-    found = [_baseline(name, own, from_s, step_s) for name, own in _by_mode(readings, named)]
+    """Lists the modes by frequency. `readings` are at least the month's, whatever the span."""
+    found = [_baseline(name, own, from_s, step_s) for name, own in by_mode(readings, named)]
     return sorted(found, key=lambda baseline: baseline.frequency_hz)
 
 
@@ -109,7 +115,7 @@ def against_flow(
 
     found = [
         AgainstFlow(name, _listed(np.median(own["frequency_hz"], keepdims=True))[0], clouds)
-        for name, own in _by_mode(readings, named)
+        for name, own in by_mode(readings, named)
         if (clouds := {series: cloud(part) for series, part in _by_series(own).items()})
     ]
     return sorted(found, key=lambda mode: mode.frequency_hz)
@@ -120,7 +126,7 @@ def _by_series(readings: Readings) -> dict[Series, Readings]:
     return {series: own for series, own in parts.items() if len(own)}
 
 
-def _by_mode(readings: Readings, named: Sequence[NamedMode]) -> list[tuple[str | None, Readings]]:
+def by_mode(readings: Readings, named: Sequence[NamedMode]) -> list[tuple[str | None, Readings]]:
     modes: list[tuple[str | None, Readings]] = []
     for band in named:
         hz = readings["frequency_hz"]

@@ -21,6 +21,7 @@ from swingwatch.arrays import STEP_S, Floats
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.files import write_durably
+from swingwatch.gateway.associations import terminals as stored
 from swingwatch.gateway.history.digest import KEPT_S, PERIOD_S
 from swingwatch.gateway.waveforms import bounded_runs
 from swingwatch.phasor.buffer import SampleBuffer
@@ -50,7 +51,8 @@ class Flows(NamedTuple):
 
 class _Look(NamedTuple):
     usable: dict[str, float]  # by PMU
-    mw: dict[str, float]  # by terminal
+    mw: dict[str, float]  # by terminal, as a path names it
+    every_mw: dict[str, float]  # by terminal, as it is shown
 
 
 def look_times(start: int) -> range:
@@ -67,14 +69,16 @@ def while_running(times_s: list[int], standing: Iterable[Record]) -> list[int]:
 
 
 def look_at(context: NodeContext, times_s: dict[int, list[int]], output: BinaryIO) -> None:
-    """Saves each of those periods' shares. Writes out their flows, and the starts of the periods
-    that have had samples since they were looked at."""
+    """Saves each of those periods' shares and terminals. Writes out their flows, and the starts of
+    the periods that have had samples since they were looked at."""
 
     async def survey() -> set[int]:
         areas = context.config.area_ids()
         async with Archive(context) as archive:
             for start, own_s in times_s.items():
-                shares, flows[start], awaited = await _period(context, archive, own_s, areas)
+                means = stored.PeriodMeans()
+                shares, flows[start], awaited = await _period(context, archive, own_s, areas, means)
+                stored.save(context.data_dir / stored.FOLDER, start, means)
                 write_durably(folder / f"{start}.zst", compress(msgspec.json.encode(shares)))
                 write_durably(folder / f"{start}.awaited", compress(msgspec.json.encode(awaited)))
             return await _outdated(archive, folder)
@@ -119,11 +123,15 @@ async def path_flows(
     context: NodeContext, archive: Archive, times_s: list[int]
 ) -> dict[str, float]:
     """Reads only the paths' areas, and saves nothing."""
-    return (await _period(context, archive, times_s, ()))[1].mw
+    return (await _period(context, archive, times_s, (), stored.PeriodMeans()))[1].mw
 
 
 async def _period(
-    context: NodeContext, archive: Archive, times_s: list[int], areas: Iterable[int]
+    context: NodeContext,
+    archive: Archive,
+    times_s: list[int],
+    areas: Iterable[int],
+    means: stored.PeriodMeans,
 ) -> tuple[Shares, Flows, Awaited]:
     paths, shares, flows, powers = context.config.gateway.paths, Shares(), Flows({}, {}), {}
     metering = {end.area for path in paths for end in path.terminals}
@@ -143,6 +151,7 @@ async def _period(
         looks = [await looked(area, at_s) for at_s in own_s]
         powers[area], known = [look.mw if look else {} for look in looks], [*filter(None, looks)]
         for look in known:
+            means.add(area, look.every_mw)
             own = shares.setdefault(area, {})
             own |= {
                 name: own.get(name, 0) + part / len(known) for name, part in look.usable.items()
@@ -195,8 +204,9 @@ async def _look(archive: Archive, area: int, at_s: int) -> _Look | None:
     for row in np.argsort(-bends):  # of two with one name, it is the rougher
         if noisy[names[row]]:
             shares[row], noisy[names[row]] = 0, noisy[names[row]] - 1
-    look = _Look(dict(zip(numbered(names[:MOST_PMUS]), shares.tolist(), strict=False)), {})
+    look = _Look(dict(zip(numbered(names[:MOST_PMUS]), shares.tolist(), strict=False)), {}, {})
     if terminals := buffer.terminals(*span):
+        look.every_mw.update(stored.mean_mw(terminals))
         for name, mw in zip(map(folded, terminals.names), terminals.mw, strict=True):
             is_clear = name not in look.mw and np.isfinite(mw).any()  # two may have one name
             look.mw[name] = float(np.nanmean(mw)) if is_clear else np.nan

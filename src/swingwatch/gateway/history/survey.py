@@ -124,6 +124,10 @@ class Survey:
                 running_s += while_running(times_s, page)
         return running_s
 
+    async def readings(self, from_s: int, to_s: int) -> Readings:
+        """The modes of the periods that start in that span, which may be older than the digest."""
+        return await self._database.run(_readings, from_s, to_s)
+
     async def flows(self, path: str, from_s: int) -> tuple[Readings, dict[int, float]]:
         """The modes in the periods in which that path's flow is known, and those flows."""
         return await self._database.run(_flows, path, from_s)
@@ -164,6 +168,11 @@ def _row(connection: Connection, start: int) -> Row | None:
 def _settled(connection: Connection, from_s: int) -> set[int]:
     rows = connection.execute("SELECT start FROM flows WHERE start >= ? AND settled", (from_s,))
     return {start for (start,) in rows}
+
+
+def _readings(connection: Connection, from_s: int, to_s: int) -> Readings:
+    rows = connection.execute("SELECT * FROM flows WHERE start >= ? AND start < ?", (from_s, to_s))
+    return np.frombuffer(b"".join(modes for _, _, modes, _ in checked(rows)), READING)
 
 
 def _flows(connection: Connection, path: str, from_s: int) -> tuple[Readings, dict[int, float]]:

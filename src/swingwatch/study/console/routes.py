@@ -16,6 +16,7 @@ from swingwatch.gateway.api.daily import MOST_EVENTS, events_of_day
 from swingwatch.gateway.api.events import page_response
 from swingwatch.gateway.api.overview import settings_shown
 from swingwatch.gateway.api.routes import Problem, Routes, Second
+from swingwatch.gateway.associations.found import Associations
 from swingwatch.gateway.history.baselines import DAY_S
 from swingwatch.gateway.history.digest import PERIOD_S, READING
 from swingwatch.gateway.recent import KEPT_S, Recent
@@ -137,6 +138,12 @@ async def baselines(
     ]
     lacking = gateway.events.lacking(start, end)
     return {"start": start, "end": end, "step_s": step_s, "modes": modes, "lacking": lacking}
+
+
+@routes.add("/v1/associations", Associations, at_once=1)
+async def associations(gateway: Gateway, until: Second | None = None) -> object:
+    """What each mode's damping goes with, in the 30 days up to that time."""
+    return await asyncio.to_thread(_study(gateway).associated, until)
 
 
 @routes.add("/v1/alarms/log", dict)

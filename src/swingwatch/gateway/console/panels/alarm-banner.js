@@ -4,6 +4,7 @@ import { byId, classes, el, patch, setText } from "../dom.js";
 import { href } from "../route.js";
 import { guideBlocks, showWriting, wordsButton, writeAbout, writingAbout } from "./notes.js";
 import { LEVELS, age, clockTime, counted } from "../words.js";
+import { associationOf } from "./associations.js";
 
 const UNCONFIRMED_SHOWN = 2; // outside the Alarms view, so that decoys cannot fill the screen
 const READING_MS = 1000;
@@ -78,6 +79,7 @@ function showAdvice(page) {
     el("p", { key: "text", class: "dim" }, wordsOf(alarm, page)),
     !alarm.guides.some((guide) => guide.text) && el("p", { key: "advice" }, alarm.advice),
     guideBlocks(alarm.guides),
+    associationOf(alarm.gravest ?? alarm, page.overview),
     areas.length > 0 && el("p", { key: "areas" }, "Areas: ", page.roster.links(areas, AREAS_LINKED)),
     event && el("p", { key: "event" }, el("a", { href: href("events", event) }, "Its event and report")),
   );

@@ -1,6 +1,7 @@
-// Each mode over a day, a week or 30 days, against its usual band.
+// Each mode over a day, a week, 30 days or a year, against its usual band.
 import { attempt, download, get } from "../api.js";
 import { byId, empty, hasChanged, patch, setText } from "../dom.js";
+import { showAssociations } from "../panels/associations.js";
 import { paintLimits, showChart, themed } from "../panels/chart.js";
 import { showUntil } from "../panels/spans.js";
 import { Remote } from "../remote.js";
@@ -66,12 +67,13 @@ function lackOf({ lacking }, isStudy) {
   return `This gateway lacks the records of ${age(lackingS)} of the time before ${dateTime(lacking.at(-1)[1])}, so the usual bands may change.`;
 }
 
-export function showBaselinesView({ overview, options }) {
+export function showBaselinesView({ overview, options, roster }) {
   showFlows({ overview, options });
   const [days, quantity] = ["days", "quantity"].map((name) => chosenIn(byId(`baseline-${name}`), options));
   const untilS = overview.study && (wholeNumber(options.until) ?? overview.time);
   if (overview.study) showUntil("baseline", untilS, overview);
-  const { value, error } = baselines.at(`v1/baselines?days=${days}${overview.study ? `&until=${untilS}` : ""}`, Math.floor(overview.time / READ_EVERY_S));
+  showAssociations({ overview, roster }, untilS);
+  const { value, error } = baselines.at(`v1/baselines?days=${days}${overview.study ? `&until=${untilS}` : ""}`, Math.floor(overview.time / (days > 30 ? PERIOD_S : READ_EVERY_S)));
   if (!hasChanged(byId("baselines"), [value, error, quantity])) return;
   setText("baseline-lack", value ? lackOf(value, overview.study) : "");
   const panels = ({ modes, end }) => (modes.length ? modes.map((mode) => modePanel(mode, (series) => summary(mode.series[series], quantity, overview.study ? null : Math.min(end, overview.time)))) : empty(overview.study ? "No mode was measured." : "No mode has been certified in the last 30 days."));

@@ -1,0 +1,1 @@
+"""What each mode's damping goes with: docs/associations.md."""

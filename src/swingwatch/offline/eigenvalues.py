@@ -1,0 +1,239 @@
+"""`--compare` with a table of a planning model's eigenvalues, and perhaps of their shapes."""
+
+import cmath
+import csv
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from itertools import islice
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+
+from swingwatch.errors import UserError
+from swingwatch.gateway.history.digest import troughs_in
+from swingwatch.offline.compare import shaped
+from swingwatch.offline.pairing import LEAST_SHAPED, Shaped, cost, likeness, partners
+from swingwatch.offline.pooled import Pooled
+from swingwatch.phasor.names import folded, shown
+from swingwatch.record import Mode, Record
+
+POLE, FIGURES, NAME = ("real", "imag"), ("frequency_hz", "damping_pct"), "name"
+MOST_ROWS = 100_000
+BAND_HZ = 0.05, 15.0
+MOST_PCT = 30  # a mode that is better damped dies too soon to be measured
+WORTH_LISTING_PCT = 10  # of a mode that only the model has
+SPAN_S = 600  # of records, by default. A model is of one operating point
+
+
+class ModelMode(NamedTuple):
+    name: str
+    damping_pct: float
+    shaped: Shaped
+
+
+class Measured(NamedTuple):
+    series: str
+    damping_pct: float | None
+    interval_pct: tuple[float, float]
+    shaped: Shaped
+
+
+class Match(Struct, kw_only=True):
+    """A measured mode, a model's, or the pair."""
+
+    series: str | None = None
+    frequency_hz: float | None = None
+    damping_pct: float | None = None
+    damping_low_pct: float | None = None
+    damping_high_pct: float | None = None
+    model: str | None = None  # its name, or its line in the table
+    model_frequency_hz: float | None = None
+    model_damping_pct: float | None = None
+    difference_hz: float | None = None  # the model's, less the measured
+    difference_pct: float | None = None  # the same, in points
+    likeness: float | None = None
+    finding: str
+
+
+class ModelCheck(NamedTuple):
+    measured: str  # in words
+    matches: list[Match]
+
+    def as_json(self) -> bytes:
+        return msgspec.json.encode({"series": "eigenvalues", "pairs": self.matches})
+
+    def lines(self) -> list[str]:
+        def cell(value: float | None, form: str) -> str:
+            return " " * len(format(0, form)) if value is None else format(value, form)
+
+        def line(m: Match) -> str:
+            span = f"({m.damping_low_pct:.1f} to {m.damping_high_pct:.1f})" if m.series else ""
+            return (
+                f"{m.series or '':8}{cell(m.frequency_hz, '6.3f')}{cell(m.damping_pct, '6.1f')}"
+                f" {span:15}{cell(m.model_frequency_hz, '7.3f')}{cell(m.model_damping_pct, '6.1f')}"
+                f"{cell(m.difference_hz, '+9.3f')}{cell(m.difference_pct, '+7.1f')}"
+                f"{cell(m.likeness, '8.2f')}  {f'{m.model}: ' if m.model else ''}{m.finding}"
+            )
+
+        above = f"{'':10}{'MEASURED':31}{'MODEL':12}DIFFERENCE"
+        units = f"{'':12}Hz     %{'':21}Hz     %       Hz points  shapes"
+        return [f"Measured: {self.measured}", "", above, units, *map(line, self.matches)]
+
+
+def is_eigenvalue_table(path: Path) -> bool:
+    with suppress(OSError, csv.Error), path.open(encoding="utf-8-sig", errors="replace") as file:
+        headings = {folded(cell) for cell in next(csv.reader([file.readline(1 << 20)]))}
+        return headings >= {*POLE} or headings >= {*FIGURES}
+    return False
+
+
+def read_eigenvalues(path: Path) -> list[ModelMode]:
+    """Those that could be measured. Of a conjugate pair, only the one above the real axis."""
+    if not is_eigenvalue_table(path):
+        raise UserError(
+            f"{path} must be a CSV file with the columns real and imag,"
+            " or frequency_hz and damping_pct"
+        )
+    with path.open(encoding="utf-8-sig", errors="replace", newline="") as file:
+        try:
+            headings, *rows = islice(csv.reader(file), MOST_ROWS + 2)
+        except csv.Error as error:
+            raise UserError(f"{path}: {error}") from None
+    if len(rows) > MOST_ROWS or len({*map(folded, headings)}) < len(headings):
+        raise UserError(f"{path} may have {MOST_ROWS} rows, and no heading twice")
+    modes: list[ModelMode] = []
+    for line, row in enumerate(rows, 2):
+        if any(row) and len(row) != len(headings):
+            raise UserError(f"{path}, line {line}: it has {len(row)} cells, not {len(headings)}")
+        try:
+            modes += _modes_in(dict(zip(map(folded, headings), row, strict=False)), line)
+        except UserError as error:
+            raise UserError(f"{path}, line {line}: {error}") from None
+    if not modes:
+        raise UserError(
+            f"{path} has no mode from {BAND_HZ[0]:g} to {BAND_HZ[1]:g} Hz with a damping under"
+            f" {MOST_PCT}%. Give real in 1/s, and a positive imag in rad/s"
+        )
+    return modes
+
+
+def _modes_in(cells: dict[str, str], line: int) -> Iterator[ModelMode]:
+    def number(heading: str) -> complex:
+        text = cells[heading].replace(" ", "")
+        with suppress(ValueError):
+            if cmath.isfinite(value := complex(text[:-1] + "j" if text[-1:] == "i" else text)):
+                return value
+        raise UserError(f"{shown(cells[heading])} under {shown(heading)} is not a number")
+
+    if not any(cells.values()):
+        return
+    if cells.keys() >= {*POLE}:
+        pole = complex(*(number(heading).real for heading in POLE))
+        hz, pct = pole.imag / (2 * math.pi), -100 * pole.real / (abs(pole) or 1)
+    else:
+        hz, pct = (number(heading).real for heading in FIGURES)
+    if BAND_HZ[0] <= hz <= BAND_HZ[1] and pct < MOST_PCT:
+        places = (h for h, text in cells.items() if text and h and h not in (*POLE, *FIGURES, NAME))
+        shape = {place: number(place) for place in places}
+        yield ModelMode(cells.get(NAME) or f"line {line}", pct, Shaped(hz, shape))
+
+
+def check_fit(fit: Pooled, table: Path) -> ModelCheck:
+    measured = [
+        Measured("pooled", mode.damping_pct, mode.damping_interval_pct, shaped(mode))
+        for mode in fit.record.by_frequency()
+    ]
+    return ModelCheck(fit.headline(), _matches(measured, read_eigenvalues(table)))
+
+
+def check_records(records: Iterable[Record], names: Mapping[int, str], table: Path) -> ModelCheck:
+    """Each series' certified modes, by their medians. The interval is that of a typical estimate,
+    since estimates that share their samples do not narrow it."""
+    model, by_series = read_eigenvalues(table), defaultdict(list)
+    for record in records:
+        areas = sorted([*record.contributing, *record.silent, *(e.area for e in record.excluded)])
+        trusted = set(record.contributing)
+        for mode in (mode for mode in record.modes if mode.kind == "natural"):
+            pairs = np.frombuffer(mode.shape, np.uint8).reshape(-1, 2)
+            phasors = pairs[:, 0] * np.exp(pairs[:, 1] * (2j * np.pi / 256))
+            placed = zip(areas, phasors.tolist(), strict=False)
+            shape = {area: phasor for area, phasor in placed if phasor and area in trusted}
+            by_series[record.series].append((mode, shape))
+    measured = []
+    for series, own in sorted(by_series.items()):
+        own.sort(key=lambda each: each[0].frequency_hz)
+        troughs = troughs_in(np.array([mode.frequency_hz for mode, _ in own]))
+        for places in np.split(np.arange(len(own)), troughs):
+            measured.append(_typical(series, [own[at] for at in places], names))
+    if not measured:
+        raise UserError("no mode was certified in that span, so choose another")
+    words = f"the medians of {sum(map(len, by_series.values()))} certified estimates"
+    return ModelCheck(words, _matches(measured, model))
+
+
+def _typical(
+    series: str, estimates: Sequence[tuple[Mode, dict[int, complex]]], names: Mapping[int, str]
+) -> Measured:
+    figures = [(m.frequency_hz, m.damping_pct, *m.damping_interval_pct) for m, _ in estimates]
+    hz, pct, low, high = np.median(figures, axis=0).round(3).tolist()
+    shape = {}
+    if areas := sorted({area for _, own in estimates for area in own}):
+        rows = np.array([[own.get(area, 0) for area in areas] for _, own in estimates])
+        principal = np.linalg.svd(rows, full_matrices=False)[2][0]  # each has its own zero of phase
+        shape = {folded(names[a]): p for a, p in zip(areas, principal, strict=True)}
+    return Measured(series, pct, (low, high), Shaped(hz, shape))
+
+
+def _matches(measured: list[Measured], model: list[ModelMode]) -> list[Match]:
+    matches, taken, theirs = [], set[int](), [mode.shaped for mode in model]
+    for series in dict.fromkeys(each.series for each in measured):
+        ours = [each for each in measured if each.series == series]
+        paired = partners([each.shaped for each in ours], theirs)
+        taken.update(paired.values())
+        for at, mode in enumerate(ours):
+            matches.append(_match(mode, model[paired[at]] if at in paired else None, theirs))
+    alone = (m for at, m in enumerate(model) if at not in taken)
+    poor = sorted(
+        (m for m in alone if m.damping_pct < WORTH_LISTING_PCT), key=lambda m: m.shaped[0]
+    )
+    return matches + [_with(Match(finding="found only in the model"), mode) for mode in poor]
+
+
+def _with(match: Match, model: ModelMode) -> Match:
+    match.model, match.model_frequency_hz = model.name, round(model.shaped.frequency_hz, 3)
+    match.model_damping_pct = round(model.damping_pct, 2)
+    return match
+
+
+def _match(mode: Measured, model: ModelMode | None, theirs: list[Shaped]) -> Match:
+    (low, high), hz = mode.interval_pct, mode.shaped.frequency_hz
+    match = Match(
+        series=mode.series,
+        frequency_hz=hz,
+        damping_pct=mode.damping_pct,
+        damping_low_pct=low,
+        damping_high_pct=high,
+        finding="not found in the model",
+    )
+    near = [other for other in theirs if cost(Shaped(hz, {}), other) < 0]
+    if model is None:
+        if near and all(cost(mode.shaped, other) >= 0 for other in near):
+            match.finding += ", whose modes near that frequency have other shapes"
+        return match
+    match.difference_hz = round(model.shaped.frequency_hz - hz, 3)
+    if mode.damping_pct is not None:
+        match.difference_pct = round(model.damping_pct - mode.damping_pct, 2)
+    match.finding, match.likeness = "inside the interval", likeness(mode.shaped, model.shaped)
+    if not low <= model.damping_pct <= high:
+        match.finding = f"too {'much' if model.damping_pct > high else 'little'} damping"
+    if match.likeness is None and len(near) > 1:
+        match.finding += (
+            f". But {len(near)} of the model's modes are near: to tell them apart, give shapes at"
+            f" {LEAST_SHAPED} or more places with the measured names"
+        )
+    return _with(match, model)

@@ -108,20 +108,23 @@ Two seeds showed a lead that is not a listed bug. A short circuit moved the freq
 
 With the present draw, seeds 6000 to 6018 ran on commit d51eb664, with 8,817 faults. Seeds 6002, 6008 and 6018 broke a promise.
 
-### The last run
+### Six seeds, traced
 
-On commit 1f646852, `bench simulation --minutes 8 --jobs 8` ran 54 new seeds with 18,677 faults, which is 1,935 a minute on eight cores. **Six seeds broke a promise, and none has been traced,** so each may be the product's fault or the checker's. `--seeds N --shrink` replays one on that commit.
+On commit 1f646852, 54 new seeds had 18,677 faults, which is 1,935 a minute on eight cores. Six broke a promise. Four of those were the product's fault, and two the checker's.
 
-| Seed | The first breach |
-|---|---|
-| 919180021 | P3: a gateway was alive, but late on a window. |
-| 919180027 | P6: an emergency of low damping at 0.178 Hz was not up when the checker expected it. |
-| 919180047 | Promise 58: an acknowledgement was lost at one gateway. |
-| 919180050 | P7: no honest area backed the kind of an alarm of low damping, at 3.9%. |
-| 919180056 | Promise 50: a swing went on, and its `withheld` alarm was cleared. |
-| 919180063 | Promise 60: an alarm's rise and its shelving, in one second, were posted out of order. |
+| Seed | The first breach | Cause | What changed |
+|---|---|---|---|
+| 919180021 | P3: `overdue` came 0.5 s late. | A coordinator started behind links of 0.5 s. The areas' votes read early by that delay, and they outvoted its own right clock before it had confirmed a time. | The rule that the areas cannot hold the time back now also applies at a start. |
+| 919180047 | Promise 58: an acknowledgement was lost. | A shelving had put the alarm away a moment before. The gateway answered 200, and logged nothing. | It is logged. |
+| 919180050 | P7: an alarm of low damping rose on a figure that was 202 s old, and did not say so. | Its alarm had cleared on three good readings. A revision then withheld one of them, and the end of a later shelving found the old figure standing. | A figure whose alarm has ended does not return. One that does rise after a shelving gives its age. |
+| 919180063 | Promise 60: changes out of order. | An alarm rose, was shelved and rose again within one window, under the same id. A receiver that drops repeats would have missed the second rise. | The book remembers the ids of the alarms that have gone. |
+| 919180056 | Promise 50: an alarm ended while a swing went on. | The checker. The alarm was about an earlier fall in damping. The simulator's limit cycle is a tone in a linear grid, which rang down at 7% beside it, and that rightly cleared the alarm. The cycle got its own alarm 8 s later. | The check spares a damping that was read before such a cycle began. |
+| 919180027 | P6: an emergency was not up. | The checker. Its own run of the rules lacked the late reports, and so kept a figure of 248 s before. The mode had truly recovered, and the gateways had cleared its alarm. | With no liar, the reference is the records themselves. With one, it still lacks late reports. |
 
-Two were run again, with `--keep`. Seed 919180050 gave the same breach. **Seed 919180027 did not repeat:** it had the same 268 faults, but lasted 445 s where it had 447, and broke nothing. So something outside the seed can still change a run.
+Seed 5043 showed a breach like the last on older code. It was not traced, and does not show on the code of these fixes, whose runs differ.
 
-So the goal of 20,000 faults with no unlisted breach is not met.
-They took 33 minutes of one busy EPYC core, which is 265 faults a minute. No run has used 32 cores.
+**Two of the six did not repeat at first.** Three runs of one seed gave three different logs. A trace of every callback showed them part after 247 s, as a gateway stopped: aiohttp closes a *set* of connections, in the order of their addresses.
+Those now have numbers as their hashes, as tasks do. Three runs of 919180027 then gave the same log. The first guesses, the real disk's free space and the length of `/metrics`, were wrong.
+
+**Short gaps are drawn again.** After one seed had failed, the draw kept every gap in an area's frames over 1.2 s, which eased a fault test. Without that, seed 7001 broke P5 79 times: ranges may hide a gap of under a second, and the checker did not know that.
+A replay now notes its frames' stamps, and may lack under a second only where a fault kept frames from that area. The first form of that check forgot that a concentrator's frames leave after their stamps, and failed twice more on that seed.

@@ -70,7 +70,11 @@ def judge_swings(root: Path, seen: Seen, hostile: Collection[int]) -> SwingJudge
         for end, own in _delivered(honest, heard, records).items()
     }
     violations = check_notices(records, sent, delivered)
-    without_liars = [_with_notices_of(r, heard.get(r.window.end, {})) for r in records]
+    # With no liar the records are the honest-only run, late reports and all.
+    without_liars = [
+        _with_notices_of(each, heard.get(each.window.end, {})) if hostile else each
+        for each in records
+    ]
     owed = list(alarm_events(without_liars, load_config(root).gateway, {}))
     logs = of_kind(seen.history, AlarmsReadBack)
     if not logs:

@@ -9,6 +9,8 @@ static const double ROUNDING = 1e-9;
 
 INLINE long padded(long size) { return (size + PANEL - 1) / PANEL * PANEL; }
 
+#define UNUSED __attribute__((unused))  // by some of the files that include this
+
 #define ZEROS(type, name, count) \
     SCRATCH(type, name, count);  \
     memset(name, 0, (count) * sizeof(type))
@@ -17,14 +19,20 @@ INLINE void add_times(long count, double factor, const double *given, double *re
     EACH(k, count) sums[k] += factor * given[k];
 }
 
+INLINE void shape_of(long channels, const Complex *start, Complex *shape) {
+    double length = 1e-300;
+    EACH(c, channels) length += norm2(start[c]);
+    EACH(c, channels) shape[c] = start[c] * (1 / sqrt(length));
+}
+
 // The sums of neighbouring lanes: first the one's, and then the other's.
 #define PAIRED(one, other)                                                          \
     (__builtin_shuffle(one, other, (long __attribute__((vector_size(32)))){0, 2, 4, 6}) + \
      __builtin_shuffle(one, other, (long __attribute__((vector_size(32)))){1, 3, 5, 7}))
 
 // out[i, j] = left[i] . right[j]. If the two are the same, only the upper triangle is sure.
-WIDE static void products(long left_rows, long right_rows, long width, const double *left,
-                          const double *right, double *out) {
+WIDE UNUSED static void products(long left_rows, long right_rows, long width, const double *left,
+                                 const double *right, double *out) {
     for (long i = 0; i < left_rows; i += 3)
         for (long j = left == right ? i - i % BLOCK : 0; j < right_rows; j += BLOCK) {
             const Lanes *u[3], *v[BLOCK];  // past the edge, a block repeats its first row
@@ -65,8 +73,8 @@ INLINE void substitute(long first, long i, const double *upper, long n, const La
 // With R the inverse Cholesky factor of gram + diag(ridge), turns `rows` into R rows, and a zeroed
 // `root`, if any, into R. All three have padded(size) rows. It reads the upper triangle of `gram`,
 // and spoils it. False if that is not positive definite.
-WIDE static bool orthonormalise(long size, double *gram, const double *ridge, long width,
-                                double *rows, double *root) {
+WIDE UNUSED static bool orthonormalise(long size, double *gram, const double *ridge, long width,
+                                       double *rows, double *root) {
     long n = padded(size);
     EACH(i, n) gram[i * n + i] += i < size ? ROUNDING * gram[i * n + i] + ridge[i] : 1;
     for (long i = 0; i < size; i += BLOCK) {

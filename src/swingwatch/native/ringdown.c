@@ -25,12 +25,6 @@ INLINE Complex *blend_of(Frame f, long in, long out) {
     return f.whitening + (in * f.channels + out) * f.bins;
 }
 
-INLINE void shape_of(long channels, const Complex *start, Complex *shape) {
-    double length = 1e-300;
-    EACH(c, channels) length += norm2(start[c]);
-    EACH(c, channels) shape[c] = start[c] * (1 / sqrt(length));
-}
-
 // The transforms of 2 Re(t^power exp(pole t)), and of 2 Re(j ...), by parts. t counts from `from`.
 WIDE static void transform(Frame f, Complex pole, double from, long power, Complex *restrict wave) {
     // On a bin the transform is 0 / 0, and near one its higher powers lose their digits.
@@ -177,96 +171,6 @@ KERNEL(regress, "DDdnDDD>x", Array rows, data, priors; long first; Array root, u
     EACH(k, a.freedoms.count)
         spare += a.freedoms.d[k] = fabs(2 - leverages[2 * k] - leverages[2 * k + 1]);
     return spare;
-}
-
-// A complex unknown, whose parts are `apart`. It adds their chi-squared to the evidence.
-INLINE Complex taken(const double *x, long apart, long size, double *evidence) {
-    *evidence += x[0] * x[0] / x[2 * size] + x[apart] * x[apart] / x[2 * size + apart];
-    return CMPLX(x[0], x[apart]);
-}
-
-KERNEL(read_starts, "dznZZD", Array unknowns, phases; long kicked; Array starts, kicks, evidence) {
-    long modes = a.phases.count, channels = a.starts.columns, restarts = a.kicks.columns;
-    long size = a.unknowns.count / 3;
-    NEED(a.starts.rows == modes && a.kicks.rows == modes && a.evidence.count == modes);
-    NEED(2 * a.starts.count <= a.kicked && a.kicked <= size - 2 * a.kicks.count);
-    NEED(channels <= MOST_CHANNELS);
-    EACH(k, modes) {
-        Complex *start = a.starts.z + k * channels, old[MOST_CHANNELS], new[MOST_CHANNELS];
-        Complex along = 0;
-        double *x = a.unknowns.d, *evidence = a.evidence.d + k;
-        *evidence = 0;
-        shape_of(channels, start, old);
-        EACH(c, channels)
-            start[c] = taken(x + k * channels + c, a.starts.count, size, evidence) * a.phases.z[k];
-        shape_of(channels, start, new);
-        EACH(c, channels) along += conj(new[c]) * old[c];
-        EACH(r, restarts)
-            a.kicks.z[k * restarts + r] =
-                taken(x + a.kicked + 2 * modes * r + k, modes, size, evidence) * along;
-    }
-    return 0;
-}
-
-KERNEL(phases, "zxxZ", Array poles; double turn, ago; Array phases) {
-    NEED(a.phases.count == a.poles.count);
-    EACH(k, a.poles.count) {
-        Complex pole = a.poles.z[k];
-        a.phases.z[k] = cexp(I * (a.turn + a.ago * cimag(pole))) * -I * pole / sqrt(norm2(pole));
-    }
-    return 0;
-}
-
-KERNEL(move_modes, "dxxxxbxxxZZ", Array changes; double longest, lowest, highest, slowest;
-       Array hit; double turn, later, ago; Array poles, starts) {
-    long modes = a.poles.count, channels = a.starts.columns;
-    NEED(a.changes.count == 2 * modes && a.starts.rows == modes && a.hit.count <= modes);
-    EACH(k, modes) {
-        Complex pole = a.poles.z[k], step = CMPLX(a.changes.d[k], a.changes.d[modes + k]);
-        step /= larger(sqrt(norm2(step)) / a.longest, 1);
-        if (k < a.hit.count && a.hit.b[k]) {
-            Complex turn = cexp(I * (a.turn + a.later * cimag(pole) + a.ago * cimag(step)));
-            EACH(c, channels) a.starts.z[k * channels + c] *= turn;
-        }
-        double rate = lesser(a.highest, larger(a.lowest, creal(pole + step)));
-        a.poles.z[k] = CMPLX(rate, larger(a.slowest, cimag(pole + step)));
-    }
-    return 0;
-}
-
-KERNEL(shrink, "dniD", Array unknowns; long first; Array groups, ridge) {
-    long size = a.unknowns.count / 3, count = a.groups.count;
-    NEED(a.first >= 0 && a.first <= size - count && count <= a.ridge.count);
-    const double *x = a.unknowns.d + a.first, *variances = x + 2 * size;
-    SCRATCH(double, old, count);
-    memcpy(old, a.ridge.d, count * sizeof(double));
-    EACH(i, count) {
-        double used = 0, energy = 0;
-        EACH(j, count)
-            if (a.groups.i[j] == a.groups.i[i])
-                used += fabs(1 - old[j] * variances[j]), energy += x[j] * x[j] + 1e-100;
-        // A term that is all but gone shrinks no further, or `used` would be lost in rounding.
-        a.ridge.d[i] = lesser(used / energy, used < 1e-4 ? old[i] : 1e3 / variances[i]);
-    }
-    return 0;
-}
-
-// Each |start|², its weighted sum over the counted modes, and its share of its own mode's.
-KERNEL(neighbours, "zzbxD", Array poles, starts, counted; double reach; Array squares) {
-    long modes = a.poles.count, channels = a.starts.columns, size = a.starts.count;
-    NEED(a.starts.rows == modes && a.counted.count == modes && a.squares.count == 3 * size);
-    double *own = a.squares.d, *near = own + size;
-    EACH(i, size) own[i] = norm2(a.starts.z[i]), near[i] = 0;
-    EACH(i, size) {
-        const double *start = (double *)(a.starts.z + i - i % channels);
-        near[size + i] = own[i] / (dot(2 * channels, start, start) + 1e-300);
-    }
-    EACH(k, modes)
-        EACH(j, modes) {
-            double weight = a.counted.b[j] / (1 + norm2((a.poles.z[k] - a.poles.z[j]) / a.reach));
-            add_times(channels, weight, own + j * channels, near + k * channels);
-        }
-    return 0;
 }
 
 KERNEL(resonances, "zxD", Array poles; double span; Array profiles) {

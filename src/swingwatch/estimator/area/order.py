@@ -30,12 +30,16 @@ def pruned(modes: Modes, variance: float, needed: float) -> Modes:
     """
     poles, evidence = modes.poles.tolist(), modes.evidence.tolist()
     kept, neighbours = [own > needed * variance for own in evidence], []
-    for one, other in combinations(range(len(poles)), 2):
-        apart = abs(poles[one] - poles[other])
-        if apart < tuning.NEIGHBOURS_RAD_S and evidence[one] != evidence[other]:
-            strong, weak = (one, other) if evidence[one] > evidence[other] else (other, one)
-            kept[strong] = True
-            neighbours.append((apart, strong, weak))
+    rising = modes.poles.imag.argsort().tolist()
+    for place, one in enumerate(rising, 1):
+        for other in rising[place:]:
+            gap = poles[other] - poles[one]
+            if gap.imag >= tuning.NEIGHBOURS_RAD_S:
+                break
+            if (apart := abs(gap)) < tuning.NEIGHBOURS_RAD_S and evidence[one] != evidence[other]:
+                strong, weak = (one, other) if evidence[one] > evidence[other] else (other, one)
+                kept[strong] = True
+                neighbours.append((apart, strong, weak))
     apart, strong, weak = min(neighbours, default=(np.inf, 0, 0))
     if apart < tuning.TWINS_RAD_S and kept[weak]:
         doubt = variance * (modes.decay_variances[strong] + modes.decay_variances[weak])

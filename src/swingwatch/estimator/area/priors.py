@@ -9,8 +9,6 @@ the prior is taken out of what is reported, so a poorly damped mode is not drawn
 """
 
 import cmath
-from bisect import bisect_left
-from itertools import accumulate
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -19,7 +17,7 @@ from swingwatch.arrays import Complexes, Flags, Floats
 from swingwatch.estimator.area.algebra import squared
 from swingwatch.estimator.area.modes import Modes
 from swingwatch.estimator.tuning import fit as tuning
-from swingwatch.native import ringdown as native
+from swingwatch.native import modes as native
 
 PIVOT_RAD_S = 3.0  # where the line's offset is taken: mid-band
 TAILS = 3.0  # degrees of freedom of both priors' Student distributions
@@ -28,17 +26,12 @@ ONSET_DOUBTS = np.linspace(-3, 3, 25)
 Omega = TypeVar("Omega", float, Floats)
 
 
-def swings(pole: complex) -> bool:
-    """Slower poles are the governors', and faster ones mostly local."""
-    return tuning.SWING_RAD_S[0] < pole.imag < tuning.SWING_RAD_S[1]
-
-
 def struck(poles: Complexes) -> Flags:
     """Which modes start in line. A tone or a growing mode owes nothing to the disturbance, and a
     fast pole is mostly a blend of local modes, whose phase would tilt the line."""
     slowest, fastest = tuning.SWING_RAD_S
-    is_swing = (poles.imag > slowest) & (poles.imag < fastest)
-    return is_swing & (poles.real < -tuning.LEAST_DECAY_PER_S)
+    least = -tuning.LEAST_DECAY_PER_S
+    return np.array([slowest < p.imag < fastest and p.real < least for p in poles.tolist()], bool)
 
 
 class PhaseLine(NamedTuple):
@@ -80,24 +73,15 @@ def find_line(
     return PhaseLine(cmath.phase(sums[best]) / 2, float(agos_s[best]), seen_ago_s, spread_rad)
 
 
-def phase_precisions(
-    modes: Modes, hit: Flags, spread_rad: float, variance: float, span_s: float
-) -> Floats:
-    """Of each start's part across the line. Uneven damping mixes in some of each
+def hold_phases(
+    modes: Modes, hit: Flags, spread_rad: float, variance: float, span_s: float, terms: Floats
+) -> None:
+    """Sets the ridge of each start's part across the line. Uneven damping mixes in some of each
     neighbour, a quarter turn away, and load noise had set the mode ringing already."""
-    squares = np.empty((3, *modes.starts.shape))
-    native.neighbours(modes.poles, modes.starts, hit, tuning.NEIGHBOURS_RAD_S, squares)
-    mixed = spread_rad**2 / variance * squares[1]
-    # A mode remembers the load noise of the whole span at most.
-    ambient = modes.noise_powers / np.maximum(-span_s / 2 * modes.poles.real, 0.5)
-    return np.asarray(hit[:, None] / (mixed + ambient[:, None] * squares[2] + 1e-40)).ravel()
-
-
-def let_strays_go(modes: Modes, hit: Flags, strays: Floats, held: Floats) -> None:
-    """Student's weights. `strays` are the squares across the line, over the prior's variance, and
-    `held` says how far the prior set each."""
-    modes.slack = ((TAILS - 1 + strays) / (TAILS - held)).reshape(modes.slack.shape)
-    modes.slack[~hit] = 1.0
+    own, mixing = (modes.noise_powers, modes.slack, hit), spread_rad**2 / variance
+    native.phase_ridge(
+        modes.poles, modes.starts, *own, tuning.NEIGHBOURS_RAD_S, mixing, span_s, terms
+    )
 
 
 def decay_trend(omega: Omega) -> Omega:
@@ -107,19 +91,11 @@ def decay_trend(omega: Omega) -> Omega:
 
 def pull_decays_together(modes: Modes, variance: float) -> None:
     """Centres the prior on the weighted median of the swings' rates, about their trend."""
-    columns, votes, rough = [], [], tuning.ROUGH_DECAY_PER_S**2
-    for pole, own in zip(modes.poles.tolist(), modes.decay_variances.tolist(), strict=True):
-        swing, trend, doubt = swings(pole), decay_trend(pole.imag), own * variance
-        columns.append((-pole.real, swing, trend, doubt))
-        votes.append((-pole.real / trend, swing / (doubt + rough)))
-    votes.sort()
-    counts = list(accumulate([weight for _, weight in votes]))
-    rate = max(votes[bisect_left(counts, counts[-1] / 2)][0], tuning.LEAST_DECAY_PER_S)
-    spread = TAILS * tuning.LIKENESS**2
-    for mode, (decay, swing, trend, doubt) in enumerate(columns):
-        usual = modes.usual_decays[mode] = rate * trend
-        unlike = (decay - usual) * (decay - usual) - doubt
-        modes.pulls[mode] = swing * (TAILS + 1) / (spread * usual * usual + unlike * (unlike > 0))
+    rates = tuning.TREND_RAD_S, tuning.ROUGH_DECAY_PER_S, tuning.LEAST_DECAY_PER_S
+    prior = *tuning.SWING_RAD_S, *rates, tuning.LIKENESS, TAILS
+    native.pull_decays(
+        modes.poles, modes.decay_variances, variance, *prior, modes.usual_decays, modes.pulls
+    )
 
 
 def own_poles(modes: Modes) -> tuple[Complexes, Floats]:

@@ -1,6 +1,5 @@
 """An area's share of the distributed problem, which ADMM solves."""
 
-from copy import copy
 from dataclasses import dataclass
 
 import numpy as np
@@ -50,6 +49,4 @@ class PronyProblem:
         same = near & (claims[nearest] == 1)
         modes.poles[planned] = np.where(same, modes.poles[planned], plan_poles)
         modes.pulls[planned] = 0
-        trial = copy(self.ringdown)
-        trial.modes = modes
-        return trial, bool(same.all())
+        return self.ringdown.trial_with(modes), bool(same.all())

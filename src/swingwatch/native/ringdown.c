@@ -261,13 +261,14 @@ KERNEL(whiten, "ZxxzdDdDddx", Array whitening; double span, coherence;
     return 0;
 }
 
-// What further rows would take off the residual's squares, and their sizes then. `scratch` has
-// count (unknowns + 2 padded(count)) zeros. A row's ridge is `ridge` plus a share of its energy.
-WIDE static double gain_of(long count, const double *rows, const double *ridge, double share,
-                           Array basis, const double *residual, double *scratch, double *sizes) {
+// What further rows would take off the residual's squares, and their sizes then. `covered` is their
+// products with the basis, and `gram` has 2 count padded(count) zeros. A row's ridge is `ridge`
+// plus a share of its energy.
+WIDE static double gain_of(long count, const double *rows, const double *covered,
+                           const double *ridge, double share, Array basis, const double *residual,
+                           double *gram, double *sizes) {
     long n = padded(count), m = basis.columns;
-    double *gram = scratch, *taken = gram + count * n, *covered = taken + count * n, gain = 0;
-    products(count, basis.rows, m, rows, basis.d, covered);
+    double *taken = gram + count * n, gain = 0;
     products(count, count, m, rows, rows, gram);
     products(count, count, basis.rows, covered, covered, taken);
     EACH(i, count) {
@@ -302,18 +303,25 @@ KERNEL(try_modes, "zxddzzdidxDD", Array whitening; double span;
     long each = count / a.powers.count;
     NEED(a.starts.count == a.gains.count * each * f.channels);
     NEED(a.gains.count == a.froms.count * trials && a.sizes.count == a.gains.count * count);
-    ZEROS(double, rows, count * (f.width + a.basis.rows + 2 * padded(count)));
+    long m = f.width, n = a.basis.rows, batch = 3;  // `products` takes its rows in threes
+    ZEROS(double, rows, count * (batch * (m + n) + 2 * padded(count)));
+    double *covered = rows + batch * count * m, *gram = covered + batch * count * n;
     Complex wave[2 * f.bins];
-    EACH(t, a.gains.count) {
-        memset(rows, 0, count * f.width * sizeof(double));
-        EACH(p, a.powers.count) {
-            transform(f, a.poles.z[t % trials], a.froms.d[t / trials], a.powers.i[p], wave);
+    for (long first = 0; first < a.gains.count; first += batch) {
+        long taken = lesser(batch, a.gains.count - first);
+        memset(rows, 0, taken * count * m * sizeof(double));
+        EACH(own, taken * a.powers.count) {
+            long t = first + own / a.powers.count, power = a.powers.i[own % a.powers.count];
+            transform(f, a.poles.z[t % trials], a.froms.d[t / trials], power, wave);
             EACH(i, each)
                 add_mode(f, wave, 1, a.starts.z + (t * each + i) * f.channels,
-                         rows + (p * each + i) * f.width);
+                         rows + (own * each + i) * m);
         }
-        a.gains.d[t] = gain_of(count, rows, a.ridge.d, a.share, a.basis, a.residual.d,
-                               rows + count * f.width, a.sizes.d + t * count);
+        products(taken * count, n, m, rows, a.basis.d, covered);
+        EACH(t, taken)
+            a.gains.d[first + t] =
+                gain_of(count, rows + t * count * m, covered + t * count * n, a.ridge.d, a.share,
+                        a.basis, a.residual.d, gram, a.sizes.d + (first + t) * count);
     }
     return 0;
 }
@@ -358,8 +366,10 @@ KERNEL(try_delays, "zxddddxnDI>n", Array whitening; double span;
                 ((Complex *)rows)[k + b] = a.rows.z[k + b] * ((Complex *)(delays + best * w))[b];
         }
         a.picked.i[second] = second * each + best + 1;
+        double *covered = rows + count * m, *scratch = covered + count * a.basis.rows;
+        products(count, a.basis.rows, m, rows, a.basis.d, covered);
         a.gains.d[second] =
-            gain_of(count, rows, ridge, 0, a.basis, a.residual.d, rows + count * m, sizes);
+            gain_of(count, rows, covered, ridge, 0, a.basis, a.residual.d, scratch, sizes);
     }
     return true;
 }

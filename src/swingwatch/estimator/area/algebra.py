@@ -1,10 +1,24 @@
-"""Small dense problems, straight through LAPACK: at these sizes the wrappers cost the most."""
+"""Small dense problems. At these sizes numpy's wrappers cost more than the arithmetic."""
 
 import numpy as np
 from scipy.linalg import lapack
 
 from swingwatch.arrays import Complexes, Floats
+from swingwatch.native import eigen
 from swingwatch.native import steps as native
+
+
+def energies_and_axes(gram: Floats) -> tuple[Floats, Floats]:
+    """Its eigenvalues, least first, and their vectors, one a row. It spoils `gram`."""
+    if not eigen.axes(gram, energies := np.empty(len(gram))):
+        raise np.linalg.LinAlgError("the signals overflow")
+    rising = energies.argsort()
+    return energies.take(rising), gram.take(rising, 0)
+
+
+def axes_of(terms: Floats) -> Floats:
+    """Orthonormal columns that span these."""
+    return np.asarray(lapack.dorgqr(*lapack.dgeqrf(terms)[:2])[0])
 
 
 def principal_axes(signals: Floats, count: int) -> Floats:

@@ -13,17 +13,17 @@ from typing import NamedTuple
 import numpy as np
 from scipy.special import fdtrc
 
-from swingwatch.arrays import Complexes, Floats
-from swingwatch.estimator.area.algebra import squared
+from swingwatch.arrays import Complexes, Floats, Ints
 from swingwatch.estimator.area.estimates import MAX_DAMPING_PCT
 from swingwatch.estimator.area.modes import MOMENTS
 from swingwatch.estimator.area.ringdown import Ringdown
-from swingwatch.estimator.model import hz_and_pct
 from swingwatch.estimator.tuning import fit as tuning
 from swingwatch.native import ringdown as native
+from swingwatch.native import votes
 
 TRIED_A_SECOND = 10
 QUADRATURE = np.array([[1], [1j]])  # real multiples of these make any complex one
+FALL_POWERS, DRIFT_POWERS = np.array([1]), np.array([2, 3])  # of time
 
 
 class Suspect(NamedTuple):
@@ -41,9 +41,9 @@ def any_disturbance(ringdown: Ringdown) -> Suspect:
     neither makes a jump. A fault starts a mode's speed at its peak, and a step at zero."""
     modes = ringdown.modes
     shapes = (modes.shapes() * np.sign(modes.starts[:, :1]).conj()).real
-    fault, step = shapes * (modes.poles / (1j * modes.poles.imag))[:, None], shapes * 1j
-    trials = (ringdown.rows(_endless(ringdown, starts)) for starts in np.array([fault, step]))
-    return max(_likeliest_moment(ringdown, rows) for rows in trials)
+    kinds = np.array([modes.poles / (1j * modes.poles.imag), modes.poles**0 * 1j])
+    trials = shapes * (kinds / _folds(ringdown))[..., None]
+    return max(_likeliest_moment(ringdown, ringdown.rows(modes.poles, each)) for each in trials)
 
 
 def same_disturbance(ringdown: Ringdown) -> Suspect:
@@ -54,15 +54,14 @@ def same_disturbance(ringdown: Ringdown) -> Suspect:
         return NO_SUSPECT
     back = np.exp(-modes.poles * line.ago_s) * (modes.poles.real < -tuning.LEAST_DECAY_PER_S)
     back[0] = 1
-    rows = ringdown.rows(_endless(ringdown, modes.starts * back[:, None])[:, None] * QUADRATURE)
+    starts = modes.starts * (back / _folds(ringdown))[:, None]
+    rows = ringdown.rows(modes.poles, starts[:, None] * QUADRATURE)
     return _likeliest_moment(ringdown, np.concatenate([rows[1:].sum(0), rows[0]]))
 
 
-def _endless(ringdown: Ringdown, starts: Complexes) -> Complexes:
-    """The starts of modes that outlast the span. A delay then merely turns each bin."""
-    poles = ringdown.modes.poles
-    folds = 1 - np.exp((poles + 1e-9) * ringdown.spectrum.span_s)
-    return np.asarray(starts / folds[:, None])
+def _folds(ringdown: Ringdown) -> Complexes:
+    """Starts over these are of modes that outlast the span. A delay then merely turns each bin."""
+    return np.asarray(1 - np.exp((ringdown.modes.poles + 1e-9) * ringdown.spectrum.span_s))
 
 
 def _likeliest_moment(ringdown: Ringdown, rows: Floats) -> Suspect:
@@ -75,7 +74,7 @@ def _likeliest_moment(ringdown: Ringdown, rows: Floats) -> Suspect:
     fitted = ringdown.noise.whitening, spectrum.span_s, fit.basis, fit.residual, fit.freedoms
     if not native.try_delays(*fitted, rows, tuning.KICK_RIDGE, TRIED_A_SECOND, gains, picked):
         raise np.linalg.LinAlgError("the fit ran away")
-    best, evidence = gains.argmax(), ringdown.modes.evidence[1:].sum()
+    best, evidence = gains.argmax(), sum(ringdown.modes.evidence.tolist()[1:])
     score = float(fit.chi_squared(gains[best], count) * _doubted(ringdown, evidence))
     chance = fdtrc(count, fit.spare - count, max(score, 0) / count)
     return Suspect(-math.log(chance + 1e-300), picked.item(best) / TRIED_A_SECOND)
@@ -86,49 +85,44 @@ def _doubted(ringdown: Ringdown, evidence: Floats) -> Floats:
     return 1 / (1 + tuning.LEAST_FLAW * evidence / ringdown.variance)
 
 
-def fall_doubts(ringdown: Ringdown, drifts_pct: Floats) -> Floats:
-    """For each mode, the odds of a recent fall to under 5%, times the points that are at stake.
+class Checked(NamedTuple):
+    """By mode."""
 
-    A decay is read from its first, loud seconds, so `drifts` hardly sees its end. The likelihood
+    misfits: Floats
+    drifts_pct: Floats  # how far its pole moves if it may follow a parabola in time
+    fall_doubts: Floats  # the odds of a recent fall to under 5%, times the points that are at stake
+
+
+def checked_modes(ringdown: Ringdown, which: Ints) -> Checked:
+    """The stake is the geometric mean of the damping and of how far the pole moves."""
+    poles, starts = ringdown.modes.poles.take(which), ringdown.modes.starts.take(which, 0)
+    whole, points_per_s = ringdown.rows(poles, starts), 100 / np.abs(poles)
+    trust, pct = _doubted(ringdown, np.vecdot(whole, whole)), -poles.real * points_per_s
+    # A pole that follows a parabola adds t² and t³ to its mode's amplitude.
+    [scores], [sizes] = ringdown.try_modes(poles, starts[:, None] * QUADRATURE, None, DRIFT_POWERS)
+    times_s, moves_per_s = MOMENTS * ringdown.spectrum.span_s, np.empty(len(poles))
+    votes.wander(poles, sizes.view(np.complex128), times_s, moves_per_s)
+    drifts_pct = moves_per_s * points_per_s
+    harmless_pct = np.maximum(tuning.DRIFT_PCT, tuning.DRIFT_SHARE * pct)
+    misfits = np.minimum(scores * trust / tuning.NEEDED, drifts_pct / harmless_pct)
+    drifts_pct = np.fmin(drifts_pct, MAX_DAMPING_PCT)
+    falls_pct = pct[:, None] - tuning.FALLEN_PCT
+    falls_per_s = falls_pct * (falls_pct > tuning.FALL_PCT) / points_per_s[:, None]
+    odds = _odds_of_a_fall(ringdown, poles, starts, falls_per_s, trust)
+    stakes_pct = np.sqrt(drifts_pct * np.minimum(np.abs(pct), tuning.MOST_AT_STAKE_PCT))
+    return Checked(np.fmin(misfits, 1e3), drifts_pct, odds * stakes_pct)
+
+
+def _odds_of_a_fall(
+    ringdown: Ringdown, poles: Complexes, starts: Complexes, falls_per_s: Floats, trust: Floats
+) -> Floats:
+    """A decay is read from its first, loud seconds, so a drift hardly shows its end. The likelihood
     is averaged over the falls that would matter, so an end too faint to show one gives even odds.
-    The stake is the geometric mean of the damping and of how far the pole moves.
     """
-    modes, pct = ringdown.modes, hz_and_pct(ringdown.modes.poles)[1]
-    falls_pct = pct[:, None] - np.array(tuning.FALLEN_PCT)
-    matters = falls_pct > tuning.FALL_PCT
-    moments_s = ringdown.spectrum.span_s - np.array(tuning.FALLS_AGO_S)
-    moments_s = moments_s[moments_s > tuning.SOONEST_RESTART_S]
-    starts = modes.starts * np.exp(modes.poles * moments_s[:, None])[..., None]
-    scores, rates = ringdown.try_modes(modes.poles, starts[:, :, None], None, (1,), moments_s)
-    whole = ringdown.rows(modes.starts)
-    scores *= tuning.FALL_WEIGHT * _doubted(ringdown, np.vecdot(whole, whole))
-    shares = falls_pct * (np.abs(modes.poles) / 100)[:, None] / rates  # of the likeliest fall
-    logs = scores[..., None] * shares * (1 - shares / 2)
-    odds = np.exp(np.minimum(logs, 100)).sum(0).sum(1, where=matters)
-    odds /= np.maximum(len(moments_s) * matters.sum(1), 1)
-    return np.asarray(odds * np.sqrt(drifts_pct * np.abs(pct).clip(max=tuning.MOST_AT_STAKE_PCT)))
-
-
-def drifts(ringdown: Ringdown) -> tuple[Floats, Floats]:
-    """Each mode's misfit, and how many points its pole moves if it may follow a parabola in time.
-
-    That adds t² and t³ to its amplitude.
-    """
-    modes = ringdown.modes
-    [scores], [sizes] = ringdown.try_modes(
-        modes.poles, modes.starts[:, None] * QUADRATURE, None, (2, 3)
-    )
-    whole = ringdown.rows(modes.starts)
-    scores *= _doubted(ringdown, np.vecdot(whole, whole))
-    times_s = MOMENTS * ringdown.spectrum.span_s
-    moves = sizes.view(np.complex128) @ np.array([2 * times_s, 3 * times_s**2])
-    # How much each moment's pole counts in the fitted one.
-    energies = np.exp(2 * modes.poles.real[:, None] * times_s)
-    centres_s = energies @ times_s / energies.sum(1)
-    weights = (energies * (centres_s[:, None] - times_s)).cumsum(1)
-    weights /= weights.sum(1, keepdims=True)
-    moves -= np.vecdot(weights, moves)[:, None]
-    drifts_pct = 100 * np.sqrt(np.abs(np.vecdot(weights, squared(moves)))) / np.abs(modes.poles)
-    harmless_pct = np.maximum(tuning.DRIFT_PCT, tuning.DRIFT_SHARE * hz_and_pct(modes.poles)[1])
-    misfits = np.minimum(scores / tuning.NEEDED, drifts_pct / harmless_pct)
-    return np.fmin(misfits, 1e3).clip(0), np.fmin(drifts_pct, MAX_DAMPING_PCT)
+    moments = (ringdown.spectrum.span_s - ago_s for ago_s in tuning.FALLS_AGO_S)
+    moments_s = np.array([at_s for at_s in moments if at_s > tuning.SOONEST_RESTART_S])
+    later = starts * np.exp(poles * moments_s[:, None])[..., None]
+    scores, rates = ringdown.try_modes(poles, later[:, :, None], None, FALL_POWERS, moments_s)
+    odds = np.empty(len(poles))
+    votes.mean_odds(scores * (tuning.FALL_WEIGHT * trust), rates, falls_per_s, odds)
+    return odds

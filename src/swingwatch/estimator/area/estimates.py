@@ -15,6 +15,7 @@ from swingwatch.estimator.model import (
     hz_and_pct,
 )
 from swingwatch.estimator.tuning import fit as tuning
+from swingwatch.native import votes as native
 
 MAX_DAMPING_PCT = 30.0  # beyond this nothing swings
 
@@ -68,7 +69,7 @@ def _mean_starts(ringdown: Ringdown, waves: Complexes, folded: Floats) -> Comple
 
 def _residual_near(ringdown: Ringdown, poles: Complexes) -> Floats:
     """The first channel's residual power around each pole, which no model of noise can hide."""
-    fit, omega = ringdown.fit, ringdown.spectrum.s.imag
-    near = np.exp(-0.5 * ((omega - poles.imag[:, None]) / tuning.RESIDUAL_RAD_S) ** 2)
-    left = near @ (fit.powers()[: len(omega)] * ringdown.noise.first_channel())
-    return np.asarray(left / (near @ fit.freedoms[: len(omega)]))
+    fit, noise, means = ringdown.fit, ringdown.noise.first_channel(), np.empty(len(poles))
+    powers, span_s = fit.powers()[: len(noise)] * noise, ringdown.spectrum.span_s
+    native.smoothed(poles, span_s, tuning.RESIDUAL_RAD_S, powers, fit.freedoms, means)
+    return means

@@ -6,6 +6,7 @@ import numpy as np
 from scipy.linalg import lapack
 
 from swingwatch.arrays import Complexes, Flags, Floats
+from swingwatch.estimator.area.algebra import energies_and_axes
 from swingwatch.estimator.area.channels import STEP_HZ, clear_of, filtered, frames, low_pass
 from swingwatch.estimator.model import BAND_HZ
 from swingwatch.estimator.tuning import fit as tuning
@@ -24,13 +25,13 @@ def pencil_poles(channels: Floats, holes: Flags, struck: bool, top_hz: float) ->
     rises *= (np.vecdot(rises, rises)[:, None] + 1e-30) ** -0.25
     rows = _hankel_rows(rises, holes)
     lags: int = rows.shape[1]
-    energies, axes, _ = lapack.dsyevd(rows.T @ rows)
+    energies, axes = energies_and_axes(rows.T @ rows)
     rank = np.count_nonzero(energies > 1e-10 * energies[-1])
     order = min(int(rank), tuning.PENCIL_ORDER, lags * 4 // 5 - 1)
     ambient = tuning.OVER_AMBIENT * energies[-min(tuning.PENCIL_LAGS // 3, lags)]
     if order < 2 or (energies[-1] < ambient and not struck):
         return np.zeros(0, np.complex128)
-    signal = axes[:, -order:]
+    signal = axes[-order:].T
     last, shift = signal[-1], signal[:-1].T @ signal[1:]
     shift += last[:, None] * (last @ shift) / (1 - last @ last + 1e-12)
     real, imaginary, *_ = lapack.dgeev(shift, compute_vl=0, compute_vr=0)

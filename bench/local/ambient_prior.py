@@ -50,9 +50,9 @@ class _Informed(Ringdown):
         self._omegas = 2 * np.pi * known[:, HZ]
         self._spreads = DOUBT * np.hypot(self._omegas * known[:, ERROR_PCT] / 100, 0.01)
 
-    def _set_step_priors(self, ridge: Floats, bias: Floats) -> None:
-        super()._set_step_priors(ridge, bias)
-        omegas = self.modes.poles.imag
+    def _set_step_priors(self, terms: Floats, first: int) -> None:
+        super()._set_step_priors(terms, first)
+        (ridge, bias), omegas = terms, self.modes.poles.imag
         for omega, spread in zip(self._omegas, self._spreads, strict=True):
             mode = abs(omegas - omega).argmin()
             apart = omega - omegas[mode]

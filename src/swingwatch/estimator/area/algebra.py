@@ -21,16 +21,19 @@ def axes_of(terms: Floats) -> Floats:
     return np.asarray(lapack.dorgqr(*lapack.dgeqrf(terms)[:2])[0])
 
 
+def inverse(matrix: Floats) -> Floats:
+    factors, pivots, is_singular = lapack.dgetrf(matrix)
+    if is_singular:
+        raise np.linalg.LinAlgError("the matrix is singular")
+    return np.asarray(lapack.dgetri(factors, pivots)[0])
+
+
 def principal_axes(signals: Floats, count: int) -> Floats:
     """The unit blends of the rows that hold the most energy, strongest first, one a row."""
-    size = len(signals)
-    if size > signals.shape[1]:
+    if len(signals) > signals.shape[1]:
         blends = principal_axes(signals.T, count) @ signals.T
-        return np.asarray(blends / (np.linalg.norm(blends, axis=1, keepdims=True) + 1e-300))
-    _, axes, found, *_ = lapack.dsyevr(
-        signals @ signals.T, range="I", il=max(1, size - count + 1), iu=size
-    )
-    return np.asarray(axes[:, :found].T[::-1])
+        return np.asarray(blends / (np.sqrt(np.vecdot(blends, blends))[:, None] + 1e-300))
+    return energies_and_axes(signals @ signals.T)[1][::-1][:count]
 
 
 def sorted_columns(values: Floats) -> Floats:
@@ -43,7 +46,7 @@ def middle(signals: Floats) -> Floats:
     """The mean of the middle half of the rows, which no few bad sensors can move."""
     trimmed = (len(signals) + 1) // 4
     kept = sorted_columns(signals)[trimmed : len(signals) - trimmed]
-    return np.asarray(kept.sum(0) / len(kept))
+    return np.asarray(np.add.reduce(kept) / len(kept))
 
 
 def lower_median(values: Floats) -> float:

@@ -40,7 +40,7 @@ def estimates_of(ringdown: Ringdown, typical: Floats, middle_s: float) -> tuple[
     errors *= np.hypot(1, weakness * span_s * faintness)
     error_pct = np.hypot(100 * errors / np.abs(poles), tuning.LEAST_ERROR_PCT)
     seen = starts @ typical
-    phases = np.angle(seen * np.exp(1j * poles.imag * middle_s))
+    phases = np.angle(seen * np.exp(1j * middle_s * poles.imag))
     rows = np.array([hz, pct, error_pct, 2000 * np.abs(seen), phases, np.ones(len(hz))]).T
     return rows, faintness < tuning.RINGING
 

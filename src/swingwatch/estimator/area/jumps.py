@@ -23,7 +23,7 @@ def last_jump_end(steps: Floats, holes: Flags) -> int | None:
     highs, lows = stretches[-2], stretches[1]  # a stray step is no motion
     ranges = highs - lows
     # Each step is set against the stretch after its tail, and one before its burst can have begun.
-    inner, after = typical[REACH + CALM : -REACH], np.s_[2 * REACH + 1 :]
+    inner, after = typical[REACH + CALM : -REACH], slice(2 * REACH + 1, None)
     before = stretches[CALM // 2, : len(inner)]  # a trip's fall stays between the two levels
     top, foot = np.maximum(highs[after], before), np.minimum(lows[after], before)
     excess = np.maximum(inner - top, foot - inner) * clear_of(holes, CALM)[after]

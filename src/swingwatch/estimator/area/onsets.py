@@ -93,8 +93,8 @@ def _forecast_errors(slopes: Floats, holes: Flags, lags: int, ahead: int) -> Flo
 
 
 def _last_jump(sizes: Floats, holes: Flags, guard: int) -> int:
-    known = clear_of(holes, len(holes) - len(sizes) + 1)
-    sizes = sizes[known]
+    [known] = clear_of(holes, len(holes) - len(sizes) + 1).nonzero()
+    sizes = sizes.take(known)
     if len(sizes) < tuning.MEMORY:
         return 0
     native.running_max(past := sizes.copy(), tuning.MEMORY)
@@ -105,4 +105,4 @@ def _last_jump(sizes: Floats, holes: Flags, guard: int) -> int:
     jumps = (sizes[first + PAUSE :] > limits).nonzero()[0].tolist()
     while len(jumps) > 1 and jumps[-1] - jumps[-2] <= PAUSE:
         jumps.pop()
-    return int(known.nonzero()[0][first + PAUSE + jumps[-1]]) + guard if jumps else 0
+    return known.item(first + PAUSE + jumps[-1]) + guard if jumps else 0

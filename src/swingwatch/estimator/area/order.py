@@ -11,6 +11,7 @@ from swingwatch.estimator.area.ringdown import Ringdown
 from swingwatch.estimator.tuning import fit as tuning
 
 TRIAL_RAD_S = np.linspace(*tuning.SWING_RAD_S, 43)[1:]  # half a bin apart
+EACH_CHANNEL = np.eye(8)
 TRIAL_TRENDS = priors.decay_trend(TRIAL_RAD_S)
 
 
@@ -29,14 +30,15 @@ def pruned(modes: Modes, variance: float, needed: float) -> Modes:
     Of two neighbours that could stand in for each other, only the weaker goes.
     """
     poles, evidence = modes.poles.tolist(), modes.evidence.tolist()
-    kept, neighbours = [own > needed * variance for own in evidence], []
+    least, reach = needed * variance, tuning.NEIGHBOURS_RAD_S
+    kept, neighbours = [own > least for own in evidence], []
     rising = modes.poles.imag.argsort().tolist()
     for place, one in enumerate(rising, 1):
         for other in rising[place:]:
             gap = poles[other] - poles[one]
-            if gap.imag >= tuning.NEIGHBOURS_RAD_S:
+            if gap.imag >= reach:
                 break
-            if (apart := abs(gap)) < tuning.NEIGHBOURS_RAD_S and evidence[one] != evidence[other]:
+            if (apart := abs(gap)) < reach and evidence[one] != evidence[other]:
                 strong, weak = (one, other) if evidence[one] > evidence[other] else (other, one)
                 kept[strong] = True
                 neighbours.append((apart, strong, weak))
@@ -62,13 +64,14 @@ def missing_mode(ringdown: Ringdown) -> Modes | None:
     rate = modes.usual_decays.item(0) / priors.decay_trend(modes.poles.item(0).imag)
     poles = 1j * TRIAL_RAD_S - rate * TRIAL_TRENDS
     phases, ridge = line.phases(poles), fit.variance / squared(modes.starts[hit]).max(0)
-    [scores], [sizes] = ringdown.try_modes(poles, phases[:, None, None] * np.eye(channels), ridge)
+    starts = phases[:, None, None] * EACH_CHANNEL[:channels, :channels]
+    [scores], [sizes] = ringdown.try_modes(poles, starts, ridge)
     best = scores.argmax()
     if not scores[best] > tuning.NEEDED:
         return None
     born = Modes.at(poles[best, None], channels, len(ringdown.restarts_s))
     born.starts[:] = sizes[best] * phases[best]
-    born.noise_powers[:] = np.exp(np.log(modes.noise_powers + 1e-300).mean())
+    born.noise_powers[:] = np.exp(np.log(modes.noise_powers + 1e-300).sum() / len(modes.poles))
     born.usual_decays[:] = -poles[best].real
     born.pulls[:] = (tuning.LIKENESS * born.usual_decays) ** -2
     return born

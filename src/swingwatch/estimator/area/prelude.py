@@ -3,11 +3,14 @@
 The coordinator misses those that were too faint for any fit, or began while it heard nobody.
 """
 
+import math
 from functools import cache
 
 import numpy as np
+from scipy.linalg import lapack
 
 from swingwatch.arrays import WINDOW_S, Floats
+from swingwatch.estimator.area.algebra import axes_of
 from swingwatch.estimator.area.channels import STEP_HZ
 from swingwatch.estimator.area.detection.detector import HISTORY_S
 from swingwatch.estimator.model import (
@@ -52,13 +55,13 @@ class Prelude:
 def _smooth_axes(steps: int) -> tuple[Floats, Floats]:
     """The times before the onset, and the axes of a parabola in them."""
     times_s = np.arange(-steps, 0) / STEP_HZ
-    return times_s, np.linalg.qr(np.vander(times_s, 3))[0]
+    return times_s, axes_of(np.vander(times_s, 3))
 
 
 def steady_before(steps_hz: Floats, votes: Floats) -> tuple[float, ...]:
     """The frequencies of the votes that a steady swing in these last steps before the onset would
     bend. It serves a recording that opens just before a fault."""
-    (times_s, smooth), named = _smooth_axes(len(steps_hz)), []
+    (_, smooth), named = _smooth_axes(len(steps_hz)), []
     rough = steps_hz - smooth @ (steps_hz @ smooth)
     energy = float(rough @ rough)
     for vote in votes.tolist():
@@ -66,12 +69,18 @@ def steady_before(steps_hz: Floats, votes: Floats) -> tuple[float, ...]:
         least_mhz = max(tuning.LEAST_TONE_MHZ, tuning.TONE_BIAS_PCT * mhz / max(pct, 1e-9))
         if 1000 * (2 * energy / len(rough)) ** 0.5 < least_mhz or len(rough) * hz < STEP_HZ:
             continue
-        fits = []
-        for rate in 0, -2 * np.pi * hz * pct / 100:  # a tone, and the mode that still rings
-            waves = np.exp((rate + 2j * np.pi * hz) * times_s[:, None]).view(np.float64)
-            sizes, left, *_ = np.linalg.lstsq(np.hstack([waves, smooth]), steps_hz)
-            fits.append((left.sum(), 1000 * np.hypot(*sizes[:2])))
-        (left, tone_mhz), (left_by_the_mode, _) = fits
-        is_clear = left < min(tuning.LEFT_BY_A_TONE * energy, left_by_the_mode)
-        named += [hz] * bool(is_clear and tone_mhz > least_mhz)
+        left, tone_mhz = _fitted(2j * np.pi * hz, rough)
+        if left < tuning.LEFT_BY_A_TONE * energy and tone_mhz > least_mhz:
+            left_by_the_mode, _ = _fitted(2 * np.pi * hz * (1j - pct / 100), rough)
+            named += [hz] * (left < left_by_the_mode)
     return tuple(named)
+
+
+def _fitted(pole: complex, rough_hz: Floats) -> tuple[float, float]:
+    """The squares that a free swing leaves of steps that have no trend, and its size in mHz."""
+    times_s, smooth = _smooth_axes(len(rough_hz))
+    waves = np.exp(pole * times_s[:, None]).view(np.float64)
+    waves -= smooth @ (smooth.T @ waves)
+    sizes = lapack.dposv(waves.T @ waves, rough_hz @ waves)[1]
+    left = rough_hz - waves @ sizes
+    return float(left @ left), 1000 * math.hypot(*sizes.tolist())

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from swingwatch.arrays import Complexes, Floats
+from swingwatch.estimator.area.algebra import inverse
 from swingwatch.estimator.area.ringdown import Ringdown
 from swingwatch.estimator.tuning import fit as tuning
 
@@ -30,23 +31,26 @@ class PronyProblem:
                     trial.step(move_poles=False)
                 trial.step()
                 root = trial.fit.root.take(steps + trial.fit.unknowns.shape[1], 1)
-                precision = np.linalg.inv(root.T @ root) / variance
+                precision = inverse(root.T @ root) / variance
         except (np.linalg.LinAlgError, ArithmeticError):
             return np.zeros((2 * planned, 2 * planned)), np.zeros(2 * planned)
-        curvature = precision - np.eye(2 * planned) / (tuning.STEP_RAD_S**2 * variance)
-        start = np.concatenate([offsets.real, offsets.imag])
-        return curvature, precision @ trial.fit.unknowns[0][steps] + curvature @ start
+        pull = precision @ trial.fit.unknowns[0].take(steps)
+        curvature, start = precision, np.concatenate([offsets.real, offsets.imag])
+        curvature.flat[:: 2 * planned + 1] -= 1 / (tuning.STEP_RAD_S**2 * variance)
+        return curvature, pull + curvature @ start
 
     def _laid_out_by(self, plan_poles: Complexes) -> tuple[Ringdown, bool]:
         """First a mode for each of the plan's poles: the area's own if it has that one, or else a
         new one at the plan's pole. Its other modes follow. Also, whether none is new."""
-        own = self.ringdown.modes
-        apart = np.abs(plan_poles[:, None] - own.poles)
-        nearest, near = apart.argmin(1), apart.min(1) < 2 * tuning.TWINS_RAD_S
-        claims = np.bincount(nearest[near], minlength=len(own.poles))
-        modes = own[np.concatenate([nearest, np.flatnonzero(claims == 0)])]
-        planned = slice(len(plan_poles))
-        same = near & (claims[nearest] == 1)
-        modes.poles[planned] = np.where(same, modes.poles[planned], plan_poles)
-        modes.pulls[planned] = 0
-        return self.ringdown.trial_with(modes), bool(same.all())
+        own, nearest, claimed = self.ringdown.modes, [], []
+        own_poles, planned = own.poles.tolist(), plan_poles.tolist()
+        for pole in planned:
+            apart = [abs(pole - each) for each in own_poles]
+            nearest.append(apart.index(least := min(apart)))
+            claimed.append(nearest[-1] if least < 2 * tuning.TWINS_RAD_S else None)
+        modes = own[np.array(nearest + [k for k in range(len(own_poles)) if k not in claimed])]
+        new = [at for at, k in enumerate(claimed) if k is None or claimed.count(k) > 1]
+        for at in new:
+            modes.poles[at] = planned[at]
+        modes.pulls[: len(planned)] = 0
+        return self.ringdown.trial_with(modes), not new

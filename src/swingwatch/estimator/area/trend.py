@@ -13,6 +13,7 @@ from functools import lru_cache
 import numpy as np
 
 from swingwatch.arrays import WINDOW_S, Complexes, Flags, Floats, Ints
+from swingwatch.estimator.area.algebra import axes_of
 from swingwatch.estimator.area.channels import STEP_HZ
 from swingwatch.estimator.tuning import fit as tuning
 
@@ -20,6 +21,7 @@ STRIDE = 2  # steps, over which a slope is taken
 TIMES_S = (np.arange(WINDOW_S * STEP_HZ // STRIDE) + 0.5) * STRIDE / STEP_HZ
 LAG_S = 0.05  # from a span's start to the middle of its first step
 SMOOTH = np.vander(TIMES_S / WINDOW_S, 3)  # the slopes of a trend without a bend
+LEAST_GRAM = 1e-9 * np.eye(3)
 MOMENTS_S = np.arange(tuning.SOONEST_BEND_S, WINDOW_S, tuning.BEND_EVERY_S)
 
 
@@ -35,7 +37,7 @@ BENDS = np.array([[_bend(at_s, for_s) for for_s in tuning.BEND_LENGTHS_S] for at
 
 @lru_cache(len(TIMES_S))
 def _smooth_axes(known: bytes) -> Floats:
-    return np.linalg.qr(SMOOTH[np.frombuffer(known, np.int64)])[0]
+    return axes_of(SMOOTH[np.frombuffer(known, np.int64)])
 
 
 def may_be_a_bend(steps_hz: Floats, spoilt: Flags, poles: Complexes, starts: Complexes) -> Flags:
@@ -49,29 +51,30 @@ def may_be_a_bend(steps_hz: Floats, spoilt: Flags, poles: Complexes, starts: Com
         return np.zeros(len(poles), bool)
     peaks = abs(starts) / np.maximum(-poles.real, STEP_HZ / len(steps_hz))
     is_low: Flags = peaks * poles.imag**2 < tuning.OVER_A_BEND * change
-    if not is_low.any():
+    if not np.count_nonzero(is_low):
         return np.zeros(len(poles), bool)
     waves = 2 * starts * poles * np.exp((TIMES_S[known, None] + LAG_S) * poles)
-    given = np.hstack([SMOOTH[known], np.ascontiguousarray(waves[:, ~is_low]).view(np.float64)])
+    given = np.concatenate([SMOOTH[known], waves.compress(~is_low, 1).view(np.float64)], 1)
     bend, share = _likeliest_bend(slopes, known, given)
     if share < tuning.BEND_SHARE:
         return np.zeros(len(poles), bool)
-    left, lows = _without(np.hstack([given, bend.T]), slopes, waves.real.T)
+    left, lows = _without(np.concatenate([given, bend.T], 1), slopes, waves.real.T)
     explained = 1 - np.vecdot(left - lows, left - lows) / (left @ left + 1e-30)
     return np.asarray(is_low & (explained < tuning.BESIDE_A_BEND))
 
 
 def _likeliest_bend(slopes: Floats, known: Ints, given: Floats) -> tuple[Floats, float]:
     """Its terms, and the share that it explains of what the given terms [time, term] leave."""
-    bends = BENDS[TIMES_S[known[-1]] > MOMENTS_S][..., known].reshape(-1, 3, len(known))
+    bends = BENDS[: MOMENTS_S.searchsorted(TIMES_S[known[-1]])].take(known, -1)
+    bends = bends.reshape(-1, 3, len(known))
     left, terms = _without(given, slopes, bends.reshape(-1, len(known)))
     terms = terms.reshape(bends.shape)
-    pulls, grams = terms @ left, terms @ terms.swapaxes(1, 2) + 1e-9 * np.eye(3)
+    pulls, grams = terms @ left, terms @ terms.swapaxes(1, 2) + LEAST_GRAM
     gains = np.vecdot(pulls, np.linalg.solve(grams, pulls[..., None])[..., 0])
     return bends[gains.argmax()], float(gains.max() / (left @ left + 1e-30))
 
 
 def _without(given: Floats, *signals: Floats) -> list[Floats]:
     """What the given terms [time, term] leave of each of the signals [..., time]."""
-    axes = np.linalg.qr(given)[0]
+    axes = axes_of(given)
     return [each - each @ axes @ axes.T for each in signals]

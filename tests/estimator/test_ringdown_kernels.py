@@ -6,12 +6,12 @@ import numpy as np
 import pytest
 from numpy.lib.stride_tricks import sliding_window_view
 
-from swingwatch.estimator.area.algebra import sorted_columns
+from swingwatch.estimator.area.algebra import energies_and_axes, sorted_columns
 from swingwatch.estimator.area.channels import filtered
 from swingwatch.estimator.area.kernels import inverse_root
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.area.regression import Regression, padded
-from swingwatch.native import ringdown, steps
+from swingwatch.native import modes, ringdown, steps, votes
 
 seeded = pytest.mark.parametrize("seed", range(12))
 NODES, WEIGHTS = np.polynomial.legendre.leggauss(300)
@@ -149,7 +149,7 @@ def test_starts_and_kicks_are_read_from_the_unknowns(seed):
     kicked, phases, old = 2 * p.starts.size + 3, p.normal(p.modes), unit(p.starts)
     x, _, given = unknowns = p.rng.random((3, kicked + 2 * p.modes * restarts))
     kicks, evidence = np.empty((p.modes, restarts), complex), np.empty(p.modes)
-    strictly(ringdown.read_starts, unknowns, phases, kicked, p.starts, kicks, evidence)
+    strictly(modes.read_starts, unknowns, phases, kicked, p.starts, kicks, evidence)
     both = np.array([x, x * x / given])
     starts = both[:, : kicked - 3].reshape(2, 2, *p.starts.shape)
     later = both[:, kicked:].reshape(2, restarts, 2, p.modes)
@@ -159,12 +159,39 @@ def test_starts_and_kicks_are_read_from_the_unknowns(seed):
 
 
 @seeded
-def test_neighbours_are_weighted_by_distance(seed):
+def test_a_phase_is_held_less_beside_loud_neighbours_and_if_it_strays(seed):
     p = Problem(seed)
-    counted, squares = p.rng.random(p.modes) < 0.7, np.empty((3, *p.starts.shape))
-    strictly(ringdown.neighbours, p.poles, p.starts, counted, 0.75, squares)
-    near, own = counted / (1 + abs((p.poles[:, None] - p.poles) / 0.75) ** 2), abs(p.starts) ** 2
-    assert close(squares, np.array([own, near @ own, own / own.sum(1, keepdims=True)]))
+    hit, powers, size = p.rng.random(p.modes) < 0.7, p.rng.random(p.modes), p.starts.size
+    slack, terms = p.rng.random(p.starts.shape), np.zeros((2, 2 * size + 3))
+    strictly(modes.phase_ridge, p.poles, p.starts, powers, slack, hit, 0.75, 0.1, p.span_s, terms)
+    near, own = hit / (1 + abs((p.poles[:, None] - p.poles) / 0.75) ** 2), abs(p.starts) ** 2
+    ambient = (powers / np.maximum(-p.span_s / 2 * p.poles.real, 0.5))[:, None]
+    precisions = hit[:, None] / (0.1 * near @ own + ambient * own / own.sum(1, keepdims=True))
+    ridge = precisions / slack
+    assert close(terms[0, size:-3], ridge.ravel())
+    assert np.count_nonzero(terms) == np.count_nonzero(ridge)
+    unknowns = p.rng.random((3, terms.shape[1])) / 100
+    x, variances, _ = unknowns[:, size:-3].reshape(3, *slack.shape)
+    strictly(modes.loosen, unknowns, terms, hit, 1e-4, 3, slack)
+    weights = (2 + x * x * precisions / 1e-4) / (3 - ridge * variances)
+    assert close(slack, np.where(hit[:, None], weights, 1))
+
+
+@seeded
+def test_decays_are_pulled_to_the_weighted_median_of_the_swings(seed):
+    p = Problem(seed)
+    p.poles[0] = -0.3 + 3j
+    variances, (usual, pulls) = p.rng.random(p.modes) / 50, np.empty((2, p.modes))
+    strictly(modes.pull_decays, p.poles, variances, 2, 0.8, 7, 3.7, 0.1, 0.03, 0.2, 3, usual, pulls)
+    trends, swings = 1 + (p.poles.imag / 3.7) ** 2, (p.poles.imag > 0.8) & (p.poles.imag < 7)
+    weights = swings / (2 * variances + 0.01)
+    rate = np.quantile(-p.poles.real / trends, 0.5, weights=weights, method="inverted_cdf")
+    unlike = ((p.poles.real + usual) ** 2 - 2 * variances).clip(0)
+    assert close(usual, max(rate, 0.03) * trends)
+    assert close(pulls, swings * 4 / (3 * (0.2 * usual) ** 2 + unlike))
+    strictly(modes.step_priors, p.poles, usual, pulls, 11, terms := np.zeros((2, 2 * p.modes + 2)))
+    assert close(terms[0], np.r_[0, 0, 11 + pulls, 11 + 0 * pulls])
+    assert close(terms[1], np.r_[0, 0, -pulls * (usual + p.poles.real), 0 * pulls])
 
 
 @seeded
@@ -260,14 +287,19 @@ def test_a_forecast_is_weighted_least_squares(lags):
 def test_modes_move_within_their_limits_and_turn_with_the_line(seed, has_line):
     p = Problem(seed)
     hit, changes = p.rng.random(p.modes * has_line) < 0.7, 0.3 * p.rng.normal(size=(2, p.modes))
-    strictly(ringdown.phases, p.poles, 0.2, 0.7, phases := np.empty(p.modes, complex))
+    strictly(modes.phases, p.poles, 0.2, 0.7, phases := np.empty(p.modes, complex))
     assert close(phases, np.exp(1j * (0.2 + 0.7 * p.poles.imag)) * np.sign(-1j * p.poles))
     moves = [1, 1j] @ changes / (np.hypot(*changes) / 0.3).clip(1)
     turns = (0.1 + 0.02 * p.poles.imag + 0.7 * moves.imag) * (hit if has_line else 0)
     poles, starts = p.poles + moves, p.starts * np.exp(1j * turns)[:, None]
-    strictly(
-        ringdown.move_modes, changes, 0.3, -0.8, -0.1, 3, hit, 0.1, 0.02, 0.7, p.poles, p.starts
+    unknowns, variances = p.rng.random((3, 2 * p.modes + 2)) / 5, np.empty(p.modes)
+    unknowns[0, 2:] = changes.ravel()
+    is_moving = (np.hypot(*changes) ** 2 > unknowns[1, 2 : 2 + p.modes]) & (
+        abs(p.poles.imag - 5) < 4
     )
+    given = unknowns, 0.3, -0.8, -0.1, 3, 1, 9, hit, 0.1, 0.02, 0.7, p.poles, p.starts, variances
+    assert strictly(modes.move_modes, *given) == is_moving.sum()
+    assert close(variances, unknowns[1, 2 : 2 + p.modes])
     assert close(p.poles, poles.real.clip(-0.8, -0.1) + 1j * poles.imag.clip(3))
     assert close(p.starts, starts)
 
@@ -281,8 +313,63 @@ def test_each_group_of_terms_gets_mackays_ridge(seed):
     alike = groups[:, None] == groups
     used = alike @ abs(1 - ridge * variances)
     most = np.where(used < 1e-4, ridge, 1e3 / variances)
-    strictly(ringdown.shrink, unknowns, 2, groups, ridge)
+    strictly(modes.shrink, unknowns, 2, groups, ridge)
     assert np.allclose(ridge, np.minimum(used / (alike @ (x * x + 1e-100)), most))
+
+
+@pytest.mark.parametrize(("size", "rank"), [(1, 1), (2, 2), (5, 0), (9, 3), (48, 48), (48, 6)])
+@pytest.mark.parametrize("scale", [1e-100, 1, 1e100])
+def test_the_axes_of_a_gram_matrix_are_lapacks(size, rank, scale):
+    terms = np.random.default_rng(size).normal(size=(size, rank)) * np.logspace(0, -5, rank) * scale
+    energies, axes = energies_and_axes((gram := terms @ terms.T).copy())
+    assert close(energies, np.linalg.eigvalsh(gram), 1e-14)
+    assert close(axes.T * energies @ axes, gram, 1e-13) and close(
+        axes @ axes.T, np.eye(size), 1e-13
+    )
+
+
+@pytest.mark.parametrize("flaw", [np.inf, np.nan])
+def test_a_matrix_that_has_overflowed_has_no_axes(flaw):
+    with pytest.raises(np.linalg.LinAlgError):
+        energies_and_axes(np.full((4, 4), flaw))
+
+
+@seeded
+def test_the_sums_for_a_votes_error_and_check(seed):
+    p = Problem(seed)
+    (powers, freedoms), found = p.rng.random((2, p.bins)), np.empty(p.modes)
+    strictly(votes.smoothed, p.poles, p.span_s, 1.5, powers, freedoms, found)
+    near = np.exp(-0.5 * ((p.s.imag - p.poles.imag[:, None]) / 1.5) ** 2)
+    assert close(found, near @ powers / (near @ freedoms))
+
+    sizes, times_s = p.normal(p.modes, 2), np.linspace(0.1, p.span_s, 20)
+    strictly(votes.wander, p.poles, sizes, times_s, found)
+    energies = np.exp(2 * p.poles.real[:, None] * times_s)
+    weights = (energies * ((energies @ times_s / energies.sum(1))[:, None] - times_s)).cumsum(1)
+    moves, weights = sizes @ [2 * times_s, 3 * times_s**2], weights / weights.sum(1, keepdims=True)
+    moves -= np.vecdot(weights, moves)[:, None]
+    assert close(found**2, np.vecdot(weights, abs(moves) ** 2))
+
+    scores, likeliest = 5 * p.rng.random((3, p.modes)), p.rng.normal(size=(3, p.modes))
+    tried = p.rng.normal(size=(p.modes, 4)).clip(0)
+    strictly(votes.mean_odds, scores, likeliest, tried, found)
+    shares = tried / likeliest[..., None]
+    odds = np.exp(scores[..., None] * shares * (1 - shares / 2)).mean(0) * (tried > 0)
+    assert close(found, odds.sum(1) / np.count_nonzero(tried, axis=1).clip(1))
+
+
+@pytest.mark.parametrize(("length", "turn"), [(30, 0.42), (121, 0.1), (150, 0.03)])
+def test_the_largest_swing_is_read_beside_a_parabola(length, turn):
+    signals, taper = (
+        np.random.default_rng(length).normal(size=(3, 150)),
+        np.hanning(length + 2)[1:-1],
+    )
+    phases = turn * np.arange(length)
+    terms = np.array([np.cos(phases), np.sin(phases), phases**0, phases, phases**2])
+    taps = np.linalg.solve(terms * taper @ terms.T, terms * taper)[:2]
+    parts = sliding_window_view(signals, length, axis=1)[:, :: length // 4] @ taps.T
+    most = np.linalg.norm(parts, axis=2).max()
+    assert votes.largest(signals, taper, turn, length // 4) == pytest.approx(most, 1e-5)
 
 
 def test_the_kernels_that_work_in_place_leave_a_fit_as_it_was_for_the_next_plan():

@@ -2,7 +2,8 @@
 #include "dense.h"
 
 // Householder's reflections make `matrix` tridiagonal. They are applied to the rows of `axes` too.
-INLINE void reflect(long n, long w, double *matrix, double *axes, double *diagonal, double *beside) {
+INLINE void reflect(long n, long w, double *matrix, double *axes, double *diagonal,
+                    double *beside) {
     double *restrict image = axes + n * w, *restrict blend = image + w;
     EACH(k, n) {
         double *v = matrix + k * w;

@@ -27,7 +27,8 @@ KERNEL(phase_ridge, "zzddbxxxD", Array poles, starts, noise_powers, slack, hit;
             near += a.hit.b[j] * norm2(a.starts.z[j * channels + c]) / (1 + apart);
         }
         double ambient = a.noise_powers.d[k] / larger(-a.span / 2 * creal(a.poles.z[k]), 0.5);
-        a.terms.d[size + i] = a.hit.b[k] / (a.mixing * near + ambient * share + 1e-40) / a.slack.d[i];
+        double variance = a.mixing * near + ambient * share + 1e-40;
+        a.terms.d[size + i] = a.hit.b[k] / variance / a.slack.d[i];
     }
     return 0;
 }

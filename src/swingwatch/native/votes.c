@@ -55,7 +55,7 @@ KERNEL(largest, "ddxn>x", Array signals, taper; double turn; long stride) {
     long length = a.taper.count, m = padded(length);
     NEED(a.stride > 0 && length <= a.signals.columns);
     ZEROS(double, terms, 2 * PANEL * m);
-    double *weighted = terms + PANEL * m, gram[PANEL * PANEL] = {0}, root[PANEL * PANEL] = {0}, most = 0;
+    double *weighted = terms + PANEL * m, gram[PANEL * PANEL] = {0}, root[PANEL * PANEL] = {0};
     Complex wave = 1, turn = cexp(I * a.turn);
     EACH(k, length) {
         double place = 2.0 * k / length - 1;
@@ -65,13 +65,13 @@ KERNEL(largest, "ddxn>x", Array signals, taper; double turn; long stride) {
     }
     products(5, 5, m, terms, weighted, gram);
     if (!orthonormalise(5, gram, (double[5]){0}, m, weighted, root)) return NAN;
-    double *taps = memset(terms, 0, 2 * m * sizeof(double));
+    double *taps = memset(terms, 0, 2 * m * sizeof(double)), most = 0;
     EACH(i, 5)
         EACH(part, 2) add_times(m, root[i * PANEL + part], weighted + i * m, taps + part * m);
     EACH(row, a.signals.rows)
         for (long first = 0; first + length <= a.signals.columns; first += a.stride) {
-            const double *frame = a.signals.d + row * a.signals.columns + first;
-            most = larger(most, norm2(CMPLX(dot(length, taps, frame), dot(length, taps + m, frame))));
+            const double *own = a.signals.d + row * a.signals.columns + first;
+            most = larger(most, norm2(CMPLX(dot(length, taps, own), dot(length, taps + m, own))));
         }
     return sqrt(most);
 }

@@ -15,7 +15,7 @@ Emptying the caches before each fit changed no share by more than 0.01.
 |---|---|---|
 | None: 3.2 ms for the fit and 0.23 for the quadratic, at the machine's quietest | 1.00 | |
 | A step's priors and its moves are in C, and `pruned` looks only at neighbours | 0.88 | 0.12 |
-| The pencil's eigenvectors are in C: about 60 µs for LAPACK's 150 | 0.85 | 0.04 |
+| The pencil's eigenvectors are in C: 88 µs for LAPACK's 136 | 0.85 | 0.04 |
 | Only the modes that vote are checked, trials are batched in threes, and the sums for a vote's error, check and size are in C | 0.76 | 0.09 |
 | LAPACK is called without numpy's wrappers, and what depends only on a span's length is kept | 0.70 | 0.06 |
 
@@ -43,8 +43,8 @@ In `bench cost`, one window of 672 had four votes in place of two. With the last
 | Eigenvalues and BLAS | 10% |
 | Filters, sorts, sines and the other kernels | 8% |
 
-- **The arithmetic alone is 0.29 of the old time,** or about 1 ms. A regression of 56 unknowns takes about 26 µs, which is near the peak of 256-bit vectors. Wider ones would need a second copy of each kernel.
-- **The rest is flat.** Outside the kernels, no function has over 2.2% of the time. To reach a half, half of that must go, which means some 300 more lines of C, with the passes' rules among them. These changes took 218.
+- **The arithmetic alone is 0.29 of the old time,** or about 1 ms. A regression takes 26 µs on average, for an estimated 1.3 million operations in 256-bit vectors. Wider ones would need a second copy of each kernel.
+- **The rest is flat.** Outside the kernels, no function has over 2.5% of the time. To reach a half, half of that must go, which means some 300 more lines of C, with the passes' rules among them. These changes took 218.
 - **Fewer passes, or a start from the last window's poles,** would change the votes. With such a start, `audit` could not repeat one window from its own samples.
 
-**The wrong guess** was that the eleven steps' Python was a third of the fit. A tracing profiler said so, since it charges each call. It was an eighth.
+**The wrong guess** was that the eleven steps' Python was a third of the fit. A tracing profiler said so, since it charges each call. Moving most of it to C gained an eighth.

@@ -74,7 +74,7 @@ def _likeliest_moment(ringdown: Ringdown, rows: Floats) -> Suspect:
     fitted = ringdown.noise.whitening, spectrum.span_s, fit.basis, fit.residual, fit.freedoms
     if not native.try_delays(*fitted, rows, tuning.KICK_RIDGE, TRIED_A_SECOND, gains, picked):
         raise np.linalg.LinAlgError("the fit ran away")
-    best, evidence = gains.argmax(), sum(ringdown.modes.evidence.tolist()[1:])
+    best, evidence = gains.argmax(), ringdown.modes.evidence[1:].sum()
     score = float(fit.chi_squared(gains[best], count) * _doubted(ringdown, evidence))
     chance = fdtrc(count, fit.spare - count, max(score, 0) / count)
     return Suspect(-math.log(chance + 1e-300), picked.item(best) / TRIED_A_SECOND)

@@ -1,4 +1,4 @@
-// The axes of a small symmetric matrix. LAPACK takes much as long at 48 rows.
+// The axes of a small symmetric matrix. LAPACK takes half as long again at 48 rows.
 #include "dense.h"
 
 // Householder's reflections make `matrix` tridiagonal. They are applied to the rows of `axes` too.

@@ -50,7 +50,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--clients", type=int, default=1000, help="on the one gateway; default: 1000")
     add("--windows", type=int, default=50, help="streamed to them; default: 50")
     add("--brief", action="store_true", help="they ask for records without shapes and lists")
-    add("--plain", action="store_true", help="they do not offer to take the stream in gzip")
     add("--tls", action="store_true", help="serve with TLS and a token, as on a network")
 
 
@@ -66,7 +65,7 @@ async def _measure(options: argparse.Namespace) -> None:
         node.port = free_port()
         terminals = [PathTerminal(area=0, terminal="line")]
         rig.config.gateway.paths = [FlowPath(name=PATH, terminals=terminals)]
-        connect = partial(_connect, _secure(rig) if options.tls else (), options.plain)
+        connect = partial(open_session, *(_secure(rig) if options.tls else ()))
         save_config(rig.root, rig.config)
         await ledger.claim(await ledger.head())
         if past := options.days and Past(options.days, options.areas):
@@ -93,13 +92,6 @@ def _secure(rig: LedgerRig) -> tuple[str, Path]:
     settings, own = rig.config.gateway, "certificates/cluster/gateway-0"
     settings.tls_certificate, settings.tls_key = f"{own}.pem", f"{own}.key"
     return add_token(rig.root, "bench", "viewer"), rig.context("gateway-0").credentials().authority
-
-
-def _connect(access: tuple[str, Path] | tuple[()], is_plain: bool) -> aiohttp.ClientSession:
-    session = open_session(*access)
-    if is_plain:
-        session.headers["Accept-Encoding"] = "identity"
-    return session
 
 
 async def _get(session: aiohttp.ClientSession, url: str) -> bytes:

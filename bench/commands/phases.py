@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
+import aiohttp
 import msgspec
 
 from bench.delay import audience
@@ -26,7 +27,7 @@ from swingwatch.drill.lying_area import scripts
 from swingwatch.gateway.follow import open_session
 from swingwatch.simulator.setup import load_simulation
 
-SETTLE_S = 10  # for the clients to connect
+SETTLE_S, SETTLE_A_CLIENT_S = 10, 0.01  # for the clients to connect
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -37,6 +38,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--port", type=int, default=7409, help="at which each machine tells its clock's time")
     add("--clients", type=int, default=1000, help="they take their token from SWINGWATCH_TOKEN")
     add("--brief", action="store_true", help="they ask for the brief stream")
+    add("--plain", action="store_true", help="they do not offer to take it in gzip")
     add("--duration", type=float, default=144, metavar="S", help="to listen for")
     add("--span", type=float, nargs=2, metavar="UNIX_S", help="of the windows in the table")
 
@@ -67,14 +69,22 @@ def _node(context: NodeContext, options: argparse.Namespace) -> int:
         return Supervisor(root, config, nodes, runners).run()
 
 
+def _connect(authority: Path, is_plain: bool) -> aiohttp.ClientSession:
+    session = open_session(os.environ["SWINGWATCH_TOKEN"], authority)
+    if is_plain:
+        session.headers["Accept-Encoding"] = "identity"
+    return session
+
+
 def _listen(context: NodeContext, options: argparse.Namespace) -> int:
     hosts = {node.bundle: node.host for node in context.config.nodes}
     with ThreadPoolExecutor(len(hosts)) as pool:
         found = pool.map(partial(machine.clock_of, port=options.port), hosts.values())
         clocks = {name: clock for name, clock in zip(hosts, found, strict=True) if clock}
-    urls, from_s = gateway_urls(context.config), time.time() + SETTLE_S
+    urls = gateway_urls(context.config)
+    from_s = time.time() + SETTLE_S + options.clients * SETTLE_A_CLIENT_S
     clients = [[urls[n % len(urls)]] for n in range(options.clients)]
-    connect = partial(open_session, os.environ["SWINGWATCH_TOKEN"], context.credentials().authority)
+    connect = partial(_connect, context.credentials().authority, options.plain)
     until_s = from_s + options.duration
     with audience.listening(clients, until_s + DEADLINE_S, options.brief, connect) as deliveries:
         pass

@@ -2,12 +2,21 @@
 
 import asyncio
 import zlib
+from contextlib import aclosing
 
 import pytest
 from support.gateway import PATIENCE_S, mode, until
 
+from swingwatch.gateway.api import stream
 from swingwatch.gateway.events import record_event
+from swingwatch.gateway.follow import read_stream
 from swingwatch.gateway.subscribers import Framing
+from swingwatch.net.addresses import is_loopback
+
+
+@pytest.fixture(autouse=True)
+def from_afar(monkeypatch):
+    monkeypatch.setattr(stream, "is_loopback", lambda _: False)
 
 
 async def received(rig, offer, path="/v1/stream"):
@@ -40,6 +49,23 @@ async def test_any_other_client_gets_plain_text(rig, offer):
     assert not is_gzipped and wire == len(text)
 
 
+async def test_a_client_on_the_gateways_own_machine_gets_plain_text(rig, monkeypatch):
+    monkeypatch.setattr(stream, "is_loopback", is_loopback)
+    await rig.start(0)
+    is_gzipped, _, _ = await received(rig, "gzip")
+    assert not is_gzipped
+
+
+async def test_swingwatchs_own_client_reads_the_gzip_stream(rig):
+    await rig.start(0)
+    entry = rig.publish(mode())
+    async with aclosing(read_stream(rig.session, rig.urls[0], 0)) as events:
+        while (event := await anext(events)).id is None:
+            pass
+        assert next(iter(rig.gateways[0].feed.subscribers.all)).framing.is_gzipped
+    assert event.data == entry.body
+
+
 async def test_records_that_a_client_catches_up_on_are_part_of_the_same_gzip_stream(rig):
     await rig.start(0)
     earlier = [rig.publish(mode()) for _ in range(3)]
@@ -51,7 +77,7 @@ def test_the_same_bytes_continue_a_stream_whatever_came_before():
     framing = Framing(is_chunked=False, is_gzipped=True)
     shared = framing.frame(b"record" * 100)
     for before in b"", b"record", b"other" * 9000:
-        stream = framing.opening + framing.frame(before) + shared
+        wire = framing.opening + framing.frame(before) + shared
         assert (
-            zlib.decompressobj(16 + zlib.MAX_WBITS).decompress(stream) == before + b"record" * 100
+            zlib.decompressobj(16 + zlib.MAX_WBITS).decompress(wire) == before + b"record" * 100
         )

@@ -78,6 +78,4 @@ def test_the_same_bytes_continue_a_stream_whatever_came_before():
     shared = framing.frame(b"record" * 100)
     for before in b"", b"record", b"other" * 9000:
         wire = framing.opening + framing.frame(before) + shared
-        assert (
-            zlib.decompressobj(16 + zlib.MAX_WBITS).decompress(wire) == before + b"record" * 100
-        )
+        assert zlib.decompressobj(16 + zlib.MAX_WBITS).decompress(wire) == before + b"record" * 100

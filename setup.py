@@ -34,6 +34,7 @@ setup(
                 *("-O3", "-Wall", "-Wextra", "-Wno-unused-parameter", "-fvisibility=hidden"),
                 # Without these, each complex product is a library call and no loop is vectorised.
                 *("-fcx-limited-range", "-fno-math-errno", "-fopenmp-simd", "-fno-wrapv"),
+                "-fno-trapping-math",  # or no loop with a choice between two numbers is either
             ],
         )
         for name in sorted({path.stem for path in NATIVE.glob("*.c")} - {"module"})

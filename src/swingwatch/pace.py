@@ -14,7 +14,7 @@ from scipy import fft
 from scipy.ndimage import maximum_filter1d, uniform_filter1d
 
 from swingwatch.arrays import Flags, Floats, Ints, Readings, bridged
-from swingwatch.native import samples
+from swingwatch.native import samples, spans
 
 SAME = 1e-9  # the rounding of a resampled constant
 FINEST = 1e-5  # no step counts as less: it is what single precision and five decimals leave in Hz
@@ -108,10 +108,11 @@ def proven_rates(values: Floats, rate: int) -> Floats:
     Rounding can hide a slow source's beat. But filled rows turn back only at a true value, so its
     values are no further apart than its shortest rise or fall lasts, with the rests at both ends.
     """
-    newest, rates = values[:, -rate - 3 :], np.full(len(values), float(rate))
-    changes = newest[:, 1:] - newest[:, :-1]
-    turns = changes[:, 1:] * changes[:, :-1] < 0
-    if not len(rows := ((turns[:, 1:] & turns[:, :-1]).sum(1) <= SPIKES).nonzero()[0]):
+    rates, counts = np.full(len(values), float(rate)), np.empty((2, len(values)), np.int64)
+    newest = np.ascontiguousarray(values[:, -rate - 3 :], np.float64)
+    spans.zigzags(newest, FINEST, UNROUNDED, counts)
+    # One fine step among the newest rows spares the search for one among all.
+    if not len(rows := ((counts[0] <= SPIKES) & (counts[1] == 0)).nonzero()[0]):
         return rates
     for row, step in zip(rows.tolist(), steps_of(values[rows]).tolist(), strict=True):
         if not 0 < step < UNROUNDED:

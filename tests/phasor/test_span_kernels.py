@@ -84,3 +84,30 @@ def test_neighbours_that_share_a_glance_by_chance_are_no_suspects_but_a_copy_is(
     steps[40] = steps[7]
     steps[40, 3], steps[40, 10:20] = 0, np.nan
     assert with_a_match(steps, glances(steps)).tolist() == [7, 40]
+
+
+def test_steps_leave_out_gaps_and_jumps_of_the_angle(rng):
+    values = flawed(rng, 4, 3, 200, decimals=3).astype(float)
+    values[2] = 0.1 * values[2] + 2 * np.pi * rng.integers(2, size=200) + (np.arange(200) % 50 == 0)
+    spans.known_steps(*values, 1.05, 2, steps := np.empty((5, 3, 199)))
+    changes = np.diff(values)
+    changes[2] -= 2 * np.pi * np.rint(changes[2] / (2 * np.pi))
+    turns = np.where(np.isfinite(changes.sum(0)) & (abs(changes[2]) < 1.05), changes[2], np.nan)
+    apart = abs(turns - np.nanmean(turns, 1, keepdims=True))
+    known = apart <= 2 * np.nanmean(apart, 1, keepdims=True)
+    assert_allclose(steps, np.where(known, [*changes, np.ones(known.shape)], 0), atol=1e-12)
+
+
+def test_each_second_has_its_mean_and_its_share_known(rng):
+    values, levels, known = rng.normal(size=(3, 90)), rng.normal(size=3), rng.random((3, 90)) < 0.8
+    spans.by_second(values, levels, known, 30, means := np.empty((2, 3, 3)))
+    assert_allclose(means, np.reshape([values + levels[:, None], known], (2, 3, 3, 30)).mean(3))
+
+
+def test_zigzags_and_fine_bends_are_counted(rng):
+    values = flawed(rng, 5, 33).astype(float)
+    spans.zigzags(values, 0.25, 0.75, counts := np.empty((2, 5), np.int64))
+    changes = np.diff(values)
+    turns, bends = changes[:, 1:] * changes[:, :-1] < 0, abs(np.diff(changes))[:, :-1]
+    flags = turns[:, 1:] & turns[:, :-1], (bends > 0.25) & (bends < 0.75)
+    assert_array_equal(counts, np.sum(flags, 2))

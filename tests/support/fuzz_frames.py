@@ -61,6 +61,9 @@ def calls(rng, frames, samples, spans, checksum):
         (spans.claim, content, 30.0, 0.25, 1000, i(reach), i(3, reach), d(2), i(n)),
         (spans.place, d(r, n), i(n), f(r, size)),
         (spans.held_samples, i(size), 5, 7, 30, b(n)),
+        (spans.known_steps, *d(4, r, n), 1.0, 3.0, d(5, r, n - 1)),
+        (spans.by_second, d(r, n * period), d(r), b(r, n * period), period, d(2, r, n)),
+        (spans.zigzags, d(r, n), 0.1, 0.5, i(2, r)),
     ]
 
 

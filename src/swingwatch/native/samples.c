@@ -30,13 +30,17 @@ KERNEL(bridge, "D", Array values) {
 }
 
 KERNEL(mark_runs, "bnnB>n", Array flags; long shortest, margin; Array marked) {
-    long count = a.flags.columns, found = 0;
+    long count = a.flags.columns, found = 0, stride = lesser(larger(a.shortest, 1), count + 1);
     NEED(a.marked.count == a.flags.count && a.margin >= 0 && a.margin < 1 << 30);
     EACH(r, a.flags.rows) {
         const unsigned char *row = a.flags.b + r * count, *next;
-        for (long end = 0; (next = memchr(row + end, 1, count - end));) {
-            long start = next - row, from = start > a.margin ? start - a.margin : 0;
-            for (end = start; end < count && row[end];) end++;
+        // A run that is long enough has a flag at least every `shortest` samples.
+        for (long end = -1; end + stride < count;) {
+            if (!(next = memchr(row + end + stride, 1, count - end - stride))) break;
+            long start = end = next - row;
+            while (start && row[start - 1]) start--;
+            while (end < count && row[end]) end++;
+            long from = start > a.margin ? start - a.margin : 0;
             if (end - start < a.shortest) continue;
             memset(a.marked.b + r * count + from, 1, lesser(end + a.margin, count) - from);
             found++;
@@ -226,10 +230,25 @@ INLINE long mirrored(long at, long last) {
     return clipped(labs(last - labs(last - labs(at))), last);
 }
 
+// NaN counts as the highest. It sorts without a branch, which would often be guessed wrong.
+INLINE float median_of_seven(const float *given) {
+    float own[7];
+    EACH(i, 7) own[i] = given[i] < INFINITY ? given[i] : INFINITY;
+#pragma GCC unroll 4
+    EACH(pass, 4)
+#pragma GCC unroll 6
+        EACH(i, 6 - pass) {
+            float low = own[i] < own[i + 1] ? own[i] : own[i + 1];
+            own[i + 1] = own[i] > own[i + 1] ? own[i] : own[i + 1], own[i] = low;
+        }
+    return own[3];
+}
+
 KERNEL(level_power_spikes, "Fxx", Array values; double steps_high, steps_counted) {
     long count = a.values.columns;
-    SCRATCH(float, steps, 3 * count + 6);
-    float *given = steps + count + 3, *is_far = given + count + 3;
+    SCRATCH(float, room, 2 * count + 26);
+    SCRATCH(unsigned char, is_far, count);
+    float *restrict steps = room + 10, *restrict given = steps + count + 13;
     EACH(r, count > 1 ? a.values.rows : 0) {
         float *row = a.values.f + r * count, sum = 0, most = 0, capped = 0;
         int known = 0;
@@ -255,15 +274,14 @@ KERNEL(level_power_spikes, "Fxx", Array values; double steps_high, steps_counted
                     over += !(given[k + i - 3] - given[k] <= limit);
             is_far[k] = ((under > 3) | (over > 3)) & (given[k] == given[k]);
         }
-        EACH(k, count)
-            if (is_far[k]) {
-                double around[7], nearby[20];
-                EACH(i, 7) around[i] = given[k + i - 3];
-                EACH(i, 20) nearby[i] = steps[mirrored(k + i - 10, count - 2)];
-                double median = ranked(7, around, 3);
-                if (fabs(given[k] - median) > a.steps_high / 2 * ranked(20, nearby, 10))
-                    row[k] = median;
-            }
+        EACH(k, 10) steps[~k] = steps[mirrored(~k, count - 2)];
+        EACH(k, 10) steps[count - 1 + k] = steps[mirrored(count - 1 + k, count - 2)];
+        for (unsigned char *far = is_far; (far = memchr(far, 1, is_far + count - far)); far++) {
+            long k = far - is_far, dwarfed = 0;
+            double median = median_of_seven(given + k - 3), off = fabs(given[k] - median);
+            EACH(i, 20) dwarfed += off > a.steps_high / 2 * steps[k + i - 10];
+            if (dwarfed > 10 && isfinite(median)) row[k] = median;
+        }
     }
     return 0;
 }

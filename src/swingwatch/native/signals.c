@@ -53,27 +53,31 @@ KERNEL(tapered_sums, "dddZ", Array signals, lengths, turns, sums) {
     return 0;
 }
 
-// CRC-CCITT, eight bytes at a time. Row n is for a byte that has n more after it.
-static unsigned short REMAINDERS[8][256];
+// CRC-CCITT, many bytes at a time. Row n is for a byte that has n more after it.
+enum { AT_ONCE = 24 };
+static unsigned short REMAINDERS[AT_ONCE][256];
 
 __attribute__((constructor)) static void prepare_checksum(void) {
     EACH(byte, 256) {
         unsigned short crc = byte << 8;
-        EACH(row, 8) {
+        EACH(row, AT_ONCE) {
             EACH(bit, 8) crc = crc << 1 ^ (crc >> 15) * 0x1021;
             REMAINDERS[row][byte] = crc;
         }
     }
 }
 
-KERNEL(checksum, "b>n", Array content) {
-    const unsigned char *bytes = a.content.b;
-    long count = a.content.count;
-    unsigned short crc = 0xFFFF;
-    for (; count >= 8; count -= 8, bytes += 8) {
-        crc = REMAINDERS[7][bytes[0] ^ crc >> 8] ^ REMAINDERS[6][bytes[1] ^ (crc & 0xFF)];
-        EACH(row, 6) crc ^= REMAINDERS[row][bytes[7 - row]];
+INLINE long checksum_of(const unsigned char *bytes, long count) {
+    unsigned crc = 0xFFFF;
+    for (; count >= AT_ONCE; count -= AT_ONCE, bytes += AT_ONCE) {
+        unsigned rest = 0;
+#pragma GCC unroll 24
+        EACH(row, AT_ONCE - 2) rest ^= REMAINDERS[row][bytes[AT_ONCE - 1 - row]];
+        crc = rest ^ REMAINDERS[AT_ONCE - 1][bytes[0] ^ crc >> 8] ^
+              REMAINDERS[AT_ONCE - 2][bytes[1] ^ (crc & 0xFF)];
     }
-    while (count--) crc = crc << 8 ^ REMAINDERS[0][*bytes++ ^ crc >> 8];
+    while (count--) crc = (crc << 8 ^ REMAINDERS[0][*bytes++ ^ crc >> 8]) & 0xFFFF;
     return crc;
 }
+
+KERNEL(checksum, "b>n", Array content) { return checksum_of(a.content.b, a.content.count); }

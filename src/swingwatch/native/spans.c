@@ -144,3 +144,63 @@ KERNEL(held_samples, "innnB", Array indexes; long start, first, end; Array usabl
     }
     return 0;
 }
+
+KERNEL(known_steps, "ddddxxD", Array mw, mvar, angles, logs; double fastest, jump; Array steps) {
+    long rows = a.mw.rows, count = a.mw.columns - 1, plane = rows * count;
+    NEED(count > 0 && a.mvar.count == a.mw.count && a.angles.count == a.mw.count);
+    NEED(a.logs.count == a.mw.count && a.steps.count == 5 * plane);
+    EACH(r, rows) {
+        const double *given[] = {a.mw.d, a.mvar.d, a.angles.d, a.logs.d};
+        double *own = a.steps.d + r * count, *turns = own + 2 * plane, *known = own + 4 * plane;
+        double sum = 0, found = 0, apart = 0;
+        EACH(i, 4) {
+            const double *row = given[i] + r * (count + 1);
+            EACH(k, count) own[i * plane + k] = row[k + 1] - row[k];
+        }
+        SIMD(reduction(+ : sum, found))
+        EACH(k, count) {
+            double all = own[k] + own[plane + k] + turns[k] + own[3 * plane + k];
+            double turn = turns[k] - 2 * M_PI * rint(turns[k] * (0.5 / M_PI));
+            turns[k] = (fabs(all) < INFINITY) & (fabs(turn) < a.fastest) ? turn : NAN;
+            sum += turns[k] == turns[k] ? turn : 0, found += turns[k] == turns[k];
+        }
+        SIMD(reduction(+ : apart))
+        EACH(k, count) apart += turns[k] == turns[k] ? fabs(turns[k] - sum / found) : 0;
+        EACH(k, count) known[k] = fabs(turns[k] - sum / found) <= a.jump * apart / found;
+        EACH(i, 4)
+            EACH(k, count) own[i * plane + k] = known[k] ? own[i * plane + k] : 0;
+    }
+    return 0;
+}
+
+KERNEL(by_second, "ddbnD", Array deviations, levels, known; long rate; Array means) {
+    NEED(a.rate > 0 && a.deviations.columns % a.rate == 0 && a.levels.count == a.deviations.rows);
+    long seconds = a.deviations.columns / a.rate, all = a.deviations.rows * seconds;
+    NEED(a.known.count == a.deviations.count && a.means.count == 2 * all);
+    EACH(at, all) {
+        double sum = 0;
+        int known = 0;
+        SIMD(reduction(+ : sum))
+        EACH(k, a.rate) sum += a.deviations.d[at * a.rate + k];
+        EACH(k, a.rate) known += a.known.b[at * a.rate + k];
+        a.means.d[at] = sum / a.rate + a.levels.d[at / seconds];
+        a.means.d[all + at] = (double)known / a.rate;
+    }
+    return 0;
+}
+
+KERNEL(zigzags, "dxxI", Array values; double over, under; Array counts) {
+    long rows = a.values.rows, count = a.values.columns;
+    NEED(a.counts.count == 2 * rows);
+    EACH(r, rows) {
+        const double *at = a.values.d + r * count;
+        long turns = 0, fine = 0;
+        EACH(k, count - 3) {
+            double one = at[k + 1] - at[k], two = at[k + 2] - at[k + 1], bend = fabs(two - one);
+            turns += (one * two < 0) & (two * (at[k + 3] - at[k + 2]) < 0);
+            fine += (bend > a.over) & (bend < a.under);
+        }
+        a.counts.i[r] = turns, a.counts.i[rows + r] = fine;
+    }
+    return 0;
+}

@@ -55,3 +55,25 @@ def place(values: Floats, slots: Ints, ring: Singles, /) -> None:
 
 def held_samples(indexes: Ints, start: int, first: int, end: int, usable: Flags, /) -> None:
     """For each index from `start` on: whether the ring has it, and it is from `first` to `end`."""
+
+def known_steps(
+    mw: Floats,
+    mvar: Floats,
+    angles: Floats,
+    logs: Floats,
+    fastest: float,
+    jump: float,
+    steps: Floats,
+    /,
+) -> None:
+    """[5, row, step]: the changes of those four, and 1. All are 0 where one is unknown, or where
+    the wrapped angle turns by `fastest`, or is over `jump` mean distances from its mean turn."""
+
+def by_second(
+    deviations: Floats, levels: Floats, known: Flags, rate: int, means: Floats, /
+) -> None:
+    """[2, row, second]: the mean deviation plus the row's level, and the share that is known."""
+
+def zigzags(values: Floats, over: float, under: float, counts: Ints, /) -> None:
+    """[2, row]: how often it turns back twice running, and how many of its bends but the last are
+    between those limits."""

@@ -86,10 +86,11 @@ def held(repeats: Flags, still: Flags, rate: int) -> Flags:
     often is, and only a long run of repeats tells against it.
     """
     briefly = in_long_runs(repeats, _fewest_held(rate))
-    if not np.count_nonzero(briefly):
-        return briefly
-    seldom = np.count_nonzero(still, axis=1) < SELDOM_STILL * still.shape[1]
-    return np.asarray(briefly & seldom[:, None] | in_long_runs(repeats, FROZEN_S * rate))
+    if np.count_nonzero(briefly):
+        rows = briefly.any(1).nonzero()[0]
+        rows = rows[still[rows].sum(1) >= SELDOM_STILL * still.shape[1]]
+        briefly[rows] = in_long_runs(repeats[rows], FROZEN_S * rate)
+    return briefly
 
 
 def in_absolute_hz(frequency_hz: Floats, angle_rad: Floats | None, rate: int) -> Floats:

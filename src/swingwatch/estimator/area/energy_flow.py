@@ -14,14 +14,15 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from swingwatch.arrays import RATE_HZ, Complexes, Flags, Floats, Terminals
+from swingwatch.arrays import RATE_HZ, Complexes, Floats, Terminals
 from swingwatch.estimator.area.algebra import squared
 from swingwatch.estimator.area.kernels import tapered_sums
 from swingwatch.estimator.flows import MAX_FLOWS, MAX_NAME_CHARS, MAX_SIZE, Flow, SwingFlows
 from swingwatch.estimator.tuning.sources import JUMP, RECENT_CYCLES, RECENT_SHARE
+from swingwatch.native.spans import known_steps
 
 # Where a swing's noise may be read, in cycles a span above it. Below it lies the common fall.
-NOISE_BINS, NOISE_READINGS = np.arange(3, 48, 2), 5
+NOISE_BINS, NOISE_READINGS = range(3, 48, 2), 5
 HARMONIC_REACH = 1.9  # in cycles a span. A square wave's harmonics are no noise
 FASTEST_RAD = 1.05  # a sample, or 5 Hz off nominal. An angle that turns faster is no measurement
 SAME_BUS_RAD = 0.01  # what C37.118 allows a PMU's angle to be wrong by
@@ -39,15 +40,19 @@ def energy_flows(terminals: Terminals | None, swings_hz: Sequence[float]) -> lis
     hz = np.array(swings_hz)
     with np.errstate(all="ignore"):
         flows, errors, wholes = _flows_and_errors(terminals, hz)
-        draws_power = (np.nansum(terminals.mw, axis=1) < 0).tolist()
+        draws_power = (terminals.mw.sum(1, where=~np.isnan(terminals.mw)) < 0).tolist()
     largest = np.argsort(-np.abs(flows) - np.abs(wholes), axis=1, kind="stable")[:, :MAX_FLOWS]
-    names = [name[:MAX_NAME_CHARS] for name in terminals.names]
+    names = terminals.names
     return [
         SwingFlows(
             swing_hz,
             tuple(
-                Flow(names[at], own[at], draws_power[at], error[at], whole[at], bus)
-                for at, bus in zip(order, _buses(terminals.angle_rad[order]), strict=True)
+                Flow(
+                    names[at][:MAX_NAME_CHARS], own[at], draws_power[at], error[at], whole[at], bus
+                )
+                for at, bus in zip(
+                    order, _buses(terminals.angle_rad[order, ::RATE_HZ]), strict=True
+                )
                 if abs(own[at]) + abs(whole[at]) + error[at] < MAX_SIZE
             ),
         )
@@ -59,16 +64,17 @@ def energy_flows(terminals: Terminals | None, swings_hz: Sequence[float]) -> lis
 
 def _buses(angles_rad: Floats) -> list[int]:
     """For each terminal, the first that has the same angle for most of the span."""
-    phasors = np.exp(1j * angles_rad[:, ::RATE_HZ])
+    phasors = np.exp(1j * angles_rad)
     apart = np.abs(phasors[:, None] - phasors)
     is_same = (apart < SAME_BUS_RAD).sum(-1) > (apart >= SAME_BUS_RAD).sum(-1)
-    return [int(np.argmax(row)) if row.any() else own for own, row in enumerate(is_same)]
+    return [row.index(True) if True in row else own for own, row in enumerate(is_same.tolist())]
 
 
 def _flows_and_errors(terminals: Terminals, hz: Floats) -> tuple[Floats, Floats, Floats]:
     """Lately, its error, and over the whole span. Each is [swing, terminal], in MW rad/s."""
     parts = (slice(at, at + AT_ONCE) for at in range(0, len(terminals.mw) or 1, AT_ONCE))
-    amplitudes = np.hstack([_amplitudes(_steps(terminals, rows), hz) for rows in parts])
+    waves = _waves(hz.tolist(), terminals.mw.shape[1] - 1)
+    amplitudes = np.concatenate([_amplitudes(_steps(terminals, own), *waves) for own in parts], 1)
     whole, lately = _flow(amplitudes[..., :2]).transpose(2, 0, 1)
     powers = squared(amplitudes[..., 1:])
     p2, q2, angle2, log_v2 = powers[..., 0]
@@ -88,29 +94,28 @@ def _steps(terminals: Terminals, rows: slice) -> Floats:
 
     Steps do not wander as the values do. All five are 0 in a gap, or at a jump of the angle.
     """
-    mw, log_v = terminals.mw[rows], np.log(terminals.voltage_kv[rows], dtype=np.float64)
-    values = mw, terminals.mvar[rows], terminals.angle_rad[rows], log_v
-    steps = np.empty((len(values) + 1, len(mw), mw.shape[1] - 1))
-    for own, into in zip(values, steps, strict=False):
-        np.subtract(own[:, 1:], own[:, :-1], out=into)
-    known = np.isfinite(steps[:-1].sum(0))
-    turns = np.where(known, steps[2], 0)
-    turns -= 2 * np.pi * np.rint(turns / (2 * np.pi))
-    known &= np.abs(turns) < FASTEST_RAD
-    turning = np.abs(turns - _mean(turns, known))
-    known &= turning <= JUMP * _mean(turning, known)
-    steps[2], steps[-1] = turns, 1
-    np.copyto(steps, 0, where=~known)
+    given = terminals.mw, terminals.mvar, terminals.angle_rad, terminals.voltage_kv
+    mw, mvar, angle_rad, kv = np.array([own[rows] for own in given], np.float64)
+    steps = np.empty((5, len(mw), mw.shape[1] - 1))
+    known_steps(mw, mvar, angle_rad, np.log(kv), FASTEST_RAD, JUMP, steps)
     return steps
 
 
-def _amplitudes(steps: Floats, hz: Floats) -> Complexes:
+def _waves(hz: list[float], count: int) -> Floats:
+    """[length or turns a sample, swing, wave], for so many steps."""
+    lengths, turns = [], []
+    for own_hz in hz:
+        recent = min(max(RECENT_CYCLES * RATE_HZ / own_hz, RECENT_SHARE * count), count)
+        swing = own_hz / RATE_HZ
+        noise = [swing + bin_ / recent for bin_ in _noise_bins(swing * recent)]
+        lengths.append([count, count, *[recent] * (2 + NOISE_READINGS)])
+        turns.append([0, swing, 0, swing, *noise])
+    return np.array([lengths, turns])
+
+
+def _amplitudes(steps: Floats, lengths: Floats, turns: Floats) -> Complexes:
     """[quantity, terminal, swing, reading]: over the span, then lately, then at the noise bins."""
     count = steps.shape[-1]
-    recent = np.minimum(np.maximum(RECENT_CYCLES * RATE_HZ / hz, RECENT_SHARE * count), count)
-    lengths = np.where(_IS_RECENT, recent[:, None], count)
-    bins = np.pad(_noise_bins(hz * recent / RATE_HZ), ((0, 0), (4, 0)))
-    turns = np.where(_IS_LEVEL, 0, hz[:, None] / RATE_HZ + bins / lengths)
     sums = tapered_sums(steps.reshape(-1, count), lengths.ravel(), turns.ravel())
     sums = sums.reshape(*steps.shape[:2], *turns.shape)
     # The steps' mean is taken out, as far as the known samples let it leak into each wave.
@@ -118,16 +123,11 @@ def _amplitudes(steps: Floats, hz: Floats) -> Complexes:
     weights = levels[-1]
     amplitudes = (sums[:-1] - levels[:-1] / weights * sums[-1]) * (2 / weights)
     amplitudes[:, weights < lengths[:, _LEVEL_OF] / np.pi] = np.nan  # under half of the taper
-    return np.asarray(amplitudes / np.expm1(2j * np.pi / RATE_HZ * hz)[:, None])
+    return np.asarray(amplitudes / np.expm1(2j * np.pi * turns[:, 1:2]))
 
 
-def _noise_bins(cycles: Floats) -> Floats:
-    """[swing, reading]: the nearest that are clear of its odd harmonics, from its cycles a span."""
-    apart = 2 * cycles[:, None]  # from one odd harmonic to the next
-    gaps = abs(NOISE_BINS - apart * np.maximum(np.rint(NOISE_BINS / apart), 1))
-    order = np.argsort(gaps < HARMONIC_REACH, axis=1, kind="stable")
-    return np.asarray(NOISE_BINS[order[:, :NOISE_READINGS]], float)
-
-
-def _mean(values: Floats, known: Flags) -> Floats:
-    return np.asarray(np.vecdot(values, known) / known.sum(-1))[..., None]
+def _noise_bins(cycles: float) -> list[int]:
+    """The nearest that are clear of a swing's odd harmonics, from its cycles a span."""
+    apart = 2 * cycles  # from one odd harmonic to the next
+    near = [abs(own - apart * max(round(own / apart), 1)) < HARMONIC_REACH for own in NOISE_BINS]
+    return [own for _, own in sorted(zip(near, NOISE_BINS, strict=True))[:NOISE_READINGS]]

@@ -87,7 +87,7 @@ def held(repeats: Flags, still: Flags, rate: int) -> Flags:
     """
     briefly = in_long_runs(repeats, _fewest_held(rate))
     if np.count_nonzero(briefly):
-        rows = briefly.any(1).nonzero()[0]
+        rows = np.flatnonzero(briefly.any(1))
         rows = rows[still[rows].sum(1) >= SELDOM_STILL * still.shape[1]]
         briefly[rows] = in_long_runs(repeats[rows], FROZEN_S * rate)
     return briefly

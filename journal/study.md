@@ -81,11 +81,11 @@ Frames are decoded once, and cost a thirtieth as much there. Two trials were tim
 | Trial | Cutting out, s | All, s | Core-hours a day, with the overlap |
 |---|---|---|---|
 | None | 136 | 172 | 8.1 |
-| [`plain-columns.patch`](trials/plain-columns.patch) searches only odd columns for fillers. | 52 | 88 | 4.1 |
+| Searching only odd columns for fillers | 52 | 88 | 4.1 |
 | [`study-blocks.patch`](trials/study-blocks.patch) cleans a minute at once, and slices it. | 14 | 47 | 2.2 |
 
 Each gave the same 1,027 records as the product, on 28 minutes with a trip and a forced swing. Those files are clean. The blocks let the readers' rules see up to a minute ahead, so they need a trial on files with dead lines, fillers and mixed rates.
-Neither is applied, since bugs that give wrong answers come before speed.
+The first [is now in the product](area-window.md#tables).
 
 The goal is one core-hour, or 21 s in that table. After the blocks, the ambient fits and the watching take 14 s each, so both must fall too:
 

@@ -13,7 +13,9 @@ from swingwatch.estimator.area.mending import long_gaps, mend
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.turns import Turns
 from swingwatch.phasor.buffer import SampleBuffer
-from swingwatch.phasor.codec.configuration import ALL_FLOAT_POLAR
+from swingwatch.phasor.codec.configuration import ALL_FLOAT_POLAR, Phasor
+
+LINE = Phasor("V1"), Phasor("I1", is_current=True)
 
 
 @pytest.mark.parametrize(("shortest", "at_an_end"), [(6, 1), (16, 3)])
@@ -72,3 +74,19 @@ def test_no_pattern_of_lost_frames_crashes_an_area(rate, form, seed=0):
         fit = Monitor().observe(end, samples, None, in_turn, buffer.readings(*span))
         if has_come[-10 * rate :].all():
             assert abs(fit.swings["hz"] - 0.7).min() < 0.05
+
+
+@pytest.mark.parametrize("newest", [1, 3, 10, 25])
+def test_a_starved_area_lives_through_a_window_of_two_brief_bursts(newest):
+    """The older burst makes it learn its levels, from the few samples of the newer."""
+    rng, config = np.random.default_rng(0), configuration(3, phasors=LINE)
+    hz = rng.normal(60, 1e-3, (3, 840))
+    amperes, rad = rng.normal(400, 1, hz.shape), rng.normal(0, 1e-3, hz.shape)
+    content = frames(config, 0, 28, frequency_hz=hz, angle_rad=rad, currents=(amperes, -rad))
+    sent, span = np.frombuffer(content, np.uint8).reshape(840, -1), (ORIGIN_S, ORIGIN_S + 28)
+    for older in 11, 60:
+        buffer, monitor = SampleBuffer(100), Monitor()
+        buffer.add(run_of(config, sent[np.r_[150 : 150 + older, -newest:0]].tobytes()))
+        given = buffer.samples(*span), buffer.terminals(*span)
+        assert monitor.observe(span[1], *given, readings=buffer.readings(*span)) is None
+        monitor.detector.learn()

@@ -1,0 +1,3 @@
+# An area's window
+
+## Tables

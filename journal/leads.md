@@ -186,4 +186,4 @@ The files of ZR1, ZA11, ZS1, ZI5 and ZX1, which were found just before the relea
 - A gateway that 3,300 clients dial at once stays at a full core, and lets only some of them in. A store that is short of processor time spends a quarter of it on handshakes, and no longer answers the keepers, so a new ledger is not founded. Both were seen [beyond the promised size](where-the-time-goes.md#pushed-further).
 - After a cut between two centres heals, about 10 s of the large areas' samples stay unacknowledged while the link drains, and a pair's frames cross it once in each direction. [The long links' page](long-links.md) has the runs.
 - On the trap `control_ringdowns`, 94 of 188 modes are answered, where 0.8.0 answers 129. That comes from `FALSELY_HEALTHY`.
-- Six of 54 new seeds of [the simulation](simulation.md#the-last-run) broke a promise, P3, P6 and P7 among them. None has been traced, and one did not repeat from its seed.
+- Six of 54 new seeds of [the simulation](simulation.md#what-new-seeds-found) broke a promise, P3, P6 and P7 among them. None has been traced, and one did not repeat from its seed.

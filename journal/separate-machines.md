@@ -98,7 +98,7 @@ The first run lost that area machine too, but only after the recorder had stoppe
 
 ## Open ends
 
-- SM4 and SM5 are open. Fix SM5 first, and then show `drill check` passing on the whole fleet.
+- SM5 is open. Fix it first, and then show `drill check` passing on the whole fleet. SM4 was fixed later.
 - Find why the fleet is slower after a centre has returned, and why a refill is at a quarter of the link's speed.
 - `init` counts no cores for a store's bytes. No fleet has run on as few cores as it asks for.
 - Two centres with no witness, and 0.6.0 under the fleet, have not run on separate machines.

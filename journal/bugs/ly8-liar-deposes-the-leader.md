@@ -6,6 +6,6 @@
 
 **Cause.** By the code, `set_waits` in `protocol/roster.py` gives the liar 0.3 s, and `Attempt._step` adds 0.08 s. A follower that has its report takes over after 0.35 s.
 
-**Fix.** It is open. Let a follower allow for the longest that the leader may wait.
+**Fix.** The leader's beats already said when it lacked more than f reports. They now tell of each of its timed waits for reports, and a follower counts that as progress. Each such wait is bounded, and none counts if over 2f areas are missing.
 
-**Test.** `test_ly8_*` in `tests/known/test_records_leader.py`.
+**Test.** `test_ly8_*` in `tests/protocol/test_liars_and_leaders.py`.

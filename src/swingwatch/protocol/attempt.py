@@ -41,7 +41,7 @@ class Attempt:
         self._checkpoints_sent = 0
         self._span_s = WINDOW_S
         self._waits_until_s = -inf
-        self._awaits_votes = False
+        self._awaits_votes = self._is_taken_over = False
         has_deadline = subject.attempt is None and subject.end > (head.last_window_end or 0)
         self._last_call_s = subject.end + LAST_CALL_S if has_deadline else inf
 
@@ -50,13 +50,25 @@ class Attempt:
         if self.record:
             return inf
         if self.rounds:
-            return min(self.rounds.due_at_s, self._last_call_s)
+            return min(self.rounds.due_at_s, self._gives_up_at_s(self.rounds))
         if self._awaits_votes:
             return self._last_call_s if self.reports.quorum.is_lacking else -inf
         return self._waits_until_s if self.reports.quorum.missing else -inf
 
-    def resume(self, checkpoints: list[bytes]) -> None:
-        self._inherited = checkpoints
+    @property
+    def awaits_reports_until_s(self) -> float:
+        """Its own short wait for the last areas, after the quorum's."""
+        is_held = self.rounds is not None and self.reports.awaited
+        return self.reports.awaited_until_s if is_held else self._waits_until_s
+
+    def _gives_up_at_s(self, rounds: Rounds) -> float:
+        if self._last_call_s == inf:
+            return inf
+        return min(self._last_call_s, rounds.stalls_at_s(is_new_leader=self._is_taken_over))
+
+    def resume(self, checkpoints: list[bytes], *, is_taken_over: bool) -> None:
+        """`is_taken_over`: this is the leader's first window."""
+        self._inherited, self._is_taken_over = checkpoints, is_taken_over
 
     def link_down(self, half: int, now_s: float) -> None:
         if self.rounds:
@@ -92,7 +104,7 @@ class Attempt:
         rounds, solve = self.rounds, self.rounds.solve
         # Replies would queue behind the next window's work, and make that later still.
         is_overloaded = not solve.round and self._roster.is_overloaded(self.subject.end)
-        if now_s >= self._last_call_s or is_overloaded:
+        if now_s >= self._gives_up_at_s(rounds) or is_overloaded:
             self._conclude(solve, out_of_time=True)
             return Step()
         if not rounds.advance(now_s):

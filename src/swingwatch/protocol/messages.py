@@ -196,7 +196,7 @@ class Beat(Message):
     waits_for_ledger: bool = False  # a leader that has decided, and needs nothing else
     time_s: float | None = None  # cluster time, once it is confirmed
     unheard: list[int] = []  # from the leader: the areas whose swings it wants `PassedOn`
-    awaits_reports: bool = False  # a leader lacks more than f, but no more than liars can explain
+    awaits_reports: bool = False  # a leader waits for no more areas than liars can explain
     keeps_earlier_swings: bool = True  # always. A coordinator of 0.6.0 asks
     receipts: dict[int, Receipt] = {}  # for the followers to give to `unheard` areas
     reached_s: float | None = None  # by the samples of more than f areas, and run on since

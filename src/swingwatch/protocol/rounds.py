@@ -10,7 +10,7 @@ from swingwatch.halves import area_of
 from swingwatch.protocol.messages import Reply, Subject, Target
 from swingwatch.protocol.quorum import Quorum
 from swingwatch.protocol.roster import Reports, Roster
-from swingwatch.protocol.timing import Pace
+from swingwatch.protocol.timing import STALL_S, WHOLE_SOLVE_S, Pace
 
 MOST_IN_FIRST_ROUND = 250  # more areas take turns, and the others join in the second
 REPEAT_S = 0.5  # a link that broke and came back has lost its target
@@ -39,6 +39,7 @@ class Rounds:
         self._mute: set[int] = set()  # waited for in vain once, so not again until they reply
         self._probed: set[int] = set()
         self._replied_at_s, self._repeat_after_s = -inf, inf
+        self._asked, self._opened_at_s = 0, inf  # of the open round
         self._work_at_s = inf  # when the solve may next work ahead
 
     @property
@@ -48,6 +49,18 @@ class Rounds:
         has_news = len(self._reports.by_area) > self._offered
         work_at_s = min(self._work_at_s, self._count_at_s if has_news else inf)
         return min(self._closes_at_s(self._quorum), self._repeat_at_s, work_at_s)
+
+    def stalls_at_s(self, *, is_new_leader: bool) -> float:
+        """When a round that lacks most replies is given up, as after the loss of a centre.
+
+        A leader to which no more than f have replied may be the one that is cut off. It waits, so
+        that a follower takes over, unless it has just done so itself.
+        """
+        if not self._quorum or self._quorum.closes_at_s < inf:
+            return inf
+        is_heard = self._asked - len(self._unanswered) > self._roster.hostile_budget
+        since_s = min(max(self._opened_at_s, self._replied_at_s), self._opened_at_s + WHOLE_SOLVE_S)
+        return since_s + STALL_S if is_heard or is_new_leader else inf
 
     @property
     def _count_at_s(self) -> float:
@@ -103,7 +116,7 @@ class Rounds:
             expected = {area for area in self._unanswered if half_of(area) in linked} - self._mute
             hostile = self._roster.hostile_budget
             self._quorum = Quorum(len(self._unanswered), expected, hostile, self._pace)
-            self._work_at_s = now_s
+            self._asked, self._opened_at_s, self._work_at_s = len(self._unanswered), now_s, now_s
         return True
 
     def while_waiting(self, now_s: float) -> list[tuple[int, Target]]:

@@ -14,6 +14,7 @@ READS_AN_APPEND = 4  # in time: a slow ledger must answer a read first, and a wr
 HEAD_LASTS_S = 0.5
 SLOW_LEDGER_S = 0.25  # for a read: requests that can wait must then not come before a window's
 READ_EVERY_S = 10  # how often a read of windows to revise may do so all the same
+STALL_S = 0.25  # with no reply, after which a round that lacks most of them is given up
 LAST_REPORTS_S = 0.08  # how much longer a verdict waits for the last live areas
 # How long a solve waits for the areas' standbys that it has called: for up to f, and for more.
 STANDBY_WAIT_S = (0.1, 0.6)

@@ -1,15 +1,23 @@
 """A leader gives way for lost packets or a slow disk, but only where that helps."""
 
 import asyncio
+import time
 
 import pytest
+from msgspec.structs import replace
 from support.ledger import eventually, live_ledger
 
+from bench.ledger_rig import make_record
+from swingwatch.arrays import STEP_S
 from swingwatch.cluster.local import create_local
 from swingwatch.config import NodeContext
 from swingwatch.ledger import leadership, members
 from swingwatch.ledger.etcd import Etcd, put
 from swingwatch.ledger.sync_times import TOTALS
+from swingwatch.protocol.timing import latest_end
+from swingwatch.record import Window
+
+RECORD = make_record(0, areas=4, modes=0)
 
 
 @pytest.mark.parametrize(
@@ -63,3 +71,27 @@ async def test_lf4_a_leader_hands_over_only_if_its_disk_alone_is_slow(tmp_path, 
             return await has_moved()
 
         await eventually(leads_slowly_no_more)
+
+
+@pytest.mark.slow
+async def test_the_lead_leaves_the_leading_coordinators_machine_and_does_not_go_back(tmp_path):
+    async def lead_beside(member):
+        config = cluster.config
+        machine = config.named(member).machine
+        name = next(n.name for n in config.with_role("coordinator") if n.machine == machine)
+        async with cluster.client(name) as ledger:
+            head = await ledger.claim(await ledger.head())
+            while await cluster.leader() == member:
+                end = (head.last_window_end or latest_end(time.time())) + STEP_S
+                await asyncio.sleep(end - time.time())
+                head = await ledger.append(
+                    head, [replace(RECORD, window=Window(end - 20, end))], b""
+                )
+        return await cluster.leader()
+
+    async with live_ledger(tmp_path) as cluster:
+        first = await cluster.leader()
+        await asyncio.sleep(2 * STEP_S)  # so that the others have seen who leads
+        assert await cluster.leader() == first
+        second = await lead_beside(first)
+        assert await lead_beside(second) not in (first, second)

@@ -88,7 +88,7 @@ class Keeper:
         self._archive, self._scrub = ledger.archive, Scrub(self.etcd, self.node, self.disk)
         self._replacement = Replacement(context, ledger, self.disk)
         self.leadership = Leadership(context, self.etcd)
-        self._upkeep = Upkeep(context, ledger)
+        self._upkeep, self._peek_head = Upkeep(context, ledger), ledger.peek_head
         self._order = Order()
         self._returned: set[str] = set()  # members that were declared lost, and answer again
         self._resume_mark = b""  # of this machine, when it last came to the gate
@@ -117,6 +117,7 @@ class Keeper:
                 tasks.create_task(self._mark_the_stores())
                 tasks.create_task(self._listen_for_the_lost())
                 tasks.create_task(self.leadership.keep_off_a_slow_disk(self._leads))
+                tasks.create_task(self.leadership.keep_apart(lambda: self._status, self._peek_head))
                 while True:
                     await self._admit_and_supervise()
         except* Exception as errors:

@@ -9,18 +9,21 @@
    records wait for seconds. Restarting it lets the others elect one of themselves.
 4. A leader whose disk alone is slow keeps its place too, and holds up every write. It hands over.
 5. A member that catches up over a slow link may need new connections too: `standstill.py`.
+6. A leader on the leading coordinator's machine hands over within its site. The loss of that
+   machine then costs a takeover, and no election.
 """
 
 import asyncio
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from math import inf
 
+from swingwatch.arrays import DEADLINE_S, STEP_S
 from swingwatch.config import NodeContext
 from swingwatch.ledger import members
-from swingwatch.ledger.chain import Unavailable
+from swingwatch.ledger.chain import BrokenChain, Head, Unavailable
 from swingwatch.ledger.connections import LINGER_S
 from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.etcd import Etcd
@@ -41,6 +44,7 @@ LOSS_LOOK_S = 0.4
 ASIDE = 4  # timeouts for which a lossy leader stays down, or it would be the first to stand
 STEPS_ASIDE_EVERY_S = 60.0  # at most, as every link may be losing packets
 SYNC_LOOK_S = 3.0
+LULL_AT_S = 1.2  # after a window's end. etcd takes no write during a hand-over
 SLOW_SYNC_S = 0.25  # a write waits for two or three, and a read through the log gets 1 s
 FASTER = 4  # times, that other disks must be. So the lead stays where it is if all are slow
 
@@ -108,6 +112,34 @@ class Leadership:
             log.warning("%s: a sync takes %.2f s, so %s is to lead", self._node.name, own_s, name)
             with suppress(Unavailable):
                 await members.transfer_lead(self._etcd, self._node, member_id)
+
+    async def keep_apart(
+        self, status: Callable[[], members.Status | None], head: Callable[[], Awaitable[Head]]
+    ) -> None:
+        """It never hands back to the member that led before, which may have had to give way."""
+        before = 0
+        while True:
+            await asyncio.sleep((LULL_AT_S - time.time()) % STEP_S)
+            if (own := status()) and not own.is_leader:
+                before = own.leader or before
+            elif own and own.leader:
+                with suppress(Unavailable, BrokenChain):
+                    await self._leave_the_machine_of(await head(), before)
+            await asyncio.sleep(STEP_S / 2)
+
+    async def _leave_the_machine_of(self, head: Head, shunned_id: int) -> None:
+        own, coordinator = self._node, head.leader
+        is_recording = abs(time.time() - (head.last_window_end or 0)) < 2 * DEADLINE_S
+        machines = {n.name: n.machine for n in self._context.config.with_role("coordinator")}
+        if not is_recording or machines.get(coordinator) != own.machine:
+            return
+        nearby = [n for n in self._others if n.site == own.site and n.machine != own.machine]
+        for name, each in (await ask_keepers(self._context, nearby)).items():
+            outlook = each.outlook if each.votes and not each.is_damaged else None
+            if outlook and outlook.member_id != shunned_id and outlook.disk_wait_s < SLOW_SYNC_S:
+                log.info("%s: %s leads here too, so %s is to lead", own.name, coordinator, name)
+                await members.transfer_lead(self._etcd, own, outlook.member_id)
+                return
 
     async def wait_for_a_successor(self) -> None:
         await asyncio.sleep(self._stepped_aside_at_s + ASIDE * self._timeout_s - time.monotonic())

@@ -136,7 +136,8 @@ class Leadership:
         nearby = [n for n in self._others if n.site == own.site and n.machine != own.machine]
         for name, each in (await ask_keepers(self._context, nearby)).items():
             outlook = each.outlook if each.votes and not each.is_damaged else None
-            if outlook and outlook.member_id != shunned_id and outlook.disk_wait_s < SLOW_SYNC_S:
+            is_fit = outlook and 0 < outlook.disk_wait_s < SLOW_SYNC_S
+            if outlook and is_fit and outlook.member_id != shunned_id:
                 log.info("%s: %s leads here too, so %s is to lead", own.name, coordinator, name)
                 await members.transfer_lead(self._etcd, own, outlook.member_id)
                 return

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from support.alarms import book, happenings, post
+from support.alarms import Shift, book, happenings, post
 from support.gateway import until
 from support.records import notice
 
@@ -176,6 +176,51 @@ def test_a_liar_raises_only_its_own_terminals_alarm_and_seldom():
     assert {each.split()[1] for each in told} == {"Farm", "Tie"}
     assert [each for each in told if "Tie" in each] == ["raised Tie alert"]
     assert len(told) <= 1 + 2 * 1200 // 120
+
+
+def claim(hz=0.3, mw=26.0, area=3, kind="sustained", mhz=0.3):
+    return notice(kind, hz, mhz, [area], False, amplitude_mw=mw, over_ambient=20)
+
+
+@pytest.fixture
+def load():
+    """The rules of the records, with the alarm that a square wave has raised at its terminal."""
+    desk, shift = Desk(*LOAD), Shift()
+    desk.run(40, Load=lambda t: np.sign(tone(0.1, 1)(t + 0.01)) * 60)
+    shift.book, shift.end = desk.book, desk.now
+    return shift
+
+
+@pytest.mark.parametrize(
+    ("swing", "is_told"),
+    [
+        (claim(), True),
+        (claim(0.1, 74), True),
+        (claim(0.4), False),
+        (claim(area=2), False),
+        (claim(mw=120), False),
+        (claim(mhz=6), False),
+        (claim(kind="growing"), False),
+        (notice("sustained", 0.3, 0.3, amplitude_mw=26.0, confirmed_mw=26.0), False),
+    ],
+)
+def test_a_terminals_alarm_stands_only_for_its_own_areas_word_on_its_own_tones(
+    load, swing, is_told
+):
+    assert (load.windows(15, swing) == []) == is_told
+    assert load.book.active()[0].terminal == "Load"
+
+
+def test_a_terminals_alarm_takes_over_from_its_areas_and_its_shelving_brings_that_not_back(load):
+    (own,), load.book = load.book.active(), Book()
+    assert load.windows(15, claim()) == ["raised unconfirmed advisory"]
+    load.book.alarms[own.id] = own
+    assert load.windows(2, claim()) == ["cleared unconfirmed advisory"]
+    del load.book.alarms[own.id]
+    place = {"area": 3, "terminal": "Load", "from_hz": 0.27, "to_hz": 0.33}
+    load.book.apply(ShelvedTone(**place, at=load.end, until=99_999, by="day"))
+    assert load.windows(15, claim()) == []
+    assert load.windows(15, claim(area=2)) == ["raised unconfirmed advisory"]
 
 
 @pytest.fixture

@@ -60,6 +60,7 @@ class Statement(Struct, kw_only=True):
     source_named_at: int | None = None
     harmonics_hz: list[float] = []  # that would otherwise have alerts of their own
     terminal: str | None = None  # that is over its own limit, by the word of its area alone
+    tones_mw: list[tuple[float, float]] = []  # that terminal's largest: the Hz and MW of each
 
     def __post_init__(self) -> None:
         self.title, self.runbook = self.rule.title, self.rule.runbook

@@ -129,10 +129,11 @@ class Book(Struct):
         return replace(self, alarms=alarms, owed=owed, tracks=tracks, shelved=shelved)
 
     def is_judged_as(self, other: "Book") -> bool:
-        return (self.alarms, self.shelved, self.bands) == (other.alarms, other.shelved, other.bands)
+        own, others = ((b.alarms, b.shelved, b.bands, b.tones) for b in (self, other))
+        return own == others
 
     def of_records(self) -> "Book":
-        """A copy without the terminals' alarms, of which the records know nothing."""
+        """A copy without the terminals' alarms, which no record can change."""
         own = self.copy()
         own.alarms = {key: each for key, each in own.alarms.items() if not each.terminal}
         own.lately_gone = [*self.lately_gone, *(a.id for a in self.alarms.values() if a.terminal)]

@@ -1,4 +1,5 @@
-"""When a confirmed alarm stands for an area's own claim, which then raises no alarm itself."""
+"""When a confirmed alarm, or that of one of its own terminals, stands for an area's claim, which
+then raises no alarm itself."""
 
 from collections.abc import Sequence
 from functools import cached_property
@@ -9,7 +10,7 @@ from swingwatch.alarms.alarm import Alarm, Statement
 from swingwatch.alarms.calls import parts_of
 from swingwatch.alarms.evidence import Evidence, Look
 from swingwatch.alarms.findings import Ends, Finding
-from swingwatch.alarms.rules import HOLD_S, RULES, SWING_KINDS, Level, exceeds
+from swingwatch.alarms.rules import HOLD_S, RULES, SWING_KINDS, Level, exceeds, is_noticeable
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.events.sightings import DISPUTED_FACTOR
 from swingwatch.events.size import Size, largest
@@ -17,7 +18,7 @@ from swingwatch.swing import same_swing
 
 
 class Cover:
-    """A confirmed alarm is at least an alert, so it is never lower than a claim."""
+    """Either is at least an alert, so it is never lower than a claim."""
 
     def __init__(self, said: Statement, evidence: Evidence) -> None:
         self._said, self._evidence, self.hz = said, evidence, said.frequency_hz or 0.0
@@ -38,6 +39,8 @@ class Cover:
         said = self._said
         if hz is None:
             return said.kind == "split" and area in said.areas
+        if said.terminal:
+            return area in said.areas and not is_growing and self._is_terminals(hz, size)
         if not is_growing and any(same_swing(hz, each) for each in said.harmonics_hz):
             return not self._dwarfs(size, self._confirmed_at(hz, end or self._evidence.now))
         if said.earlier_ends or not is_beside(said, hz) or (is_growing and not self._tells_growth):
@@ -61,6 +64,14 @@ class Cover:
             and self.tells(claim.area, hz, size, claim.kind == "growing", end)
             for end in claim.earlier_ends or ()
         )
+
+    def _is_terminals(self, hz: float, size: Size) -> bool:
+        """A terminal's alarm tells the MW of its own tones, and nothing of the grid's frequency or
+        voltage."""
+        if not size.mw or is_noticeable(replace(size, mw=None, mvar=None), self._evidence.settings):
+            return False
+        own = (Size(size.mhz, mw) for at, mw in self._said.tones_mw if same_swing(hz, at))
+        return any(not self._dwarfs(size, tone) for tone in own)
 
     def _dwarfs(self, size: Size, other: Size) -> bool:
         """A swing in MW moves Mvar in a few areas, and that is no swing of their own."""

@@ -23,7 +23,7 @@ MOST_ROUNDS = 100  # for one record. Each raises a confirmed alarm, and two more
 
 def changes(evidence: Evidence, book: Book, age_s: float | None = None) -> Iterator[AlarmEvent]:
     """What the last record calls for. Asked again after some of them, it gives the rest."""
-    book = book.of_records()
+    terminals, book = [each for each in book.active() if each.terminal], book.of_records()
 
     def made(calls: Iterable[Call]) -> Iterator[AlarmEvent]:
         called = (change_for(each, evidence.now, book.taken_ids()) for each in calls)
@@ -38,7 +38,7 @@ def changes(evidence: Evidence, book: Book, age_s: float | None = None) -> Itera
             continue
         up = [alarm for alarm in book.active() if alarm.confirmed]
         up += [each.alarm.saying(each.said) for each in sure if each.alarm]
-        if not (events := list(made(unconfirmed.calls(evidence, book, up)))):
+        if not (events := list(made(unconfirmed.calls(evidence, book, up + terminals)))):
             return
         yield from events
 

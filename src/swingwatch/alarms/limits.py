@@ -31,6 +31,8 @@ from swingwatch.events.words import Names, area_names
 
 CURRENT_S = 10  # a size is sent with the window after its own
 MARGIN = 1.25  # an alarm stays up from a fifth under its limit
+FIRST_S = 2 * HOLD_S  # a fast band may raise the alarm before a slow one shows its full size
+MOST_TONES, LEAST_TONE_SHARE = 8, 0.1  # that an alarm lists, and of its largest
 FIELDS = {"MW": "amplitude_mw", "Mvar": "amplitude_mvar", "%": "amplitude_voltage_pct"}
 Shelves = Sequence[tuple[float, float]]
 
@@ -144,18 +146,20 @@ class Terminal:
         said = self._said(worst, names)
         parts = zip(said.size.parts, alarm.size.parts, strict=True)
         is_news = any((new or 0) > NEWS_FACTOR * (old or 0) for new, old in parts)
-        call = Call(alarm, said, min(worst.level, alarm.rank), is_news=is_news)
-        return change_for(call, now, ()) if is_due else None
+        is_news &= is_due or (now - alarm.changed_at >= HOLD_S and now - alarm.raised_at < FIRST_S)
+        level = min(worst.level, alarm.rank) if is_due else alarm.rank
+        return change_for(Call(alarm, said, level, is_news=is_news), now, ())
 
     def _said(self, worst: _Excess, names: Names) -> Statement:
         limit, size = worst.band.limit, worst.size
         hz = size.tones[0][0] if size.tones else limit.from_hz
         bound = limit.emergency if worst.level == Level.EMERGENCY else limit.alert
         area = area_names([self.area], names)
+        held = ", and it has not stayed well under that" * (worst.share < 1)
         text = (
             f"{OVER_LIMIT.title}: {self.name} swings by {size_words(size.size, limit)} at"
             f" {hz:.2f} Hz. Its {worst.level.word} limit from {limit.band} is"
-            f" {size_words(bound or 0, limit)}. Unconfirmed, from {area} alone."
+            f" {size_words(bound or 0, limit)}{held}. Unconfirmed, from {area} alone."
         )
         sizes = Size(0.0).fields()
         sizes[FIELDS[limit.unit]] = round(size.size, 3)
@@ -163,11 +167,18 @@ class Terminal:
             kind="unconfirmed",
             text=text,
             terminal=self.name,
+            tones_mw=self._tones_mw(size.end),
             seen_at=size.end,
             frequency_hz=round(hz, 3),
             areas=[self.area],
             **sizes,
         )
+
+    def _tones_mw(self, end: int) -> list[tuple[float, float]]:
+        sizes = (band.newest(end) for band in self.bands if band.limit.unit == "MW")
+        tones = sorted((own for size in sizes if size for own in size.tones), key=lambda t: -t[1])
+        large = (own for own in tones[:MOST_TONES] if own[1] >= LEAST_TONE_SHARE * tones[0][1])
+        return [(round(hz, 3), round(mw, 1)) for hz, mw in large]
 
 
 def size_words(size: float, limit: Limit) -> str:

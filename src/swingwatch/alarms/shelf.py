@@ -3,7 +3,7 @@
 from functools import cached_property
 from itertools import islice
 
-from swingwatch.alarms.book import Book, ShelvedBand
+from swingwatch.alarms.book import REACH_BACK_S, Book, ShelvedBand
 from swingwatch.alarms.evidence import Evidence, Look
 from swingwatch.alarms.findings import Finding, of_notice
 from swingwatch.alarms.rules import HOLD_S, is_large, settings_at
@@ -17,12 +17,14 @@ class Shelf:
 
     def __init__(self, book: Book, evidence: Evidence, end: int | None = None) -> None:
         self._book, self._evidence, self._settings = book, evidence, evidence.settings
-        self.areas, self.bands = book.in_force_at(evidence.now if end is None else end)
+        self.areas, self.bands = book.in_force_at(end := evidence.now if end is None else end)
+        self._tones = [each for each in book.tones_at(end) if each.at <= end + REACH_BACK_S]
         self._edges = tuple((band.from_hz, band.to_hz) for band in self.bands)
 
     def silences(self, hz: float | None, size: Size, area: int | None = None) -> bool:
         """A split has no frequency, and no band silences it."""
-        if hz is None or not any(low <= hz < high for low, high in self._edges):
+        edges = self._edges + tuple((t.from_hz, t.to_hz) for t in self._tones if t.area == area)
+        if hz is None or not any(low <= hz < high for low, high in edges):
             return area in self.areas
         return area in self.areas or not is_large(size, settings_at(hz, self._settings, area))
 

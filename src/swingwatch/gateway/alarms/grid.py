@@ -8,6 +8,7 @@ from msgspec.structs import asdict
 
 from swingwatch.alarms.alarm import Alarm
 from swingwatch.alarms.evidence import Evidence
+from swingwatch.alarms.limits import CURRENT_S
 from swingwatch.alarms.rules import MONITOR_KINDS, RULES, LevelName
 from swingwatch.config import NamedMode
 from swingwatch.events.event import source_fields, uncertainty
@@ -87,8 +88,10 @@ def grid_of(
     calm = [_of_swing(each) for each in others if each.is_event() and each.last in each.recent]
     entries += sorted(calm, key=lambda each: -Size.of(each).scale)
     tones = {swing.id for swing in swings if swing.totals.is_tone(swing.last)}
+    of_terminals = {alarm.id for alarm in alarms if alarm.terminal}
     for each in entries:
-        if (age_s := now_s - each.end) >= STALE_S[each.series]:
+        stale_s = CURRENT_S if each.alarm in of_terminals else STALE_S[each.series]
+        if (age_s := now_s - each.end) >= stale_s:
             each.figures_age_s = round(age_s, 1)
         if each.source_named_at and now_s - each.source_named_at >= SOURCE_FRESH_S:
             each.source_age_s = round(now_s - each.source_named_at, 1)

@@ -48,10 +48,12 @@ class Terminals:
     def bands(self) -> list[Band]:
         return [band for terminal in self.terminals.values() for band in terminal.bands]
 
-    async def run(self) -> None:
+    async def run(self, judged_sequence: Callable[[], int]) -> None:
+        """Their alarms bear on the records' own. So each change says how far those have been
+        judged, or a gateway that starts would judge them again by it."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_listening())
-            tasks.create_task(self._keep_judging())
+            tasks.create_task(self._keep_judging(judged_sequence))
 
     def statements(self, book: Book) -> dict[str, Statement]:
         """The newest figures of their alarms, by id."""
@@ -94,13 +96,13 @@ class Terminals:
             if self._looks % 4 == 0:
                 self._has_news.set()
 
-    async def _keep_judging(self) -> None:
+    async def _keep_judging(self, judged_sequence: Callable[[], int]) -> None:
         while True:
             await self._has_news.wait()
             self._has_news.clear()
             with suppress(Unavailable):
                 if self._log.length is not None and self._next_change(self._log.book):
-                    await self._log.commit(self._next_change)
+                    await self._log.commit(self._next_change, judged_sequence())
 
     def _terminal(self, area: int, name: str) -> Terminal:
         if (area, name) not in self.terminals:

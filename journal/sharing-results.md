@@ -29,7 +29,7 @@ The pairing of `--compare` was reused, and moved to `offline/pairing.py`. It was
 | The same: 1.092 Hz, 7.2% (5.7 to 9.7) | 1.108 Hz, 8.7% | 0.99 |
 
 The second row was a surprise. The pooled fit has that local mode's pole right, but shows all four generators in phase, where two swing against each other. It also lists a faint mode at 1.29 Hz that the model lacks, with the same shape.
-The generators' common motion after the fault seems to leak into both. That was not mended. The finding now says when only the shapes keep two modes apart.
+The generators' common motion after the fault seems to leak into both. That is the open bug [PS1](bugs/ps1-pooled-shape-takes-the-common-motion.md). The finding now says when only the shapes keep two modes apart.
 
 There is no console view of a model. It describes one operating point, and a screen that kept it beside today's modes would show differences that are no errors.
 

@@ -46,6 +46,7 @@ async def test_each_of_a_gateways_routes_that_it_shares_tells_of_the_study(clien
     for path, words in told.items():
         assert words in str(await got(client, f"{path.format(id=event.id, area=1)}?{span}"))
     assert "Oscillations on 2026-06-01" in await got(client, "/v1/report")
+    assert (await got(client, f"/v1/associations?until={HOUR}"))["end"] == HOUR
 
 
 async def test_no_route_tells_of_the_present(client):

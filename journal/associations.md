@@ -33,6 +33,19 @@ An estimate forgets with a long tail, so one lag left the slope too small for a 
 [The manual](../docs/associations.md#measured) has the figures on fresh seeds. On those, plain correlation put the cause first in 99 and 79 grids of 100 after a month, and in 56 and 43 after two days.
 So it guesses right more often on a short history, but it cannot say when it is guessing.
 
+## From recordings to the answer
+
+The study above went on for 36 hours. The planted slope was −1 point for each 100 MW, and that plant's output wandered at random with a memory of four hours. This is one run, with only five signals, and its first 14 hours had set the generators' lag.
+
+| Hours | The mode that follows the plant | The three others |
+|---|---|---|
+| 12 | Not enough history | Not enough history |
+| 24 | That plant, −1.37 (−2.09 to −0.66) | The same |
+| 36 | That plant, −1.04 (−1.27 to −0.82) | The same |
+
+Over all 36 hours, the errors were 0.43 to 0.56 points, with correlations of about 0.8, 0.6, 0.45 and 0.35. The estimates moved by 1.04 points for each true point.
+That gain is the estimator's, and the slope's interval does not allow for it. With a month's narrow interval, a gain of a few percent could put the true slope just outside.
+
 ## Other choices
 
 | Choice | Why |

@@ -23,7 +23,7 @@ class Association(Struct):
         return (
             f"{abs(self.points_per_100_mw):.3g} points ({low:.3g} to {high:.3g})"
             f" {'lower' if self.points_per_100_mw < 0 else 'higher'} for each 100 MW more"
-            f" at {self.signal} ({place}),"
+            f" at {self.signal}{f' ({place})' * (place != self.signal)},"
             f" seen between {self.range_mw[0]:.0f} and {self.range_mw[1]:.0f} MW"
         )
 

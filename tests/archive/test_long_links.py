@@ -127,3 +127,16 @@ async def test_a_standby_waits_for_frames_that_are_on_their_way(rig, monkeypatch
     used = [max(s.disk.used_bytes(half) for s in rig.stores.values()) for half in (FIRST, STANDBY)]
     assert 0 < used[1] < used[0] / 5
     assert await rig.replayed(0, 20, side="standby") == rig.frames(0, 20)
+
+
+async def test_a_half_that_is_cut_off_stores_nothing_that_would_have_to_cross(rig):
+    shipper = rig.shipper()
+    await eventually(lambda: len(shipper._links.up) == 3)
+    await rig.stop(*rig.far)
+    await eventually(lambda: len(shipper._links.up) == 1)
+    rig.feed(0, 20)
+    await eventually(lambda: shipper.ship() or len(shipper._spool.sizes) == 20)
+    assert not any(map(rig.held, rig.near))
+    rig.start(*rig.far)
+    await rig.deliver()
+    assert await rig.replayed(0, 20) == rig.frames(0, 20)

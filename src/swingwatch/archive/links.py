@@ -79,6 +79,11 @@ class StoreLinks:
         is_long = store in self.up and self.up[store].stripes is not None
         return is_long or self.stores[store].site != self._context.node.site
 
+    def has_lost_far_stores(self) -> bool:
+        """Whether it reaches none of another site's, and cannot do without them."""
+        far = [store for store in self.stores if self.is_far(store)]
+        return bool(far) and self.up.keys().isdisjoint(far) and not self.are_independent(self.up)
+
     def widen(self, store: str, count: int) -> None:
         """Gives a long link that many stripes."""
         if (link := self.up.get(store)) and link.stripes:

@@ -193,3 +193,20 @@ async def test_a_socket_shut_without_a_word_ends_the_link_and_not_its_sender(sce
     monkeypatch.setattr(link._transport, "write", refuse)
     assert not link.send(b"to nobody")
     await link.wait_closed()
+
+
+async def test_large_messages_arrive_whole_among_small_ones(tmp_path):
+    scene, chance = Scene(tmp_path), Random(5)
+    context = NodeContext(tmp_path, scene.config, "coordinator-0")
+    server = await serve(context, context.node.port, scene.inbox, {"area": LARGE})
+    link = await scene.dial("area-0")
+    edges = [(1 << 19) + step for step in (-5, -4, 0, (1 << 14) - 4)]
+    sizes = [
+        *edges,
+        *(chance.choice([3, 1 << 14, 1 << 20]) - chance.randrange(3) for _ in range(40)),
+    ]
+    payloads = list(map(chance.randbytes, sizes))
+    for payload in payloads:
+        assert await link.send_when_ready(payload)
+    assert [(await scene.inbox.messages.get())[1] for _ in payloads] == payloads
+    server.close()

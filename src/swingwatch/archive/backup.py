@@ -6,6 +6,7 @@ import os
 import time
 from collections import Counter
 from collections.abc import Container, Iterable, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -31,6 +32,9 @@ from swingwatch.archive.store.slots import SlotDamaged
 log = logging.getLogger(__name__)
 
 AREAS_AT_ONCE = 16  # each listing may wait seconds for stores that are silent
+FETCHES_AT_ONCE = (
+    8  # each of another area, so that all stores read while this one checks and writes
+)
 
 
 class ArchiveCopy(StoreFolder):
@@ -41,6 +45,12 @@ class ArchiveCopy(StoreFolder):
         self._missed: list[Span] = []  # they expired before a run reached them
         self._unwritten: list[Batch] = []
         self._unwritten_bytes = 0
+        self._fetched: Counter[int] = Counter()  # bytes of each area in this run
+        self._writer = ThreadPoolExecutor(1)  # while it fetches, only this touches `samples`
+
+    def close(self) -> None:
+        self._writer.shutdown(cancel_futures=True)
+        super().close()
 
     async def update(
         self, archive: Archive, *, held_only: bool, verify: bool = False
@@ -184,30 +194,45 @@ class ArchiveCopy(StoreFolder):
         def is_wanted(name: BatchName) -> bool:
             return name.digest not in digests_had and (not held_only or self.holds.covers(name))
 
-        for area, inventory in inventories.items():
-            try:
-                async for batch in archive.batches(area, slot, is_wanted):
-                    self._unwritten.append(batch)
-                    self._unwritten_bytes += len(batch.blob)
-                    if self._unwritten_bytes > WRITE_BYTES:
-                        self._write(slot)
-            except MissingSpans as missing:
-                if missing.spans[0][0] * 1000 < inventory.expired_before_ms:  # or the ranges tell
-                    self._losses.append(str(missing))
-        self._write(slot)
+        async def take_turns() -> None:
+            for area in areas:
+                try:
+                    async for batch in archive.batches(area, slot, is_wanted):
+                        self._unwritten.append(batch)
+                        self._unwritten_bytes += len(batch.blob)
+                        self._fetched[area] += len(batch.blob)
+                        if self._unwritten_bytes > WRITE_BYTES:
+                            await self._flush(slot)
+                except MissingSpans as missing:
+                    # The ranges tell of later ones.
+                    if missing.spans[0][0] * 1000 < inventories[area].expired_before_ms:
+                        self._losses.append(str(missing))
 
-    def _write(self, slot: int) -> None:
+        # The largest first, or it would be fetched alone at the end.
+        areas = iter(sorted(inventories, key=lambda area: -self._fetched[area]))
+        try:
+            async with asyncio.TaskGroup() as group:
+                for _ in range(FETCHES_AT_ONCE):
+                    group.create_task(take_turns())
+        except ExceptionGroup as errors:
+            raise errors.exceptions[0] from None
+        await self._flush(slot)
+
+    async def _flush(self, slot: int) -> None:
         batches, self._unwritten, self._unwritten_bytes = self._unwritten, [], 0
-        if not batches:
-            return
+        if batches:
+            loop = asyncio.get_running_loop()
+            await loop.run_in_executor(self._writer, self._write, slot, batches)
+        for batch in batches:
+            self._tally.add(batch)
+
+    def _write(self, slot: int, batches: list[Batch]) -> None:
         try:
             for batch in batches:
                 self.samples.get(batch.name)  # which drops the row of a damaged copy
             self.samples.add(slot, batches)
         except SlotDamaged:  # its log stays beside the new one, and is read too
             self.samples.add(slot, batches)
-        for batch in batches:
-            self._tally.add(batch)
 
 
 def _sizes(logs: Mapping[int, list[os.DirEntry[str]]]) -> dict[int, int]:

@@ -1,5 +1,6 @@
 """Finds an area's batches on all the stores, and fetches each from whichever store can give it."""
 
+import asyncio
 from collections import defaultdict, deque
 from collections.abc import AsyncGenerator, Callable
 from contextlib import suppress
@@ -11,6 +12,7 @@ from swingwatch.archive.messages import MAX_NAMES, Fetch, Fetched, Find, Found
 from swingwatch.archive.spans import Span
 
 NAMES_A_FETCH = 256
+THREADED_BYTES = 1 << 19  # a reply of this size is checked in a thread, while the next arrives
 MOST_LISTED = 100 * MAX_NAMES  # more than a store lets an area send in an hour
 
 
@@ -31,11 +33,17 @@ async def fetch_some(
     reply = await links.ask(store, Fetch(names), timeout_s)
     if not isinstance(reply, Fetched) or not reply.blobs:
         raise OSError(f"{store} gave no samples")
+    if sum(map(len, reply.blobs)) < THREADED_BYTES:
+        return _sound(names, reply.blobs), len(reply.blobs)
+    return await asyncio.to_thread(_sound, names, reply.blobs), len(reply.blobs)
+
+
+def _sound(names: list[BatchName], blobs: list[bytes]) -> list[Batch]:
     batches = []
-    for name, blob in zip(names, reply.blobs, strict=False):
+    for name, blob in zip(names, blobs, strict=False):
         with suppress(DamagedBatch):
             batches.append(verify(blob, name))
-    return batches, len(reply.blobs)
+    return batches
 
 
 class Copies:

@@ -1,14 +1,16 @@
 """Copies a running cluster's records, alarms and raw samples into a folder."""
 
 import argparse
-import asyncio
 from pathlib import Path
+
+import uvloop
 
 from swingwatch.cluster.backup import back_up
 from swingwatch.cluster.preflight import operator_of
 from swingwatch.cluster.readiness import require_operator
 from swingwatch.errors import UserError
 from swingwatch.ledger.chain import BrokenChain, Unavailable
+from swingwatch.linux import keep_freed_memory
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -26,8 +28,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(options: argparse.Namespace) -> None:
     context = operator_of(options.dir)
     require_operator(context)
+    keep_freed_memory()
     try:
-        head = asyncio.run(
+        head = uvloop.run(
             back_up(context, options.to, held_only=options.held_only, verify=options.verify)
         )
     except (BrokenChain, Unavailable) as error:

@@ -14,12 +14,13 @@ from swingwatch.config import ClusterConfig, Node, NodeContext
 from swingwatch.net import tcp
 from swingwatch.net.spare import Yielding
 from swingwatch.net.stripes import PIECE_BYTES, Porter, Stripes
-from swingwatch.net.tls import Session, tls_context
+from swingwatch.net.tls import RECORD_BYTES, Session, tls_context
 
 log = logging.getLogger(__name__)
 
 HEADER_BYTES = 4
 _PART = 1 << 31  # in a header: these are the next bytes of the messages that others may overtake
+LARGE_BYTES = 1 << 18  # a buffer that grew to this size would be copied several times
 BURST_S = 4.0  # a peer may spend this many seconds of its allowance at once
 MESSAGE_COST_BYTES = 256  # so that a flood of tiny messages runs out of allowance too
 DIAL_TIMEOUT_S = 5.0
@@ -113,6 +114,7 @@ class Link(asyncio.Protocol):
         self._greeted = asyncio.Event()
         self._failure: OSError = ConnectionResetError("it closed the connection")
         self._unread = bytearray()
+        self._room: memoryview | None = None  # the part of it that a large message has yet to fill
         self._waiting, self._unread_parts = bytearray(), bytearray()  # of messages that can wait
         self.charged_at_s = self.heard_at_s = time.monotonic()  # heard: any byte, of any message
         self._closed, self._writable = asyncio.Event(), asyncio.Event()
@@ -206,6 +208,12 @@ class Link(asyncio.Protocol):
             return self._greet(data)
         self.heard_at_s = time.monotonic()
         try:
+            if self._room is not None:
+                self._room, data = self._session.unseal_into(data, self._room), b""
+                if (left := len(self._room)) > RECORD_BYTES:
+                    return None
+                self._room = None
+                del self._unread[len(self._unread) - left :]
             self._session.unseal(data, self._unread)
         except ssl.SSLError:
             return self.close()
@@ -252,11 +260,14 @@ class Link(asyncio.Protocol):
                 continue
             if size > self._limits.message_bytes:
                 return self.expel(f"a message of {size} bytes is too large")
-            if len(unread) < HEADER_BYTES + size:
+            if (had := len(unread)) < HEADER_BYTES + size:
+                if size - had > LARGE_BYTES and unread is self._unread:
+                    self._unread = bytearray(HEADER_BYTES + size + RECORD_BYTES)
+                    self._unread[:had], self._room = unread, memoryview(self._unread)[had:]
                 break
             if not self._within_allowance(size):
                 return self.expel("it sends too much")
-            payload = bytes(unread[HEADER_BYTES : HEADER_BYTES + size])
+            payload = bytes(memoryview(unread)[HEADER_BYTES : HEADER_BYTES + size])
             del unread[: HEADER_BYTES + size]
             self._handler.received(self, payload)
         return None

@@ -6,7 +6,7 @@ from contextlib import suppress
 from dataclasses import astuple
 from itertools import chain
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 from swingwatch.config import Credentials, GatewaySettings
 from swingwatch.errors import UserError
@@ -129,10 +129,10 @@ class Session:
     def take_output(self) -> bytes:
         return self._outgoing.read()
 
-    def seal(self, plain: bytes) -> bytes:
+    def seal(self, plain: bytes | memoryview) -> bytes:
         if len(plain) > RECORD_BYTES:  # in pieces, as OpenSSL's buffer never shrinks
-            starts = range(0, len(plain), RECORD_BYTES)
-            return b"".join(self.seal(plain[at : at + RECORD_BYTES]) for at in starts)
+            whole, starts = memoryview(plain), range(0, len(plain), RECORD_BYTES)
+            return b"".join([self.seal(whole[at : at + RECORD_BYTES]) for at in starts])
         self._tls.write(plain)
         return self._outgoing.read()
 
@@ -147,3 +147,14 @@ class Session:
                 plain += record
         except ssl.SSLWantReadError:
             pass  # `suppress` would double the cost of a small message
+
+    def unseal_into(self, received: bytes, room: memoryview) -> memoryview:
+        """As `unseal`, with no copy, for as long as a whole record fits. Gives the room left."""
+        incoming, at, last = self._incoming, 0, len(room) - RECORD_BYTES
+        incoming.write(received)
+        with suppress(ssl.SSLWantReadError):
+            while incoming.pending and at < last:
+                if not (size := cast(int, self._tls.read(RECORD_BYTES, room[at:]))):
+                    raise ssl.SSLZeroReturnError
+                at += size
+        return room[at:]

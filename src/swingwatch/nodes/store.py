@@ -6,10 +6,12 @@ from swingwatch.archive.placement import centres
 from swingwatch.archive.store.legacy import Legacy
 from swingwatch.archive.store.server import Store
 from swingwatch.config import NodeContext
+from swingwatch.linux import keep_freed_memory
 from swingwatch.nodes.store_marks import Marks
 
 
 async def run(context: NodeContext, legacy: Legacy | None = None) -> None:
+    keep_freed_memory()
     store = Store(context, legacy=legacy)
     try:
         async with asyncio.TaskGroup() as tasks:

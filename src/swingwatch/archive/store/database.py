@@ -37,7 +37,7 @@ def connect(path: Path, schema: str) -> sqlite3.Connection:
 
 
 def _connect(path: Path, schema: str, locking: str) -> sqlite3.Connection:
-    connection = sqlite3.connect(path)
+    connection = sqlite3.connect(path, check_same_thread=False)  # a backup writes in a thread
     connection.text_factory = bytes
     try:
         connection.executescript(

@@ -18,6 +18,8 @@ from swingwatch.files import open_private
 SEPARATOR_BYTES, LENGTH_BYTES = 8, 4
 SCAN_BYTES = 1 << 20
 NEAR_BYTES = 1 << 16
+UNCACHED_BYTES = 12 << 20  # so large a write is a backup's, which nobody is about to read
+MOST_PARTS = 1024  # that Linux takes in one write
 Places = dict[BatchName, tuple[int, int]]  # offsets and sizes
 
 
@@ -60,10 +62,14 @@ class BatchLog:
             parts += [separator, (size := len(batch.blob)).to_bytes(LENGTH_BYTES), batch.blob]
             at += SEPARATOR_BYTES + LENGTH_BYTES + size
             places[batch.name] = at - size, size
-        if self._file.write(b"".join(parts)) != at:
+        if len(parts) > MOST_PARTS:
+            parts = [b"".join(parts)]
+        if os.writev(self._file.fileno(), parts) != at:
             raise OSError(errno.ENOSPC, "the disk took only a part")
         start = self._file.tell() - at
         os.fdatasync(self._file.fileno())
+        if at > UNCACHED_BYTES:
+            os.posix_fadvise(self._file.fileno(), start, at, os.POSIX_FADV_DONTNEED)
         return {name: (start + offset, size) for name, (offset, size) in places.items()}
 
     def read_soon(self, spans: Iterable[Span]) -> None:

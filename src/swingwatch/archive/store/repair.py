@@ -31,6 +31,7 @@ from swingwatch.config import NodeContext
 log = logging.getLogger(__name__)
 
 TURN_S = 10.0  # with one store, so that a long repair still sees to new samples and new placements
+OPEN_SLOTS = 2
 FEWEST_A_FETCH = 128
 FETCHES_AT_ONCE = 4  # the peer reads some while we write others
 FAR_TURN_S = 60.0  # each turn begins with a listing, which takes room on the link too
@@ -134,9 +135,7 @@ class Repairer:
             return False
         is_far, short = self._is_far(peer), set[int]()
         until_s = time.monotonic() + (FAR_TURN_S if is_far else TURN_S)
-        left = sorted(
-            (slot for slot, tip in polled.tips.items() if tip and self._areas), reverse=True
-        )
+        left = self._by_urgency([s for s, tip in polled.tips.items() if tip and self._areas])
         while left:
             free = (each for each in left if (each, is_far) not in self._turns)
             left.remove(slot := next(free, left[0]))
@@ -146,6 +145,11 @@ class Repairer:
         self.short_of_room[peer.node.name] = short
         # A liar can send each store other batches, and must not keep them from ever catching up.
         return polled.surveyed and short.issubset(polled.greedy_areas)
+
+    def _by_urgency(self, slots: list[int]) -> list[int]:
+        """The slots that are being written, then those that events hold, and then the newest."""
+        newest, held = sorted(slots, reverse=True), self._disk.holds.by_slot
+        return newest[:OPEN_SLOTS] + sorted(newest[OPEN_SLOTS:], key=lambda slot: slot not in held)
 
     async def _copy_slot(
         self, peer: Peer, polled: messages.Polled, slot: int, until_s: float

@@ -20,6 +20,7 @@ CYCLE_S = 6 * 3600  # the disk is reread this often, or sooner while it holds li
 SLOWEST_BYTES_PER_S = 500_000
 REST_S = 30.0
 STEP_BYTES = 1 << 20
+CATCH_UP_S = 1.0  # of delay that it makes up for
 RETRY_S = (1.0, 600.0)  # the first and the longest wait to salvage a file again
 
 
@@ -27,6 +28,7 @@ class Scrubber:
     def __init__(self, disk: StoreDisk) -> None:
         self._disk, self._samples = disk, disk.samples
         self._retries: dict[Path, tuple[float, float]] = {}  # when, and the wait after that
+        self._due_s = time.monotonic()  # when it should have read as much as it has
 
     async def run(self) -> None:
         while True:
@@ -108,7 +110,9 @@ class Scrubber:
         wanted = max(SLOWEST_BYTES_PER_S, used_bytes / CYCLE_S)
         least = used_bytes / max(2 * CYCLE_S, self._disk.settings.retention_s / 2)
         rate = max(least, min(wanted, self._disk.settings.scrub_bytes_per_s))
-        await asyncio.sleep(read_bytes / rate if paced else 0)
+        now_s = time.monotonic()  # the reading takes time too, and timers are late
+        self._due_s = max(self._due_s, now_s - CATCH_UP_S) + read_bytes / rate if paced else now_s
+        await asyncio.sleep(max(0, self._due_s - now_s))
 
 
 @contextlib.contextmanager

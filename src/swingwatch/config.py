@@ -95,6 +95,7 @@ class Node(Settings, kw_only=True):
     streams: list[Stream] = []
     lines: list[Line] = []
     pmus: int = 0  # area: the size for which the stores keep room, if the description says
+    home_of: list[int] | msgspec.UnsetType = msgspec.UNSET  # store: areas that `init` put on it
     latitude_deg: Annotated[float, msgspec.Meta(ge=-90, le=90)] | None = None
     longitude_deg: Annotated[float, msgspec.Meta(ge=-180, le=180)] | None = None
 

@@ -142,6 +142,7 @@ class Polled(_PolledAsReleased, kw_only=True):
     wants_to_be_alone: bool = False  # or is: it may have samples that the other centre has not
     cannot_write: bool = False  # its disk is full, or fails
     held_usage: dict[int, int] = {}  # bytes by half, once it has counted them for these holds
+    can_vouch: bool = False  # it answers `Vouch`, which a store of 0.8.0 takes for nonsense
 
 
 class Tail(StoreMessage):
@@ -153,6 +154,16 @@ class Tail(StoreMessage):
 class Tailed(StoreMessage):
     names: list[BatchName]
     reached: int
+
+
+class Vouch(StoreMessage):
+    """From a store that is about to delete its own copies of these."""
+
+    names: Annotated[list[BatchName], Meta(max_length=MAX_NAMES)]
+
+
+class Vouched(StoreMessage):
+    count: Count  # the first so many belong on this store, which has just read and checked them
 
 
 class PutSealed(StoreMessage):
@@ -234,11 +245,11 @@ class StoreStatus(_StatusAsReleased, kw_only=True):
 
 
 Request = (
-    Put | Promise | Describe | Find | Fetch | PeerPoll | Tail
+    Put | Promise | Describe | Find | Fetch | PeerPoll | Tail | Vouch
     | PutSealed | GetSealed | ListSealed | GetStatus | PutHold | ListHolds
 )  # fmt: skip
 Reply = (
-    Done | Refused | Described | Found | Fetched | Polled | Tailed
+    Done | Refused | Described | Found | Fetched | Polled | Tailed | Vouched
     | Sealed | SealedNames | StoreStatus | Held | Alone
 )  # fmt: skip
 

@@ -92,13 +92,17 @@ def _are_apart(stores: set[str], domains: dict[str, str]) -> bool:
 
 
 def homes(area: int, stores: Iterable[Node]) -> list[Node]:
-    """Rendezvous hashing, so that adding or losing a store moves only its share.
+    """Those that `init` has chosen, and then by rendezvous hashing, so that adding or losing a
+    store moves only its share.
 
     It takes one store to a machine, and one to a site for as long as there are sites left.
     """
-    ranked = sorted(
-        stores, key=lambda node: hashlib.sha256(f"{area} {node.name}".encode()).digest()
-    )
+
+    def rank(node: Node) -> tuple[bool, bytes]:
+        is_chosen = area in (node.home_of or ())
+        return not is_chosen, hashlib.sha256(f"{area} {node.name}".encode()).digest()
+
+    ranked = sorted(stores, key=rank)
     best_on_machine: dict[str, Node] = {}
     best_on_site: dict[str, Node] = {}
     for node in ranked:

@@ -4,6 +4,7 @@ import argparse
 import time
 from pathlib import Path
 
+from swingwatch.cluster.balance import balance
 from swingwatch.cluster.bundles import deploy, gateway_files
 from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.changes import note_settings
@@ -62,6 +63,7 @@ def run(options: argparse.Namespace) -> None:
     if description.simulation:
         _simulate(root, description.simulation, options.description.parent)
         load_simulation(root).describe_areas(config)
+    balance(config, before)
     revoked = deploy(root, config, before, renew=options.renew, rekey=options.rekey)
     note_settings(root, before, config)
     _report(root, config, revoked)

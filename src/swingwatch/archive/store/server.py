@@ -26,6 +26,7 @@ from swingwatch.archive.store.peers import StorePeers
 from swingwatch.archive.store.referee import Referee
 from swingwatch.archive.store.repair import Repairer
 from swingwatch.archive.store.scrub import Scrubber
+from swingwatch.archive.store.surplus import Surplus
 from swingwatch.archive.store.trim import Trimmer
 from swingwatch.archive.store.untold import left_by
 from swingwatch.config import NodeContext
@@ -51,6 +52,7 @@ REQUESTS_BY_ROLE: dict[str, tuple[type, ...]] = {
     "store": (
         messages.PeerPoll,
         messages.Tail,
+        messages.Vouch,
         messages.Fetch,
         messages.ListHolds,
         *SEALED_READERS,
@@ -74,6 +76,7 @@ class Store:
         self.intake, self.peers = Intake(self.disk), StorePeers(context, self.disk, legacy)
         self.repairer, self.scrubber = Repairer(context, self.disk, self.peers), Scrubber(self.disk)
         self.trimmer = Trimmer(self.disk, self.peers, self.repairer)
+        self.surplus = Surplus(context, self.disk, self.peers)
         self._context, self._started_at_s = context, time.time()
         self._half_of: dict[str, int] = {}
         context.follow(self._take_areas)
@@ -200,6 +203,8 @@ class Store:
                 return self._poll(request)
             case messages.Tail():
                 return self._tail(request)
+            case messages.Vouch():
+                return self.surplus.vouch(request.names)
             case messages.PutSealed(name=name, content=content):
                 if link.role == "gateway" and not name.startswith(messages.CHECKPOINT_PREFIX):
                     return Refused("conflict")
@@ -328,6 +333,7 @@ class Store:
             wants_to_be_alone=self.peers.wants_to_be_alone,
             cannot_write=self.cannot_write,
             held_usage=self.trimmer.counted(),
+            can_vouch=True,
         )
 
     def _tail(self, request: messages.Tail) -> Reply:
@@ -438,6 +444,7 @@ class Store:
             await self.scrubber.salvage()
             try:
                 await self.trimmer.trim()
+                await self.surplus.free_a_slot()
             except OSError as error:
-                log.error("cannot trim the samples that are held: %s", error)
+                log.error("cannot delete the samples that it need not keep: %s", error)
             await asyncio.sleep(UPKEEP_S)

@@ -5,10 +5,11 @@ import contextlib
 import logging
 import os
 import secrets
+import shutil
 import sqlite3
 import time
 from collections import Counter
-from collections.abc import AsyncIterable, Iterator, Sequence
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import takewhile
 from pathlib import Path
@@ -24,7 +25,9 @@ log = logging.getLogger(__name__)
 
 OPEN_FILES = 16  # more than the slots that areas may write to at any moment
 NAMES_A_PAGE = 16  # few enough to read between two turns of the event loop
+NAMES_A_STEP = 256
 UNINDEXED_BYTES = 16 << 20  # of one stream, which count towards no share yet
+STEP_BYTES = 1 << 20  # read between two turns of the event loop
 IDLE_S = 10.0  # then a file is closed, as SQLite caches 2 MiB of each that is open
 
 
@@ -241,6 +244,35 @@ class Slots:
         self._release(slot)
         for part in self._files(slot):  # gigabytes take a while to free
             await asyncio.to_thread(part.unlink, missing_ok=True)
+
+    async def rewrite(
+        self,
+        slot: int,
+        names: list[BatchName],
+        cursors: Cursors,
+        is_due: Callable[[], bool],
+    ) -> bool:
+        """Keeps only those batches. It copies them and then swaps the files, so the slot can be
+        read throughout. False if one could not be read, or if the swap is no longer due."""
+        folder = self.folder.with_name("trimming")
+
+        async def groups(left: list[BatchName]) -> AsyncIterator[list[Batch]]:
+            while left:
+                batches = self.get_some(left[:NAMES_A_STEP], STEP_BYTES)
+                del left[: len(batches)]
+                yield [batch for batch in batches if batch]
+
+        await asyncio.to_thread(shutil.rmtree, folder, ignore_errors=True)
+        try:
+            with contextlib.closing(Slots(folder)) as drafts:
+                drafts.add(slot, [], cursors)
+                await drafts.add_stream(slot, groups(list(names)))
+                is_whole = not drafts.missing(slot, names)
+            if is_swapped := is_whole and is_due():
+                await self.replace(slot, drafts)
+        finally:
+            await asyncio.to_thread(shutil.rmtree, folder, ignore_errors=True)
+        return is_swapped
 
     async def replace(self, slot: int, drafts: "Slots") -> None:
         """A crash half-way leaves a log that is shorter than its index, and so is salvaged."""

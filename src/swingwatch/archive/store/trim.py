@@ -3,11 +3,9 @@
 import asyncio
 import logging
 import math
-import shutil
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable
-from contextlib import closing
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -20,12 +18,10 @@ from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.holds import applies, applies_to_half, released_for, worth
 from swingwatch.archive.store.peers import StorePeers
 from swingwatch.archive.store.repair import Repairer
-from swingwatch.archive.store.slots import Slots
 from swingwatch.halves import name_of
 
 log = logging.getLogger(__name__)
 
-BATCHES_PER_STEP = 256
 SPARED = b"spared "  # with a half, it names a cursor that has the bytes which its echoes spare
 NEARLY_FULL = 0.8
 RELEASE_SHOWN_S = 86_400.0
@@ -42,7 +38,6 @@ class Trimmer:
     def __init__(self, disk: StoreDisk, peers: StorePeers, repairer: Repairer) -> None:
         self._peers, self._repairer = peers, repairer
         self._disk, self._samples, self._holds = disk, disk.samples, disk.holds
-        self._drafts = disk.folder / "trimming"
         self._settled: object = None
         self._count = _Count(b"", [], Counter())
         self._compared: Counter[int] | None = None
@@ -194,7 +189,6 @@ class Trimmer:
             await asyncio.sleep(0)
 
     async def _trim(self, slot: int) -> None:
-        """Copies what is held and then swaps the files, so that it can be read throughout."""
         if self._is_trimmed(slot) or self._awaits_reading(slot):
             return
         state, done = self._samples.state(slot), Counter({self._mark(slot): 1})
@@ -210,20 +204,18 @@ class Trimmer:
                 if may_echo and self._disk.has_expired(name) and (batch := self._samples.get(name)):
                     done[SPARED + b"%d" % name.half] += batch.spared_bytes
             await asyncio.sleep(0)
-        shutil.rmtree(self._drafts, ignore_errors=True)
-        with closing(Slots(self._drafts)) as drafts:
-            drafts.add(slot, [], done)
-            for first in range(0, len(wanted) if surplus else 0, BATCHES_PER_STEP):
-                batches = map(self._samples.get, wanted[first : first + BATCHES_PER_STEP])
-                drafts.add(slot, [batch for batch in batches if batch])
-                await asyncio.sleep(0)
-        if self._samples.states.get(slot) is not state or self._mark(slot) not in done:
-            return  # a read failed, it was removed, or its holds have changed
+
+        def is_due() -> bool:
+            """Unless a read failed, it was removed, or its holds have changed."""
+            return self._samples.states.get(slot) is state and self._mark(slot) in done
+
         if surplus:
-            await self._samples.replace(slot, drafts)
-        else:
+            # Those that have been unreadable for too long get a last try.
+            unreadable = set(self._samples.unreadable.get(slot, ()))
+            wanted = [name for name in wanted if name not in unreadable or self._samples.get(name)]
+            await self._samples.rewrite(slot, wanted, done, is_due)
+        elif is_due():
             self._samples.add(slot, [], done)
-        shutil.rmtree(self._drafts)
 
 
 def _share(sizes: Iterable[int], budget: int) -> float:

@@ -51,6 +51,13 @@ class Machines:
         self._running[machine].terminate()
         self._running[machine].wait()
 
+    def kill(self, *machines: str) -> None:
+        """All at once. The kernel ends their nodes with them."""
+        for machine in machines:
+            self._running[machine].kill()
+        for machine in machines:
+            self._running[machine].wait()
+
     def uses(self) -> Iterator[ProcessUse]:
         for name, role, pid in self._processes():
             with suppress(psutil.Error):

@@ -25,6 +25,7 @@ from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.setup import load_simulation, save_simulation
 
 NOTES = "soak.jsonl"
+SCENARIO = Path(__file__).with_name("soak.toml")
 STARTING_S = 90
 READ_EVERY_S = 30
 DOWN_S = 10
@@ -57,7 +58,7 @@ Note = Reading | Restart | Outcome
 
 def prepare(root: Path, areas: int, retention_s: int, seed: int, port: int | None) -> NodeContext:
     config = create_local(root, areas, port or free_port(), standbys=True)
-    scenario = load_scenario(str(Path(__file__).with_name("soak.toml")))
+    scenario = load_scenario(str(SCENARIO))
     save_simulation(root, scenario, areas, seed, time.time())
     load_simulation(root).describe_areas(config)
     config.archive.retention_s, config.archive.held_bytes = retention_s, HELD_BYTES

@@ -1,0 +1,1 @@
+"""A fleet in two centres, which is patched and loses a centre."""

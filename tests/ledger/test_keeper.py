@@ -284,3 +284,20 @@ async def test_a_member_whose_machine_shows_a_resume_goes_back_to_the_gate(
     cluster.start(A)
     await cluster.voting()
     assert await ledger.head() == head
+
+
+async def test_a_member_that_is_far_behind_takes_what_it_missed_from_a_keeper(
+    cluster, ledger, monkeypatch, caplog
+):
+    """It keeps its identity, and so its vote."""
+    caplog.set_level("INFO")
+    monkeypatch.setattr(leadership, "WHILE_RUNNING", 1000)
+    before, leader = await identities(cluster, ledger), await cluster.leader()
+    behind = next(name for name in (A, B, C) if name != leader)
+    cluster.signal(behind, signal.SIGSTOP)
+    head = await append_refusals(ledger, 100, batch=1)
+    await eventually(lambda: asyncio.sleep(0, "entries that it had missed" in caplog.text))
+    assert await identities(cluster, ledger) == before
+    await cluster.stop(leader)
+    await cluster.voting(behind)
+    assert (await append_refusals(ledger, 1)).sequence == head.sequence + 1

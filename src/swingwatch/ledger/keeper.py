@@ -47,6 +47,7 @@ from swingwatch.ledger.gate import (
 from swingwatch.ledger.leadership import Leadership
 from swingwatch.ledger.learner import catch_up, missed_entries
 from swingwatch.ledger.legacy import UNWATCHED_S, Legacy
+from swingwatch.ledger.missed import Missed
 from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
 from swingwatch.ledger.recovery import make_only_voter, starts_when_empty
 from swingwatch.ledger.replacement import Replacement
@@ -89,6 +90,8 @@ class Keeper:
         self._replacement = Replacement(context, ledger, self.disk)
         self.leadership = Leadership(context, self.etcd)
         self._upkeep, self._peek_head = Upkeep(context, ledger), ledger.peek_head
+        self._upkeep = Upkeep(context, ledger)
+        self._missed = Missed(context, self.etcd, self.disk.etcd)
         self._order = Order()
         self._returned: set[str] = set()  # members that were declared lost, and answer again
         self._resume_mark = b""  # of this machine, when it last came to the gate
@@ -115,6 +118,7 @@ class Keeper:
                 tasks.create_task(self.process.keep_ending_strangers())
                 tasks.create_task(self._first_centre.seek_consent())
                 tasks.create_task(self._mark_the_stores())
+                tasks.create_task(self._missed.keep_looking(self._is_cut_off))
                 tasks.create_task(self._listen_for_the_lost())
                 tasks.create_task(self.leadership.keep_off_a_slow_disk(self._leads))
                 tasks.create_task(self.leadership.keep_apart(lambda: self._status, self._peek_head))
@@ -170,6 +174,10 @@ class Keeper:
     def _votes(self) -> bool:
         return bool(self._status and self._status.leader)
 
+    def _is_cut_off(self) -> bool:
+        is_at_work = self.report.phase == "running" and not self._upkeep.is_defragmenting
+        return is_at_work and self.leadership.lacks_quorum()
+
     def _own_report(self) -> Report:
         damage = self._scrub.damage and f"its copy is damaged: {self._scrub.damage}"
         problem = "; ".join(filter(None, [self.report.problem, damage, self._upkeep.problem]))
@@ -194,6 +202,7 @@ class Keeper:
                 log.warning(
                     "%s: etcd has stopped; starting it again on the same log", self.node.name
                 )
+                self._missed.add_to_log()
                 self.start_in_place()
         except (Unavailable, OSError) as error:
             self.process.stop()
@@ -209,6 +218,7 @@ class Keeper:
         self.report, self._resume_mark = Report(problem=self.report.problem), resume_mark()
         self._witness.digests.clear()  # a plan may start those members
         self._legacy.note_not_voting()
+        self._missed.forget()
         if await self._may_go_on_after_a_crash():
             log.info("%s: the supervisor confirms that this disk is as it was left", self.node.name)
             self.report = Report(phase="running")
@@ -520,6 +530,8 @@ class Keeper:
             while self.process.is_alive() and not (health.done() or stall.done() or loss.done()):
                 if scrub.done():
                     scrub.result()
+                if self._missed.are_here:
+                    break
                 alive_at_s, identity = time.monotonic(), identity or self.disk.identity()
                 if self.disk.identity() != identity:
                     log.warning("%s: the log was replaced under etcd", self.node.name)

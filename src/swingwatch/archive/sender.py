@@ -130,7 +130,7 @@ class Sender:
                     busy.add(store)
                     continue
                 payload = payload or encode(Put(blob, id=number, clock_ms=clock_ms))
-                self.links.widen(store, self._stripes_for(shipment) + is_slow)
+                self.links.widen(store, self._stripes_for(shipment, is_slow))
                 if link.send_spare(payload, Yielding.BACKLOG) if is_slow else link.send(payload):
                     shipment.sent_s[store] = now_s
                     self.charge(1, [store])
@@ -141,11 +141,16 @@ class Sender:
         if busy or creeps:
             self._sending_on = asyncio.get_running_loop().call_later(BUSY_PAUSE_S, self.send)
 
-    def _stripes_for(self, shipment: Shipment) -> int:
-        """By the area's rate, or by the batch's own if the streams have stopped since."""
+    def _stripes_for(self, shipment: Shipment, is_slow: bool) -> int:
+        """By the area's rate, or by the batch's own if the streams have stopped since.
+
+        On a full link, new samples keep their own stripes busy. So a backlog needs further ones,
+        or repair would take the room that it should have.
+        """
         name, size_bytes = shipment.batch.name, len(shipment.batch.blob)
         own_rate = size_bytes / max(2.0, (name.end_ms - name.start_ms) / 1000)
-        return math.ceil(max(self._rate, own_rate) / STRIPE_BYTES_PER_S)
+        count = math.ceil(max(self._rate, own_rate) / STRIPE_BYTES_PER_S)
+        return 2 * count + 1 if is_slow else count
 
     def _is_owed(self, store: str, shipment: Shipment, now_s: float) -> bool:
         """TCP delivers a batch or breaks the link, so waiting alone is no reason to send again."""

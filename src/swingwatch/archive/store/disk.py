@@ -304,7 +304,7 @@ class StoreDisk(StoreFolder):
         self.backlogs.earliest_due = self.first_slot
         self.backlogs.latest_due = self._timely_slot() if self.clock.has_new_samples else 1 << 62
         self.backlogs.revise()
-        for slot in [slot for slot in self.samples.slots if not self.keeps(slot)]:
+        for slot in [s for s in self.samples.slots if s < self.first_slot and not self.keeps(s)]:
             await self.samples.remove(slot)
         if moves:  # last, as the disk may have been full
             self._mark(EXPIRED_PREFIX, self.first_slot)

@@ -135,7 +135,8 @@ class Repairer:
             return False
         is_far, short = self._is_far(peer), set[int]()
         until_s = time.monotonic() + (FAR_TURN_S if is_far else TURN_S)
-        left = self._by_urgency([s for s, tip in polled.tips.items() if tip and self._areas])
+        unfinished = self._unfinished(peer, polled) if self._areas else []
+        left = self._by_urgency(unfinished, max(polled.tips, default=0))
         while left:
             free = (each for each in left if (each, is_far) not in self._turns)
             left.remove(slot := next(free, left[0]))
@@ -146,10 +147,29 @@ class Repairer:
         # A liar can send each store other batches, and must not keep them from ever catching up.
         return polled.surveyed and short.issubset(polled.greedy_areas)
 
-    def _by_urgency(self, slots: list[int]) -> list[int]:
+    def _unfinished(self, peer: Peer, polled: messages.Polled) -> list[int]:
+        """It is asked twice a second of thousands of slots, so it passes over the plain cases."""
+        states, first_slot = self._disk.samples.states, self._disk.first_slot
+        source = self._source(peer)
+        return [
+            slot
+            for slot, tip in polled.tips.items()
+            if tip
+            if slot < first_slot
+            or not (state := states.get(slot))
+            or state.skipped
+            or state.cursors.get(source, 0) < tip
+        ]
+
+    def _source(self, peer: Peer) -> bytes:
+        """The name of its cursor in a slot that has not expired."""
+        name = peer.node.name
+        return self._placement + name.encode() + b" retiring" * (name in self.retiring)
+
+    def _by_urgency(self, slots: list[int], newest: int) -> list[int]:
         """The slots that are being written, then those that events hold, and then the newest."""
-        newest, held = sorted(slots, reverse=True), self._disk.holds.by_slot
-        return newest[:OPEN_SLOTS] + sorted(newest[OPEN_SLOTS:], key=lambda slot: slot not in held)
+        held = self._disk.holds.by_slot
+        return sorted(slots, key=lambda s: (s <= newest - OPEN_SLOTS, s not in held, -s))
 
     async def _copy_slot(
         self, peer: Peer, polled: messages.Polled, slot: int, until_s: float
@@ -166,9 +186,8 @@ class Repairer:
     ) -> Iterable[int] | None:
         tip = polled.tips[slot]
         while self._disk.keeps(slot):
-            source, areas = self._placement + peer.node.name.encode(), self._areas
-            if is_last_chance := peer.node.name in self.retiring:  # so no area's share is a limit
-                source += b" retiring"
+            source, areas = self._source(peer), self._areas
+            is_last_chance = peer.node.name in self.retiring  # so no area's share is a limit
             if slot < self._disk.first_slot:
                 source += self._disk.digest_at(slot)
             if slot not in self._disk.samples.states:  # opening it takes a while

@@ -50,7 +50,7 @@ class Scrubber:
         """Saves what it can from the files that were set aside. One stays until all of it has been
         read, as a disk that failed for a moment may have sound data in it, and the last copy."""
         files = dict.fromkeys(self._disk.promises.set_aside, self._salvage_ranges)
-        files |= dict.fromkeys(self._samples.folder.glob("*.damaged"), self._salvage_log)
+        files |= dict.fromkeys(filter(Path.exists, self._samples.damaged_logs), self._salvage_log)
         self._retries = {path: retry for path, retry in self._retries.items() if path in files}
         for path, save in files.items():
             due_s, wait_s = self._retries.get(path, (0.0, RETRY_S[0]))

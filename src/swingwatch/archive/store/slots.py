@@ -28,6 +28,7 @@ NAMES_A_PAGE = 16  # few enough to read between two turns of the event loop
 NAMES_A_STEP = 256
 UNINDEXED_BYTES = 16 << 20  # of one stream, which count towards no share yet
 STEP_BYTES = 1 << 20  # read between two turns of the event loop
+STILL_NS = 2 * 10**9
 IDLE_S = 10.0  # then a file is closed, as SQLite caches 2 MiB of each that is open
 
 
@@ -63,6 +64,8 @@ class Slots:
         self.unreadable: dict[int, dict[BatchName, float]] = {}  # by slot, and since when
         self._open: dict[int, SlotFile] = {}  # least recently used first
         self._used_at_s: dict[int, float] = {}
+        self.damaged_logs: set[Path] = set()  # as of `notice_removals`
+        self._listed_ns: int | None = None  # the folder's time then
 
     @property
     def is_surveyed(self) -> bool:
@@ -238,7 +241,8 @@ class Slots:
         for part in index:
             part.unlink(missing_ok=True)
         with contextlib.suppress(FileNotFoundError):
-            log_path.rename(self.folder / f"{slot}.{secrets.token_hex(4)}.damaged")
+            aside = log_path.rename(self.folder / f"{slot}.{secrets.token_hex(4)}.damaged")
+            self.damaged_logs.add(aside)
 
     async def remove(self, slot: int) -> None:
         self._release(slot)
@@ -289,7 +293,13 @@ class Slots:
 
     def notice_removals(self) -> None:
         """A file that someone deletes must be forgotten too, or it would never be repaired."""
+        changed_ns = self.folder.stat().st_mtime_ns
+        if changed_ns == self._listed_ns:
+            return
+        # A second change within one tick of the file system's clock would not show.
+        self._listed_ns = changed_ns if time.time_ns() - changed_ns > STILL_NS else None
         files = self._listing()
+        self.damaged_logs = {self.folder / name for name in files if name.endswith(".damaged")}
         for slot in list(self.states):
             if not {f"{slot}.log", f"{slot}.sqlite"} <= files:
                 self.set_aside(slot, "one of its files has gone")

@@ -10,6 +10,7 @@ import uvloop
 
 from bench.archive.alternatives import compare_engines
 from bench.archive.codecs import compare_codecs
+from bench.archive.crowd import run_crowd
 from bench.archive.day import Day
 from bench.archive.integers import compare_integers
 from bench.archive.load import run_load
@@ -24,7 +25,7 @@ from swingwatch.archive.copies import fetch
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parts = ["load", "refill", "day", "codecs", "integers", "shares", "ranges", "backup", "engines"]
-    parser.add_argument("part", nargs="?", choices=parts, default="load")
+    parser.add_argument("part", nargs="?", choices=[*parts, "crowd"], default="load")
     parser.add_argument("--areas", type=int, default=400, help="of the load")
     parser.add_argument("--seconds", type=float, default=20, help="of each phase of the load")
     parser.add_argument("--pmus", type=int, help="real ones in each area, for the refill")
@@ -48,6 +49,8 @@ def run(options: argparse.Namespace) -> int:
                 return Refill(folder, frames, *sizes, options.design == "workers").run()
         if options.part == "day":
             uvloop.run(Day(folder, traffic).run())
+        elif options.part == "crowd":
+            run_crowd(folder, traffic, options.areas, options.seconds)
         elif options.part == "codecs":
             compare_codecs(options.seed)
         elif options.part == "integers":

@@ -61,7 +61,7 @@ def _be_gateway(context: NodeContext, origin_s: float, speed: float) -> None:
 @asynccontextmanager
 async def _gateway(
     areas: int, records: int, speed: float
-) -> AsyncIterator[tuple[int, psutil.Process, Publisher, float]]:
+) -> AsyncIterator[tuple[int, list[psutil.Process], Publisher, float]]:
     async with open_ledger_rig() as rig, Ledger(rig.context("coordinator-0")) as ledger:
         allow_descriptors(rig.config)
         rig.config.named("gateway-0").port = port = free_port()
@@ -71,7 +71,8 @@ async def _gateway(
         process = multiprocessing.get_context("spawn").Process(target=_be_gateway, args=arguments)
         process.start()
         try:
-            yield port, psutil.Process(process.pid), publisher, origin_s
+            pids = [process.pid, *(rig.processes[name].pid for name in rig.members)]
+            yield port, list(map(psutil.Process, pids)), publisher, origin_s
         finally:
             process.kill()
             process.join()
@@ -80,7 +81,7 @@ async def _gateway(
 async def _day(options: argparse.Namespace) -> None:
     speed = options.speed
     async with (
-        _gateway(options.areas, 1, speed) as (port, process, publisher, origin_s),
+        _gateway(options.areas, 1, speed) as (port, (process, *keepers), publisher, origin_s),
         open_session() as session,
     ):
         url, received = f"http://127.0.0.1:{port}", [0]
@@ -105,20 +106,19 @@ async def _day(options: argparse.Namespace) -> None:
                 await asyncio.sleep(0.01)
 
         tasks = [asyncio.create_task(client()) for client in (poll, listen)]
-        print("hour  records streamed  MiB  descriptors")
+        print("hour  records streamed  MiB  descriptors  each keeper's MiB")
         for hour in range(1, options.hours + 1):
             while (now_s := origin_s + speed * (time.time() - origin_s)) < origin_s + 3600 * hour:
                 await publisher.catch_up(now_s)
                 await asyncio.sleep(STEP_S / speed / 4)
-            print(
-                f"{hour:4} {received[0]:17} {_mib(process):5.1f} {process.num_fds():6}", flush=True
-            )
+            own = f"{hour:4} {received[0]:17} {_mib(process):5.1f} {process.num_fds():6}      "
+            print(own, *(f"{_mib(keeper):5.1f}" for keeper in keepers), flush=True)
         for task in tasks:
             task.cancel()
 
 
 async def _stalled(options: argparse.Namespace) -> None:
-    async with _gateway(options.areas, 3000, 1) as (port, process, publisher, _):
+    async with _gateway(options.areas, 3000, 1) as (port, (process, *_), publisher, _):
         publishing = asyncio.create_task(publisher.keep_up())
         await asyncio.sleep(20)
         before, peak = _mib(process), 0.0

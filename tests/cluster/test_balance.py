@@ -1,11 +1,15 @@
 """`init` shares uneven areas evenly among the stores, and moves samples only to a new one."""
 
+from pathlib import Path
+
 import msgspec
 import pytest
 
 from swingwatch.archive.placement import homes, writable_stores
+from swingwatch.cli.main import dispatch
 from swingwatch.cluster.balance import balance
 from swingwatch.cluster.description import Description, Machine, Simulated, configure
+from swingwatch.config import load_config
 from swingwatch.simulator.metering import fleet_counts
 
 PMUS = fleet_counts(40, 125, 3).tolist()
@@ -60,3 +64,12 @@ def test_an_upgraded_cluster_keeps_its_places_and_its_settings():
     for node in before.nodes:
         node.home_of = msgspec.UNSET
     assert b"home_of" not in msgspec.json.encode(configured("aabb", before))
+
+
+def test_the_fleets_example_has_five_members_and_places_its_areas(tmp_path, capsys):
+    example = Path(__file__).parents[2] / "deploy" / "fleet.toml"
+    dispatch(["init", str(example), f"--dir={tmp_path / 'init'}"])
+    assert "Warning" not in capsys.readouterr().out
+    config = load_config(tmp_path / "init" / "bundles" / "operator")
+    assert len(config.with_role("ledger")) == 5
+    assert sum(len(node.home_of) for node in config.with_role("store")) == 3 * 4

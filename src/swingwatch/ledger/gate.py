@@ -59,6 +59,7 @@ class Report(Struct, kw_only=True):
     witness_of: list[str] = []  # the members that stopped in order, and left it their logs' digests
     may_resume: bool = False  # in answer to one of those
     entries: list[bytes] = []  # in answer to a keeper that asks for the end of its log
+    packed: bytes = b""  # the same, while they are on their way
     first_centre: tuple[str, int] | None = None  # by its settings, and the version that chose it
     # Since this keeper started, it has had a leader, and the other centre has agreed that this one
     # is first. So the other cannot have been promoted, which needs this machine to be stopped.

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable, Sequence
 
 import msgspec
+import zstandard
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -36,6 +37,7 @@ class Order(Struct, kw_only=True):
     resumes_with: bytes = b""  # likewise
     # From a keeper: its log's end, and its member's id, which is 0 if it has given that up.
     entries_after: tuple[LogEnd, int] | None = None
+    takes_packed: bool = False  # those entries, which then take a tenth. 0.8.0 does not
 
 
 async def serve_reports(
@@ -59,7 +61,10 @@ async def serve_reports(
         may_resume = link.role == "ledger" and witness(link.peer, order)
         wanted = order.entries_after if link.role == "ledger" else None
         entries = lend(*wanted) if wanted else []
-        link.send(msgspec.msgpack.encode(replace(report(), may_resume=may_resume, entries=entries)))
+        reply = replace(report(), may_resume=may_resume, entries=entries)
+        if entries and order.takes_packed:
+            reply.entries, reply.packed = [], zstandard.compress(msgspec.msgpack.encode(entries), 1)
+        link.send(msgspec.msgpack.encode(reply))
 
     roles = {"ledger": LENDER, "operator": LIMITS}
     port = context.node.keeper_port
@@ -76,10 +81,14 @@ async def ask_keeper(context: NodeContext, node: Node, order: Order | None = Non
         ):
             if link.stripes:
                 link.stripes.widen(LENDING_STRIPES)
-            link.send(msgspec.msgpack.encode(order or Order()))
-            return msgspec.msgpack.decode(await inbox.get(), type=Report)
-    except (OSError, msgspec.DecodeError):
+            link.send(msgspec.msgpack.encode(replace(order or Order(), takes_packed=True)))
+            report = msgspec.msgpack.decode(await inbox.get(), type=Report)
+        if packed := report.packed:
+            entries = msgspec.msgpack.decode(zstandard.decompress(packed), type=list[bytes])
+            return replace(report, entries=entries, packed=b"")
+    except (OSError, msgspec.DecodeError, zstandard.ZstdError):
         return None
+    return report
 
 
 async def ask_keepers(context: NodeContext, nodes: Sequence[Node]) -> dict[str, Report]:

@@ -522,7 +522,9 @@ class Keeper:
         identity = self.disk.identity()
         health = asyncio.create_task(self._until_it_must_stop())
         stall = asyncio.create_task(
-            self.leadership.until_stalled(lambda: self._upkeep.is_defragmenting)
+            self.leadership.until_stalled(
+                lambda: self._upkeep.is_defragmenting or self._missed.is_settling()
+            )
         )
         loss = asyncio.create_task(self.leadership.until_lossy(self._leads))
         scrub = asyncio.create_task(self._scrub.run())

@@ -7,6 +7,8 @@ etcd is stopped, and only where they continue it, which is all that a leader wou
 
 import asyncio
 import logging
+import math
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -20,22 +22,33 @@ log = logging.getLogger(__name__)
 
 LOOK_S = 1.0
 FAR_BEHIND = 64  # entries, or about ten seconds. etcd brings fewer soon enough
+# The leader still repeats the few seconds that the restart took. Another would only begin that anew.
+SETTLING_S = 90.0
 
 
 class Missed:
     def __init__(self, context: NodeContext, etcd: Etcd, folder: Path) -> None:
         self._context, self._etcd, self._folder = context, etcd, folder
         self._found: tuple[LogEnd, list[bytes]] | None = None  # and the end that they follow
+        self._added_at_s, self._others_go_on = -math.inf, False
 
     @property
     def are_here(self) -> bool:
         return self._found is not None
 
+    def is_settling(self) -> bool:
+        """Whether etcd should be left alone, as it has just been given them and is not needed."""
+        return self._others_go_on and time.monotonic() < self._added_at_s + SETTLING_S
+
     async def keep_looking(self, is_cut_off: Callable[[], bool]) -> None:
         """etcd runs meanwhile, so the member can vote as soon as the others need it."""
         while True:
             await asyncio.sleep(LOOK_S)
-            if is_cut_off() and not self._found and (found := await self._fetch()):
+            if not is_cut_off():
+                self._added_at_s = -math.inf
+            elif time.monotonic() < self._added_at_s + SETTLING_S:
+                self._others_go_on = bool(await self._voters())
+            elif not self._found and (found := await self._fetch()):
                 end = await asyncio.to_thread(read_log_end, self._folder)
                 is_behind = end and end.index + FAR_BEHIND < end_after(*found).index
                 if is_behind and await self._voters() and is_cut_off():
@@ -52,6 +65,7 @@ class Missed:
             had = own.end.index - start.index
             if 0 <= had < len(entries) and end_after(start, entries[:had]) == own.end:
                 own.append(entries[had:])
+                self._added_at_s, self._others_go_on = time.monotonic(), True
                 log.info("%s: took %d entries that it had missed", self._context.name, len(entries))
 
     async def _fetch(self) -> tuple[LogEnd, list[bytes]] | None:

@@ -90,7 +90,6 @@ class Keeper:
         self._replacement = Replacement(context, ledger, self.disk)
         self.leadership = Leadership(context, self.etcd)
         self._upkeep, self._peek_head = Upkeep(context, ledger), ledger.peek_head
-        self._upkeep = Upkeep(context, ledger)
         self._missed = Missed(context, self.etcd, self.disk.etcd)
         self._order = Order()
         self._returned: set[str] = set()  # members that were declared lost, and answer again

@@ -22,7 +22,7 @@ log = logging.getLogger(__name__)
 
 LOOK_S = 1.0
 FAR_BEHIND = 64  # entries, or about ten seconds. etcd brings fewer soon enough
-# The leader still repeats the few seconds that the restart took. Another would only begin that anew.
+# The leader still repeats the few seconds that the restart took. Another would begin that anew.
 SETTLING_S = 90.0
 
 

@@ -83,7 +83,7 @@ class Copies:
         self.named: Container[str] | None = None
         self._firsts: dict[tuple[str, Pmu], Pmu] = {}  # by a stream and its own key
         self._last_seen: object = None  # the layouts, and the count of `_firsts`, behind the next
-        self._has_copies = False
+        self.has_copies = False  # in the last span
 
     def first_of(self, stream: str, pmu: Pmu) -> Pmu:
         return self._firsts.get((stream, pmu), pmu)
@@ -177,9 +177,9 @@ class Copies:
             self.recognise(sent)
         if (seen := (len(self._firsts), [(s, t.layout) for s, t in tracks])) != self._last_seen:
             firsts = ((s, map(partial(self.first_of, s), pmus)) for s, pmus, *_ in sent)
-            self._last_seen, self._has_copies = seen, bool(in_several(firsts))
+            self._last_seen, self.has_copies = seen, bool(in_several(firsts))
         originals = originals_in(track.layout for _, track in tracks)
-        if not (self._has_copies or originals or any(remapped.values())):
+        if not (self.has_copies or originals or any(remapped.values())):
             return tracks
         for rate in sorted({track.rate for _, track in tracks}):
             alike = [(stream, track) for stream, track in tracks if track.rate == rate]

@@ -26,7 +26,7 @@ CASES = {
     "shedding": 60,
     "outside": 90,
 }
-CASES |= {"bursts": 40, "swells": 30, "stages": 60, "machines": 180}
+CASES |= {"bursts": 40, "swells": 30, "stages": 60, "machines": 180, "forcings": 40}
 SOON_S = 4
 SHARES = {
     "Answered": ("answered", "answerable"),

@@ -69,6 +69,18 @@ def test_a_mode_that_a_fault_rang_is_natural_however_slowly_it_dies(pct):
     assert told(QUIET, *FAULT, *[rung(pct)] * 3, *[alone] * 20) == "natural"
 
 
+@pytest.mark.parametrize("faults", [1, 2])
+@pytest.mark.parametrize(("pct", "kind"), [(-0.1, "forced_or_undamped"), (-0.5, "natural")])
+def test_sp3_a_swing_that_was_level_before_a_fault_needs_its_whole_margin(faults, pct, kind):
+    level = [QUIET, *FAULT, rung(0.1), rung(-0.1), rung(0)]
+    between = [*FAULT, rung(0, error=2)] * (faults - 1)
+    assert told(*level, *between, *FAULT, *[rung(pct)] * 3) == kind
+
+
+def test_sp3_one_that_was_a_mode_before_the_fault_does_not():
+    assert told(QUIET, *(FAULT + [rung(-0.1)] * 3) * 2) == "natural"
+
+
 def test_a_standing_tone_that_rang_a_mode_is_not_natural_for_one_reading_off_zero():
     wavering = [rung(pct, error=0.3) for pct in (-0.1, 0.05, -0.05)]
     assert told(*FAULT, *wavering, rung(0.1, error=0.2)) == "forced_or_undamped"

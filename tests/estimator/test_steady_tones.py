@@ -1,12 +1,16 @@
 """A steady tone keeps its kind and size as it starts, and while a ringdown passes over it."""
 
+import msgspec
 import numpy as np
 import pytest
 from support.tones import ringdown_mhz, settling_mhz, switched_day, tone_mhz, words
 
+import swingwatch
 from bench.detection.band_trials import ordinary_day
 from bench.detection.bands import Day
 from swingwatch.estimator.model import GROWING, SUSTAINED
+from swingwatch.simulator.scenario import Scenario
+from swingwatch.simulator.world import World
 
 
 @pytest.mark.parametrize("seed", [0, 2, 3])
@@ -84,3 +88,23 @@ def test_je32_the_smaller_of_two_close_tones_warns_at_its_own_size_and_neither_g
     own = ((end, each) for end, each in said if abs(each["hz"] - 1.08) < 0.01 and each["kind"])
     assert {end for end, each in own if 12 < each["mhz"] < 18} >= set(range(62, 82, 2))
     assert max(each["kind"] for _, each in said) == SUSTAINED
+
+
+@pytest.mark.slow
+def test_sp3_a_steady_tone_under_a_ringdown_is_no_natural_mode(tmp_path):
+    events = [{"kind": "short_circuit", "at_s": 7, "every_s": 36, "size_mhz": 60}]
+    tones = (99, 80, 0.561, 20, 15), (333, 40, 0.561, 12, 27), (423, 50, 0.959, 9, 18)
+    for tone in (*tones, (495, 150, 0.561, 8, 8)):  # as in the run that found it
+        names = "at_s", "for_s", "frequency_hz", "size_mhz", "area"
+        events.append({"kind": "forced", **dict(zip(names, tone, strict=True))})
+    grid = {"least_damping_pct": 5.8, "ambient_mhz": 0.25}
+    scenario = {"grid": grid, "events": events}
+    world = World(msgspec.convert(scenario, Scenario), 40, 9107)
+    areas = sorted(set(range(40)) - {35, 36, 37, 39})
+    hz = [world.samples(area, 480, 530) for area in areas]
+    owners = np.repeat(areas, [len(own) for own in hz])
+    np.savez(path := tmp_path / "a.npz", freq_hz=np.vstack(hz), area_of_sensor=owners, rate=30)
+    modes = (
+        mode for each in swingwatch.analyze(path, max_hostile=4).records for mode in each.modes
+    )
+    assert not any(abs(m.frequency_hz - 0.561) < 0.02 and m.kind == "natural" for m in modes)

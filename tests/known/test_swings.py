@@ -1,4 +1,3 @@
-import msgspec
 import numpy as np
 import pytest
 from support.known import xfail_always, xfail_mostly
@@ -12,8 +11,6 @@ from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.certify.sources import find_source
 from swingwatch.estimator.flows import Flow
 from swingwatch.estimator.model import GROWING
-from swingwatch.simulator.scenario import Scenario
-from swingwatch.simulator.world import World
 
 
 @xfail_always(reason="SG2: no PMU meters the line from the source")
@@ -90,24 +87,3 @@ def test_je6_the_first_swell_of_a_loud_healthy_mode_is_not_growing():
 def test_je20_a_load_that_switches_at_random_never_warns():
     day = switched_day(9)
     assert not any(fit.swings["kind"].any() for _, fit in day.watch())
-
-
-@pytest.mark.slow
-@xfail_mostly(reason="SP3: a steady tone under a ringdown can pass for an undamped mode")
-def test_sp3_a_steady_tone_under_a_ringdown_is_no_natural_mode(tmp_path):
-    events = [{"kind": "short_circuit", "at_s": 7, "every_s": 36, "size_mhz": 60}]
-    tones = (99, 80, 0.561, 20, 15), (333, 40, 0.561, 12, 27), (423, 50, 0.959, 9, 18)
-    for tone in (*tones, (495, 150, 0.561, 8, 8)):  # as in the run that found it
-        names = "at_s", "for_s", "frequency_hz", "size_mhz", "area"
-        events.append({"kind": "forced", **dict(zip(names, tone, strict=True))})
-    grid = {"least_damping_pct": 5.8, "ambient_mhz": 0.25}
-    scenario = {"grid": grid, "events": events}
-    world = World(msgspec.convert(scenario, Scenario), 40, 9107)
-    areas = sorted(set(range(40)) - {35, 36, 37, 39})
-    hz = [world.samples(area, 480, 530) for area in areas]
-    owners = np.repeat(areas, [len(own) for own in hz])
-    np.savez(path := tmp_path / "a.npz", freq_hz=np.vstack(hz), area_of_sensor=owners, rate=30)
-    modes = (
-        mode for each in swingwatch.analyze(path, max_hostile=4).records for mode in each.modes
-    )
-    assert not any(abs(m.frequency_hz - 0.561) < 0.02 and m.kind == "natural" for m in modes)

@@ -19,15 +19,16 @@ from swingwatch.estimator.certify.forecast import ABOVE, BELOW, MODEL, TOO_SAFE,
 from swingwatch.estimator.learned import Network
 
 FIRST_SEED = 100_000
-CASES = {"core": 200, "hard": 100, "events": 500, "bursts": 200, "drops": 250, "outside": 300}
+CASES = {"core": 200, "hard": 100, "events": 500, "bursts": 200, "drops": 350, "outside": 300}
 CASES |= {"wide": 920, "shedding": 240, "stages": 120, "swells": 100, "tidy": 300, "machines": 540}
+CASES |= {"forcings": 150}
 TAKES = 2  # plays of each case, with different areas and lies
 TWICE = ("outside",)  # its cases are the most like real grids, and the dearest
 PLAN = Plan(
     start=(-1.3, -1.3, -3, -3.5, -1.5),
     hidden=(64, 48),
     members=6,
-    steps=7000,
+    steps=9000,
     decay=0.2,
     jitter=0.15,
 )

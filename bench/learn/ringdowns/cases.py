@@ -136,6 +136,26 @@ def events(seed: int) -> Reported:
     return from_world(story, world, areas, ends_s, fall if story == "fall" else None)
 
 
+def forcings(seed: int) -> Reported:
+    """Tones on the simulator's grids. Many start with a fault, and meet another."""
+    rng = np.random.default_rng([seed, 8])
+    draw, areas = rng.uniform, int(rng.choice([10, 12, 20]))
+    grid = GridSettings(
+        family=FAMILIES[rng.integers(len(FAMILIES))],
+        ambient_mhz=0.2 * 4 ** draw(),
+        sensors_per_area=3,
+    )
+    at_s, mhz = draw(22, 26), 20 * 6 ** draw()
+    times_s = [at_s, at_s + draw(12, 24)][: 1 + seed % 2]
+    from_s = at_s + (draw(-5, 1) if draw() < 0.7 else draw(-22, -5))
+    tone = Forced(
+        at_s=from_s, for_s=100, frequency_hz=draw(0.2, 1.3), size_mhz=mhz * 0.05 * 8 ** draw()
+    )
+    faults = [ShortCircuit(at_s=each, size_mhz=mhz * draw(0.5, 1)) for each in times_s]
+    world = World(Scenario(grid=grid, events=[*faults, tone]), areas, seed)
+    return from_world("tone", world, areas, _ends_s(0, times_s[-1] + 26))
+
+
 def wide(seed: int, kind: type[modal.Grid] = modal.Grid, story: str | None = None) -> Reported:
     shares = {1: 4, 2: 2, 4: 6, 7: 6, 10: 30, 12: 18, 16: 12, 20: 14, 30: 5, 40: 3}
     areas = np.random.default_rng([seed, 2]).choice(np.repeat(list(shares), list(shares.values())))
@@ -181,9 +201,8 @@ def outside(seed: int, recordings: Path) -> Reported:
 
 
 GENERATORS = {
-    each.__name__: each
-    for each in (core, hard, events, wide, tidy, shedding, swells, stages, bursts, drops, machines)
-}
+    each.__name__: each for each in (core, hard, events, forcings, bursts, drops, machines)
+} | {each.__name__: each for each in (wide, tidy, shedding, swells, stages)}
 
 
 def stored(folder: Path, generator: str, seed: int) -> Reported:

@@ -39,6 +39,7 @@ from swingwatch.estimator.certify.tracks import (
     decays,
     grows,
     remaining,
+    wavers_about_zero,
 )
 from swingwatch.estimator.certify.witness import TOLERANCE_PCT
 from swingwatch.estimator.consensus.memory import Origin, Reading, SwingTrack
@@ -105,7 +106,7 @@ def _kind(track: SwingTrack) -> Kind:
     if track.origin == "rung":
         is_borne_out = not is_rough or (not is_level and last.damping_pct * best.damping_pct > 0)
         if not steady_windows and _rules_out_a_tone(best, track):
-            is_like_a_tone = _levels_off(track) or _wavers_about_zero(track) or hastens(track)
+            is_like_a_tone = _levels_off(track) or wavers_about_zero(track) or hastens(track)
             return "natural" if is_borne_out and not is_like_a_tone else None
     may_be_a_mode = track.origin == "rung" or (track.rang and track.origin == "unknown")
     if may_be_a_mode and _travel(best) < FAR_TRAVEL and steady_windows < STEADY_WINDOWS:
@@ -125,16 +126,6 @@ def _steady_windows(track: SwingTrack) -> int:
     """How many sharp readings it has, if all are nearer zero than load noise leaves a mode."""
     sharp_pct = [abs(r.damping_pct) for r in track.readings if r.error_pct <= SHARP_ERROR_PCT]
     return len(sharp_pct) if max(sharp_pct, default=0) < STEADY_PCT else 0
-
-
-def _wavers_about_zero(track: SwingTrack) -> bool:
-    """Among many readings of a tone, one will lie apart from zero by chance, but not their mean."""
-    sharp = [each for each in track.readings if each.error_pct <= SHARP_ERROR_PCT]
-    if not sharp:
-        return False
-    share = max(LEAST_MARGIN, len(sharp) ** -2)  # one reading needs its whole margin
-    least_pct = share * ERRORS_IN_95 * min(each.error_pct for each in sharp)
-    return abs(fmean(each.damping_pct for each in sharp)) < least_pct
 
 
 def _levels_off(track: SwingTrack) -> bool:

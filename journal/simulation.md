@@ -128,3 +128,15 @@ Those now have numbers as their hashes, as tasks do. Three runs of 919180027 the
 
 **Short gaps are drawn again.** After one seed had failed, the draw kept every gap in an area's frames over 1.2 s, which eased a fault test. Without that, seed 7001 broke P5 79 times: ranges may hide a gap of under a second, and the checker did not know that.
 A replay now notes its frames' stamps, and may lack under a second only where a fault kept frames from that area. The first form of that check forgot that a concentrator's frames leave after their stamps, and failed twice more on that seed.
+
+### The next seeds
+
+On commit 0c795718, 21 new seeds had 8,087 faults. Three breaches showed, in two seeds.
+
+| Seed | Breach | Cause | What changed |
+|---|---|---|---|
+| 250884470 | P6: a record lacked an area's swing. | A new leader resumed a solve with one half of a pair's report, and named the other half in the record. | The checkpoint now says which half gave each report. |
+| 250884470 | P3: a gateway was late. | The checker. The gateway was paused for 1.6 s, which its client did not notice. | A gateway owes no word for a deadline that falls in its own pause. |
+| 250884472 | P4: 10.1% against 8.8%. | The checker gave each sensor another's gaps, since an area keeps its sensors in the order in which their streams came. With the right ones, its fit gave the area's votes to the last digit shown. | Sensors are matched by their samples. |
+
+The last shows how fragile a weak mode's vote is. With a gap of 6 s, moving its edges by 0.2 s moved one area's vote between 3 and 10%.

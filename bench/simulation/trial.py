@@ -3,8 +3,9 @@
 import asyncio
 import hashlib
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable
+from itertools import chain
 
 import msgspec
 
@@ -48,6 +49,7 @@ class Trial:
         self._harmed: set[str] = set()  # the machines whose stores this episode has harmed
         self._unfed: dict[int, list[spans.Span]] = {area: [] for area in cluster.config.area_ids()}
         self._episode_from_s = 0.0
+        self._paused: dict[str, list[Span]] = defaultdict(list)  # by the gateway's address
         self._silenced: dict[str, list[Span]] = {
             node.name: [] for node in cluster.config.with_role("gateway")
         }
@@ -104,6 +106,8 @@ class Trial:
         await self._injector.inflict(fault, nodes)
         for node in (n for n in nodes if n.role == "gateway" and fault.kind in ENDS_A_PROCESS):
             self._silenced[node.name].append((from_s - DEADLINE_S, time.time() + BACK_S))
+            if fault.kind == "pause":
+                self._paused[f"http://{node.host}:{node.port}"].append((from_s, time.time()))
         if fault.kind in (*COSTS_FRAMES, "power-cut", *LOSES_A_DISK):
             fed = {node.number for node in nodes if node.role in ("area", "standby")}
             stamps = from_s - LATENCY_S, time.time()
@@ -131,8 +135,17 @@ class Trial:
 
     def history(self) -> list[seen.Observation]:
         history: list[seen.Observation] = [
-            each for each in self.cluster.history if not isinstance(each, seen.Watched)
+            each
+            for each in self.cluster.history
+            if not isinstance(each, seen.Watched | seen.Listening)
         ]
+        for heard in of_kind(self.cluster.history, seen.Listening):
+            # A client does not notice a short pause, in which its gateway was not alive.
+            pauses = merged(self._paused[heard.source])
+            edges = [heard.from_s, *chain(*pauses), heard.to_s]
+            for from_s, to_s in zip(edges[::2], edges[1::2], strict=True):
+                if (from_s := max(from_s, heard.from_s)) < (to_s := min(to_s, heard.to_s)):
+                    history.append(seen.Listening(heard.source, from_s, to_s))
         for watched in of_kind(self.cluster.history, seen.Watched):
             ends = window_ends(watched.from_s, watched.to_s)
             owed = merged((end, end + STEP_S) for end in ends if self._had_a_gateway(end))

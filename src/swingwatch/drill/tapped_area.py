@@ -34,14 +34,22 @@ class Had(NamedTuple):
     half: int  # the area's number, or its complement for a standby
     end: int
     at_s: float  # by the cluster's clock
-    shape: tuple[int, ...]
     missing: bytes  # one bit for each sample, or nothing if none is missing
+    sums: list[float]  # of each sensor's samples, by which its row is known
+
+    @classmethod
+    def of(cls, half: int, end: int, at_s: float, samples: Floats) -> "Had":
+        missing = np.isnan(samples)
+        bits = np.packbits(missing).tobytes() * bool(missing.any())
+        return cls(half, end, at_s, bits, [float(np.nansum(row, dtype=float)) for row in samples])
 
     def blank(self, samples: Floats) -> Floats:
-        """Its own sensors may be fewer than these, if a stream is dead."""
-        bits = np.unpackbits(np.frombuffer(self.missing, np.uint8), count=math.prod(self.shape))
-        missing = bits.reshape(self.shape) > 0 if self.missing else np.zeros(self.shape, np.bool_)
-        return np.where(missing if self.shape == samples.shape else missing.all(0), np.nan, samples)
+        """Its sensors are in the order in which their streams came, and a dead stream has none."""
+        shape = len(self.sums), samples.shape[1]
+        bits = np.unpackbits(np.frombuffer(self.missing, np.uint8), count=math.prod(shape))
+        missing = bits.reshape(shape) > 0 if self.missing else np.zeros(shape, np.bool_)
+        rows = abs(np.nan_to_num(samples) @ ~missing.T - self.sums).argmin(0)
+        return np.where(missing, np.nan, samples[rows])
 
 
 def forgery_flag(root: Path, name: str) -> Path:
@@ -66,10 +74,9 @@ class TappedArea(AreaNode):
         samples_until = self._samples._samples_until
 
         def note_samples(end: int) -> Floats:
-            missing, number = np.isnan(samples := samples_until(end)), context.node.number
+            samples, number = samples_until(end), context.node.number
             half = ~number if context.node.role == "standby" else number
-            bits = np.packbits(missing).tobytes() * bool(missing.any())
-            had = Had(half, end, self._samples._now_s(), samples.shape, bits)
+            had = Had.of(half, end, self._samples._now_s(), samples)
             with self._path.with_suffix(".had").open("ab", buffering=0) as file:
                 file.write(msgspec.json.encode(had) + b"\n")
             return samples

@@ -14,7 +14,7 @@ from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import SWING, SWING_KINDS, LocalFit
 from swingwatch.halves import standbys_in
 from swingwatch.nodes.area_samples import AreaSamples
-from swingwatch.protocol.messages import Reply, Subject, Target
+from swingwatch.protocol.messages import Checkpoint, Reply, Subject, Target
 from swingwatch.protocol.pairs import WHOLE_S
 from swingwatch.protocol.timing import latest_end
 
@@ -339,3 +339,29 @@ def test_ck8_of_those_that_could_take_over_the_one_that_hears_most_does(seed):
     cluster.start(leader)
     wait(cluster, 5)
     assert not silent_since(cluster, since_s)
+
+
+def test_a_new_leader_names_the_half_whose_report_its_record_holds():
+    cluster = settled()
+    old, first = cluster.leader(), cluster.areas[0]
+    report_a_swing(cluster, {~0})
+    send = first._send
+    first._send = lambda name, said: name == old.name and send(name, said)
+    cluster.network.lags_s["standby-0", old.name] = 0.05
+    wait(cluster, 10)  # the followers now count the standby, and the leader the first half
+    end = latest_end(cluster.network.now_s) + 2
+    cluster.network.run_until(end - 0.5)
+    assert cluster.leader() is old
+    to_peer = old._to_peer
+
+    def fail_after_the_first_checkpoint(peer, said):
+        to_peer(peer, said)
+        if isinstance(said, Checkpoint):
+            cluster.network.after(1e-4, lambda: cluster.kill(old, noticed=False))
+
+    old._to_peer = fail_after_the_first_checkpoint
+    wait(cluster, 2)
+    _, record = records(cluster, end - 1)[0]
+    assert not old.machine._term.attempt.reports.standbys
+    assert record.solver.coordinator != old.name and standbys_in(record) == [0]
+    assert [each.areas for each in record.notices if each.frequency_hz > 1.8] == [[0]]

@@ -6,7 +6,7 @@ from math import inf
 from statistics import median_low
 
 from swingwatch.arrays import WINDOW_S
-from swingwatch.estimator.consensus.checkpoint import decode_events
+from swingwatch.estimator.consensus.checkpoint import decode_events, sent_in
 from swingwatch.estimator.solve import Solve
 from swingwatch.ledger.chain import Head
 from swingwatch.protocol.messages import Checkpoint, Subject, Target
@@ -124,9 +124,11 @@ class Attempt:
         self._span_s = max(WINDOW_S, median_low(self.reports.spans_s.values() or [0]))
         roster = self._roster
         try:
-            started, _ = decode_events(self._inherited[:1])
+            started, events = decode_events(self._inherited)
             if (started.roster, started.hostile_budget) != (roster.ids, roster.hostile_budget):
                 raise ValueError("the last leader had other settings")
+            if not self._are_the_same_halves(sent_in([started, *events])):
+                raise ValueError("the last leader may have counted the other half of a pair")
             solve = Solve.resume(self._inherited)
         except ValueError:  # or there are none, or another release wrote them
             self._inherited = []
@@ -135,6 +137,11 @@ class Attempt:
             return Solve(series, roster.ids, roster.hostile_budget, reports, self.reputation)
         self._resumed_from_round = solve.round
         return solve
+
+    def _are_the_same_halves(self, inherited: dict[int, bytes]) -> bool:
+        """The record names, and the targets go to, the halves whose reports stood here."""
+        own, paired = self.reports.by_area, self._roster.paired
+        return all(own.get(area) == inherited[area] for area in paired & inherited.keys())
 
     def _numbered(self, delta: bytes) -> Checkpoint:
         self._checkpoints_sent += 1

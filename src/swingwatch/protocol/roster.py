@@ -1,7 +1,7 @@
 """What a coordinator knows of the areas: who is there, and what each has reported."""
 
 from collections import OrderedDict, defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 from dataclasses import dataclass, field
 from math import inf
 from statistics import median_low
@@ -114,6 +114,10 @@ class Roster:
         self._clocks_end = 0
         self.have_samples_jumped = False  # in some area, since `clocks` was called
         self._recorded_end = 0
+
+    @property
+    def paired(self) -> Set[int]:
+        return self._pairs.keys()
 
     def link_up(self, half: int, now_s: float | None) -> None:
         self.halves[half] = self.linked[area := area_of(half)] = LinkedArea()

@@ -50,3 +50,14 @@ def decode_events(checkpoints: Sequence[bytes]) -> tuple[Started, list[Event]]:
     if not events or not isinstance(events[0], Started):
         raise ValueError("the first checkpoint is missing")
     return events[0], events[1:]
+
+
+def sent_in(events: Sequence[Event]) -> dict[int, bytes]:
+    """The reports, by area."""
+    reports: dict[int, bytes] = {}
+    for event in events:
+        if isinstance(event, Started):
+            reports |= event.reports
+        elif isinstance(event, Admitted):
+            reports[event.area] = event.report
+    return reports

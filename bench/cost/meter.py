@@ -1,11 +1,13 @@
-"""Divides a process's CPU time, or the arrays that it makes, among the stages of its work."""
+"""Divides a process's CPU time, its arrays or its calls among the stages of its work."""
 
 import ctypes
+import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from ctypes import c_char_p, c_size_t, c_void_p, py_object
 from functools import wraps
+from types import FrameType
 from typing import Any
 
 from numpy._core import _multiarray_umath  # type: ignore[attr-defined]
@@ -80,3 +82,19 @@ def counting_arrays() -> Iterator[Callable[[], int]]:
         yield lambda: made
     finally:
         set_handler(usual_capsule)
+
+
+@contextmanager
+def counting_calls() -> Iterator[Callable[[], int]]:
+    """Gives a count of the calls so far, of Python's functions and of built-in ones."""
+    made = 0
+
+    def count(_: FrameType, event: str, __: object) -> None:
+        nonlocal made
+        made += event in ("call", "c_call")
+
+    sys.setprofile(count)
+    try:
+        yield lambda: made
+    finally:
+        sys.setprofile(None)

@@ -137,6 +137,11 @@ INLINE int longest_run(long count, const unsigned char *flags, int bit, int *rai
     return run > longest ? run : longest;
 }
 
+INLINE long way_of(double change, double same) {
+    long ways = (change > -same ? 2L : 0L) | (change < same ? 4L : 0L);
+    return ways | (ways >> 1 & ways >> 2 & 1);
+}
+
 KERNEL(runs, "dxxxDDD", Array values; double same, finest, slack; Array steps, longest, counts) {
     long rows = a.values.rows, changes = a.values.columns - 1;
     NEED(a.steps.count == rows && a.longest.count == 4 * rows && a.counts.count == 4 * rows);
@@ -144,17 +149,18 @@ KERNEL(runs, "dxxxDDD", Array values; double same, finest, slack; Array steps, l
     memset(flags, 0, changes + 65);
     EACH(r, rows) {
         const double *row = a.values.d + r * (changes + 1);
-        double step = INFINITY;
-        SIMD(reduction(min : step))
-        EACH(k, changes) step = lesser(step, if_over(fabs(row[k + 1] - row[k]), a.finest));
-        SIMD(reduction(min : step))
-        EACH(k, changes - 1) step = lesser(step, if_over(bend(row + k), a.finest));
-        double straight = larger(a.slack * (a.steps.d[r] = isinf(step) ? 0 : step), a.finest);
-        EACH(k, changes) {
-            double change = row[k + 1] - row[k];
-            flags[k] = (fabs(change) < a.same) + 2 * (change > -a.same) + 4 * (change < a.same);
+        double last_change = changes > 0 ? row[changes] - row[changes - 1] : NAN;
+        double step = if_over(fabs(last_change), a.finest), least_bend = INFINITY;
+        SIMD(reduction(min : step, least_bend))
+        EACH(k, changes - 1) {
+            step = lesser(step, if_over(fabs(row[k + 1] - row[k]), a.finest));
+            least_bend = lesser(least_bend, if_over(bend(row + k), a.finest));
         }
-        EACH(k, changes - 1) flags[k] += 8 * (bend(row + k) <= straight);
+        step = lesser(step, least_bend);
+        double straight = larger(a.slack * (a.steps.d[r] = isinf(step) ? 0 : step), a.finest);
+        EACH(k, changes - 1)
+            flags[k] = way_of(row[k + 1] - row[k], a.same) | (bend(row + k) <= straight ? 8 : 0);
+        if (changes > 0) flags[changes - 1] = way_of(last_change, a.same);
         int longest[4], counts[4];
         EACH(kind, 4) longest[kind] = longest_run(changes, flags, kind, counts + kind);
         if (missing(changes + 1, row)) {  // a gap ends no level run, and adds nothing to one

@@ -96,8 +96,8 @@ class Copies:
     def identities(self, stream: str, layout: Layout, originals: Container[str]) -> list[Hashable]:
         """The same for all copies of a PMU. `originals` are as `originals_in` gives them."""
         found = list[Hashable]()
-        for key, own in zip(sensor_keys(layout), layout.mapped, strict=True):
-            first = self.first_of(stream, pmu_of(key))
+        for key, own in zip(_pmus_of(layout), layout.mapped, strict=True):
+            first = self.first_of(stream, key)
             name = folded(own.original or own.station.name) if originals else None
             is_apart = first in self.distinct
             found.append(name if name in originals else (stream, first) if is_apart else first)

@@ -52,18 +52,19 @@ class DeliveryMeter:
         shares = [1.0] * len(clocks)
         if layout.raised_bits(run.frames):
             shares = (status_faults(layout.heeded_status(run.frames)) == 0).mean(0).tolist()
+        counted, good = self._counted, self._good
         for time_s, share, clock in zip(run.times_s, shares, clocks, strict=True):
-            place = time_s * rate + 0.5
-            second, instant = divmod(int(place), rate)
-            if second not in self._counted:
+            index = int(place := time_s * rate + 0.5)
+            second, instant = index // rate, 1 << index % rate
+            if second not in counted:
                 self._front = time_s, run.arrival_s
             if (
-                not self._counted[second] >> instant & 1
-                and abs(place % 1 - 0.5) <= SNAP_TOLERANCE
+                not counted[second] & instant
+                and -SNAP_TOLERANCE <= place - index - 0.5 <= SNAP_TOLERANCE
                 and clock & CLOCK_CODE <= WORST_USABLE_CLOCK_CODE
             ):
-                self._good[second] += share / rate
-                self._counted[second] |= 1 << instant
+                good[second] += share / rate
+                counted[second] |= instant
         self._newest_s, self.arrival_s = run.times_s[-1], run.arrival_s
         self._first_second = min(self._first_second, int(run.times_s[0]) + 1)
         self._ages_s[int(self._newest_s)] = self.arrival_s - self._newest_s

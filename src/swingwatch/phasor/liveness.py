@@ -85,8 +85,8 @@ def find_dead(
     `highest_kv` gives the highest voltage in the area or file, and is seldom called.
     """
     lows, highs = np.fmin.reduce(kv, 1, initial=MOST_KV), np.fmax.reduce(kv, 1, initial=0)
-    least_kv, extremes = ratings.surely_live_kv, zip(lows.tolist(), highs.tolist(), strict=True)
-    if all(least_kv < low and high < STEADY * low for low, high in extremes):
+    is_steady = (lows > ratings.surely_live_kv) & (highs < STEADY * lows)
+    if np.count_nonzero(is_steady) == len(kv):
         return None
     lows = np.maximum(lows, 0)
     is_suspect = (lows < RATED_SHARE * ratings.rated_kv) | (lows < LIVE_SHARE * ratings.level_kv)

@@ -43,6 +43,7 @@ class Command(IntEnum):
 _SECOND_BYTES = frozenset(kind << 4 | version for kind in Kind for version in (1, 2))
 
 HEAD_BYTES = 6  # a frame's kind, size and idcode, which are the same in all of a stream's data
+IDCODE_BYTES = slice(4, 6)
 head_of = itemgetter(slice(HEAD_BYTES))
 second_field = itemgetter(slice(6, 10))
 

@@ -1,4 +1,5 @@
-"""Most of a window's cost is in setting up numpy's calls, so a cap on arrays keeps it down.
+"""Most of a window's cost is in running code that has gone cold, so caps on arrays and on calls
+keep it down. Each cap is about a tenth over what is needed.
 
 If a change needs more, `bench cost --arrays` shows where, and `bench cost` what that costs.
 """
@@ -8,18 +9,19 @@ import pytest
 
 from bench.cost.area import replayed_area
 from bench.cost.frames import ORIGIN_S, real, simulated
-from bench.cost.meter import Meter, counting_arrays
+from bench.cost.meter import Meter, counting_arrays, counting_calls
 from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.setup import Simulation
 
 AREAS, SEED, AREA = 24, 1, 5
 WARM_UP_S, SECONDS = 40, 76  # between them, one fault and its ringdown
+FRONT_END = "decode", "cut out", "mend", "report", "health"
 
 
-async def arrays_a_window(folder, sources):
+async def arrays_a_window(folder, sources, counting=counting_arrays):
     """By stage."""
     configurations = [source.configuration for source in sources]
-    with counting_arrays() as made:
+    with counting() as made:
         async with replayed_area(folder, AREA, AREAS, configurations, Meter(made)) as area:
             for end in range(2, SECONDS + 1, 2):
                 area.draft(end - 0.1, [source.take(end - 0.1) for source in sources])
@@ -38,11 +40,22 @@ def test_arrays_are_counted_and_views_are_not():
     assert made() == 2
 
 
-@pytest.mark.parametrize(("scenario", "most"), [("hostile", 3400), ("quiet", 840)])
-async def test_a_window_makes_few_arrays(tmp_path, scenario, most):
+@pytest.mark.parametrize(
+    ("scenario", "counting", "most", "most_in_front"),
+    [
+        ("hostile", counting_arrays, 2300, 240),
+        ("quiet", counting_arrays, 680, 130),
+        ("hostile", counting_calls, 5800, 1730),
+        ("quiet", counting_calls, 2450, 1300),
+    ],
+)
+async def test_a_window_makes_few_arrays_and_calls(
+    tmp_path, scenario, counting, most, most_in_front
+):
     simulation = Simulation.of(load_scenario(scenario), AREAS, SEED, ORIGIN_S)
-    made = await arrays_a_window(tmp_path, simulated(simulation, AREA))
-    assert 0 < sum(made.values()) <= most, made
+    made = await arrays_a_window(tmp_path, simulated(simulation, AREA), counting)
+    in_front = sum(made[stage] for stage in FRONT_END)
+    assert 0 < sum(made.values()) <= most and 0 < in_front <= most_in_front, made
 
 
 @pytest.mark.slow

@@ -136,7 +136,8 @@ class _Body(Struct, array_like=True):
         return BatchName(area_of(self.half), self.start_ms, self.end_ms, digest)
 
 
-_compressor = zstandard.ZstdCompressor(level=1)
+# Frames are packed already, so it only seeks repeats. Level 1 takes three times as long, for 1%.
+_compressor = zstandard.ZstdCompressor(level=-1)
 _decompressor = zstandard.ZstdDecompressor()
 _decode_body = msgspec.msgpack.Decoder(_Body).decode
 _decode_contents = msgspec.msgpack.Decoder(Contents).decode

@@ -222,3 +222,38 @@ def test_za9_a_slow_and_large_swing_between_areas_is_no_split(tmp_path):
     mhz += np.random.default_rng(0).normal(0, 0.5, mhz.shape)
     np.savez(path := tmp_path / "a.npz", freq_hz=60 + mhz / 1000, area_of_sensor=range(5), rate=30)
     assert "split" not in [each.alarm.kind for each in swingwatch.analyze(path).alarms]
+
+
+def sure(hz, mhz):
+    claims = [Claim(area, hz, mhz, over_ambient=60, log_odds=6) for area in (0, 1)]
+    return steady(hz, mhz, log_odds=6, claims=claims)
+
+
+def test_an_alarm_moves_to_its_swing_if_its_first_window_misplaced_that():
+    shift = Shift()
+    said = shift.windows(1, sure(0.97, 8)) + shift.windows(20, sure(0.9, 30))
+    assert said == ["raised sustained alert", "escalated sustained emergency"]
+    assert [each.frequency_hz for each in shift.book.active()] == [0.9]
+
+
+def test_a_swing_whose_alarm_has_moved_gets_another_if_it_goes_on():
+    shift = Shift()
+    shift.windows(1, sure(0.97, 8)), shift.windows(1, sure(0.9, 30))
+    shift.windows(2, sure(0.97, 8), sure(0.9, 30))
+    assert sorted(each.frequency_hz for each in shift.book.active()) == [0.9, 0.97]
+
+
+def test_a_roughly_placed_load_takes_over_its_harmonics_alert():
+    shift = Shift()
+    said = shift.windows(1, sure(0.98, 6)) + shift.windows(1, sure(0.98, 6), sure(0.508, 12))
+    said += shift.windows(10, sure(0.99, 6), sure(0.495, 12))
+    assert len(rises(said)) == 1
+    assert shift.book.active()[0].harmonics_hz == [0.98]
+
+
+@pytest.mark.parametrize(("range_pct", "kind"), [((-1, 4), "sustained"), ((1, 4), "withheld")])
+def test_a_range_that_holds_no_damping_does_not_rename_a_steady_swing(range_pct, kind):
+    shift = Shift()
+    shift.windows(3, sure(0.5, 8))
+    shift.windows(40, withheld(0.5, backed=range_pct, amplitude=8))
+    assert [each.kind for each in shift.book.active()] == [kind]

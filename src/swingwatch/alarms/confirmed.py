@@ -17,7 +17,9 @@ from swingwatch.alarms.rules import (
     HOLD_S,
     NEWS_FACTOR,
     RECORDS_TO_CLEAR,
+    RULES,
     SWING_KINDS,
+    Kind,
     Level,
     exceeds,
 )
@@ -29,6 +31,7 @@ from swingwatch.events.words import area_names
 from swingwatch.swing import SAME_SWING_HZ, same_swing
 
 RESTATE_EVERY_S = 6
+YOUNG_S = 4  # for so long after it rose, an alarm may have a poor frequency
 CLOSE_SHARE = 0.2  # of its frequency, by which a swing of three cycles can be misplaced
 ABOUT_DAMPING = "withheld", "poorly_damped", "low_damping"
 
@@ -47,6 +50,8 @@ def present_calls(evidence: Evidence, book: Book) -> Iterator[Call]:
     for each in (each for each in free if each.raises):
         if rough := next((a for a in up if _is_placed_by(each, a, own[a.id], evidence)), None):
             own[rough.id] = [each]
+        elif young := next((a for a in up if _was_misplaced(a, own[a.id], each, evidence)), None):
+            yield _moved(young, each)
         elif load := next((a for a in lowest if harmonics.is_one_load(each, a, evidence)), None):
             if harmonics.is_cause_of(each, load):
                 yield Call(load, each.said, each.raises, is_news=True)
@@ -154,6 +159,21 @@ def _is_placed_by(tone: Ground, alarm: Alarm, own: Sequence[Ground], evidence: E
     return is_heard and has_stopped and is_beside(alarm, tone.said.frequency_hz)
 
 
+def _was_misplaced(alarm: Alarm, own: Sequence[Ground], new: Ground, evidence: Evidence) -> bool:
+    """A swing's first windows place it only roughly. If they stop as a close swing calls for as
+    much, that is the same one. Were it not, the first would raise a new alarm once it lasts."""
+    is_young = evidence.now - alarm.raised_at <= YOUNG_S and all(each.is_young for each in own)
+    has_stopped = all((each.said.seen_at or 0) < (new.said.seen_at or 0) for each in own)
+    is_as_high = new.raises >= alarm.rank and new.said.kind in SWING_KINDS
+    return is_young and has_stopped and is_as_high and _is_close(alarm, new.said.frequency_hz)
+
+
+def _moved(alarm: Alarm, ground: Ground) -> Call:
+    """Whoever has acknowledged it has not seen this."""
+    is_urgent = alarm.acknowledged_at is not None or ground.said.kind == "growing"
+    return Call(alarm, ground.said, ground.raises, is_urgent=is_urgent, is_news=True)
+
+
 def _held(alarm: Alarm, own: Sequence[Ground], evidence: Evidence) -> Call:
     """The gravest ground that has lasted, and that supports the alarm's level, gives its text."""
     raises, holds = max(each.raises for each in own), max(each.holds for each in own)
@@ -167,8 +187,11 @@ def _held(alarm: Alarm, own: Sequence[Ground], evidence: Evidence) -> Call:
     if _is_older_name(alarm.event, said.event, evidence.first_end):
         said = replace(said, event=alarm.event)
     if level == alarm.rank and _may_still_grow(alarm, said, evidence):
-        text = said.text.replace(said.title, alarm.title, 1)
-        return Call(alarm, said.reworded(kind=alarm.kind, text=text), level)
+        return Call(alarm, _renamed(said, alarm.kind), level)
+    # A steady swing reads as a range that holds no damping at all, so that does not rename it.
+    is_level = said.kind == "withheld" and holds_zero(said.damping_range_pct)
+    if is_level and level <= alarm.rank and alarm.kind in harmonics.STEADY:
+        said = _renamed(said, "sustained")
     is_fresh = now - (said.seen_at or now) < RESTATE_EVERY_S or said.kind == "low_damping"
     is_unheard = level < alarm.rank and not _has_eased(alarm, evidence)
     if is_fresh and (holds >= alarm.rank or is_unheard) and is_new_danger(alarm, said, evidence):
@@ -218,6 +241,10 @@ def _may_still_grow(alarm: Alarm, said: Statement, evidence: Evidence) -> bool:
     has_leapt = exceeds(said.size, alarm.size, DISPUTED_FACTOR, evidence.settings)
     is_open = not (has_leapt or evidence.is_of_tone(said))
     return is_open and any(each.kind == "growing" for each in found)
+
+
+def _renamed(said: Statement, kind: Kind) -> Statement:
+    return said.reworded(kind=kind, text=said.text.replace(said.title, RULES[kind].title, 1))
 
 
 def _is_news(alarm: Alarm, said: Statement, evidence: Evidence) -> bool:

@@ -4,6 +4,7 @@ tracker's account of its swing. A shallow copy is not changed by later records."
 from bisect import bisect_left
 from collections.abc import Iterator
 from itertools import islice, takewhile
+from operator import attrgetter
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -85,6 +86,8 @@ class Evidence:
         self.last_added: Look | None = None
         self.replaced: Look | None = None  # the version before the one that was added last
         self._looks: list[Look] = []  # oldest first
+        # What the rules have worked out from the findings at a frequency, until those change.
+        self.readings_at: dict[float, list[tuple[Look, Finding]]] = {}
 
     def add(self, record: Record) -> list[Event]:
         """Returns the events that no later record can change."""
@@ -97,6 +100,8 @@ class Evidence:
         self.last_added = look = self._look(record)
         self._put(record, look)
         look.findings.extend(self._findings(record, look))
+        if look.findings:
+            self.readings_at = {}
         news = self.tracker.spells.news if record.earlier_swings else []
         look.earlier.extend(earlier_findings(news, record, self.settings))
         live = sorted(self.tracker.live(), key=lambda swing: swing.confirmed)
@@ -121,7 +126,8 @@ class Evidence:
         return self._looks[-1].window.end if self._looks else 0
 
     def newest_first(self, series: Series | None = None) -> Iterator[Look]:
-        return (each for each in reversed(self._looks) if series in (None, each.series))
+        looks = reversed(self._looks)
+        return (each for each in looks if each.series == series) if series else looks
 
     def seeing(self) -> Iterator[Look]:
         return (each for each in reversed(self._looks) if each.sees_grid)
@@ -180,19 +186,23 @@ class Evidence:
 
     def _put(self, record: Record, look: Look) -> None:
         looks = self._looks = list(self._looks)
-        looks[self._slot(record)] = [look]
+        slot = self._slot(record)
+        gone, looks[slot] = looks[slot], [look]
         # A low damping holds its alarm for as long as all the readings that raised it are here.
         needed = LAPSE_WINDOWS + rules.RULES["low_damping"].windows - 1
-        spare = sum(each.sees_grid for each in looks) - needed
+        spare = sum(map(attrgetter("sees_grid"), looks)) - needed
         while len(looks) > REMEMBERED_RECORDS:
             if spare < looks[0].sees_grid and len(looks) <= MOST_REMEMBERED:
                 break
-            spare -= looks.pop(0).sees_grid
+            gone.append(looks.pop(0))
+            spare -= gone[-1].sees_grid
         if len(looks) > UNCONFIRMED_HOLD_S:  # there can be thousands of claims in each window
-            old = looks[-UNCONFIRMED_HOLD_S - 1]
+            gone.append(old := looks[-UNCONFIRMED_HOLD_S - 1])
             looks[-UNCONFIRMED_HOLD_S - 1] = old._replace(
                 claims=Claims(None, self.settings), kindless=[]
             )
+        if any(each.findings for each in (look, *gone)):
+            self.readings_at = {}
 
     def _look(self, record: Record) -> Look:
         is_window = record.series == "window"

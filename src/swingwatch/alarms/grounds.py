@@ -90,11 +90,12 @@ def _of_unshelved(shelf: Shelf, evidence: Evidence, book: Book) -> Iterator[Grou
 def _poor_run(readings: Iterable[Reading]) -> list[Reading]:
     """The newest poor readings, back to where enough better ones would have cleared an alarm."""
     run: list[Reading] = []
-    better = Counter[str]()
+    better = {"window": 0, "ambient": 0}
     for look, each in readings:
         if better[look.series] < RECORDS_TO_CLEAR:
             better[look.series] = 0 if each.holds else better[look.series] + 1
-            run += [(look, each)] * bool(each.holds)
+            if each.holds:
+                run.append((look, each))
     return run
 
 
@@ -208,7 +209,7 @@ def _without_echoes(found: list[Finding]) -> list[Finding]:
 def standing_damping(alarm: Statement, evidence: Evidence) -> tuple[Ground | None, bool]:
     """Poor damping outlasts the swing that showed it, until a better one is measured. Also returns
     whether one has been."""
-    readings = [*_standing_readings(alarm, evidence)]
+    readings = _standing_readings(alarm, evidence)
     better = [look for look, _ in takewhile(lambda each: not each[1].holds, readings)]
     poor = [(look, each) for look, each in readings if each.holds]
     if poor and _may_be_tone(poor[0]):
@@ -255,7 +256,7 @@ def _readings_needed(poor: list[Reading], evidence: Evidence) -> int:
 def was_never_poor(alarm: Alarm, evidence: Evidence) -> bool:
     """Readings within the margin, or the rough end of a healthy ringdown, keep up an alarm that
     notices raised while its swing lasts. They are no reason for it to outlast that."""
-    readings = [*_standing_readings(alarm, evidence)]
+    readings = _standing_readings(alarm, evidence)
     run = _poor_run(readings)
     if evidence.first_end >= alarm.raised_at or len(readings) < RECORDS_TO_CLEAR or not run:
         return False
@@ -282,12 +283,19 @@ def _repeats(rough: Sighting, sharp: Sighting) -> bool:
     return is_later and low_pct < (sharp.damping_pct or 0) < high_pct
 
 
-def _standing_readings(alarm: Statement, evidence: Evidence) -> Iterator[Reading]:
+def _standing_readings(alarm: Statement, evidence: Evidence) -> list[Reading]:
+    """They span half an hour, and most records add none."""
+    if alarm.kind == "split":
+        return []
+    if (hz := alarm.frequency_hz or 0.0) not in evidence.readings_at:
+        evidence.readings_at[hz] = [*_with_withheld(hz, evidence)]
+    return evidence.readings_at[hz]
+
+
+def _with_withheld(hz: float, evidence: Evidence) -> Iterator[Reading]:
     """With the withheld figures of a ringdown that has read poor. A burst reads just like a fall
     while it lasts, but the decay then quickens again, so the last readings decide."""
-    if alarm.kind == "split":
-        return
-    found, quicker = [*_found_at(alarm.frequency_hz or 0.0, evidence)], list[int]()
+    found, quicker = [*_found_at(hz, evidence)], list[int]()
     plain = [each.end for look, each in found if _is_plainly_poor(look, each, evidence)]
     for look, each in found:
         seen, is_poor = each.sighting, _is_poor(each, evidence)
@@ -346,8 +354,11 @@ def _found_at(hz: float, evidence: Evidence) -> Iterator[Reading]:
     """The newest first. What was read of a swing that proved steady says nothing of a mode."""
     driven: set[str | None] = set()
     for look in evidence.newest_first():
-        for each in (f for f in look.findings if same_swing(f.sighting.frequency_hz, hz)):
-            driven |= {each.account.event} if each.account.is_driven else set()
+        for each in look.findings:
+            if not same_swing(each.sighting.frequency_hz, hz):
+                continue
+            if each.account.is_driven:
+                driven.add(each.account.event)
             if each.account.event not in driven:
                 yield look, each
 

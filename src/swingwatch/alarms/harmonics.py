@@ -22,6 +22,7 @@ STEADY = "sustained", "forced"
 HARMONIC_KINDS = *STEADY, "withheld"  # a fit reads a faint harmonic as a mode with little damping
 MOST_ORDER = 9
 WITHIN_HZ, WITHIN_SHARE = 0.015, 0.025  # of the exact multiple, as a load's period jitters
+YOUNG_SHARE = 0.06
 EXACT_SHARE = 0.005  # two harmonics jitter together, so their ratio is far more exact
 BEGINS_WITHIN_CYCLES = 4  # of the slowest: a slow swing is seen later than its harmonics
 
@@ -30,18 +31,24 @@ def is_one_load(ground: Ground, alarm: Alarm, evidence: Evidence) -> bool:
     """Whether a swing that calls for an alarm should share one that is up."""
     said = ground.said
     if is_cause_of(ground, alarm):
-        return _are_one_load(said, alarm, evidence)
+        return _are_one_load(said, alarm, evidence, _share_for(ground))
     is_alert = said.kind in HARMONIC_KINDS and ground.raises == ALERT
     is_lower = (said.frequency_hz or 0) < (alarm.frequency_hz or 0)
     may_lead = alarm.kind in STEADY or (alarm.kind == "growing" and not is_lower)
-    return is_alert and may_lead and _are_one_load(alarm, said, evidence)
+    return is_alert and may_lead and _are_one_load(alarm, said, evidence, _share_for(ground))
 
 
 def is_cause_of(ground: Ground, alarm: Alarm) -> bool:
     """Whether the alarm may be an alert that one of its harmonics raised first."""
     is_alert = alarm.kind in HARMONIC_KINDS and alarm.rank == ALERT
-    order = _order(alarm.frequency_hz or 0.0, ground.said.frequency_hz or 0.0)
+    order = _order(alarm.frequency_hz or 0.0, ground.said.frequency_hz or 0.0, _share_for(ground))
     return is_alert and order > 1 and ground.said.kind in (*STEADY, "growing")
+
+
+def _share_for(ground: Ground) -> float:
+    """A young swing is only roughly placed. If the two then prove to be no multiples, the one
+    that has no alarm raises its own."""
+    return YOUNG_SHARE if ground.is_young else WITHIN_SHARE
 
 
 def listing(said: Statement, harmonics: Iterable[Statement]) -> Statement:
@@ -54,7 +61,9 @@ def listing(said: Statement, harmonics: Iterable[Statement]) -> Statement:
     return replace(said, text=text, harmonics_hz=[each.frequency_hz or 0.0 for each in rising])
 
 
-def _are_one_load(main: Statement, other: Statement, evidence: Evidence) -> bool:
+def _are_one_load(
+    main: Statement, other: Statement, evidence: Evidence, share: float = WITHIN_SHARE
+) -> bool:
     """Both lie at multiples of a confirmed swing, and neither names a source of its own.
 
     Two plants' swings can lie so by chance, so a noticeable one must also have begun with it.
@@ -71,7 +80,7 @@ def _are_one_load(main: Statement, other: Statement, evidence: Evidence) -> bool
     is_listed = any(same_swing(other_hz, each) for each in main.harmonics_hz)
     apart_s = abs(_start(main, evidence) - _start(other, evidence))
     return any(
-        _order(other_hz, base_hz) > 1
+        _order(other_hz, base_hz, share) > 1
         and (same_swing(hz, base_hz) or _order(hz, base_hz) > 1)
         and (is_small or is_listed or apart_s <= max(WINDOW_S, BEGINS_WITHIN_CYCLES / base_hz))
         for base_hz in swings_hz
@@ -90,10 +99,10 @@ def _unconfirmed_bases_hz(hz: float, other_hz: float, looks: list[Look]) -> Iter
                 yield base_hz
 
 
-def _order(hz: float, base_hz: float) -> int:
+def _order(hz: float, base_hz: float, share: float = WITHIN_SHARE) -> int:
     """0 if it is no multiple."""
     order = round(hz / base_hz) if base_hz > 0 else 0
-    is_near = abs(hz - order * base_hz) <= min(max(WITHIN_HZ, WITHIN_SHARE * hz), base_hz / 6)
+    is_near = abs(hz - order * base_hz) <= min(max(WITHIN_HZ, share * hz), base_hz / 6)
     return order * (is_near and order <= MOST_ORDER)
 
 

@@ -42,6 +42,27 @@ The thresholds were chosen on 105 cases of the scorecard's seed 200, without the
 | **4; 2.5** | 10.4 | 0 |
 | 3.5; 2.5 | 10.2 | 1 |
 
+## Faint modes near 3% (SO1)
+
+In the trap `between_2_and_3`, a regional mode of 2 to 3% rings at under 10 mHz in a few of 100 areas. That is too few to list it as withheld, so only a notice can warn. With the first weights, 23 of 48 dangerous windows had no warning, where 0.8.0 had 5.
+
+There were two causes. The odds were those of under 3% against 4% and more, and no samples can make sure that a faint mode has 2.9% and not 4%. And the network reads one signal's envelope, while the area's fit has every sensor, knows the onset, and models the other modes.
+In the bug's own case, the fit read 1 to 2% with errors of 0.4 to 0.9 points, while the log odds stayed near 0.
+
+These are the eight loudest areas' own reports, on seeds 7 to 12 of that trap. The same 18 grids, and 18 of the ringdown controls, gave 2,916 windows in which to count false warnings. They also chose the settings.
+
+| Design | Of 163 dangerous windows, those with no warning | False warnings |
+|---|---|---|
+| The first weights | 153 | 0 |
+| Teach it faint ringdowns, with a class for 4 to 5%, and be sure only against 5% and more | 118 | 0 |
+| The same, sure from log odds of 3 | 84 | 0 |
+| The first weights, or the area's fit | 53 | 1 |
+| The new weights, or the fit | 46 | 1 |
+| **The new weights, or the fit unless the odds rule it out** | 47 | 0 |
+
+We had guessed that teaching would do, and it gave only a third of the gain. It still earns its place: with the first weights, the same veto left 88 windows with no warning. In 9 of the 163 no area sees the swing at all, and a withheld mode warns in many of the rest.
+The fit is not an input of the network, because each of its training windows would then need a fit, and each change to the fit would need new weights.
+
 ## Sizes
 
 A swing's size is measured over three cycles, so it takes in a ringdown (JE24) or a close tone (JE32). Three designs were tried for the part that is the danger's own.

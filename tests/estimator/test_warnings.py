@@ -16,7 +16,15 @@ from swingwatch.estimator.area.detection.envelope import (
 )
 from swingwatch.estimator.area.detection.kinds import Classifier, Odds
 from swingwatch.estimator.area.monitor import Monitor
-from swingwatch.estimator.model import SUSTAINED, SWING_KINDS
+from swingwatch.estimator.model import (
+    DAMPING_PCT,
+    ERROR_PCT,
+    HZ,
+    MODEL_HOLDS,
+    SUSTAINED,
+    SWING_KINDS,
+    LocalFit,
+)
 
 
 def warnings(mhz, areas):
@@ -74,24 +82,59 @@ def test_the_ringdown_after_a_tone_stops_is_no_warning(seed):
     assert all(abs(hz - 0.262) < 0.04 and end < 112 for end, hz in told)
 
 
+NO_FIT = LocalFit("quiet")
+
+
 @pytest.fixture
 def called(monkeypatch):
     """The kinds of one swing in consecutive windows, if the network gave it these odds."""
 
-    def by_odds(dangers, areas=12, mhz=8):
+    def by_odds(dangers, areas=12, mhz=8, hz=1.2, lead=0, may_decay=False, fit=NO_FIT):
         sizes = {"mhz": mhz, "mw": math.nan, "mvar": math.nan, "voltage_pct": math.nan}
-        seen = SeenSwing(hz=1.2, width_hz=0.05, over_ambient=9, trend=UNKNOWN, history=[], **sizes)
+        seen = SeenSwing(hz=hz, width_hz=0.05, over_ambient=9, trend=UNKNOWN, history=[], **sizes)
         classifier, odds = Classifier(areas), iter(dangers)
-        monkeypatch.setattr(kinds, "odds_of", lambda _: [Odds(next(odds), SUSTAINED, 1, True)])
-        found = (classifier.swings(2 * at, [seen]) for at in range(len(dangers)))
+
+        def odds_of(_):
+            return [Odds(danger := next(odds), danger + lead, may_decay, SUSTAINED, 1, True)]
+
+        monkeypatch.setattr(kinds, "odds_of", odds_of)
+        found = (classifier.swings(2 * at, [seen], fit) for at in range(len(dangers)))
         return "".join(SWING_KINDS[own["kind"][0]][0] for own in found)
 
     return by_odds
 
 
-def test_a_warning_begins_at_sure_odds_and_goes_on_at_even_ones(called):
+def test_a_warning_begins_at_sure_odds_and_goes_on_at_lower_ones(called):
     assert called([3, 4, 1, -1, 1]) == "ossos"
     assert called([4.5, *[-1] * 15, 1]) == "s" + "o" * 16
+
+
+def test_a_swing_that_is_surely_not_well_damped_warns_once_a_danger_is_likely(called):
+    assert called([-1, 0, 1], lead=6) == "oos"
+
+
+@pytest.mark.parametrize(
+    ("pct", "error_pct", "holds", "may_decay", "word"),
+    [
+        (2.8, 0.4, 1, True, "p"),
+        (2.8, 0.7, 1, True, "o"),
+        (3.2, 0.1, 1, True, "o"),
+        (0.3, 0.1, 1, True, "o"),
+        (2.8, 0.4, 0, True, "o"),
+        (2.8, 0.4, 1, False, "o"),
+    ],
+)
+def test_a_sharp_fit_under_3_percent_warns_unless_the_odds_rule_it_out(
+    called, pct, error_pct, holds, may_decay, word
+):
+    modes = np.zeros((1, NO_FIT.modes.shape[1]))
+    modes[0, [HZ, DAMPING_PCT, ERROR_PCT, MODEL_HOLDS]] = 1.2, pct, error_pct, holds
+    assert called([-1], may_decay=may_decay, fit=LocalFit("ringdown", modes=modes)) == word
+
+
+def test_a_slow_warning_lasts_for_a_cycle_unless_the_swing_is_surely_healthy(called):
+    assert called([5, -1, -1, -1], hz=0.2) == "ssso"
+    assert called([5, -4, -1], hz=0.2) == "soo"
 
 
 def test_among_many_areas_a_warning_needs_higher_odds(called):

@@ -70,7 +70,7 @@ def test_je22_a_small_island_near_the_grids_frequency_is_confirmed_within_30_s(t
 @pytest.mark.slow
 @xfail_always(reason="VS2: growth is doubted until the swing is far over the mode's usual size")
 def test_vs2_a_loud_mode_that_turns_unstable_is_growing_by_twice_the_large_size():
-    kinds = kinds_by_age(77, 0.25, 6, lambda age_s: 4 * np.exp(0.03 * age_s))  # up to 40 mHz
+    kinds = kinds_by_age(77, 0.25, 6, lambda age_s: 4 * np.exp(0.03 * age_s), 1)  # up to 40 mHz
     assert GROWING in kinds.values()
 
 

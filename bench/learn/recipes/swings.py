@@ -11,11 +11,12 @@ from bench.learn.swings.examples import examples
 from bench.learn.trainer import Plan, fit
 from swingwatch.arrays import Flags, Floats, Ints
 from swingwatch.estimator.area.detection.history import INPUTS
+from swingwatch.estimator.area.detection.kinds import CLASSES, WEAK
 from swingwatch.estimator.learned import Network
-from swingwatch.estimator.model import GROWING, OSCILLATING, POORLY_DAMPED, SUSTAINED, SWING_KINDS
-from swingwatch.swing import POORLY_DAMPED_PCT
+from swingwatch.estimator.model import GROWING, OSCILLATING, POORLY_DAMPED, SUSTAINED
+from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT
 
-SEED, BATCHES, CASES = 101, 72, 220
+SEED, BATCHES, CASES = 101, 81, 220
 # A swing is sustained if it is within so much of no damping, and its size changes more slowly.
 STEADY_PCT, STEADY_PER_S = 0.3, 0.03
 HEALTHY_PCT = 4.0  # nothing is taught of a damping between POORLY_DAMPED_PCT and this
@@ -24,12 +25,11 @@ YOUNG_S, OLD_SHARE = 30, 0.35
 JUST_STOPPED_ROWS = 3
 SHARE_WEIGHT = 1.0  # of the error in the log of a danger's share, beside that in its kind
 SHARE_NOISE = 0.03  # a smaller error counts by its square
-KINDS = len(SWING_KINDS)
 PLAN = Plan(
-    start=[0, -2, -1, -2, 0, 0, 0],
+    start=[0, -2, -1, -2, -3, 0, 0, 0],
     hidden=(160, 160, 160),
     members=2,
-    steps=6000,
+    steps=9000,
     jitter=0.05,
     decay=0.1,
     bits=8,
@@ -51,15 +51,16 @@ def build(folder: Path, jobs: int) -> dict[str, Network]:
     chances = np.where((kinds != OSCILLATING) & (age_s > YOUNG_S), OLD_SHARE, 1)
     chances[(pct >= POORLY_DAMPED_PCT) & (pct < HEALTHY_PCT)] = 0
     chances[(kinds == OSCILLATING) & _follows_a_danger(table, kinds, cases)] = 0
+    classes = np.where((kinds == OSCILLATING) & (pct < WELL_DAMPED_PCT), WEAK, kinds)
     used = np.flatnonzero(np.random.default_rng(SEED).random(len(pct)) < chances)
 
     def slopes(outputs: Floats, rows: Ints) -> Floats:
         """Of the kinds' cross entropy, and of the absolute error in a danger's share. Each kind
         has a share of its own, as a tone under a ringdown has far less than the ringdown would."""
-        is_kind = np.eye(KINDS)[kinds[rows]]
-        errors = np.clip((outputs[:, KINDS:] - log_share[rows, None]) / SHARE_NOISE, -1, 1)
-        of_shares = SHARE_WEIGHT * errors * is_kind[:, POORLY_DAMPED:]
-        return np.column_stack([softmax(outputs[:, :KINDS], axis=1) - is_kind, of_shares])
+        is_kind = np.eye(CLASSES)[classes[rows]]
+        errors = np.clip((outputs[:, CLASSES:] - log_share[rows, None]) / SHARE_NOISE, -1, 1)
+        of_shares = SHARE_WEIGHT * errors * is_kind[:, POORLY_DAMPED:WEAK]
+        return np.column_stack([softmax(outputs[:, :CLASSES], axis=1) - is_kind, of_shares])
 
     return {"swings": fit(INPUTS, table, slopes, PLAN, used=used, jobs=min(jobs, PLAN.members))}
 

@@ -65,6 +65,23 @@ def poor_ringdown(g: Grid) -> None:
         at += g.between(5, 45)
 
 
+def faint_ringdowns(g: Grid) -> None:
+    """A mode on either side of 3% rings faintly, again and again, beside larger healthy ones."""
+    mode, at = g.shared_mode(1.5), g.between(40, 150)
+    pct = g.between(1.5, 3) if g.rng.random() < 0.5 else g.between(4, 7)
+    if g.rng.random() < 0.6:  # or else load noise drives it as little as it did a healthy one
+        g.damping_pct[mode] = pct
+    else:
+        g.changed[mode] = g.damping_pct[mode] + (pct - g.damping_pct[mode]) * g.ramp(at, 0.2), None
+    others = {g.shared_mode() for _ in range(g.rng.integers(5))} - {mode}
+    while at < SECONDS:
+        size = g.log_between(1.2, 6)
+        (g.fault if g.rng.random() < 0.4 else g.kick)(at, size, mode)
+        for other in others:
+            g.kick(at, size * g.log_between(0.3, 2.5), other)
+        at += g.between(25, 90)
+
+
 def tone(g: Grid) -> None:
     g.tone(_any_hz(g), _size(g))
 
@@ -288,8 +305,8 @@ TURNS: dict[Family, int] = {  # false alarms are rare, so the families that invi
     poor_ringdown: 3, tone: 1, tone_on_mode: 2, slow_tone: 2, turned_tone: 1, wandering_tone: 1,
     intermittent_tone: 1, two_tones: 3, struck_tone: 2, cycling_load: 1, unstable_beside_tone: 2,
     control_swing: 2, loud_mode: 9, ringdown: 3, beating_ringdown: 1, second_trip: 3,
-    generator_trip: 2, switching_load: 4, tap_changes: 1, slow_resonance: 3, lasting_tone: 2,
-    lasting_swing: 2, lasting_pair: 2,
+    generator_trip: 2, switching_load: 8, tap_changes: 1, slow_resonance: 3, lasting_tone: 2,
+    lasting_swing: 2, lasting_pair: 2, faint_ringdowns: 8,
 }  # fmt: skip
 BACKGROUND: dict[Family, float] = {  # the chance that each trouble also falls upon a case
     loud_mode: 0.08, ringdown: 0.2, generator_trip: 0.12, switching_load: 0.1, tap_changes: 0.1,

@@ -14,6 +14,7 @@ from scipy.signal import lfilter
 from scipy.sparse.csgraph import minimum_spanning_tree, shortest_path
 
 from swingwatch.arrays import RATE_HZ
+from swingwatch.swing import WELL_DAMPED_PCT
 
 Array = NDArray[Any]
 SECONDS = 290
@@ -234,6 +235,10 @@ class Grid:
         for mode, (damping_pct, limit) in self.changed.items():
             w[mode], true_pct = self._saturating(mode, inputs[mode], damping_pct, limit)
             self._record(self.hz[mode], true_pct, np.outer(self.gain[:, mode], abs(w[mode])))
+        weak = np.flatnonzero(self.damping_pct < WELL_DAMPED_PCT).tolist()
+        for mode in set(weak) - set(self.changed):
+            sizes = np.outer(self.gain[:, mode], abs(w[mode]))
+            self._record(self.hz[mode], self.damping_pct[mode] + 0 * self.t, sizes)
         values = self._outputs(w, loads, self.shapes) + self.direct
         smooth = round(self.between(3, 10) * RATE_HZ)
         values[:n] += uniform_filter1d(self.wander(40), smooth) * self.log_between(1, 25)

@@ -1,17 +1,20 @@
 """When a swing or an island is a warning. journal/swing-odds.md has the trials behind these."""
 
 STEADY_CHANGE = 0.25  # of the log of an amplitude, over its trend: any more is growth or decay
-WARNING_MEMORY_S, STANDING_ODDS = 30, 0.0  # for so long, these log odds renew a warning
+WARNING_MEMORY_S, STANDING_ODDS = 30, 1.0  # for so long, these log odds renew a warning
 HEALTHY_ODDS = -3.0  # unless they have meanwhile been under these
 REVISED_WITHIN_S = 600  # an older window is no revision: the clock was put right
 # The log odds from which a warning is called growing, or poorly damped. Otherwise it is sustained.
-GROWTH_ODDS, DECAY_ODDS = 2.5, 2.0
+GROWTH_ODDS, DECAY_ODDS = 1.75, 2.0
+# An area's own fit warns of a mode that is under 5% by the first number of standard errors, and
+# over 0 by the second. One with less than DECAY_PCT is left to the odds, as it may be a tone.
+FIT_ERRORS, DECAY_ERRORS, DECAY_PCT = 4.0, 2.0, 1.0
 # A warning needs more odds among more areas than this, by this share of the log of their ratio.
 # It is under 1 because areas share their chance swells.
 FEW_AREAS, CROWD_WEIGHT = 20, 0.5
 # The network gives a warning's share of the size that was measured, which is over 1 where a swing
 # beside it cancels some. A share whose log is within the doubt leaves the measured size as it is.
-MOST_SHARE, SHARE_DOUBT = 1.5, 0.05
+MOST_SHARE, SHARE_DOUBT = 1.5, 0.07
 WHOLE_TOLD_SHARE = 0.6  # under this, the whole is reported beside the warning
 # A swing that stays large for both of these is sustained. A mode at 5% falls 40 times meanwhile.
 LARGE_FOR_S, LARGE_FOR_CYCLES = 30, 12

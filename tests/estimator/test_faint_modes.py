@@ -2,12 +2,10 @@
 
 import numpy as np
 from scipy.signal import lfilter
-from support.known import xfail_mostly
 
 import swingwatch
 
 
-@xfail_mostly(reason="SO1: the odds are never sure of a faint mode just under 3%")
 def test_so1_a_faint_mode_under_3_percent_beside_larger_ones_gets_a_warning(tmp_path):
     time_s, chance = np.arange(110 * 30) / 30, np.random.default_rng(0)
     since_s = np.clip(time_s - 90, 0, None)

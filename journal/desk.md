@@ -11,7 +11,7 @@ The areas' reports hold only the swings that stand out, each at its loudest term
 |---|---|---|
 | A gateway reads the stored samples | No change to the areas | It decodes a whole area, of up to 1,000 PMUs, for one terminal, on each gateway. Alarms would need the stores. |
 | The area, and the sizes go in each record | The judge would be a pure function of the ledger, and studies would have these alarms. | Each record would grow by 52 bytes a limit, for ever. Revisions, `audit` and the solve would all have to carry figures that they do not use. |
-| **The area, and the sizes go with its health** | Five lines in the area, and one in the coordinator. An area with no limit sends an empty field. | A time with no gateway or no ledger is not judged, and a study has no such alarms. |
+| **The area, and the sizes go with its health** | Six lines in the area, and one in the coordinator. An area with no limit sends an empty field. | A time with no gateway or no ledger is not judged, and a study has no such alarms. |
 
 Only the third was built. The first two were judged on paper, and the second is the one to try if studies need these alarms.
 
@@ -49,3 +49,37 @@ The webhook's cursors, takeover and repeats serve every route, and a format is o
 - The first limits of the trial named terminals that did not exist, and were only "not watched". The area now lists the names that it has.
 - The button that shelves a tone took 0.03 Hz on each side, as for the grid. In a span of 6 s, a tone of 1.31 Hz at twice the noise read from 1.21 to 1.33 Hz. It now takes a tenth of the frequency, up to 0.25 Hz.
 - The *Close* button of *What to do* had never worked. A handler on its dialog returned false, which cancels a click.
+
+## What it costs an area
+
+In processor time for each window, among 1,000 terminals at 60 frames/s, as the median of 100 windows:
+
+| Limits | Before the report | After it | Bytes sent |
+|---|---|---|---|
+| 0 | 0.14 µs in all | | 0, in a field that takes 2 |
+| 4 | 28 µs | 0.47 ms | 208 |
+| 128 | 0.85 ms | 16 ms | 6,656 |
+
+The sizes go with the next window, which delays an alarm by 2 s. Measuring them at once would have put those 16 ms into every record's delay.
+
+## On a running cluster
+
+A linear model of 24 plants, which shares no code with swingwatch, was served by C37.118 to 12 areas. It had a trip, a forced swing at plant 7, a converter at plant 15, and a data centre at plant 12.
+Mail went to Mailpit 1.30. Alertmanager 0.25 mailed what it got to the same server. A fifth route answered 500 throughout.
+There were two runs. The limits and the code were changed after the first, so the second is no blind test.
+
+| Event | Limits, for alert and emergency | The terminal's alarm in the second run |
+|---|---|---|
+| A trip of 500 MW at plant 2 | 60 and 150 MW, from 0.15 to 1 Hz | None |
+| 51 MW at 1.31 Hz, at plant 7 | 30 and 100 MW | An alert after 14 s, although that is over twice plant 15's emergency limit |
+| 25 MW at 11 Hz, at plant 15 | 10 and 20 MW | An emergency after 12 s, although that is under plant 7's alert limit |
+| A square wave of 60 MW at 0.1 Hz, at plant 12 | 20 and 100 MW, in each of four bands | One alert after 43 s: 73.5 MW at 0.10 Hz |
+
+Each gateway was killed once during plant 7's alarm: one as it rose, and the other as its escalation fell due. Both kinds of receiver got the rise, the escalation and the end, and no mail came twice. The kill delayed the first mail by about 3 s.
+In Chromium, a reason, a note and a verdict were written on plant 15's alarm. The gateway was then killed and its folder deleted. Its report had all three and the guide, and so did the log of a cluster that was restored from a backup.
+
+**The square wave is not yet one alarm in all.** In the first run it had four at once: its terminal's, two unconfirmed ones from the same area at 0.1 and 0.3 Hz, and a confirmed one.
+So a terminal's alarm now stands for its own area's reports of its tones. In the second run those two rose 8 and 2 s before it, and it took over from both within 4 s. They would not rise if it came first, but a span of 28 s must last for 28 s more, or a step would raise it.
+The confirmed one is at 0.50 Hz, where the fifth harmonic rings a mode in more than f areas. It has to stay, since one area's word must not be able to hide that (P6).
+
+**A limit near the noise holds its alarm up.** In the first run, plant 15's limit was 10 MW from 1 to 15 Hz, where its load noise alone read 7 to 9 MW. Its alarm never stayed under four fifths of that, and so never cleared. A band with no limit gives the trend from which to choose one.

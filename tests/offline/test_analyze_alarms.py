@@ -5,6 +5,7 @@ import pytest
 
 import swingwatch
 from swingwatch.cli.main import dispatch
+from swingwatch.offline.study import alarm_settings
 
 
 @pytest.fixture
@@ -39,3 +40,10 @@ def test_settings_can_be_tried_and_the_summary_lists_the_alarms(recording, tmp_p
     settings.write_text("[gateway]\nlarge_swing = 6")
     with pytest.raises(swingwatch.UserError, match="large_swing"):
         swingwatch.analyze(recording, settings=settings)
+
+
+def test_limits_that_a_recording_cannot_be_judged_by_are_not_ignored_unsaid(tmp_path, caplog):
+    settings = tmp_path / "description.toml"
+    settings.write_text('[gateway]\nlimits = [{area=0, terminal="A/I1", from_hz=1, to_hz=5}]')
+    alarm_settings(settings)
+    assert "only a running cluster judges" in caplog.text

@@ -1,6 +1,7 @@
 """What `analyze` does, for the command and for Python: options in, records and events out."""
 
 import json
+import logging
 import math
 import os
 from collections.abc import Iterable, Iterator, Mapping
@@ -33,6 +34,8 @@ from swingwatch.phasor.readers.timeline import moment
 from swingwatch.phasor.recording import Recording
 from swingwatch.phasor.signal_map import SignalMap
 from swingwatch.record import Record
+
+log = logging.getLogger(__name__)
 
 Time = float | str | datetime
 FileName = str | os.PathLike[str]
@@ -238,7 +241,12 @@ class _Description(msgspec.Struct):
 
 
 def alarm_settings(path: FileName | None) -> GatewaySettings:
-    return load_toml(Path(path), _Description).gateway if path else GatewaySettings()
+    settings = load_toml(Path(path), _Description).gateway if path else GatewaySettings()
+    if settings.limits:
+        log.warning(
+            "only a running cluster judges the terminals' own `limits`, so they are left out"
+        )
+    return settings
 
 
 def time_of(option: str, time: Time | None) -> float | datetime | None:

@@ -120,6 +120,8 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [Packing frames near their entropy](packing.md)
 - [The speed of repair, replay and shipping](stores-speed.md)
 - [Adding a store](adding-a-store.md)
+- [More areas than the stores have time for](crowded-stores.md)
+- [A fleet that is weeks old](endurance.md)
 - [Two hours with rolling restarts](soak.md)
 - [Keeping an event's samples beyond the day](held-samples.md)
 - [Backing up a cluster whose disks must never go back in time](backup.md)

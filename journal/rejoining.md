@@ -34,7 +34,19 @@ A rejoin used to check the leader's copy, by copying it. Without that, the storm
 
 The repeats also hit a voter that was only cut off. After a cut of 60 s on a link of 6.8 Mbit/s, the leader sent 60 to 90 kB/s to each far member, where 10 is usual. Three minutes later neither could answer a read. Their keepers restarted them after 10, 48 and 96 s, but each longer wait left more to be repeated.
 
-Only new connections drop the queued copies, and one copy has to arrive first. So `standstill.py` restarts etcd in place as soon as its log has grown and then stood still for 2.5 s, while the others have a quorum. Each round leaves less to send. A learner is treated in the same way. Rejoining such a voter would also work, but it would give up a vote just after a fault.
+Only new connections drop the queued copies, and one copy has to arrive first. So `standstill.py` restarts etcd in place as soon as its log has grown and then stood still for 2.5 s, while the others have a quorum. Each round leaves less to send. A learner is treated in the same way.
+
+## After a long cut
+
+With a cut of ten minutes, and a link that the samples kept full, those restarts took six minutes for one member and eight for the other. Each round brought one megabyte of seven. Meanwhile the repeats took the room that the link had to spare.
+
+**A design that failed: keep the identity, and add the missed entries to the log.** The keeper fetched them from a voter while etcd ran, and appended them at a restart (`ledger/missed.py` in commit 2db7282f). That is safe, as the disk was never out of its sight. Three runs showed why it does not help.
+
+1. The 7 MB timed out on the full link, and were asked for again. With 10 to 28% of all packets lost, the coordinators changed leader eight times, and 5 of 28 records were late. Entries are now compressed, to a sixteenth.
+2. Both members then restarted every 20 s, each time with 80 new entries. We blamed the repeats of those few, and left etcd alone for 90 s after each restart.
+3. In those 90 s it got nothing. The leader goes on from the last entry that the member has *acknowledged*, whatever its log holds. So the first megabyte has to arrive in any case.
+
+**Chosen: it rejoins.** A learner is probed from the leader's end, so the old copy and the fetched entries count. A voter does that once it is 128 entries behind others that have a quorum, and has stayed so for 6 s. It gives up its vote for some seconds, but one that far behind could not have helped to commit anything. On a short link it catches up first. `standstill.py` stays for shorter cuts, and for learners.
 
 ## Measured
 

@@ -1,5 +1,6 @@
 """New stores should not vouch that there has been no ledger."""
 
+import asyncio
 import shutil
 
 import pytest
@@ -21,3 +22,15 @@ async def test_xr2_new_stores_do_not_speak_for_a_silent_old_one(tmp_path, monkey
         rig.start(*new)
         word = await founding.ask_stores(rig.context("ledger-0"))
         assert word.has_history or word.awaited
+
+
+async def test_a_keeper_hears_stores_that_answer_slowly(monkeypatch):
+    async def ask(patience_s):
+        await asyncio.sleep(min(patience_s, 0.2))
+        return founding.StoresWord(False, ["store-0"] * (patience_s < 0.2))
+
+    monkeypatch.setattr(founding, "STORES_S", 0.01)
+    question = founding.StoresQuestion(ask)
+    assert [(await question.word()).awaited for _ in range(2)] == [["store-0"]] * 2
+    await asyncio.sleep(0.3)
+    assert not (await question.word()).awaited

@@ -8,6 +8,7 @@ import signal
 import socket
 from contextlib import ExitStack
 
+import psutil
 import pytest
 from support.ledger import after_loss, append_refusals, complains, eventually, live_ledger, operate
 
@@ -17,7 +18,7 @@ from swingwatch.cluster.description import Simulated, configure
 from swingwatch.cluster.local import describe_local, private_loopback_subnet
 from swingwatch.drill.planted import ungated
 from swingwatch.errors import UserError
-from swingwatch.ledger import disk, keeper, leadership, members
+from swingwatch.ledger import disk, far_behind, keeper, leadership, members
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.members import list_members
 from swingwatch.ledger.reports import ask_keeper
@@ -286,18 +287,17 @@ async def test_a_member_whose_machine_shows_a_resume_goes_back_to_the_gate(
     assert await ledger.head() == head
 
 
-async def test_a_member_that_is_far_behind_takes_what_it_missed_from_a_keeper(
-    cluster, ledger, monkeypatch, caplog
-):
-    """It keeps its identity, and so its vote."""
-    caplog.set_level("INFO")
+async def test_a_member_that_stays_far_behind_rejoins(cluster, ledger, monkeypatch):
+    """A paused etcd stands in for one whose link is too slow."""
     monkeypatch.setattr(leadership, "WHILE_RUNNING", 1000)
+    monkeypatch.setattr(far_behind, "PATIENCE_S", 1)
     before, leader = await identities(cluster, ledger), await cluster.leader()
     behind = next(name for name in (A, B, C) if name != leader)
+    cluster.keepers[behind].process.is_paused, paused = lambda: False, cluster.pid(behind)
     cluster.signal(behind, signal.SIGSTOP)
-    head = await append_refusals(ledger, 100, batch=1)
-    await eventually(lambda: asyncio.sleep(0, "entries that it had missed" in caplog.text))
-    assert await identities(cluster, ledger) == before
+    head = await append_refusals(ledger, 2 * far_behind.FAR_ENTRIES, batch=1)
+    await eventually(lambda: asyncio.sleep(0, not psutil.pid_exists(paused)))
+    assert (await identities(cluster, ledger))[behind] != before[behind]
     await cluster.stop(leader)
     await cluster.voting(behind)
     assert (await append_refusals(ledger, 1)).sequence == head.sequence + 1

@@ -1,5 +1,6 @@
 import asyncio
 import ssl
+import time
 from contextlib import suppress
 from random import Random
 
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from swingwatch.cluster.local import create_local
 from swingwatch.config import NodeContext
 from swingwatch.net.links import Limits, dial, serve
+from swingwatch.net.tls import Session
 
 SMALL = Limits(message_bytes=1000, bytes_per_s=1000, unsent_bytes=1000)
 LARGE = Limits(message_bytes=1 << 20, bytes_per_s=1e9, unsent_bytes=1 << 20)
@@ -209,4 +211,26 @@ async def test_large_messages_arrive_whole_among_small_ones(tmp_path):
     for payload in payloads:
         assert await link.send_when_ready(payload)
     assert [(await scene.inbox.messages.get())[1] for _ in payloads] == payloads
+    server.close()
+
+
+async def test_a_crowd_gets_through_a_store_whose_handshakes_are_slow(tmp_path, monkeypatch):
+    """Together they take four times as long as either side would wait for one."""
+    shake_hands, begun = Session.shake_hands, []
+
+    def slowly(session, received):
+        if session._tls.server_side and received and session not in begun:
+            begun.append(session)
+            time.sleep(0.1)
+        shake_hands(session, received)
+
+    monkeypatch.setattr(Session, "shake_hands", slowly)
+    monkeypatch.setattr("swingwatch.net.links.DIAL_TIMEOUT_S", 1)
+    config, inbox = create_local(tmp_path, 40, 1), Inbox()
+    store = NodeContext(tmp_path, config, "store-0")
+    server = await serve(store, store.node.port, inbox, {"area": SMALL}, takes_stripes=True)
+    areas = [NodeContext(tmp_path, config, node.name) for node in config.with_role("area")]
+    for link in await asyncio.gather(*(dial(a, store.node, Inbox(), LARGE) for a in areas)):
+        link.send(b"in")
+    assert len({await asyncio.wait_for(inbox.messages.get(), 30) for _ in areas}) == 40
     server.close()

@@ -31,7 +31,7 @@ PATIENCE_S = 60
 upkeep.REVISABLE_S = 60  # or each test of sealing would need 300 more records
 
 
-async def _new_stores(_):
+async def _new_stores(*_):
     return StoresWord(has_history=False, awaited=[])
 
 

@@ -25,13 +25,14 @@ from swingwatch.ledger import members
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.disk import FOUNDING_TERM, Disk, Holdings
+from swingwatch.ledger.far_behind import FarBehind
 from swingwatch.ledger.first_centre import (
     FirstCentre,
     check_none_is_first,
     choice_of,
     may_go_unfenced,
 )
-from swingwatch.ledger.founding import ask_stores
+from swingwatch.ledger.founding import StoresQuestion, ask_stores
 from swingwatch.ledger.gate import (
     SIZES,
     Outlook,
@@ -47,7 +48,6 @@ from swingwatch.ledger.gate import (
 from swingwatch.ledger.leadership import Leadership
 from swingwatch.ledger.learner import catch_up, missed_entries
 from swingwatch.ledger.legacy import UNWATCHED_S, Legacy
-from swingwatch.ledger.missed import Missed
 from swingwatch.ledger.process import EtcdProcess, joining_flags, peer_url
 from swingwatch.ledger.recovery import make_only_voter, starts_when_empty
 from swingwatch.ledger.replacement import Replacement
@@ -90,7 +90,8 @@ class Keeper:
         self._replacement = Replacement(context, ledger, self.disk)
         self.leadership = Leadership(context, self.etcd)
         self._upkeep, self._peek_head = Upkeep(context, ledger), ledger.peek_head
-        self._missed = Missed(context, self.etcd, self.disk.etcd)
+        self._far_behind = FarBehind(self.etcd, self.node, self.disk.etcd)
+        self._stores = StoresQuestion(lambda patience_s: ask_stores(context, patience_s))
         self._order = Order()
         self._returned: set[str] = set()  # members that were declared lost, and answer again
         self._resume_mark = b""  # of this machine, when it last came to the gate
@@ -117,7 +118,7 @@ class Keeper:
                 tasks.create_task(self.process.keep_ending_strangers())
                 tasks.create_task(self._first_centre.seek_consent())
                 tasks.create_task(self._mark_the_stores())
-                tasks.create_task(self._missed.keep_looking(self._is_cut_off))
+                tasks.create_task(self._far_behind.keep_looking(self._is_cut_off))
                 tasks.create_task(self._listen_for_the_lost())
                 tasks.create_task(self.leadership.keep_off_a_slow_disk(self._leads))
                 tasks.create_task(self.leadership.keep_apart(lambda: self._status, self._peek_head))
@@ -175,7 +176,7 @@ class Keeper:
 
     def _is_cut_off(self) -> bool:
         is_at_work = self.report.phase == "running" and not self._upkeep.is_defragmenting
-        return is_at_work and self.leadership.lacks_quorum()
+        return is_at_work and not self.process.is_paused() and self.leadership.lacks_quorum()
 
     def _own_report(self) -> Report:
         damage = self._scrub.damage and f"its copy is damaged: {self._scrub.damage}"
@@ -195,13 +196,15 @@ class Keeper:
 
     async def _admit_and_supervise(self) -> None:
         try:
-            await self.admit()
+            try:
+                await self.admit()
+            finally:
+                self._stores.withdraw()
             self._turn_ends_s = 0.0
             while await self._supervise():
                 log.warning(
                     "%s: etcd has stopped; starting it again on the same log", self.node.name
                 )
-                self._missed.add_to_log()
                 self.start_in_place()
         except (Unavailable, OSError) as error:
             self.process.stop()
@@ -217,7 +220,6 @@ class Keeper:
         self.report, self._resume_mark = Report(problem=self.report.problem), resume_mark()
         self._witness.digests.clear()  # a plan may start those members
         self._legacy.note_not_voting()
-        self._missed.forget()
         if await self._may_go_on_after_a_crash():
             log.info("%s: the supervisor confirms that this disk is as it was left", self.node.name)
             self.report = Report(phase="running")
@@ -393,7 +395,7 @@ class Keeper:
         if isinstance(decision, str):
             return decision
         if decision.kind == "found" and not order.found:
-            self.report.has_history, awaited = await ask_stores(self.context)
+            self.report.has_history, awaited = await self._stores.word()
             if self.report.has_history:
                 return None
             if awaited:
@@ -521,9 +523,7 @@ class Keeper:
         identity = self.disk.identity()
         health = asyncio.create_task(self._until_it_must_stop())
         stall = asyncio.create_task(
-            self.leadership.until_stalled(
-                lambda: self._upkeep.is_defragmenting or self._missed.is_settling()
-            )
+            self.leadership.until_stalled(lambda: self._upkeep.is_defragmenting)
         )
         loss = asyncio.create_task(self.leadership.until_lossy(self._leads))
         scrub = asyncio.create_task(self._scrub.run())
@@ -531,8 +531,6 @@ class Keeper:
             while self.process.is_alive() and not (health.done() or stall.done() or loss.done()):
                 if scrub.done():
                     scrub.result()
-                if self._missed.are_here:
-                    break
                 alive_at_s, identity = time.monotonic(), identity or self.disk.identity()
                 if self.disk.identity() != identity:
                     log.warning("%s: the log was replaced under etcd", self.node.name)
@@ -586,6 +584,9 @@ class Keeper:
             await asyncio.sleep(PROBE_S)
             before, status = self._status, await members.status_of(self.etcd, self.node)
             self._status, now_s = status, time.monotonic()
+            if self._far_behind.is_so and await self._sponsor() and self._is_cut_off():
+                log.warning("%s: rejoining, as it has missed too much", self.node.name)
+                return
             if status and status.leader:
                 if not before or before.leader != status.leader:
                     leader = "this member" if status.is_leader else f"member {status.leader:x}"

@@ -25,10 +25,12 @@ from swingwatch.config import NodeContext
 from swingwatch.ledger import members
 from swingwatch.ledger.chain import BrokenChain, Head, Unavailable
 from swingwatch.ledger.connections import LINGER_S
+from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.etcd import Etcd
 from swingwatch.ledger.packet_loss import PacketLoss, stranded_hosts
 from swingwatch.ledger.process import election_ms
 from swingwatch.ledger.reports import ask_keepers, first_keeper
+from swingwatch.ledger.standstill import Standstill
 from swingwatch.ledger.sync_times import SyncTimes
 
 log = logging.getLogger(__name__)
@@ -153,6 +155,7 @@ class Leadership:
                 await asyncio.sleep(PROBE_S)
 
         reading, since_s, absent = asyncio.create_task(read()), time.monotonic(), set[str]()
+        began_s, standstill = since_s, Standstill(Disk(self._context).etcd)
         try:
             while not (await asyncio.wait([reading], timeout=PROBE_S))[0]:
                 if time.monotonic() - since_s > patience * self._timeout_s:
@@ -167,9 +170,21 @@ class Leadership:
                 has_waited = time.monotonic() - since_s > AFTER_A_CUT * self._timeout_s
                 if has_waited and await self._is_stranded_from(running) and not reading.done():
                     return False
+                is_slow = time.monotonic() - began_s > self._timeout_s and not is_excused()
+                if is_slow and await self._is_left_behind(standstill) and not reading.done():
+                    log.warning("%s: etcd has stopped catching up", self._node.name)
+                    self._stalls = -1  # it has made progress, so the next start needs no longer
+                    return False
             return True
         finally:
             reading.cancel()
+
+    async def _is_left_behind(self, standstill: Standstill) -> bool:
+        """Only while the others go on without it, so that its restart costs nothing."""
+        if not await standstill.has_come():
+            return False
+        answers = (members.has_quorum(self._etcd, node) for node in self._others)
+        return any(await asyncio.gather(*answers)) and await standstill.has_come()
 
     async def _is_stranded_from(self, names: set[str]) -> bool:
         """A cut between two followers heals unseen, and matters only once the leader is lost."""

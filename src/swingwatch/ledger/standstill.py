@@ -1,4 +1,4 @@
-"""Notices a learner that is catching up, and is stuck behind copies of what it already has.
+"""Notices a member that is catching up, and is stuck behind copies of what it already has.
 
 Until a member has answered, etcd's leader sends it the same megabyte again at every heartbeat. On
 a slow link those copies then take minutes, and only new connections get rid of them. So the member

@@ -13,7 +13,7 @@ from typing import Any, Protocol, cast
 from swingwatch.config import ClusterConfig, Node, NodeContext
 from swingwatch.net import tcp
 from swingwatch.net.spare import Yielding
-from swingwatch.net.stripes import PIECE_BYTES, Porter, Stripes
+from swingwatch.net.stripes import PIECE_BYTES, QUEUED_S, Porter, Stripes
 from swingwatch.net.tls import RECORD_BYTES, Session, tls_context
 
 log = logging.getLogger(__name__)
@@ -105,7 +105,11 @@ class Gate:
 class Link(asyncio.Protocol):
     """One connection. `peer` is the name in its certificate, never one that it claims."""
 
-    def __init__(self, gate: Gate, handler: Handler, session: Session) -> None:
+    def __init__(
+        self, gate: Gate, handler: Handler, session: Session, is_queued: bool = False
+    ) -> None:
+        """`is_queued` if the peer's `Porter` may keep it waiting."""
+        self._is_queued = is_queued
         self.peer, self.role, self.serial = "", "", 0
         self.is_open = self._connected = False
         self.spent_bytes = 0.0
@@ -200,7 +204,10 @@ class Link(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport, self._connected = cast(asyncio.Transport, transport), True
         self.stripes = transport if isinstance(transport, Stripes) else None
-        self._impatience = asyncio.get_running_loop().call_later(DIAL_TIMEOUT_S, self.close)
+        patience_s = QUEUED_S if self._is_queued else DIAL_TIMEOUT_S
+        self._impatience = asyncio.get_running_loop().call_later(patience_s, self.close)
+        if self._is_queued:
+            tcp.notice_dead_peer(self._transport, DEAD_PEER_S)
         self._greet(b"")
 
     def data_received(self, data: bytes) -> None:
@@ -340,11 +347,14 @@ async def dial(
     """
     gate = Gate(context, {node.acts_as: limits}, {node.name})
     tls = tls_context(context.credentials(), server=False)
-    link, loop = Link(gate, handler, Session(tls, node.name)), asyncio.get_running_loop()
+    is_queued, loop = node.role == "store", asyncio.get_running_loop()
+    link = Link(gate, handler, Session(tls, node.name), is_queued)
     try:
-        async with asyncio.timeout(DIAL_TIMEOUT_S):
+        async with asyncio.timeout(DIAL_TIMEOUT_S) as patience:
             first = _Striper(link, node.site != context.node.site) if may_stripe else link
             await loop.create_connection(lambda: first, node.host, port or node.port)
+            if is_queued:  # dialling again would only lose its place
+                patience.reschedule(loop.time() + QUEUED_S - DIAL_TIMEOUT_S)
             await link.wait_greeted()
     except BaseException as error:
         link.close()  # on a busy loop it may have opened before `create_connection` returned

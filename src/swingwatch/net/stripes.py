@@ -8,6 +8,8 @@ on top, so a stripe needs no handshake, and a forged piece only breaks the link.
 import asyncio
 import secrets
 import struct
+import time
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, cast
@@ -21,6 +23,10 @@ EARLY_BYTES = 4 << 20  # of pieces that wait for an earlier one. Beyond that, TC
 DEAL_S = 0.02  # between looks for a stripe with room
 PROBE_S = 0.05  # between probes of the network's queue, while something that can wait is sent
 JOIN_S = 5.0
+QUEUED_S = 60.0  # for which a client waits for its turn to shake hands
+MOST_QUEUED = 8192
+GREETING_BYTES = 8 << 10  # more than a client sends before it is answered
+TURN_S = (0.01, 0.25)  # the least and the most for handshakes, between two looks at the open links
 STALLED_S = 10  # a further stripe may be silent for this long. The first notices a dead peer sooner
 
 # A stripe begins with one of these, and with its stream's random name. TLS begins with neither.
@@ -265,14 +271,44 @@ class Opening(asyncio.Protocol):
 
 
 class Porter:
-    """For a port that takes both plain connections and stripes."""
+    """For a port that takes both plain connections and stripes.
+
+    Handshakes wait in line, and take at most half of the time. If a crowd's were all begun at once,
+    each would time out before its second step, and then begin again: journal/crowded-stores.md.
+    """
 
     def __init__(self, new_protocol: Callable[[], asyncio.Protocol]) -> None:
         self._new_protocol = new_protocol
         self._streams: dict[bytes, Stripes] = {}
+        self._line = deque[tuple[float, asyncio.Transport, bytes]]()  # with the time of its coming
 
     def __call__(self) -> asyncio.Protocol:
-        return Opening(len(FIRST) + NAME_BYTES, self._direct)
+        return Opening(len(FIRST) + NAME_BYTES, self._take)
+
+    def _take(self, transport: asyncio.Transport, data: bytes) -> None:
+        if data.startswith(FURTHER):
+            return self._direct(transport, data)
+        if len(self._line) >= MOST_QUEUED or len(data) > GREETING_BYTES:
+            return transport.abort()
+        transport.pause_reading()
+        if not self._line:
+            asyncio.get_running_loop().call_soon(self._serve_line, time.monotonic())
+        return self._line.append((time.monotonic(), transport, data))
+
+    def _serve_line(self, since_s: float) -> None:
+        now_s = time.monotonic()
+        until_s = now_s + min(max(now_s - since_s, TURN_S[0]), TURN_S[1])
+        try:
+            while self._line and time.monotonic() < until_s:
+                came_s, transport, data = self._line.popleft()
+                if now_s - came_s > QUEUED_S or tcp.is_abandoned(transport):
+                    transport.abort()
+                else:
+                    transport.resume_reading()
+                    self._direct(transport, data)
+        finally:
+            if self._line:
+                asyncio.get_running_loop().call_soon(self._serve_line, time.monotonic())
 
     def _direct(self, transport: asyncio.Transport, data: bytes) -> None:
         kind, name, rest = data[:1], data[1 : 1 + NAME_BYTES], data[1 + NAME_BYTES :]

@@ -9,6 +9,7 @@ import termios
 
 _SIOCOUTQNSD = 0x894B  # from Linux's sockios.h
 _ROUND_TRIPS = struct.Struct("68xI76xI")  # tcpi_rtt and tcpi_min_rtt of its tcp.h, in microseconds
+_CLOSED_STATES = 7, 8  # TCP_CLOSE and TCP_CLOSE_WAIT
 _CLOSING = OSError, AttributeError, ValueError
 
 
@@ -39,6 +40,17 @@ def round_trips_s(transport: asyncio.Transport) -> tuple[float, float]:
         return 0.0, 0.0
     recent_us, shortest_us = _ROUND_TRIPS.unpack(info)
     return recent_us / 1e6, shortest_us / 1e6
+
+
+def is_abandoned(transport: asyncio.Transport) -> bool:
+    """Whether either side has closed it, even if its last bytes are still unread."""
+    try:
+        state = transport.get_extra_info("socket").getsockopt(
+            socket.IPPROTO_TCP, socket.TCP_INFO, 1
+        )
+    except _CLOSING:
+        return True
+    return transport.is_closing() or state[0] in _CLOSED_STATES
 
 
 def queue_s(transport: asyncio.Transport) -> float:

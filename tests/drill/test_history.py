@@ -242,3 +242,9 @@ def test_a_replay_may_lack_only_a_short_gap_that_its_area_never_got(lacking, unf
         digest.add(1, bytes([frame]), [frame / 30])
     replay = Replayed(0, 30, 0, 8, digest.text(), stamped=digest.stamped())
     assert (check_samples([replay, unfed], sent) == []) == is_kept
+
+
+@pytest.mark.parametrize(("to_s", "breaches"), [(8.999, 0), (8.966, 1)])
+def test_a_range_must_hold_the_last_frame_that_was_fed(to_s, breaches):
+    history = [Acknowledged(1, 10, [(0, to_s)]), Fed(1, 2, 9)]
+    assert len(check_acknowledged(history, ())) == breaches

@@ -263,7 +263,10 @@ def check_acknowledged(history: Sequence[Observation], hostile: Collection[int])
         Violation("promise 40", f"samples were never acknowledged: {fed}")
         for fed in of_kind(history, Fed)
         if fed.area not in hostile
-        if not any(a <= fed.from_s and fed.to_s <= b for a, b in held.get(fed.area, []))
+        # A range ends just before the stamp of the first frame that it lacks.
+        if not any(
+            a <= fed.from_s and fed.to_s <= b + FRAME_S / 2 for a, b in held.get(fed.area, [])
+        )
     ]
 
 

@@ -48,7 +48,7 @@ _IN_A_MAP = {"speed": "frequency", "current_angle": "angle"}
 log = logging.getLogger(__name__)
 
 
-@dataclass
+@dataclass(eq=False)
 class Wiring:
     """Which columns make one sensor."""
 

@@ -55,7 +55,7 @@ class Pair(NamedTuple):
         return self.first.signal.name
 
 
-@dataclass
+@dataclass(eq=False)
 class Terminal:
     name: str
     voltages: list[Pair]  # several if nothing says which

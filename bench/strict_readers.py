@@ -88,7 +88,7 @@ CUTS: dict[str, tuple[dict[Any, Any], list[Any]]] = {
             table._check_grid: lambda *_: None,
         },
         [
-            *(timeline.TimeGrid._spread, timeline._interpolated, timeline.is_steady),
+            *(timeline.TimeGrid.spread, timeline._interpolated, timeline.is_steady),
             *(timeline.Series.alternates, timeline.Series.clashes, table._check_rate),
         ],
     ),

@@ -103,7 +103,11 @@ class WaveformReader:
         samples = (to_s - from_s) * rate
         hz, mw, kv, mvar = (Traces(first, samples) for first in (first_station, first_line) * 2)
         read = Waveforms(area, from_s, np.full(samples, np.nan), hz, mw, kv, mvar, rate)
-        start_s, piece_s = from_s, PIECE_S
+        await self._fill(read, to_s)
+        return read
+
+    async def _fill(self, read: Waveforms, to_s: int) -> None:
+        area, start_s, piece_s = read.area, read.start_s, PIECE_S
         while piece_s := min(piece_s, to_s - start_s):
             try:
                 await self._read_piece(read, start_s, start_s + piece_s)
@@ -113,7 +117,6 @@ class WaveformReader:
                     raise
             except FrameError as error:
                 raise UserError(f"area {area}'s frames cannot be read: {error}") from None
-        return read
 
     async def _read_piece(self, read: Waveforms, from_s: int, to_s: int) -> None:
         async with self._turns:

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.estimator.certify.sources import Lines
 from swingwatch.estimator.certify.verdict import Verdict
-from swingwatch.offline.ambient import AMBIENT_SPAN_S, ambient_solver
+from swingwatch.offline.ambient import AMBIENT_SPAN_S, Pieces, ambient_solver
 from swingwatch.offline.recorded import Samples
 from swingwatch.offline.windows import window_solver
 from swingwatch.phasor.recording import Recording
@@ -57,6 +57,7 @@ def analyze(
     hostile_budget: int,
     processes: int = 1,
     lines: Lines | None = None,
+    pieces: Pieces | None = None,
 ) -> Iterator[tuple[Job, Verdict]]:
     """Areas work ahead in parallel. Solves take turns, as each needs the last one's reputation."""
     reputations: dict[Series, bytes] = {}
@@ -67,7 +68,9 @@ def analyze(
         window_solver(
             recording, windows, roster, hostile_budget, processes, lines or {}
         ) as solve_window,
-        ambient_solver(recording, spans, roster, hostile_budget, processes) as solve_ambient,
+        ambient_solver(
+            recording, spans, roster, hostile_budget, processes, pieces
+        ) as solve_ambient,
     ):
         for job in jobs:
             solve = solve_window if job.series == "window" else solve_ambient

@@ -7,6 +7,7 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
+from uuid import uuid4
 
 from swingwatch.arrays import WINDOW_S
 from swingwatch.errors import UserError
@@ -15,8 +16,17 @@ from swingwatch.phasor.names import some_of
 from swingwatch.study.catalogue import Catalogue, File, escaped, find_files, look_into
 from swingwatch.study.contents import Contents
 from swingwatch.study.findings import Findings, survey
-from swingwatch.study.parts import Part, plan_parts, work_out
-from swingwatch.study.pool import Pool, advance, check_worker, cores, dask_pool, local_pool
+from swingwatch.study.parts import Leftovers, Part, plan_parts, work_out
+from swingwatch.study.pool import (
+    Pool,
+    advance,
+    check_worker,
+    cores,
+    dask_pool,
+    keep_for,
+    kept_for,
+    local_pool,
+)
 from swingwatch.study.recipe import Recipe
 from swingwatch.study.saved import SavedStudy, judged, limits_of
 from swingwatch.study.store import FINDINGS, Done, Store, is_study
@@ -118,9 +128,10 @@ def _work_out_all(
     due = [part for fingerprint, part in wanted.items() if fingerprint not in kept]
     if due or outdated:
         store.drop_parts(outdated)
-    tasks = ((partial(_work_out, folder, recipe, part), part.seconds()) for part in due)
+    run = uuid4().hex
+    tasks = [(partial(_work_out, folder, recipe, part, run), part.seconds()) for part in due]
     title = f"Analyzing {len(due)} of {len(parts)} parts"
-    for results in pool.results(title, tasks, sum(part.seconds() for part in due)):
+    for results in pool.results_in_runs(title, tasks):
         for done, periods, terminals in results:
             store.put_part(done, periods, terminals)
 
@@ -131,10 +142,13 @@ def _look_into(folder: Path, recipe: Recipe, name: str, stamp: str) -> File:
 
 
 def _work_out(
-    folder: Path, recipe: Recipe, part: Part
+    folder: Path, recipe: Recipe, part: Part, run: str
 ) -> tuple[Done, dict[int, bytes], dict[int, bytes]]:
     check_worker(folder, recipe)
-    return work_out(folder, recipe, part, advance)
+    left = kept_for((run, part.start)) or Leftovers()
+    found = work_out(folder, recipe, part, advance, left)
+    keep_for((run, part.end), left)
+    return found
 
 
 def _why_empty(folder: Path, files: list[File], recipe: Recipe) -> str:

@@ -7,6 +7,7 @@ early, to learn what the estimators would have known by then. journal/study.md h
 import math
 from collections import defaultdict
 from collections.abc import Callable
+from dataclasses import dataclass, field
 from hashlib import sha256
 from itertools import groupby, pairwise
 from pathlib import Path
@@ -15,18 +16,19 @@ import msgspec
 from msgspec import Struct
 
 from swingwatch.config import Line, default_hostile_budget
+from swingwatch.estimator.area.ambient.trace import PIECE_S
 from swingwatch.gateway.associations.terminals import PeriodMeans, mean_mw
 from swingwatch.gateway.history.digest import PERIOD_S
 from swingwatch.gateway.history.looks import LOOK_EVERY_S, LOOK_S
 from swingwatch.offline import analysis
-from swingwatch.offline.ambient import AMBIENT_SPAN_S
+from swingwatch.offline.ambient import AMBIENT_SPAN_S, Pieces
 from swingwatch.offline.lines import lines_in
 from swingwatch.offline.study import hostile_budget_of, roster_of
 from swingwatch.phasor.readers.source import Span
 from swingwatch.record import Record
 from swingwatch.study.catalogue import Catalogue, File, problem_of, warnings_kept
 from swingwatch.study.recipe import Recipe
-from swingwatch.study.reel import BEHIND_S, Reel
+from swingwatch.study.reel import BEHIND_S, Opened, Reel
 from swingwatch.study.spans import clipped
 from swingwatch.study.store import Done, pack
 
@@ -71,6 +73,15 @@ class Part(Struct, kw_only=True):
         """That it has windows for, with its lead."""
         from_s = self.start - LEAD_S
         return sum(max(0, min(end, self.end) - max(start, from_s)) for start, end in self.spans)
+
+
+@dataclass
+class Leftovers:
+    """What a part has unpacked and traced, of that which the next one begins with. It is all made
+    from the files alone, so it only spares work."""
+
+    opened: Opened = field(default_factory=dict)
+    pieces: Pieces = field(default_factory=dict)
 
 
 def plan_parts(catalogue: Catalogue, recipe: Recipe) -> list[Part]:
@@ -131,20 +142,27 @@ def _with_blind_spells(spans: list[Span]) -> list[Span]:
 
 
 def work_out(
-    folder: Path, recipe: Recipe, part: Part, advance: Callable[[float], None]
+    folder: Path,
+    recipe: Recipe,
+    part: Part,
+    advance: Callable[[float], None],
+    left: Leftovers | None = None,
 ) -> tuple[Done, dict[int, bytes], dict[int, bytes]]:
     """Gives each period's packed records, and its terminals' MW. If the estimator fails, the rest
     of the part has none.
 
-    `advance` is told of each further stretch of seconds that is done.
+    `advance` is told of each further stretch of seconds that is done. `left` is from the part just
+    before, or empty, and becomes what this one leaves.
     """
-    hints, jobs = recipe.reading_hints(), part.jobs()
-    reel = Reel(folder, part.files, hints, part.area_map, part.area_names, part.bounds)
+    hints, jobs, left = recipe.reading_hints(), part.jobs(), left or Leftovers()
+    reel = Reel(folder, part.files, hints, part.area_map, part.area_names, part.bounds, left.opened)
     periods: dict[int, list[Record]] = defaultdict(list)
     means: dict[int, PeriodMeans] = defaultdict(PeriodMeans)
     failure, step_s = None, part.seconds() / max(len(jobs), 1)
     with warnings_kept() as notes:
-        solved = analysis.analyze(reel, jobs, part.roster, part.hostile_budget, 1, part.lines)
+        solved = analysis.analyze(
+            reel, jobs, part.roster, part.hostile_budget, 1, part.lines, left.pieces
+        )
         try:
             for job, verdict in solved:
                 if (end := job.window.end) > part.start:
@@ -156,6 +174,9 @@ def work_out(
                 advance(step_s)
         except Exception as error:
             failure = problem_of(error)
+    first = math.inf if failure or reel.unread else (part.end - REACH_S) / PIECE_S
+    left.pieces = {key: piece for key, piece in left.pieces.items() if key[0] >= first}
+    left.opened = reel.opened()
     known = {note for file in part.files for note in file.notes}
     done = Done(
         start=part.start,

@@ -4,12 +4,12 @@ import multiprocessing
 import os
 import signal
 import sys
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Executor, Future, ProcessPoolExecutor, wait
 from concurrent.futures.process import BrokenProcessPool
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
-from itertools import islice
+from itertools import groupby, islice
 from multiprocessing.sharedctypes import Synchronized
 from pathlib import Path
 from typing import Any, TypeVar
@@ -29,6 +29,18 @@ RESUME = "run the same command again to resume"
 Result = TypeVar("Result")
 Task = tuple[Callable[[], Result], float]  # with how much work it is
 _done: "Synchronized[float] | None" = None  # in a forked worker: the work that all have done
+_kept: dict[Hashable, Any] = {}  # in a worker: what its last task has left for another
+
+
+def keep_for(key: Hashable, left: object) -> None:
+    _kept[key] = left
+
+
+def kept_for(key: Hashable) -> Any:
+    """None if nothing was. Whatever was kept for another task is dropped."""
+    left = _kept.pop(key, None)
+    _kept.clear()
+    return left
 
 
 def advance(amount: float) -> None:
@@ -56,25 +68,61 @@ class Pool:
     executor: Executor
     advanced: Callable[[], float]  # the sum of what the tasks have told
     shows_progress: bool
+    workers: Callable[[], int]
 
     def results(
         self, title: str, tasks: Iterable[Task[Result]], total: float
     ) -> Iterator[list[Result]]:
         """Yields them as they come, in no order."""
-        waiting, running = iter(tasks), dict[Future[Result], float]()
-        finished, before = 0.0, self.advanced()
+        waiting = enumerate(tasks)
+        return self._results(title, total, lambda busy, _: islice(waiting, IN_FLIGHT - busy))
+
+    def results_in_runs(self, title: str, tasks: Sequence[Task[Result]]) -> Iterator[list[Result]]:
+        """The same for tasks that are cheaper after the one before them. Each is handed out as that
+        one ends, so it mostly goes to the same worker, which is the only one with nothing to do."""
+        due = dict(enumerate(tasks))
+
+        def starting(busy: int, ended: list[int]) -> Iterator[tuple[int, Task[Result]]]:
+            next_ones = [at + 1 for at in ended if at + 1 in due]
+            yield from ((at, due.pop(at)) for at in next_ones)
+            free = max(self.workers(), 1) - busy - len(next_ones)
+            yield from (
+                (at, due.pop(at))
+                for at in _new_starts([*due], free, is_first=not (busy or next_ones))
+            )
+
+        return self._results(title, sum(amount for _, amount in tasks), starting)
+
+    def _results(
+        self,
+        title: str,
+        total: float,
+        starting: Callable[[int, list[int]], Iterable[tuple[int, Task[Result]]]],
+    ) -> Iterator[list[Result]]:
+        """`starting` is told how many are under way, and the numbers of those that just ended."""
+        running, ended = dict[Future[Result], tuple[int, float]](), list[int]()
+        finished, before, results = 0.0, self.advanced(), list[Result]()
         with _progress_bar(title, total, self.shows_progress and total > 0) as bar:
             while True:
-                for task, amount in islice(waiting, IN_FLIGHT - len(running)):
-                    running[self.executor.submit(task)] = amount
+                for at, (task, amount) in starting(len(running), ended):
+                    running[self.executor.submit(task)] = at, amount
+                if results:
+                    yield results
                 if not running:
                     return
                 done, _ = wait(running, LOOK_EVERY_S, FIRST_COMPLETED)
                 results = [each.result() for each in done]
-                finished += sum(running.pop(each) for each in done)
+                ended = [running[each][0] for each in done]
+                finished += sum(running.pop(each)[1] for each in done)
                 bar.update(min(total, max(finished, self.advanced() - before)) - bar.n)
-                if results:
-                    yield results
+
+
+def _new_starts(due: list[int], free: int, is_first: bool) -> list[int]:
+    """For so many workers: evenly spread at first, and later midway in the longest run."""
+    if is_first:
+        return sorted({due[len(due) * n // free] for n in range(free if due else 0)})
+    runs = [[at for _, at in own] for _, own in groupby(enumerate(due), lambda e: e[1] - e[0])]
+    return [own[len(own) // 2] for own in sorted(runs, key=len, reverse=True)[: max(free, 0)]]
 
 
 def _progress_bar(title: str, total: float, is_shown: bool) -> "tqdm[Any]":
@@ -105,7 +153,7 @@ def local_pool(processes: int, shows_progress: bool) -> Iterator[Pool]:
     executor = ProcessPoolExecutor(processes, context, _begin, (os.getpid(), done))
     try:
         # Without the lock, which a dead worker may hold.
-        yield Pool(executor, lambda: done.get_obj().value, shows_progress)
+        yield Pool(executor, lambda: done.get_obj().value, shows_progress, lambda: processes)
     except BrokenProcessPool:
         raise UserError(f"a worker died. If memory is short, lower --jobs; {RESUME}") from None
     except BaseException:
@@ -126,6 +174,10 @@ def dask_pool(address: str, shows_progress: bool) -> Iterator[Pool]:
         raise UserError(f"--dask: cannot use {address}: {error}") from None
     with client:
         try:
-            yield Pool(client.get_executor(pure=False), lambda: 0.0, shows_progress)
+            executor = client.get_executor(pure=False)
+            yield Pool(executor, lambda: 0.0, shows_progress, lambda: len(client.nthreads()))
         except (distributed.KilledWorker, distributed.client.CancelledError) as error:
             raise UserError(f"the Dask cluster gave up: {error}; {RESUME}") from None
+        finally:
+            with suppress(Exception):  # its workers live on, and must not keep files unpacked
+                client.run(kept_for, None)

@@ -18,6 +18,8 @@ from swingwatch.study.catalogue import File, problem_of
 
 BEHIND_S = 120  # the ambient series reads a little behind the windows
 
+Opened = dict[str, list[tuple[Path, SensorSource]]]  # by the file's name
+
 
 @dataclass
 class Reel:
@@ -29,13 +31,14 @@ class Reel:
     area_map: dict[str, str]
     area_names: Mapping[int, str]
     bounds: Span  # samples outside are not given
+    spare: Opened = field(default_factory=dict)  # which an earlier reel has unpacked
     unread: dict[str, str] = field(default_factory=dict)  # the files that have failed, and why
 
     def __post_init__(self) -> None:
         _, most = resource.getrlimit(resource.RLIMIT_NOFILE)  # each open file takes two
         resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
         self.area_ids = sorted(self.area_names)
-        self._open: dict[str, list[tuple[Path, SensorSource]]] = {}
+        self._open: Opened = {}
         self._recording: Recording | None = None
         self._places: dict[int, int] = {}  # each area's id in that recording
         self._span: Span | None = None  # that was asked for last
@@ -57,7 +60,8 @@ class Reel:
         self._open = {name: self._open[name] for name in near if name in self._open}
         for file in new:
             try:
-                self._open[file.name] = list(read_files([self.folder / file.name], self.hints))
+                spare, path = self.spare.pop(file.name, None), self.folder / file.name
+                self._open[file.name] = spare or list(read_files([path], self.hints))
             except UserError as error:
                 self.unread[file.name] = problem_of(error, self.folder / file.name)
         if sources := [each for name in near for each in self._open.get(name, ())]:
@@ -66,6 +70,9 @@ class Reel:
             names = ((area, folded(name)) for area, name in self.area_names.items())
             self._places = {area: ids[name] for area, name in names if name in ids}
             self._recording = whole.between(*self.bounds)
+
+    def opened(self) -> Opened:
+        return self._open
 
     def _with_namesakes(self, sources: list[tuple[Path, SensorSource]]) -> dict[str, str]:
         """A station that differs from one of its name, as after a replacement, joins its area."""

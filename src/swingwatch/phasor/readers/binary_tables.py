@@ -14,6 +14,8 @@ import pandas as pd
 from swingwatch.phasor.readers.header import HEAD_ROWS, Sheet, first_data_row, is_time_name
 from swingwatch.phasor.readers.source import BadFile, block_rows, open_binary, read_as
 
+PARQUET_BLOCKS = 6  # read at once, as Arrow too has a cost for each column of each batch
+
 
 def frame_sheet(frames: Callable[[], Iterable[pd.DataFrame]]) -> Sheet:
     """For frames whose columns have names. Any index but the default one counts as a column."""
@@ -98,7 +100,7 @@ def parquet_sheets(path: Path) -> dict[str, Sheet]:
     def frames() -> Iterator[pd.DataFrame]:
         with read_as("a Parquet file"), open_binary(path) as file:
             table = parquet.ParquetFile(file)
-            rows = block_rows(len(table.schema))
+            rows = PARQUET_BLOCKS * block_rows(len(table.schema))
             for batch in table.iter_batches(rows):
                 for place, field in enumerate(batch.schema):
                     own = field.type.value_type if types.is_dictionary(field.type) else field.type

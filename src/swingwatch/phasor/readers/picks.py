@@ -10,7 +10,7 @@ from functools import cached_property
 
 import numpy as np
 
-from swingwatch.arrays import Flags, Floats
+from swingwatch.arrays import WINDOW_S, Flags, Floats
 from swingwatch.phasor.readers.fillers import are_plain, filled_runs
 from swingwatch.phasor.readers.survey import Column
 from swingwatch.phasor.readers.timeline import Series
@@ -38,6 +38,8 @@ class Pick:
 
     def may_have_fillers(self, start_s: int, end_s: int) -> list[int]:
         """In the other columns, a search of this span and its margins would find none within it."""
+        if end_s - start_s < WINDOW_S:  # such a look comes once, and is not worth a minute's search
+            return list(range(len(self.rows)))
         return _in_blocks(self._odd, self._find_odd, start_s - MARGIN_S, end_s + MARGIN_S)
 
     def _find_gapped(self, start_s: int, end_s: int) -> Flags:

@@ -9,7 +9,7 @@ import numpy as np
 
 from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.arrays import RATE_HZ
-from swingwatch.gateway.waveforms import Traces, WaveformReader, Waveforms
+from swingwatch.gateway.waveforms import WaveformReader, Waveforms
 from swingwatch.study.catalogue import Catalogue, warnings_kept
 from swingwatch.study.recipe import Recipe
 from swingwatch.study.reel import Reel
@@ -23,23 +23,11 @@ class FileWaveforms(WaveformReader):
         self._store, self._folder, self._turn = store, folder, asyncio.Lock()
         self._reel: Reel | None = None
 
-    async def read(
-        self,
-        area: int,
-        from_s: int,
-        to_s: int,
-        first_station: int = 0,
-        first_line: int = 0,
-        rate: int = RATE_HZ,
-    ) -> Waveforms:
+    async def _fill(self, read: Waveforms, to_s: int) -> None:
         """Raises ArchiveUnavailable if a file can no longer be read."""
-        samples = (to_s - from_s) * rate
-        hz, mw, kv, mvar = (Traces(first, samples) for first in (first_station, first_line) * 2)
-        read = Waveforms(area, from_s, np.full(samples, np.nan), hz, mw, kv, mvar, rate)
         async with self._turn:
             with warnings_kept():  # the study has told of them
-                await asyncio.to_thread(self._fill, read, to_s)
-        return read
+                await asyncio.to_thread(self._fill_from_files, read, to_s)
 
     @cached_property
     def _recipe(self) -> Recipe:
@@ -59,7 +47,7 @@ class FileWaveforms(WaveformReader):
             self._reel = Reel(self._folder, files, hints, whole.area_map, whole.area_names, bounds)
         return self._reel
 
-    def _fill(self, read: Waveforms, to_s: int) -> None:
+    def _fill_from_files(self, read: Waveforms, to_s: int) -> None:
         reel = self._reel_for(read.area, read.start_s, to_s)
         found = reel.at(read.area, read.start_s, to_s)
         for name, why in reel.unread.items():

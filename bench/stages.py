@@ -13,7 +13,7 @@ from swingwatch.offline.study import Options
 from swingwatch.record import Record
 from swingwatch.study.catalogue import Catalogue, find_files, look_into
 from swingwatch.study.judging import Judged, judge_stretch
-from swingwatch.study.parts import plan_parts, work_out
+from swingwatch.study.parts import Leftovers, plan_parts, work_out
 from swingwatch.study.recipe import Recipe
 from swingwatch.study.store import unpack_records
 
@@ -63,8 +63,10 @@ def _study(folder: Path, options: Options) -> None:
     recipe, periods = Recipe.of(options), list[tuple[int, list[Record]]]()
     files = [look_into(folder, recipe, *each) for each in find_files(folder).items()]
     catalogue = Catalogue(files, recipe)
+    left = dict[int, Leftovers]()
     for part in plan_parts(catalogue, recipe):
-        done, packed, _ = work_out(folder, recipe, part, lambda _: None)
+        left[part.end] = left.pop(part.start, Leftovers())
+        done, packed, _ = work_out(folder, recipe, part, lambda _: None, left[part.end])
         assert done.failure is None, done.failure
         periods += ((start, unpack_records(body)) for start, body in packed.items())
     judged_at_once([record for _, own in periods for record in own], catalogue.area_names)

@@ -4,8 +4,10 @@ import os
 import resource
 import shutil
 import sqlite3
+from concurrent.futures import Future
 from contextlib import closing
-from itertools import product
+from functools import partial
+from itertools import pairwise, product
 from pathlib import Path
 
 import pandas as pd
@@ -17,9 +19,10 @@ from swingwatch import UserError, make_study, open_study
 from swingwatch.cli.main import dispatch
 from swingwatch.gateway.report.package import MANIFEST
 from swingwatch.offline.study import Options
-from swingwatch.study import parts, reel
+from swingwatch.study import making, parts, reel
 from swingwatch.study.catalogue import Catalogue, File, find_files, look_into
 from swingwatch.study.findings import Gap
+from swingwatch.study.pool import Pool
 from swingwatch.study.recipe import Recipe
 
 
@@ -267,3 +270,37 @@ def test_a_folder_without_out_is_refused_unless_it_is_an_events_package(tmp_path
     (tmp_path / MANIFEST).write_text('{"format": 1}')
     with pytest.raises(UserError, match="has no samples that can be read"):  # as a package
         dispatch(["analyze", str(tmp_path)])
+
+
+def test_a_worker_unpacks_a_file_of_many_hours_once_and_gives_the_same_study(tmp_path, monkeypatch):
+    spans = (-150, 30), (3590, 3630)
+    (folder := tmp_path / "in").mkdir()
+    pd.concat(table(*span, STATIONS[:2]) for span in spans).to_parquet(folder / "day.parquet")
+    read, log = reel.read_files, tmp_path / "log"
+
+    def logged(paths, hints):
+        with log.open("a") as file:
+            print(*paths, file=file)
+        return read(paths, hints)
+
+    monkeypatch.setattr(reel, "read_files", logged)
+    study = make_study(folder, tmp_path / "one", jobs=1)
+    assert (len(study.store.parts()), len(log.read_text().splitlines())) == (3, 1)
+    monkeypatch.setattr(making, "kept_for", lambda _: None)
+    apart = make_study(folder, tmp_path / "apart", jobs=1)
+    assert len(log.read_text().splitlines()) == 4
+    assert list(apart.records()) == list(study.records())
+
+
+@pytest.mark.parametrize("workers", [1, 3, 50])
+def test_tasks_in_runs_are_each_done_once_and_mostly_after_the_one_before(workers):
+    class AtOnce:
+        def submit(self, task):
+            (future := Future()).set_result(task())
+            return future
+
+    pool = Pool(AtOnce(), lambda: 0, False, lambda: workers)
+    rounds = list(pool.results_in_runs("", [(partial(int, n), 1) for n in range(24)]))
+    assert sorted(n for own in rounds for n in own) == [*range(24)]
+    assert len(rounds) == -(-24 // workers)
+    assert all(n - 1 in before for before, own in pairwise(rounds) for n in own)

@@ -20,6 +20,7 @@ from swingwatch.record import Record
 from swingwatch.study.pool import Pool, advance
 
 STRETCH_S = 6 * 3600
+SHORTEST_S = 2 * 3600  # where there are more cores than stretches
 LEAD_S = 3600  # the judge remembers about half an hour
 
 Periods = Callable[[float, float], Iterable[tuple[int, list[Record]]]]  # as Store.periods
@@ -44,8 +45,10 @@ def judge(
     pool: Pool,
 ) -> tuple[list[Event], list[AlarmEvent]]:
     """`starts` are those of the study's parts."""
-    edges = sorted({start // STRETCH_S * STRETCH_S for start in starts})
-    stretches = list(pairwise([*edges, edges[-1] + STRETCH_S])) if edges else []
+    hours = {start // 3600 for start in starts}
+    length_s = min(STRETCH_S, max(SHORTEST_S, -(-len(hours) // pool.workers()) * 3600))
+    edges = sorted({hour * 3600 // length_s * length_s for hour in hours})
+    stretches = list(pairwise([*edges, edges[-1] + length_s])) if edges else []
     done: dict[Stretch, Judged] = {}
     while due := [each for each in stretches if each not in done]:
         tasks = [

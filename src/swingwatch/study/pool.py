@@ -86,10 +86,8 @@ class Pool:
             next_ones = [at + 1 for at in ended if at + 1 in due]
             yield from ((at, due.pop(at)) for at in next_ones)
             free = max(self.workers(), 1) - busy - len(next_ones)
-            yield from (
-                (at, due.pop(at))
-                for at in _new_starts([*due], free, is_first=not (busy or next_ones))
-            )
+            others = _new_starts([*due], free, is_first=not (busy or next_ones))
+            yield from ((at, due.pop(at)) for at in others)
 
         return self._results(title, sum(amount for _, amount in tasks), starting)
 

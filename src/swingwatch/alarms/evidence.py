@@ -88,6 +88,7 @@ class Evidence:
         self._looks: list[Look] = []  # oldest first
         # What the rules have worked out from the findings at a frequency, until those change.
         self.readings_at: dict[float, list[tuple[Look, Finding]]] = {}
+        self._windows: dict[tuple[int, int], list[Look]] = {}  # as found since those last changed
 
     def add(self, record: Record) -> list[Event]:
         """Returns the events that no later record can change."""
@@ -135,8 +136,10 @@ class Evidence:
     def windows(self, within_s: int, around: int | None = None) -> list[Look]:
         """Those that end less than so long before or after that time, or now. The newest first."""
         end = self.now if around is None else around
-        since = takewhile(lambda a: a.window.end > end - within_s, self.newest_first("window"))
-        return [each for each in since if each.window.end < end + within_s]
+        if (within_s, end) not in self._windows:
+            since = takewhile(lambda a: a.window.end > end - within_s, self.newest_first("window"))
+            self._windows[within_s, end] = [a for a in since if a.window.end < end + within_s]
+        return self._windows[within_s, end].copy()
 
     def across_gaps(self, end: int) -> list[Look]:
         """Those within `WINDOW_S`, not counting the gaps of the last minute."""
@@ -188,6 +191,7 @@ class Evidence:
         looks = self._looks = list(self._looks)
         slot = self._slot(record)
         gone, looks[slot] = looks[slot], [look]
+        self._windows = {}
         # A low damping holds its alarm for as long as all the readings that raised it are here.
         needed = LAPSE_WINDOWS + rules.RULES["low_damping"].windows - 1
         spare = sum(map(attrgetter("sees_grid"), looks)) - needed
@@ -233,10 +237,11 @@ class Evidence:
         for seen in (each for each in sightings_in(record) if each.confirmed):
             if record.series == "ambient":
                 found = findings.in_ambient(seen, self.settings)
-                before = [a for a in self.ambient_readings() if a is not look]
-                usual = [(each.loudest_mhz, each.findings) for each in before]
-                if found and found.raises and not is_main_mode(seen, record, usual, self.settings):
-                    found = found._replace(raises=NONE)
+                if found and found.raises:
+                    before = (a for a in self.ambient_readings() if a is not look)
+                    usual = [(each.loudest_mhz, each.findings) for each in before]
+                    if not is_main_mode(seen, record, usual, self.settings):
+                        found = found._replace(raises=NONE)
                 if found and found.holds and self._has_heard_a_tone(seen, record):
                     found = None
             elif found := findings.in_window(seen, self.settings, _backing_area(seen, record)):

@@ -57,6 +57,9 @@ def test_stretches_that_are_judged_apart_give_what_one_judge_does(
     found, asked = study.findings, []
 
     class AtOnce:
+        def workers(self):
+            return 1
+
         def results(self, title, tasks, total):
             asked.extend(tasks)
             return [[task() for task, _ in tasks]]

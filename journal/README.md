@@ -120,6 +120,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [Packing frames near their entropy](packing.md)
 - [The speed of repair, replay and shipping](stores-speed.md)
 - [Adding a store](adding-a-store.md)
+- [The stream, to many clients over a real network](stream-to-clients.md)
 - [More areas than the stores have time for](crowded-stores.md)
 - [A fleet that is weeks old](endurance.md)
 - [Two hours with rolling restarts](soak.md)

@@ -135,8 +135,10 @@ On commit 0c795718, 21 new seeds had 8,087 faults. Three breaches showed, in two
 
 | Seed | Breach | Cause | What changed |
 |---|---|---|---|
-| 250884470 | P6: a record lacked an area's swing. | A new leader resumed a solve with one half of a pair's report, and named the other half in the record. | The checkpoint now says which half gave each report. |
+| 250884470 | P6: a record lacked an area's swing. | A new leader resumed a solve with one half of a pair's report, and named the other half in the record. | A new leader resumes a solve only if the same halves' reports stand with it. |
 | 250884470 | P3: a gateway was late. | The checker. The gateway was paused for 1.6 s, which its client did not notice. | A gateway owes no word for a deadline that falls in its own pause. |
 | 250884472 | P4: 10.1% against 8.8%. | The checker gave each sensor another's gaps, since an area keeps its sensors in the order in which their streams came. With the right ones, its fit gave the area's votes to the last digit shown. | Sensors are matched by their samples. |
 
-The last shows how fragile a weak mode's vote is. With a gap of 6 s, moving its edges by 0.2 s moved one area's vote between 3 and 10%.
+Among seeds 8801 to 8824, on the code of a little later, 8810 found [SI5](bugs/si5-young-report-dies-with-its-area.md). In 8820 the checker asked a range to end at 214 s, where it ends a millisecond before the next frame's stamp.
+
+Seed 250884472 shows how fragile a weak mode's vote is. With a gap of 6 s, moving its edges by 0.2 s moved one area's vote between 3 and 10%.

@@ -148,6 +148,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 
 - [The baseline](baseline.md)
 - [Where the time goes, at full size and beyond](where-the-time-goes.md)
+- [The leader's time](leaders-time.md)
 - [What is left of an area's cost, and of the delay](cost-and-delay.md)
 - [The fleet and 1,000 areas on separate machines](separate-machines.md)
 - [What an area and a store spend outside the fit](area-cpu.md)

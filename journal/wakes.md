@@ -65,6 +65,7 @@ A slope now needs 4 standard errors, and not 5. With 5, there were 8 false notic
 
 ## Open ends
 
+- Most links [no longer need the peeks](area-window.md#arrivals-without-waking), which settles the next point.
 - A TCP link whose lags span over 1 ms misses the goal of four wake-ups. Most real links will, and so should the simulator's. An area's CPU time was not measured again with the peeks.
 - At 5 ms of jitter, most drifting clocks still get a false notice, as they always did.
 - The new malloc settings (`keep_freed_memory`) also reach the workers of `analyze`, whose memory was not measured again.

@@ -155,6 +155,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [An area's memory: from 15 MiB to 12, against a target of 10](area-memory.md)
 - [Where native kernels pay, and where they do not](kernels.md)
 - [From frames to conditioned signals, by kernels](front-end.md)
+- [An area's window](area-window.md)
 - [An area sleeps until its frames are due](wakes.md)
 - [A real fleet, and what the speed work came to](fleet-and-speed.md)
 - [The ringdown's fit at half the cost](cheaper-fit.md)

@@ -23,6 +23,7 @@ from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.members import list_members
 from swingwatch.ledger.reports import ask_keeper
 from swingwatch.ledger.resumes import resume_mark
+from swingwatch.ledger.wal import Log, protobuf
 
 pytestmark = pytest.mark.slow
 
@@ -301,3 +302,20 @@ async def test_a_member_that_stays_far_behind_rejoins(cluster, ledger, monkeypat
     await cluster.stop(leader)
     await cluster.voting(behind)
     assert (await append_refusals(ledger, 1)).sequence == head.sequence + 1
+
+
+async def test_a_rejoin_fetches_what_it_lacks_although_its_last_entries_were_never_committed(
+    cluster, ledger, caplog
+):
+    caplog.set_level("INFO")
+    await append_refusals(ledger, 5, batch=1)
+    await cluster.stop(stopped := await cluster.leader())
+    own = Log(cluster.keepers[stopped].disk.etcd)
+    own.append([protobuf(0, own.end.term, own.end.index + step) for step in range(1, 4)])
+    await cluster.voting(*{A, B, C} - {stopped})
+    head = await append_refusals(ledger, 20, batch=1)
+    cluster.start(stopped)
+    await cluster.voting()
+    assert int(re.search(r"copying what it lacks as a learner: (\d+)", caplog.text)[1]) >= 20
+    assert "copying the ledger from" not in caplog.text
+    assert (await ledger.head()).hash == head.hash

@@ -78,6 +78,9 @@ class Disk:
             return read_log_end(self._set_aside) if self.is_mid_join() else None
         return None
 
+    def set_aside_committed(self) -> LogEnd:
+        return Log(self._set_aside).committed_end()
+
     def left_at(self, *, is_refused: bool = False) -> LogEnd | None:
         """Once it has begun to rejoin: no later entry can have been committed by its vote.
 

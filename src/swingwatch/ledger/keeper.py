@@ -55,7 +55,7 @@ from swingwatch.ledger.reports import Order, ask_keeper, ask_keepers, first_keep
 from swingwatch.ledger.resumes import resume_mark
 from swingwatch.ledger.scrub import Scrub
 from swingwatch.ledger.upkeep import Upkeep
-from swingwatch.ledger.wal import GENERATION_TERMS, Log, LogEnd
+from swingwatch.ledger.wal import GENERATION_TERMS, Log, LogEnd, end_after
 from swingwatch.ledger.witness import Witness, leave_digest, may_resume, witness_of
 
 log = logging.getLogger(__name__)
@@ -491,7 +491,12 @@ class Keeper:
         # No copy of the leader's is made, and so checked. A restart often precedes theirs, too.
         checks = (ask_keeper(self.context, node, Order(scrub=True)) for node in voters)
         await asyncio.gather(*checks)
-        further = await missed_entries(self.context, end, voters)
+        level = await asyncio.gather(*(members.has_quorum(self.etcd, node) for node in voters))
+        lenders = [node for node, is_level in zip(voters, level, strict=True) if is_level]
+        start = await asyncio.to_thread(self.disk.set_aside_committed)
+        further = await missed_entries(self.context, start, lenders or [sponsor])
+        if end_after(start, further) <= end:  # its own log is no further behind
+            further = []
         log.info("%s: copying what it lacks as a learner: %d entries", self.node.name, len(further))
         member_id, peers = await members.add_learner(self.etcd, sponsor, self.node)
         await asyncio.to_thread(self.disk.reuse_set_aside, member_id, further)

@@ -169,6 +169,13 @@ class Log:
         """The rows of those that it has, from one index to another."""
         return self._rows[(first <= self._indexes) & (self._indexes <= last)]
 
+    def committed_end(self) -> LogEnd:
+        """What follows it may be the last entries of a leader that was cut off."""
+        index = min(self._committed, self.end.index)
+        terms = self._frames.table[self._entries(index, index), TERM]
+        term = terms.item() if index > self._start else self._start_term
+        return LogEnd(term, index, self.end.cluster)
+
     def membership(self) -> Membership:
         later, table = self._entries(self._start + 1, self.end.index), self._frames.table
         changes = [
@@ -190,8 +197,10 @@ class Log:
         return [bytes(self._frames.data(row)) for row in rows[fits]] * bool(in_parts or fits.all())
 
     def write_for(self, member_id: int, folder: Path, further: list[bytes]) -> None:
-        """Writes this log from its snapshot on, with `further` entries, as a new member's."""
-        own = self._entries(self._start + 1, self.end.index)
+        """Writes this log from its snapshot on, as a new member's. `further` entries replace its
+        own from their first on."""
+        last = end_after(self.end, further[:1]).index - bool(further)
+        own = self._entries(self._start + 1, last)
         entries = [bytes(self._frames.data(row)) for row in own] + further
         snapshot = protobuf(self._start, self._start_term)
         snapshot += (b"\x1a" + _varint_of(len(self._members)) + self._members) * bool(self._members)

@@ -21,3 +21,27 @@
 ## How the folders are aged
 
 The ledger has the catalogue, checkpoints and alarm log of 30 days, which is 1.6 million records, but most sealed segments are stubs. The stores have all 2,900 files of a 20-day retention, and the oldest expire during the run. Their batches hold no frames. So the run shows what the number of files and records costs, and not what their bytes do.
+
+## What the number of files cost
+
+A store with 2,900 slots took 0.15 of a core at rest. Repair took a lock for each slot and each peer twice a second, and the folder was listed twice a second. Repair now passes over the finished slots in one loop, and the folder is listed only when it has changed. That gives 0.033, of which the loop is two fifths.
+
+## Memory on a faster clock
+
+A study saw gateways and keepers grow by 4 to 8 MiB an hour in a cluster's second half hour. We ran `bench gateway_memory day --areas 40` for 18 hours on its clock, which is 100 times as fast, with a client that polled every two minutes. We also counted Python's blocks and SQLite's memory.
+
+| Hour | 1 | 3 | 8 | 10 | 12 | 15 | 18 |
+|---|---|---|---|---|---|---|---|
+| The gateway, MiB | 146.9 | 151.4 | 152.8 | 165.1 | 166.9 | 167.1 | 167.8 |
+| Its Python blocks, thousands | 678 | 700 | 721 | 715 | 723 | 712 | 720 |
+| The largest keeper, MiB | 84.9 | 85.0 | 86.1 | 86.1 | 86.1 | 86.1 | 93.8 |
+
+The gateway's early growth ends once its 2,400 recent records are in memory. Its one step, which [the soak](soak.md) could not explain, comes with the first checkpoint at 16,384 records, and half of it is SQLite's. From hour 12 it grew by 0.15 MiB an hour. A keeper was level until hour 17, and we did not trace its step then. Its own timers ran on the true clock, so this shows no leak for each record, and cannot rule one out for each second.
+
+## Certificates that expire
+
+Two centres ran on certificates that lasted 100 s.
+
+- Open links go on working. In the 45 s after the expiry, all 20 windows had their record in time.
+- A node that restarts cannot connect again, and nor can `audit` or `backup`. Each command first says that a certificate has expired, and what to do.
+- The manual's loop stops at its first machine, since the others cannot be checked. The manual now says to copy all bundles without waiting. The cluster was then healthy within 32 s, with no window late, and every sample acknowledged.

@@ -48,6 +48,8 @@ With a cut of ten minutes, and a link that the samples kept full, those restarts
 
 **Chosen: it rejoins.** A learner is probed from the leader's end, so the old copy and the fetched entries count. A voter does that once it is 128 entries behind others that have a quorum, and has stayed so for 6 s. It gives up its vote for some seconds, but one that far behind could not have helped to commit anything. On a short link it catches up first. `standstill.py` stays for shorter cuts, and for learners.
 
+Its first run fetched nothing, and ended by copying the whole ledger. That centre had led until the cut, so its logs ended with entries that were never committed, and no voter could continue them. The same would have slowed any leader that lost power. A rejoin now asks from its last committed entry, and only of voters that are level.
+
 ## Measured
 
 At 100 ms and 1% loss, with a ledger of 0.7 MiB, a member voted 8 s after its machine's service had started, and the manual's wait ended after 12 s. On starved cores the wait took 41 s, of which the rejoin was 3.5 s. An empty disk there took 12 s to copy the ledger. After the cut of 60 s, both far members had a leader again within 72 s, on starved cores. Each is one run, and no large ledger was tried.

@@ -45,6 +45,35 @@ The peers together spend about as much on each byte, since they check it and sea
 The workers' times leave out the listing, and the wait until a store knows that it has caught up, so compare them with each other.
 The disk wrote 332 to 1,900 MB/s, from one minute to the next. Workers would need a lock on each slot's index, and their own share of the rules for room, expiry and damage, so they stay in `bench/`.
 
+### At the fleet's size
+
+Twenty days are up to 27 TB on a store, and the goal was 400 MB/s for a rebuild and for a backup. A study had measured 78 and 53 on two cores.
+
+| The limit, on this machine | MB/s | Seconds of a core for a GB |
+|---|---|---|
+| The disk, synced at each MiB; read | 870; 2,000 | |
+| SHA-256 | 1,670 | 0.60 |
+| AES-GCM | 2,960 | 0.34 |
+| Those two, with receiving and writing (an estimate) | 550 to a core | 1.8 |
+
+These are 1.3 GB of a rebuild and 1.8 GB of a backup, in 40 uneven areas. All four stores and the backup shared three cores of a machine that was two thirds busy. Each row has two to four runs, and adds to the one above.
+
+| | Rebuild, MB/s | Backup, MB/s |
+|---|---|---|
+| Before | 256 to 266 | 145 |
+| The hash in a thread. A backup fetches eight areas at once, and writes in a thread | 242 to 276 | 248 to 291 |
+| glibc keeps freed memory, and two copies of each message are gone | 316 | 301 to 316 |
+| A large message is decrypted into a buffer of its final size | 329 to 407 | 255 to 292 |
+| A backup drops what it has written from the page cache | The same code | 324 to 334 |
+
+The thread alone gained a rebuild nothing, since its loop spent more on copying and on page faults than on the hash. Each megabyte was copied about eleven times, mostly into memory that had just been given back to the kernel. Dropping the cache also for a rebuild's small writes lost a tenth.
+
+**The goal was missed.** The receiver still takes 2.7 to 3.3 s of a core for a GB, and the senders 2.7 to 3.1 together. So three cores allow about 500 MB/s, and the receiver's one loop about as much. TLS hands Python 16 KiB at a time, so threads cannot share that part. Worker processes could, as above. Whole files still would not help, as the bytes and not the batches are the cost.
+
+A cluster of four areas ran on one core, with its stores on two others and the same disk. While a store was rebuilt again and again at 230 MB/s, the slowest of 36 records took 0.20 s. It took 0.19 s beside backups at 210 MB/s, and 0.25 s with neither.
+
+**In two centres, the link is the limit.** About a third of a store's samples have no other copy in its centre. For the fleet that is 7 TB, or 18 days at the 35 Mbit/s that its link has to spare. Those samples have two copies in the other centre meanwhile. A fourth copy would end that, for a third more disk.
+
 ## Scrubbing and held samples
 
 `scrub_bytes_per_s` now gives way if a pass would take over half the retention, and over 12 h. That also mends the folders that spell out the old default.

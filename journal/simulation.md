@@ -118,7 +118,7 @@ On commit 1f646852, 54 new seeds had 18,677 faults, which is 1,935 a minute on e
 | 919180047 | Promise 58: an acknowledgement was lost. | A shelving had put the alarm away a moment before. The gateway answered 200, and logged nothing. | It is logged. |
 | 919180050 | P7: an alarm of low damping rose on a figure that was 202 s old, and did not say so. | Its alarm had cleared on three good readings. A revision then withheld one of them, and the end of a later shelving found the old figure standing. | A figure whose alarm has ended does not return. One that does rise after a shelving gives its age. |
 | 919180063 | Promise 60: changes out of order. | An alarm rose, was shelved and rose again within one window, under the same id. A receiver that drops repeats would have missed the second rise. | The book remembers the ids of the alarms that have gone. |
-| 919180056 | Promise 50: an alarm ended while a swing went on. | The checker. The alarm was about an earlier fall in damping. The simulator's limit cycle is a tone in a linear grid, which rang down at 7% beside it, and that rightly cleared the alarm. The cycle got its own alarm 8 s later. | The check spares a damping that was read before such a cycle began. |
+| 919180056 | Promise 50: an alarm ended while a swing went on. | The checker. The alarm was about an earlier fall in damping. The simulator's limit cycle is a tone in a linear grid, which rang down at 7% beside it, and that rightly cleared the alarm. The cycle got its own alarm 8 s later. | The check spares a damping that was read before such a cycle began, if the cycle has its own alarm within 20 s. |
 | 919180027 | P6: an emergency was not up. | The checker. Its own run of the rules lacked the late reports, and so kept a figure of 248 s before. The mode had truly recovered, and the gateways had cleared its alarm. | With no liar, the reference is the records themselves. With one, it still lacks late reports. |
 
 Seed 5043 showed a breach like the last on older code. It was not traced, and does not show on the code of these fixes, whose runs differ.
@@ -128,6 +128,7 @@ Those now have numbers as their hashes, as tasks do. Three runs of 919180027 the
 
 **Short gaps are drawn again.** After one seed had failed, the draw kept every gap in an area's frames over 1.2 s, which eased a fault test. Without that, seed 7001 broke P5 79 times: ranges may hide a gap of under a second, and the checker did not know that.
 A replay now notes its frames' stamps, and may lack under a second only where a fault kept frames from that area. The first form of that check forgot that a concentrator's frames leave after their stamps, and failed twice more on that seed.
+An independent reading then found it too lenient: one long fault excused any number of gaps, even on one half of a pair. A fault now explains one gap at most, which must lie within it and meet the manual's conditions.
 
 ### The next seeds
 
@@ -136,7 +137,7 @@ On commit 0c795718, 21 new seeds had 8,087 faults. Three breaches showed, in two
 | Seed | Breach | Cause | What changed |
 |---|---|---|---|
 | 250884470 | P6: a record lacked an area's swing. | A new leader resumed a solve with one half of a pair's report, and named the other half in the record. | A new leader resumes a solve only if the same halves' reports stand with it. |
-| 250884470 | P3: a gateway was late. | The checker. The gateway was paused for 1.6 s, which its client did not notice. | A gateway owes no word for a deadline that falls in its own pause. |
+| 250884470 | P3: a gateway was late. | The checker. The gateway was paused for 1.6 s, which its client did not notice. | A gateway owes no word on a window whose 4 s overlap its own pause. |
 | 250884472 | P4: 10.1% against 8.8%. | The checker gave each sensor another's gaps, since an area keeps its sensors in the order in which their streams came. With the right ones, its fit gave the area's votes to the last digit shown. | Sensors are matched by their samples. |
 
 Among seeds 8801 to 8824, on the code of a little later, 8810 found [SI5](bugs/si5-young-report-dies-with-its-area.md). In 8820 the checker asked a range to end at 214 s, where it ends a millisecond before the next frame's stamp.

@@ -49,6 +49,7 @@ class Trial:
         self._harmed: set[str] = set()  # the machines whose stores this episode has harmed
         self._unfed: dict[int, list[spans.Span]] = {area: [] for area in cluster.config.area_ids()}
         self._episode_from_s = 0.0
+        self._starved: dict[tuple[str, int], list[Span]] = defaultdict(list)  # of frames, by node
         self._paused: dict[str, list[Span]] = defaultdict(list)  # by the gateway's address
         self._silenced: dict[str, list[Span]] = {
             node.name: [] for node in cluster.config.with_role("gateway")
@@ -109,9 +110,10 @@ class Trial:
             if fault.kind == "pause":
                 self._paused[f"http://{node.host}:{node.port}"].append((from_s, time.time()))
         if fault.kind in (*COSTS_FRAMES, "power-cut", *LOSES_A_DISK):
-            fed = {node.number for node in nodes if node.role in ("area", "standby")}
-            stamps = from_s - LATENCY_S, time.time()
-            self.cluster.history += [seen.Unfed(area, *stamps) for area in sorted(fed)]
+            is_silence = fault.kind in ("lose-stream", "no-frames")
+            stamps = from_s - (LATENCY_S if is_silence else UNREAD_S), time.time() + LATENCY_S
+            for node in nodes:
+                self._starved[node.role, node.number].append(stamps)
         # What the stores have not taken may be nowhere but on the area's own disk.
         if fault.kind in SPOILS_A_SPOOL:
             from_s = self._episode_from_s - BACKLOG_S
@@ -146,6 +148,12 @@ class Trial:
             for from_s, to_s in zip(edges[::2], edges[1::2], strict=True):
                 if (from_s := max(from_s, heard.from_s)) < (to_s := min(to_s, heard.to_s)):
                     history.append(seen.Listening(heard.source, from_s, to_s))
+        for area in self._unfed:
+            own = self._starved["area", area]
+            if self.plan.standbys:  # either half's frames will do
+                others = self._starved["standby", area]
+                own = [(max(a, c), min(b, d)) for a, b in own for c, d in others if a < d and c < b]
+            history += [seen.Unfed(area, *span) for span in own]
         for watched in of_kind(self.cluster.history, seen.Watched):
             ends = window_ends(watched.from_s, watched.to_s)
             owed = merged((end, end + STEP_S) for end in ends if self._had_a_gateway(end))

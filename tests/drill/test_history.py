@@ -231,6 +231,9 @@ def test_what_an_honest_area_was_fed_must_be_acknowledged_in_the_end():
         (range(60, 75), Unfed(0, 5.0, 5.5), False),
         (range(60, 61), Unfed(0, 5.0, 5.5), False),
         (range(60, 92), Unfed(0, 2.0, 3.1), False),
+        (range(60, 88), Unfed(0, 2.0, 2.1), False),
+        ([60, 80], Unfed(0, 2.0, 3.0), False),
+        (range(180, 195), Unfed(0, 6.0, 6.5), False),  # a lone gap in an only stream is shown
     ],
 )
 def test_a_replay_may_lack_only_a_short_gap_that_its_area_never_got(lacking, unfed, is_kept):

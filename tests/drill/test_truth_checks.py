@@ -53,6 +53,9 @@ def test_only_a_damping_from_before_a_limit_cycle_may_be_cleared_during_it():
     cycling = grid(LimitCycle(at_s=50, for_s=200, mode=0, damping_pct=-5))
     hz = cycling.world.true_modes(0)[0].frequency_hz
     before = replace(ALARM, kind="low_damping", frequency_hz=hz, seen_at=40)
-    assert promises([ended("cleared", before, 200)], cycling) == []
+    own = alarm_event("raised", 208, replace(ALARM, id="own", kind="sustained", frequency_hz=hz))
+    assert promises([ended("cleared", before, 200), own], cycling) == []
+    assert promises([ended("cleared", before, 200)], cycling) == ["promise 50"]
+    assert promises([ended("lapsed", before, 200), own], cycling) == ["promise 50"]
     for alarm in replace(before, seen_at=60), replace(before, kind="sustained"):
-        assert promises([ended("cleared", alarm, 200)], cycling) == ["promise 50"]
+        assert promises([ended("cleared", alarm, 200), own], cycling) == ["promise 50"]

@@ -30,6 +30,7 @@ DEADLINE_S, OVERDUE_AFTER_S = 4.0, 3.5
 STRETCH_S = 60
 FRAME_S, STAMP_ERROR_S = 1 / RATE_HZ, 0.001
 HIDDEN_GAP_S = 1 + FRAME_S  # between the stamps on either side of a gap that ranges may hide
+GAPS_APART_S = 5.0
 
 Kind = TypeVar("Kind")
 Span = tuple[float, float]
@@ -320,12 +321,28 @@ def check_samples(
 
 
 def _hidden_gaps(replay: Replayed, stream: int, unfed: Sequence[Unfed]) -> list[Span]:
-    """The short gaps in a replay at which a fault kept frames from its area."""
-    faults = [each for each in unfed if each.area == replay.area]
+    """The gaps of a replay that its range need not show: short ones, beside another stream's frames
+    or soon after another gap. Each must lie within faults, and a fault explains one at most."""
+    faults = [(each.from_s, each.to_s) for each in unfed if each.area == replay.area]
+    starved, hidden, last_s = merged(faults), [], replay.from_s
+    others = [span for own, spans in replay.stamped.items() if own != stream for span in spans]
     edges = [replay.from_s, *chain(*replay.stamped.get(stream, [])), replay.to_s]
-    gaps = zip(edges[::2], edges[1::2], strict=True)
-    short = ((a, b) for a, b in gaps if 0 < b - a < HIDDEN_GAP_S)
-    return [(a, b) for a, b in short if any(a < f.to_s and f.from_s < b for f in faults)]
+    for gap in zip(edges[::2], edges[1::2], strict=True):
+        if not STAMP_ERROR_S < gap[1] - gap[0] < HIDDEN_GAP_S:
+            continue
+        is_beside = replay.stream is not None or any(_overlap(gap, each) for each in others)
+        is_within = any(a - FRAME_S <= gap[0] and gap[1] <= b + FRAME_S for a, b in starved)
+        cause = next((each for each in faults if _overlap(gap, each)), None)
+        if cause and is_within and (is_beside or gap[0] - last_s <= GAPS_APART_S):
+            hidden.append(gap)
+            if gap[1] - gap[0] > FRAME_S:  # or else it is only the room before the first frame
+                faults.remove(cause)
+        last_s = gap[1]
+    return hidden
+
+
+def _overlap(one: Span, other: Span) -> bool:
+    return one[0] < other[1] and other[0] < one[1]
 
 
 def _digests(

@@ -8,7 +8,13 @@ from collections.abc import Iterator, Sequence
 from swingwatch.alarms.alarm import Alarm, AlarmEvent
 from swingwatch.arrays import WINDOW_S
 from swingwatch.drill.history import Violation
-from swingwatch.drill.swing_checks import ALARM_GROUNDS, AlarmTimeline, grounds_span, is_covered
+from swingwatch.drill.swing_checks import (
+    ALARM_GROUNDS,
+    AlarmTimeline,
+    grounds_span,
+    is_covered,
+    is_near,
+)
 from swingwatch.simulator.scenario import Forced, LimitCycle
 from swingwatch.simulator.setup import Simulation
 from swingwatch.simulator.world import World
@@ -34,13 +40,19 @@ def _kept_up(events: Sequence[AlarmEvent], simulation: Simulation) -> Iterator[V
             is_taken_over = is_covered(alarm, heirs)
             world, ends_s = simulation.world, (at_s, at_s + GOES_ON_S)
             goes_on = all(_swings_steadily(world, hz, end_s) for end_s in ends_s)
-            if goes_on and not is_taken_over and not _is_of_an_earlier_cause(alarm, simulation):
+            if goes_on and event.event == "cleared" and _is_of_an_earlier_cause(alarm, simulation):
+                later = timeline.up_at(event.at + WINDOW_S)
+                is_taken_over |= any(
+                    a.confirmed and is_near(a.frequency_hz or 0, hz) for a in later
+                )
+            if goes_on and not is_taken_over:
                 yield Violation("promise 50", f"a swing went on, and its alarm ended: {event.id}")
 
 
 def _is_of_an_earlier_cause(alarm: Alarm, simulation: Simulation) -> bool:
     """Whether it is about a damping that was read before a limit cycle began there. The simulated
-    grid rings down beside such a cycle as it did before, which rightly clears that alarm."""
+    grid rings down beside such a cycle as it did before, which rightly clears that alarm. The
+    cycle must then get its own."""
     if alarm.kind != "low_damping" or alarm.seen_at is None:
         return False
     seen_s, ended_s = (at - simulation.origin_s for at in (alarm.seen_at, alarm.changed_at))

@@ -69,7 +69,7 @@ The gains are the sampled times of the code that changed, in single runs.
 |---|---|---|
 | The kernel's own stamps time an unsteady link, in place of five peeks | 0.8, and four wake-ups | |
 | The drift's slopes come from plain arrays | 0.1 | |
-| An area of over 64 sensors makes no draft | | 100, and its close takes 3 ms more |
+| An area of over 200 sensors makes no draft | | 100, and its close takes 3 ms more |
 | Only stations that agree in most whole seconds are compared as copies | | 70 |
 | One pass screens the frequencies, and medians come from one sort | 0.3 | 30 |
 | Kernels give frames their slots and cut spans out, and sound frames skip the search for faults | 0.6 | 5 |
@@ -87,7 +87,8 @@ With 1,500 PMUs in 12 areas, one run each, the median delay after the last frame
 **An area ships at once only after a calm window.** Otherwise its 2.5 ms would come before the closes of its neighbours. This was not measured by itself.
 
 **The answers.** Two replayed areas, of 21 and 54 sensors, gave the same answers to the bit in 38 windows each. On 300 seeds of flawed signals and disordered frames, the old and the new code gave the same samples, rates and flows, to rounding.
-Only areas of over 64 sensors vote differently, since they now fit the whole window.
+Only areas of over 200 sensors vote differently, since they now fit the whole window.
+That limit was 64 in the runs above, which was too low: 2 of 29 areas of `hostile` then fitted at every close, and added 0.2 ms to the mean one.
 
 ### Arrivals without waking
 

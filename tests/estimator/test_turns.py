@@ -132,8 +132,8 @@ def test_a_late_area_fits_only_in_its_turn_and_a_later_one_only_detects():
     assert fit.swings["hz"] == pytest.approx([0.5], abs=0.03)
 
 
-@pytest.mark.parametrize(("copies", "drafts"), [(10, True), (11, False)])
-def test_an_area_with_more_sensors_than_a_fit_takes_makes_no_draft(copies, drafts):
+@pytest.mark.parametrize(("copies", "drafts"), [(33, True), (34, False)])
+def test_a_large_area_makes_no_draft(copies, drafts):
     turns, samples = Turns(0, 40), np.tile(window(ringdown(), 30), (copies, 1))
     assert turns.fit(30, samples, condition(samples)).state == "ringdown"
     assert turns.wants_draft(32) == drafts

@@ -13,7 +13,7 @@ import numpy as np
 
 from swingwatch.arrays import GOLDEN_RATIO, RATE_HZ, STEP_S, WINDOW_S, Floats
 from swingwatch.estimator.area.channels import STEP_HZ
-from swingwatch.estimator.area.conditioning import MAX_SENSORS, Conditioned, condition
+from swingwatch.estimator.area.conditioning import Conditioned, condition
 from swingwatch.estimator.area.estimates import worth_a_vote
 from swingwatch.estimator.area.kernels import inverse_root
 from swingwatch.estimator.area.local import SETTLED, SHORTEST, fit_conditioned, fit_window
@@ -31,6 +31,7 @@ TURNS = 4  # a late area fits one window in this many
 AHEAD_S = 0.4  # a draft leaves out the window's last samples, so it can be ready before the close
 OLDEST_FIT_S = (TURNS - 1) * STEP_S + AHEAD_S  # that release 0.5.0 repeated
 FEWEST_AREAS = 16  # fewer can all fit after the close, with little delay
+MOST_SENSORS = 200  # with more, cutting the window out a second time costs far more than the fit
 # How late an area may begin a fit: in its turn, and out of turn, when all the others may too.
 LATEST_IN_TURN_S, LATEST_OUT_OF_TURN_S = 1.5, 1.0
 PROMPT_S = 0.6  # a later area makes no draft, and leaves the time to those that have no fit at all
@@ -53,13 +54,12 @@ class Turns:
         self._draft: tuple[bytes, LocalFit | None] | None = None
 
     def wants_draft(self, end: int) -> bool:
-        """Whether a ringdown is under way. With more sensors than a fit takes, cutting the window
-        out a second time would cost more than the fit."""
+        """Whether a ringdown is under way, and the area is not too large."""
         last, age_s = self._last, self._age_s(end)
         is_under_way = last.state == "disturbance_in_progress" or last.problem is not None
         is_under_way &= last.free_s + age_s - AHEAD_S >= SHORTEST / STEP_HZ
         is_recent = 0 < end - self._fitted_end <= TURNS * STEP_S
-        return self._drafts and self._sensors <= MAX_SENSORS and is_under_way and is_recent
+        return self._drafts and self._sensors <= MOST_SENSORS and is_under_way and is_recent
 
     def draft(self, samples: Floats) -> LocalFit | None:
         """Fits all but the last AHEAD_S of a window. Calling it early changes no result."""

@@ -143,3 +143,6 @@ On commit 0c795718, 21 new seeds had 8,087 faults. Three breaches showed, in two
 Among seeds 8801 to 8824, on the code of a little later, 8810 found [SI5](bugs/si5-young-report-dies-with-its-area.md). In 8820 the checker asked a range to end at 214 s, where it ends a millisecond before the next frame's stamp.
 
 Seed 250884472 shows how fragile a weak mode's vote is. With a gap of 6 s, moving its edges by 0.2 s moved one area's vote between 3 and 10%.
+
+**One breach of seed 7100 is open, and is likely the checker's.** The damping truly fell from 8 to 4%, and "Low damping, not certified" rose 11 s later, on windows withheld as `model_fails`. The areas' votes still read 7%.
+The check of P7 knows only low votes and warnings as grounds. It does not read the column `MODEL_HOLDS`, by which areas tell of a fall.

@@ -6,7 +6,7 @@ One machine of 32 cores cannot hold 1,000 areas at the manual's 12 to a core, an
 
 1. With 1,000 areas and 1,000 clients, where does a window's delay go, and how far is it from the least that the hardware allows?
 2. What gives way first with more areas, more clients, long links, uneven areas, or the loss of the leader's machine?
-3. After the work on speed, how far has each phase moved, and does a stream in gzip reach clients over a real network sooner?
+3. After the work on speed, how far has each phase moved, do 2,000 and 4,000 areas now work, and does a stream in gzip reach clients over a real network sooner?
 
 The smallest cluster for the first has 84 cores for the areas. The services, the stores, the sensors and the clients each need machines of their own, or their work would be counted as the areas'.
 

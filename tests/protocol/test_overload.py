@@ -6,7 +6,7 @@ from functools import partial
 import pytest
 
 from bench.protocol import faults
-from bench.protocol.trial import fits, warmed_up
+from bench.protocol.trial import warmed_up
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.solve import Solve
 from swingwatch.protocol.area import Fitted
@@ -48,13 +48,14 @@ def test_slow_areas_cost_time_but_neither_the_answer_nor_the_leader(cluster, slo
 
 
 def test_replies_that_never_come_leave_the_certified_median(cluster, monkeypatch):
+    twin = warmed_up(seed=1)  # it has the same history, which bears on a marginal mode
     wait(cluster, 0.5)
-    monkeypatch.setattr(Participant, "respond", lambda *_: None)
     end = latest_end(cluster.network.now_s) + 2
+    twin.network.run_until(end + 2.9)
+    monkeypatch.setattr(Participant, "respond", lambda *_: None)
     cluster.network.run_until(end + 2.9)
-    [record] = versions(cluster, end)
-    solved = fits()[cluster.window_number(end)][1]
-    assert record.solver.rounds == 0
+    [record], [solved] = versions(cluster, end), versions(twin, end)
+    assert record.solver.rounds == 0 < solved.solver.rounds and len(solved.modes) >= 5
     assert [m.damping_pct for m in record.modes] == pytest.approx(
         [m.damping_pct for m in solved.modes], abs=0.5
     )

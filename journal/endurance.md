@@ -45,3 +45,13 @@ Two centres ran on certificates that lasted 100 s.
 - Open links go on working. In the 45 s after the expiry, all 20 windows had their record in time.
 - A node that restarts cannot connect again, and nor can `audit` or `backup`. Each command first says that a certificate has expired, and what to do.
 - The manual's loop stops at its first machine, since the others cannot be checked. The manual now says to copy all bundles without waiting. The cluster was then healthy within 32 s, with no window late, and every sample acknowledged.
+
+## A ledger at its quota
+
+With all stores down, a ledger of five members was filled to a quota of 16 MiB, and the coordinators and four areas then ran for 80 s. Nothing was recorded, and the gateways raised `no_records`. Within 10 s of the stores' return, the ledger had caught up on 57 minutes of windows. Within 21 s it had shrunk to 1 MiB. A swing of the outage raised its alarm 89 s late, and `audit` found the chain intact. Nothing needed mending.
+
+## An upgrade from 0.8.0
+
+Two centres ran 0.8.0 with 56 PMUs in four areas, on links of 100 ms that lost 1%. Each machine was restarted on the new code in turn, and then took a bundle from the new `init`. Each wait passed within 41 s. All 201 windows had their record within 2.3 s, no area was ever silent, and all 96,000 frames replayed.
+
+A first try with 128 PMUs was spoilt by busy cores. Its largest area had fallen two minutes behind under 0.8.0 (GS3), and `status --wait` cannot pass then. The fleet's own load was not tried.

@@ -126,3 +126,15 @@ def test_new_samples_go_first_then_the_backlog_and_then_repair(link_bytes_per_s)
     (repair,), longest_s = shares(link_bytes_per_s, 0.7, Yielding.REPAIR)
     assert longest_s < 10 and repair > 0.12
     assert shares(link_bytes_per_s, 0, Yielding.REPAIR)[0][0] > 0.7
+
+
+@pytest.mark.parametrize(("loss", "yields"), [(0.01, False), (0.15, True)])
+def test_a_link_that_opens_behind_a_full_queue_yields_to_its_losses(loss, yields):
+    rate, packets = SpareRate(), 0
+    rate.count_packets = lambda: (round(loss * packets), packets)
+    for step in range(500):
+        rate.note_delay(0.2)
+        packets += 2
+        if rate.allows(step * 0.02, Yielding.REPAIR):
+            rate.spend(20_000)
+    assert (rate.bytes_per_s < 10_000) == yields

@@ -6,6 +6,7 @@ room for as long as its queue runs empty at some time in each window.
 
 import math
 from collections import deque
+from collections.abc import Callable
 from enum import Enum
 
 TICK_S = 0.25
@@ -14,6 +15,9 @@ BASE_TICKS = 2400  # over which the shortest delay is taken to be that of an emp
 QUEUE_S = 0.025  # a queue that delays packets by less counts as empty
 # A queue shows two ticks late. So for a while after the link was full, the rate rises by no more:
 CAREFUL_GAIN, CAREFUL_TICKS = 1.1, 120
+# A link that opens behind a full queue never sees it empty, and takes its delay for the least. So
+# a link is also full if it loses this share of its packets, and more than these few in a window.
+FULL_LOSS, CHANCE_LOSSES = 0.05, 3
 LEAST_BYTES_PER_S, FIRST_BYTES_PER_S = 4000, 32_000
 
 
@@ -34,6 +38,8 @@ class SpareRate:
         self._were_empty = deque[bool](maxlen=TICKS)
         self._sent = deque[int](maxlen=TICKS)  # bytes in each tick
         self._careful_ticks = 0  # that are left
+        self._packets = deque[tuple[int, int]](maxlen=TICKS + 1)  # resent and sent, by each tick
+        self.count_packets: Callable[[], tuple[int, int]] = lambda: (0, 0)
         # Of the present tick. Only the time in which something waits to be sent counts.
         self._tick_s, self._delay_s, self._is_empty, self._sent_bytes = 0.0, math.inf, False, 0
 
@@ -58,9 +64,17 @@ class SpareRate:
             self._end_tick(yielding)
         return self._allowed_bytes > 0
 
+    def _is_lossy(self) -> bool:
+        self._packets.append(now := self.count_packets())
+        resent, sent = (new - old for new, old in zip(now, self._packets[0], strict=True))
+        return sent > 0 and resent > max(CHANCE_LOSSES, FULL_LOSS * sent)
+
     def _end_tick(self, yielding: Yielding) -> None:
         self._delays_s.append(self._delay_s)
         is_empty = self._is_empty or self._delay_s < min(self._delays_s) + QUEUE_S
+        if self._is_lossy():
+            is_empty = False
+            self._were_empty.clear()
         self._were_empty.append(is_empty)
         self._sent.append(self._sent_bytes)
         empty_share = sum(self._were_empty) / len(self._were_empty)

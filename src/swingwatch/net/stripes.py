@@ -53,6 +53,7 @@ class Stripes(asyncio.Transport):
         self._waiting: Callable[[], bytes] = bytes
         self._yielding: Yielding | None = None
         self.spare, self._probed_at_s = SpareRate(), 0.0
+        self.spare.count_packets = self._count_packets
         self._most_unsent, self._is_writable = PIECE_BYTES, True
         self._read = 0  # the place of the next byte that the protocol gets
         self._most_early, self._is_reading = 0, True
@@ -145,6 +146,10 @@ class Stripes(asyncio.Transport):
                     return
                 self._give(stripe, piece)
                 self.spare.spend(len(piece))
+
+    def _count_packets(self) -> tuple[int, int]:
+        resent, sent = zip(*(tcp.packet_counts(s.transport) for s in self._stripes), strict=True)
+        return sum(resent), sum(sent)
 
     def _give(self, stripe: "_Stripe", piece: bytes | bytearray) -> None:
         stripe.transport.write(_HEADER.pack(self._dealt, len(piece)) + piece)

@@ -9,6 +9,7 @@ import termios
 
 _SIOCOUTQNSD = 0x894B  # from Linux's sockios.h
 _ROUND_TRIPS = struct.Struct("68xI76xI")  # tcpi_rtt and tcpi_min_rtt of its tcp.h, in microseconds
+_PACKETS = struct.Struct("100xI52xI")  # tcpi_total_retrans and tcpi_data_segs_out
 _CLOSED_STATES = 7, 8  # TCP_CLOSE and TCP_CLOSE_WAIT
 _CLOSING = OSError, AttributeError, ValueError
 
@@ -40,6 +41,17 @@ def round_trips_s(transport: asyncio.Transport) -> tuple[float, float]:
         return 0.0, 0.0
     recent_us, shortest_us = _ROUND_TRIPS.unpack(info)
     return recent_us / 1e6, shortest_us / 1e6
+
+
+def packet_counts(transport: asyncio.Transport) -> tuple[int, int]:
+    """How many it has sent again, and in all."""
+    try:
+        connection = transport.get_extra_info("socket")
+        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _PACKETS.size)
+    except _CLOSING:
+        return 0, 0
+    resent, sent = _PACKETS.unpack(info)
+    return resent, sent
 
 
 def is_abandoned(transport: asyncio.Transport) -> bool:

@@ -1,7 +1,7 @@
 """The areas' traces in a random hour: load noise, trips and tones, through imperfect sensors."""
 
 from dataclasses import dataclass, replace
-from functools import cache
+from functools import cache, cached_property
 
 import numpy as np
 from numpy.random import Generator
@@ -44,9 +44,12 @@ class Hour:
     def poles(self, at_s: float, over_s: int = 60) -> Complexes:
         """Their means over the last so many seconds."""
         last = min(int(at_s + WARM_S) // HELD_S, len(self.course.held_s) - 1)
-        held = np.s_[:, max(last + 1 - over_s // HELD_S, 0) : last + 1]
-        modes = poles_of(self.course.hz[held], self.course.pct[held]).mean(1)
-        return np.asarray(np.r_[modes, self.plant.poles[self.plant.modes :]])
+        held = self._held_poles[:, max(last + 1 - over_s // HELD_S, 0) : last + 1]
+        return np.concatenate([held.sum(1) / held.shape[1], self.plant.poles[self.plant.modes :]])
+
+    @cached_property
+    def _held_poles(self) -> Complexes:
+        return poles_of(self.course.hz, self.course.pct)
 
 
 def load_power(colour: tuple[float, float], rad_s: Floats) -> Floats:

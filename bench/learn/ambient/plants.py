@@ -4,8 +4,8 @@
 crowded. `modal` has bare modes with no physics.
 """
 
+from collections.abc import Iterator
 from dataclasses import replace
-from functools import cache
 
 import numpy as np
 from numpy.random import Generator
@@ -18,10 +18,7 @@ from swingwatch.simulator.grid import damping_pct, frequency_hz
 
 GENERATORS = ("bench", "network", "modal")
 FIRST_SEED = 10**6  # of the simulator's grids. The benchmarks' seeds lie below it
-SLOW_FAMILIES, REUSED = (
-    ("crowded", "close"),
-    40,
-)  # there are only so many of these
+REUSED = 5  # hours for each of the simulator's grids, which take longer to draw than an hour does
 
 
 def between(rng: Generator, low: float, high: float) -> float:
@@ -33,23 +30,19 @@ def several_between(rng: Generator, low: float, high: float, count: int) -> Floa
     return np.exp(rng.uniform(np.log(low), np.log(high), count))
 
 
-def make_plant(generator: str, rng: Generator) -> Plant:
-    if generator == "bench":
-        family = FAMILIES[rng.integers(len(FAMILIES))]
-        if family in SLOW_FAMILIES:
-            return _reused(family, FIRST_SEED + int(rng.integers(REUSED)))
-        return _simulated(family, int(rng.integers(FIRST_SEED, 10**9)))
-    while not 0 < (plant := (_network if generator == "network" else _modal)(rng)).modes < 10:
-        pass
-    return plant
+def plants(generator: str, rng: Generator) -> Iterator[Plant]:
+    """One for each hour."""
+    while True:
+        if generator == "bench":
+            yield from [_simulated(rng)] * REUSED
+        elif 0 < (plant := (_network if generator == "network" else _modal)(rng)).modes < 10:
+            yield plant
 
 
-def _simulated(family: str, seed: int) -> Plant:
-    settings = {"family": family, "damping_range_pct": HEALTHY_PCT}
+def _simulated(rng: Generator) -> Plant:
+    settings = {"family": FAMILIES[rng.integers(len(FAMILIES))], "damping_range_pct": HEALTHY_PCT}
+    seed = int(rng.integers(FIRST_SEED, 10**9))
     return own_plant(settings, (20, 20, 30, 40)[seed % 4], seed)
-
-
-_reused = cache(_simulated)
 
 
 def _network(rng: Generator) -> Plant:

@@ -9,11 +9,12 @@ from typing import NamedTuple
 import numpy as np
 from numpy.random import Generator
 
+from bench.days.plant import Plant
 from bench.days.script import CHANGE_AT_S, make_day
 from bench.learn.ambient.courses import EVENTS, RARE_EVENTS, SINKING, draw_event
 from bench.learn.ambient.hours import make_hour
 from bench.learn.ambient.packing import Packed, pack
-from bench.learn.ambient.plants import FIRST_SEED, GENERATORS, make_plant
+from bench.learn.ambient.plants import FIRST_SEED, GENERATORS, plants
 from bench.learn.ambient.rows import AGE_S, TAILS_S, cut, is_fresh, moments
 from swingwatch.arrays import Complexes, Floats
 from swingwatch.estimator.area.ambient.estimate import can_vote, usable_tails, usable_traces
@@ -27,6 +28,8 @@ DAYS = {"ordinary": 0.5, "fall": 0.17, "slide": 0.17, "tone": 0.06, "drop": 0.05
 FLEETS = (1, 1, 2, 3, 4, 6, 8, 10, 10, 10, 10, 12, 12, 12, 16, 20, 20, 20, 20, 20, 30)  # in areas
 AFTER_CHANGE_S = {"fall": (3, 150), "slide": (100, 600)}
 FLEETS_EVENTS, EVENTS_SHARES = (EVENTS, RARE_EVENTS, {"none": 1.0}), (0.75, 0.15, 0.1)
+# Files from this seed on hold only sinking modes. The others have too few to learn when to doubt.
+SINKING_SEED, SINKING_KINDS = 1000, {"fall": 0.55, "slide": 0.45}
 HOURS, POLLS = 20, 2  # in a file, and in an hour
 
 
@@ -47,9 +50,14 @@ class AreaRows(NamedTuple):
 
 
 def make_file(path: Path, seed: int) -> None:
-    rng, polls = np.random.default_rng([seed, 2]), []
+    rng, polls, sinks = np.random.default_rng([seed, 2]), [], seed >= SINKING_SEED
+    drawn = {generator: plants(generator, rng) for generator in GENERATORS}
     for source in rng.choice(SOURCES, HOURS, p=SOURCE_SHARES).tolist():
-        for traces, end_s, truth in _of_day(rng) if source == "days" else _of_hour(source, rng):
+        if source == "days":
+            found = _of_day(rng, SINKING_KINDS if sinks else DAYS)
+        else:
+            found = _of_hour(source, next(drawn[source]), rng, sinks)
+        for traces, end_s, truth in found:
             read, tail_s = groups(range(len(traces))).values(), rng.choice(TAILS_S)
             polls.append((truth, [_rows(*cut(traces[each], end_s, tail_s)) for each in read]))
     path.write_bytes(pickle.dumps(polls))
@@ -68,8 +76,8 @@ def _rows(group: Floats, tails: Floats) -> AreaRows | None:
     return AreaRows(rows.centres_hz, pack(inputs), rows.known_s) if len(inputs) else None
 
 
-def _of_day(rng: Generator) -> Iterator[tuple[Floats, float, Truth]]:
-    kind = str(rng.choice(list(DAYS), p=list(DAYS.values())))
+def _of_day(rng: Generator, kinds: dict[str, float]) -> Iterator[tuple[Floats, float, Truth]]:
+    kind = draw_event(rng, kinds)
     day = make_day(kind, int(rng.integers(FIRST_SEED, 10**9)), 20)
     ends_s = rng.uniform(0, 1900, 3) + np.arange(3) * 1900 + 250
     if kind != "ordinary":
@@ -82,14 +90,16 @@ def _of_day(rng: Generator) -> Iterator[tuple[Floats, float, Truth]]:
         yield day.traces, end_s, truth
 
 
-def _of_hour(generator: str, rng: Generator) -> Iterator[tuple[Floats, float, Truth]]:
-    plant = make_plant(generator, rng)
+def _of_hour(
+    generator: str, plant: Plant, rng: Generator, sinks: bool
+) -> Iterator[tuple[Floats, float, Truth]]:
     count = min(int(rng.choice(FLEETS)), len(plant.outputs))
     areas, liars = rng.permutation(len(plant.outputs))[:count], count // 10 * int(rng.integers(2))
-    event = draw_event(rng, FLEETS_EVENTS[rng.choice(len(FLEETS_EVENTS), p=EVENTS_SHARES)])
+    events = FLEETS_EVENTS[rng.choice(len(FLEETS_EVENTS), p=EVENTS_SHARES)]
+    event = draw_event(rng, SINKING_KINDS if sinks else events)
     hour = make_hour(plant, rng, areas, liars, event)
     order, course = areas.argsort(), hour.course  # neighbours have neighbouring ids
-    for end_s in moments(hour, rng, POLLS):
+    for end_s in moments(hour, rng, POLLS, 1 if sinks else 0.5):
         yield (
             hour.traces[order],
             end_s,

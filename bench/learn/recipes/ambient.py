@@ -11,7 +11,7 @@ from bench.learn.ambient import polls, rows
 from bench.learn.ambient.fit_intervals import examples, fit_intervals
 from bench.learn.ambient.fit_votes import fit_votes
 from bench.learn.ambient.hours import make_hour
-from bench.learn.ambient.plants import make_plant
+from bench.learn.ambient.plants import plants
 from swingwatch.arrays import Floats
 from swingwatch.estimator.area.ambient.features import describe
 from swingwatch.estimator.certify.spread import summarise
@@ -22,19 +22,20 @@ from swingwatch.estimator.outlooks import ANSWERS
 
 # The first twelve files of rows are held out, for trials.
 ROW_SEEDS = *range(12, 400), *range(1000, 1070), *range(2000, 2048)
-POLL_SEEDS = range(170)
+POLL_SEEDS = *range(125), *range(polls.SINKING_SEED, polls.SINKING_SEED + 40)
 
 
 def build(folder: Path, jobs: int) -> dict[str, Network]:
     with ProcessPoolExecutor(jobs) as pool:
-        row_paths, poll_paths = (
+        poll_paths, row_paths = (
             list(pool.map(partial(_made, make, folder / name), seeds))
             for make, name, seeds in (
-                (rows.make_file, "rows", ROW_SEEDS),
                 (polls.make_file, "polls", POLL_SEEDS),
+                (rows.make_file, "rows", ROW_SEEDS),
             )
         )
-        votes = fit_votes(row_paths, jobs)
+        # It is kept too, so that the interval's network can be fitted anew within a minute.
+        votes = Network.load(_made(lambda to, _: fit_votes(row_paths, jobs).save(to), folder, 0))
         found = list(pool.map(partial(examples, votes), poll_paths))
     inputs, truths = map(np.concatenate, zip(*found, strict=True))
     return {"ambient_votes": votes, "ambient_intervals": fit_intervals(inputs, truths, jobs)}
@@ -42,7 +43,7 @@ def build(folder: Path, jobs: int) -> dict[str, Network]:
 
 def probes() -> dict[str, Floats]:
     rng = np.random.default_rng(0)
-    hour = make_hour(make_plant("modal", rng), rng, np.arange(3), event="fall")
+    hour = make_hour(next(plants("modal", rng)), rng, np.arange(3), event="fall")
     features = describe(hour.traces[:, :3600]).inputs(hour.traces[:, 3600:3630])
     votes = np.zeros((15, COLUMNS))
     votes[:, [HZ, DAMPING_PCT, SPAN_H]] = rng.uniform([0.49, 6, 0.2], [0.51, 9, 0.3], (15, 3))

@@ -3,6 +3,8 @@
 This is cheap enough to do for every record, so a fall need not wait for the next fit. For each
 moment at which the damping may have changed, two sums hold all that the samples say of it: how far
 the prediction errors have pushed the swing since then, and how large that swing was.
+Where modes overlap, those sums hear the neighbours too. The errors' power in the mode's own shape
+does not, so it is given as well.
 """
 
 from dataclasses import dataclass
@@ -12,12 +14,18 @@ import numpy as np
 
 from swingwatch.arrays import Complexes, Floats, Singles
 from swingwatch.estimator.area.ambient.predictor import lagged_rows, median, scaled, weights_of
-from swingwatch.estimator.area.ambient.trace import PIECE_TICKS, all_known
+from swingwatch.estimator.area.ambient.trace import PIECE_TICKS, TICK_HZ, all_known
 
 STEP, STEPS = 10, 60  # ticks between the moments that are tried, and how many are tried
 SPANS = np.array([1, 2, 4, 6, 9, 13, 20, 30, 45, 60])  # in steps. All end now
 FALLS = np.array([0.03, 0.06, 0.12])  # of the damping ratio
 SUNK = np.array([0.015, 0.035])  # damping ratios
+# The errors' power is measured over so many steps, and so far from the pole's frequency.
+BAND_SPANS = np.array([2, 4, 6, 9, 13, 20, 9, 9, 20, 20])
+BAND_OFFSETS_HZ = np.array([0, 0, 0, 0, 0, 0, -0.025, 0.025, -0.012, 0.012])
+_STARTS = STEP * np.arange(BAND_SPANS.max())
+_BANDS = np.exp(2j * np.pi / TICK_HZ * np.outer(BAND_OFFSETS_HZ, _STARTS)).astype(np.complex64)
+_BANDS *= STEP * BAND_SPANS[:, None] > _STARTS
 _SUMS = np.tri(STEPS, dtype=np.float32)  # over the newest step, the newest two, and so on
 
 
@@ -30,6 +38,7 @@ class Watch:
     whitener: Floats  # [error, column]
     readers: Complexes  # [row, column]: gives the mode's swing from the samples before a moment
     pushes: Complexes  # [row, error]: the errors that a change of its pole would cause
+    sides: Complexes  # [row, error]: the blend of errors that drives it
     poles: Complexes  # [row], in radians a tick
 
     def features(self, tails: Floats) -> Singles:
@@ -76,8 +85,29 @@ class Watch:
             np.arcsinh(likeliest + np.log(np.exp((gains - likeliest).clip(-60)).mean(0))),
             np.log([1 + gains[:, 3].argmax(0), in_steps.max(0) / knows[-1] + 1e-3]),
             whole[:, None].repeat(rows, 1),
+            self._band_powers(errors * np.sqrt(weights.reshape(-1, 1)), totals),
         ]
         return bounded(np.concatenate(features, dtype=np.float32).T)
+
+    def _band_powers(self, errors: Singles, totals: Singles) -> Floats:
+        """[feature, row]: the logarithms of the power along each row's side, and then across it.
+        They are near 0 while the predictor is right."""
+        within, between, sides = self._waves
+        steps, count = len(between), len(sides)
+        lines = errors[: STEP * steps].reshape(steps, STEP, count).mT.reshape(-1, STEP) @ within
+        lines = lines.reshape(steps, count, len(self.poles)) * between[:, None]
+        lines = (_BANDS @ lines.reshape(steps, -1)).reshape(len(_BANDS), *sides.shape)
+        ticks = totals[BAND_SPANS - 1, None].clip(STEP)
+        along = np.square(abs((lines * sides).sum(1))) / ticks
+        across = (np.square(abs(lines)).sum(1) / ticks - along) / max(count - 1, 1)
+        return np.asarray(np.log(np.concatenate([along, across[1:6]]).clip(0) + 0.2))
+
+    @cached_property
+    def _waves(self) -> tuple[Complexes, ...]:
+        """Each pole's turn in the ticks of a step, that between steps, and its unit side."""
+        turns = [np.outer(ticks, 1j * self.poles.imag) for ticks in (np.arange(STEP), _STARTS)]
+        sides = self.sides.T / np.linalg.norm(self.sides, axis=1)
+        return tuple(each.astype(np.complex64) for each in (*map(np.exp, turns), sides))
 
     @cached_property
     def _readers(self) -> Singles:

@@ -8,6 +8,7 @@ from support.traces import TIMES_S, pair_with, sensors, swings
 from bench.ambient.paced import link
 from swingwatch.estimator import outlooks as told
 from swingwatch.estimator.area.ambient.estimate import fit_traces
+from swingwatch.estimator.area.ambient.features import describe
 from swingwatch.estimator.area.ambient.groups import groups
 from swingwatch.estimator.area.ambient.history import History
 from swingwatch.estimator.area.ambient.trace import PIECE_S, PIECE_TICKS, TICK_HZ, after_piece
@@ -81,3 +82,12 @@ def test_a_partners_tail_that_is_missing_or_frozen_costs_only_the_tail(value):
     fit = fit_traces(*traces[:, :FITTED])
     votes = fit.votes(traces[0, FITTED:][:PIECE_TICKS], np.full(PIECE_TICKS, value))
     assert len(votes.modes) == 3 and np.array_equal(votes.modes, fit.local.modes)
+
+
+def test_the_rows_that_training_chooses_have_the_inputs_that_a_vote_gives_them():
+    traces = quiet_grid.traces(0, 8)[[0, 4, 7]]
+    fitted, tails = traces[:, :FITTED], traces[:, FITTED:][:, :30]
+    every, some = describe(fitted), describe(fitted, lambda centres_hz, _: centres_hz > 0.45)
+    assert 0 < len(some.centres_hz) < len(every.centres_hz)
+    wanted = every.inputs(tails)[every.centres_hz > 0.45]
+    np.testing.assert_allclose(some.inputs(tails), wanted, atol=0.01)

@@ -27,7 +27,6 @@ TAILS = 0.025, 0.975
 # and in the farthest error.
 FRESH_WEIGHTS = 0.2, 1.0
 RECOVERED_WEIGHT = 0.03  # in the second. With so many cures, no poor mode would get a figure
-SINKING_WEIGHT = 0.4  # of a sinking mode, which undoes the files that hold only those
 LOCAL_WEIGHT = 0.3  # of a mode that is not inter-area
 
 
@@ -46,8 +45,7 @@ def examples(votes_network: Network, path: Path) -> tuple[Floats, Floats]:
 
 def fit_intervals(inputs: Floats, truths: Floats, jobs: int, plan: Plan = PLAN) -> Network:
     def slopes(outputs: Floats, rows: Ints) -> Floats:
-        weights = np.where(truths[rows, IS_SINKING], SINKING_WEIGHT, 1)
-        return _slopes(outputs, truths[rows]) * weights[:, None]
+        return _slopes(outputs, truths[rows])
 
     return fit(INPUTS, inputs, slopes, plan, jobs=jobs)
 

@@ -28,8 +28,6 @@ DAYS = {"ordinary": 0.5, "fall": 0.17, "slide": 0.17, "tone": 0.06, "drop": 0.05
 FLEETS = (1, 1, 2, 3, 4, 6, 8, 10, 10, 10, 10, 12, 12, 12, 16, 20, 20, 20, 20, 20, 30)  # in areas
 AFTER_CHANGE_S = {"fall": (3, 150), "slide": (100, 600)}
 FLEETS_EVENTS, EVENTS_SHARES = (EVENTS, RARE_EVENTS, {"none": 1.0}), (0.75, 0.15, 0.1)
-# Files from this seed on hold only sinking modes. The others have too few to learn when to doubt.
-SINKING_SEED, SINKING_KINDS = 1000, {"fall": 0.55, "slide": 0.45}
 HOURS, POLLS = 20, 2  # in a file, and in an hour
 
 
@@ -50,13 +48,10 @@ class AreaRows(NamedTuple):
 
 
 def make_file(path: Path, seed: int) -> None:
-    rng, polls, sinks = np.random.default_rng([seed, 2]), [], seed >= SINKING_SEED
+    rng, polls = np.random.default_rng([seed, 2]), []
     drawn = {generator: plants(generator, rng) for generator in GENERATORS}
     for source in rng.choice(SOURCES, HOURS, p=SOURCE_SHARES).tolist():
-        if source == "days":
-            found = _of_day(rng, SINKING_KINDS if sinks else DAYS)
-        else:
-            found = _of_hour(source, next(drawn[source]), rng, sinks)
+        found = _of_day(rng) if source == "days" else _of_hour(source, next(drawn[source]), rng)
         for traces, end_s, truth in found:
             read, tail_s = groups(range(len(traces))).values(), rng.choice(TAILS_S)
             polls.append((truth, [_rows(*cut(traces[each], end_s, tail_s)) for each in read]))
@@ -76,8 +71,8 @@ def _rows(group: Floats, tails: Floats) -> AreaRows | None:
     return AreaRows(rows.centres_hz, pack(inputs), rows.known_s) if len(inputs) else None
 
 
-def _of_day(rng: Generator, kinds: dict[str, float]) -> Iterator[tuple[Floats, float, Truth]]:
-    kind = draw_event(rng, kinds)
+def _of_day(rng: Generator) -> Iterator[tuple[Floats, float, Truth]]:
+    kind = str(rng.choice(list(DAYS), p=list(DAYS.values())))
     day = make_day(kind, int(rng.integers(FIRST_SEED, 10**9)), 20)
     ends_s = rng.uniform(0, 1900, 3) + np.arange(3) * 1900 + 250
     if kind != "ordinary":
@@ -90,16 +85,13 @@ def _of_day(rng: Generator, kinds: dict[str, float]) -> Iterator[tuple[Floats, f
         yield day.traces, end_s, truth
 
 
-def _of_hour(
-    generator: str, plant: Plant, rng: Generator, sinks: bool
-) -> Iterator[tuple[Floats, float, Truth]]:
+def _of_hour(generator: str, plant: Plant, rng: Generator) -> Iterator[tuple[Floats, float, Truth]]:
     count = min(int(rng.choice(FLEETS)), len(plant.outputs))
     areas, liars = rng.permutation(len(plant.outputs))[:count], count // 10 * int(rng.integers(2))
-    events = FLEETS_EVENTS[rng.choice(len(FLEETS_EVENTS), p=EVENTS_SHARES)]
-    event = draw_event(rng, SINKING_KINDS if sinks else events)
+    event = draw_event(rng, FLEETS_EVENTS[rng.choice(len(FLEETS_EVENTS), p=EVENTS_SHARES)])
     hour = make_hour(plant, rng, areas, liars, event)
     order, course = areas.argsort(), hour.course  # neighbours have neighbouring ids
-    for end_s in moments(hour, rng, POLLS, 1 if sinks else 0.5):
+    for end_s in moments(hour, rng, POLLS):
         yield (
             hour.traces[order],
             end_s,

@@ -88,11 +88,11 @@ def cut(traces: Floats, end_s: float, tail_s: float) -> tuple[Floats, Floats]:
     return traces[:, :fitted][:, -LONGEST_TICKS:], traces[:, fitted : ticks(end_s)]
 
 
-def moments(hour: Hour, rng: Generator, count: int, after: float = 0.5) -> Floats:
-    """That share of them lies just after the hour's event, since votes are hard there."""
+def moments(hour: Hour, rng: Generator, count: int) -> Floats:
+    """Half of them lie just after the hour's event, since it is there that votes are hard."""
     course = hour.course
     reach_s = course.lasts_s * 1.1 if course.event == "slide" else rng.choice([90, 200, 400, 900])
-    is_after = rng.random(count) < after * (course.event not in LASTING)
+    is_after = rng.random(count) < 0.5 * (course.event not in LASTING)
     anywhere = 140 + (hour.seconds - 140) * rng.random(count) ** 0.7
     chosen = np.where(is_after, course.at_s + rng.uniform(3, reach_s, count), anywhere)
     return chosen.clip(max=hour.seconds - AGE_S)

@@ -22,7 +22,7 @@ from swingwatch.estimator.outlooks import ANSWERS
 
 # The first twelve files of rows are held out, for trials.
 ROW_SEEDS = *range(12, 400), *range(1000, 1070), *range(2000, 2048)
-POLL_SEEDS = *range(125), *range(polls.SINKING_SEED, polls.SINKING_SEED + 40)
+POLL_SEEDS = range(125)
 
 
 def build(folder: Path, jobs: int) -> dict[str, Network]:

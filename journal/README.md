@@ -54,6 +54,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 
 ## The ambient series
 
+- [A cheaper ambient series, band powers, and one clean fitting](ambient-band-powers.md)
 - [Votes from three areas, and two fitted networks](ambient-learned.md). It replaces the estimator of the entries below.
 - [One false warning a week](ambient-false-rate.md)
 - [Larger groups, more signals and a pooled figure, against the pairs](ambient-groups.md)

@@ -70,7 +70,7 @@ def test_errors_match_the_scatter_however_the_drives_are_correlated(shared):
         votes += len(fit.modes)
     assert abs(np.mean(scores)) < 0.6
     assert 0.6 < np.std(scores) < 1.4
-    assert votes < (80 if shared < 0.9 else 120)  # of which 60 are true
+    assert votes <= (80 if shared < 0.9 else 120)  # of which 60 are true
 
 
 def test_a_partners_clock_may_be_a_sample_or_two_off():

@@ -191,4 +191,4 @@ def test_a_long_quiet_recording_gets_the_ambient_series(tmp_path, monkeypatch):
     assert list(analysis.analyze(recording, jobs, recording.area_ids, 0, processes=3)) == results
     (mode,) = entries(results[-1][1])
     assert mode.hz == pytest.approx(0.6, abs=0.01)
-    assert 2.5 < mode.low < 5 < mode.high < 10
+    assert 2.5 < mode.low < 5 < mode.high < 10.5

@@ -93,7 +93,7 @@ That still left 4 of 8 steady modes of 2% with only a range, for an error of abo
 ## Checks of the shipped weights
 
 - **What got worse.** Covered time fell from 88.2% to 86.5% on the manual's days, and from 86.5% to 83.6% on the unseen generator. The doubt costs about that much. An area's ambient work grew by about two thirds, as votes are cast for each record, and so did that of the slow tests. Three cases of single votes, and one of a wandering mode, became known issues (JE19, OD1, JE5 and XM4).
-- **False warnings** came twice in 96 new hours, where the goal is one a week. They have not been traced. The other 72 hours of the week were not run.
+- **False warnings** came twice in 96 new hours, where the goal is one a week. They are [traced here](ambient-band-powers.md#the-two-false-warnings). The other 72 hours of the week were not run.
 - **Warnings.** On the manual's seeds, `WARNING_ODDS` of 2 would have given medians of 72 s in falls and 88 s in slides, where 2.5 gives 80 and 104 s. So a slide's warning misses the goal of 80 s, as Page's ideal test does.
 - **The rig's false alert,** four minutes after a spell at 2%. We played its short circuit in each 36 s, with two such spells, on 8 grids. The old weights warned of modes of 5.2 and 5.8% from 150 to 300 s after a spell had ended. They had seen no regular blows. The new ones warn of a healthy mode only within 80 s of a spell's end. Under such blows most ranges still span 5%. The rig was not run again, and this case has no test.
 - **GU1's recording** raised only alarms of a sustained swing, at the load's frequency and two harmonics.

@@ -6,7 +6,7 @@
 
 **Cause.** A vote is the likeliest damping given the training, where most modes are healthy and a grid's modes are often alike. So it leans towards the usual. The interval's network is fitted to these votes and allows for that, but the figure is their median.
 
-**To try.** Give poor modes more weight in the votes' level, and fit for longer.
+**Traced.** Votes of 1.5 to 3% are right to 4% in the median, although true modes of that damping read 17% high. [Undoing the lean](../ambient-band-powers.md#od1) made twice as many healthy modes read as poor.
 
 **Test.** `test_od1_*` in `tests/known/test_ambient.py`.
 

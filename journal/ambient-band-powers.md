@@ -66,6 +66,8 @@ The band powers are 15 inputs: the power of the latest prediction errors in the 
 That is about 2 s, or one point of coverage. The new odds lie higher, so `DOUBT_ODDS` went from -4 to -3.6, which gave 82.6% covered.
 The new weights listed a few more ranges where there is no mode, such as 13 to 30% beside a forcing. So the odds that a range needs now rise with its width, where they had one step. That took false listings from 0.09 to 0.05 a record, where the earlier weights had 0.07, and cost 0.7 points of coverage.
 
+On the unseen generator, which was run once, the new weights took covered time from 83.6 to 85.5% and narrow time from 45.1 to 50.9%. The falsely safe time rose from 16 to 20 s, and the mean warning from 67 to 74 s. On `bench days ordinary --seed 52000`, covered time fell from 86.5 to 85.7%.
+
 **A flattering prior.** `bench days` always sinks its most widely seen mode, and a fifth of the interval's training is such days. The network has learned this: it doubts that mode 10% of the time, and the others 4%. A fall of another mode will read as safe for longer than the manual's table says. That was not measured.
 
 ## The two false warnings

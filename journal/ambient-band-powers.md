@@ -68,7 +68,7 @@ The new weights listed a few more ranges where there is no mode, such as 13 to 3
 
 On the unseen generator, which was run once, the new weights took covered time from 83.6 to 85.5% and narrow time from 45.1 to 50.9%. The falsely safe time rose from 16 to 20 s, and the mean warning from 67 to 74 s. On `bench days ordinary --seed 52000`, covered time fell from 86.5 to 85.7%.
 
-**A flattering prior.** `bench days` always sinks its most widely seen mode, and a fifth of the interval's training is such days. The network has learned this: it doubts that mode 10% of the time, and the others 4%. A fall of another mode will read as safe for longer than the manual's table says. That was not measured.
+**A flattering prior.** `bench days` always sinks its most widely seen mode, and a fifth of the interval's training is such days. The network has learned this: it doubts that mode 10% of the time, and the others 4%. On 48 grids from seed 73100, a fall of another mode read as safe for a mean of 31 s, where the manual's table has 25 s.
 
 ## The two false warnings
 

@@ -121,7 +121,8 @@ INLINE int longest_run(long count, const unsigned char *flags, int bit, int *rai
         unsigned long word = 0, eight;
         EACH(i, 8) {
             memcpy(&eight, flags + k + 8 * i, 8);
-            word |= (le64toh(eight) >> bit & 0x0101010101010101) * 0x0102040810204080 >> 56 << 8 * i;
+            eight = le64toh(eight) >> bit & 0x0101010101010101;
+            word |= eight * 0x0102040810204080 >> 56 << 8 * i;  // which gathers those bits
         }
         *raised += __builtin_popcountl(word);
         run += ~word ? __builtin_ctzl(~word) : 64;

@@ -20,7 +20,7 @@ The first guess was that each request read the tokens' files. They are cached, a
 
 ## Fewer bytes
 
-A client that offers gzip gets it. Each event is packed once, as deflate blocks that refer to nothing before them, so the same bytes continue every client's stream. The record's own bytes, and so its hash, do not change.
+A client that offers gzip gets it, and a record of 20 kB then takes 9.6. Each event is packed once, as deflate blocks that refer to nothing before them, so the same bytes continue every client's stream. The record's own bytes, and so its hash, do not change.
 
 | From the record to its last client, with 334 clients a gateway and TLS | Plain | gzip |
 |---|---|---|

@@ -46,3 +46,5 @@ Its ten families are short circuits, tripped lines, reclosures onto a fault, tri
 | Seed 2, 80 cases, run once afterwards | 87.5%; 2 of 1,714 | 71.4%; 1 of 1,225 | 87.2%; 1 of 1,660 |
 
 It again only ties 0.7.0's answers, with 2 misleading figures for 9. With no limit on its risk, it answers 93.2% of seed 1, and 1.28% of its figures mislead. Those who fitted it saw only totals, so this generator is still unseen.
+
+The error model's third fitting, of commit 1cd3a525, answers 91.5% of seed 2 (851 of 930). Of its 1,899 figures 2 mislead, and 97.7% of the intervals hold. Nobody who fitted it had run that seed.

@@ -104,6 +104,43 @@ The swings' odds, the hidden disturbances and the newer ambient votes came after
 **An area costs an eighth more, and the delay is a sixth longer.** The host held back the third run's processors for 124 s in all. No mode misled.
 A ringing area now makes 3,328 arrays in a window, and a quiet one 813. The test that guards those counts allowed 2,600 and 780 in 0.8.0, and now allows 3,400 and 840.
 
+## After the work on speed
+
+The same 24 machines' layout was borrowed twice more, for 9 minutes each. The product was 0533759a for 1,000 areas and the fleet, and ce595b06 for 2,000 and 4,000. Each load ran once, on a new seed.
+These were other machines than before, and their host took less of their time: 16% at most, where it took up to 35%. So part of each gain below is theirs. [Alternating runs on one machine](../docs/performance.md) are the fairer comparison.
+
+**With 1,000 areas and 1,000 clients, the slowest client now has the record after 252 ms, where it took 431.** The p99 of 30 answered windows is 407 ms, where it was 606. All 47 answerable modes were answered, and none of 83 misled.
+A record of 20 kB takes 9.6 in gzip, which moves the limit from about 40 ms to about 20. Counted from the last frame, we still take over five times the limit.
+
+| Phase | Half done | 90% | The last | The last, before | The limit | Where the time goes, up to the 90% | Why the last are last |
+|---|---|---|---|---|---|---|---|
+| The 1,000 areas report | 44 | 76 | 126 | 275 | −14 | An area **waits for a core for 61 ms**, computes for 6.9, sends for 0.2, waits for samples for 0.8, and is blocked for 0.3. | They wait 115 ms for a core. The very last has more work too: 106 sensors, and 16 ms. |
+| Their 12 machines have reported | 67 | 95 | 126 | 275 | −14 | Over a whole window, they are 11 to 15% busy. | **A slower machine.** The one that lost 16% to its host was last in 13 of 30 windows. |
+| The leader reads the reports | 53 | 81 | 132 | 297 | −13 | It computes for 46 ms, and waits 49 for the areas. | It waits for them. |
+| The leader opens the rounds | | | 104 | 182 | −12 | It computes for 19 ms, and waits 5. | |
+| Areas answer the first round | 107 | 111 | 121 | 218 | −10 | An area computes for 0.3 ms in all rounds. | Not measured |
+| Areas answer the second | 125 | 129 | 147 | 274 | −7 | | Not measured |
+| The verdict | | | 185 | 319 | −6 | From the first round on, **the leader computes for 56 ms**, sends for 2, and waits 18. | In the slowest tenth of the windows, it computes for 71 and waits 40. |
+| The ledger has the record | | | 211 | 330 | −3 | The leader computes for 2 ms, and **waits 23, where it waited 7**. | Not traced. etcd's leader is now on another machine. |
+| The 1,002 clients have it | 232 | 246 | 252 | 431 | 20 | [Sending](stream-to-clients.md) | They are last in their gateway's turn. |
+
+The areas used 9.2 cores, where they used 12.6. No machine waited for its disk for over 0.4% of the time.
+
+| Load | 90% of areas; the last | Verdict | Slowest client: typical; p99 | The same, before | The leader computes | Answered | What gives way |
+|---|---|---|---|---|---|---|---|
+| 1,000 areas, 10,000 clients | 73; 117 | 165 | 499; 667 | Only 7,766 got in | 114 | 18 of 21 | Each gateway writes to 3,334 clients in turn. |
+| 2,000 areas | 174; 267 | 296 | 372; 466 | 1,152; 5,203 | 156 | 25 of 25 | The areas' cores, at 21 areas each |
+| 4,000 areas, with three stores | 730; 1,503 | 1,278 | 1,402; 2,007 | No record | 592 | 33 of 33 | The areas' machines are 52 to 67% busy, and 158 areas are `silent` in a mean first version. Each store's one thread is 73 to 91% full. |
+| The fleet, on 24 cores | 346; 435 | 476 | 512; 570 | 682; 888 | 42 | 45 of 45 | The last area has 939 PMUs. It computes for 191 ms, partly while it awaits its later streams, which leave up to 300 ms late. |
+
+One of the fleet's 91 published modes misled, and was not traced. None did in the other runs.
+
+### What stands in the way
+
+- **The areas' close, 90 ms over its limit.** Eleven areas share a core, and each computes for 6.9 ms after its last frame. [That code runs once in 2 s, and is cold](area-window.md#what-stands-in-the-way). Sending the votes before the swings is the next design.
+- **The leader, 75 ms of computing after enough reports are in.** [Its page](leaders-time.md) gives each part beside its limit.
+- **The ledger, 23 ms.** It was near its limit before, so this is the first thing to trace.
+
 ## Wrong guesses
 
 - We expected the areas to be the largest part, as they are on one machine. The leader's own computing is as large at 1,000 areas, and twice as large at 2,000.

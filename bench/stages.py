@@ -63,10 +63,9 @@ def _study(folder: Path, options: Options) -> None:
     recipe, periods = Recipe.of(options), list[tuple[int, list[Record]]]()
     files = [look_into(folder, recipe, *each) for each in find_files(folder).items()]
     catalogue = Catalogue(files, recipe)
-    left = dict[int, Leftovers]()
+    left = Leftovers()
     for part in plan_parts(catalogue, recipe):
-        left[part.end] = left.pop(part.start, Leftovers())
-        done, packed, _ = work_out(folder, recipe, part, lambda _: None, left[part.end])
+        done, packed, _ = work_out(folder, recipe, part, lambda _: None, left)
         assert done.failure is None, done.failure
         periods += ((start, unpack_records(body)) for start, body in packed.items())
     judged_at_once([record for _, own in periods for record in own], catalogue.area_names)

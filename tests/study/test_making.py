@@ -273,7 +273,7 @@ def test_a_folder_without_out_is_refused_unless_it_is_an_events_package(tmp_path
 
 
 def test_a_worker_unpacks_a_file_of_many_hours_once_and_gives_the_same_study(tmp_path, monkeypatch):
-    spans = (-150, 30), (3590, 3630)
+    spans = (-150, 30), (4300, 4330)
     (folder := tmp_path / "in").mkdir()
     pd.concat(table(*span, STATIONS[:2]) for span in spans).to_parquet(folder / "day.parquet")
     read, log = reel.read_files, tmp_path / "log"

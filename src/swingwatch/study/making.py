@@ -145,9 +145,9 @@ def _work_out(
     folder: Path, recipe: Recipe, part: Part, run: str
 ) -> tuple[Done, dict[int, bytes], dict[int, bytes]]:
     check_worker(folder, recipe)
-    left = kept_for((run, part.start)) or Leftovers()
+    left = kept_for(run) or Leftovers()
     found = work_out(folder, recipe, part, advance, left)
-    keep_for((run, part.end), left)
+    keep_for(run, left)
     return found
 
 

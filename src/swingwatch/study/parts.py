@@ -151,10 +151,11 @@ def work_out(
     """Gives each period's packed records, and its terminals' MW. If the estimator fails, the rest
     of the part has none.
 
-    `advance` is told of each further stretch of seconds that is done. `left` is from the part just
-    before, or empty, and becomes what this one leaves.
+    `advance` is told of each further stretch of seconds that is done. `left` is from any other part
+    of the same files, and becomes what this one leaves.
     """
     hints, jobs, left = recipe.reading_hints(), part.jobs(), left or Leftovers()
+    left.opened = {f.name: left.opened[f.name] for f in part.files if f.name in left.opened}
     reel = Reel(folder, part.files, hints, part.area_map, part.area_names, part.bounds, left.opened)
     periods: dict[int, list[Record]] = defaultdict(list)
     means: dict[int, PeriodMeans] = defaultdict(PeriodMeans)
@@ -175,7 +176,8 @@ def work_out(
         except Exception as error:
             failure = problem_of(error)
     first = math.inf if failure or reel.unread else (part.end - REACH_S) / PIECE_S
-    left.pieces = {key: piece for key, piece in left.pieces.items() if key[0] >= first}
+    last = part.end / PIECE_S
+    left.pieces = {key: piece for key, piece in left.pieces.items() if first <= key[0] < last}
     left.opened = reel.opened()
     known = {note for file in part.files for note in file.notes}
     done = Done(

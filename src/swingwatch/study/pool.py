@@ -37,7 +37,7 @@ def keep_for(key: Hashable, left: object) -> None:
 
 
 def kept_for(key: Hashable) -> Any:
-    """None if nothing was. Whatever was kept for another task is dropped."""
+    """None if nothing was. Whatever was kept under another key is dropped."""
     left = _kept.pop(key, None)
     _kept.clear()
     return left

@@ -80,3 +80,46 @@ compare the areas that they heard in the last 3 s, linked or not.
 - A takeover more than 2.7 s after a window's end saves no estimate, and costs starved machines the next one. So it backs off once the lead has changed twice in a minute.
 - An area forgets the epoch on each new link, because a recovered ledger may have a lower one.
 - A refit is judged with the swings' history as that was at its own window. Only the leader that recorded the window has that history, so no other orders one.
+
+## The two leaders keep apart
+
+On separate machines, a frozen leader and ledger member cost up to 1.9 s. A takeover needs 0.35 to 0.4 s of silence, and then a claim in the ledger. If the frozen member led etcd, that claim waits for an election of 0.8 to 1.6 s.
+So the keeper of etcd's leader now hands over, between two windows, if the leading coordinator is on its machine. It chooses a sound member of its own site whose disk is known to be fast. It never chooses the member that led before, which may have had to give way.
+
+Each row has about ten failures at a random moment of a window's first 0.1 s, by `bench leader --areas 1000 --seed 9401 --live --cycles 4 --fail-every 14 --tail 0.03` on four cores. A machine freezes for 2 s, and is then killed.
+For the last row, the benchmark was altered to aim at etcd's leader.
+
+| The machine that fails | Windows over 1 s | The worst, s |
+|---|---|---|
+| The leading coordinator's, before (4fb01159) | 7 | 1.46 |
+| The same, now. Two runs, of which the first shared its cores with tests. | 0 and 0 | 0.78 and 0.60 |
+| That of etcd's leader, now | 7 | 1.54 |
+
+A whole cluster of 400 areas was then timed in turn with 0.8.0 on 32 idle cores, by `bench delay --duration 76 --fail-every 14 --seed 9433`, on 663e7f3a.
+The worst delays were 0.67, 0.73 and 0.71 s, against 1.21, 1.19 and 1.38. It answered 137 of 137 answerable modes, against 133 of 136, and none misled.
+
+**This meets the goal of 1 s for the leader's machine, and not for every machine.** The election is only moved to another machine's failure, where no takeover follows it.
+A centre that holds both leaders still costs an election and then a takeover, which can exceed the goal of 1.5 s. That was not measured again.
+Only a shorter timer would help, and [the timer must outlast a slow sync and a long round trip](ledger-elections.md#why-800-ms).
+
+The move may have a price. On 24 machines, an append took 12 to 29 ms in nearly all windows, where the median had been 11. Every append now leaves the leader's machine before etcd's leader has it, but other things changed between those runs too, and we did not trace it.
+
+A follower also loaded the models in its first solve. It now loads them as it starts.
+
+## Rounds that stall, and waits that followers could not see
+
+[SM4](bugs/sm4-half-the-areas-lost-in-a-solve.md) and [LY8](bugs/ly8-liar-deposes-the-leader.md) had one cause in common: the leader was in a bounded wait, and the followers took that for a failure. Its beats now tell of each such wait.
+
+Neither change makes the lead flap. On the simulated network of `bench failover`, with the seeds 9600 to 9604, each row had 500 windows, and all were answered.
+
+| | Takeovers: before, after | Solves cut short: before, after |
+|---|---|---|
+| Round trips of 100 ms, and 1% of all messages lost for good | 0, 0 | 2, 1 |
+| Every process pauses often, for up to 0.2 s | 0, 0 | 0, 0 |
+
+A link that loses 5 to 15% of its packets, as one does while it drains after a long cut, [still makes the lead change](long-links.md).
+
+## A resumed solve and the halves of a pair
+
+The simulation found a record that named an area's standby, but held the report of its first half. The new leader had resumed the last leader's solve, and each coordinator chooses between the halves by itself.
+Sending that choice with the checkpoint would have needed a new field, and targets for halves that the new leader may not hear. Instead it resumes only if each pair's report in the checkpoint is the one that stood with it. Otherwise it solves afresh, which costs one more round.

@@ -203,7 +203,7 @@ The counters show the loss within about 2 s. An etcd that restarted at once was 
 - One rule for restarting etcd, in place of three: it has had no quorum for some election timeouts, although a quorum's keepers answer. That covers a hung etcd, connections that wait for TCP after a cut (PC11), and a lost announcement.
   The wait is 3 timeouts if a keeper has just returned from a cut, 12 otherwise, and 30 after a start, doubled each time so that a large copy can arrive.
 
-The lead is no longer moved away from the leading coordinator's machine, so the loss of that machine can cost an election and then a takeover.
+The lead is no longer moved away from the leading coordinator's machine, so the loss of that machine can cost an election and then a takeover. [That move came back later](failover.md#the-two-leaders-keep-apart), within a site.
 
 ### Open ends
 

@@ -138,3 +138,11 @@ def _unanswered(cluster: Cluster, outcome: Outcome, ends: range) -> list[Violati
         elif outcome.delays_s[end] > SINGLE_FAULT_DELAY_S:
             found.append(Violation("delay", f"window {end} took {outcome.delays_s[end]:.2f} s"))
     return found
+
+
+def without_faults(seed: int, end: int) -> Record:
+    """That window's record in a calm run. It has the same history, which `fits` lacks."""
+    cluster = warmed_up(seed)
+    cluster.network.run_until(end + 1)
+    records = (entry.record() for _, entry in cluster.ledger.written)
+    return next(each for each in records if (each.series, each.window.end) == ("window", end))

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from bench.protocol import faults
-from bench.protocol.trial import fits, warmed_up
+from bench.protocol.trial import warmed_up, without_faults
 from swingwatch.drill.liars import make_liar
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import SWING, SWING_KINDS, LocalFit
@@ -50,7 +50,7 @@ def test_a_standby_resumes_from_the_checkpointed_round(cluster):
     [record] = versions(cluster, end)
     assert record.solver.coordinator != old.name
     assert record.solver.resumed_from_round == 1
-    unbroken = fits()[cluster.window_number(end)][1]
+    unbroken = without_faults(1, end)
     assert [m.damping_pct for m in record.modes] == pytest.approx(
         [m.damping_pct for m in unbroken.modes], abs=0.1
     )

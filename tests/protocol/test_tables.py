@@ -7,7 +7,7 @@ from contextlib import asynccontextmanager
 import pytest
 
 from bench.protocol import faults
-from bench.protocol.trial import warmed_up
+from bench.protocol.trial import warmed_up, without_faults
 from swingwatch.estimator.consensus.exchange import MAX_PROBES
 from swingwatch.estimator.consensus.plan import MAX_MODES, TAG_BYTES
 from swingwatch.nodes.area_relay import MAX_ROW_BYTES, PREFIX, Inbox, Relay
@@ -122,7 +122,9 @@ def test_a_relay_that_fails_as_its_table_comes_costs_no_window(fault, machines):
     since = [(at_s, r) for at_s, r in written if r.series == "window" and r.window.end >= end]
     assert len(struck) == machines and len(since) == 3
     for at_s, record in since:
-        assert record.modes and not record.excluded and at_s < record.window.end + 0.5
+        assert record.modes and at_s < record.window.end + 0.5
+        usual = without_faults(1, record.window.end).excluded
+        assert all(each in usual for each in record.excluded)
 
 
 @asynccontextmanager

@@ -28,6 +28,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [The local estimator](local-estimator.md)
 - [The fit in Python, with three kernels](python-fit.md)
 - [What a ringing area's fit costs](fit-cost.md)
+- [How to weigh the chance of a fall](chance-of-a-fall.md)
 - [Finding where a disturbance began](onsets.md)
 - [Tying the modes' phases to one disturbance](disturbance-phases.md)
 - [Checking that the model holds](model-check.md)

@@ -142,7 +142,6 @@ The missing warnings come from the swings' network, and were [SO1](swing-odds.md
 
 ## Open ends
 
-- **The shipped weights are not those of one clean run.** `bench learn --only ringdowns` ran from an empty folder, but for the outside recordings, in 23.5 minutes on 6 shared cores. The recordings had taken 53 core-minutes. The shipped weights were then fitted to that run's cases and 250 more.
-  Those cases still had [tones as fixed terms](tones-in-the-fit.md), and a spread of 0.5 rad after a hidden disturbance. Every figure on new seeds is of the final code.
+- **The weights of the second fitting were not those of one clean run.** [The third fitting](chance-of-a-fall.md) has replaced them, and has today's figures.
 - **The ambient series as a prior for close modes (PC13)** was not built again. [It had gained nothing](known-tones-and-modes.md#its-own-ambient-modes).
 - **Real recordings.** The trips at 95 and 98 stations, the Nordic trip and the utility's export are each listed as an event. A real ringdown at four stations, which 0.7.0 certified and 0.8.0 withheld, could not be had again.

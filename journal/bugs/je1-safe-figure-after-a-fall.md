@@ -1,6 +1,6 @@
 # JE1: a safe figure is still published after the damping has fallen
 
-**Open,** and about as frequent as in 0.8.0: see [the error model](../error-model.md#stale-figures). Two tests in `tests/estimator/test_falls.py` that passed in 0.8.0 are [expected to fail](../error-model.md#the-three-cases-that-080-passed).
+**Open,** and about as frequent as in 0.8.0, but for more figures from 7 s on: see [the chance of a fall](../chance-of-a-fall.md). Two tests in `tests/estimator/test_falls.py` that passed in 0.8.0 are [expected to fail](../error-model.md#the-three-cases-that-080-passed).
 
 **Found by** the model that read the journal and the manual for flaws that the known issues left out. It is [ES1](es1-old-damping-after-a-fall.md) again.
 

@@ -36,7 +36,7 @@ The one event that differs is a limit cycle, which grows out of the ambient nois
 On that second seed, three of the scenarios gave 89 of 90 events and 6 of 6 alarms.
 
 **The cause is the detector's learnt level.** We ran three monitors over each of the 20 areas of those two grids: one from the start, one from the lead's start, and one from the lead's start that was given the first one's levels.
-The third first named the swing in the very window of the first, in all 20. The second had a level 6 to 26% lower at that frequency, and named it up to 8 s sooner.
+The third first named the swing in the very window of the first, in all 20. The second had a level 6 to 25% lower at that frequency, and named it up to 8 s sooner.
 Its mean had only 76 to 97% of a full memory, since a window teaches nothing while the swing stands out, which is half of the time. So 600 s of lead are less than 600 s of memory.
 
 It stays so. Handing the levels on would make each part wait for the one before, and a lead of 1,200 s would cost 14% more for a start that is no truer. A live area after a restart differs in the same way.
@@ -74,7 +74,7 @@ Half of that went in reading a standing alarm's readings again, in `alarms/groun
 Reading only the newest that decide took those from 7.9 to 5.1 s. Keeping the readings until a record adds one took them to 5.6 s, and is the one in the product, as it needs no rule for which readings decide.
 Both figures include keeping the list of recent windows for each record, and single runs differed by as much as a third.
 
-A day now takes 70 s, on an overloaded machine. With the first remedy, what was left was 0.8 ms a record, of which no rule had a sixth. So "in seconds" needs cores, and stretches are now as short as two hours where there are enough of them.
+A day now takes 70 s, on an overloaded machine. With the first remedy, what was left was 0.8 ms a record, of which no rule had a fifth. So "in seconds" needs cores, and stretches are now as short as two hours where there are enough of them.
 With its lead, such a stretch is the three hours above. That was not timed on twelve cores.
 
 ## The console
@@ -140,7 +140,7 @@ The second also sets `AMBIENT_EVERY_S` to 60, which shows the most that fewer am
 | Leaps | 397 | 1.9 | The same, but 2 of 222 windows lost their notices. | 123 |
 | Leaps, and an ambient record a minute | 198 | 0.9 | **The one alarm, for the slow fall, is lost**, and so is its event. | 87, and a baseline is lost |
 
-The first column of figures is from one run each, of which the last had the calmest machine. Neither trial is in the product.
+Each figure is from one run. Neither trial is in the product.
 
 - Leaps call windows quiet that nothing has looked at. A burst between two looks, above all a fast one, would be lost without a word. They gain nothing on an eventful grid, and do not reach the goal.
 - The ambient rules count records, so a thinner series changes the alarms. Thinning only while every mode is far from its limit was not built. It would tie a study's records to one set of limits, and `--settings` exists to try others.

@@ -22,6 +22,12 @@
 
 The ledger has the catalogue, checkpoints and alarm log of 30 days, which is 1.6 million records, but most sealed segments are stubs. The stores have all 2,900 files of a 20-day retention, and the oldest expire during the run. Their batches hold no frames. So the run shows what the number of files and records costs, and not what their bytes do.
 
+## A run of 17 minutes
+
+Six areas with standbys, and 72 PMUs, ran on three cores that another cluster shared. All seven machines were patched, and the main centre was then killed for 85 s. Each patched machine was whole again within 53 s, and the centre within 66 s.
+
+All 511 windows had their record in time, with a p99 of 1.4 s and 3.4 s at worst. No area was ever silent, and all 367,200 frames replayed. A mistake in the bench, since mended, lost its table of memory. **Neither the two hours nor the separate machines have been run,** and `watch` has run only through the upgrade's trial below.
+
 ## What the number of files cost
 
 A store with 2,900 slots took 0.15 of a core at rest. Repair took a lock for each slot and each peer twice a second, and the folder was listed twice a second. Repair now passes over the finished slots in one loop, and the folder is listed only when it has changed. That gives 0.033, of which the loop is two fifths.

@@ -69,7 +69,7 @@ The study's layout has ten uneven areas with standbys. Each row is one run, on f
 | The same link, and the shipper of 1,000 PMUs alone, with no capabilities: unacknowledged over 2 minutes | Not run | A median of 3.2 s and 5.8 s at worst, at 26 Mbit/s and 7% of a core |
 | A cut of 100 s on 8 Mbit/s: the most that an area had unacknowledged | 158 s after seven minutes, and rising (the study's) | 19 s after 45 s, and 10 to 12 s for the next three minutes. On starved cores, 36 s and then 15 s |
 
-A whole cluster of 2,150 PMUs was too much for those cores. Its area of 1,007 lagged 17 s even with no loss, and we did not trace that.
+A whole cluster of 2,150 PMUs was too much for those cores, and its area of 1,007 lagged 17 s. With no standbys, on three cores that were 60 to 75% busy, that area had 1 to 3 s unacknowledged at 100 ms and 1% loss. That is four looks in 90 s, in which none of 31 records was late. So we put the lag down to busy cores.
 
 ### A cut of ten minutes
 
@@ -79,6 +79,20 @@ The link had 100 ms, 1% loss, and 30% more than its busier direction had carried
 - **The busier direction had not drained.** It carries the copies that the cut-off areas had put on their own centre's stores, although their standbys had stored the same frames.
 - For the first four minutes, no area had over 20 s unacknowledged, and no record took over 2.3 s. Other work then filled the cores. Up to 67 s were unacknowledged, which fell to 48 s in the last four minutes, and 51 of 712 records were late. So the run shows no collapse, but it does not show a steady drain in both directions.
 
-The next step is for a paired area to put nothing on its near stores while they cannot acknowledge. Its backlog would then cross as echoes. The price is one copy fewer of samples that are not acknowledged, which matters if its standby is down too.
+A half of a pair now puts nothing on its near stores while it reaches no far one and they cannot acknowledge. Its backlog later crosses as echoes. The price is one copy fewer of samples that are not acknowledged, which matters if the other half is down too.
+
+### The same cut, with the busier centre surviving
+
+That is the harder case, since the missed samples then cross in the busier direction. With 30% to spare, the link needs 37 minutes for them. In five runs, the centre that was cut off stored nothing, and its direction was back to its usual load within four minutes. But the busier direction lost 5 to 28% of its packets for minutes, and large areas fell up to 140 s behind. There were three causes.
+
+1. [etcd's repeats](rejoining.md#after-a-long-cut) took up to half of the link.
+2. A backlog shared its stripes with its area's new samples, which kept them busy. So repair took the spare room. A link with a backlog now has twice the stripes.
+3. Repair's links open just after the cut, when the queue is already full. They took that delay for the link's own, and sent 340 kB/s of the link's 830. A link now also counts as full while it loses over 5% of its packets. The price is that a backlog hardly moves on a link that always loses that much. We weighed remembering each host's shortest delay, but a new and longer route would then stop the backlog.
+
+In the first minute after such a cut, 0 to 5 of 28 records were late, the worst by 8 s. The two coordinators took the lead from each other while packets were being lost. In all later minutes of those runs together, 1 record was late.
+
+With all three changes we ran only one cut, of 200 s, on a link of 6.1 Mbit/s. An area had at most 14 s unacknowledged after one minute, and 5 s after two and three. All five ledger members were level, without a rejoin. Two of 83 records were late, both in the first minute, by 0.1 s at most. We stopped it after three minutes, while repair was still copying. **So a steady drain after ten minutes is still not shown,** and nor is a rejoin on a full link: its one run came before the third change, and timed out at 9 to 18% loss.
+
+### What is left
 
 After the cut of 100 s too, about 10 s of the two largest areas stayed unacknowledged while the busier direction drained. The first design left none there. In the long run such a hole began just after the cut had healed. Probably those batches wait behind the older backlog, which itself waits for repair.

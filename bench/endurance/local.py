@@ -108,7 +108,8 @@ def _judge_memory(readings: list[tuple[float, list[ProcessUse]]]) -> bool:
             growth = (last.max() - third.max()) * 3600 / (half_s / 2)
             peaks = (f"{part.max():6.1f}" for part in np.array_split(mib, PARTS))
             print(f"  {f'{name}: {role}':32}", *peaks, f"{growth:+6.1f}")
-            growing += [f"{name}: {role}"] * (growth > LEVEL_MIB_AN_HOUR)
+            if growth > LEVEL_MIB_AN_HOUR:
+                growing.append(f"{name}: {role}")
     restarted = {name for (_, name, _), mib in series.items() if len(mib) < len(readings)}
     print(f"with processes that began or ended meanwhile: {', '.join(sorted(restarted)) or 'none'}")
     if half_s < JUDGED_S:

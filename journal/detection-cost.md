@@ -74,3 +74,29 @@ The other two now have tests. Without holding back blends, 40 ringdowns had 34 s
 - `proven_rates`, `value_rates`, `is_alive` and `live_s` read samples that mending has just read, for 0.25 ms a window. `Mended` could carry their results.
 - In a large area, each window resamples and differences 28 s of every signal, though only 2 s are new. Keeping the rest would need a rule for late frames and revisions.
 - No rule could be deleted, so detection has about as many lines of Python as it had.
+
+## A second pass, after the odds
+
+The odds made detection the largest stage between a window's close and its report. A sampled profile was flat: no line had 5% of the time. With cold caches, each call into numpy costs about 5 µs whatever its size, and a wrapper such as `np.select`, `np.split` or `np.sinc` costs 25 to 45 µs. So only fewer calls could help.
+
+The inputs of `Monitor.observe` were kept from `bench cost`, and played again with the caches emptied before each call. Mending and the fit are left out. Each row is the sampled time of the functions that it changed, in a ringing area.
+
+| Change, in µs a window | Before | After |
+|---|---|---|
+| A swing's history is five kernels. Its filters were a matrix of 0.5 MB, mostly zeros, and are now 70 kB. | 430 | 84 |
+| A network's layer is one kernel on weights of two bytes, which skips the zeros among its inputs. All the models use it, with the same bits. | 209 | 95 |
+| The odds are worked out in plain Python, as an area has only a few swings. | 121 | 42 |
+| The envelope's trend is one kernel, which tests a stretch only if it would be the surest so far. | 203 | 29 |
+| The search for bursts takes all its moving variances in one kernel, and a median only where it can matter. | 171 | 92 |
+| The bank's ratios are one kernel. | 192 | 180 |
+
+The kernel of ratios gained far less than we guessed, because most of that stage is the bank's own sums and the first touch of its arrays. For large areas, signals in single precision are no longer copied, and a late row is moved in place and put back, where all the signals were copied.
+
+TIMES
+
+**What stands in the way.** The goal was a half, and the floor is about 0.3 ms. About a fifth of what is left is in kernels, and they are cold too: the spectra of one search take 46 µs when warm, and about twice that here. The rest is some 400 calls, spread over 40 functions of under 0.1 ms each. They hold the rules, such as which row to search and which peak counts, so moving them would put the rules into C.
+A large area is bound by memory. Each window refills, shifts and filters 34 MB of signals for 1,000 PMUs. Only a tenth of that is new, but mending and the removal of switching can change any sample of the window, so the old nine tenths cannot be kept without changing the reports.
+
+The reports were the same to 0.1% in all 755 replayed windows, and in 38 windows of 1,000 PMUs. Of 3,777 histories from the training's cases, two differed by over 0.01 in some input.
+
+**The judge.** While a `low_damping` alarm stood, the judge gathered half an hour of readings twice for each record. It now keeps them until a record changes a finding. On 1,600 records with a ringdown every 80 s, that took it from 3.5 s to 1.5 s.

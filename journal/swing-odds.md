@@ -63,6 +63,39 @@ These are the eight loudest areas' own reports, on seeds 7 to 12 of that trap. T
 We had guessed that teaching would do, and it gave only a third of the gain. It still earns its place: with the first weights, the same veto left 88 windows with no warning. In 9 of the 163 no area sees the swing at all, and a withheld mode warns in many of the rest.
 The fit is not an input of the network, because each of its training windows would then need a fit, and each change to the fit would need new weights.
 
+## The second weights
+
+They came from one run of `bench learn --only swings` on an empty folder, in 43 core-minutes. It has 17,820 cases, with the faint ringdowns and twice the share of switching loads. A first run stopped at a calm grid in two decimals, where no area moved at all, so none could be chosen.
+The settings were then chosen on the 384 cases of seed 7001, whose stored sightings were judged again, and with the existing tests in view.
+
+**Growth.** The times are the medians for 20 tones that keep rising. Release 0.8.0 calls 21 of 40 settling tones growing.
+
+| Log odds of growth | Seconds until `growing` | Of 40 settling tones, those called growing | Scorecard: seconds; false alarms; wrong kinds |
+|---|---|---|---|
+| 2.5, as before | 22 | 1 | 11.2; 5; 3 |
+| 2 | 20 | 1 | 11.0; 5; 3 |
+| 1.5 | 19 | 2 | 10.6; 6; 5 |
+| 1 | 15 | 3 | 10.5; 6; 6 |
+
+We chose 1.75. The 16 s of release 0.8.0 can be had at 1, but each further wrong kind is an emergency about a harmless tone. A tone that a mode of 5% at 0.25 Hz takes up settles with a time constant of 13 s, so until then its samples are those of one that rises.
+
+**How long a warning stands.** At even odds, the last trace of a stopped tone warned for 14 s between two ringing modes. At log odds of 1, a steady swing of 0.035 Hz lost its warning for 24 s. No one threshold served both, because 24 s is under one cycle of the slow swing. So a warning now needs log odds of 1, and lasts for one cycle after them.
+
+**Wrong kinds.** Five of six came from the fit. It read a stopping or beating tone as a range such as -1 to 4.8%, which renamed a `sustained` alarm as a low damping. Such a range no longer does. The rest are fits that read growth across a tone's start.
+
+**Several alarms.** Two designs were tried on the 17 or 18 doubled swings of seed 7001.
+
+| Design | Doubled swings, in the cases that had any |
+|---|---|
+| Neither | 19 |
+| **A young alarm moves to its swing, and a young load takes over a harmonic within 6%** | 17 |
+| The same, and a confirmed alarm stands for a claim of any size | 9 |
+
+The last is only a bound, and must not ship. Liars could then confirm a faint echo of a large swing, and so hide it under an alarm that an operator has acknowledged. To be safe, an alarm would have to store which area it named, and at what size, when it was acknowledged. That changes a promise of the manual, and would still leave 9 for a goal of 5.
+Those nine are mostly harmonics that were large or came long before their load, and tones that wander by 0.1 Hz ([JE21](bugs/je21-wandering-swing-has-many-alarms.md)).
+
+**Above 5 Hz,** nothing further was tried. The scorecard's 16 converters take 5 s, so even an instant alarm would gain only 0.3 s of its mean, and [the network lost there](#above-5-hz).
+
 ## Sizes
 
 A swing's size is measured over three cycles, so it takes in a ringdown (JE24) or a close tone (JE32). Three designs were tried for the part that is the danger's own.

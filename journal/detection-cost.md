@@ -92,9 +92,17 @@ The inputs of `Monitor.observe` were kept from `bench cost`, and played again wi
 
 The kernel of ratios gained far less than we guessed, because most of that stage is the bank's own sums and the first touch of its arrays. For large areas, signals in single precision are no longer copied, and a late row is moved in place and put back, where all the signals were copied.
 
-TIMES
+Old and new then ran side by side on one core of a busy machine, three times. Run in turn, the same code varied by a half. These are the ms of `observe`, of which about 0.4 in a small area is the monitor's own.
 
-**What stands in the way.** The goal was a half, and the floor is about 0.3 ms. About a fifth of what is left is in kernels, and they are cold too: the spectra of one search take 46 µs when warm, and about twice that here. The rest is some 400 calls, spread over 40 functions of under 0.1 ms each. They hold the rules, such as which row to search and which peak counts, so moving them would put the rules into C.
+| | Before | After | Gain |
+|---|---|---|---|
+| A ringing area | 4.74, 4.82, 3.89 | 3.20, 3.53, 2.90 | 28% |
+| A quiet area | 1.62, 1.72, 1.79 | 1.42, 1.51, 1.53 | 13% |
+| 150 PMUs that ring | 16.3, 12.0, 14.5 | 15.0, 10.1, 12.8 | 12% |
+
+Learning the levels, after the report, still takes 0.4 ms in a small area and 3 ms in the large one.
+
+**What stands in the way.** The goal was a half, and the floor is about 0.3 ms. About a quarter of what is left is in kernels, and they are cold too: the spectra of one search take 46 µs when warm, and about twice that here. The rest is spread over some 40 functions, of about 0.1 ms or less each. They hold the rules, such as which row to search and which peak counts, so moving them would put the rules into C.
 A large area is bound by memory. Each window refills, shifts and filters 34 MB of signals for 1,000 PMUs. Only a tenth of that is new, but mending and the removal of switching can change any sample of the window, so the old nine tenths cannot be kept without changing the reports.
 
 The reports were the same to 0.1% in all 755 replayed windows, and in 38 windows of 1,000 PMUs. Of 3,777 histories from the training's cases, two differed by over 0.01 in some input.

@@ -138,7 +138,7 @@ Thirteen of the traps for ringdowns ran on a new seed, 31, with three grids each
 | `between_2_and_3`: dangerous windows with no warning, of 58 | 2 | 4 | 15 | 15 |
 
 So the weight on the chance of a fall costs far more on those three healthy grids than on the core. It is the likeliest cause of the unseen generator's 6 points too. The training has a fall in about one case of seven, far more than any real grid, so a better design might weigh only the *evidence* of a fall, and not its prior.
-The missing warnings come from the swings' network, and were [SO1](swing-odds.md#faint-modes-near-3-so1).
+The missing warnings come from the swings' network, and are [SO1](swing-odds.md#faint-modes-near-3-so1).
 
 ## Open ends
 

@@ -61,6 +61,7 @@ These are the eight loudest areas' own reports, on seeds 7 to 12 of that trap. T
 | **The new weights, or the fit unless the odds rule it out** | 47 | 0 |
 
 We had guessed that teaching would do, and it gave only a third of the gain. It still earns its place: with the first weights, the same veto left 88 windows with no warning. In 9 of the 163 no area sees the swing at all, and a withheld mode warns in many of the rest.
+With the whole monitor, the trap's 23 windows fell to 11, so [the bug](bugs/so1-faint-poor-mode-is-only-oscillating.md) stays open.
 The fit is not an input of the network, because each of its training windows would then need a fit, and each change to the fit would need new weights.
 
 ## The second weights
@@ -126,7 +127,32 @@ At 30 frames a second, a swing of 12 Hz has under three samples a cycle, so its 
 
 At 4 Hz it also warned of a swing that was dying away. No healthy mode lies above 5 Hz, so lasting is all that there is to test, and a noisy swing there is a danger although it looks just like a loud, healthy mode. The rule already takes 3.6 s to the right alarm on the scorecard's converters. So it stays, and the network stops at 5 Hz.
 
-## Measured
+## Measured with the second weights
+
+These are 384 cases of seed 9001, with the ambient series. Nothing was tuned on them. The fit had changed too since the first weights were scored.
+
+| | Second weights | First, on seed 7001 | Goal |
+|---|---|---|---|
+| Seconds to the right alarm | **11.2**, with a standard error of 0.6 | 10.9 | 11 |
+| False alarms; the emergencies among them | 3; 1 | 6; 1 | 3 |
+| Swings with several alarms | **17** | 17 | 5 |
+| Of the wrong kind | **6** | 6 | 5 |
+| Missed; cleared early | 1; 1 | 2; 3 | 7; 2 |
+| Sizes within 15% | 90% | 92% | 90% |
+
+The counts are small, and seed 7001 has 5 or 6 false alarms with these weights, so the fall to 3 may be chance. The wrong kinds were not traced, and the lower bar for growth may have added some.
+
+| Other trials | Result |
+|---|---|
+| The unseen generator, seed 1 | 10.1 s, none missed, 3 with several alarms, and 5 false alarms. Release 0.8.0 has 17.7 s and 4 false alarms, so that goal is still missed by one. |
+| The ISO New England event and the 14 forced cases | All have a confirmed alarm. None of the nine unforced cases has any. |
+| `bench adversary` at 40 areas | No violation in 960 windows, or in 2,160 with `--edges` |
+| `bench mains` | It was stopped during the fourth or a later grid. Until then it raised only the `unseen` and `blind` alerts that it had before. |
+| Fifteen more traps on seed 7, with the first weights | None of 1,658 dangerous windows is `quiet`. In `ultra_slow`, 5 of 272 are silent and 35 have no warning. Eight in three other traps have none, and `alias_10hz` has 6 nuisances. Release 0.8.0 was not run beside them. |
+
+No cluster that is half 0.8.0 was run for these trials.
+
+## Measured with the first weights
 
 These are 384 cases of the scorecard's seed 7001, with the ambient series. Nothing was tuned on them, apart from that last rule for sizes, which came from the first 142. With it, the same records were judged again, and only the sizes changed.
 The other columns are the scorecard's published figures, on its seed 1. They were not run again.

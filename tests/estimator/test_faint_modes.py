@@ -1,13 +1,18 @@
 """A mode that too few areas see to list has only its notice to warn of it."""
 
 import numpy as np
+import pytest
 from scipy.signal import lfilter
+from support.known import xfail_mostly
 
 import swingwatch
 
 
-def test_so1_a_faint_mode_under_3_percent_beside_larger_ones_gets_a_warning(tmp_path):
-    time_s, chance = np.arange(110 * 30) / 30, np.random.default_rng(0)
+@pytest.mark.parametrize(
+    "seed", [0, pytest.param(2, marks=xfail_mostly(reason="SO1: neither odds nor fit is sure"))]
+)
+def test_so1_a_faint_mode_under_3_percent_beside_larger_ones_gets_a_warning(tmp_path, seed):
+    time_s, chance = np.arange(110 * 30) / 30, np.random.default_rng(seed)
     since_s = np.clip(time_s - 90, 0, None)
     mhz = chance.normal(0, 0.5, (3, len(time_s)))
     for hz, pct, size_mhz, ambient_mhz in (0.5, 2.9, 14, 1), (0.3, 7, 20, 1), (0.85, 8, 15, 0.5):

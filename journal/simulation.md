@@ -146,3 +146,8 @@ Seed 250884472 shows how fragile a weak mode's vote is. With a gap of 6 s, movin
 
 **One breach of seed 7100 is open, and is likely the checker's.** The damping truly fell from 8 to 4%, and "Low damping, not certified" rose 11 s later, on windows withheld as `model_fails`. The areas' votes still read 7%.
 The check of P7 knows only low votes and warnings as grounds. It does not read the column `MODEL_HOLDS`, by which areas tell of a fall.
+
+**Two more are open, from seeds 8834 and 8837 on commit 1d7a61a5.** We take both for the checker's, and have changed nothing.
+
+- In 8834 an old figure of 2% was cleared by a ringdown at 8%, 21 s into a simulated limit cycle, as in 919180056. A ringdown of 74 mHz still hid the cycle 20 s later, so the check does not spare it.
+- In 8837 a young alarm took its kind from one honest area, and its size from another that still called the swing `oscillating`. P7 allows that, and the check asks one report to back both.

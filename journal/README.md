@@ -186,6 +186,7 @@ and [the manual](../README.md#manual) has today's. The files on single bugs are 
 - [The estimator after the third fixes](estimates-after-the-third-fixes.md)
 - [Release 0.7.0 beside 0.6.0 and the first version](three-versions.md)
 - [The rig's check of the one book of alarms](check-of-the-one-book.md)
+- [The check of the speed work after 0.8.0](check-of-the-speed-work-after-0.8.0.md)
 - [The check of the second redesigns after 0.8.0](check-of-the-second-redesigns-after-0.8.0.md)
 - [The check of the first redesigns after 0.8.0](check-of-the-first-redesigns-after-0.8.0.md)
 - [The check of 0.8.0](check-of-0.8.0.md)

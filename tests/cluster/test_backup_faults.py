@@ -1,5 +1,6 @@
 """`backup` and `restore` succeed only if everything is there, and otherwise name the loss."""
 
+import asyncio
 import copy
 import os
 import shutil
@@ -177,10 +178,11 @@ async def test_a_backup_of_held_samples_names_those_that_it_cannot_read(rig):
 
 async def test_a_backup_that_loses_the_stores_fails_and_is_not_restored_as_whole(rig, monkeypatch):
     await rig.let_expire()
-    batches = Archive.batches
+    batches, stopping = Archive.batches, asyncio.Lock()
 
     async def during_an_outage(*arguments):
-        await rig.stop()
+        async with stopping:  # it fetches several areas at once
+            await rig.stop()
         monkeypatch.setattr("swingwatch.archive.links.ANSWER_S", 0.2)
         async for found in batches(*arguments):
             yield found

@@ -64,7 +64,7 @@ def test_a_package_has_the_chosen_areas_currents_and_power(cluster, event, tmp_p
     ("more", "message"),
     [
         (["--areas=99"], "no area 99"),
-        (["--from=1000", "--to=9000"], "0 to 1800 s"),
+        (["--from=1000", "--to=9000"], "at most 30 minutes long"),
         (["--from=1000", "--to=1100", "--areas=0"], "no samples"),
     ],
 )

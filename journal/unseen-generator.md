@@ -48,3 +48,5 @@ Its ten families are short circuits, tripped lines, reclosures onto a fault, tri
 It again only ties 0.7.0's answers, with 2 misleading figures for 9. With no limit on its risk, it answers 93.2% of seed 1, and 1.28% of its figures mislead. Those who fitted it saw only totals, so this generator is still unseen.
 
 The error model's third fitting, of commit 1cd3a525, answers 91.5% of seed 2 (851 of 930). Of its 1,899 figures 2 mislead, and 97.7% of the intervals hold. Nobody who fitted it had run that seed.
+
+The ambient networks of commit c8269309 cover 87.0% of the time on seed 2's 24 quiet grids, and 59.0% narrowly. Of 7,007 figures, 0.49% mislead. There is no false warning, and a fall is falsely safe for 23 s and warned of after 90 s.

@@ -135,6 +135,18 @@ The areas used 9.2 cores, where they used 12.6. No machine waited for its disk f
 
 One of the fleet's 91 published modes misled, and was not traced. None did in the other runs.
 
+**On one machine, 1,000 areas showed no gain.** 77989b83 ran in turn with 0.8.0 on 32 cores, by `bench delay --areas 1000 --duration 40 --seed 9451`.
+
+| Three runs each | 77989b83 | 0.8.0 |
+|---|---|---|
+| Cores, without the simulator | 13.2, 13.9, 13.2 | 14.2, 13.0, 13.7 |
+| Delay, median in ms | 864, 830, 786 | 1,055, 669, 606 |
+| Delay, p99 in ms | 1,202, 1,263, 1,502 | 1,272, 2,125, 973 |
+| Answerable modes right | 47 to 49 of 50 | 43 of 49, and twice 33 of 39 |
+| Seconds for which the host held its processors back | 748, 647, 551 | 337, 508, 397 |
+
+Those runs were starved, and the new code's more so, so they say little about time. The areas took 11.4 to 12.0 cores there, and 9.2 on separate machines. An area has grown from 22 to 27 MiB, which was not traced. The comparison needs repeating on a calm host.
+
 ### What stands in the way
 
 - **The areas' close, 90 ms over its limit.** Eleven areas share a core, and each computes for 6.9 ms after its last frame. [That code runs once in 2 s, and is cold](area-window.md#what-stands-in-the-way). Sending the votes before the swings is the next design.

@@ -187,3 +187,4 @@ The files of ZR1, ZA11, ZS1, ZI5 and ZX1, which were found just before the relea
 - After a cut between two centres heals, about 10 s of the large areas' samples stay unacknowledged while the link drains, and a pair's frames cross it once in each direction. [The long links' page](long-links.md) has the runs.
 - On the trap `control_ringdowns`, 94 of 188 modes are answered, where 0.8.0 answers 129. That comes from `FALSELY_HEALTHY`.
 - Six of 54 new seeds of [the simulation](simulation.md#what-new-seeds-found) broke a promise, P3, P6 and P7 among them. None has been traced, and one did not repeat from its seed.
+- [An independent check](check-of-the-speed-work-after-0.8.0.md) left these untraced, most of them in runs that were short of cores. After a cut between two centres, two downloads from the far gateway gave nothing for 20 s. The lead went back and forth between two coordinators. Six readings of C37.118 or IEC 104 matched no current record. A voter that had only been paused for 40 s rejoined at once. And the *Shift* view calls an alarm acknowledged after it has escalated.

@@ -20,7 +20,7 @@ It joins two taps, since this kernel has no `netem`. Build `longlink.c`, and nam
 | `far-voter`: one machine beyond a link with 8% loss, and cut off for 100 s | 9211 | 77989b83 | 20 | 5, shared | Yes | 11, 28, 66, 152, 156 |
 | `drill kill-store`, with sensor and link faults | 9204 | ce595b06 | 12 | 2 | No | None. A first try did not start, for lack of cores. |
 | The same, for longer | 9207 | 48bc6dca | 12 | 3, shared | Yes | It did not recover from its 18th fault, with no core free, and was stopped. |
-| `drill upgrade` from 0.8.0 | 9212 | 77989b83 | 12 | 3 | At first | No verdict in time. The upgrade in turn lost no window, and a store was then added, retired and removed. |
+| `drill upgrade` from 0.8.0 | 9212 | 77989b83 | 12 | 3 | At first | None of P1 to P5. It lost no window one machine at a time, and 9 with the rest at once, where the last check lost 4. A renewal of certificates cost one window. |
 
 The two later commits have the same `src/`. Too many runs shared eight cores, so those that are marked as starved prove nothing about time.
 

@@ -151,3 +151,5 @@ The check of P7 knows only low votes and warnings as grounds. It does not read t
 
 - In 8834 an old figure of 2% was cleared by a ringdown at 8%, 21 s into a simulated limit cycle, as in 919180056. A ringdown of 74 mHz still hid the cycle 20 s later, so the check does not spare it.
 - In 8837 a young alarm took its kind from one honest area, and its size from another that still called the swing `oscillating`. P7 allows that, and the check asks one report to back both.
+
+**The same set held a second source of chance.** One seed still gave two histories, in 2 runs of 12. While a connection is being dialled, aiohttp keeps a placeholder in that set, whose address can displace the others. With a fixed hash for it, 14 runs of 14 were the same.

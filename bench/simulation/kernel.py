@@ -116,6 +116,7 @@ class Kernel:
             "os.sched_setscheduler": lambda *_: None,
             # Last, as it imports aiohttp, which binds the clock.
             "aiohttp.client_proto.ResponseHandler.__hash__": _numbered,
+            "aiohttp.connector._TransportPlaceholder.__hash__": lambda _: 0,  # in the same set
         }
         for name, stand_in in stand_ins.items():
             undo.enter_context(patch(name, stand_in))

@@ -15,10 +15,10 @@ from pathlib import Path
 import numpy as np
 import uvloop
 
+from drill import sandbox
 from swingwatch.cluster.local import create_local
 from swingwatch.cluster.supervisor import role_runner, run_until_told
 from swingwatch.config import ClusterConfig, NodeContext
-from swingwatch.drill import sandbox
 from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.chain import Head
 from swingwatch.ledger.client import Ledger

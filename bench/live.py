@@ -9,10 +9,10 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Self
 
+from drill import SWINGWATCH
 from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.survey import NodeStatus, gateway_urls, process_of, survey
 from swingwatch.config import NodeContext, load_config
-from swingwatch.drill import SWINGWATCH
 from swingwatch.errors import UserError
 from swingwatch.net.addresses import free_port
 

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import product
 
-from swingwatch.drill.scoring import (
+from drill.scoring import (
     RIGHT_HZ,
     RIGHT_PCT,
     SAME_MODE_HZ,

@@ -9,7 +9,7 @@ from traceback import walk_stack
 from types import FrameType
 
 from swingwatch.config import GatewaySettings
-from swingwatch.offline.study import Options
+from swingwatch.offline.options import Options
 from swingwatch.record import Record
 from swingwatch.study.catalogue import Catalogue, find_files, look_into
 from swingwatch.study.judging import Judged, judge_stretch

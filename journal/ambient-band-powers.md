@@ -1,6 +1,6 @@
 # A cheaper ambient series, band powers, and one clean fitting
 
-Current figures are in [the manual](../docs/ambient.md#measured). Figures here are from seeds that were used for tuning, unless they say otherwise.
+Current figures are in [the manual](../docs/accuracy.md#a-calm-grid). Figures here are from seeds that were used for tuning, unless they say otherwise.
 
 ## Where the time went
 

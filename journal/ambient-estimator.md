@@ -1,7 +1,7 @@
 # The ambient estimator
 
 **Problem.** Each area must vote on damping from 20 minutes of load noise, alone, in a few milliseconds.
-The goal was an error within 1.5 times √(ζ / ωT). Current figures are in [the manual](../docs/ambient.md).
+The goal was an error within 1.5 times √(ζ / ωT). Current figures are in [the manual](../docs/results.md#damping-on-a-calm-grid).
 This is the one-area design, which [pairs](ambient-pairs.md) and [the checks](ambient-checks.md) built on.
 
 ## What an area can see

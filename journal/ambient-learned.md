@@ -1,6 +1,6 @@
 # Votes from three areas, and two fitted networks
 
-Current figures are in [the manual](../docs/ambient.md#measured).
+Current figures are in [the manual](../docs/accuracy.md#a-calm-grid).
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 **Problem.** One area sees a grid's modes mixed. On the `damped` family, whose modes are at 13 to 29%
 and overlap, the one-area fit published 6% of the visible modes. Current figures are in
-[the manual](../docs/ambient.md). Those here are from the tuning grids, of 40 areas with f = 4, but for the last table.
+[the manual](../docs/results.md#damping-on-a-calm-grid). Those here are from the tuning grids, of 40 areas with f = 4, but for the last table.
 
 ## Who is paired with whom
 

@@ -1,7 +1,7 @@
 # A fall against its rivals
 
 This ends DY3, and narrows DY4 and DY5. It replaces the search for bursts and the test of steadiness after a drop, from [the checks](ambient-checks.md) and [the tracker](ambient-tracker.md).
-Current figures are in [the manual](../docs/ambient.md#measured). Those here are from tuning seeds, with 20 areas of which two lie.
+Current figures are in [the manual](../docs/accuracy.md#a-calm-grid). Those here are from tuning seeds, with 20 areas of which two lie.
 
 **Problem.** The tracker has one explanation for power that comes at a mode: less damping. Tones gave four false warnings in 32 simulated hours, and one on real mains. So did loads that became restless.
 

@@ -1,6 +1,6 @@
 # Shapes in the ambient series
 
-This ends US3 and SN1. Current figures are in [the manual](../docs/ambient.md#measured).
+This ends US3 and SN1. Current figures are in [the manual](../docs/accuracy.md#a-calm-grid).
 
 **Problem.** Each area read its phase from one half minute of its own trace. On the tuning grids of `bench days`, a quarter of the shapes had a major area on the wrong side.
 A half minute holds about three independent swings of a mode. And the motion that the whole grid shares is often larger than the mode, so it pulled every area to one side.

@@ -1,6 +1,6 @@
 # A fall shows sooner: tails, and three times the training
 
-Current figures are in [the manual](../docs/ambient.md#measured). Figures here are from tuning seeds, from 100 on, unless they say otherwise.
+Current figures are in [the manual](../docs/accuracy.md#a-calm-grid). Figures here are from tuning seeds, from 100 on, unless they say otherwise.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Tracking each mode's damping
 
-This ends DY1, DY2 and LT21. It replaces the search for changes of [the checks](ambient-checks.md). Current figures are in [the manual](../docs/ambient.md#measured).
+This ends DY1, DY2 and LT21. It replaces the search for changes of [the checks](ambient-checks.md). Current figures are in [the manual](../docs/accuracy.md#a-calm-grid).
 Those here are from the tuning seeds of `bench days`, which are under 1,000, with 20 areas of which two lie.
 
 **Problem.** A figure was the mean of 20 minutes, until a separate test found a change and fitted the mode again. A slide has no one moment, so a mode that slid from 8% to 0.5% was shown as over 5% for a median of 136 s after

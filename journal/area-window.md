@@ -116,7 +116,7 @@ Only a table's odd columns are searched for fillers, that search makes fewer cal
 ## The starved area's crash
 
 In [the run of 4,000 areas](where-the-time-goes.md), one area crashed in its detector. Random bursts of frames crash that commit in 3 of 39,000 windows, when it learns a floor from under a second of samples.
-The run's own traceback was not at hand, so we infer that this was the cause. 9a8367f1 had already closed it, and 50,000 such windows of today's code all passed. `tests/estimator/test_gaps.py` now has the case.
+The run's own traceback was not at hand, so we infer that this was the cause. 9a8367f1 had already closed it, and 50,000 such windows of today's code all passed. `tests/estimator/area/test_gaps.py` now has the case.
 
 ## What failed
 
@@ -131,9 +131,9 @@ The run's own traceback was not at hand, so we infer that this was the cause. 9a
 ## What stands in the way
 
 **A ringing window makes only about 5,000 calls, and takes 16 ms.** That is 3 µs a call. Most code runs once in 2 s, and we infer that it runs cold, since warming the data gains nothing. No line outside the three estimators takes 0.4 ms.
-The passes over the samples are near their limits. So only less code in a window can help much, by fewer rules or by whole stages in C. `tests/cluster/test_window_arrays.py` caps the calls and the arrays.
+The passes over the samples are near their limits. So only less code in a window can help much, by fewer rules or by whole stages in C. `tests/nodes/test_window_arrays.py` caps the calls and the arrays.
 
 **The delay is the close, twelve times over.** Detection has half of its 7.7 ms. Detecting with the draft would tell some swings 2 s later, so it was not built.
-The next design to try sends the votes before the swings, so that the leader's rounds overlap the detection.
+Sending the votes before the swings, so that the leader's rounds overlap the detection, [gained nothing](shorter-path.md).
 
 **The fleet** needs 333 µs for each PMU, and takes 475. In a live profile of 12 such areas, detection had 24% of the time, shipping 20%, and cutting out and conditioning 17%. A small area's fixed 16 ms alone come to 130 µs for each of the fleet's PMUs.

@@ -30,7 +30,7 @@ This is on seeds 0 to 29, with 60 signals and 30 days. Each cell counts grids ou
 The overlap gains little that shows, since hourly means and the wander absorb most of it. It stays because real estimates have it, and it costs one diagonal. Newey and West's error was not measured by itself.
 An estimate forgets with a long tail, so one lag left the slope too small for a month's narrow interval. The second lag is used for the slope, and not for the test.
 
-[The manual](../docs/associations.md#measured) has the figures on fresh seeds. On those, plain correlation put the cause first in 99 and 79 grids of 100 after a month, and in 56 and 43 after two days.
+[The manual](../docs/accuracy.md#what-the-damping-goes-with) has the figures on fresh seeds. On those, plain correlation put the cause first in 99 and 79 grids of 100 after a month, and in 56 and 43 after two days.
 So it guesses right more often on a short history, but it cannot say when it is guessing.
 
 ## From recordings to the answer

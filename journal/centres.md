@@ -1,6 +1,6 @@
 # Two control centres
 
-It ends US5. [The manual](../docs/centres.md) has the rules.
+It ends US5. [The manual](../docs/deployment.md#two-control-centres) has the rules.
 
 ## The problem
 

@@ -25,7 +25,7 @@ P1 to P5 and P7 held in each, and so did promises 11, 15, 39, 40, 49 to 51, 60, 
 | 28 | Up to 5% of the answerable modes were missed, and 12% in `no-witness`, which had the overloaded windows. | The goal of 1% is missed. |
 | 45 (P6), twice | A record lacked a warning that the reference has for one area, 13 and 11 s after a short circuit. | The rig's. Its reference has only the frequencies. From that area's whole frames, `analyze` gives what the record has: 20.4 mHz at 0.47 Hz in place of 0.43 Hz, and 8.5 mHz in place of 13.9. |
 | 45 (P6), once | The same, 21 s after a short circuit, where the whole frames do give the warning, of 12.3 mHz at 0.41 Hz. | **Not proved.** The area's report reached the record, with a swing at 0.48 Hz. Standbys were standing in after a cut, and the area's live figures differed from `analyze` in the window before too. No client sees an area's own report. The simulation does, and checks P6 by it. |
-| 57, 58 | While the centres were cut apart, the gateway without a ledger lacked an acknowledgement that the others had logged, for 18 s. For 3 s it listed a swing as unrecorded, under another id. | It could not know, and [the manual](../docs/centres.md#unrecorded-alarms) allows the second id. The rules do not excuse a gateway that is cut off. All agreed within 4 s of the cut's end. |
+| 57, 58 | While the centres were cut apart, the gateway without a ledger lacked an acknowledgement that the others had logged, for 18 s. For 3 s it listed a swing as unrecorded, under another id. | It could not know, and [the manual](../docs/alarms.md#unrecorded-alarms) allows the second id. The rules do not excuse a gateway that is cut off. All agreed within 4 s of the cut's end. |
 | 59 | Shelved areas raised four alerts, which ended as `shelved` 2 s later. | They were for windows from before the shelving, as [the manual says](../docs/alarms.md). The rig's rule now allows for that. |
 | 66 | Two tracebacks, as a paused gateway resumed. | The IEC 104 library logs one when its test frame finds that the master has left. That line is now dropped. |
 | 140 | A stream beyond the ledger got 200, on a gateway that had no ledger. | PC27 |

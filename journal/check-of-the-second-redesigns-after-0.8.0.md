@@ -41,7 +41,7 @@ These were the rig's, or are allowed.
 |---|---|---|
 | 15 | In `full`, two `: time` lines came 2.8 and 4.8 s old, on one connection. | They came at one instant with four older ones, 6.6 s after a cut, so TCP had held them. The rule excuses only those from before the cut's end. |
 | 45 (P6) | In `long`, the reference had a warning of 32.6 mHz for one area, 5 s after a short circuit, and the record had 22.7 mHz. | The reference has only the frequencies. With its lines too, that area's detector gives the record's 22.7 mHz. |
-| 57 | In `no-witness`, the two sides of a cut listed one swing under two ids for 5 s. They agreed 2.5 s after the cut. And one post was not in the log. | [The manual](../docs/centres.md#unrecorded-alarms) allows the second id. The post carried two earlier changes, and the rig does not know such ids (promise 134). |
+| 57 | In `no-witness`, the two sides of a cut listed one swing under two ids for 5 s. They agreed 2.5 s after the cut. And one post was not in the log. | [The manual](../docs/alarms.md#unrecorded-alarms) allows the second id. The post carried two earlier changes, and the rig does not know such ids (promise 134). |
 | 60 | In `pairs` and `pairs-grey`, the receiver lacked one alarm for its first seconds. | The rig's. Its receiver starts once the cluster is healthy, and the post was waiting out the 15 s that the manual allows between tries. |
 | 161 | Two windows after a promotion were `overloaded`. | The run was starved then, so this proves nothing. |
 

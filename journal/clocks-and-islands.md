@@ -12,7 +12,7 @@ spared such clocks also lost true islands ([AD17](bugs/ad17-small-island-notice-
 - The drift only excuses an area, and only by its own size and sign. The lack of drift proves nothing, because a concentrator can send on by a clock of its own. Nor can a liar gain by it, as it can excuse only itself.
 
 With 0.2 ms of jitter, none of five made-up clock faults gives any notice: a start, 1,000 ppm, 3,000 ppm that is put right, an error that eases off, and two steps. Islands with the same means keep their notices, also with 20 ms of
-jitter. That is one seed of each, in `tests/estimator/test_clocks_and_islands.py`.
+jitter. That is one seed of each, in `tests/estimator/area/test_clocks_and_islands.py`.
 
 **A clear island sooner.** Two stretches of 12 s were needed because the simulator's trips shift angles enough to put one stretch off by up to 140 mHz. Such a shift is over within seconds, and an island goes on. So each area also
 reports its last 4 s, and one stretch is enough if both are over 80 mHz off. On p-SWAMP's simulated island from 20 to 40 s (`n44_line_trip_50hz.npz`), the first notice moved from 38 s to 28 s.

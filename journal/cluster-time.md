@@ -35,7 +35,7 @@ An area looks for a window's last frame 27 ms before the window's end, because t
 
 ## The tests of wrong clocks
 
-The rows of [the manual's table](../docs/architecture.md#time) are tested in `tests/protocol/test_clocks.py`, `tests/phasor/test_area_clock.py`, `tests/archive/test_wrong_clocks.py` and
+The rows of [the manual's table](../docs/architecture.md#time) are tested in `tests/protocol/test_clocks.py`, `tests/nodes/test_area_clock.py`, `tests/archive/store/test_wrong_clocks.py` and
 `tests/gateway/test_wrong_clocks.py`, on one server and on several where that matters.
 
 With no samples and no monotonic clock, a stop of over 30 s cannot be told from a time source that is ahead, which is why nothing is then recorded.

@@ -123,7 +123,7 @@ When two ledger members stalled, clients were told in time that windows were ove
 ### The API
 
 `./run bench api --windows 30` runs one gateway over a day of records of 400 areas (43,200 records), while the ledger is
-still [sealing](../docs/ledger.md) them. Everything ran on one fully loaded 32-core machine, over plain HTTP.
+still [sealing](../docs/recovery.md#how-records-are-kept) them. Everything ran on one fully loaded 32-core machine, over plain HTTP.
 
 | Request | Median, ms | Worst, ms |
 |---|---|---|

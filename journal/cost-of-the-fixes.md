@@ -19,7 +19,7 @@ Release 0.5.0 is dee86e9, and 0.6.0 was measured at 7f05309a. Each ran `./run be
 
 The last three rows are from `./run bench delay --duration 90 --seed 7414`, which ran dee86e9 and feed262e three times each, in turn, on an otherwise idle 32-core machine.
 
-Seed 9731000 is kinder to the fixes than [the manual's seeds](../docs/accuracy.md#figures), where 0.5.0's figures are those of its own manual. There the loss under attack is 4.5 points at 40 areas, 10.0 at 400,
+Seed 9731000 is kinder to the fixes than [the manual's seeds](../docs/accuracy.md#ringdowns), where 0.5.0's figures are those of its own manual. There the loss under attack is 4.5 points at 40 areas, 10.0 at 400,
 4.9 with every family and event, and 7.8 on `damped` and `faint` grids. Misleading modes go from 1 to 6, 0 to 0, 15 to 4 and 1 to 4. One grid's windows fail together, so such counts show no clear change either way.
 
 ## After the worst bugs

@@ -11,7 +11,7 @@ cases, 146 windows said `quiet` during an event. On the traps, 976 of 4,119 dang
 ## The design
 
 A cheap bank of filters with a learnt level says where to look. Only then do spectra place the swing,
-and an envelope give its trend. [docs/detection.md](../docs/detection.md) has the steps.
+and an envelope give its trend. [The manual](../docs/results.md#swings-and-notices) has the steps.
 
 **One level for each frequency, three cycles wide.** We considered a level for each span and
 frequency, which is the most sensitive. But a 20 s filter at 2 Hz would then report every 0.3 mHz hum,

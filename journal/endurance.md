@@ -10,23 +10,77 @@
 
 2. Does the whole fleet keep up between two sites at 100 ms and 1% loss, through a cut, a store's rebuild and a power cut of one centre? One machine cannot say. The fleet's areas and their standbys need some 20 cores, a power cut must lose unsynced writes, and the link must carry 120 Mbit/s of real packets.
 
-   The smallest cluster is eleven machines: five for the services, one for the sensors, four for the areas, and one that watches. The sensors' machine must reach both centres with no delay or loss.
+   The smallest cluster is thirteen machines: five for the services, three for the sensors, four for the areas, and one that watches. The sensors' machines must reach both centres with no delay or loss.
 
-       ./run bench endurance bundle --dir FOLDER --hosts MAIN-1 MAIN-2 BACKUP-1 BACKUP-2 WITNESS GRID AREAS-1 AREAS-2 AREAS-3 AREAS-4
+       ./run bench endurance bundle --dir FOLDER --sensors GRID-1 GRID-2 GRID-3 --hosts MAIN-1 MAIN-2 BACKUP-1 BACKUP-2 WITNESS AREAS-1 AREAS-2 AREAS-3 AREAS-4
        swingwatch node --dir FOLDER/init/bundles/MACHINE    # on each. The odd areas' machines are in the main centre
-       ./run bench endurance watch --dir FOLDER/init/bundles/operator --duration 900
+       ./run bench endurance watch --dir FOLDER/init/bundles/operator --duration 600
 
-   The faults come from outside. `watch` prints each minute what is unacknowledged and how many stores are level. At the end it replays every frame. Each store takes 0.7 GB a minute, or 0.9 while its neighbour is away.
+   The faults come from outside. `watch` prints each minute what is unacknowledged and how many stores are level. At the end it replays every frame. Each store takes 0.7 GB a minute, or 0.9 while its neighbour is away. Give it twice that, since the areas' shares run out at half of the disk.
+
+## On separate machines
+
+**The fleet keeps up, and loses no window or frame, through all three faults.** The runs also found three bugs that one machine had not shown, which are fixed, and left FL3 and FL6 open.
+
+The centres' eight machines had four cores each, and ran 5,000 PMUs in 40 areas with standbys. All three sites were 100 ms apart, and lost 1% of the packets each way. The link had no cap.
+Packets between sites were held to 1,500 bytes, and all machines used CUBIC, which is Linux's default. The machines were virtual, their traffic went through tunnels on the same cores, and their host took up to 47% of their time. So the speeds are rough.
+
+| | A power cut of one centre | A cut, and then a rebuild |
+|---|---|---|
+| Commit, and seed | 54259312, 4202 | 01627439, 4203 |
+| The fault | The main centre went silent, and lost its unsynced writes. It returned after 41 s. | The backup centre was cut off for 100 s. Four minutes later, a machine with a store and a ledger member was emptied. |
+| Windows with a record within 4 s | All 96 | All 300 |
+| Delay from the window's end: median, worst | 1.08, 1.54 s | 1.07, 1.76 s |
+| Windows with a silent area | None | 2 |
+| The most that an area had unacknowledged | 8 s | 7 s, and 2 to 4 s with no fault |
+| Until all stores were level again | 85 s | 175 s after the cut. The rebuild had not ended when we stopped, after four minutes. |
+| Frames that a replay lacked | None of 866,400 | None of 2,736,000 |
+
+The delays include the concentrators' own 0.3 s, and the wait for both centres. Late in the first run, its host took away one areas' machine. The other halves of its 20 pairs went on.
+
+**The rebuild is quick only within its centre.** It copied 3.7 GB from its neighbour at 110 MB/s, on a machine that its host held back. The rest had to cross the link, and gained only 4 MB/s on the new samples. That is [FL3](bugs/fl3-a-rebuild-crosses-the-link.md).
+
+### What the earlier runs found
+
+| Seen | Cause | Now |
+|---|---|---|
+| All frames came 6 s late, and large areas cost three times as much. | One process could not send the fleet to both centres. A window that lacks its newest seconds also makes an area search each row for its true rate. | The sensors have three machines. The cost of a late stream stays. |
+| The resting standby of 1,000 PMUs never sent 18 batches from its first seconds, so `status --wait` never passed. | Its new batches filled the room of its backlog, and it always compared the newest first. | Fixed in e9edc915 |
+| After the cut, ten standbys lagged by 90 s or more for good, and sent whole batches across the link. | One slow handshake had marked a store in their own centre as far. After the cut they also heard a near store that held nothing for them. | Fixed in 6dee8715. The largest standby still drains slowly, which is [FL6](bugs/fl6-a-standby-drains-slowly.md). |
+| Once the stores were full, an areas' machine sent 740 Mbit/s in place of 143. | Each refused batch went to every store again. | Fixed in 7c6ff128. When the last run's stores had filled, such a machine went from 145 to 70 Mbit/s. |
+| The replay seemed to lack 45,600 of 912,000 frames. | The bench asked 60 frames a second of the eight streams that send 30. That is 45,600 exactly. | It asks each stream for its own rate. The table's first column is that run, less those frames. |
+
+The first run with a cut lost its verdict, since the watching machine was taken away. Its areas never had over 12 s unacknowledged until the stores were full.
 
 ## How the folders are aged
 
 The ledger has the catalogue, checkpoints and alarm log of 30 days, which is 1.6 million records, but most sealed segments are stubs. The stores have all 2,900 files of a 20-day retention, and the oldest expire during the run. Their batches hold no frames. So the run shows what the number of files and records costs, and not what their bytes do.
 
-## A run of 17 minutes
+## The run of two hours
 
-Six areas with standbys, and 72 PMUs, ran on three cores that another cluster shared. All seven machines were patched, and the main centre was then killed for 85 s. Each patched machine was whole again within 53 s, and the centre within 66 s.
+**It lost no window or frame, but the keepers' memory was not level.** Ten areas with standbys, and 120 PMUs, ran on three cores of their own, with commit b56f6088 and seed 4101. The later changes to long links were not in it.
+All seven machines were patched, and each was whole again within 46 s. The main centre was then killed for ten minutes, and was whole 94 s after its start.
 
-All 511 windows had their record in time, with a p99 of 1.4 s and 3.4 s at worst. No area was ever silent, and all 367,200 frames replayed. A mistake in the bench, since mended, lost its table of memory. **Neither the two hours nor the separate machines have been run,** and `watch` has run only through the upgrade's trial below.
+| | |
+|---|---|
+| Windows with a record within 4 s | All 3,601 |
+| Delay from the window's end: median, p99, worst | 0.35, 0.47, 3.51 s |
+| Windows with a silent area | 3 |
+| The most that an area had unacknowledged | 7 s |
+| Frames that a replay lacked | None of 4,104,000 |
+
+The bench itself printed 216,000 missing frames of 4,320,000. That is exactly its mistake about the one stream that sends 30 frames a second, which is described above.
+
+| Process | MiB in the first and last sixth of the 104 minutes after the faults | Growth in the last half, MiB an hour |
+|---|---|---|
+| Areas and standbys | 90 to 142; 87 to 143 | 1.9 at most |
+| Coordinators | 100 to 103; 101 to 104 | 0.5 at most |
+| Gateways | 154 to 168; 156 to 169 | 0.4 at most |
+| Stores | 112 to 125; 114 to 124 | 0.6 at most |
+| etcd | 74 to 92; 76 to 96, after a peak of 164 | It shrank. |
+| **Keepers** | 113 to 127; 125 to 146 | **2 to 19** |
+
+The keepers' growth is [FL7](bugs/fl7-keepers-grow.md). An earlier run of 17 minutes, with six areas on shared cores, also lost none of its 511 windows or 367,200 frames.
 
 ## What the number of files cost
 

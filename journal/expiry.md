@@ -29,7 +29,7 @@ A clock still has two uses, and a wrong one can only keep samples longer. Sample
 | Count all acknowledged samples, with no clock at all | After the clocks and sensors had been ahead together for a day, those samples would expire every later one at once. |
 | Tell a backlog by the other areas' newest samples alone | After a cut of all areas, the first to return looks timely, and the others' backlogs then age it by up to a day. |
 
-`tests/archive/test_expiry.py` has a case for each of these, and for stops, liars, restores and clocks that are a year ahead.
+`tests/archive/store/test_expiry.py` has a case for each of these, and for stops, liars, restores and clocks that are a year ahead.
 
 ## Cost and open ends
 

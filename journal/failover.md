@@ -99,7 +99,7 @@ A whole cluster of 400 areas was then timed in turn with 0.8.0 on 32 idle cores,
 The worst delays were 0.67, 0.73 and 0.71 s, against 1.21, 1.19 and 1.38. It answered 137 of 137 answerable modes, against 133 of 136, and none misled.
 
 **This meets the goal of 1 s for the leader's machine, and not for every machine.** The election is only moved to another machine's failure, where no takeover follows it.
-A centre that holds both leaders still costs an election and then a takeover, which can exceed the goal of 1.5 s. That was not measured again.
+A centre that holds both leaders still costs an election and then a takeover, which can exceed the goal of 1.5 s. It [took up to 2.0 s](where-the-time-goes.md#the-loss-of-a-centre).
 Only a shorter timer would help, and [the timer must outlast a slow sync and a long round trip](ledger-elections.md#why-800-ms).
 
 The move may have a price. On 24 machines, an append took 12 to 29 ms in nearly all windows, where the median had been 11. Every append now leaves the leader's machine before etcd's leader has it, but other things changed between those runs too, and we did not trace it.

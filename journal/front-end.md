@@ -22,11 +22,11 @@ Each column is one run on four cores of a busy AMD EPYC. The area on the left wa
 
 Each window still works from its own 28 s of frames and nothing else, so a replay gives the same samples whatever the order of arrival. What changed is that each step is one pass in C, row by row while the row is in the cache.
 
-- A kernel either measures, and Python's rule decides from its figures, or it is a filter whose limits Python gives it. The numpy that it replaced is gone. Its plain form is in `tests/phasor/test_sample_kernels.py`.
+- A kernel either measures, and Python's rule decides from its figures, or it is a filter whose limits Python gives it. The numpy that it replaced is gone. Its plain form is in `tests/native/test_sample_kernels.py`.
 - One kernel reads all 16 number formats from a table, and only the channels that are used. It checks every offset against the frame.
 - A span is cut out of the ring once. A terminal's voltage is resampled only if a driven swing asks for it.
 - A stream is read, and decoded, whenever 1 MB of it waits. So little decoding is left for the close.
-- `tests/phasor/test_sanitized.py` makes 60,000 calls with random bytes and wrong sizes under the address and undefined-behaviour sanitizers. It found one signed overflow, in a size that was used before it was checked.
+- `tests/native/test_sanitized.py` makes 60,000 calls with random bytes and wrong sizes under the address and undefined-behaviour sanitizers. It found one signed overflow, in a size that was used before it was checked.
 
 | Change, each by itself | Measured | Before | After |
 |---|---|---|---|

@@ -85,7 +85,7 @@ Every area fits such a tone and its mode as one pole, and no history can know of
 
 ## On new seeds
 
-[The manual](../docs/accuracy.md#figures) has the figures. Release 0.6.0 ran with today's `dynamics.py`, `truth.py` and `cases.py`. The run of 400 areas had every area in its rounds.
+[The manual](../docs/accuracy.md#ringdowns) has the figures. Release 0.6.0 ran with today's `dynamics.py`, `truth.py` and `cases.py`. The run of 400 areas had every area in its rounds.
 
 | Goal | Measured (0.6.0) | What stops it |
 |---|---|---|

@@ -14,7 +14,7 @@ The span and the peak are still written, for gateways of 0.8.0. P6 keeps its wor
 | List every late report in the next record, and revise only for refits | It would change P6. |
 | Keep the pointers in a table of the gateway's database | A lookup would wait for a disk that hangs. They are in the tracker, so checkpoints carry them too. |
 
-**Measured** with the generator of `tests/gateway/test_late_as_on_time.py`: four areas, one swing whose size steps at random, and delays of 2 s to an hour.
+**Measured** with the generator of `tests/gateway/alarms/test_late_as_on_time.py`: four areas, one swing whose size steps at random, and delays of 2 s to an hour.
 Seeds 0 to 199 and 1000 to 1299 were looked at while it was built, and 2000 to 2299 were new.
 
 | In 300 new cases, equal to the prompt run | Cases |

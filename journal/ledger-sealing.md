@@ -35,4 +35,4 @@ The head is rewritten with each record, so the leader compacts every 16 revision
 freed pages, and the file stays flat with no defragmenting, which would block a member. A member
 defragments only when a quarter of the quota is waste, as after days without stores. etcd keeps its
 Raft log in memory between snapshots, by default 100,000 entries, which would be over 1 GB of ours; the
-keeper asks for a snapshot every 1,000. [The manual](../docs/ledger.md#measurements) has the results.
+keeper asks for a snapshot every 1,000. [The manual](../docs/recovery.md#how-long-it-takes) has the results.

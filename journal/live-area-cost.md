@@ -60,7 +60,7 @@ The median report came 12 ms sooner, but the last did not: 89 ms for 91 with 40 
 ## Wrong guesses
 
 - **We blamed cold caches.** One warm process and huge pages each gain only 5%. The cost is the number of calls: a ringing window still makes 2,400 arrays, and a quiet one 630.
-- **Sparing the search for a beat the rows before a stream began crashed areas.** With under a second of rows it found a beat at 0 Hz. Three areas died in their first window before any test did. `tests/estimator/test_gaps.py` now tries every late start.
+- **Sparing the search for a beat the rows before a stream began crashed areas.** With under a second of rows it found a beat at 0 Hz. Three areas died in their first window before any test did. `tests/estimator/area/test_gaps.py` now tries every late start.
 
 ## Open ends
 

@@ -17,7 +17,7 @@ data were 70 to 1,600 times the sensor noise for the first direction, 7 to 70 fo
 
 A fit on the Fourier bins, where a ringdown is exactly a sum of r / (s − p) for any span. Choosing bins
 replaces the filter, each bin can be weighted by its own noise, and an outage is a few more linear
-terms. The matrices stay under 70 columns. [docs/local-fit.md](../docs/local-fit.md) has the model, and
+terms. The matrices stay under 70 columns. [The manual](../docs/method.md#an-areas-own-fit) has the model, and
 the worth of each part that was kept; `bench local_fit` runs those variants.
 
 ## What was tried

@@ -44,7 +44,7 @@ It read the kernel's mean round trip. While that showed a queue, a backlog took 
 
 In the model of `tests/net/test_stripes.py`, new samples take 77% of a link. A backlog then gets 19% and repair under 1%, and repair alone gets 15%.
 
-Reports and records have no priority in the network. They are thin flows, which fairness serves at once, but they share the queue's delay and losses. [etcd had a flood of its own](rejoining.md#the-same-repeats-after-a-cut).
+[A third design](#one-pace-for-all-samples) has since replaced these rates. In the second, reports and records had no priority in the network. They are thin flows, which fairness serves at once, but they share the queue's delay and losses. [etcd had a flood of its own](rejoining.md#the-same-repeats-after-a-cut).
 
 ## Crossing once
 
@@ -93,6 +93,64 @@ In the first minute after such a cut, 0 to 5 of 28 records were late, the worst 
 
 With all three changes we ran only one cut, of 200 s, on a link of 6.1 Mbit/s. An area had at most 14 s unacknowledged after one minute, and 5 s after two and three. All five ledger members were level, without a rejoin. Two of 83 records were late, both in the first minute, by 0.1 s at most. We stopped it after three minutes, while repair was still copying. **So a steady drain after ten minutes is still not shown,** and nor is a rejoin on a full link: its one run came before the third change, and timed out at 9 to 18% loss.
 
-### What is left
+### What the second design left
 
 After the cut of 100 s too, about 10 s of the two largest areas stayed unacknowledged while the busier direction drained. The first design left none there. In the long run such a hole began just after the cut had healed. Probably those batches wait behind the older backlog, which itself waits for repair.
+
+## One pace for all samples
+
+We counted the bytes on the link by port, and the packets that its queue dropped. Six uneven areas of 300 PMUs in all ran with standbys, at 100 ms and 1% loss. The link had 30% more than its busier direction had carried, and the busier centre survived the cut. Each run had two cores, which were about 70% busy.
+
+With the second design, the queue dropped 1,800 packets a minute, or 4%, long after the cut. New samples came in one burst in each window, on stripes that had just restarted their slow start, and the burst was larger than the queue. Those drops hit reports and records too. They also brought the loss near 5%, at which repair yields. So repair got under half of the room.
+
+### The design
+
+Every sender of samples now keeps the queue short, by one rule in `net/spare.py`. It replaces the rule of the empty queue in each window.
+
+- A sender slows at once in proportion to the queue that its probes show, and also lowers its rate for later. It raises the rate while the queue is short.
+- Each kind allows its own length of queue: a backlog 36 ms, and repair 22 ms. So the backlog takes the room from repair.
+- New samples never go slower than about 1.1 times their own rate, whatever the queue, and faster once they are late. To beat that rate they allow only 15 ms. On a wide link they are thus as quick as before. On a narrow one they come evenly, which leaves an even room for the rest.
+
+The price is that a sample on a narrow link, or on one whose delay wanders by over 15 ms, takes up to 1.8 s to cross. Repair also gets little beside areas of 0.8.0, which keep no pace. In the model it gets 2% of a link of which their bursts take 70%, where the second design got 15%, and over 12% if they take 45%.
+
+### What failed in the model
+
+| Option | What happened |
+|---|---|
+| New samples at no less than 1.2 times their rate | They left a lull of 0.3 s, which is too short to use when news of the queue takes 0.2 s. Repair got 5% of the link, and 15% at 1.1 times. |
+| A full pause at 40 ms too much, and a rate that rises as fast as it falls | It worked on the real link, with 490 drops a minute. But repair alone swung between all and nothing, and kept the queue full for 38% of the time. |
+| Lowering the rate for as long as there is a queue | Repair got nothing beside areas that keep no pace. A queue that lasts from 0.4 to 2 s now leaves the rate as it is. |
+| No rule for losses | A sender whose first probe met a full queue took that for the link's own delay, and never slowed. The rule stays, and with it [FL1](bugs/fl1-backlog-stalls-on-a-very-lossy-link.md). |
+
+### Measured
+
+Each column is one cut of ten minutes, in which the other centre missed 495 MB. The figures are from the second minute after the heal on, unless they say otherwise. The third design's run had slightly different constants (28 and 40 ms), and lacked the last two of the fixes below.
+
+| | The second design, 5 minutes | The third, 30 minutes |
+|---|---|---|
+| Packets that the queue dropped in a minute | 1,800 to 1,900 | 39 to 558, with a mean of 195 |
+| Repair, of about 190 kB/s to spare | 77 to 93 kB/s | 91 to 169 kB/s, with a mean of 134 |
+| How fast the gap between the centres' fullest stores closed | 4 MB a minute | In every minute, by a median of 6.5 MB. It was 300 MB at the end |
+| The most that an area had unacknowledged | 4 s | 5 s |
+| Late records; the slowest | None of 112; 1.5 s | None of 791; 2.0 s |
+| The same in the first minute | None of 28; 3.7 s | None of 30; 1.5 s |
+
+**So the link drains steadily, but we did not see it finish.** At this rate that takes about 75 minutes, where the spare room would allow 45. Neither run had the hole of 10 s that the second design had shown before, and we do not know what ended it.
+
+The first 20 s after a heal are no better than they were. etcd's repeats and its clients' second requests keep no pace, and the queue dropped 2,500 packets in that time. After cuts of 100 s, one run of the second design had no late record. One run of an early form of the third had 4 of 30, the worst by 3 s ([FL2](bugs/fl2-records-late-just-after-a-cut.md)).
+
+The study's three cases pass, each in one run on two cores.
+
+| Case | Result |
+|---|---|
+| GS2: a cut of 100 s on 8 Mbit/s | No area had over 5 s unacknowledged from the first look on, none of 100 records was late, and the link carried 7.6 Mbit/s. |
+| GS3: 280 PMUs at 100 ms and 1% loss | 3 s were unacknowledged, as with no loss. |
+| GS4: a member restarts on that link, before the third design | The manual's wait ended after 16 s. |
+
+## Three faults that only the whole fleet showed
+
+[The run on separate machines](endurance.md) found these. Each now has a test.
+
+1. **The standby of 1,000 PMUs never drained its spool.** Its new batches, which wait 3.2 s to be compared, filled the 8 MiB that a backlog may have in memory. They no longer count. The comparer also always took the newest batches first, so now the newest and the oldest take turns.
+2. **After a cut, ten standbys sent every batch whole, for good.** One slow handshake had made a near home count as far. The cut had made them dial the near store that holds nothing, and they then waited for their sources to reach that one. A link's length is now read again each time, and a comparison waits for the area's homes.
+3. **Areas that were refused for room sent everything to every store, every 5 s.** That took five times their usual traffic. Such a store is now offered one batch in 5 s. It is the newest, since a full store expires its old samples by the times that it turns away.

@@ -1,6 +1,6 @@
 # From the areas' swings to notices
 
-*[The manual](../docs/notices.md) has the rules and the proofs.*
+*[The manual](../docs/proofs.md#p6-faulty-areas-cannot-hide-a-swing) has the rules and the proofs.*
 
 ## The problem
 

@@ -32,4 +32,4 @@ were meant for. The likely cause is that a mode needs `2f + 1` votes from half a
 then hold a fifth of the votes. They would also need each area's samples at its partner within the window's delay.
 
 The fit was tuned for single areas, and pairs were not chosen by distance, so this is no ceiling. The
-[ambient series](../docs/ambient.md) does use pairs: it has minutes to exchange a trace, and much more to gain.
+[ambient series](../docs/results.md#damping-on-a-calm-grid) does use pairs: it has minutes to exchange a trace, and much more to gain.

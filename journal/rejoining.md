@@ -50,9 +50,11 @@ With a cut of ten minutes, and a link that the samples kept full, those restarts
 
 Its first run fetched nothing, and ended by copying the whole ledger. That centre had led until the cut, so its logs ended with entries that were never committed, and no voter could continue them. The same would have slowed any leader that lost power. A rejoin now asks from its last committed entry, and only of voters that are level.
 
+A member that had only been paused for 40 s also rejoined as soon as it woke, since the pause counted towards those 6 s. The keeper now counts its own looks.
+
 ## Measured
 
-At 100 ms and 1% loss, with a ledger of 0.7 MiB, a member voted 8 s after its machine's service had started, and the manual's wait ended after 12 s. On starved cores the wait took 41 s, of which the rejoin was 3.5 s. An empty disk there took 12 s to copy the ledger. After the cut of 60 s, both far members had a leader again within 72 s, on starved cores. Each is one run, and no large ledger was tried.
+At 100 ms and 1% loss, with a ledger of 0.7 MiB, a member voted 8 s after its machine's service had started, and the manual's wait ended after 12 s. On starved cores the wait took 41 s, of which the rejoin was 3.5 s. An empty disk there took 12 s to copy the ledger. After the cut of 60 s, both far members had a leader again within 72 s, on starved cores. After a cut of ten minutes, on a link that the samples kept full, the first of two members voted 43 s after the cut had healed. Each is one run, and no large ledger was tried.
 
 ## What is left
 

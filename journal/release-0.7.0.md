@@ -74,7 +74,7 @@ More workers could not help, as the run used 27 minutes of processor time. So a 
 
 ## The drills
 
-[The manual](../docs/drills.md#results) has the one run of each. In `full`, `kill-both-leaders` came right after two cuts, and held the records up for 11.68 s. That fits LD1.
+[The manual](../docs/drills.md#what-is-checked) has the one run of each. In `full`, `kill-both-leaders` came right after two cuts, and held the records up for 11.68 s. That fits LD1.
 
 ## Open ends
 

@@ -1,6 +1,6 @@
 # How a store files samples
 
-*The frames here have no currents, which add a fifth; [the manual](../docs/archive.md#disk) has the sizes with them.*
+*The frames here have no currents, which add a fifth; [the manual](../docs/samples.md#disk-space) has the sizes with them.*
 
 ## Batches inside SQLite lost to a log with a SQLite index
 

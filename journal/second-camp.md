@@ -1,6 +1,6 @@
 # Telling a second camp from honest disagreement
 
-*An island is [found by its frequency](../docs/method.md#a-split-grid), and is not taken for a camp.*
+*An island is [found by its frequency](../docs/results.md#islands), and is not taken for a camp.*
 
 ## The problem
 

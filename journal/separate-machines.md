@@ -16,7 +16,7 @@ The three sites were 12, 28 and 40 ms apart, as round trips. The only client was
 
 ## How to repeat it
 
-Deploy a `[simulation]` by [the manual](../docs/deployment.md#several-machines), with `init`, the bundles, `node` and `status --wait`. Those worked as written. systemd was not used.
+Deploy a `[simulation]` by [the manual](../docs/install.md#several-machines), with `init`, the bundles, `node` and `status --wait`. Those worked as written. systemd was not used.
 
 - `drill record` and `drill check` judge P1 to P5.
 - `bench deployed` gives the delays in that history, and scores its answers against the grid's eigenvalues.
@@ -24,7 +24,7 @@ Deploy a `[simulation]` by [the manual](../docs/deployment.md#several-machines),
 
 ## The fleet in two centres
 
-The layout was [the manual's](../docs/centres.md#with-a-witness). Each of the centres' four machines had 8 cores, an 8 GB disk, 10 areas and 10 standbys. The centres were 12 ms apart.
+The layout was [the manual's](../docs/deployment.md#with-a-witness). Each of the centres' four machines had 8 cores, an 8 GB disk, 10 areas and 10 standbys. The centres were 12 ms apart.
 A centre was cut off during a ringdown, and within a second lost its power and its unsynced writes. It returned 30 to 40 s later. Once `status --wait` had passed, the other was lost.
 
 **Nothing was lost in any of the six losses.**

@@ -218,7 +218,7 @@ is writing the log that it is about to rank.
 
 ## The storm
 
-`bench ledger_storm` tries these rules on real etcd, with three and five members. [The manual](../docs/ledger.md#measurements) has its results, and `tests/ledger/test_healing.py` runs a short one of each size.
+`bench ledger_storm` tries these rules on real etcd, with three and five members. [The manual](../docs/recovery.md#how-long-it-takes) has its results, and `tests/ledger/test_healing.py` runs a short one of each size.
 With the nodes of 0.5.0 and `--seed 4101`, it fails at its first fault: the damaged record is never mended.
 
 ## The price
@@ -228,7 +228,7 @@ there: the keepers cannot tell that state from the one that lost 100 records. `l
 who knows whether a disk was restored, say so. Each rejoin also leaves two voters for about a second, or
 about six when the new etcd is slow to serve. Its log shows why: it announces itself through Raft just as it
 takes in a snapshot, never sees that entry applied, and tries again only after its 5.4 s timeout.
-[The manual](../docs/ledger.md#measurements) has the timings.
+[The manual](../docs/recovery.md#how-long-it-takes) has the timings.
 
 ## Ways to a smaller keeper
 

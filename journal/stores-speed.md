@@ -72,7 +72,18 @@ The thread alone gained a rebuild nothing, since its loop spent more on copying 
 
 A cluster of four areas ran on one core, with its stores on two others and the same disk. While a store was rebuilt again and again at 230 MB/s, the slowest of 36 records took 0.20 s. It took 0.19 s beside backups at 210 MB/s, and 0.25 s with neither.
 
-**In two centres, the link is the limit.** About a third of a store's samples have no other copy in its centre. For the fleet that is 7 TB, or 18 days at the 35 Mbit/s that its link has to spare. Those samples have two copies in the other centre meanwhile. A fourth copy would end that, for a third more disk.
+We measured again with everything on two cores of a busy machine: a quiet cluster of four areas, its stores, and the backup. The stores also held ten minutes of 440 PMUs. Each of three runs spent 30 s on each row.
+
+| | MB/s | The slowest of about 15 records, in each run |
+|---|---|---|
+| The disk, for 0.5 GB and one sync | 383, 413, 313 | |
+| Neither | | 0.01, 0.01, 0.02 s |
+| Rebuilds of 0.5 GB | 148 to 218, in 18 | 0.06, 0.03, 0.04 s |
+| Backups of 0.8 GB, with the command's start and the ledger | 128 to 159, in 16 | 0.04, 0.06, 0.06 s |
+
+That is half of the disk's rate or less, and the delay rose by more than a half, though by only 0.05 s. The cores were 80% busy, and waited for the disk for 4% of the time or less. So the processor is still the limit, and nothing was changed. A fair trial needs the stores on machines of their own.
+
+**In two centres, the link is the limit.** About a third of a store's samples have no other copy in its centre. For the fleet that is 7 TB, or 18 days at the 35 Mbit/s that its link has to spare. Those samples have two copies in the other centre meanwhile. A fourth copy would end that, for a third more disk ([FL3](bugs/fl3-a-rebuild-crosses-the-link.md)).
 
 ## Scrubbing and held samples
 

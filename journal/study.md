@@ -123,7 +123,7 @@ Windows overlap fifteenfold, so each value was cleaned fifteen times.
 | Clean a minute at once, and slice it (`journal/trials/study-blocks.patch` in 08844edf) | 14, when the product took 136 | 928 of 1,044 windows differed, by over 0.01 mHz or 0.01 MW, or in their gaps. |
 | **Search each minute once, and clean a window only where that found something** | 15, from 37 | The windows of 20 tables were the same to the bit. |
 
-The dirty tables have gaps, fillers, held values, a dead line, flags, a slower channel and three rates, and some have rounded or uneven stamps. `tests/phasor/test_picks.py` makes them.
+The dirty tables have gaps, fillers, held values, a dead line, flags, a slower channel and three rates, and some have rounded or uneven stamps. `tests/phasor/readers/test_picks.py` makes them.
 The rules for coarse steps, spikes, dead lines and resampling all go by the span that they are given, so a slice of a minute is not what a live area would have seen.
 
 The design that won keeps only a list of the odd columns for each minute, so it takes no memory for values. It also keeps each set of columns' scales and each span's places on the grid. These were timed only together.

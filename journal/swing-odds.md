@@ -127,6 +127,38 @@ At 30 frames a second, a swing of 12 Hz has under three samples a cycle, so its 
 
 At 4 Hz it also warned of a swing that was dying away. No healthy mode lies above 5 Hz, so lasting is all that there is to test, and a noisy swing there is a danger although it looks just like a loud, healthy mode. The rule already takes 3.6 s to the right alarm on the scorecard's converters. So it stays, and the network stops at 5 Hz.
 
+## Measured for release 0.9.0
+
+These are the 384 cases of the scorecard's seed 1, with the ambient series. No weight or threshold was tuned on them. The other columns are the scorecard's published figures for the same cases, and were not run again. The seed is not wholly new, since 0.8.0's faults on it showed what to work on.
+The records were made once, and judged by the last alarm rules. Four cases were made again with the last estimator, and gave the same bytes.
+
+| | 0.9.0 | Goal | 0.8.0 | Periodogram | RMS energy |
+|---|---|---|---|---|---|
+| Seconds to the right alarm | **11.5**, with a standard error of 0.65 | 11 | 18.0 | 27.2 | 41.4 |
+| False alarms; the emergencies among them | **6**; 3 | 3 | 33; 21 | 30; 22 | 58; 43 |
+| Swings with several alarms | **8** | 5 | 27 | 6 | 27 |
+| Of the wrong kind | **9** | 5 | 49 | | |
+| Missed, of 252 | 3 | 7 | 7 | 24 | 85 |
+| Cleared early | 1 | 2 | 2 | 33 | 3 |
+| Sizes within 15% | 90.0% of 249 | 90% | | | |
+
+The figures in bold miss their goals. Three seeds now give 3, 5 or 6, and 6 false alarms, so the 3 of seed 9001 was luck. [Two designs were tried](one-right-alarm.md#a-swing-that-stands-out-in-one-area) on the doubled swings, and two on the wrong kinds.
+
+- **False alarms.** Two are withheld dampings under 0.17 Hz beside a load that switches at random (JE20), and one is a loud, healthy mode (JE6). The three emergencies call a real tone of about 10 mHz `growing`.
+- **Wrong kinds.** Five call a tone `growing`. Four call a tone under 0.27 Hz a low damping that is not certified, where a fit warned and the odds did not.
+- **Misses.** Each is a tone 0.07 Hz from another, under 0.35 Hz. Two lie beside a tone of six to ten times their size.
+- **Alarms that stay.** Two stopped tones keep theirs ([GT1](bugs/gt1-stopped-tone-stays-as-low-damping.md)).
+
+| Other trials | Result |
+|---|---|
+| The ISO New England event and the 14 forced cases | All have a confirmed alarm. The source is right for the event and 13 cases, and one names nobody. None of the nine unforced cases has an alarm. |
+| `bench sources --seeds 300 330` | Of 180 forced windows, 153 name the right area with `lines`, 112 without, and 150 with a lying neighbour. None names a wrong one. |
+| `bench outside_sources` | 97 of 112 windows are right, and none is wrong. |
+| `bench mains`, on 16.5 hours of eight grids | No alarm about a swing. Three recordings with about 140 mHz rms of noise raise `unseen` and `blind`, as they do with 0.8.0. |
+| `bench adversary` at 40 areas | No violation in 5,760 windows (`--seed 9100 --stories 24 --trials 8`), or in 4,320 with `--edges --seed 9200 --stories 12 --trials 8` |
+| Seventeen traps with a danger in their windows, on seed 11 | None of 1,992 dangerous windows is `quiet`. Three are silent, and 30 have no warning. Of 1,964 published modes, 4 are wrong. `between_2_and_3` has no `quiet` on seeds 7 and 8. The controls and the ambient traps were not run. |
+| `ultra_slow`, in six areas of six grids (seeds 7 and 12) | Of 503 dangerous windows, 52 have no warning, where 0.8.0 has 219. All come before the first warning, in a swing's first two cycles or so. In 10 more, neither release has seen it yet. |
+
 ## Measured with the second weights
 
 These are 384 cases of seed 9001, with the ambient series. Nothing was tuned on them. The fit had changed too since the first weights were scored.

@@ -15,7 +15,7 @@ The first version is 5c098c7, and 0.6.0 is 8cd2ecb0.
 | Lines of Python in `src` | 21,600, with its benchmarks | 57,900 | 67,800, and 2,000 of C |
 
 The first two rows are from `bench releases --grids 110 --seed 9800000`, on fbffbc01. Each version's own `analyze` reads the same recordings of 40 areas, of which four forge their samples, and one judge scores all three.
-Nothing was tuned on those seeds. A recording has no history before its first window, and no rounds to lie in, so these differ from [the manual's figures](../docs/accuracy.md#figures).
+Nothing was tuned on those seeds. A recording has no history before its first window, and no rounds to lie in, so these differ from [the manual's figures](../docs/accuracy.md#ringdowns).
 The ordinary day is [15 grids of `bench days`](ambient-tracker.md#measured). That benchmark calls the estimator's own functions, and we did not port it to the first version.
 
 ## The timed runs

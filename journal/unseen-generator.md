@@ -50,3 +50,15 @@ It again only ties 0.7.0's answers, with 2 misleading figures for 9. With no lim
 The error model's third fitting, of commit 1cd3a525, answers 91.5% of seed 2 (851 of 930). Of its 1,899 figures 2 mislead, and 97.7% of the intervals hold. Nobody who fitted it had run that seed.
 
 The ambient networks of commit c8269309 cover 87.0% of the time on seed 2's 24 quiet grids, and 59.0% narrowly. Of 7,007 figures, 0.49% mislead. There is no false warning, and a fall is falsely safe for 23 s and warned of after 90 s.
+
+## Release 0.9.0
+
+Seed 3 of the ringdowns was run once, for [the comparison of releases](../docs/releases.md). It has 792 answerable modes.
+
+| | First version | 0.7.0 | 0.8.0 | 0.9.0 |
+|---|---|---|---|---|
+| Answered | 73.5% | 86.0% | 69.9% | 88.8% |
+| Misleading | 82 of 1,311 | 10 of 1,543 | 8 of 1,117 | 6 of 1,746 |
+| Intervals that hold | 83.8% | 97.5% | 97.7% | 95.4% |
+
+That is 2 to 3 points under seeds 1 and 2, and further from the goal of 92%. On seed 1 of the quiet grids and the swings, commit 95024606 gives the same totals as before. The first version takes 26.7 s to the right alarm there, misses 11 of 54, and raises 141 false alarms.

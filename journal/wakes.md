@@ -20,7 +20,7 @@ Of a quiet area's 3.9 wake-ups, one is the close, and 2.5 are the stores' answer
 
 **A splitter passes frames on four times a window,** by their stamps, and at once if those jump or stall.
 
-`tests/cluster/test_wakes.py` runs a real cluster whose PMUs are suddenly 40 s ahead, which is all that a paused machine can see. It also caps the wake-ups.
+`tests/nodes/test_wakes.py` runs a real cluster whose PMUs are suddenly 40 s ahead, which is all that a paused machine can see. It also caps the wake-ups.
 
 | | Wake-ups when quiet | Until the gateway stopped serving the old record |
 |---|---|---|

@@ -149,9 +149,75 @@ Those runs were starved, and the new code's more so, so they say little about ti
 
 ### What stands in the way
 
-- **The areas' close, 90 ms over its limit.** Eleven areas share a core, and each computes for 6.9 ms after its last frame. [That code runs once in 2 s, and is cold](area-window.md#what-stands-in-the-way). Sending the votes before the swings is the next design.
+- **The areas' close, 90 ms over its limit.** Eleven areas share a core, and each computes for 6.9 ms after its last frame. [That code runs once in 2 s, and is cold](area-window.md#what-stands-in-the-way). Sending the votes before the swings [gained nothing](shorter-path.md).
 - **The leader, 75 ms of computing after enough reports are in.** [Its page](leaders-time.md) gives each part beside its limit.
 - **The ledger, 23 ms.** It was near its limit before, so this is the first thing to trace.
+
+## Release 0.9.0
+
+The release's code is 6d85bb8a. [The manual](../docs/performance.md) has its runs beside 0.8.0. **One goal was met, that for the leader's machine, and the others were missed.**
+The first version and 0.7.0 ran in turn on another machine of the same kind, by `bench delay --duration 54 --seed 9881`. Each version has its own simulator, so their ringdowns differ.
+
+| 400 areas, three runs each | Cores | Median delay, ms | p99, ms | Answerable modes right | Seconds for which the host held the processors back |
+|---|---|---|---|---|---|
+| The first version | 3.36, 3.31, 3.52 | 230, 238, 240 | 285, 286, 280 | 117 of 117 | 1, 2, 19 |
+| 0.7.0 | 4.14, 4.04, 4.56 | 166, 140, 181 | 200, 191, 253 | 85 of 85 | 1, 1, 38 |
+| 0.8.0 | 4.90, 5.50, 4.68 | 198, 252, 162 | 226, 345, 209 | 80 of 84 | 2, 125, 6 |
+| 0.9.0 | 4.48, 4.58, 4.33 | 164, 177, 159 | 255, 264, 250 | 87 of 87 | 26, 46, 9 |
+
+No mode misled. **On this seed, 0.9.0's p99 is no better than 0.8.0's,** and is worse than the 0.19 s of [an earlier seed and machine](area-window.md). Its 90th percentile was 214, 235 and 190 ms, against 223, 302 and 199.
+
+To see whether the code had slowed since then, the same seed ran on a third machine, with `--timeline`, in turn with that earlier commit. The host became busy halfway through.
+
+| Three runs each | Cores | p99, ms | Seconds held back |
+|---|---|---|---|
+| 459f044d | 3.86, 3.92, 5.42 | 191, 213, 595 | 1, 1, 500 |
+| 0.9.0 | 3.97, 5.01, 5.19 | 192, 444, 521 | 1, 229, 629 |
+
+The release's one calm run matches the earlier code's two. So its 0.26 s is probably the host's doing, and not the seed's or the code's, but one run does not prove that.
+
+### An area, beside its roofline
+
+A timer sampled 48 live areas of `hostile` for 72 s, on four cores, with the seed 9887 and the commit 11664c7d. The rooflines are [the earlier rough estimates](area-window.md#where-the-time-goes).
+
+| ms a window | All | Of that, at the close | Roofline | Times the roofline |
+|---|---|---|---|---|
+| Reading frames, and timing their arrival | 1.1 | 0.5 | 0.05 | 21 |
+| Decoding and cutting out | 0.7 | 0.4 | 0.05 | 14 |
+| Mending, and choosing sensors | 0.7 | 0.4 | 0.1 | 7 |
+| The fit, its confirmation and the rounds | 5.1 | 0.6 | 0.7 | 7 |
+| Detection and its levels | 4.0 | 3.4 | 0.4 | 10 |
+| The monitor's own steps, and energy flows | 0.8 | 0.8 | 0.05 | 15 |
+| Building and sending reports | 1.0 | 1.0 | 0.1 | 10 |
+| The ambient series, which is too young here for a fit | 0.6 | | 0.1 | 6 |
+| Health | 0.3 | | 0.02 | 12 |
+| Packing, shipping and acknowledging | 1.4 | | 0.25 | 6 |
+| Links, the loop and the rest | 1.8 | | 0.15 | 12 |
+| All | 17.4 | 7.1 | 2 | 9 |
+
+Linux has 1.1 ms of that. An area sleeps 16 times in a window, and has 9 page faults.
+
+### 1,000 areas on one machine
+
+The host was calm this time, and held the processors back for 24 s at most. The command was `bench delay --areas 1000 --duration 40 --seed 9888 --timeline`. Figures are median ms, in three runs each.
+
+| Stage | 0.9.0 | 0.8.0 | The limit |
+|---|---|---|---|
+| From the window's end to the last report | 251, 238, 296 | 314, 310, 301 | About 20: 31 areas to a core at 1.7 ms, from 32 ms before the end |
+| To the verdict | 38, 40, 55 | 70, 57, 57 | 7 |
+| To the first client, through the ledger | 7, 6, 8 | 7, 8, 7 | 3 |
+| To the last client | 17, 19, 22 | 30, 24, 19 | Not estimated for loopback |
+
+**An area's growth from 22 to 27 MiB was mostly the models,** of which each area loaded its own copy. They are [now shared](shorter-path.md#smaller-changes-each-by-itself), and an area takes 24. The other 2 MiB were not traced.
+**The append's rise from 7 to 23 ms does not show on one machine,** although etcd's lead is moved there too. So it needs a network or separate disks, or came from those machines. It remains untraced.
+
+### The loss of a centre
+
+`bench delay --centres --duration 76 --fail-every 24 --seed 9884` puts 400 areas and their standbys in two centres with a witness, all on one machine. It freezes the leader's whole centre within 0.1 s of a window's end, and kills it 2 s later.
+In three runs of three losses each, on 11664c7d, the worst delays were 1.96, 1.83 and 1.57 s. The first was a refusal's. Every window reached every client, 145 of 147 answerable modes were answered, and none of 251 misled.
+
+Each run had five or more windows of about 1.5 s or over, so a loss can slow more than one. We did not trace them. [An election and then a takeover](failover.md#the-two-leaders-keep-apart) would explain the first window, and restarting 400 processes on the same cores may explain the others.
+The machine was also loaded far more than without standbys: the median delay was 0.37 to 0.42 s.
 
 ## Wrong guesses
 

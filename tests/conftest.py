@@ -25,7 +25,7 @@ CLUSTER_TESTS = (
     "tests/ledger/",
     "tests/live/",
     "tests/control_room/",
-    "tests/cluster/test_up",
+    "tests/cli/test_up",
 )
 
 

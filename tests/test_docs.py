@@ -10,7 +10,11 @@ from markdown_it import MarkdownIt
 ROOT = Path(__file__).parents[1]
 MANUAL = sorted([ROOT / "README.md", *ROOT.glob("docs/*.md")])
 PAGES = sorted([ROOT / "CHANGELOG.md", *MANUAL, *ROOT.glob("journal/**/*.md")])
-CODE = [path.as_posix() for top in ("src", "bench", "tests") for path in (ROOT / top).rglob("*.py")]
+CODE = [
+    path.as_posix()
+    for top in ("src", "bench", "drill", "tests")
+    for path in (ROOT / top).rglob("*.py")
+]
 
 
 def blocks(page):
@@ -51,6 +55,12 @@ def test_every_module_and_benchmark_that_is_named_exists(page):
     assert [name for name in named if not any(path.endswith(f"/{name}") for path in CODE)] == []
 
 
-def test_the_readme_lists_every_page():
+def test_the_index_lists_every_page():
+    listed = {url.path for url in links(ROOT / "docs/README.md")} | {"README.md"}
+    assert {page.name for page in ROOT.glob("docs/*.md")} - listed == set()
+
+
+def test_the_readme_leads_to_the_index_and_to_each_task():
     listed = {url.path for url in links(ROOT / "README.md")}
-    assert {f"docs/{page.name}" for page in ROOT.glob("docs/*.md")} - listed == set()
+    pages = "README", "evaluate", "install", "shift", "review", "maintain"
+    assert {f"docs/{page}.md" for page in pages} - listed == set()

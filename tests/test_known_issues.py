@@ -5,7 +5,8 @@ from pathlib import Path
 
 ROOT = Path(__file__).parents[1]
 _, _, ISSUES = (ROOT / "README.md").read_text().partition("## Known issues")
-LISTED = set(re.findall(r"\*\*([A-Z]{2}\d+)\.\*\*", ISSUES))
+MISSES = (ROOT / "docs/misses.md").read_text()
+LISTED = set(re.findall(r"\*\*([A-Z]{2}\d+)\.\*\*", ISSUES + MISSES))
 UNTRIED = {"AD60", "JS18"}
 
 

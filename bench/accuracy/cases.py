@@ -8,9 +8,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from swingwatch.arrays import Floats
-from swingwatch.drill.liars import ATTACKS as LYING_ATTACKS
 from swingwatch.simulator.chance import generator
 from swingwatch.simulator.grid import build_grid, frequency_hz
+from swingwatch.simulator.liars import ATTACKS as LYING_ATTACKS
 from swingwatch.simulator.scenario import (
     DampingChange,
     FamilyName,

@@ -8,7 +8,7 @@ import numpy as np
 from bench.accuracy.cases import ATTACKS, NO_ATTACK, OVER_BUDGET, QUIET
 from bench.accuracy.peers import CENTRAL_PEERS
 from bench.accuracy.trial import OURS, PLAIN_ADMM, Run
-from swingwatch.drill.scoring import Score
+from drill.scoring import Score
 
 HEADLINE_AREAS = 400
 BOOTSTRAP_DRAWS = 2000

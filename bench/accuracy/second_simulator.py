@@ -14,9 +14,9 @@ import numpy as np
 from bench.accuracy.cases import FIRST_END_S, LAST_END_S
 from bench.accuracy.report import out_of, table, total
 from bench.scoring import judge
+from drill.scoring import Score
 from swingwatch.arrays import LEAD_S, RATE_HZ, STEP_S, WINDOW_S, Complexes, Floats
 from swingwatch.config import default_hostile_budget
-from swingwatch.drill.scoring import Score
 from swingwatch.errors import UserError
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.consensus.participant import Participant

@@ -9,10 +9,9 @@ from bench.accuracy.cases import FIRST_END_S, NO_ATTACK, OVER_BUDGET, Case
 from bench.accuracy.peers import CENTRAL_PEERS, central_record
 from bench.scoring import judge, judge_ranges_against_honest, moves_pct
 from bench.textbook import TextbookSolve
+from drill.scoring import Score, judge_against_honest
 from swingwatch.arrays import LEAD_S, STEP_S, WINDOW_S, Floats
 from swingwatch.config import default_hostile_budget
-from swingwatch.drill.liars import make_liar
-from swingwatch.drill.scoring import Score, judge_against_honest
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant, Respondent
@@ -21,6 +20,7 @@ from swingwatch.estimator.model import LocalFit
 from swingwatch.estimator.turns import Turns
 from swingwatch.record import Window
 from swingwatch.simulator.grid import Grid
+from swingwatch.simulator.liars import make_liar
 from swingwatch.simulator.truth import WindowTruth
 from swingwatch.simulator.world import SAMPLE_WAIT_S, World
 

@@ -12,9 +12,9 @@ import msgspec
 from bench.ambient import paced, trial
 from bench.ambient.trial import SPAN_S, Outcome, Truth
 from bench.live import LiveCluster
+from drill import SWINGWATCH
+from drill.scoring import judge_against_honest
 from swingwatch.cluster.local import create_local
-from swingwatch.drill import SWINGWATCH
-from swingwatch.drill.scoring import judge_against_honest
 from swingwatch.net.addresses import free_port
 from swingwatch.record import Record
 from swingwatch.simulator.setup import load_simulation

@@ -11,7 +11,6 @@ from bench.ambient.cases import GRIDS
 from swingwatch.alarms.judge import alarm_events
 from swingwatch.arrays import STEP_S, Floats
 from swingwatch.config import GatewaySettings
-from swingwatch.drill.liars import make_liar
 from swingwatch.estimator.area.ambient.groups import groups
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant, Respondent
@@ -21,6 +20,7 @@ from swingwatch.nodes.area_ambient import AreaAmbient
 from swingwatch.protocol.background import AMBIENT_EVERY_S
 from swingwatch.record import Record, Window
 from swingwatch.simulator.grid import frequency_hz
+from swingwatch.simulator.liars import make_liar
 from swingwatch.simulator.scenario import Scenario, load_scenario
 from swingwatch.simulator.world import World
 

@@ -27,8 +27,8 @@ from swingwatch.cluster.local import create_local
 from swingwatch.cluster.preflight import allow_descriptors
 from swingwatch.config import NodeContext
 from swingwatch.ledger.founding import StoresQuestion, ask_stores
-from swingwatch.linux import die_with, hold_to
 from swingwatch.net.links import Link
+from swingwatch.system.linux import die_with, hold_to
 
 LOOK_S = 10
 SPINNERS = 5

@@ -18,9 +18,9 @@ from swingwatch.errors import UserError
 from swingwatch.offline.analysis import analyze, plan_jobs
 from swingwatch.phasor.recording import Recording
 from swingwatch.record import Record
+from swingwatch.signals.swing import same_swing
 from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.world import World
-from swingwatch.swing import same_swing
 
 SETTINGS = GatewaySettings()
 

@@ -20,10 +20,10 @@ from msgspec.structs import replace
 
 from bench.scoring import judge
 from bench.stages import REST, STAGES, seconds_by_stage
+from drill.scoring import Score
 from swingwatch.arrays import RATE_HZ, Floats
-from swingwatch.drill.scoring import Score
 from swingwatch.errors import UserError
-from swingwatch.offline.study import Options
+from swingwatch.offline.options import Options
 from swingwatch.phasor.codec.configuration import Configuration, encode_configuration
 from swingwatch.phasor.codec.data import Layout
 from swingwatch.phasor.codec.framing import HEADER, FrameSplitter, Kind, body_of, checksum

@@ -20,7 +20,7 @@ from bench.past import PATH, Past
 from bench.publisher import Publisher
 from swingwatch.arrays import STEP_S
 from swingwatch.config import save_config
-from swingwatch.control_room import FlowPath, PathTerminal
+from swingwatch.config.control_room import FlowPath, PathTerminal
 from swingwatch.errors import UserError
 from swingwatch.gateway.follow import open_session, read_stream
 from swingwatch.gateway.tokens import add_token

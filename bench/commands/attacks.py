@@ -13,15 +13,15 @@ from bench.accuracy.report import table
 from bench.consensus import windows
 from bench.consensus.adversary import Goal, largest_shift, search
 from bench.textbook import TextbookSolve
+from drill.scoring import RIGHT_HZ, RIGHT_PCT
 from swingwatch.arrays import Flags
-from swingwatch.drill.liars import ATTACKS, make_liar
-from swingwatch.drill.scoring import RIGHT_HZ, RIGHT_PCT
 from swingwatch.estimator.certify.notices import tolerance_hz
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant, Respondent
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import AMPLITUDE_MHZ, SWING_KINDS, LocalFit, Swings
 from swingwatch.record import Notice
+from swingwatch.simulator.liars import ATTACKS, make_liar
 from swingwatch.simulator.truth import WindowMode, WindowTruth
 
 ROUNDING_HZ = 1e-5

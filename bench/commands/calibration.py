@@ -14,7 +14,7 @@ from bench.commands.accuracy import in_parallel
 from bench.learn.ringdowns import attacks, cases, field
 from bench.learn.ringdowns.truth import label
 from bench.scoring import ALARMING_PCT, MISLEADING_ERRORS, POORLY_DAMPED_PCT
-from swingwatch.drill.scoring import RIGHT_PCT
+from drill.scoring import RIGHT_PCT
 from swingwatch.estimator.solve import Solve
 
 CASES = {

@@ -25,10 +25,10 @@ from swingwatch.config import default_hostile_budget
 from swingwatch.errors import UserError
 from swingwatch.estimator.solve import Solve
 from swingwatch.estimator.turns import FEWEST_AREAS
-from swingwatch.linux import keep_freed_memory
 from swingwatch.nodes.area import BUFFER_ITEMS
 from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.setup import Simulation
+from swingwatch.system.linux import keep_freed_memory
 
 WARM_UP_S = 40  # these windows are compared, but their cost is not counted
 DRAFT_S, TEND_S = -0.1, 0.3  # from a window's close

@@ -14,9 +14,9 @@ import numpy as np
 from bench.delay import audience, cost, synchronous, timeline
 from bench.delay.stage import SOLVERS, Stage
 from bench.scoring import judge_records
+from drill.history import window_ends
 from swingwatch.arrays import DEADLINE_S, WINDOW_S
 from swingwatch.cluster.survey import gateway_urls
-from swingwatch.drill.history import window_ends
 from swingwatch.gateway.overdue import has_deadline
 from swingwatch.record import Record
 
@@ -43,12 +43,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     # figures. Use it when the delay has grown: journal/cost-and-delay.md.
     leader("--timeline", action="store_true", help="also say where the delay goes")
     add("--fail-every", type=float, metavar="S", help="fail the leader's machine, during a solve")
+    add("--centres", action="store_true", help="two, with standbys; --fail-every loses a whole one")
     add("--dir", type=Path, help="keep the cluster's folder here, with delays.txt")
 
 
 def run(options: argparse.Namespace) -> int:
     with tempfile.TemporaryDirectory(prefix="swingwatch-") as scratch:
-        stage = Stage(options.dir or Path(scratch), options.areas, options.scenario, options.seed)
+        root = options.dir or Path(scratch)
+        stage = Stage(root, options.areas, options.scenario, options.seed, options.centres)
         if options.stragglers:
             stage.add_stragglers()
         if options.processes:
@@ -83,7 +85,8 @@ def _measure(stage: Stage, options: argparse.Namespace) -> int:
             if options.fail_every:
                 within_s = 0.4 if options.stragglers else 0.1
                 failing = stage.fail_leaders_machine(options.fail_every, until_s, within_s)
-                print(f"the leader's machine failed {asyncio.run(failing)} times")
+                lost = "centre" if options.centres else "machine"
+                print(f"the leader's {lost} failed {asyncio.run(failing)} times")
             else:
                 readings += cost.follow(context, until_s)
         if not options.fail_every:
@@ -119,6 +122,9 @@ def report(
     )
     if options.timeline:
         print(timeline.describe(stage.context.root, {r.window.end: d for r, d in answered}))
+    if options.fail_every:  # a failure may turn an estimate into a refusal
+        slowest_s = sorted(round(d.last_at_s - r.window.end, 2) for r, d in windows)[-5:]
+        print(f"with the refusals, the slowest windows took {slowest_s} s")
     delays_s = [delivery.last_at_s - record.window.end for record, delivery in answered]
     np.savetxt(stage.context.root / "delays.txt", delays_s, "%.4f")
     print_delays(delays_s)

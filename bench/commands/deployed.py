@@ -8,9 +8,9 @@ from pathlib import Path
 
 from bench.commands.delay import print_delays
 from bench.scoring import judge_records
+from drill.history import Seen, of_kind
+from drill.observations import Acknowledged, load_history
 from swingwatch.arrays import RATE_HZ
-from swingwatch.drill.history import Seen, of_kind
-from swingwatch.drill.observations import Acknowledged, load_history
 from swingwatch.gateway.overdue import has_deadline
 from swingwatch.simulator.setup import Simulation, load_simulation
 

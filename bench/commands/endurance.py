@@ -12,10 +12,10 @@ import msgspec
 
 from bench.endurance import layout, local
 from bench.endurance.watching import watch
+from drill import SWINGWATCH
 from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.description import Simulated
 from swingwatch.config import NodeContext, load_config
-from swingwatch.drill import SWINGWATCH
 from swingwatch.errors import UserError
 from swingwatch.gateway.follow import open_session
 
@@ -29,6 +29,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--pmus", type=int, default=12, help="here: in an area, on average")
     add("--days", type=int, default=30, help="here: the folders' age")
     add("--hosts", nargs="+", default=[], help=f"{', '.join(layout.SERVICES)}, and the areas'")
+    add("--sensors", nargs="+", default=[], help="their hosts, of which the fleet needs 3")
     add("--seed", type=int, default=1000)
 
 
@@ -50,12 +51,13 @@ def run(options: argparse.Namespace) -> int:
 
 def _bundle(root: Path, options: argparse.Namespace) -> int:
     fleet = Simulated(areas=options.areas or 40, scenario="fleet", seed=options.seed, standbys=True)
+    machines = layout.describe(options.hosts, options.sensors, fleet).machines
     lines = [
         'api = "network"',
         f"archive = {{ retention_s = {layout.KEPT_DAYS * 86_400} }}",
         f"simulation = {_inline(fleet)}",
         "[machines]",
-        *(f"{n} = {_inline(m)}" for n, m in layout.describe(options.hosts, fleet).machines.items()),
+        *(f"{n} = {_inline(m)}" for n, m in machines.items()),
     ]
     (description := root / "fleet.toml").write_text("\n".join(lines) + "\n")
     return subprocess.run([*SWINGWATCH, "init", description, f"--dir={root / 'init'}"]).returncode

@@ -18,8 +18,8 @@ import numpy as np
 
 import swingwatch
 from bench.scoring import MISLEADING_ERRORS
+from drill.scoring import RIGHT_PCT, SAME_MODE_HZ
 from swingwatch.arrays import RATE_HZ
-from swingwatch.drill.scoring import RIGHT_PCT, SAME_MODE_HZ
 from swingwatch.record import Mode, Record
 from swingwatch.simulator.chance import generator
 from swingwatch.simulator.dynamics import first_sample, gather

@@ -16,10 +16,10 @@ from bench.commands.delay import SETTLE_S, print_delays, report
 from bench.delay import audience, cost
 from bench.delay.release import running_release
 from bench.delay.stage import Stage
+from drill.history import window_ends
 from swingwatch.arrays import DEADLINE_S, RATE_HZ, WINDOW_S
 from swingwatch.cluster.survey import gateway_urls
 from swingwatch.config import NodeContext
-from swingwatch.drill.history import window_ends
 from swingwatch.errors import UserError
 from swingwatch.gateway.overdue import has_deadline
 from swingwatch.record import Record

@@ -24,15 +24,15 @@ import uvloop
 
 from bench.commands.slow_disks import slow_syncs
 from bench.ledger_rig import STATE, LedgerRig, highest_term, next_records
+from drill import sandbox
 from swingwatch.cluster.certificates import certify_all
 from swingwatch.cluster.local import lay_out
-from swingwatch.drill import sandbox
 from swingwatch.gateway.overdue import OVERDUE_AFTER_S
 from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.etcd import insist
 from swingwatch.ledger.members import leading_member
-from swingwatch.linux import die_with
+from swingwatch.system.linux import die_with
 
 CUTS = ("deaf", "mute", "isolated")
 KINDS = (*CUTS, "paused", "killed", "stopped", "delayed", "lossy")

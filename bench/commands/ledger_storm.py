@@ -22,10 +22,10 @@ import uvloop
 
 from bench.commands.ledger_faults import Traffic
 from bench.ledger_rig import PATIENCE_S, LedgerRig
+from drill import sandbox
 from swingwatch.cluster.certificates import certify_all
 from swingwatch.cluster.description import Simulated, configure
 from swingwatch.cluster.local import describe_local
-from swingwatch.drill import sandbox
 from swingwatch.ledger import keys
 from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.chain import BrokenChain, Head, Unavailable

@@ -14,8 +14,8 @@ from bench.local.bound import area_bounds_pct
 from bench.local.unruly import TWISTS
 from bench.local.variants import VARIANTS
 from bench.scoring import judge
+from drill.scoring import Score
 from swingwatch.arrays import Floats
-from swingwatch.drill.scoring import Score
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import solve_in_process

@@ -1,6 +1,6 @@
 """Counts the alarms on recordings of a mains socket, where nothing is known to call for any.
 
-docs/alarms.md says where the recordings behind its figures are."""
+docs/accuracy.md says where the recordings behind its figures are."""
 
 import argparse
 import os

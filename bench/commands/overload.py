@@ -21,16 +21,16 @@ import psutil
 
 from bench.live import LiveCluster
 from bench.scoring import judge_records
+from drill import SWINGWATCH
+from drill.history import window_ends
 from swingwatch.arrays import DEADLINE_S, LEAD_S, STEP_S, WINDOW_S
 from swingwatch.cluster.presence import holder
-from swingwatch.drill import SWINGWATCH
-from swingwatch.drill.history import window_ends
 from swingwatch.errors import UserError
 from swingwatch.gateway.follow import open_session, read_stream
 from swingwatch.gateway.overdue import Overdue, has_deadline
-from swingwatch.linux import hold_to
 from swingwatch.record import Record
 from swingwatch.simulator.setup import load_simulation
+from swingwatch.system.linux import hold_to
 
 COLUMNS = (
     "Cores",

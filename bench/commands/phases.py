@@ -20,11 +20,12 @@ from swingwatch.arrays import DEADLINE_S
 from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.layout import own_machine
 from swingwatch.cluster.preflight import check_machine
-from swingwatch.cluster.supervisor import Runner, Supervisor
+from swingwatch.cluster.supervisor import Supervisor
 from swingwatch.cluster.survey import gateway_urls
 from swingwatch.config import NodeContext, load_config
-from swingwatch.drill.lying_area import scripts
 from swingwatch.gateway.follow import open_session
+from swingwatch.nodes import Runner
+from swingwatch.nodes.lying_area import scripts
 from swingwatch.simulator.setup import load_simulation
 
 SETTLE_S, SETTLE_A_CLIENT_S = 10, 0.01  # for the clients to connect

@@ -10,7 +10,7 @@ from swingwatch.arrays import LEAD_S, RATE_HZ, WINDOW_S, Floats
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.model import DAMPING_PCT, HZ, poles_of
 from swingwatch.phasor.frequency import in_absolute_hz
-from swingwatch.resampling import resample
+from swingwatch.signals.resampling import resample
 
 SPAN_S = LEAD_S + WINDOW_S
 OUTPUT_TIMES_S = np.arange(SPAN_S * RATE_HZ) / RATE_HZ

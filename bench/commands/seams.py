@@ -17,13 +17,14 @@ from bench.commands.analyze import EPOCH, FILE_S, WRITERS
 from bench.stages import judged_at_once
 from swingwatch import make_study
 from swingwatch.arrays import STEP_S
-from swingwatch.offline.study import Options, Study
+from swingwatch.offline.analyzer import Analyzer
+from swingwatch.offline.options import Options
+from swingwatch.signals.swing import same_swing
 from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.world import World
 from swingwatch.study import parts
 from swingwatch.study.changes import lives_of
 from swingwatch.study.findings import Findings, survey
-from swingwatch.swing import same_swing
 
 SECONDS = 1800
 COLUMNS = "events", "same events", "other events", "alarms", "same alarms", "other alarms"
@@ -64,7 +65,7 @@ def run(options: argparse.Namespace) -> None:
 
 
 def _one_long_run(files: Path, area_map: Path) -> Findings:
-    run = Study([sorted(files.iterdir())], Options(area_map=area_map))
+    run = Analyzer([sorted(files.iterdir())], Options(area_map=area_map))
     records = [record for record, _ in run.records(run.plan())]
     periods = groupby(records, lambda record: (record.window.end - 1) // FILE_S * FILE_S)
     found = survey(((start, list(own)) for start, own in periods), run.recording.spans, {})
@@ -90,7 +91,7 @@ def _events(found: Findings) -> list[Told]:
 
 
 def _alarms(found: Findings) -> list[Told]:
-    lives = lives_of(found.alarms)
+    lives = [(life.gravest, life.ended_at) for life in lives_of(found.alarms)]
     return [((a.kind, a.level), a.frequency_hz or 0, a.raised_at, end or 1e11) for a, end in lives]
 
 

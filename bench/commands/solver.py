@@ -10,7 +10,7 @@ from bench.accuracy.cases import Case
 from bench.accuracy.report import table
 from bench.consensus import windows
 from bench.consensus.rivals import CONVERGED, PRODUCT, RIVALS, VOTES, Outcome
-from swingwatch.drill.scoring import RIGHT_HZ, RIGHT_PCT
+from drill.scoring import RIGHT_HZ, RIGHT_PCT
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.solve import Solve
 from swingwatch.simulator.truth import WindowMode

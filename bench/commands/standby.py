@@ -14,7 +14,7 @@ from swingwatch.archive.store.slots import Slots
 from swingwatch.arrays import STEP_S
 from swingwatch.cluster.local import create_local
 from swingwatch.config import Role
-from swingwatch.halves import is_standby
+from swingwatch.config.halves import is_standby
 from swingwatch.net.addresses import free_port
 
 ROLES: list[Role] = ["area", "standby", "coordinator", "store"]

@@ -16,9 +16,9 @@ from swingwatch.nodes.area_samples import FIT_SPAN_S, AreaSamples
 from swingwatch.phasor.codec.configuration import encode_configuration
 from swingwatch.phasor.raw import new_run
 from swingwatch.protocol.messages import Subject
+from swingwatch.signals.swing import same_swing
 from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.setup import Simulation
-from swingwatch.swing import same_swing
 
 AREAS, ORIGIN_S = 10, 1_800_000_000
 NOTABLE_MHZ = 5.0

@@ -8,13 +8,13 @@ from typing import Literal
 import numpy as np
 
 from swingwatch.arrays import Floats
-from swingwatch.drill.liars import Puller, calmer
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Respondent
 from swingwatch.estimator.in_process import solve_in_process
 from swingwatch.estimator.model import MAX_LOCAL_MODES, LocalFit
 from swingwatch.estimator.report import encode_report
 from swingwatch.estimator.solve import Solve
+from swingwatch.simulator.liars import Puller, calmer
 
 Goal = Literal["shift", "refusals"]
 

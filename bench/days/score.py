@@ -1,4 +1,4 @@
-"""A day's records against its truth, as an operator sees them. docs/ambient.md has the terms."""
+"""A day's records against its truth, as an operator sees them. docs/accuracy.md has the terms."""
 
 from collections import Counter
 from collections.abc import Iterable, Sequence
@@ -13,8 +13,8 @@ from bench.days.script import CHANGE_AT_S, FALLEN_S, SLIDE_S, Day
 from swingwatch.arrays import Complexes, Floats
 from swingwatch.estimator.certify.shape import SURE_PCT
 from swingwatch.record import Mode, Record, Withheld
+from swingwatch.signals.swing import WELL_DAMPED_PCT
 from swingwatch.simulator.grid import damping_pct, frequency_hz
-from swingwatch.swing import WELL_DAMPED_PCT
 
 NARROW_PCT, MAJOR_SHARE, ONE_WARNING_S = 4.0, 1 / 3, 600
 PASSES_3_S = CHANGE_AT_S + SLIDE_S * 5 / 7.5

@@ -7,7 +7,7 @@ import asyncio
 from collections.abc import Mapping
 
 from swingwatch.config import NodeContext
-from swingwatch.drill.lying_area import LyingArea, Script
+from swingwatch.nodes.lying_area import LyingArea, Script
 
 
 async def run(scripts: Mapping[int, Script | None], host: NodeContext) -> None:

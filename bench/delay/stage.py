@@ -6,26 +6,33 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import partial
-from math import inf
+from math import ceil, inf
 from multiprocessing import get_context
 from pathlib import Path
 from random import Random
 
 from bench.delay import shared_process, stragglers, synchronous, timeline
+from bench.endurance import layout
 from bench.leader import live
 from bench.leader.crowd import Crowd
 from bench.live import READY_S
 from swingwatch.arrays import STEP_S
 from swingwatch.cluster.certificates import OPERATOR
-from swingwatch.cluster.local import create_local
+from swingwatch.cluster.description import Simulated, configure
+from swingwatch.cluster.local import (
+    AREAS_PER_SENSORS_NODE,
+    create_local,
+    install_local,
+    private_loopback_subnet,
+)
 from swingwatch.cluster.preflight import check_machine
-from swingwatch.cluster.supervisor import Runner, Supervisor
+from swingwatch.cluster.scripted_faults import signal_all
+from swingwatch.cluster.supervisor import Supervisor
 from swingwatch.cluster.survey import coordinator_statuses, leading_coordinator, process_of
-from swingwatch.config import Node, NodeContext, save_config
-from swingwatch.drill import lying_area
-from swingwatch.drill.scripted_faults import signal_all
+from swingwatch.config import ClusterConfig, Node, NodeContext, save_config
 from swingwatch.errors import UserError
 from swingwatch.net.addresses import free_port
+from swingwatch.nodes import Runner, lying_area
 from swingwatch.nodes.coordinator import CoordinatorNode
 from swingwatch.protocol.messages import FromArea, WindowClosed
 from swingwatch.protocol.timing import Pace, latest_end
@@ -38,9 +45,12 @@ FREEZE_S = 2.0
 
 
 class Stage:
-    def __init__(self, root: Path, areas: int, scenario: str, seed: int) -> None:
+    def __init__(
+        self, root: Path, areas: int, scenario: str, seed: int, in_centres: bool = False
+    ) -> None:
         self.started_s = time.time()
-        self.context = NodeContext(root, create_local(root, areas, free_port()), OPERATOR)
+        config = _two_centres(root, areas) if in_centres else create_local(root, areas, free_port())
+        self.context = NodeContext(root, config, OPERATOR)
         save_simulation(root, load_scenario(scenario), areas, seed, time.time())
         self.simulation = load_simulation(root)
         if self.simulation.fleet:
@@ -114,13 +124,17 @@ class Stage:
         raise UserError(f"the cluster did not start in {took_s:.0f} s")
 
     async def fail_leaders_machine(self, every_s: float, until_s: float, within_s: float) -> int:
-        """Freezes it first: a machine that dies closes no connections. Returns how often."""
+        """Or its whole centre, if it is in one. Returns how often.
+
+        It freezes the nodes first, as a machine that dies closes no connections.
+        """
         context, chance, failures = self.context, Random(self.simulation.seed), 0
         while time.time() + every_s + 2 * FREEZE_S < until_s:
             await asyncio.sleep(every_s - FREEZE_S - STEP_S)
             if leader := await leading_coordinator(context):
-                machine = context.config.named(leader).machine
-                nodes = [node for node in context.config.nodes if node.machine == machine]
+                own = context.config.named(leader)
+                place = own.site or own.machine
+                nodes = [n for n in context.config.nodes if (n.site or n.machine) == place]
                 pids = [process_of(context, node) for node in nodes]
                 strike_s = latest_end(time.time()) + STEP_S + chance.uniform(0, within_s)
                 await asyncio.sleep(strike_s - time.time())
@@ -132,6 +146,16 @@ class Stage:
 
     def _nodes(self) -> list[Node]:
         return [node for node in self.context.config.nodes if node.name not in self._absent]
+
+
+def _two_centres(root: Path, areas: int) -> ClusterConfig:
+    subnet, grids = private_loopback_subnet(), ceil(areas / AREAS_PER_SENSORS_NODE)
+    count = grids + len(layout.SERVICES) + len(layout.CENTRES)
+    hosts = [f"{subnet}.{number + 1}" for number in range(count)]
+    simulated = Simulated(areas=areas, standbys=True)
+    description = layout.describe(hosts[grids:], hosts[:grids], simulated)
+    description.api_port = free_port()
+    return install_local(root, configure(description, None))
 
 
 class _FlatCoordinator(CoordinatorNode):

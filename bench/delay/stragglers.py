@@ -8,8 +8,8 @@ from functools import partial
 from random import Random
 
 from swingwatch.config import NodeContext
-from swingwatch.drill.lying_area import LyingArea, Script
 from swingwatch.net.links import Link
+from swingwatch.nodes.lying_area import LyingArea, Script
 from swingwatch.protocol.messages import FromArea
 
 FLOOR_S, TAIL_P99_S, SLOW_S = 0.005, 0.040, 0.300

@@ -15,9 +15,9 @@ from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.configuration import encode_configuration
 from swingwatch.phasor.raw import RawRun
+from swingwatch.signals.swing import FAST_ABOVE_HZ
 from swingwatch.simulator.scenario import GridSettings, Scenario
 from swingwatch.simulator.setup import Simulation
-from swingwatch.swing import FAST_ABOVE_HZ
 
 BANDS_HZ = {"0.1 to 5 Hz": (0.1, 5.0), "over 5 Hz": (5.0, 120.0)}
 RATES = (10, 25, 30, 50, 60, 120, 240)

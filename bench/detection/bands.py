@@ -13,7 +13,7 @@ from swingwatch.estimator.model import LocalFit
 from swingwatch.estimator.tuning import detection as tuning
 from swingwatch.phasor.frequency import in_absolute_hz
 from swingwatch.phasor.power import believable_terminals
-from swingwatch.swing import FAST_ABOVE_HZ
+from swingwatch.signals.swing import FAST_ABOVE_HZ
 
 LEAST = {
     "mhz": tuning.LEAST_AMBIENT_MHZ,

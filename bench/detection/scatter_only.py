@@ -16,7 +16,7 @@ from swingwatch.estimator.area.detection.envelope import (
     SwingEnvelope,
 )
 from swingwatch.estimator.tuning.detection import LEAST_TREND_S
-from swingwatch.swing import same_swing
+from swingwatch.signals.swing import same_swing
 
 
 class ScatterOnlyEnvelope(SwingEnvelope):

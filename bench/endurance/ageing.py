@@ -20,7 +20,7 @@ from swingwatch.archive.spans import AREA_LANE
 from swingwatch.archive.store.disk import StoreFolder
 from swingwatch.config import ClusterConfig, NodeContext
 from swingwatch.ledger.client import Ledger
-from swingwatch.linux import worker_pool
+from swingwatch.system.linux import worker_pool
 
 
 def age(root: Path, config: ClusterConfig, days: int) -> None:

@@ -15,11 +15,10 @@ SERVICES: dict[str, tuple[str | None, list[MachineRole]]] = {
     "backup-1": ("backup", ["coordinator", "ledger", "store", "gateway"]),
     "backup-2": ("backup", ["ledger", "store"]),
     "witness": ("elsewhere", ["ledger"]),
-    "grid": (None, ["sensors"]),
 }
 
 
-def describe(hosts: Sequence[str], simulation: Simulated) -> Description:
+def describe(hosts: Sequence[str], sensors: Sequence[str], simulation: Simulated) -> Description:
     """The hosts after those of `SERVICES` run the areas, in each centre by turns."""
     own, others = hosts[: len(SERVICES)], hosts[len(SERVICES) :]
     if not others or len(others) % len(CENTRES):
@@ -28,6 +27,8 @@ def describe(hosts: Sequence[str], simulation: Simulated) -> Description:
         name: Machine(host=host, site=site, roles=roles)
         for (name, (site, roles)), host in zip(SERVICES.items(), own, strict=True)
     }
+    for number, host in enumerate(sensors, 1):
+        machines[f"grid-{number}"] = Machine(host=host, roles=["sensors"])
     for number, (host, site) in enumerate(zip(others, cycle(CENTRES)), 1):
         machines[f"areas-{number}"] = Machine(host=host, site=site, roles=["simulated-areas"])
     archive = ArchiveSettings(retention_s=KEPT_DAYS * 86_400)

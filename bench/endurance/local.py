@@ -14,12 +14,12 @@ from bench.endurance.layout import CENTRES, SERVICES, describe
 from bench.endurance.watching import say, watch
 from bench.soak.machines import Machines, ProcessUse
 from bench.soak.run import LEDGER_QUOTA_MIB, SCENARIO
+from drill import SWINGWATCH
 from swingwatch.cluster.balance import balance
 from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.description import Simulated, configure
 from swingwatch.cluster.local import install_local, private_loopback_subnet
 from swingwatch.config import NodeContext
-from swingwatch.drill import SWINGWATCH
 from swingwatch.errors import UserError
 from swingwatch.net.addresses import free_port
 from swingwatch.simulator.scenario import load_scenario
@@ -34,8 +34,8 @@ PARTS = 6
 
 def prepare(root: Path, areas: int, pmus: int, seed: int, days: int) -> NodeContext:
     subnet = private_loopback_subnet()
-    hosts = [f"{subnet}.{number + 1}" for number in range(len(SERVICES) + len(CENTRES))]
-    description = describe(hosts, Simulated(areas=areas, standbys=True))
+    grid, *hosts = (f"{subnet}.{n + 1}" for n in range(1 + len(SERVICES) + len(CENTRES)))
+    description = describe(hosts, [grid], Simulated(areas=areas, standbys=True))
     description.api_port, description.ledger.quota_mib = free_port(), LEDGER_QUOTA_MIB
     config, scenario = configure(description, None), load_scenario(str(SCENARIO))
     scenario = replace(scenario, grid=replace(scenario.grid, sensors_per_area=pmus))

@@ -10,12 +10,12 @@ import msgspec
 import numpy as np
 
 from bench.delay import audience
+from drill.history import window_ends
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.cluster.survey import gateway_urls
 from swingwatch.config import NodeContext
-from swingwatch.drill.history import window_ends
 from swingwatch.gateway.follow import open_session
 from swingwatch.gateway.overdue import has_deadline
 from swingwatch.record import Record
@@ -91,7 +91,7 @@ def _judge_windows(deliveries: list[audience.Delivery], from_s: float, until_s: 
 
 
 async def _judge_samples(context: NodeContext, from_s: int, until_s: int) -> int:
-    rate = load_simulation(context.root).scenario.grid.frames_per_s
+    simulation = load_simulation(context.root)
     sent = lost = 0
     async with Archive(context) as archive:
         while (waiting_s := sum(await _unacknowledged_s(archive, context, from_s, until_s))) > 1e-3:
@@ -100,9 +100,11 @@ async def _judge_samples(context: NodeContext, from_s: int, until_s: int) -> int
             await asyncio.sleep(1)
         print(f"{waiting_s:.2f} s of all areas' samples were never acknowledged")
         for node in context.config.with_role("area"):
-            came = {each.name: np.zeros((until_s - from_s) * rate, bool) for each in node.streams}
+            rates = {each.name: simulation.rate(each.idcode - 1) for each in node.streams}
+            came = {name: np.zeros((until_s - from_s) * rates[name], bool) for name in rates}
             try:
                 async for run in archive.replay(node.number, from_s, until_s):
+                    rate = rates[run.stream]
                     numbers = np.rint((np.array(run.times_s) - from_s) * rate).astype(int)
                     came[run.stream][numbers[numbers < (until_s - from_s) * rate]] = True
             except MissingSpans as missing:

@@ -12,11 +12,11 @@ from random import Random
 import numpy as np
 
 from swingwatch.arrays import LEAD_S, STEP_S, WINDOW_S
-from swingwatch.drill.lying_area import scripts
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.estimator.consensus.participant import Participant, Respondent, answer
 from swingwatch.estimator.model import LocalFit
 from swingwatch.estimator.turns import Turns
+from swingwatch.nodes.lying_area import scripts
 from swingwatch.phasor.delivery import Delivery
 from swingwatch.phasor.fingerprints import EVERY_S, FINGERPRINT
 from swingwatch.protocol.messages import (

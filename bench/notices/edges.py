@@ -10,16 +10,16 @@ import numpy as np
 from bench.notices.cluster import LAST_WORD_WINDOWS, PROMPT_S, QUIET, START, Conduct, Script, fit_of
 from bench.notices.stories import DAMPING_PCT, Story, Swing, respondent_of
 from bench.notices.tactics import Genes
+from drill.history import Violation
 from swingwatch.alarms.alarm import Alarm, AlarmEvent
 from swingwatch.alarms.book import ShelvedBand
 from swingwatch.alarms.rules import SWING_KINDS, Level
 from swingwatch.arrays import Floats
 from swingwatch.config import GatewaySettings, NamedMode
-from swingwatch.drill.history import Violation
 from swingwatch.estimator.certify.candidate import ERRORS_IN_95
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import GROWING, OSCILLATING, POORLY_DAMPED, SUSTAINED
-from swingwatch.swing import SAME_SWING_HZ, SLOWEST_HZ, WELL_DAMPED_PCT
+from swingwatch.signals.swing import SAME_SWING_HZ, SLOWEST_HZ, WELL_DAMPED_PCT
 
 WINDOWS = 45  # so that a swing of the first 30 s has had its last turn to be added
 PLOTS = "short", "late", "slow", "by_shelved", "by_named", "in_shelved", "rough", "falling"

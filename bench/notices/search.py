@@ -10,17 +10,17 @@ from bench.notices import edges
 from bench.notices.cluster import START, Outcome, play
 from bench.notices.stories import Story, draw_story
 from bench.notices.tactics import SHAPE, script_of
-from swingwatch.alarms.alarm import AlarmEvent
-from swingwatch.alarms.judge import Judge, UnattendedAlarms
-from swingwatch.arrays import STEP_S, Floats
-from swingwatch.drill.history import Violation
-from swingwatch.drill.swing_checks import (
+from drill.history import Violation
+from drill.swing_checks import (
     AlarmTimeline,
     Reports,
     check_alarms,
     check_notices,
     is_covered,
 )
+from swingwatch.alarms.alarm import AlarmEvent
+from swingwatch.alarms.judge import Judge, UnattendedAlarms
+from swingwatch.arrays import STEP_S, Floats
 from swingwatch.record import Record
 
 WINDOWS = 30

@@ -10,7 +10,6 @@ from swingwatch.alarms.book import ShelvedBand
 from swingwatch.config import GatewaySettings
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import GROWING, OSCILLATING, POORLY_DAMPED, SUSTAINED
-from swingwatch.protocol.messages import WindowClosed
 
 DAMPING_PCT = {
     OSCILLATING: (3.5, 10),
@@ -19,7 +18,6 @@ DAMPING_PCT = {
     GROWING: (-2, -0.5),
 }
 SCATTER_HZ, VOTE_ERROR_PCT = 0.002, 0.2
-HAS_LATE_REPORTS = "late_reports" in WindowClosed.__struct_fields__  # release 0.3.0 has none
 
 
 @dataclass(frozen=True)
@@ -73,7 +71,7 @@ def draw_story(seed: int, areas: int, windows: int) -> Story:
                 conduct = replace(conduct, delay_s=delay_s)
             elif trouble == "overload":
                 conduct = replace(conduct, delay_s=1.95 + 4 * is_troubled)
-            elif trouble == "late_samples" and is_troubled and HAS_LATE_REPORTS:
+            elif trouble == "late_samples" and is_troubled:
                 earlier = [(windows_late, own[number - windows_late].report)]
                 conduct = Conduct(QUIET, late_reports=earlier * (number >= windows_late))
             elif trouble == "refits":

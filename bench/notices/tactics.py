@@ -9,9 +9,8 @@ import numpy as np
 
 from bench.notices.cluster import PROMPT_S, QUIET, Conduct, Script, fit_of
 from bench.notices.forgery import odd_fit, odd_flows
-from bench.notices.stories import HAS_LATE_REPORTS, Story
+from bench.notices.stories import Story
 from swingwatch.arrays import Floats
-from swingwatch.drill.liars import Puller, calmer
 from swingwatch.estimator.consensus.participant import Respondent
 from swingwatch.estimator.model import (
     BAND_HZ,
@@ -21,6 +20,7 @@ from swingwatch.estimator.model import (
     LocalFit,
 )
 from swingwatch.estimator.report import STATES, encode_report
+from swingwatch.simulator.liars import Puller, calmer
 
 T = TypeVar("T")
 FACES = 4  # two camps of liars, each with two faces that it shows in turn
@@ -66,7 +66,7 @@ def _timed(genes: Genes, area: int, own: Respondent | None, other: Respondent | 
     delay_s = genes.one_of([PROMPT_S] * 6 + [-0.05, 0.09, 0.5, 2.5, 11])
     stagger_s, has_late_samples = genes.one_of([0, 0, 0, 0.7]), genes.one_of([False, True])
     refit, refit_delay_s = genes.one_of([None, other]), genes.one_of([PROMPT_S, PROMPT_S, 5])
-    windows_late = genes.one_of([(), (), (1,), (1, 2, 3, 4, 5, 6)]) * HAS_LATE_REPORTS
+    windows_late = genes.one_of([(), (), (1,), (1, 2, 3, 4, 5, 6)])
     late_reports = [(count, other.report) for count in windows_late if other]
     delay_s += stagger_s * (area % 16)
     return Conduct(own, delay_s, has_late_samples, refit, refit_delay_s, late_reports)

@@ -10,9 +10,9 @@ from msgspec import Struct
 
 from bench.delay.timeline import target_in
 from swingwatch.config import NodeContext
-from swingwatch.drill.lying_area import LyingArea, Script
-from swingwatch.halves import area_of
+from swingwatch.config.halves import area_of
 from swingwatch.nodes.coordinator import CoordinatorNode
+from swingwatch.nodes.lying_area import LyingArea, Script
 from swingwatch.protocol.area import FIRST_LOOK_S
 from swingwatch.protocol.messages import ForArea, FromArea, Target, ToArea, WindowClosed
 from swingwatch.protocol.ready import AppendRecords, LedgerAnswer, LedgerRequest

@@ -12,8 +12,8 @@ from msgspec import Struct
 
 from bench.phases.machine import Clock, Reading
 from bench.phases.marks import AreaMarks, LeaderMarks
+from drill.history import window_ends
 from swingwatch.config import NodeContext
-from swingwatch.drill.history import window_ends
 from swingwatch.gateway.overdue import has_deadline
 from swingwatch.record import Record
 from swingwatch.simulator.setup import load_simulation

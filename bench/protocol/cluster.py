@@ -11,9 +11,9 @@ from bench.protocol.ledger import MemoryLedger
 from bench.protocol.network import Network, Process
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.config import ClusterConfig
+from swingwatch.config.halves import area_of, half_of, name_of
 from swingwatch.estimator.consensus.participant import Respondent
 from swingwatch.estimator.report import has_swing
-from swingwatch.halves import area_of, half_of, name_of
 from swingwatch.phasor.clock import EARLY_S
 from swingwatch.phasor.streams import GLANCE_S
 from swingwatch.protocol.area import Area, Fitted

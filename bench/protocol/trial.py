@@ -8,12 +8,12 @@ from bench.protocol import faults
 from bench.protocol.cluster import Cluster
 from bench.protocol.ledger import MemoryLedger
 from bench.protocol.network import Network
+from drill import observations as seen
+from drill.history import Violation, check_records, window_ends
+from drill.scoring import judge_against_honest
 from swingwatch.arrays import DEADLINE_S, LEAD_S, STEP_S, WINDOW_S
 from swingwatch.cluster.local import lay_out
 from swingwatch.config import ClusterConfig
-from swingwatch.drill import observations as seen
-from swingwatch.drill.history import Violation, check_records, window_ends
-from swingwatch.drill.scoring import judge_against_honest
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.estimator.consensus.participant import Participant, Respondent

@@ -1,1 +1,1 @@
-"""Runs a whole cluster's real nodes under faults, in virtual time: docs/simulation.md."""
+"""Runs a whole cluster's real nodes under faults, in virtual time: docs/drills.md."""

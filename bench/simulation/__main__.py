@@ -32,7 +32,7 @@ def main(root: Path, story_file: str = "", story_name: str = "") -> None:
         kernel.install(plan.seed, undo)
         from bench.simulation.cluster import Cluster, install
         from bench.simulation.trial import Trial
-        from swingwatch.drill.observations import HistoryFile
+        from drill.observations import HistoryFile
 
         story = runpy.run_path(story_file)[story_name] if story_file else None
         config, disks = install(root, plan), Disks(root)

@@ -18,18 +18,19 @@ from bench.simulation.etcd import Etcd
 from bench.simulation.kernel import ORIGIN_S, Machine, Process, kernel
 from bench.simulation.network import network
 from bench.simulation.plan import Plan
+from drill import centres, tapped_area
+from drill.observations import Observation, Posted
 from swingwatch.archive.store.legacy import Legacy
 from swingwatch.cluster.certificates import OPERATOR
 from swingwatch.cluster.description import Description, Simulated, configure
 from swingwatch.cluster.layout import API_PORT
 from swingwatch.cluster.local import describe_local, install_local
-from swingwatch.cluster.supervisor import RESTART_S, Runner, role_runner
+from swingwatch.cluster.supervisor import RESTART_S, role_runner
 from swingwatch.cluster.survey import leading_coordinator
 from swingwatch.config import SIMULATION_PLAN, ClusterConfig, Node, NodeContext
-from swingwatch.drill import centres, lying_area, tapped_area
-from swingwatch.drill.observations import Observation, Posted
 from swingwatch.errors import UserError
 from swingwatch.gateway.tokens import add_token
+from swingwatch.nodes import Runner, lying_area
 from swingwatch.nodes.sensors import SensorServer
 from swingwatch.simulator.scenario import FleetSettings, Liars, Scenario, load_scenario
 from swingwatch.simulator.setup import Simulation, load_simulation, save_simulation
@@ -91,6 +92,7 @@ class Cluster:
         network.machines[CLIENT_HOST] = self.client_machine
         self.receiver_outages = self.receiver_mutings = 0
         self.silent_idcodes = Counter[int]()
+        self._sensors = _Sensors(load_simulation(root), self.silent_idcodes)
         self._holds = Counter[str]()
         self._legacies: dict[str, Legacy] = {}
         tapped = partial(tapped_area.run, root)
@@ -159,8 +161,15 @@ class Cluster:
         kernel.at(kernel.now_s + RESTART_S, partial(self._start, node))
 
     async def _run_sensors(self, context: NodeContext) -> None:
-        server = _Sensors(load_simulation(self.root), self.silent_idcodes)
-        await server.serve(context.node.host, context.node.port)
+        await self._sensors.serve(context.node.host, context.node.port)
+
+    def is_sent_all_streams(self, area: Node) -> bool:
+        sent = {
+            (client.transport.get_extra_info("peername")[0], client.stream + 1)
+            for client in self._sensors.clients
+            if client.outbox
+        }
+        return all((area.host, stream.idcode) in sent for stream in area.streams)
 
     async def receive_posts(self) -> None:
         async def take(request: web.BaseRequest) -> web.Response:

@@ -11,10 +11,10 @@ import aiohttp
 import msgspec
 
 from bench.simulation.cluster import Cluster
+from drill import observations as seen
+from drill.answer_checks import longest_wait_s
+from drill.history import FramesDigest, Span
 from swingwatch.cluster.survey import gateway_urls
-from swingwatch.drill import observations as seen
-from swingwatch.drill.answer_checks import longest_wait_s
-from swingwatch.drill.history import FramesDigest, Span
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import FrameSplitter, Kind, idcode_of, kind_of
 

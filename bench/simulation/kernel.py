@@ -19,7 +19,7 @@ from typing import Any, Protocol
 from unittest.mock import patch
 from weakref import WeakSet
 
-from swingwatch.side_threads import HandOver, Work, thread_starter
+from swingwatch.system.side_threads import HandOver, Work, thread_starter
 
 ORIGIN_S = 1_700_000_000  # the true Unix time at which every run begins
 TURN_S = 2e-6  # of a loop, so that time passes even for one that never waits

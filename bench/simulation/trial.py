@@ -15,14 +15,15 @@ from bench.simulation.faults import Injector
 from bench.simulation.kernel import kernel
 from bench.simulation.plan import LOSES_A_DISK, Fault, Plan
 from bench.simulation.runs import Breach, Outcome
+from drill import observations as seen
+from drill.cluster import recovery_problems
+from drill.history import Span, merged, of_kind, window_ends
+from drill.judge import judge
+from drill.recorder import Recorder
 from swingwatch.archive import spans
 from swingwatch.arrays import DEADLINE_S, STEP_S
 from swingwatch.cluster.readiness import PATIENCE_S
-from swingwatch.drill import observations as seen
-from swingwatch.drill.cluster import recovery_problems
-from swingwatch.drill.history import Span, merged, of_kind, window_ends
-from swingwatch.drill.judge import judge
-from swingwatch.drill.recorder import Recorder
+from swingwatch.config import Node
 from swingwatch.gateway.follow import SILENCE_S, open_session
 
 PROBE_S = 1.3  # it meets every part of a window in turn, at a fifth of a drill's cost
@@ -118,13 +119,21 @@ class Trial:
         if fault.kind in SPOILS_A_SPOOL:
             from_s = self._episode_from_s - BACKLOG_S
         for node, process in zip(nodes, processes, strict=True):
-            died_unread = fault.kind == "pause" and not process.is_alive
-            is_costly = died_unread or fault.kind in (*SPOILS_A_SPOOL, *COSTS_FRAMES)
-            if is_costly and node.role in ("area", "standby"):
+            if node.role not in ("area", "standby"):
+                continue
+            is_costly = fault.kind in (*SPOILS_A_SPOOL, *COSTS_FRAMES)
+            if fault.kind == "pause":
+                is_costly = not process.is_alive or self._could_not_redial(node, from_s)
+            if is_costly:
                 self._unfed[node.number].append(
                     (int(from_s - UNREAD_S), int(time.time() + REDIAL_S))
                 )
         return None
+
+    def _could_not_redial(self, area: Node, paused_s: float) -> bool:
+        """True if an earlier fault had cost it a connection, which it lacked through its pause."""
+        was_unfed = any(paused_s <= to_s for _, to_s in self._unfed[area.number])
+        return was_unfed and not self.cluster.is_sent_all_streams(area)
 
     async def _recover(self) -> str | None:
         """As a drill does, and within the same time, but with fewer looks."""

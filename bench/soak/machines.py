@@ -10,9 +10,9 @@ from typing import Self
 import psutil
 from msgspec import Struct
 
+from drill import SWINGWATCH
 from swingwatch.cluster.presence import holder
 from swingwatch.config import NodeContext
-from swingwatch.drill import SWINGWATCH
 
 
 class ProcessUse(Struct):

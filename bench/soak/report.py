@@ -8,10 +8,10 @@ import msgspec
 import numpy as np
 
 from bench.soak.run import NOTES, Note, Outcome, Reading, Restart
+from drill.history import window_ends
 from swingwatch.archive.spans import merged, without
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import load_config
-from swingwatch.drill.history import window_ends
 from swingwatch.errors import UserError
 
 PARTS = 6

@@ -36,8 +36,8 @@ One cycle cannot be told from a grid's wander, and to withhold `quiet` until two
 
 **Open.** A swing needs two cycles, and one near the noise needs more. One within a tenth of a larger one is still late. The other counts of dangerous windows above were not traced.
 
-**Test.** `test_a_swing_is_named_soon_*` and `test_and_within_an_eighth_*` in `tests/estimator/test_detection.py`. `test_ad15_*` in `tests/known/test_admitted_estimates.py` shows the first window, and is expected to fail.
+**Test.** `test_a_swing_is_named_soon_*` and `test_and_within_an_eighth_*` in `tests/estimator/detection/test_detection.py`. `test_ad15_*` in `tests/estimator/detection/test_bands.py` shows the first window, and is expected to fail.
 
 ## In 0.7.0
 
-**Fixed.** Each record [says which swings its `quiet` covers](../fast-and-voltage-swings.md), so a start no longer vouches for slow ones. A late swing beside a larger one is never `quiet`, and is a limit in `docs/detection.md`. The test is in `tests/estimator/test_bands.py`.
+**Fixed.** Each record [says which swings its `quiet` covers](../fast-and-voltage-swings.md), so a start no longer vouches for slow ones. A late swing beside a larger one is never `quiet`, and is a limit in `docs/detection.md`. The test is in `tests/estimator/detection/test_bands.py`.

@@ -34,7 +34,7 @@ Those runs measured only the first warning. A swing that lasts also had its size
 
 ## In 0.7.0
 
-**Narrowed, and no rule can end it.** `test_ad18_but_*` in `tests/estimator/test_detection.py` works out the load under which a mode of 20% gives a growing swing's very samples. That load is no larger than the usual one.
+**Narrowed, and no rule can end it.** `test_ad18_but_*` in `tests/estimator/detection/test_detection.py` works out the load under which a mode of 20% gives a growing swing's very samples. That load is no larger than the usual one.
 
 Rules were replayed on 96 runs of 20 minutes, with wander of 5 to 15 mHz rms at 0.025 to 0.07 Hz. The last three columns are the median cycles until a true swing's warning, of 8 runs each.
 

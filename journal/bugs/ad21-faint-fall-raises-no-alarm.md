@@ -8,7 +8,7 @@
 
 **Fix.** A mode that was surely well damped for most of the last half hour alarms at any size once its low damping is certified, or its range is all under 5%.
 
-**Test.** `test_a_faint_mode_*` in `tests/gateway/test_alarm_main_modes.py`.
+**Test.** `test_a_faint_mode_*` in `tests/alarms/test_main_modes.py`.
 
 **Cost.** The recordings of mains sockets raise 82 alarms in 277 files, as before. A faint mode that was never surely well damped still needs a name.
 

@@ -11,6 +11,6 @@ some out, or old ones cannot be read for 20 s, it raises a `blind` alarm that na
 
 **Tried or considered.** The log's last change alone would not do: after a calm month, every start would judge that month again.
 
-**Test.** `test_a_swing_of_an_hour_*`, `test_an_outage_after_a_long_calm_*` and `test_old_records_that_cannot_be_read_*` in `tests/gateway/test_alarm_restarts.py`.
+**Test.** `test_a_swing_of_an_hour_*`, `test_an_outage_after_a_long_calm_*` and `test_old_records_that_cannot_be_read_*` in `tests/gateway/alarms/test_restarts.py`.
 
 **Cost.** A calm day adds 54 entries to the log. After an outage of all gateways, the newest windows wait until the older ones are judged.

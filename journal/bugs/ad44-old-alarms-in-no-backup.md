@@ -11,7 +11,7 @@ the others, so checksums, backups and restores treat it as any other. A gateway 
 
 **Tried or considered.** To seal them into the stores would need a second catalogue, and its own repair, backup and restore, for a few megabytes.
 
-**Test.** `test_a_backup_has_the_oldest_acknowledgement` in `tests/cluster/test_backup.py`, the test of trimming in `tests/ledger/test_client.py`, and `test_a_gateway_with_an_empty_disk_*` in `tests/gateway/test_alarm_restarts.py`.
+**Test.** `test_a_backup_has_the_oldest_acknowledgement` in `tests/cluster/test_backup.py`, the test of trimming in `tests/ledger/test_client.py`, and `test_a_gateway_with_an_empty_disk_*` in `tests/gateway/alarms/test_restarts.py`.
 
 **Cost.** The bundles take up to 1/128 of the ledger's quota, and then the oldest is dropped. The log is trimmed only when it has 250 entries too many. A ledger member of 0.5.0 that leads
 during an upgrade still trims without a bundle.

@@ -12,7 +12,7 @@ A leader that was not restarted gives up its term when it sees the mark. `watch`
 
 **Not chosen.** A generation number in each record would leave every existing client with two bodies for one window and version. Higher version numbers would collide after a second restore from the same backup.
 
-**Test.** `tests/protocol/test_after_a_loss.py`, the first tests of `tests/ledger/test_procedures.py` and `test_recovery.py`, the last of `test_chain.py`, and `test_follow_stops_if_*` in `tests/gateway/test_stream.py`.
+**Test.** `tests/protocol/test_after_a_loss.py`, the first tests of `tests/ledger/test_procedures.py` and `test_recovery.py`, the last of `test_chain.py`, and `test_follow_stops_if_*` in `tests/gateway/api/test_stream.py`.
 
 **Cost.** The windows between the last surviving record and the restart get no refusals, so a swing that areas saw during that outage is not recorded. A recovery takes at least 2.5 s longer.
 Records have one more field. Sequence numbers are still used again, since the chain has no gaps. A coordinator of 0.5.0 ignores the mark, and `audit` of 0.5.0 takes the gap for a broken chain.

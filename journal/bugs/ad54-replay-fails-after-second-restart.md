@@ -29,7 +29,7 @@ Take stores A to D, with A down, and B and C just restarted. In one history noth
 **Tried: a digest in the ledger.** Each restarted store was given the digest that it had noted earlier, as a ledger would give it from a note every few seconds. That answered in the first history. In the second, `acknowledged` left out 4 s that it had shown, with no error. Those were a backlog from 200 s before the note, so a store cannot even vouch for the times before its note.
 A sound note must be withdrawn before the store's next write, or be written before a range is shown. Storing, or `acknowledged`, would then stop whenever the ledger does, and the same faults usually stop it. A note at an orderly stop, which the next start withdraws, would limit that to stores that start without a ledger. It was not built.
 
-**Test.** `test_a_store_that_restarts_while_another_is_down_vouches_again` and the next in `tests/archive/test_faults.py`. `tests/archive/test_legacy.py` has the restart of a process, on the same disk and on others. `test_ad54_*` in `tests/known/test_admitted_storage.py` shows what is open.
+**Test.** `test_a_store_that_restarts_while_another_is_down_vouches_again` and the next in `tests/archive/test_faults.py`. `tests/archive/store/test_legacy.py` has the restart of a process, on the same disk and on others. `test_ad54_*` in `tests/known/test_admitted_storage.py` shows what is open.
 
 **Cost.** `acknowledged` may wait for the sync of one more store. `Polled` has a new field. A store reads all its ranges once or twice more at its start, and hashes each row that it adds or removes. Extending the ranges of 1,000 areas took 14 to 16 ms of processor time in place of 13, and reading 101,000 rows took 0.3 to 0.5 s. No message or stored format changes.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A store reports a problem once events take 80% of `held_bytes`. It counts the holds of all areas from when they are made, which is a day before they need the space. After a release it names the event for a day, or until it restarts. The console shows these problems, and `/metrics` counts them, as for a disk that is filling.
 
-**Test.** The last two in `tests/archive/test_held_room.py`.
+**Test.** The last two in `tests/archive/store/test_held_room.py`.
 
 **Cost.** A cluster that has filled the space, and is content to lose the oldest events, shows the problem for good.

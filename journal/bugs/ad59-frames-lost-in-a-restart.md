@@ -2,7 +2,7 @@
 
 **Fixed for a killed process, and open for the rest.** Recovered frames [are now acknowledged](../stream-ranges.md), and the new process reads the old connection for a second beside its own (`phasor/left.py`). In 12 kills of live areas at seeded times, on busy cores, 11 left no gap in the ranges, and one left 2.0 s. Before, every kill left about 4 s. That one was not traced, but frames that have just been read, or are on their way to the stores, are only in memory. If the new dial fails, the old connection is closed at once, since a device may serve only one. A splitter still closes it before it dials.
 
-No fix is possible while the machine is down, and none is built for a restart of the whole service. Nothing there listens meanwhile, and C37.118 cannot ask for past frames. Only a standby covers that, and `init` and `status` name the areas that have none. No such frame was ever acknowledged. The tests are in `tests/phasor/test_locker.py` and `tests/cluster/test_wakes.py`, and the one in `tests/known/test_admitted_up.py` shows what is open.
+No fix is possible while the machine is down, and none is built for a restart of the whole service. Nothing there listens meanwhile, and C37.118 cannot ask for past frames. Only a standby covers that, and `init` and `status` name the areas that have none. No such frame was ever acknowledged. The tests are in `tests/system/test_locker.py` and `tests/nodes/test_wakes.py`, and the one in `tests/known/test_admitted_up.py` shows what is open.
 
 **The two attempts** were the file `unshipped`, which keeps what a process had read, and sockets that outlast the process, which keep what it had not. Both are measured below, and both are in use. Each needs the machine to stay up. A holder of the sockets outside the service would also cover the service's restart, though not a reboot, which is the usual reason for one. It was not built, since a standby covers both.
 

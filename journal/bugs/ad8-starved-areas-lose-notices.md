@@ -8,7 +8,7 @@
 
 **Fix.** `LateWatch` notes them. Once the area has closed two windows in a row, it looks for swings in six of them after each window, and sends them as late reports. It goes back 60 s, as far as its samples do.
 
-**Tests.** `tests/protocol/test_skipped_windows.py`, and `tests/cluster/test_starved_areas.py` on real processes.
+**Tests.** `tests/protocol/test_skipped_windows.py`, and `tests/nodes/test_starved_areas.py` on real processes.
 
 **Rejected.** Catching up before the current window, or while windows are still being skipped. That would delay the newest swing for the sake of old ones.
 

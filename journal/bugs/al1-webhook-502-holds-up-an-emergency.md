@@ -11,7 +11,7 @@ A status cannot tell that.
 If the receiver takes other events, or a repeat of one that was delivered, between this event's failures, the event is at fault
 and the next change passes it.
 
-**Test.** `tests/gateway/test_alarm_webhook.py`.
+**Test.** `tests/gateway/alarms/test_webhook.py`.
 
 **Cost.** A receiver may get a few repeats. An emergency behind such an event waits for that event's next try, which is up to 15
 s, and for three more. A receiver that fails on every repeat and on one event holds an escalation for five minutes. One that

@@ -17,7 +17,7 @@ two neighbours: a ringdown whose last reading was still large, and a steady swin
 
 **Tried or considered.** The newest figures alone would not do, as those of `low_damping` are a past reading too. The 30 s go by each claim's own window, or a liar's late report could bring the old size back.
 
-**Test.** `test_a_ringdown_that_is_over_*` and `test_a_swing_that_has_shrunk_*` in `tests/gateway/test_alarm_hidden.py`.
+**Test.** `test_a_ringdown_that_is_over_*` and `test_a_swing_that_has_shrunk_*` in `tests/gateway/alarms/test_hidden.py`.
 
 **Cost.** While `low_damping` is up on a calm grid, a swing that too few areas see to confirm it raises an unconfirmed alarm beside it.
 A swing that begins within 30 s of the ringdown can wait until those have passed. In the run of `up` above, its alert came 18 s after its first warning.

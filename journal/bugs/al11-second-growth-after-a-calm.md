@@ -16,6 +16,6 @@ which the area was silent, do not count, since the growth may have gone on in th
 
 **Tried or considered.** To announce it for an alarm that nobody has acknowledged let 40 liars log 411 changes in the decoys' test, whose limit is 336. That alarm is still calling, and is `updated` when its size doubles.
 
-**Test.** `test_a_second_growth_after_a_calm_*` in `tests/gateway/test_alarm_growth.py`.
+**Test.** `test_a_second_growth_after_a_calm_*` in `tests/alarms/test_growth.py`.
 
 **Cost.** A swing that comes and goes must be acknowledged each time that it grows.

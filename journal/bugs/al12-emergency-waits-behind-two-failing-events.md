@@ -16,7 +16,7 @@ release 0.5.0 took 5 s.
 **Fix.** A line is due when its first event that is not known to be at fault is due, and a new change makes it due at once. With an escalation waiting,
 the search for the fault begins at an event's first failure. Each round still starts at the head of the line, so an event that has healed keeps its place.
 
-**Test.** `test_an_emergency_waits_out_no_interval_*` in `tests/gateway/test_alarm_webhook.py`.
+**Test.** `test_an_emergency_waits_out_no_interval_*` in `tests/gateway/alarms/test_webhook.py`.
 
 **Cost.** An event that is at fault is tried more often while later ones wait. Each failing event costs the emergency four rounds, half a second apart. If the receiver
 hangs on those events, each request of a round also takes its 3 s.

@@ -8,6 +8,6 @@
 
 **Fix.** An acknowledged alarm escalates when growth comes back after 10 s in which its areas were heard and the swing was gone.
 
-**Test.** `test_a_confirmed_swing_that_stops_and_grows_again_*` in `tests/gateway/test_alarm_growth.py`.
+**Test.** `test_a_confirmed_swing_that_stops_and_grows_again_*` in `tests/alarms/test_growth.py`.
 
 **Cost.** A swing that comes and goes must be acknowledged each time that it grows.

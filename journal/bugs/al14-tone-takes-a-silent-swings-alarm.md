@@ -8,6 +8,6 @@
 
 **Fix.** A tone takes an alarm over only if none of its witnesses is silent, or more than f of them are heard.
 
-**Test.** `test_a_tone_does_not_take_over_the_alarm_of_areas_that_fell_silent` in `tests/gateway/test_alarm_one_swing.py`.
+**Test.** `test_a_tone_does_not_take_over_the_alarm_of_areas_that_fell_silent` in `tests/alarms/test_one_swing.py`.
 
 **Cost.** A tone whose first, rough witnesses fall silent has two alarms until they are heard again.

@@ -20,7 +20,7 @@ Point 3 and its check in `drill/swing_checks.py` now say "the same swing, and wi
 
 **Tried.** A centre in the middle of every group of 0.015 Hz ended the adversary's complaint about P6. In 7 of its 12 trials, the liars then moved a confirmed notice out of the honest areas' range, as in the second case above.
 
-**Test.** `test_a_slow_group_is_confirmed_*` in `tests/estimator/test_notices.py`.
+**Test.** `test_a_slow_group_is_confirmed_*` in `tests/estimator/certify/test_notices.py`.
 
 **Cost.** A record can have further confirmed notices under 0.15 Hz.
 

@@ -16,7 +16,7 @@ the alarm's own frequency, unless a model placed the alarm. The proof in `docs/a
 **Tried or considered.** With the alarm's own size alone, a swing that was confirmed as sustained at 80 mHz and growing at 3 had a
 second alarm. So an emergency that is not yet acknowledged counts with its largest confirmed size.
 
-**Test.** `tests/gateway/test_alarm_hidden.py`.
+**Test.** `tests/gateway/alarms/test_hidden.py`.
 
 **Cost.** An area that swings over four times as much as a confirmed emergency now has an unconfirmed alarm beside it. A steady
 swing near an acknowledged alarm, at under four times its size, is still told by that alarm alone.

@@ -13,6 +13,6 @@ that area's own loud claims are fewer than the four windows that any unconfirmed
 
 **Tried or considered.** To count the windows with a large confirmed size would let liars decide how long the exception lasts.
 
-**Test.** `test_a_forced_alarm_does_not_hide_*` in `tests/gateway/test_alarm_one_swing.py`. `test_a_faults_moment_*` there, and the `forced` scenario's tests, keep CN3 closed.
+**Test.** `test_a_forced_alarm_does_not_hide_*` in `tests/alarms/test_one_swing.py`. `test_a_faults_moment_*` there, and the `forced` scenario's tests, keep CN3 closed.
 
 **Cost.** A ringdown that keeps an area over four times the tone's stated size for four windows raises an alarm.

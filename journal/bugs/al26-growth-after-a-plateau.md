@@ -12,6 +12,6 @@
 notice's damping stays at −0.9 to −1.0% there, where a limit cycle reads −0.07 to −0.02%. A fault can bring the reading to −0.3%, but it moves the size.
 A first version took the growth from a withheld mode, which has no single figure, and announced it 26 s late on a running cluster.
 
-**Test.** `test_growth_after_a_steady_stretch_*` in `tests/gateway/test_alarm_growth.py`. CN1's tests are unchanged.
+**Test.** `test_growth_after_a_steady_stretch_*` in `tests/alarms/test_growth.py`. CN1's tests are unchanged.
 
 **Cost.** The areas' readings take some seconds to fall to zero, so a plateau must be that much longer than 10 s. A gap that follows a fault at once can pass for a plateau, and then asks for another acknowledgement.

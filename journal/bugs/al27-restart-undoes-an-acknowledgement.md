@@ -8,7 +8,7 @@
 
 **Fix.** An acknowledgement moves the mark to the last record that its gateway has judged, as shelving does. So does a running gateway that sees new thresholds.
 
-**Test.** `test_a_restart_does_not_escalate_*` and `test_a_gateway_notes_what_it_has_judged_*` in `tests/gateway/test_alarm_restarts.py`.
+**Test.** `test_a_restart_does_not_escalate_*` and `test_a_gateway_notes_what_it_has_judged_*` in `tests/gateway/alarms/test_restarts.py`.
 
 **Cost.** A change of thresholds adds up to one entry to the log for each running gateway.
 

@@ -10,6 +10,6 @@
 
 **Tried or considered.** To allow any f silent areas would call a window calm in which the swing goes on in the f that are heard, and so ask for an acknowledgement whenever a link drops.
 
-**Test.** `test_a_silent_area_does_not_hide_*` in `tests/gateway/test_alarm_growth.py`. AL13's test had a case that expected this bug, with one of two witnesses silent. It now has both silent, and the old case expects the escalation.
+**Test.** `test_a_silent_area_does_not_hide_*` in `tests/alarms/test_growth.py`. AL13's test had a case that expected this bug, with one of two witnesses silent. It now has both silent, and the old case expects the escalation.
 
 **Cost.** If all the honest witnesses are silent, a liar among the witnesses can fake a calm. That costs one more acknowledgement.

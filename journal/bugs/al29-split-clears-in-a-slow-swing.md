@@ -9,6 +9,6 @@ they differ by more than the grid changes. The island then seemed to follow the 
 
 **Fix.** In `certify/split.py`, following lowers the count of a known island only in a window in which the grid's own change is large enough to tell. An area that strays, and by over 15 mHz, is known as an island at once, since a swing makes its step look small.
 
-**Test.** `test_an_island_stays_confirmed_*` and `test_clocks_that_go_wrong_*` in `tests/estimator/test_split_grid.py`.
+**Test.** `test_an_island_stays_confirmed_*` and `test_clocks_that_go_wrong_*` in `tests/estimator/certify/test_split_grid.py`.
 
 **Cost.** On 20 made-up runs of a calm grid, wrong clocks fare as before: two have a notice in 9 windows of 800, and six are confirmed in none. A wrong clock that has been taken for an island stays one until the grid's frequency moves by more than its areas differ. An island that forms during a swing which leaks more than its step is still unconfirmed until it strays, unless it has over 2f areas.

@@ -15,7 +15,7 @@ With that the decoys' test meets its limit of 336 changes again, which the fix o
 **Tried or considered.** One escalation for each area and alarm would not do: a tone is called growing as it sets in, which would
 use that up.
 
-**Test.** `tests/gateway/test_alarm_growth.py`. The test of the fullest book, in `test_alarm_attacks.py`, now fills every area's
+**Test.** `tests/alarms/test_growth.py`. The test of the fullest book, in `test_alarm_attacks.py`, now fills every area's
 figures, and checks that the snapshot is whole and has its 200 owed events.
 
 **Cost.** Alarms have the new field `area_grew_at`. With it and `area_hz`, the fullest book did not fit an entry, so a snapshot

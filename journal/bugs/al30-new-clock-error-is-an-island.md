@@ -16,7 +16,7 @@ On 30 made-up runs that were not tuned on, 6 of 40 clocks went wrong by 30 mHz f
 
 **Tried.** Asking only that an area strays toward the grid would confirm a clock as it is put right. With a leap to 15, a true island lost its confirmation for 48 s.
 
-**Test.** `test_al30_*` in `tests/estimator/test_under_attack.py`, and the last two tests of `tests/estimator/test_split_grid.py`.
+**Test.** `test_al30_*` in `tests/estimator/test_under_attack.py`, and the last two tests of `tests/estimator/certify/test_split_grid.py`.
 
 **Cost.** An island of f + 1 to 2f areas that stays within 40 mHz is confirmed 44 s after it forms, for 20 s. It has its unconfirmed notice as soon as before. One that is 100 mHz off is confirmed after 16 s, as before.
 

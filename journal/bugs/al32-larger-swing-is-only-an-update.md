@@ -10,6 +10,6 @@
 
 **Fix.** An acknowledged alarm escalates once its swing is over four times the size that was acknowledged, in mHz or in MW that are noticeable, for as many windows as would raise it. Without that wait, a swing that also became large escalated twice within 10 s. The alarm keeps that size through its updates, so a swing cannot get there unheard in steps.
 
-**Test.** `test_al32_*` in `tests/gateway/test_alarm_hidden.py`.
+**Test.** `test_al32_*` in `tests/gateway/alarms/test_hidden.py`.
 
 **Cost.** An acknowledged alarm calls the operator again when its own swing has grown that much, as a `low_damping` alarm does at a far larger ringdown. Alarms have two more fields.

@@ -8,6 +8,6 @@
 
 **Fix.** The acknowledgement notes the size that is shown then. For a fall after that, a steady swing is also compared with its size of 30 to 60 s ago.
 
-**Test.** `test_al33_*` in `tests/gateway/test_alarm_hidden.py`.
+**Test.** `test_al33_*` in `tests/gateway/alarms/test_hidden.py`.
 
 **Cost.** An acknowledged tone that fades to a quarter for half a minute, and comes back, must be acknowledged again.

@@ -8,6 +8,6 @@
 
 **Fix.** The book keeps the size that it had for the same acknowledgement.
 
-**Test.** `test_al38_*` in `tests/gateway/test_alarm_hidden.py`.
+**Test.** `test_al38_*` in `tests/gateway/alarms/test_hidden.py`.
 
 **Cost.** None was found. The event that 0.5.0 itself logs and posts still lacks the two fields.

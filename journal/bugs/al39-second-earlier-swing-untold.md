@@ -8,6 +8,6 @@
 
 **Fix.** A swing that lies more than 20 s outside the alarm's span widens the span and escalates the alarm. Each area can cause that once in two minutes, and its entries are kept for that long. The size is the largest of the entries.
 
-**Test.** `test_al39_*` in `tests/gateway/test_alarm_earlier.py`. The 17-minute run was not repeated.
+**Test.** `test_al39_*` in `tests/gateway/alarms/test_earlier.py`. The 17-minute run was not repeated.
 
 **Cost.** A liar can cause one more escalation in two minutes for each of its alarms. An area's third swing can wait two minutes. The span includes the calm between the swings.

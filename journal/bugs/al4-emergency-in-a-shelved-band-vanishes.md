@@ -11,7 +11,7 @@ although nobody had seen it.
 the list unacknowledged. It goes by the log's order and by no clock, and a renewal does not count. Unconfirmed alarms follow the
 same rule.
 
-**Test.** `tests/gateway/test_alarm_shelving.py`.
+**Test.** `tests/gateway/alarms/test_shelving.py`.
 
 **Cost.** The book has the new field `seen_by_shelving`. An alarm whose shelving was logged before the last snapshot of 0.5.0 may
 need one acknowledgement.

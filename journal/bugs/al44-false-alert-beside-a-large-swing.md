@@ -10,10 +10,10 @@ In 0.5.0 the detector did not name it in that window, beside the forced swing of
 
 **No fix has been tried.** It was found after the estimator's figures had been measured. To stop naming a swing beside a larger one would hide true swings again.
 
-**Test.** `test_al44_*` in `tests/known/test_alarms.py`, which is expected to fail.
+**Test.** `test_al44_*` in `tests/estimator/detection/test_false_warnings.py`, which is expected to fail.
 
 ## In 0.7.0
 
 **Fixed.** The guess above was wrong: the growth came from the envelope, over 1.9 cycles that began with the disturbance. After a disturbance, growth now needs three cycles to begin a warning.
 
-The alert at twice the frequency was a true harmonic, mostly in Mvar. A swing at two or three times a clearer one's frequency, and under half its size, is now no warning. Both cases are in `tests/estimator/test_false_warnings.py`.
+The alert at twice the frequency was a true harmonic, mostly in Mvar. A swing at two or three times a clearer one's frequency, and under half its size, is now no warning. Both cases are in `tests/estimator/detection/test_false_warnings.py`.

@@ -11,7 +11,7 @@ GW18 had made count.
 **Fix.** What a revision adds goes by the shelving at its own window's end. If it is shelved by now, it alarms only at a level
 that those windows had not reached, so the swing for which an operator shelved is not told again. A renewal keeps the start.
 
-**Test.** `tests/gateway/test_alarm_shelving.py`.
+**Test.** `tests/gateway/alarms/test_shelving.py`.
 
 **Cost.** Such an alarm ends as `shelved` with the next window, and waits to be acknowledged. A late reading of low damping still
 goes by the present shelving.

@@ -25,4 +25,4 @@ A model that tested the alarms checked this argument. It holds for single events
 
 **The second fix** [carries the earlier event inside the later one](../alarm-delivery.md#the-webhook), and the probing is gone.
 
-**Test.** `test_al6_*` in `tests/gateway/test_alarm_webhook.py`.
+**Test.** `test_al6_*` in `tests/gateway/alarms/test_webhook.py`.

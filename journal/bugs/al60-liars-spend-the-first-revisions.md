@@ -7,4 +7,4 @@ waits for the fourth. The emergency rose at 22 s in place of 14.
 
 **Fix.** Reports that confirm a swing [take a spare version out of turn](../one-late-route.md). If none is left, the next record lists them.
 
-**Tests.** `test_al60_*` in `tests/protocol/test_turns.py` and `tests/gateway/test_adversary.py`.
+**Tests.** `test_al60_*` in `tests/protocol/test_turns.py` and `tests/alarms/test_adversary.py`.

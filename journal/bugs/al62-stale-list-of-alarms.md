@@ -9,4 +9,4 @@
 **Fixed.** The answer now has `current`, and the headline says that the monitor cannot see the grid. The state keeps the level, so the rig's rule must read `current`.
 The rig's other case was a gateway that had been cut off for 3 s. It cannot know that until its next record is overdue, which is P3's 4 s.
 
-**Test.** `test_al62_*` in `tests/gateway/test_alarm_restarts.py`.
+**Test.** `test_al62_*` in `tests/gateway/alarms/test_restarts.py`.

@@ -1,6 +1,6 @@
 # AL63: the gap between two late reports counts as a swing
 
-**Fixed** by [carrying late reports unchanged](../late-reports-unchanged.md). Only the windows that were reported count, as they do on time. The tests are in `tests/gateway/test_late_as_on_time.py`, and the rest of this file describes the earlier design.
+**Fixed** by [carrying late reports unchanged](../late-reports-unchanged.md). Only the windows that were reported count, as they do on time. The tests are in `tests/gateway/alarms/test_late_as_on_time.py`, and the rest of this file describes the earlier design.
 
 **Found by** the model that wrote [the pure judge](../pure-judge.md), by reading.
 

@@ -13,7 +13,7 @@ alarm already stood for it.
 shelved, or that are too faint for any band are passed over as they are. A confirmed notice's witnesses are counted only where
 they can change its level, and only until enough agree.
 
-**Test.** `tests/gateway/test_alarm_cost.py` counts the sightings that one such record makes.
+**Test.** `tests/alarms/test_cost.py` counts the sightings that one such record makes.
 
 **Cost.** No answer changes. The table gives milliseconds of one core for a record with three sustained swings in all of 1,000 areas,
 over 30 records on a busy machine. The first figure is for judging it, and the second for decoding and reading it, as at a start.

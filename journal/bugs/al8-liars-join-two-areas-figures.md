@@ -11,6 +11,6 @@ different honest areas.
 **Fix.** Where a notice's level depends on its ratio to the ambient level, it is the level that more than f witnesses reach, each
 by its own figures.
 
-**Test.** `test_liars_cannot_join_one_areas_size_to_anothers_ambient_level` in `tests/gateway/test_alarm_invented.py`.
+**Test.** `test_liars_cannot_join_one_areas_size_to_anothers_ambient_level` in `tests/alarms/test_invented.py`.
 
 **Cost.** A small swing is confirmed only once more than f areas each have both figures.

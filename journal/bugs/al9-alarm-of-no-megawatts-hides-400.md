@@ -18,6 +18,6 @@ noticeable size do not count. An alarm whose figures are a mode's has no MW, and
 **Tried or considered.** One figure for both, as a share of the large size, would still let "45 mHz, 0 MW" stand for 400 MW. To update an
 unconfirmed alarm whenever either figure doubles would let a liar trade one for the other in every window. So the other must not have fallen, or the graver of the two must have doubled.
 
-**Test.** `test_an_alarm_of_few_megawatts_*` in `tests/gateway/test_alarm_hidden.py`, and the tests of megawatts in `test_alarm_growth.py`.
+**Test.** `test_an_alarm_of_few_megawatts_*` in `tests/gateway/alarms/test_hidden.py`, and the tests of megawatts in `test_alarm_growth.py`.
 
 **Cost.** An area whose power swings over four times as much as is confirmed has an unconfirmed alarm beside the confirmed one. That can be the source of a forced swing.

@@ -6,4 +6,4 @@
 
 **Fix.** The figures of a card with an alarm could not wrap, and now can.
 
-**Test.** `test_am2_*` in `tests/gateway/test_console_cards.py`.
+**Test.** `test_am2_*` in `tests/gateway/console/test_cards.py`.

@@ -12,4 +12,4 @@
 
 **Still open.** The model that tested this fix found, as YL1, that the first case still shows: 947 bytes for 934. Every post has `earlier`, which 0.7.0 sent and 0.6.0 did not, and the log does not say which release wrote a change. `tests/known/test_webhook_after_an_upgrade.py` shows that.
 
-**Test.** `test_bk14_*` in `tests/gateway/test_alarm_log_as_written.py`.
+**Test.** `test_bk14_*` in `tests/gateway/alarms/test_log_as_written.py`.

@@ -18,4 +18,4 @@ A receiver that drops repeats keeps the first, so it disagrees with the log abou
 
 We had thought that only a copy of the first body elsewhere would end it. **It is fixed** by [making that copy beforehand](../one-id-one-body.md).
 
-**Tests.** `test_ck1_*` in `tests/gateway/test_alarm_restarts.py`.
+**Tests.** `test_ck1_*` in `tests/gateway/alarms/test_restarts.py`.

@@ -11,4 +11,4 @@ One `Idempotency-Key` can also come with two bodies, which differ in `earlier`.
 
 **Fixed.** A change is carried only on [evidence that the receiver is up](../one-id-one-body.md#the-webhook).
 
-**Tests.** `test_ck4_*` in `tests/gateway/test_alarm_webhook.py`.
+**Tests.** `test_ck4_*` in `tests/gateway/alarms/test_webhook.py`.

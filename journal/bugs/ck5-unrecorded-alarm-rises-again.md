@@ -11,4 +11,4 @@ and the first two lapsed while it went on. Neither is in the log. For 4 to 7 s, 
 
 **Fixed.** They [wait in an outbox, and are logged as they were posted](../one-id-one-body.md#unrecorded-alarms).
 
-**Tests.** `test_ck5_*` in `tests/gateway/test_unrecorded_swings.py`.
+**Tests.** `test_ck5_*` in `tests/gateway/alarms/test_unrecorded_swings.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** An HTTP/1.0 download is written to a temporary file first, and sent with its length. One of over 64 MiB is refused with 505, and the message names nginx's setting. A reset in place of a close was rejected, because a tunnel turns it into an ordinary close.
 
-**Test.** `test_a_download_over_http_1_0_has_its_length_or_is_refused` in `tests/gateway/test_bounds.py`.
+**Test.** `test_a_download_over_http_1_0_has_its_length_or_is_refused` in `tests/gateway/api/test_bounds.py`.
 
 **Cost.** Over HTTP/1.0, the first byte comes later, large downloads are refused, and eight downloads can take 512 MiB of temporary files.

@@ -8,6 +8,6 @@
 
 **Fix.** It now also counts each listed station that no layout in the window has, by the splitter's own rules for names. A shared stream that was never heard counts as all its listed stations, and not as one.
 
-**Test.** `test_a_station_that_its_concentrator_leaves_out_is_unwatched` in `tests/cluster/test_shared_streams.py`.
+**Test.** `test_a_station_that_its_concentrator_leaves_out_is_unwatched` in `tests/nodes/test_shared_streams.py`.
 
 **Cost.** A misspelt station now counts as unwatched too.

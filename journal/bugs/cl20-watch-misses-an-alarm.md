@@ -8,6 +8,6 @@
 
 **Fix.** Each poll also reads the alarm log from the last event that it saw. An alarm that rose higher than the terminal has shown is printed at its peak, and then as it is now.
 
-**Test.** `test_cl20_*` in `tests/gateway/test_terminal.py`.
+**Test.** `test_cl20_*` in `tests/cli/test_terminal.py`.
 
 **Cost.** One more request a second, for eight events.

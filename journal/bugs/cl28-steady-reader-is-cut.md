@@ -8,6 +8,6 @@
 
 **Fix.** A chunk is sent in pieces of 64 KiB, each with its own 30 s, and the kernel and the transport hold little that is unsent. The choice of the slowest download, when a ninth comes, goes by the same pieces.
 
-**Test.** `test_cl28_*` in `tests/gateway/test_downloads.py`.
+**Test.** `test_cl28_*` in `tests/gateway/api/test_downloads.py`.
 
 **Cost.** None was seen. Answers and formats are unchanged.

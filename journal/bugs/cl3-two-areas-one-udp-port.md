@@ -8,6 +8,6 @@
 
 **Fix.** Where several processes of a machine need one UDP port, its splitter reads those streams, and passes each on whole. Refusing such a description was not taken, because 4713 is the standard's port and many devices can send to no other. Sockets that share a port were not taken, because the kernel cannot tell two IDCODEs of one host apart.
 
-**Test.** `test_two_areas_listen_on_one_udp_port` in `tests/cluster/test_shared_streams.py`.
+**Test.** `test_two_areas_listen_on_one_udp_port` in `tests/nodes/test_shared_streams.py`.
 
 **Cost.** Such a machine has one more process, which could forge each area that it feeds. A folder of 0.5.0 gets its splitter only when its description is applied again.

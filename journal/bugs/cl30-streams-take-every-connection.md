@@ -8,6 +8,6 @@
 
 **Fix.** Streams may take all but 64 of the connections. A client beyond that gets 503, and its connection is closed, or else the refused would take the rest. A gateway that has room for fewer than 4,096 logs that at its start.
 
-**Test.** `test_cl30_*` in `tests/gateway/test_bounds.py`.
+**Test.** `test_cl30_*` in `tests/gateway/api/test_bounds.py`.
 
 **Cost.** With 1,024 open files, a gateway serves 704 streams. The systemd units allow 65,536.

@@ -8,6 +8,6 @@
 
 **Fix.** Marks that stand alone, or after a word such as `LINE`, are components only as a whole set of three. A station that has a voltage and currents, and no terminal, is a problem of its area.
 
-**Test.** `test_cl36_*` in `tests/phasor/test_components.py`.
+**Test.** `test_cl36_*` in `tests/phasor/codec/test_components.py`.
 
 **Cost.** Two phases named only `L1` and `L3` count as two lines, as `L1` and `L2` already did.

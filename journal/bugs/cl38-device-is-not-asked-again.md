@@ -8,6 +8,6 @@
 
 **Fix.** A read that finds a bit newly up wakes the link.
 
-**Test.** `test_cl38_a_device_is_asked_again_if_its_answer_comes_between_frames` in `tests/archive/test_second_changes.py`.
+**Test.** `test_cl38_a_device_is_asked_again_if_its_answer_comes_between_frames` in `tests/archive/test_doubts.py`.
 
 **Cost.** One more wake for each change.

@@ -15,6 +15,6 @@ A bit that falls and rises again between two configuration frames does the same.
 Another withdrew its announcement at 4 s, changed at 7 s with the rise, and changed again at 30 s. Their bits and configurations are the same, and a true step in the voltage makes their values the same too.
 Storing the first one's frames from 10 to 67 s would store the second one's with the wrong scale, which is CL41. So they stay quarantined, where they can still be replayed.
 
-**Test.** `test_cl42_*` in `tests/archive/test_second_changes.py`. The one in `tests/known/test_held_frames.py` shows what is left.
+**Test.** `test_cl42_*` in `tests/archive/test_doubts.py`. The one in `tests/known/test_held_frames.py` shows what is left.
 
 **Cost.** None was found.

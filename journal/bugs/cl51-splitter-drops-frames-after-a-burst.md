@@ -8,7 +8,7 @@
 
 **Fix.** The limit is 48 MiB, which is more than a splitter can release at once for a stream. Problems that were not sent are sent again.
 
-**Test.** `test_cl51_*` in `tests/cluster/test_splitter.py`.
+**Test.** `test_cl51_*` in `tests/nodes/test_splitter.py`.
 
 **Cost.** An area that does not read can hold 40 MiB more of its splitter's memory, until its link is closed. Beyond that, frames are still dropped, and the ranges show the gap.
 

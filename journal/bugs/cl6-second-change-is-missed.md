@@ -6,7 +6,7 @@
 
 - Stored frames: [storing first and ruling later](../store-first.md), tested in `tests/archive/test_doubts.py`.
 - Windows: while a bit is up, the link asks for the configuration as soon as the stream's stamps pass a window's end, and the area waits for the answer within its usual wait for samples. The device is asked no more often than before.
-  The wait is one frame and one round trip, and a device that missed the last window is not waited for. `tests/cluster/test_confirmed_windows.py` tests it, directly and through a splitter.
+  The wait is one frame and one round trip, and a device that missed the last window is not waited for. `tests/nodes/test_confirmed_windows.py` tests it, directly and through a splitter.
   In one run of six areas, the median window was decided 0.12 s after its end while the bits were up, against 0.08 s otherwise.
 - What is left is a `udp-listen` device, or one that takes over 0.5 s to answer. A doubled scale and a true halving of the voltage are the same bytes, which `tests/known/test_streams.py` shows. The window is due before
   anything else tells them apart, so a rule must treat both alike. If it withholds both, a swing during any change's minute is missed, and a device with a stuck bit is never watched. So both are read.

@@ -8,6 +8,6 @@
 
 **Fix.** A plain mark names a place if a component follows it, unless it comes after `PHASE`.
 
-**Test.** `test_cl61_*` in `tests/phasor/test_components.py`.
+**Test.** `test_cl61_*` in `tests/phasor/codec/test_components.py`.
 
 **Cost.** Without CFG-3, phases that are named in this way count as three lines.

@@ -8,4 +8,4 @@
 
 **Fix.** As for CL61. N and S alone are no family either.
 
-**Test.** `test_cl62_*` in `tests/phasor/test_components.py`.
+**Test.** `test_cl62_*` in `tests/phasor/codec/test_components.py`.

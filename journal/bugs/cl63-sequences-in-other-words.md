@@ -8,6 +8,6 @@
 
 **Fix.** `PosSeq`, `PSEQ`, `PLUS` and their like are marks. Beside `V3`, `V2` is the voltage of `I2`.
 
-**Test.** `test_cl63_*` in `tests/phasor/test_components.py`.
+**Test.** `test_cl63_*` in `tests/phasor/codec/test_components.py`.
 
 **Cost.** Phases named `V1` to `V3` and `I1` to `I3` still count as three lines in a stream, each with the whole power.

@@ -8,4 +8,4 @@
 
 **Fix.** After a mark that follows a lone V, U or I, a `U` names a unit.
 
-**Test.** `test_cl73_*` in `tests/phasor/test_components.py`.
+**Test.** `test_cl73_*` in `tests/phasor/codec/test_components.py`.

@@ -10,6 +10,6 @@
 
 **Tried or considered.** The records do not say that a window holds a gap, and a fault hides growth in the same way. So the rule cannot be kept to gaps.
 
-**Test.** `test_a_growing_swing_stays_acknowledged_*` in `tests/events/test_scenarios.py`, and the tests of growth in `tests/gateway/test_alarm_one_swing.py`.
+**Test.** `test_a_growing_swing_stays_acknowledged_*` in `tests/events/test_scenarios.py`, and the tests of growth in `tests/alarms/test_one_swing.py`.
 
 **Cost.** A limit cycle is called growing for about 26 s longer. Meanwhile its newest figures are shown, but a size that doubles is not posted. Growth that paused for under 30 s needed no new acknowledgement, which was [AL26](al26-growth-after-a-plateau.md).

@@ -8,6 +8,6 @@
 
 **Fix.** Only records of the 20 s series are counted. An ambient record still starts or extends a spell.
 
-**Test.** `test_cn12_*` in `tests/gateway/test_console_screens.py`.
+**Test.** `test_cn12_*` in `tests/gateway/console/test_screens.py`.
 
 **Cost.** Spells that 0.5.0 stored keep their old counts until they expire, within 30 days.

@@ -8,6 +8,6 @@
 
 **Fix.** The leader notes when each area last spoke. After 6 s, by when its next report is past its deadline, the status has `hung_s` and none of the area's own figures. The console says how long the area has said nothing, its sensors answer 503, the cluster's history lists it as lost, and `status` names it. `connected` still means the link, so an upgrade's wait for the areas is unchanged.
 
-**Test.** `test_cn13_*` in `tests/gateway/test_console_screens.py`, which pauses a real area.
+**Test.** `test_cn13_*` in `tests/gateway/console/test_screens.py`, which pauses a real area.
 
 **Cost.** `AreaStatus` has one more field, at its end. While a coordinator of 0.5.0 leads, the old figures are still repeated.

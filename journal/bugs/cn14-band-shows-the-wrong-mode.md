@@ -8,6 +8,6 @@
 
 **Fix.** A named band goes by its least damped reading in each period, as the C37.118 output does. That holds for the chart and the usual band too, where the median of two modes was the figure of neither. The legend gives the latest figure's frequency and age.
 
-**Test.** `test_cn14_*` in `tests/gateway/test_console_screens.py`, and `test_a_named_band_goes_by_*` in `tests/gateway/test_baselines.py`.
+**Test.** `test_cn14_*` in `tests/gateway/console/test_screens.py`, and `test_a_named_band_goes_by_*` in `tests/gateway/history/test_baselines.py`.
 
 **Cost.** The better mode of such a band is not in the baselines. Each history has one more field, `latest_start`.

@@ -18,6 +18,6 @@
 
 "Since" starts again when an excluded area is let in for one window. That is left as it is: it dates the present state, the area did contribute in that window, and the table of exclusions on the same page gives the whole spell.
 
-**Test.** `test_cn16_*` in `tests/gateway/test_console_screens.py`, and `tests/gateway/test_terminal.py`. The two changes of wording, to the button and to History, have no test.
+**Test.** `test_cn16_*` in `tests/gateway/console/test_screens.py`, and `tests/cli/test_terminal.py`. The two changes of wording, to the button and to History, have no test.
 
 **Cost.** A true change of the source's line is named up to 10 s later. The area is named as soon as before.

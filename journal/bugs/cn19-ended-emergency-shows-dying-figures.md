@@ -8,6 +8,6 @@
 
 **Fix.** `/v1/overview` gives each ended alarm its gravest stage from the alarm log: the highest level, and within it the largest size or the lowest damping. The list and the panel show that stage with its level, time and areas, and any other area that was named as the source.
 
-**Test.** `test_cn19_*` in `tests/gateway/test_console_screens.py`.
+**Test.** `test_cn19_*` in `tests/gateway/console/test_screens.py`.
 
 **Cost.** None in formats. `/v1/alarms` still gives an alarm as it ended, and its log has every stage. A stage that has left the alarm log cannot be shown.

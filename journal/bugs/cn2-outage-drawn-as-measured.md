@@ -8,6 +8,6 @@
 
 **Fix.** A trend's row remembers that the version it replaced was blind, whatever the reason, and `/v1/trend` lists such a window under `late`. It is worked out from the ledger, so a gateway that starts later shows the same.
 
-**Test.** `test_cn2_*` in `tests/gateway/test_console_screens.py`.
+**Test.** `test_cn2_*` in `tests/gateway/console/test_screens.py`.
 
 **Cost.** Rows have two more fields, `is_blind` and `is_filled_in`.

@@ -10,6 +10,6 @@
 
 **Tried or considered.** The middle of three windows still gave 55 mHz for a tone of 34, as a fault stays in two or three.
 
-**Test.** `test_a_fault_does_not_double_*` in `tests/events/test_scenarios.py`, and `test_a_tones_size_*` in `tests/gateway/test_alarm_one_swing.py`.
+**Test.** `test_a_fault_does_not_double_*` in `tests/events/test_scenarios.py`, and `test_a_tones_size_*` in `tests/alarms/test_one_swing.py`.
 
 **Cost.** A real step in a tone's size is shown 4 s later. Its level is not delayed. The record's notice still has the larger size, and so does the alarm of a tone that is not yet certified.

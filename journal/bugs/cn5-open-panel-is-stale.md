@@ -8,6 +8,6 @@
 
 **Fix.** The panel keeps only its alarm's id, and is drawn again with every answer. It says when the alarm has ended or is no longer listed. It is not modal any more, so the cover lies above it even if the scripts hang. The token dialog must stay modal, since a gateway that needs a token is not live until it has one, so it has moved clear of the cover's words. The message of a failed action is now above the cover.
 
-**Test.** `test_cn5_*` in `tests/gateway/test_console_screens.py`.
+**Test.** `test_cn5_*` in `tests/gateway/console/test_screens.py`.
 
 **Cost.** The page behind the panel can be clicked.

@@ -44,7 +44,7 @@ A reading that sinks under earlier ones of its ringdown was given a larger error
 It also [lost a true emergency](vd3-wider-error-loses-an-emergency.md), so it was undone. **The bug is open.** [A rival fit with a restart](../shared-errors.md#rival-fits-in-each-area) left only 14, but lost true alarms.
 
 **Since fixed in part.** Such a reading is now [withheld, while alarms keep its figure](../shared-errors.md#withholding-the-figure-and-keeping-the-alarm). On 165 new recordings the wrong readings fell from 78 of 6,449 to 39 of 5,938, and no true alarm was lost or late.
-With JE1's rule, that costs 2.5 points of the core's answers. The tests are `test_a_reading_that_*` in `tests/estimator/test_falls.py` and `test_stories.py`. Two of the three cases of `test_co14_*` now pass, and it has two new ones that fail.
+With JE1's rule, that costs 2.5 points of the core's answers. The tests are `test_a_reading_that_*` in `tests/estimator/test_stories.py` and `test_stories.py`. Two of the three cases of `test_co14_*` now pass, and it has two new ones that fail.
 
 Some of the rest cannot be told. A plant that pushes in step with the mode from the fault on gives the samples of a less damped mode, as [JE1's twin](je1-safe-figure-after-a-fall.md#no-estimator-can-end-it-and-still-answer) shows. The drawn bursts are only roughly like that, so this is no proof for them.
 

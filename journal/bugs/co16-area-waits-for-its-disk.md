@@ -8,6 +8,6 @@
 
 **Fix.** Both write from a thread (`nodes/side_writer.py`), one write at a time. A write that is due meanwhile is skipped, and the next one writes the whole file.
 
-**Test.** `tests/estimator/test_hanging_disk.py`.
+**Test.** `tests/nodes/test_hanging_disk.py`.
 
 **Cost.** A brief thread for each write. A write that is under way when the area stops may be lost, as in a power cut.

@@ -16,6 +16,6 @@ alone would not do, as a ringdown ends those within seconds.
 
 **Not mended.** A tone that began in the gap, and that the areas had not yet called sustained, is still unknown.
 
-**Test.** `tests/estimator/test_tone_history.py`.
+**Test.** `tests/estimator/detection/test_tone_history.py`.
 
 **Cost.** After a gap, the modes beside such a swing are withheld for one ringdown. A report has five more flags, and the memory one more field. Release 0.5.0 ignores both.

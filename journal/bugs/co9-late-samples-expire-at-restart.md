@@ -8,7 +8,7 @@
 
 **Fix.** A stop of over 5 minutes is kept in a file's name, `stopped.FROM-TO`. Later starts leave it uncounted too, until the samples have gone on for a retention (`StoreDisk._resume`).
 
-**Test.** `test_samples_that_are_acknowledged_after_a_long_stop_outlive_the_next_restart` in `tests/archive/test_wrong_clocks.py`.
+**Test.** `test_samples_that_are_acknowledged_after_a_long_stop_outlive_the_next_restart` in `tests/archive/store/test_wrong_clocks.py`.
 
 **Rejected.** Refusing old batches. The store cannot tell them from new ones under a clock that is ahead, and the area would drop those.
 

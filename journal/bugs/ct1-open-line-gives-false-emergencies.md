@@ -12,7 +12,7 @@
 - So is one whose white noise is over 1% of it, which covers a line that was open before the area started.
 - After any other change by a factor of three, the voltage's ambient level is learnt afresh.
 
-**Tests.** `test_ct1_` in `tests/estimator/test_every_signal.py`. One checks that a true swing of 60% is not taken for noise.
+**Tests.** `test_ct1_` in `tests/estimator/detection/test_every_signal.py`. One checks that a true swing of 60% is not taken for noise.
 
 **Rejected.** A rule on noise alone misses an induced voltage, which is smooth but follows another line's current. A rule in volts alone fails for sockets and for values per unit.
 Without the limit of 5 kV, a PMU whose scale had been a thousand times too large would stay unwatched once it was put right.

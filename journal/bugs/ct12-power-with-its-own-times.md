@@ -8,6 +8,6 @@
 
 **Fix.** A tag whose rows are off that grid, or slower, is interpolated onto it.
 
-**Tests.** `test_ct12_` in `tests/phasor/test_every_column.py`.
+**Tests.** `test_ct12_` in `tests/phasor/readers/test_every_column.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Each IPv4 datagram's fragments wait until all have come, and are then read once, by their offsets.
 
-**Tests.** `tests/phasor/test_fragments.py`.
+**Tests.** `tests/phasor/readers/test_fragments.py`.
 
 **Cost.** A datagram that lacks a fragment is dropped whole, as its receiver would have done. IPv6 fragments are still read in their order of capture.

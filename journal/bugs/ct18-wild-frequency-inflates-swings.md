@@ -8,7 +8,7 @@
 
 **Fix.** A stretch of 2 s is no measurement if most of its changes are over 100 mHz and their spectrum is broad. It is left out with the 2 s on each side, for streams and files alike, and the sensor counts as unwatched.
 
-**Test.** `test_ct18_` in `tests/estimator/test_every_signal.py`.
+**Test.** `test_ct18_` in `tests/estimator/detection/test_every_signal.py`.
 
 **Rejected.** Dropping a frequency whenever its voltage is missing. Some PMUs send no voltage, and a concentrator can lose only that.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Two usable copies fill each other's gaps, quantity by quantity. Where neither has a frequency, the fuller one is taken. Windows, audits and tables share this code.
 
-**Tests.** `test_ct2_` in `tests/phasor/test_copies.py`, and the cases with a copy in `tests/estimator/test_every_signal.py`.
+**Tests.** `test_ct2_` in `tests/phasor/test_copies.py`, and the cases with a copy in `tests/estimator/detection/test_every_signal.py`.
 
 **Cost.** None while the copies are the same bytes.

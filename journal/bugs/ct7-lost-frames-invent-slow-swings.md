@@ -8,7 +8,7 @@
 
 **Fix.** The fast search works out that noise, from each swing's size and frequency and its signals' share of gaps. The slow search adds it to that quantity's ambient level.
 
-**Test.** `test_ct7_` in `tests/estimator/test_every_signal.py`.
+**Test.** `test_ct7_` in `tests/estimator/detection/test_every_signal.py`.
 
 **Cost.** While a signal has both a fast swing and lost frames, a slow swing in it must be larger to be seen. At first that held for the whole area, which was [VS3](vs3-hum-hides-another-sensors-swing.md).
 

@@ -8,6 +8,6 @@
 
 **Fix.** `Recording.readings` joins the sources that have the same sensors, lines and rate.
 
-**Tests.** `test_ct8_` in `tests/phasor/test_every_column.py`.
+**Tests.** `test_ct8_` in `tests/phasor/readers/test_every_column.py`.
 
 **Cost.** Files whose channels differ still give rows of their own.

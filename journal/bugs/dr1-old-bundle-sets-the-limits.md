@@ -12,6 +12,6 @@
 
 **What remains.** If the only gateway that ever had the new settings is itself given the old ones, the old limits return. They are then the newest that any gateway has.
 
-**Tests.** `test_dr1_*` in `tests/gateway/test_alarm_progress.py`.
+**Tests.** `test_dr1_*` in `tests/gateway/alarms/test_progress.py`.
 
 **Cost.** A gateway whose limits are not in force reads the heartbeats once a second.

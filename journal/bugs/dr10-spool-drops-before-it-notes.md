@@ -8,6 +8,6 @@
 
 **Fix.** The gap is written and synced first.
 
-**Test.** `test_dr10_*` in `tests/archive/test_room.py`.
+**Test.** `test_dr10_*` in `tests/archive/store/test_room.py`.
 
 **Cost.** One sync for each drop, in the spool's own thread.

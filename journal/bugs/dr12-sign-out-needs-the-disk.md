@@ -8,4 +8,4 @@
 
 **Fix.** The session ends in memory first, and the end is written as soon as the disk allows. The answer is 503 meanwhile, since a restart before that would bring the session back.
 
-**Test.** `test_dr12_*` in `tests/gateway/test_providers.py`.
+**Test.** `test_dr12_*` in `tests/gateway/api/test_providers.py`.

@@ -10,4 +10,4 @@
 
 **Fix.** A fall must [explain the samples better](../ambient-rivals.md) than a harder drive, which is likelier if other frequencies have changed too. On 8 fresh grids there was no false warning. The intervals in the next 20 minutes still hold too seldom, which is an open end there.
 
-**Test.** `test_only_a_fall_warns_of_one[dy3_drive]` in `tests/estimator/test_ambient_rivals.py`.
+**Test.** `test_only_a_fall_warns_of_one[dy3_drive]` in `tests/estimator/ambient/test_rivals.py`.

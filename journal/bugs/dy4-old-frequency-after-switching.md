@@ -13,4 +13,4 @@ An old frequency can still stand for up to 170 s. The samples do not tell it soo
 
 **Not tried.** Using the ringdown that switching starts, which the window series already measures.
 
-**Test.** `test_dy4_*` in `tests/estimator/test_ambient_rivals.py`.
+**Test.** `test_dy4_*` in `tests/estimator/ambient/test_rivals.py`.

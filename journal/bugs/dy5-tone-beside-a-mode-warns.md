@@ -17,4 +17,4 @@ The first now has [a rival of its own](../ambient-false-rate.md), whose height t
 
 **Not tried.** Comparing the tone's shape over all areas with the mode's, or its energy flow.
 
-**Test.** `test_dy5_*` in `tests/estimator/test_ambient_rivals.py`.
+**Test.** `test_dy5_*` in `tests/estimator/ambient/test_rivals.py`.

@@ -11,6 +11,6 @@ time that it covers, less what the spectrum's median shows to be a tone.
 
 **Tried.** The noise of each filter's own time, without the bridging, still missed one window after a burst, and 8 of 28 windows under bursts that came every 7 s.
 
-**Test.** `tests/estimator/test_past_noise.py`.
+**Test.** `tests/estimator/detection/test_past_noise.py`.
 
 **Cost.** None was measured in false swings. With spells of 20 mHz of noise at one sensor, 6 of 2,292 windows had one, and 7 before. With bursts, none had, and 1 before.

@@ -12,6 +12,6 @@ as soon as it faded to 0.4 of its size, as such a tone does in every period.
 
 **Tried.** Keeping the fading tone without the second change left 6 of 40 recordings wrong. Going only by a track's last readings lost a tone that was in its trough at the fault. Asking every tone for the larger ringdown withheld the mode that rings on when a steady tone stops.
 
-**Test.** `tests/estimator/test_tone_history.py`.
+**Test.** `tests/estimator/detection/test_tone_history.py`.
 
 **Cost.** A mode within 0.05 Hz of such a swing is withheld after the next disturbance. Tracks and tones in the solve's memory have one more field each, which 0.5.0 ignores.

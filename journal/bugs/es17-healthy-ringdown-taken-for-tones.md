@@ -17,6 +17,6 @@ The scenario `default` was solved on 15 grids of 10 areas, each with another sta
 | With the bug | 152; 1,853 | 1,931; 7,809 |
 | Now | 0; 0 | 2,130; 10,266 |
 
-**Test.** `tests/estimator/test_tone_history.py`: a cluster that starts in a ringdown, a tone at another frequency, and a ringdown whose onset was missed.
+**Test.** `tests/estimator/detection/test_tone_history.py`: a cluster that starts in a ringdown, a tone at another frequency, and a ringdown whose onset was missed.
 
 **Cost.** A tone that no area watched before the fault is unknown again, as in 0.5.0 and as in a recording that opens on a ringdown.

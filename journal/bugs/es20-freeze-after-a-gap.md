@@ -12,6 +12,6 @@ A calm grid in steps of 1 mHz was `quiet` in all 102 windows.
 
 **Tried.** Looking back across the samples that had just been dropped as held, too, dropped every plateau of a square wave, and three windows then said `quiet` during it.
 
-**Test.** `tests/estimator/test_pace.py`.
+**Test.** `tests/signals/test_pace.py`.
 
 **Cost.** None was seen. Sensors that rest for seconds on end anyway are found later, after twice their longest rest.

@@ -9,6 +9,6 @@
 **Fix.** One rule in `area/pace.py` replaces both: a sensor speaks if it really measures five times a second. Up to five missing rows between two samples count as measured time, for the fit and for detection.
 A source of five values a second has its first image at 3 Hz, above the fitted band. On two seeds, whole samples gave 72 right modes. Every third sample gave 69, a loss of 55% gave 68, and six values a second gave 66. None was wrong.
 
-**Test.** `tests/estimator/test_pace.py`. A test in `test_present.py` asked that six values a second get no vote, which was this bug. It now uses three.
+**Test.** `tests/signals/test_pace.py`. A test in `test_present.py` asked that six values a second get no vote, which was this bug. It now uses three.
 
 **Cost.** None was seen.

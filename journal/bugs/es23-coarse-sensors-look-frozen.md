@@ -15,6 +15,6 @@ if the report has two decimals, and is within 7.5 mHz of the angle's slope in ev
 
 A coarse sensor that moves by one step in 28 s still counts. A dead band with finer values gains nothing from this.
 
-**Test.** `test_an_angle_tells_a_resting_sensor_from_a_dead_one` in `tests/estimator/test_pace.py`. `test_a_sensor_that_never_moves_cannot_vouch_for_a_calm_grid` shows that the two inputs are equal without an angle.
+**Test.** `test_an_angle_tells_a_resting_sensor_from_a_dead_one` in `tests/signals/test_pace.py`. `test_a_sensor_that_never_moves_cannot_vouch_for_a_calm_grid` shows that the two inputs are equal without an angle.
 
 **Cost.** A rounded line of angles passed for a live sensor, until [ES64](es64-line-of-angles-is-quiet.md) was fixed.

@@ -20,14 +20,14 @@ In a file of up to 15 rows a second, the filter rounded the corners off altogeth
 Of 240 sources of 1 to 4 values a second, held or on lines, in files of 10, 25, 30, 50 and 60 rows, 235 are found, where 131 were. No source of 5 values is taken for slow. These draws were used in the work.
 
 **Fix for streams.** The model that checked the changed tests found that `Track.samples` resampled without `_keep_corners`. With two values a second in streams of 10, 12 or 15 frames, 12 areas published three modes that do not exist, at 0.8 to 2.6%.
-Streams and files now share `resampled_hz`. `test_es24_*` in `tests/estimator/test_pace.py` shows it.
+Streams and files now share `resampled_hz`. `test_es24_*` in `tests/signals/test_pace.py` shows it.
 A tester compared both forms on sensors of 10 and 15 frames. Calm ones in steps of 1 mHz now vote in 79 of 80 windows, where 15 did, and ones of two decimals report far fewer harmonics.
 Two things got worse, as in files. A nearly noiseless ramp at 10 frames has no vote in 17 of 40 windows. In two decimals, a tone of 8 mHz at 2.1 Hz is missed in 3 to 5 of 15.
 
 **Not mended.** Lines that are rounded to four decimals are mostly missed if the file's rate is not 30, as the rounding is then no longer known. Resampling them along straight lines at every rate was tried, and found no more.
 Lines between 4 values a second in 10 rows are found in 2 draws of 6. Lines that are rounded to 1 mHz show only during a swing.
 
-**Test.** `tests/estimator/test_pace.py`. `test_es24_*` in `tests/known/test_estimates.py` has the case that remains.
+**Test.** `tests/signals/test_pace.py`. `test_es24_*` in `tests/known/test_estimates.py` has the case that remains.
 
 **Cost.** A calm recording of under five values a second now says `too_few_areas`, and not `quiet`. Of 3,000 made-up sensors, many without noise, 176 are taken for slow, where 150 were. All but 7 of them hold pulses, square waves or triangles.
 None was a calm grid or a ringdown. Such a sensor loses its vote, and still reports its swings.
@@ -35,7 +35,7 @@ None was a calm grid or a ringdown. Such a sensor loses its vote, and still repo
 ## In 0.7.0
 
 **Narrowed.** Lines in steps of 1 mHz can give the very rows of a smooth live sensor, so `watched` now claims [only the band that a signal proves](../pace.md#a-signal-vouches-only-for-what-it-shows).
-Of 800 sources of 1 to 4 values a second, none claims too wide a band, where 286 did. `test_es24_*` in `tests/estimator/test_pace.py` shows it.
+Of 800 sources of 1 to 4 values a second, none claims too wide a band, where 286 did. `test_es24_*` in `tests/signals/test_pace.py` shows it.
 
 **That did not end the false modes.** A model that checked the new test read the records too. Where rounding hid the beat, areas claimed a band of 0.5 Hz and still voted for an image at 1.5 Hz.
 An image fades as fast as its mode, and is smaller by the square of their frequencies' ratio. `monitor._without_image_votes` drops such a vote where under 4.6 values a second are proven.

@@ -22,7 +22,7 @@ A tone with a mode's phases is also published if it is fading as the recording o
 | A lone swing whose onset nobody saw must decay by 10 standard errors, and not 4 | The 8 windows had 3.9 to 9.8, so it would withhold them. But true ringdowns give the same figures, and five tests of them failed. A slower swell only comes nearer to an exponential. |
 | A swing that most areas do not read must be known to 0.6 point, and not 1 | It removed the two readings, of 3.3 ± 0.9% and 2.8 ± 1.6%, for 4 answers of 7,400. But it withholds a true mode that reads ± 0.85 in a test, so the window has nothing that parts the two. |
 
-**Test.** `tests/estimator/test_stories.py`, and `test_es25_*` in `tests/known/test_estimates.py` and one case of `tests/estimator/test_unsteady_tones.py` for what remains. A test in `test_findings.py` published a rough mode that only 15 of 50 areas saw. Its votes are now twice as precise.
+**Test.** `tests/estimator/test_stories.py`, and `test_es25_*` in `tests/known/test_estimates.py` and one case of `tests/estimator/detection/test_unsteady_tones.py` for what remains. A test in `test_findings.py` published a rough mode that only 15 of 50 areas saw. Its votes are now twice as precise.
 
 **Cost.** A rough mode that only a minority sees, with nothing else ringing, is withheld. A tone in the solve's memory has one more field, which 0.5.0 ignores.
 

@@ -28,6 +28,6 @@ at 0.89 Hz, which is twice the frequency of its swing of 93 mHz.
 
 **Considered and rejected.** Lowering the range's top would have broken its promise to hold the honest areas' estimate. Easing the rule for every `model_fails` would have let uncertified figures raise emergencies.
 
-**Test.** `tests/gateway/test_alarm_falling.py`.
+**Test.** `tests/alarms/test_falling.py`.
 
 **Cost.** Withheld modes have one more field, which older records lack and older gateways ignore. Until both the coordinator and the gateway are upgraded, a withheld mode alarms by the stricter rules.

@@ -29,7 +29,7 @@ A true mode's readings drift as smoothly as a tone's, since neighbouring windows
 
 **Cost.** A poorly damped mode whose reading rises is withheld meanwhile. After a plant's burst, that cost 10 of 159 answers.
 
-**Harmonics.** A standing harmonic that starts with a fault can be published as a mode too. `test_or_by_its_harmonics` in `tests/estimator/test_kind.py` is expected to fail. A rule for it was undone ([ES80](es80-mode-taken-for-a-harmonic.md)).
+**Harmonics.** A standing harmonic that starts with a fault can be published as a mode too. `test_or_by_its_harmonics` in `tests/estimator/certify/test_kind.py` is expected to fail. A rule for it was undone ([ES80](es80-mode-taken-for-a-harmonic.md)).
 
 ## In release 0.7.0
 

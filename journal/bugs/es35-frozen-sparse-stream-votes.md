@@ -8,6 +8,6 @@
 
 **Fix.** It now goes through the values that were given, whatever lies between them. Such a source has no vote 3 s after it freezes, on 5 seeds of each kind. Calm sources in steps of 1 mHz say `quiet` as often as before.
 
-**Test.** `test_a_source_with_missing_rows_loses_its_vote_*` in `tests/estimator/test_pace.py`.
+**Test.** `test_a_source_with_missing_rows_loses_its_vote_*` in `tests/signals/test_pace.py`.
 
 **Cost.** None was seen.

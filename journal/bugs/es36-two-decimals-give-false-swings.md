@@ -13,7 +13,7 @@ that freezes, and a swing had to exceed its whole step. The swing that this hid 
 
 **Tried.** Half of a step left 3 in 253 on other runs, but lost 29% of the windows that name a true swing of 5 mHz.
 
-**Test.** `test_a_calm_grid_in_two_decimals_*` in `tests/estimator/test_detection.py`. `test_es36_*` in `tests/known/test_admitted_estimates.py` has a run that remains.
+**Test.** `test_a_calm_grid_in_two_decimals_*` in `tests/estimator/detection/test_detection.py`. `test_es36_*` in `tests/known/test_admitted_estimates.py` has a run that remains.
 
 **Cost.** In two decimals, a true swing of 5 mHz is named in 108 of 200 windows, for 119. From 6 mHz up, it is named at least as often as before.
 
@@ -21,4 +21,4 @@ that freezes, and a swing had to exceed its whole step. The swing that this hid 
 
 ## In 0.7.0
 
-**Fixed.** Swings of 0.1 and 9 mHz at a step give the same flicker, so the area [reports neither a swing nor `quiet`](../pace.md#flicker-es36). `test_es36_*` in `tests/estimator/test_pace.py` shows both.
+**Fixed.** Swings of 0.1 and 9 mHz at a step give the same flicker, so the area [reports neither a swing nor `quiet`](../pace.md#flicker-es36). `test_es36_*` in `tests/signals/test_pace.py` shows both.

@@ -11,6 +11,6 @@ The tester's three kinds of recording now give 205 to 208 right modes each, and 
 
 **Tried.** The median change of size still lost smooth sensors just after a fault, so the lower quartile is used. That took rounded lines for pulses, whose corners are a few steps each, hence `PULSE_STEPS`.
 
-**Test.** `test_nor_is_one_with_a_regular_pulse` in `tests/estimator/test_pace.py`.
+**Test.** `test_nor_is_one_with_a_regular_pulse` in `tests/signals/test_pace.py`.
 
 **Cost.** On 14 kinds of slow source, with 90 sensors each, as many were found as before. Of 990 pulsed sensors of 11 kinds, 4 were still taken for slow, all in windows with a ringdown, where 471 were before. The rule was tuned on these.

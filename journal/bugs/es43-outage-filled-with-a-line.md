@@ -29,7 +29,7 @@ Of 2,664 calm windows, in steps of 0.1 to 10 mHz, one more was refused than befo
 **Still open.** A sensor with steps of 2 mHz or more rests for seconds on a calm grid. Until it has rested for longer than that, its samples are those of a frozen one, so no method can tell
 the two apart ([ES23](es23-coarse-sensors-look-frozen.md)). The same holds for a line in such steps, and for the first seconds of a nearly level one in steps of 1 mHz. A rounded line in a file whose rate is not 30 loses its steps in resampling. Testing the file's own rows for them has not been tried.
 
-**Test.** `test_an_outage_that_is_filled_with_a_line_is_not_quiet` and those after it, in `tests/estimator/test_pace.py`. `test_es43_*` in `tests/known/test_estimates.py` has a freeze in two decimals.
+**Test.** `test_an_outage_that_is_filled_with_a_line_is_not_quiet` and those after it, in `tests/signals/test_pace.py`. `test_es43_*` in `tests/signals/test_pace.py` has a freeze in two decimals.
 
 **Cost.** A simulation without noise that has settled for a whole window, and still drifts, can say `too_few_areas` in place of `quiet`.
 For 30 smooth sensors in steps of 1 mHz that have no angle, a window takes 1 to 2 ms more. For noisy ones it is under 0.2 ms, and for unrounded ones 0.04 ms. Passing over sensors that never climb five steps saved little.
@@ -37,4 +37,4 @@ For 30 smooth sensors in steps of 1 mHz that have no angle, a window takes 1 to 
 ## In 0.7.0
 
 **Fixed.** A frozen coarse sensor and a resting one give the same samples, so [neither vouches](../pace.md#a-signal-vouches-only-for-what-it-shows) once it has not turned or bent for 4 s.
-Of 200 freezes and lines in two decimals, none is `quiet`, where 58 were. `test_es43_*` in `tests/estimator/test_pace.py` shows it.
+Of 200 freezes and lines in two decimals, none is `quiet`, where 58 were. `test_es43_*` in `tests/signals/test_pace.py` shows it.

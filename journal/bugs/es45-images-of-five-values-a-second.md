@@ -29,10 +29,10 @@ mean slope be within 1 mHz of the mean frequency, and that the grid be over 2 mH
 So (a) can be mended in part, for a source with its own angle and frequency while the grid is off nominal. Without the check, a real swing's alarm would go to a false frequency. It is not a small change: an area's fit and detection are
 given frequencies only, and both would have to move the swing to 5 − ν and not drop it. A real mode and an image at one frequency were not tried, nor was any real sensor. For the last two rows, and for a source with no angle, (a) would remain.
 
-**Test.** `test_five_or_six_values_a_second_report_no_image_either` in `tests/estimator/test_pace.py`, and `test_es45_*` in `tests/known/test_estimates.py` for (a).
+**Test.** `test_five_or_six_values_a_second_report_no_image_either` in `tests/signals/test_pace.py`, and `test_es45_*` in `tests/estimator/detection/test_bands.py` for (a).
 
 **Cost.** None was seen.
 
 ## In 0.7.0
 
-**Fixed.** The notice gives [both frequencies](../fast-and-voltage-swings.md). The test is in `tests/estimator/test_bands.py`. A certified mode has no `image_hz`, but its notice does.
+**Fixed.** The notice gives [both frequencies](../fast-and-voltage-swings.md). The test is in `tests/estimator/detection/test_bands.py`. A certified mode has no `image_hz`, but its notice does.

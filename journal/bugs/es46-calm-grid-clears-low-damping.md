@@ -9,6 +9,6 @@
 **Fix.** `Conditions.of_damping` passes over a poor reading that holds zero, if a sharper one of the 60 s before lies above zero and begins within its interval. On 60 of the tester's ringdowns, no `low_damping` alarm cleared.
 One alarm did clear. It had risen as `poorly_damped`, and was never a `low_damping`.
 
-**Test.** `tests/gateway/test_alarm_faded.py`.
+**Test.** `tests/alarms/test_faded.py`.
 
 **Cost.** A fading tone that was published as a sharp natural mode (ES3) now more often keeps its alarm until that lapses. How often was not measured.

@@ -13,6 +13,6 @@ On 30 seeds with frequencies a fifth to a third apart, the largest reported size
 
 **Tried.** Choosing the neighbour by its size in mHz failed for close swings, as the smaller one is then read as large as its neighbour.
 
-**Test.** `test_it_has_its_own_size_*` and the one after it, in `tests/estimator/test_detection.py`.
+**Test.** `test_it_has_its_own_size_*` and the one after it, in `tests/estimator/detection/test_detection.py`.
 
 **Cost.** One small solve for each such swing. Two close swings in one signal still beat in each other's size.

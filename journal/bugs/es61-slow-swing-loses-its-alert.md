@@ -8,6 +8,6 @@
 
 **Fix.** The rule is removed. In all 6 runs the alarms are again what they were before it: one alert, which does not clear. Sparing only a swing that already has its warning would have left the first warning late.
 
-**Test.** `test_a_steady_slow_swing_keeps_its_warning_*` in `tests/estimator/test_detection.py`.
+**Test.** `test_a_steady_slow_swing_keeps_its_warning_*` in `tests/estimator/detection/test_detection.py`.
 
 **Cost.** Wander gives as many false warnings as before that rule: 7 of 24 runs had one, for 3 with it. AD18 stays open.

@@ -8,6 +8,6 @@
 
 **Fix.** A growing alarm states the largest size that its window confirms of that swing. Its level goes by the growing notice, as before.
 
-**Test.** `test_es62_*` in `tests/gateway/test_alarm_one_swing.py`.
+**Test.** `test_es62_*` in `tests/alarms/test_one_swing.py`.
 
 **Cost.** None.

@@ -12,6 +12,6 @@ There, a frequency that is read from the angle is missing, unless the reported o
 **Measured.** With angles in two decimals, every window from 4 s into the outage says `too_few_areas`, in 4 runs each with frequencies in two and in three decimals. So it does in 2 runs each with angles alone, unwrapped, or in radians.
 With angles in one decimal, it takes up to 14 s. No line was found in 4,032 windows of live sensors, at the usual ambient level or 0.3 of it, with angles in one, two or four decimals, nor in 51 windows of mains recordings.
 
-**Test.** `test_a_rounded_line_of_angles_is_not_quiet` and the next, in `tests/estimator/test_pace.py`.
+**Test.** `test_a_rounded_line_of_angles_is_not_quiet` and the next, in `tests/signals/test_pace.py`.
 
 **Cost.** On a grid with a tenth of the usual ambient level, a live sensor's angle in one or two decimals passed for a line in about 1% of windows or fewer. A window takes 0.7 ms more for 30 sensors that are read from their angles.

@@ -14,7 +14,7 @@ Withholding those let one liar and one honest area take away a true emergency ([
 
 **Tried.** Areas also call a natural mode of about 1% sustained. Until the history kept its modes across a disturbance (`modes_hz`), one of those 40 runs lost 12 modes after a second fault.
 
-**Test.** `test_a_ringdown_over_a_tone_that_was_too_faint_to_fit_is_withheld` and the next, in `tests/estimator/test_tone_history.py`. A check there had required that the marks be ignored once a gap is over. It now requires that of marks with no place, which still count only after a gap.
+**Test.** `test_a_ringdown_over_a_tone_that_was_too_faint_to_fit_is_withheld` and the next, in `tests/estimator/detection/test_tone_history.py`. A check there had required that the marks be ignored once a gap is over. It now requires that of marks with no place, which still count only after a gap.
 
 **Cost.** Such a ringdown has a range in place of a figure. The solve's memory has one more field, which 0.5.0 ignores.
 

@@ -9,6 +9,6 @@
 **Fix.** An area whose places are full is taken to swing, at any other frequency, as much as the least swing that it reports. So it counts as unheard, and a source that swings less is named only if it is corroborated.
 Of the contest's 13 cases, only those six windows change their source.
 
-**Test.** `test_es66_*` in `tests/offline/test_contest.py`, and `test_an_area_whose_places_are_full_*` in `tests/estimator/test_detection.py`.
+**Test.** `test_es66_*` in `tests/offline/test_contest.py`, and `test_an_area_whose_places_are_full_*` in `tests/estimator/detection/test_detection.py`.
 
 **Cost.** A faint source can go unnamed while another area reports four larger swings. The places go to the gravest swings first, so one that is left out can still be larger than is assumed.

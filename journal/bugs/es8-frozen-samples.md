@@ -14,6 +14,6 @@ second counts too. A sensor with steps of 10 mHz that flickered between two valu
 
 **Not mended.** A coarse sensor that freezes on a calm grid looks like one at rest, and is found only after 28 s. The jumps of the angle that AD19 names were not looked into.
 
-**Test.** `tests/estimator/test_present.py`.
+**Test.** `tests/estimator/area/test_present.py`.
 
 **Cost.** A noiseless simulation that is exactly level for a whole window now gets `too_few_areas` there, and not `quiet`.

@@ -9,6 +9,6 @@
 **Fix.** The rule is undone. A nearly undamped mode and a harmonic read alike in one window, and the lost emergency is the worse error. No narrower rule was tried.
 On nine of the tester's recordings, the counts of right and wrong readings and the alarms are again those of the code before the rule.
 
-**Test.** `test_a_mode_at_a_multiple_of_a_tone_stays_natural_after_a_level_reading` and the next, in `tests/estimator/test_kind.py`.
+**Test.** `test_a_mode_at_a_multiple_of_a_tone_stays_natural_after_a_level_reading` and the next, in `tests/estimator/certify/test_kind.py`.
 
 **Cost.** A standing harmonic that starts with a fault can again be published as a natural mode ([ES3](es3-tone-published-as-natural-mode.md)).

@@ -13,6 +13,6 @@ On 12 recordings of the first kind and 12 of the second, the alarms are again th
 
 **Tried.** Exempting every reading under 3% let one of those three runs through. Its first reading was 2.5% for a true 5.5%, and too rough to publish.
 
-**Test.** `test_a_hum_that_liars_joined_*` in `tests/estimator/test_kind.py`, and `test_liars_and_one_honest_hum_*` in `test_tone_history.py`.
+**Test.** `test_a_hum_that_liars_joined_*` in `tests/estimator/certify/test_kind.py`, and `test_liars_and_one_honest_hum_*` in `test_tone_history.py`.
 
 **Cost.** ES65 is open again for readings under 3%. The liars and one honest area with a hum can still have a ringdown of 3% or more withheld, with its range.

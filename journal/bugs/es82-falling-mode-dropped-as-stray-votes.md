@@ -8,6 +8,6 @@
 
 **Fix.** No entry that the record would mark so is dropped as stray votes, whatever its neighbour reads. On ten of the tester's recordings, no window now lacks a warning that the code before ES7's second fix gave.
 
-**Test.** `test_or_their_damping_may_be_falling` in `tests/estimator/test_findings.py`.
+**Test.** `test_or_their_damping_may_be_falling` in `tests/estimator/certify/test_findings.py`.
 
 **Cost.** Some entries that lie at no mode are listed again. They were not counted.

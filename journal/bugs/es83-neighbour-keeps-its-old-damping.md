@@ -8,7 +8,7 @@
 
 **Fix.** The exemption is undone, and the three readings are withheld again. Other stale figures remain ([ES1](es1-old-damping-after-a-fall.md)).
 
-**Test.** `test_a_rough_peak_beside_a_louder_mode_is_withheld_however_many_read_it` in `tests/estimator/test_kind.py`. It replaces the test that asked for the exemption.
+**Test.** `test_a_rough_peak_beside_a_louder_mode_is_withheld_however_many_read_it` in `tests/estimator/certify/test_kind.py`. It replaces the test that asked for the exemption.
 
 **Cost.** With the fixes of ES80 to ES82, [44 core grids](../estimates-after-the-third-fixes.md) answer 92.1% under attack, for 92.5%.
 

@@ -10,7 +10,7 @@
 **Fix.** `SampleBuffer.add` leaves out a frame that arrived more than 2 s before its stamp, so the area is silent. The rule is in the buffer, so an area that reloads its window and
 `audit` leave out the same frames. If no more than f areas are in step, gateways say that the time is in doubt, and give both times.
 
-**Test.** `tests/phasor/test_area_clock.py`, and the tests of wrong stamps in `tests/protocol/test_clocks.py`.
+**Test.** `tests/nodes/test_area_clock.py`, and the tests of wrong stamps in `tests/protocol/test_clocks.py`.
 
 **Rejected.** Quarantining these frames. It may be the machine that is behind, and good frames would then be missing from the acknowledged ranges.
 

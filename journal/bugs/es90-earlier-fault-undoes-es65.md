@@ -34,7 +34,7 @@ had a sure tone at three times its size, and took it to have stopped when the fi
 
 **Tried.** At first a sure tone explained marks only within 0.05 Hz. That withheld two right readings of a mode beside one, and made its alert 2 s later, so the reach is 0.1 Hz.
 
-**Test.** `test_an_earlier_swing_does_not_undo_the_marks_of_a_tone` and the next four, in `tests/estimator/test_tone_history.py`.
+**Test.** `test_an_earlier_swing_does_not_undo_the_marks_of_a_tone` and the next four, in `tests/estimator/detection/test_tone_history.py`.
 
 **Cost.** A ringdown of 3 to 5% at a mark has a range in place of a figure, and one recording above lost its `low_damping` alert but kept the tone's. The liars and one honest area with a hum can bring that about too.
 The report of `bench accuracy core --areas 40 --grids 40 --seed 9640000` is unchanged, and so are the modes, events and alarms of the ISO New England recording and the public contest's 13 cases. The solve's memory has two more fields, which 0.5.0 ignores.

@@ -9,4 +9,4 @@ A session that `token revoke` ended would come back in the same way. It lasts un
 
 **Fix.** Each gateway notes in the ledger, within a second, the sessions that have left its file, and ends any that are on that list. A counter would have ended the sound sessions of an old disk too. Until the gateway reaches the ledger, such a session can read but not act: refusing all would blank the wall screens in an outage. It costs a look at one file each second.
 
-**Test.** `test_fc2_*` in `tests/gateway/test_providers.py`.
+**Test.** `test_fc2_*` in `tests/gateway/api/test_providers.py`.

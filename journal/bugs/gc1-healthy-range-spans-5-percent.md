@@ -4,4 +4,4 @@
 
 **How it showed.** A steady mode of 6.5% read "2.2 to 10.0%". Cards said "may be changing" on a grid that never changed, and "now" of figures that were up to 51 s old.
 
-**Test.** `test_gc1_*` in `tests/estimator/test_ambient_present.py`.
+**Test.** `test_gc1_*` in `tests/estimator/ambient/test_present.py`.

@@ -1,6 +1,6 @@
 # GC2, GC4 and GC5: what the screens said when samples stopped, and after a restart
 
-**All three are fixed.** Each was reproduced on `up --areas 12`, and the tests are in `tests/gateway/test_alarms_after_a_restart.py`.
+**All three are fixed.** Each was reproduced on `up --areas 12`, and the tests are in `tests/gateway/alarms/test_after_a_restart.py`.
 
 **GC2.** With the sensors paused in a ringdown, records called ten or more areas contributing for 14 s, and the page said that the grid was well.
 An area with no new samples said nothing only if it saw no swing. It still reports its swings, but now with no watch and with all its sensors unwatched. If most areas do, the reason is `too_few_areas`.

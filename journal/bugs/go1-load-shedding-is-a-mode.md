@@ -5,4 +5,4 @@ Figures after load shedding are still the least sure: see CO14.
 
 **How it showed.** Twelve areas certified 0.24 Hz at 3.5%, although the only mode was at 0.7 Hz.
 
-**Test.** `test_go1_*` in `tests/estimator/test_trend.py`.
+**Test.** `test_go1_*` in `tests/estimator/area/test_trend.py`.

@@ -4,4 +4,4 @@
 
 **How it showed.** In two calm minutes of a real grid, most windows said that a disturbance began too recently to fit.
 
-**Test.** `test_go3_*` in `tests/estimator/test_trend.py`.
+**Test.** `test_go3_*` in `tests/estimator/area/test_trend.py`.

@@ -4,4 +4,4 @@
 
 **How it showed.** A data centre's square wave of 60 MW at 0.1 Hz raised three false emergencies, one of which stood for 19 minutes.
 
-**Test.** `test_gu1_*` in `tests/estimator/test_ambient_forcing.py`.
+**Test.** `test_gu1_*` in `tests/estimator/ambient/test_forcing.py`.

@@ -17,7 +17,7 @@ fails while the newest record does.
 **Considered and rejected.** Capping the level at the revised reading's own would have raised a false alarm for the old 4%. A new
 kind of alarm for the failure would have made gateways of 0.5.0 skip that entry of the log.
 
-**Test.** `tests/gateway/test_alarm_failures.py`, and the random histories of `test_alarm_histories.py`. `bench adversary --edges`
+**Test.** `tests/gateway/alarms/test_failures.py`, and the random histories of `test_alarm_histories.py`. `bench adversary --edges`
 finds the error in 0.5.0.
 
 **Cost.** None was seen.

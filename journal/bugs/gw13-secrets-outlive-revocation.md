@@ -12,6 +12,6 @@ any certificate of the cluster's authority that is not a gateway's, before they 
 
 No client has the cluster's list of revoked certificates, so a gateway's own leaked key still passes for that host. That is a bug of its own, GW24.
 
-**Test.** Two tests on tokens and secrets in `tests/cluster/test_init.py`, and `test_an_areas_certificate_does_not_pass_for_a_gateways` in `tests/gateway/test_bounds.py`.
+**Test.** Two tests on tokens and secrets in `tests/cli/test_init.py`, and `test_an_areas_certificate_does_not_pass_for_a_gateways` in `tests/gateway/api/test_bounds.py`.
 
 **Cost.** The next `init` issues most certificates again. Their keys stay, and the earlier ones keep working.

@@ -8,6 +8,6 @@
 
 **Fix.** Each route takes turns ([SS9](ss9-lookups-silence-the-stream.md)), and waveforms have four. Every long answer, of any route, is sent in pieces, and all of them share 128 MiB. Beyond that, the slowest reader loses its connection.
 
-**Test.** `test_only_a_few_requests_for_waveforms_hold_their_samples_at_once` and `test_long_answers_that_nobody_reads_share_one_bound` in `tests/gateway/test_bounds.py`.
+**Test.** `test_only_a_few_requests_for_waveforms_hold_their_samples_at_once` and `test_long_answers_that_nobody_reads_share_one_bound` in `tests/gateway/api/test_bounds.py`.
 
 **Cost.** A fifth request waits, and gets 503 after 10 s.

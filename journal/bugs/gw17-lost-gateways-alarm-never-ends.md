@@ -11,6 +11,6 @@ heartbeats are old after an outage of the ledger.
 
 **Tried or considered.** The configuration alone would not do. While a gateway is added, the others do not know it yet.
 
-**Test.** `test_the_alarm_of_a_gateway_that_has_left_*` and `test_a_gateway_that_is_heard_*` in `tests/gateway/test_alarm_restarts.py`.
+**Test.** `test_the_alarm_of_a_gateway_that_has_left_*` and `test_a_gateway_that_is_heard_*` in `tests/gateway/alarms/test_restarts.py`.
 
 **Cost.** Each gateway reads the heartbeats once more every 2 s.

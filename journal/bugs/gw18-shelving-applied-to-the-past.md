@@ -12,6 +12,6 @@ behind dropped the alarm of a swing that came before the shelving.
 A shelving also expired all others by its own stamp, so one from a clock that was a day ahead erased them. Stamps now expire
 nothing in the book.
 
-**Test.** The last three tests of `tests/gateway/test_alarm_shelving.py`.
+**Test.** The last three tests of `tests/gateway/alarms/test_shelving.py`.
 
 **Cost.** A shelved area has a new field, `at`.

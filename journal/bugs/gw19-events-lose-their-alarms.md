@@ -8,6 +8,6 @@
 
 **Fix.** `AlarmCopy` asks the file for its newest change each time, and copies what follows it.
 
-**Test.** `test_an_event_keeps_its_alarms_after_the_history_file_was_damaged` in `tests/gateway/test_alarm_restarts.py`.
+**Test.** `test_an_event_keeps_its_alarms_after_the_history_file_was_damaged` in `tests/gateway/alarms/test_restarts.py`.
 
 **Cost.** It takes one more query every 5 s.

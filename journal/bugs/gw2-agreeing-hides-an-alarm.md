@@ -16,7 +16,7 @@ witnesses of a swing that was told raise no second alarm.
 The same mistake was in two more places. An advisory at a harmonic was dropped for an emergency that might never rise. And claims
 beyond a record's 100 changes were forgotten, so liars could push out the window that completed a short swing's count.
 
-**Test.** `tests/gateway/test_alarm_hidden.py`.
+**Test.** `tests/gateway/alarms/test_hidden.py`.
 
 **Cost.** A swing that a few areas see first now more often rises as `unconfirmed`, and escalates a window later under the same
 id. In `bench alarms --areas 40 --grids 3 --minutes 4 --seed 700 --scenario forced`, that happened on all three grids. The

@@ -8,6 +8,6 @@
 
 **Fix.** It always accepts. A connection takes a place only once it has sent something, each address has a queue of its own, and whatever runs short is taken from the address that has the most. A flood that sends bytes from the clients' own address, as through a shared proxy, still delays them, since nothing tells the two apart.
 
-**Test.** `test_a_host_that_floods_the_port_keeps_no_client_out` in `tests/gateway/test_bounds.py`.
+**Test.** `test_a_host_that_floods_the_port_keeps_no_client_out` in `tests/gateway/api/test_bounds.py`.
 
 **Cost.** None was seen.

@@ -8,6 +8,6 @@
 
 **Fix.** Those two routes take 1,024 at a time. The bound that SS9 needs is now on the reads themselves: eight lookups go to the ledger at once, and equal ones share a read.
 
-**Test.** `test_a_crowd_shares_its_reads_of_a_far_ledger` in `tests/gateway/test_bounds.py`.
+**Test.** `test_a_crowd_shares_its_reads_of_a_far_ledger` in `tests/gateway/api/test_bounds.py`.
 
 **Cost.** None was seen.

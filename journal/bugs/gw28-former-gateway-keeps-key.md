@@ -8,6 +8,6 @@
 
 **Fix.** It removes the keys and certificates of every node that has left the machine.
 
-**Test.** `test_a_machine_that_is_no_gateway_any_more_loses_a_gateways_secrets` in `tests/cluster/test_init.py`.
+**Test.** `test_a_machine_that_is_no_gateway_any_more_loses_a_gateways_secrets` in `tests/cli/test_init.py`.
 
 **Cost.** None.

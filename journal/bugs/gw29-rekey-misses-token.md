@@ -8,6 +8,6 @@
 
 **Fix.** The token is found by its name, `operator`, and no second one is made.
 
-**Test.** `test_rekeying_the_operator_replaces_the_token_in_its_bundle` in `tests/cluster/test_init.py`.
+**Test.** `test_rekeying_the_operator_replaces_the_token_in_its_bundle` in `tests/cli/test_init.py`.
 
 **Cost.** None.

@@ -12,7 +12,7 @@ spares everything that is confirmed of that swing. An area's claim goes by its o
 rests on the witnesses that are not silenced. An alarm ends as shelved only when nothing holds it up, so it cannot rise again in
 the same record.
 
-**Test.** `tests/gateway/test_alarm_shelving.py`.
+**Test.** `tests/gateway/alarms/test_shelving.py`.
 
 **Cost.** A report from just outside a band now counts, though the notice lies inside. A band must be wider than the areas'
 scatter.

@@ -8,6 +8,6 @@
 
 **Fix.** Only files that are named like a node, in the cluster's own two folders, are removed.
 
-**Test.** `test_node_leaves_the_operators_own_keys_alone` in `tests/cluster/test_init.py`.
+**Test.** `test_node_leaves_the_operators_own_keys_alone` in `tests/cli/test_init.py`.
 
 **Cost.** None.

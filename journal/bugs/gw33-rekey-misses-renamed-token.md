@@ -8,6 +8,6 @@
 
 **Fix.** It is found by its name and by its file.
 
-**Test.** `test_rekeying_the_operator_revokes_its_token_under_any_name` in `tests/cluster/test_init.py`.
+**Test.** `test_rekeying_the_operator_revokes_its_token_under_any_name` in `tests/cli/test_init.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The bound follows the limit, less a reserve for the ledger, the stores and files.
 
-**Test.** `test_silent_connections_leave_descriptors_for_other_clients` in `tests/gateway/test_bounds.py`.
+**Test.** `test_silent_connections_leave_descriptors_for_other_clients` in `tests/gateway/api/test_bounds.py`.
 
 **Cost.** None.

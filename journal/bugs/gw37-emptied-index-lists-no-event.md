@@ -8,6 +8,6 @@
 
 **Fix.** The read itself checks how far the index has come, and answers 503.
 
-**Test.** `test_an_index_that_is_emptied_during_a_request_does_not_say_that_there_is_no_event` in `tests/gateway/test_events.py`.
+**Test.** `test_an_index_that_is_emptied_during_a_request_does_not_say_that_there_is_no_event` in `tests/gateway/api/test_events.py`.
 
 **Cost.** None.

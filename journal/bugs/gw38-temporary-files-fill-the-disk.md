@@ -8,6 +8,6 @@
 
 **Fix.** Together, these files take at most half of the room that the temporary folder would have without them. A download that needs more gets 507 before its first byte, and its file is closed at once. A fixed size was rejected, since it would refuse spans that a large disk can serve and still fill a small one.
 
-**Test.** `test_temporary_files_leave_room_on_the_disk` in `tests/gateway/test_downloads.py`.
+**Test.** `test_temporary_files_leave_room_on_the_disk` in `tests/gateway/api/test_downloads.py`.
 
 **Cost.** A span that needs between half and all of the free room is now refused. The format `c37` needs no such file.

@@ -8,6 +8,6 @@
 
 **Fix.** 408, 425 and 429 are always tried again. Any other such answer is tried again if that address has given a stream before. A wrong address, a refused token, 409 and 410 still end the client once every address has refused.
 
-**Test.** `test_gw39_*` in `tests/gateway/test_stream.py`.
+**Test.** `test_gw39_*` in `tests/gateway/api/test_stream.py`.
 
 **Cost.** If a gateway's address is given to another service, `watch` warns and says `OVERDUE`, and no longer exits.

@@ -9,6 +9,6 @@
 **Fix.** A swing counts as driven for 20 minutes after it was last certified as forced, which is less than any gateway has read before it decides. A gateway
 that started in the middle of a swing keeps the event id that the alarm has.
 
-**Test.** `test_an_acknowledgement_stands_when_a_gateway_restarts_*` in `tests/gateway/test_alarm_restarts.py`.
+**Test.** `test_an_acknowledgement_stands_when_a_gateway_restarts_*` in `tests/gateway/alarms/test_restarts.py`.
 
 **Cost.** A tone that has not been certified for 20 minutes is renamed `sustained`, which needs no new acknowledgement.

@@ -8,6 +8,6 @@
 
 **Fix.** The console says that the figures are those logged at that time, and that later ones may have been worse. The alarm's event has their course. Logging each new extreme was not taken, as each entry is also a post to the webhook.
 
-**Test.** `test_gw50_*` in `tests/gateway/test_console_screens.py`.
+**Test.** `test_gw50_*` in `tests/gateway/console/test_screens.py`.
 
 **Cost.** The list of ended alarms does not give the worst figure itself.

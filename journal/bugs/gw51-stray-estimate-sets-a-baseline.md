@@ -8,6 +8,6 @@
 
 **Fix.** A peak of one or two estimates is left out of a period in which another has 30. A mode that really is less damped rings for longer than the others, and so has many.
 
-**Test.** `test_gw51_*` in `tests/gateway/test_baselines.py`.
+**Test.** `test_gw51_*` in `tests/gateway/history/test_baselines.py`.
 
 **Cost.** A mode that is measured only twice in such a period is missing from that period's baseline.

@@ -8,6 +8,6 @@
 
 **Fix.** It is made at the first write, and a failure of that is a 507.
 
-**Test.** `test_gw52_*` in `tests/gateway/test_downloads.py`.
+**Test.** `test_gw52_*` in `tests/gateway/api/test_downloads.py`.
 
 **Cost.** None.

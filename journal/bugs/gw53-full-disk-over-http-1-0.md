@@ -8,6 +8,6 @@
 
 **Fix.** Up to 4 MiB stay in memory. Beyond that, a failed write is a 507 that advises HTTP/1.1.
 
-**Test.** `test_gw53_*` in `tests/gateway/test_downloads.py`.
+**Test.** `test_gw53_*` in `tests/gateway/api/test_downloads.py`.
 
 **Cost.** Up to 32 MiB of memory for eight downloads.

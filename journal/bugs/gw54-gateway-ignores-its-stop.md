@@ -8,6 +8,6 @@
 
 **Fix.** `asyncio.timeout` takes its place, here and in an area's wait for the time.
 
-**Test.** `test_gw54_*` in `tests/gateway/test_baselines.py`.
+**Test.** `test_gw54_*` in `tests/gateway/history/test_baselines.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The tracker says which ids each record has retired, and the index keeps them in the table `former_ids`. The guess stays for ids from another gateway, and for those that were retired before the upgrade. The events themselves are the same, so `TRACKER_VERSION` is too.
 
-**Test.** `test_gw55_*` in `tests/gateway/test_events.py`.
+**Test.** `test_gw55_*` in `tests/gateway/api/test_events.py`.
 
 **Cost.** One small row for each retired id. Those of unconfirmed swings are deleted after 30 days, as their events are.

@@ -22,7 +22,7 @@ escalated.
 
 The list of ended alarms that nobody has acknowledged gives each area a share in the same way.
 
-**Test.** `tests/gateway/test_alarm_webhook.py`.
+**Test.** `tests/gateway/alarms/test_webhook.py`.
 
 **Cost.** A receiver that answers 500 or 404 while it restarts, and comes back between two tries that are milliseconds apart, gets
 one event out of order. The log is still finite: a gateway that starts finds the events of its last 5,000 entries, and 200 older

@@ -11,6 +11,6 @@ its own reasons.
 **Fix.** The grid's state and `no_records` ask `Feed.lapse`, as `/healthz` does. `blind` needs 20 of the last 30 windows not to
 see the grid, for any reason, unless `overloaded` rises for them. So one good window in ten does not hide it either.
 
-**Test.** The last two tests of `tests/gateway/test_alarm_failures.py`.
+**Test.** The last two tests of `tests/gateway/alarms/test_failures.py`.
 
 **Cost.** None was seen.

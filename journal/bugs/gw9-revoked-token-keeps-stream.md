@@ -8,6 +8,6 @@
 
 **Fix.** `Access` knows every request that is under way, of any route, and ends those of a revoked token once a second. The stream's own check is gone.
 
-**Test.** `test_a_revoked_token_loses_what_it_is_still_reading` in `tests/gateway/test_bounds.py`.
+**Test.** `test_a_revoked_token_loses_what_it_is_still_reading` in `tests/gateway/api/test_bounds.py`.
 
 **Cost.** None was seen.

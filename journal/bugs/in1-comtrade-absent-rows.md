@@ -8,6 +8,6 @@
 
 **Fix.** The rate gives the step, and the stamps or the sample numbers give the number of steps between rows. Using the stamps as they are was not taken, because a step that is rounded to 33 ms would move a mode by 1%. A 32-bit stamp may wrap. A warning counts the absent rows.
 
-**Test.** The COMTRADE tests and the seeded mix in `tests/phasor/test_mixed_forms.py`.
+**Test.** The COMTRADE tests and the seeded mix in `tests/phasor/readers/test_mixed_forms.py`.
 
 **Cost.** A file whose stamps contradict its rate is refused until `--rate` is given.

@@ -8,6 +8,6 @@
 
 **Fix.** `readers/clocks.py` ranks columns by whether time is a word of the name and whether the values run one way. Of two clocks for the same values, a time of arrival comes last, and clearly more even steps come first.
 
-**Test.** `test_in10_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`, the seeded mix in `tests/phasor/test_mixed_forms.py`.
+**Test.** `test_in10_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/readers/test_guesses.py`, the seeded mix in `tests/phasor/readers/test_mixed_forms.py`.
 
 **Cost.** It passed over a file's only clock for a time error, until IN73. Evenness is judged from the first 100 rows.

@@ -8,6 +8,6 @@
 
 **Fix.** The usual words for a sound sample are known too.
 
-**Test.** `test_in100_*` in `tests/phasor/test_headings.py`.
+**Test.** `test_in100_*` in `tests/phasor/readers/test_headings.py`.
 
 **Cost.** Any other word still rules its sample out, and the output counts those.

@@ -8,4 +8,4 @@
 
 **Fix.** The file is refused if that field starts over without reaching 60.
 
-**Test.** `test_in101_*` in `tests/phasor/test_headings.py`.
+**Test.** `test_in101_*` in `tests/phasor/readers/test_headings.py`.

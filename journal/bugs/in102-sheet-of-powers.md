@@ -8,4 +8,4 @@
 
 **Fix.** A sheet that is titled as a power, voltage or current is left out, unless a heading in it names a frequency, speed or angle.
 
-**Test.** `test_in102_*` in `tests/phasor/test_headings.py`.
+**Test.** `test_in102_*` in `tests/phasor/readers/test_headings.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** Beside absolute frequencies, a deviation must follow one of them, and must not be that of a station that has one. An upper or lower limit is another quantity.
 
-**Test.** `test_in103_*` in `tests/phasor/test_headings.py`.
+**Test.** `test_in103_*` in `tests/phasor/readers/test_headings.py`.
 
 **Cost.** An island that alone is given as a deviation is left out, with a warning.

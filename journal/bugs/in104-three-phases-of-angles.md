@@ -8,4 +8,4 @@
 
 **Fix.** Each bus keeps its best component that is not constant.
 
-**Test.** `test_in104_*` in `tests/phasor/test_headings.py`.
+**Test.** `test_in104_*` in `tests/phasor/readers/test_headings.py`.

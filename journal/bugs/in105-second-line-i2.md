@@ -8,6 +8,6 @@
 
 **Fix.** It is a line unless it stands beside `I0`, or is under a tenth of `I1` and stands beside `V2`. `I1` to `I3` are checked for being one line's phases.
 
-**Test.** `test_in105_*` in `tests/phasor/test_headings.py`.
+**Test.** `test_in105_*` in `tests/phasor/readers/test_headings.py`.
 
 **Cost.** A negative sequence without `I0` or `V2` counts as a line with little power. Beside `I2` and `I3`, the first line's name now ends in `I1`.

@@ -8,6 +8,6 @@
 
 **Fix.** Case and `(Hz)` no longer matter. Within a file of frames, a station that keeps its IDCODE takes its last name, as in a live area.
 
-**Test.** `test_in106_*` in `tests/phasor/test_headings.py`.
+**Test.** `test_in106_*` in `tests/phasor/readers/test_headings.py`.
 
 **Cost.** A station that is renamed between two files still counts twice, as devices may share an IDCODE. `--area-map` can join them.

@@ -8,6 +8,6 @@
 
 **Fix.** A label that rests on the name alone gives way if the values are near 50 or 60 and its station has no other column. A leading word for frequency then beats a word at the end. Tags are judged in the same way.
 
-**Test.** `test_in11_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`, the seeded mix in `tests/phasor/test_mixed_forms.py`.
+**Test.** `test_in11_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/readers/test_guesses.py`, the seeded mix in `tests/phasor/readers/test_mixed_forms.py`.
 
 **Cost.** It read `F1 MW` and `Tie MW` as frequencies, until IN65 and IN68 narrowed it.

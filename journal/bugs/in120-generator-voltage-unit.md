@@ -8,6 +8,6 @@
 
 **Fix.** Only noise borrows a unit. A steady voltage keeps its own. One over 30 beside a far higher one in volts is unclear, and gives no power, with a warning.
 
-**Test.** `test_in120_*` in `tests/phasor/test_plain_tables.py`.
+**Test.** `test_in120_*` in `tests/phasor/readers/test_plain_tables.py`.
 
-**Ended by** [the signal map](../signal-map.md). A steady small voltage beside volts is refused until the map gives its unit. `tests/phasor/test_plain_tables.py` shows it.
+**Ended by** [the signal map](../signal-map.md). A steady small voltage beside volts is refused until the map gives its unit. `tests/phasor/readers/test_plain_tables.py` shows it.

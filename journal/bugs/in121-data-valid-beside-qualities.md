@@ -8,6 +8,6 @@
 
 **Fix.** Columns headed `Data Valid` have a vote of their own, also with a point or a hyphen between the words. `Yes` is good under a heading that ends in `Valid` or `Good`.
 
-**Test.** `test_in121_*` in `tests/phasor/test_plain_tables.py`.
+**Test.** `test_in121_*` in `tests/phasor/readers/test_plain_tables.py`.
 
 **Cost.** None is known.

@@ -8,8 +8,8 @@
 
 **Fix.** A power that would be 10,000 to 99,999 MW is refused. Deviations show the decimal mark too. The summary shows how a value with thousands was read.
 
-**Test.** `test_in122_*` in `tests/phasor/test_plain_tables.py`.
+**Test.** `test_in122_*` in `tests/phasor/readers/test_plain_tables.py`.
 
 **Cost.** A system's load that is written as `39,993` must be saved without the separator.
 
-**Ended by** [the signal map](../signal-map.md). A mark that may be for thousands is refused unless its own column shows what it is, or `--decimal` says. `tests/phasor/test_plain_tables.py` shows it.
+**Ended by** [the signal map](../signal-map.md). A mark that may be for thousands is refused unless its own column shows what it is, or `--decimal` says. `tests/phasor/readers/test_plain_tables.py` shows it.

@@ -8,6 +8,6 @@
 
 **Fix.** Statuses are pooled by their heading without the station, and only those that mark a column in use count.
 
-**Test.** `test_in123_*` in `tests/phasor/test_plain_tables.py`.
+**Test.** `test_in123_*` in `tests/phasor/readers/test_plain_tables.py`.
 
 **Cost.** None is known.

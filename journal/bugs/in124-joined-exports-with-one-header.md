@@ -8,6 +8,6 @@
 
 **Fix.** Quotes are stripped, and a repeated row may equal any row of the header.
 
-**Test.** `test_in124_*` in `tests/phasor/test_plain_tables.py`.
+**Test.** `test_in124_*` in `tests/phasor/readers/test_plain_tables.py`.
 
 **Cost.** None is known.

@@ -8,6 +8,6 @@
 
 **Fix.** A sensor keeps the name that its own frames have. A map may use it, and it links the sensor to the same device in an earlier file.
 
-**Test.** `test_in125_*` in `tests/phasor/test_plain_tables.py`.
+**Test.** `test_in125_*` in `tests/phasor/readers/test_plain_tables.py`.
 
 **Cost.** The link needs the files in the order of their times.

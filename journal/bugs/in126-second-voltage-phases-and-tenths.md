@@ -8,6 +8,6 @@
 
 **Fix.** When `I2` is a line, it is read with `V2`. The phase is no part of the bus's name. A last field that always has one digit is tenths.
 
-**Test.** `test_in126_*` in `tests/phasor/test_plain_tables.py`.
+**Test.** `test_in126_*` in `tests/phasor/readers/test_plain_tables.py`.
 
 **Cost.** None is known.

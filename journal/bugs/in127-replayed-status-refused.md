@@ -8,6 +8,6 @@
 
 **Fix.** `NAME:Status` is a STAT word beside `NAME:VoltageAng (deg)`, as `replay` writes them.
 
-**Test.** `test_in127_*` in `tests/phasor/test_plain_tables.py`.
+**Test.** `test_in127_*` in `tests/phasor/readers/test_plain_tables.py`.
 
 **Cost.** Another program's marks of 0 and 1 under exactly those headings rule out nothing.

@@ -8,6 +8,6 @@
 
 **Fix.** A station whose name is unique in its stream is one sensor while that stream's IDCODE stays. A name with a stream is in the area of the same name without it.
 
-**Test.** `test_in128_*` in `tests/phasor/test_plain_tables.py`.
+**Test.** `test_in128_*` in `tests/phasor/readers/test_plain_tables.py`.
 
 **Cost.** Two devices with one station name and one stream IDCODE, which never overlap and whose streams no file names, are joined, as they were before the fix of OP39.

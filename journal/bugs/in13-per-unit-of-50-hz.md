@@ -8,6 +8,6 @@
 
 **Fix.** The nominal frequency comes from `--nominal`, COMTRADE's line frequency, or the table's frequencies in Hz. Without one, per-unit values are refused.
 
-**Test.** The seeded mix in `tests/phasor/test_mixed_forms.py`.
+**Test.** The seeded mix in `tests/phasor/readers/test_mixed_forms.py`.
 
 **Cost.** A per-unit table of a 60 Hz grid now needs `--nominal 60`.

@@ -8,6 +8,6 @@
 
 **Fix.** A port that sends both a configuration and data is a stream of its own. Other ports borrow a configuration of their address only if all that might lend one agree, which is decided once the whole capture has been seen.
 
-**Test.** `test_in14_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`.
+**Test.** `test_in14_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/readers/test_guesses.py`.
 
 **Cost.** A capture's frames pass through one more temporary file.

@@ -8,6 +8,6 @@
 
 **Fix.** That doubt holds only beside volts above a generator's level.
 
-**Test.** `test_in140_*` in `tests/phasor/test_plain_tables.py`.
+**Test.** `test_in140_*` in `tests/phasor/readers/test_plain_tables.py`.
 
 **Cost.** A steady induced figure beside a generator's volts passes for kV, as it did before IN120's fix.

@@ -8,6 +8,6 @@
 
 **Fix.** `t` and `f` are read as `true` and `false` are.
 
-**Test.** `test_in141_*` in `tests/phasor/test_plain_tables.py`.
+**Test.** `test_in141_*` in `tests/phasor/readers/test_plain_tables.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Only the flags of a station's frequency and angle count.
 
-**Test.** `test_in142_*` in `tests/phasor/test_plain_tables.py`.
+**Test.** `test_in142_*` in `tests/phasor/readers/test_plain_tables.py`.
 
 **Cost.** A line's `Status` of 0 and 1 that does mean validity is ignored, as in 0.5.0. Headed `Valid`, it is heeded.

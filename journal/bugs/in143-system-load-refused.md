@@ -8,4 +8,4 @@
 
 **No fix has been tried.** To apply the rule only beside decimal commas would read a line's `39,993` as 1,000 times too high, which is worse than a clear refusal. The check would have to wait until the columns are assigned.
 
-**Ended by** [the signal map](../signal-map.md). Only a column that a terminal uses is refused. `tests/phasor/test_plain_tables.py` shows it.
+**Ended by** [the signal map](../signal-map.md). Only a column that a terminal uses is refused. `tests/phasor/readers/test_plain_tables.py` shows it.

@@ -8,6 +8,6 @@
 
 **Fix.** The configuration vouches for the first data frame after it, whatever its bit. A later edge still holds frames back, since the layout may have changed there, and the warning now gives that cause and its time.
 
-**Test.** `test_in15_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`.
+**Test.** `test_in15_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/readers/test_guesses.py`.
 
 **Cost.** None was seen.

@@ -8,6 +8,6 @@
 
 **Fix.** Each level becomes a column, by the change for IN4. The levels of a column's name are joined, and a keyword of the wrong type raises `UserError`.
 
-**Test.** `test_an_index_of_time_and_station` in `tests/phasor/test_mixed_forms.py`, and the last two tests in `tests/phasor/test_guesses.py`.
+**Test.** `test_an_index_of_time_and_station` in `tests/phasor/readers/test_mixed_forms.py`, and the last two tests in `tests/phasor/readers/test_guesses.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **Not changed.** A date that reads both ways, such as 01/02/2024, is still read by the documented rule, and the output says so. For one file it changes only the date, and a refusal would hit such files on 132 days of the year. With several files it could part one event, and so could a zone that was spelled out: IN72 has that.
 
-**Test.** `test_in18_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`.
+**Test.** `test_in18_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/readers/test_guesses.py`.
 
 **Cost.** A script that gave `--from` in UTC for a file in local time must add `Z`.

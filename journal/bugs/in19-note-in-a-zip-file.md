@@ -8,6 +8,6 @@
 
 **Fix.** A member that holds no recording, or is too small for one, is left out with a warning. A recording that is damaged or needs an option still refuses the whole file, since its stations would be lost.
 
-**Test.** `test_in19_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`, the seeded mix in `tests/phasor/test_mixed_forms.py`.
+**Test.** `test_in19_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/readers/test_guesses.py`, the seeded mix in `tests/phasor/readers/test_mixed_forms.py`.
 
 **Cost.** None was seen.

@@ -8,6 +8,6 @@
 
 **Fix.** These lines are mended before the library reads them. A comma in a name becomes a space.
 
-**Test.** `test_in20_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`.
+**Test.** `test_in20_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/readers/test_guesses.py`.
 
 **Cost.** None was seen.

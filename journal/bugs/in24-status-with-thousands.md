@@ -8,6 +8,6 @@
 
 **Fix.** A status is a whole number. Three digits after a mark are thousands, unless they are zeros and the other statuses have decimals too.
 
-**Test.** `test_a_status_is_a_whole_number_whatever_its_separators` in `tests/phasor/test_mixed_forms.py`.
+**Test.** `test_a_status_is_a_whole_number_whatever_its_separators` in `tests/phasor/readers/test_mixed_forms.py`.
 
 **Cost.** None.

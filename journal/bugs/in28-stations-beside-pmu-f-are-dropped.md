@@ -8,6 +8,6 @@
 
 **Fix.** A column at the frequency's level is dropped for its range only if it ends in a quantity's symbol, such as P, and has no sibling E or G. One that ends in a number or another letter is kept. Any other is refused until its heading has a unit. Keeping every column at that level was not taken, because a unit that is held at 50 MW would again be a station.
 
-**Test.** `test_stations_that_swing_more_than_one_named_f_are_kept` and the tests after it in `tests/phasor/test_mixed_forms.py`.
+**Test.** `test_stations_that_swing_more_than_one_named_f_are_kept` and the tests after it in `tests/phasor/readers/test_mixed_forms.py`.
 
 **Cost.** A file with `Ash F` and a much livelier `Ash North` needs `(Hz)` in that heading.

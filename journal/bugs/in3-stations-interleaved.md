@@ -8,6 +8,6 @@
 
 **Fix.** A column whose ids come round at each time, and make each row unique, is a tag. Under stamps of whole seconds such a column counts frames, so it is not taken. Before rows are spread over a rounded stamp, they must follow one another: rows that jump about, yet resemble those a few rows before, are refused. A dash in a header is a blank.
 
-**Test.** The tests of stations and the seeded mix in `tests/phasor/test_mixed_forms.py`.
+**Test.** The tests of stations and the seeded mix in `tests/phasor/readers/test_mixed_forms.py`.
 
 **Cost.** None was seen. The 37 recordings and exports that were compared give the same samples, or are refused, as before.

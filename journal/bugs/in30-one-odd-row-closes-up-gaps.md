@@ -8,6 +8,6 @@
 
 **Fix.** COMTRADE is judged by the stamps that it has, and repeated rows count once. With `--rate`, stamps that span about the right time are used even if they are coarse. A sample number may repeat, wrap, start again or be out of order.
 
-**Test.** `test_one_odd_sample_number_closes_no_gap` and the tests after it in `tests/phasor/test_mixed_forms.py`.
+**Test.** `test_one_odd_sample_number_closes_no_gap` and the tests after it in `tests/phasor/readers/test_mixed_forms.py`.
 
 **Cost.** Under stamps of whole seconds, a second that lacks a row is left out, as in a CSV file. Rows that are absent just where a count wraps cannot be seen.

@@ -8,6 +8,6 @@
 
 **Fix.** It sees up to 50,000 rows. Ids that come round evenly under rounded stamps are refused with the column's name, because a digital signal can look the same.
 
-**Test.** `test_many_stations_in_order_of_arrival_are_not_one_fast_sensor` and the tests after it in `tests/phasor/test_mixed_forms.py`.
+**Test.** `test_many_stations_in_order_of_arrival_are_not_one_fast_sensor` and the tests after it in `tests/phasor/readers/test_mixed_forms.py`.
 
 **Cost.** A table whose first rows share a time has its first block read twice.

@@ -8,6 +8,6 @@
 
 **Fix.** If that guess rules out all of a station whose frequency moves, the file is refused, and `--status` settles it. The values alone cannot, since 0 and 64 are also OPC's bad and uncertain.
 
-**Test.** `test_a_guess_of_opc_costs_no_live_station` in `tests/phasor/test_mixed_forms.py`.
+**Test.** `test_a_guess_of_opc_costs_no_live_station` in `tests/phasor/readers/test_mixed_forms.py`.
 
 **Cost.** Such a file needs `--status decimal`, which 0.5.0 assumed.

@@ -8,6 +8,6 @@
 
 **Fix.** Spaces of any kind and apostrophes count too.
 
-**Test.** `test_a_status_may_have_a_space_for_thousands` in `tests/phasor/test_mixed_forms.py`.
+**Test.** `test_a_status_may_have_a_space_for_thousands` in `tests/phasor/readers/test_mixed_forms.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** If one sibling ends in a number or in a letter that is no quantity's symbol, and is a plausible frequency, the endings name stations. All such siblings near the nominal frequency are then kept, whatever their level.
 
-**Test.** `test_in37_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`.
+**Test.** `test_in37_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/readers/test_guesses.py`.
 
 **Cost.** If every sibling ends in P, Q, S, U, V or I, those that do not follow F are still left out with a warning, since such a table may well be one station's.

@@ -8,6 +8,6 @@
 
 **Fix.** Where the usual step is only the rounding, the rate is compared with the number of rows in a second.
 
-**Test.** `test_in38_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`.
+**Test.** `test_in38_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/readers/test_guesses.py`.
 
 **Cost.** None was seen.

@@ -8,6 +8,6 @@
 
 **Fix.** Falling numbers give the rows' positions, and so do shuffled ones that are all different. The same mistake is mended for a DataFrame's reversed index, for falling times with a rounded step, and for stamps without seconds.
 
-**Test.** `test_in40_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`.
+**Test.** `test_in40_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/readers/test_guesses.py`.
 
 **Cost.** It reversed a file that began with a countdown, until IN75. A table with neither times nor numbers cannot show its direction.

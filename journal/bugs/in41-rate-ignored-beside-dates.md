@@ -8,6 +8,6 @@
 
 **Fix.** Dates that rise by exact multiples of a step within 15% of the rate's count rows, as relative times do. Up to a quarter off, they are refused. Further off, no rounding explains them, so they are used and a warning says so. Refusing those too was not taken, because one `--rate` applies to all the files of a command.
 
-**Test.** `test_in41_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`.
+**Test.** `test_in41_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/readers/test_guesses.py`.
 
 **Cost.** A dated file of 30 rows a second is now refused with `--rate 25`.

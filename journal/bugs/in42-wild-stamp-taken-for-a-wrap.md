@@ -8,6 +8,6 @@
 
 **Fix.** A single stamp that is far from both its neighbours counts as missing.
 
-**Test.** `test_one_wild_comtrade_stamp_is_no_wrap` in `tests/phasor/test_mixed_forms.py`.
+**Test.** `test_one_wild_comtrade_stamp_is_no_wrap` in `tests/phasor/readers/test_mixed_forms.py`.
 
 **Cost.** None was seen. Two wild stamps in a row cannot be told from a clock that steps.

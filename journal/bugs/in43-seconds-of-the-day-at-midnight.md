@@ -8,6 +8,6 @@
 
 **Fix.** Numbers within a day that jump by nearly a whole day are followed too.
 
-**Test.** `test_seconds_of_the_day_run_on_past_midnight` in `tests/phasor/test_mixed_forms.py`.
+**Test.** `test_seconds_of_the_day_run_on_past_midnight` in `tests/phasor/readers/test_mixed_forms.py`.
 
 **Cost.** None was seen.

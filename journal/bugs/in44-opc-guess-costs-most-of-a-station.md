@@ -8,6 +8,6 @@
 
 **Fix.** It refuses the file if most of a live station's statuses are 64, or nearly all are 0.
 
-**Test.** `test_a_guess_of_opc_costs_no_station_most_of_its_samples` in `tests/phasor/test_mixed_forms.py`.
+**Test.** `test_a_guess_of_opc_costs_no_station_most_of_its_samples` in `tests/phasor/readers/test_mixed_forms.py`.
 
 **Cost.** A true OPC status that is bad for so long needs `--status opc`.

@@ -8,6 +8,6 @@
 
 **Fix.** Once a count has gone round three times, each lasting fall is a wrap.
 
-**Test.** `test_a_frame_number_that_goes_round_in_a_gap` in `tests/phasor/test_mixed_forms.py`.
+**Test.** `test_a_frame_number_that_goes_round_in_a_gap` in `tests/phasor/readers/test_mixed_forms.py`.
 
 **Cost.** None was seen. A gap of a whole round still cannot be seen.

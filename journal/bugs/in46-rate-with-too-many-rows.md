@@ -8,6 +8,6 @@
 
 **Fix.** The file is refused, with the advice to head the stations' column.
 
-**Test.** `test_a_rate_that_leaves_no_room_for_the_rows_is_refused` in `tests/phasor/test_mixed_forms.py`.
+**Test.** `test_a_rate_that_leaves_no_room_for_the_rows_is_refused` in `tests/phasor/readers/test_mixed_forms.py`.
 
 **Cost.** None was seen.

@@ -10,6 +10,6 @@
 
 **Fix.** Such a file is refused, with the column and the option `--zeros` that settles it. That is only where the two readings differ in their result: five runs of zeros come at an even pace (see IN86), and the station's frequency is not lost with them. Other zeros are lost samples, as before.
 
-**Test.** `test_in47_*` in `tests/phasor/test_doubtful_tables.py`.
+**Test.** `test_in47_*` in `tests/phasor/readers/test_doubtful_tables.py`.
 
 **Cost.** A file whose link drops its powers alone at an even pace needs `--zeros lost`. A column with zeros is read once more. A live stream cannot be refused, so there a current of exactly 0 still counts as lost, and such a load is seen only in the frequency or on another line.

@@ -8,6 +8,6 @@
 
 **Fix.** A bare F does not count in a column that extends the name of a station whose frequency is spelled out. Its values then decide. A bias, a set point and a schedule are known as other quantities.
 
-**Test.** `test_in49_*` in `tests/phasor/test_line_ends.py`.
+**Test.** `test_in49_*` in `tests/phasor/readers/test_line_ends.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** `readers/overlaps.py` compares the frequencies over the whole overlap, 10 s at a time, in every format. They are two stations if a tenth of any piece differs by more than rounding. Different lines no longer part them, since IN78. Of two values that agree, the first is used.
 
-**Test.** `test_in5_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`, the seeded mix in `tests/phasor/test_mixed_forms.py`.
+**Test.** `test_in5_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/readers/test_guesses.py`, the seeded mix in `tests/phasor/readers/test_mixed_forms.py`.
 
 **Cost.** The overlap is read once more. It split copies that were not at 30 rows a second, until IN67. Exports of one station at different rates may still count as two, and stations that agree throughout their overlap count as one.

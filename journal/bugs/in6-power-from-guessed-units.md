@@ -8,6 +8,6 @@
 
 **Fix.** All angles without a unit share one. Their slope against the frequency shows it, or else their range or the table's other angles. Currents without a unit are amperes only if one is over 30. Otherwise, and for per-unit phasors, power is left out and a warning names the columns.
 
-**Test.** `test_in6_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`.
+**Test.** `test_in6_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/readers/test_guesses.py`.
 
 **Cost.** Small radians against a reference bus need `--unit rad`, and small amperes need `(A)`. Volts without a unit cannot be told from kV, which multiplies a power by 1,000. IN71 says which are now doubted, and which are left.

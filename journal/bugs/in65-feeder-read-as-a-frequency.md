@@ -8,6 +8,6 @@
 
 **Fix.** Only `frq`, `freq` and `frequency` count, with a separator after them, and only if the column's station has no frequency of its own.
 
-**Test.** `test_in65_*` in `tests/phasor/test_doubtful_tables.py`.
+**Test.** `test_in65_*` in `tests/phasor/readers/test_doubtful_tables.py`.
 
 **Cost.** `F_Richmond_VA` is now judged as a bare place name, so it must have the level of the other frequencies.

@@ -8,6 +8,6 @@
 
 **Fix.** Outside frequencies, only stock values may be fillers: 0, −1, nines, the limits of integers, and values under −1,000 or over 10,000 that are out of proportion. The same list was tried for frequencies, and let a stuck value of 60.6 Hz through in the seeded mix, so there any value still counts.
 
-**Test.** `test_in66_*` in `tests/phasor/test_doubtful_tables.py`.
+**Test.** `test_in66_*` in `tests/phasor/readers/test_doubtful_tables.py`.
 
 **Cost.** A power whose filler is an everyday number, such as 123, keeps it. A load that rests on exactly 0 MW is still taken as lost, with a warning, since a lost sample is written in just that way (IN47). Live streams do the same if the Mvar are 0 too.

@@ -8,6 +8,6 @@
 
 **Fix.** The step comes from the table's own values, up to 10 mHz. Where resampled values differ, two tables are compared again as they were written, at the times that both rates have. A warning names the stations that are split.
 
-**Test.** `test_in67_*` in `tests/phasor/test_doubtful_tables.py`.
+**Test.** `test_in67_*` in `tests/phasor/readers/test_doubtful_tables.py`.
 
 **Cost.** Files that differ are read once more. Two stations of one name count as one if they agree within their rounding, which may now be 10 mHz. A capture is still compared after resampling, so many absent frames can split it from its copy, with the warning. IN48 has copies that were filtered differently.

@@ -8,6 +8,6 @@
 
 **Fix.** `MW` and `Mvar` count as units wherever they name the quantity. A column that moves by over 0.1 Hz more than the others from row to row is judged by its median.
 
-**Test.** `test_in68_*` in `tests/phasor/test_doubtful_tables.py`.
+**Test.** `test_in68_*` in `tests/phasor/readers/test_doubtful_tables.py`.
 
 **Cost.** A station whose bare name has the word `MW` needs `(Hz)` in its heading.

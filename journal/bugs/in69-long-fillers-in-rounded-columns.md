@@ -8,6 +8,6 @@
 
 **Fix.** The survey takes the commonest of the values that may be fillers. A run that reaches the edge of a span is followed for up to 10 minutes, to find its other end.
 
-**Test.** `test_in69_*` in `tests/phasor/test_doubtful_tables.py`.
+**Test.** `test_in69_*` in `tests/phasor/readers/test_doubtful_tables.py`.
 
 **Cost.** That column is then read again over 20 minutes. A filler that the survey misses stays if its run is longer than that.

@@ -8,6 +8,6 @@
 
 **Fix.** A label has a component. `readers/phasors.py` pairs each magnitude with its own angle, prefers the positive sequence, and counts each line once. Finding components by families of names, as for frames, was not taken, because it reads the lines A, B and C as phases.
 
-**Test.** `test_in7_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`.
+**Test.** `test_in7_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/readers/test_guesses.py`.
 
 **Cost.** Phases under other names gave a wrong power, until IN70.

@@ -8,6 +8,6 @@
 
 **Fix.** Three currents whose names differ in one letter are one line if their angles are 120° apart. Names alone were not used, since `IL1` and `IL2` may be two lines. A current prefers the voltage of its own name, and `IR` is a phase if it has an angle. A voltage between phases is not used with a current.
 
-**Test.** `test_in70_*` in `tests/phasor/test_doubtful_tables.py`.
+**Test.** `test_in70_*` in `tests/phasor/readers/test_doubtful_tables.py`.
 
 **Cost.** A station with only voltages between phases has no power, and a warning says so. Converting them needs the order of the phases, which one voltage does not show. A lone current whose name matches none of several voltages still gets the first.

@@ -8,6 +8,6 @@
 
 **Fix.** The values cannot tell 277 V from 277 kV. So a bare voltage within 6% of a standard low voltage, or over 550, gives no power, as a current in the same doubt does. The warning names the column and asks for its unit. Doubting every bare voltage was tried, and would also take the power from 133 and 199 kV, which no low-voltage grid has.
 
-**Test.** `test_in71_*` in `tests/phasor/test_doubtful_tables.py`.
+**Test.** `test_in71_*` in `tests/phasor/readers/test_doubtful_tables.py`.
 
 **Cost.** Bare voltages in kV need `(kV)` if they are near those levels, as 127, 231 and 289 kV to neutral are. Secondary volts near 66 are still read as kV if their current is headed `(A)` or is over 30.

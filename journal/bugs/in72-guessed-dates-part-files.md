@@ -8,6 +8,6 @@
 
 **Fix.** If the other order would join files that the guess parts, the command is refused and names `--day-first`. A zone that is spelled out is refused as `(CST)` is, since Windows writes `Standard Time` in summer too. `utc+1` is read.
 
-**Test.** `test_in72_*` in `tests/phasor/test_doubtful_tables.py`.
+**Test.** `test_in72_*` in `tests/phasor/readers/test_doubtful_tables.py`.
 
 **Cost.** Such files need an option. A file that names no zone, or only `local`, is still taken as UTC beside one that does, and the output says so.

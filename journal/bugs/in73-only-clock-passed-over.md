@@ -8,6 +8,6 @@
 
 **Fix.** The numbers must be Unix times, or run one way at a clock's pace.
 
-**Test.** `test_in73_*` in `tests/phasor/test_doubtful_tables.py`.
+**Test.** `test_in73_*` in `tests/phasor/readers/test_doubtful_tables.py`.
 
 **Cost.** None was seen.

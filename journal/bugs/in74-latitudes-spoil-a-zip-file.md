@@ -8,6 +8,6 @@
 
 **Fix.** Such a table is no recording if it has 50 rows or fewer, or if it has no labelled frequency and each row has a name of its own. Latitudes and longitudes are other quantities.
 
-**Test.** `test_in74_*` in `tests/phasor/test_doubtful_tables.py`.
+**Test.** `test_in74_*` in `tests/phasor/readers/test_doubtful_tables.py`.
 
 **Cost.** None was seen. A warning names each member that is left out.

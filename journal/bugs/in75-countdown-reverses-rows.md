@@ -8,6 +8,6 @@
 
 **Fix.** The heading must be blank or name a sample, row, frame or record. Otherwise the file is refused, with both remedies. So is one whose first column counts seconds down under a heading that names no time. The summary says when rows were taken as newest first.
 
-**Test.** `test_in75_*` in `tests/phasor/test_doubtful_tables.py`.
+**Test.** `test_in75_*` in `tests/phasor/readers/test_doubtful_tables.py`.
 
 **Cost.** A falling count under another heading must be renamed or removed. A column with a time's name, even `Time remaining`, is still the time.

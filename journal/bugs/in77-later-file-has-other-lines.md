@@ -8,6 +8,6 @@
 
 **Fix.** `readers/line_ends.py` gives a sensor the terminals of all its files, and places each by its name.
 
-**Test.** `test_in77_*` in `tests/phasor/test_line_ends.py`.
+**Test.** `test_in77_*` in `tests/phasor/readers/test_line_ends.py`.
 
 **Cost.** A line that is renamed between files counts as two, each with half the samples.

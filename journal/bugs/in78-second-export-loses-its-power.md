@@ -8,6 +8,6 @@
 
 **Fix.** The copy's terminals join the first one's. Two of one name are one line, unless their powers are over 0.6 MW apart for more than a second of the overlap.
 
-**Test.** `test_in78_*` in `tests/phasor/test_line_ends.py`.
+**Test.** `test_in78_*` in `tests/phasor/readers/test_line_ends.py`.
 
 **Cost.** The overlap is read once more. A filtered copy of a noisy line can count as a second line.

@@ -8,6 +8,6 @@
 
 **Fix.** Three currents are phases only if they are also within 30% in size, or if each has a voltage of its own name.
 
-**Test.** `test_in79_*` in `tests/phasor/test_line_ends.py`.
+**Test.** `test_in79_*` in `tests/phasor/readers/test_line_ends.py`.
 
 **Cost.** The phases of a badly unbalanced line with one voltage count as three lines, as in 0.5.0. Three lines of one size that are 120° apart, and whose names differ in one letter, still count as one.

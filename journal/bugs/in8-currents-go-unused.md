@@ -8,6 +8,6 @@
 
 **Fix.** An angle that has a current's name is that current's. Names such as `I3` and `I1WPM` are currents. MW and Mvar are paired by their names without P and Q, or because a station has only one of each. A warning names whatever makes no terminal.
 
-**Test.** `test_in8_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/test_guesses.py`.
+**Test.** `test_in8_*` in `tests/offline/test_user_files.py`, and the neighbouring cases in `tests/phasor/readers/test_guesses.py`.
 
 **Cost.** None was seen.

@@ -8,6 +8,6 @@
 
 **Fix.** If `F1` is a station with a frequency, its other columns have no label, and their values decide.
 
-**Test.** `test_in80_*` in `tests/phasor/test_line_ends.py`.
+**Test.** `test_in80_*` in `tests/phasor/readers/test_line_ends.py`.
 
 **Cost.** None.

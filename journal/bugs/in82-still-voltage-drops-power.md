@@ -8,6 +8,6 @@
 
 **Fix.** Such a terminal loses only its voltage and angle there. Its power is dropped if that is held too.
 
-**Test.** `test_in82_*` in `tests/phasor/test_line_ends.py`.
+**Test.** `test_in82_*` in `tests/phasor/readers/test_line_ends.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** That of [IN78](in78-second-export-loses-its-power.md).
 
-**Test.** The overlapping cases of `test_in78_*` in `tests/phasor/test_line_ends.py`.
+**Test.** The overlapping cases of `test_in78_*` in `tests/phasor/readers/test_line_ends.py`.
 
 **Cost.** Two stations of one name whose frequencies agree throughout their overlap count as one, with the lines of both.

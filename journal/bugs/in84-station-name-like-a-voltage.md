@@ -8,6 +8,6 @@
 
 **Fix.** The station's own name is left out of that search.
 
-**Test.** `test_in84_*` in `tests/phasor/test_line_ends.py`.
+**Test.** `test_in84_*` in `tests/phasor/readers/test_line_ends.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A zone after an underscore may be in small letters, and London's name is unclear, as other spelled-out zones are. A list is skipped with any rate. Between −1,000 and −5,000, only whole thousands and integers' limits may be fillers.
 
-**Test.** `test_in85_*` in `tests/phasor/test_doubtful_tables.py`.
+**Test.** `test_in85_*` in `tests/phasor/readers/test_doubtful_tables.py`.
 
 **Cost.** A filler such as −1,234 stays.

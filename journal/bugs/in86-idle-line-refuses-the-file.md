@@ -8,6 +8,6 @@
 
 **Fix.** It takes four gaps within 15%, out of at least 2 MW or 5 A, with the load off for a tenth of each.
 
-**Test.** `test_in86_*` in `tests/phasor/test_doubtful_tables.py`.
+**Test.** `test_in86_*` in `tests/phasor/readers/test_doubtful_tables.py`.
 
 **Cost.** A load that is switched to 0 less evenly or more briefly counts as lost samples, with the warning.

@@ -8,6 +8,6 @@
 
 **Fix.** Only terminals of one name are joined, and the whole overlap is compared.
 
-**Test.** `test_in87_*` in `tests/phasor/test_line_ends.py`.
+**Test.** `test_in87_*` in `tests/phasor/readers/test_line_ends.py`.
 
 **Cost.** One line under two names counts as two.

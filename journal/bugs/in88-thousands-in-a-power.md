@@ -8,6 +8,6 @@
 
 **Fix.** The table's frequencies give its decimal mark. In a power, current or voltage, the other mark before three digits stands for thousands, unless the column has fractions with it or the size would be impossible. A comma that nothing explains is refused.
 
-**Test.** `tests/phasor/test_thousands.py`.
+**Test.** `tests/phasor/readers/test_thousands.py`.
 
 **Cost.** A table that mixes both decimal marks is misread if a power has exactly three decimals and stays between 1 and 10 MW in the first rows ([IN122](in122-mixed-decimal-marks.md)).

@@ -8,6 +8,6 @@
 
 **Fix.** `readers/flags.py` judges the code once, from all the file's statuses. Cells are kept as text, since `21e0` is also a number. Digits alone are judged by the base in which they set few bits. Where that does not settle it and the choice matters, the file is refused, and the new option `--status` settles it. The summary gives the code and the count of bad values.
 
-**Test.** The tests of statuses and the seeded mix in `tests/phasor/test_mixed_forms.py`.
+**Test.** The tests of statuses and the seeded mix in `tests/phasor/readers/test_mixed_forms.py`.
 
 **Cost.** Some files with unusual decimal statuses now need `--status decimal`.

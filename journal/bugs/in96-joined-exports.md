@@ -8,6 +8,6 @@
 
 **Fix.** A row that begins as the header does is compared with it, and the file is refused if it differs.
 
-**Test.** `test_in96_*` in `tests/phasor/test_headings.py`.
+**Test.** `test_in96_*` in `tests/phasor/readers/test_headings.py`.
 
 **Cost.** A second header with another first cell is still not noticed.

@@ -8,6 +8,6 @@
 
 **Fix.** It takes one whose name has the same level in kV, in streams too. In a table, the next choice is one whose name begins its own.
 
-**Test.** `test_in97_*` in `tests/phasor/test_headings.py` and `test_components.py`.
+**Test.** `test_in97_*` in `tests/phasor/readers/test_headings.py` and `test_components.py`.
 
 **Ended by** [the signal map](../signal-map.md). A current whose name fits none of its station's differing voltages is unwatched, or its table is refused, until the map gives the voltage. `tests/phasor/test_open_lines.py` shows it.

@@ -8,6 +8,6 @@
 
 **Fix.** A status of only 0 and 1 is refused, as it may also be a breaker or a trigger. `DataValid` is a quality.
 
-**Test.** `test_in98_*` in `tests/phasor/test_headings.py`.
+**Test.** `test_in98_*` in `tests/phasor/readers/test_headings.py`.
 
 **Cost.** Such a file needs another heading, or `--status decimal`.

@@ -11,4 +11,4 @@
 The alarms take a claim for a steady swing's harmonic only within 0.008 Hz of a multiple of where its own area has read that swing in the last 20 s. A growing or fast swing is read more roughly, and keeps the wider limit.
 The four grids now get their alarm. On 32 grids with true harmonics, some wandering and some with faults, no alarm was added.
 
-**Tests.** `test_je10_` in `tests/estimator/test_false_warnings.py` and `tests/gateway/test_alarm_one_swing.py`.
+**Tests.** `test_je10_` in `tests/estimator/detection/test_false_warnings.py` and `tests/alarms/test_one_swing.py`.

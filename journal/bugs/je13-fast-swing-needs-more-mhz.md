@@ -21,4 +21,4 @@ An [earlier swing](../one-late-route.md) has no ambient level, and gets the bene
 **Cost.** That one file, `Practice_30`, would now raise an alert. An emergency in frequency alone still needs 180 to 360 mHz, as no recording of a real converter's swing was at hand to set a lower limit.
 `test_a_fast_swing_in_frequency_alone_goes_by_its_angle` gave its sockets 500 times their ambient level and more. It now gives them 23 times, which 99% of the real ones stay under.
 
-**Test.** `tests/gateway/test_alarm_fast.py`.
+**Test.** `tests/alarms/test_fast.py`.

@@ -19,4 +19,4 @@ On 10 tuning grids, a log likelihood of 3 took the misleading figures from 96 to
 **Cost.** On [24 ordinary days](../ambient-dates.md#measured-again), 52% of the time has a figure, where 55% had. No alarm changed on those, or in 16 falls and 16 slides.
 Of 180 single votes on steady modes, 4 had the hint by chance, and 5 when all loads grew. So `test_loads_that_all_grow_change_no_mode`, which wants every span whole, runs without it.
 
-**Test.** `test_je18_*` in `tests/estimator/test_ambient_present.py`, and for the rest in `tests/known/test_ambient.py`.
+**Test.** `test_je18_*` in `tests/known/test_ambient.py`, and for the rest in `tests/known/test_ambient.py`.

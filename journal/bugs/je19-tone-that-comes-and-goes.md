@@ -15,4 +15,4 @@ Since the fix of JE47, one of those grids also raises an alert.
 
 **Test.** `test_je19_*` in `tests/known/test_ambient.py`.
 
-**Worse** since [the second fitting](../ambient-tails.md#the-votes-network): one burst of a faint tone now leaves a lone area's vote on a mode of 5% at 3.1 ± 0.9%. That test is in `tests/estimator/test_ambient.py`.
+**Worse** since [the second fitting](../ambient-tails.md#the-votes-network): one burst of a faint tone now leaves a lone area's vote on a mode of 5% at 3.1 ± 0.9%. That test is in `tests/estimator/ambient/test_ambient.py`.

@@ -15,4 +15,4 @@ Asking for half of only the window's own fours left 35 of 68 in the first 18 run
 
 **What is left.** Random jumps can be even for a while. The real sockets beside such a load have no voltage channel, so this does nothing for their alerts.
 
-**Tests.** `test_je20_` in `tests/estimator/test_steady_tones.py`, and that in `tests/known/test_swings.py` for what is left.
+**Tests.** `test_je20_` in `tests/estimator/detection/test_steady_tones.py`, and that in `tests/known/test_swings.py` for what is left.

@@ -25,4 +25,4 @@ and on 12 grids where one plant stops as another starts, which should get two al
 
 It was not kept. Near one mode, the grid gives both swings much the same shape, and a new plant's swing under an old, perhaps acknowledged alarm is worse than a second alarm.
 
-**Tests.** `test_je21_*` in `tests/gateway/test_alarm_one_swing.py`, and for what is left, in `tests/known/test_alarms_rules_and_log.py`.
+**Tests.** `test_je21_*` in `tests/alarms/test_one_swing.py`, and for what is left, in `tests/known/test_alarms_rules_and_log.py`.

@@ -1,6 +1,6 @@
 # JE24: a ringdown is counted into the size of a tone's warning
 
-**Fixed.** The network gives a warning the share of the swing's size that belongs to its kind, and an `oscillating` swing beside it has the whole. [The decision](../swing-odds.md#sizes) has the designs that failed. The test is `test_je24_` in `tests/estimator/test_steady_tones.py`.
+**Fixed.** The network gives a warning the share of the swing's size that belongs to its kind, and an `oscillating` swing beside it has the whole. [The decision](../swing-odds.md#sizes) has the designs that failed. The test is `test_je24_` in `tests/estimator/detection/test_steady_tones.py`.
 
 The rest of this file is from before that.
 
@@ -17,4 +17,4 @@ The warning takes the whole once the rest fails to die away. A ringdown can also
 
 **Cost.** A tone that truly leaps to a large size must first show that it is no ringdown. In 120 new runs its emergency always came, after a median of 16 to 18 s for 12 to 13 s, and at worst 18 s later. On other seeds the worst was 22 s.
 
-**Test.** `test_je24_` in `tests/known/test_swings.py`.
+**Test.** `test_je24_` in `tests/estimator/detection/test_steady_tones.py`.

@@ -24,6 +24,6 @@ Three windows at any noticeable size gave 5 false alerts on the first 141 grids.
 
 **What remains.** Four of the 140 are still late, and two of those get no confirmed alarm. A fall in a swing that is no longer noticeable mostly raises nothing, since load noise looks the same. Liars can delay this alert, as they can any that rests on a damping (JE8).
 
-**Tests.** `test_je3_*` in `tests/gateway/test_alarm_falling.py`. A test there required no alarm when all areas see a fall from 5.2%, which is this bug. It now requires none when only the liars claim one.
+**Tests.** `test_je3_*` in `tests/alarms/test_falling.py`. A test there required no alarm when all areas see a fall from 5.2%, which is this bug. It now requires none when only the liars claim one.
 
 **Cost.** The alert comes before any low damping is measured, so its range is wide.

@@ -1,6 +1,6 @@
 # JE32: a swing within a tenth of a larger one's frequency is not reported
 
-**Fixed.** Each swing has [odds and a size of its own](../swing-odds.md), and so its own warning and alarm. The second is still reported only after 20 s, which is under two of their beats. The tests are `test_je32_*` in `tests/estimator/test_steady_tones.py`.
+**Fixed.** Each swing has [odds and a size of its own](../swing-odds.md), and so its own warning and alarm. The second is still reported only after 20 s, which is under two of their beats. The tests are `test_je32_*` in `tests/estimator/detection/test_steady_tones.py`.
 
 The rest of this file is from before that.
 
@@ -19,4 +19,4 @@ The last design waits 10 s after a disturbance. On new seeds, it missed 28 of 52
 
 **What is left.** The second swing raises no alarm of its own. The larger one still reads with their beats, which can pass for growth. Fast swings within 5.5% are still one.
 
-**Tests.** `test_je32_` in `tests/estimator/test_steady_tones.py`, and that in `tests/known/test_swings.py` for what is left.
+**Tests.** `test_je32_` in `tests/estimator/detection/test_steady_tones.py`, and that in `tests/known/test_swings.py` for what is left.

@@ -9,4 +9,4 @@
 **Fix.** The sizes are divided by that filter's gain. The swing now reads 25.1 mHz, and 2.5% of the voltage at 4.75 Hz reads 2.50.
 So that no size is overstated, an area goes by its fastest source, and corrects nothing within 0.2 Hz of half the rate, where the swing's image adds to it.
 
-**Test.** `test_je35_` in `tests/estimator/test_steady_tones.py`.
+**Test.** `test_je35_` in `tests/estimator/detection/test_steady_tones.py`.

@@ -15,6 +15,6 @@ It stays open in part, [about 40 s behind a bound](../ambient-wary-figures.md#wh
 
 **Tried, and undone:** [an earlier date](../ambient-dates.md), which left what operators see as it was.
 
-**Test.** `test_je4_*` in `tests/estimator/test_ambient_present.py`, and for the rest in `tests/known/test_ambient.py`.
+**Test.** `test_je4_*` in `tests/estimator/ambient/test_present.py`, and for the rest in `tests/known/test_ambient.py`.
 
 **Cost.** It is that of JE42.

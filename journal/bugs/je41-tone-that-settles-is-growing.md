@@ -20,4 +20,4 @@ Asking growth to fit 1.3 times better left 1 false emergency of 80 for 3, but de
 
 **What is left.** A slow mode of about 6% takes so long to follow a tone that noise hides the bend.
 
-**Tests.** `test_je41_` in `tests/estimator/test_steady_tones.py`, and that in `tests/known/test_swings.py` for what is left.
+**Tests.** `test_je41_` in `tests/estimator/detection/test_steady_tones.py`, and that in `tests/known/test_swings.py` for what is left.

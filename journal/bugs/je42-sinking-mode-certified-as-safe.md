@@ -15,7 +15,7 @@ A figure over 5% [now has a wider margin still](../ambient-dates.md#measured-aga
 In 12 slides of five minutes in the modal simulator, they fell from 17 of 141 to 3 of 137. It stays open for those: [no estimator with narrow intervals can avoid them all](../ambient-wary-figures.md#what-no-estimator-can-do).
 The rule that lets a faint mode alarm if it was usually well damped went by the low end, so the margin would have lost such alarms. It now leaves that margin out.
 
-**Test.** `test_je42_*` in `tests/estimator/test_ambient_present.py`, and for the rest in `tests/known/test_ambient.py`.
+**Test.** `test_je42_*` in `tests/estimator/ambient/test_present.py`, and for the rest in `tests/known/test_ambient.py`.
 
 **Cost.** Intervals are much wider. Of a steady mode at 7%, 134 of 1,056 lie wholly over 5%, where 622 did. The design's page has what was tried.
 The last margin took the covered time from 69.5% to 57.5%, and a steady mode's low end from 0.65 of its figure to 0.51. The test of that cost asked for 0.6, and now asks for 0.48.

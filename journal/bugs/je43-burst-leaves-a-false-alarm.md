@@ -1,5 +1,7 @@
 # JE43: a burst in a healthy ringdown leaves a false alarm up
 
+**Its outside case shows again in 0.9.0,** on [1 of 20 grids](../check-of-0.9.0.md#the-old-bugs-cases). It is listed with CO14, and has no failing test of its own yet.
+
 **Found by** the model that tested the answers of release 0.7.0.
 
 **How it showed.** On 2 of 20 grids whose modes all had 5.8% or more, an alarm of low damping was still up two minutes after a plant's burst.
@@ -16,4 +18,4 @@ Of 60 new grids, three still had an alarm after two minutes, with readings of 4.
 **Measured.** On 90 new healthy grids with a burst, no alarm of low damping was up at the end, about a minute later. Five were before, and five with 0.7.0. On the 210 that were in view, 8 became none. No true alarm was lost on 250 lasting falls and 190 bursts on poorly damped grids.
 An alarm still rises while the burst lasts, on 17 of the 90.
 
-**Tests.** `test_je43_*` in `tests/gateway/test_alarm_standing.py`, and `test_a_burst_leaves_no_alarm_…` in `tests/estimator/test_alarms_of_recordings.py`.
+**Tests.** `test_je43_*` in `tests/alarms/test_standing.py`, and `test_a_burst_leaves_no_alarm_…` in `tests/estimator/test_alarms_of_recordings.py`.

@@ -24,4 +24,4 @@ The first design searched every uneven row. A fault at 1,000 PMUs then cost 0.45
 
 **Cost.** A first version found 47 bursts in 70,000 windows of mains sockets. A burst raises no alarm.
 
-**Test.** `tests/estimator/test_bursts.py`.
+**Test.** `tests/estimator/detection/test_bursts.py`.

@@ -13,7 +13,7 @@ On 24 new grids, watched from 800 to 1,180 s, 14 had an alarm where 9 had, and n
 On three silent grids, both modes were then certified at 3 to 4%, but with tops of 5 to 6%, and an alarm needed a top under 5%. A figure under 4% with a top under 6% now counts too. By P4, liars cannot bring a healthy figure there.
 On 10 tuning grids, that took the alarms from 0 to 6, and a top under 5.5% gave 4. It stays open for the rest, which do not read so for three unbroken minutes.
 
-**Test.** `test_je47_*` in `tests/estimator/test_ambient_close_modes.py`, and for the rest in `tests/known/test_ambient.py`.
+**Test.** `test_je47_*` in `tests/known/test_ambient.py`, and for the rest in `tests/known/test_ambient.py`.
 
 **Tried.** Keeping halves that overlap gave 85 votes for 60 modes whose drives were closely correlated.
 

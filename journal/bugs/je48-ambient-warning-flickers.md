@@ -1,5 +1,7 @@
 # JE48: the ambient warning comes and goes
 
+**Its outside case shows again in 0.9.0,** on [2 of 5 grids](../check-of-0.9.0.md#the-old-bugs-cases). It is listed with JE42, and has no failing test of its own yet.
+
 **Found by** the model that read the journal and the manual for flaws, and then tried them.
 
 **How it showed.** On 3 of 8 sinking grids, later records dropped the warning while the mode stayed under 3%.
@@ -13,6 +15,6 @@ An area cannot remember its own call, since an audit must repeat each vote from 
 A fallen mode keeps `may_be_poorly_damped` while it is `changing` and the middle of its range is under 5%. `fell_from_pct` still says only what the votes find.
 A new leader starts with no such memory, and the gateway's own covers that.
 
-**Test.** `test_je48_*` in `tests/gateway/test_modes.py` and `tests/estimator/test_ambient_falls.py`.
+**Test.** `test_je48_*` in `tests/gateway/test_modes.py` and `tests/estimator/ambient/test_falls.py`.
 
 **Cost.** A false warning lasts as long as its alarm.

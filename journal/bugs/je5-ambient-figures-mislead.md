@@ -16,6 +16,6 @@ It makes no figure truer, but its stated error is. Only poor peaks are also fitt
 
 **Cost.** The median error is 23% of the figure, where it was 21%. A vote is two bytes longer.
 
-**Test.** `test_je5_*` in `tests/estimator/test_ambient_present.py`, and for the rest in `tests/known/test_ambient.py`.
+**Test.** `test_je5_*` in `tests/estimator/ambient/test_present.py`, and for the rest in `tests/known/test_ambient.py`.
 
-**Shared loads.** Where one load gives nine tenths of every mode's drive, a pair's votes read two thirds of an error low. That test is in `tests/estimator/test_ambient_groups.py`.
+**Shared loads.** Where one load gives nine tenths of every mode's drive, a pair's votes read two thirds of an error low. That test is in `tests/estimator/ambient/test_groups.py`.

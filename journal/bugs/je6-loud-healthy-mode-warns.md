@@ -29,8 +29,8 @@ On 28 traps with a new seed, every count is the same as in 0.7.0, and the ISO Ne
 **Tried,** on the tuning seeds, where 33 of 60 runs had such false growth. With the usual size at 0.4, 0.6, 0.8 and 1 of the largest, 19, 12, 8 and 7 were left. Nearly all of the rest were in an area's first minute.
 Doubting every swing in that minute would delay true warnings in short recordings.
 
-**Tests.** `test_je6_` in `tests/estimator/test_false_warnings.py`.
-The test of a rough trend in `tests/estimator/test_warnings.py` now begins with four calm windows, because at an area's start such a trend waits for up to two minutes. The test after it holds that bound.
+**Tests.** `test_je6_` in `tests/estimator/detection/test_false_warnings.py`.
+The test of a rough trend in `tests/estimator/detection/test_warnings.py` now begins with four calm windows, because at an area's start such a trend waits for up to two minutes. The test after it holds that bound.
 
 ## The second fix
 
@@ -55,7 +55,7 @@ On the new set, false emergencies fell from 4 to none, and the long runs' false 
 
 **Cost.** A growing swing that a recording opens on alarms 2 s later, in the median. Of 160 tones that a recording of 60 s opens on, 153 alarm, for 157. Dangers that start on a quiet grid are no later, and the ISO New England emergency still comes at 76 s.
 
-**Tests.** `test_je6_*` in `tests/estimator/test_warnings.py` and `test_false_warnings.py`.
+**Tests.** `test_je6_*` in `tests/estimator/detection/test_warnings.py` and `test_false_warnings.py`.
 
 **What is left.** Load noise can give a healthy mode any course for a while, so the rate cannot be zero. Five of the 992 runs had an alarm, and four of those an emergency. `test_je6_` in `tests/known/test_swings.py` shows one.
 

@@ -24,4 +24,4 @@ A later trial used load noise, which makes an undamped mode's size wander and le
 
 **Cost.** About half of the tones are called `sustained`, and most of the simulator's. On all 32, the tone's alarm rose, changed level and cleared in the same windows as before.
 
-**Tests.** `test_je7_*` in `tests/estimator/test_kind.py` and `tests/offline/test_tones_after_faults.py`, the undamped mode in `tests/estimator/test_stories.py`, and the tests of VD1, VD4 and VD5.
+**Tests.** `test_je7_*` in `tests/estimator/certify/test_kind.py` and `tests/offline/test_tones_after_faults.py`, the undamped mode in `tests/estimator/test_stories.py`, and the tests of VD1, VD4 and VD5.

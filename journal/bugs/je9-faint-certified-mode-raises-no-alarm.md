@@ -9,7 +9,7 @@
 **Fix.** A certified mode counts at any size. So does a range that is wholly under 5%, if the mode had a figure for most of the last three minutes: the wait that an alarm needs
 would otherwise start again whenever the figure is withheld. The bound on how far liars can lower a certified mode's size is no longer needed, and is gone.
 
-**Test.** `test_je9_*` in `tests/gateway/test_alarm_main_modes.py`. A test there required that a faint mode which is certified at 1% raise nothing. It now has a withheld peak, as real mains do.
+**Test.** `test_je9_*` in `tests/alarms/test_main_modes.py`. A test there required that a faint mode which is certified at 1% raise nothing. It now has a withheld peak, as real mains do.
 
 **Tried.** These are the ambient series' alarms on real mains, with a record every 8 s, from the estimates of 0.7.0. Wuhan's files last ten minutes, so they were also joined into ten runs, with false joints.
 

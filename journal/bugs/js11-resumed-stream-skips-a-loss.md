@@ -1,7 +1,9 @@
 # JS11: a stream that resumes after a loss can skip the record that names it
 
 **Fixed.** For the sequences that lost records can have had, an id also has the start of the record's hash, and a bare or wrong one gets 409. Beyond those, ids are plain numbers again, so a loss long ago breaks no client.
-The test is `tests/gateway/test_resuming_after_a_loss.py`, and the rest of this file describes the earlier design.
+After a real restore, the stream answered 409. The test is `test_a_client_that_may_have_a_lost_record_is_told_where_to_resume` in `tests/gateway/test_resuming_after_a_loss.py`.
+
+The rest of this file describes the earlier design.
 
 **Found by** the model that read the journal and manual of 0.7.0 for flaws.
 

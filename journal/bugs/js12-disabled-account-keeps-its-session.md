@@ -1,6 +1,6 @@
 # JS12: a session outlasts its account
 
-**Now.** The provider is asked with the access token while that lasts. After that nothing can ask about the account, so the session loses its role and its downloads. That it can still watch is among the README's limits. See [who is trusted](../trust.md#sessions-and-versions), and `test_js12_` in `tests/gateway/test_providers.py`. The rest of this file describes 0.8.0.
+**Now.** The provider is asked with the access token while that lasts. After that nothing can ask about the account, so the session loses its role and its downloads. That it can still watch is among the README's limits. See [who is trusted](../trust.md#sessions-and-versions), and `test_js12_` in `tests/gateway/api/test_providers.py`. The rest of this file describes 0.8.0.
 
 **Found by** the model that tried the flaws which the journal and the manual admit.
 
@@ -13,4 +13,4 @@
 **Still open.** The first case still shows, as the model that [ran the cases on 0.8.0](../cases-of-0.8.0.md) found. Its provider gives no refresh token, so the disabled account's session shelved an area, and would keep its role until it expired.
 With the provider down, that session also downloaded raw samples a minute after it had expired. Neither has had a further attempt. The provider could be asked with the access token while that lasts, and an expired session could be kept to the console's own routes.
 
-**Test.** `test_js12_*` in `tests/gateway/test_providers.py`. Two older tests had sessions that expired in 1970, and now have ones that expired a second ago. The one in `tests/known/test_sessions.py` is expected to fail.
+**Test.** `test_js12_*` in `tests/gateway/api/test_providers.py`. Two older tests had sessions that expired in 1970, and now have ones that expired a second ago. The one in `tests/known/test_sessions.py` is expected to fail.

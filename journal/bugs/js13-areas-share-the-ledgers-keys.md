@@ -43,4 +43,4 @@ The first two have one cause: the resolver's files may lie anywhere and be repla
 
 A user of its own for each area was not built. It needs a bundle for each, since a supervisor verifies all its machine's keys, and it would not help `up`.
 
-**Test.** `test_js13_*` in `tests/known/test_access_keys.py`. It looks only at the bundles, so a fix by confinement needs another.
+**Test.** `test_js13_*` in `tests/cluster/test_users.py`. It looks only at the bundles, so a fix by confinement needs another.

@@ -10,7 +10,7 @@
 
 **Fix.** It is partly fixed. Where two areas give one port and IDCODE, `init` and `up` look the hosts up and compare their addresses. A device with two addresses, or with a name that this machine does not know, still counts twice.
 
-**Test.** `test_js16_*` in `tests/cluster/test_shared_streams.py`. The one in `tests/known/test_damping.py` is expected to fail.
+**Test.** `test_js16_*` in `tests/nodes/test_shared_streams.py`. The one in `tests/known/test_damping.py` is expected to fail.
 
 **Cost.** Two devices with one private address in separate networks need names that the operator's machine does not resolve alike.
 

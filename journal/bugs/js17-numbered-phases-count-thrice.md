@@ -8,6 +8,6 @@
 
 **Fix.** [OU5's](ou5-lettered-units-as-phases.md). Three lines at one bus add up to nothing too, so numbered currents must also be of like size, or have three voltages 120° apart.
 
-**Tests.** `test_ou5_js17_` in `tests/phasor/test_trios.py`.
+**Tests.** `test_ou5_js17_` in `tests/phasor/codec/test_trios.py`.
 
 **Cost.** Three lines named `I1` to `I3`, beside one voltage, are taken for phases while they are of like size and 120° apart.

@@ -12,7 +12,7 @@ An area's need goes by its fullest slot, so one that is cut off keeps its room. 
 
 We first kept a tenth of the disk from every borrower. A second liar took that tenth within its own share, and the largest honest area was then refused. Now each area leaves a fifth of its own need, so a flood leaves the most.
 
-**Test.** `tests/archive/test_shares.py`: on a disk of 1.25 times the samples, an area of 10 or 150 times the others' size is never refused.
+**Test.** `tests/archive/store/test_shares.py`: on a disk of 1.25 times the samples, an area of 10 or 150 times the others' size is never refused.
 
 **The first case still fails, and should.** Its disks have 24 MiB, and a day of its eleven small areas alone needs several times that. The room that it sees as free is theirs.
 A store cannot tell its large area from a liar that fills the disk in five minutes, so any rule that passes it lets one liar stop all storing. `status` says there that the disk is too small.

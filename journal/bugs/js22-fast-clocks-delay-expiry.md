@@ -9,4 +9,4 @@
 **Fix.** The areas now tell their clocks ([VT2](vt2-refused-samples-do-not-date-backlog.md)). They overrule stores' clocks that are ahead if more than f of them agree, and more than f bring new samples. The time is never taken as earlier than those samples. The correction outlasts a pause in the samples.
 Notes from the first moments after a start are then dropped, as those of one wrong store already were.
 
-**Test.** `test_js22_*` in `tests/archive/test_dating.py`. Its area now tells its clock, as a real one does.
+**Test.** `test_js22_*` in `tests/archive/store/test_dating.py`. Its area now tells its clock, as a real one does.

@@ -11,6 +11,6 @@ An upgrade starts on those settings, since new bundles come after it. A backup o
 
 **Not built.** Noting all samples as a backlog would double the disk that every upgraded store needs for a day.
 
-**Test.** `test_js32_*` and the next in `tests/archive/test_dating.py`. The earlier test's disk had ranges but no batch, so this one has both.
+**Test.** `test_js32_*` and the next in `tests/archive/store/test_dating.py`. The earlier test's disk had ranges but no batch, so this one has both.
 
 **Cost.** Under a raised `backlog_s`, samples that 0.6.0 repaired over an hour late count as a backlog too, and stay longer by that delay. One empty file marks the disk.

@@ -8,6 +8,6 @@
 
 **Fix.** What an earlier process left in the outbox counts as up only on the log's word.
 
-**Test.** `test_js35_*` in `tests/gateway/test_unrecorded_swings.py`.
+**Test.** `test_js35_*` in `tests/gateway/alarms/test_unrecorded_swings.py`.
 
 **Cost.** A gateway that restarts within one outage cannot tell its disk from an old one, so it raises a second `no_records`. Both clear.

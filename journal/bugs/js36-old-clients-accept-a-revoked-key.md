@@ -1,6 +1,6 @@
 # JS36: a client with the old authority accepts a revoked key
 
-**Now.** What is left cannot be known to a client, and is among the README's limits. The list in `authority.pem` and the list that clients learn were the two attempts. A signer of short-lived certificates on the cluster's machines would be stolen with the key. `init --rekey` says what clients still risk, which `test_js36_` in `tests/cluster/test_init.py` checks. The rest of this file describes 0.8.0.
+**Now.** What is left cannot be known to a client, and is among the README's limits. The list in `authority.pem` and the list that clients learn were the two attempts. A signer of short-lived certificates on the cluster's machines would be stolen with the key. `init --rekey` says what clients still risk, which `test_js36_` in `tests/cli/test_init.py` checks. The rest of this file describes 0.8.0.
 
 **Found by** the model that read the journal for admitted flaws, and reproduced by the model that tested the operator's tools.
 
@@ -24,4 +24,4 @@ We rekeyed a gateway of three machines on loopback, and ran a server with its ol
 
 **Cost.** With the cluster's own authority, a client starts one request later, or 1 s later if a gateway hangs. A gateway of 0.7.0 answers each such request with 401, and so notes a refusal in its security log until it is upgraded.
 
-**Test.** `tests/gateway/test_revoked_keys.py`, and for what is open `test_js36_*` in `tests/known/test_access_keys.py`.
+**Test.** `tests/gateway/api/test_revoked_keys.py`, and for what is open `test_js36_*` in `tests/known/test_access_keys.py`.

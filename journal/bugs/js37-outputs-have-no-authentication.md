@@ -8,4 +8,4 @@
 
 **Fix.** Loopback is served only if `allow` is empty or lists it. So each output, whose protocol has no authentication, serves only the addresses that the operator gave. The cost is an upgrade step for a local reader. TLS under those protocols would be a new feature, and was not built.
 
-**Test.** `test_js37_*` in `tests/gateway/test_c37_output.py`.
+**Test.** `test_js37_*` in `tests/gateway/outputs/test_c37_output.py`.

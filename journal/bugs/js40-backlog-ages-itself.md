@@ -8,4 +8,4 @@
 
 **Fix.** The areas' own clocks now date a backlog too, as [VT2](vt2-refused-samples-do-not-date-backlog.md) describes.
 
-**Test.** `test_js40_*` in `tests/archive/test_dating.py`. Its area now tells its clock, as a real one does.
+**Test.** `test_js40_*` in `tests/archive/store/test_dating.py`. Its area now tells its clock, as a real one does.

@@ -8,6 +8,6 @@
 
 **Fix.** It waits for every stream whose frames are not quarantined, so for about 15 minutes at most. A stream that falls silent is [a bug of its own](ys3-range-passes-a-silent-late-stream.md).
 
-**Test.** `test_js44_*` in `tests/archive/test_late_streams.py`. It replaces a test of the old rule. Two more tests of that rule were made to expect the shorter ranges. One was ST52's, which that weakened. Its strict form is back, and is expected to fail while [YS1](ys1-restart-bars-a-slow-streams-lag.md) is open.
+**Test.** `test_js44_*` in `tests/archive/test_held_frames.py`. It replaces a test of the old rule. Two more tests of that rule were made to expect the shorter ranges. One was ST52's, which that weakened. Its strict form is back, and is expected to fail while [YS1](ys1-restart-bars-a-slow-streams-lag.md) is open.
 
 **Cost.** One PMU whose clock is minutes slow delays its area's ranges by as much. A restart of the area leaves that time unacknowledged for good, which takes back most of the gain of [ST52](st52-slow-stream-costs-the-spools-ranges.md). The other streams' frames are still stored at once, and a replay gives them or names their loss.

@@ -12,4 +12,4 @@ Frames that come by UDP or under a raised change bit have no place in the locker
 
 **Cost.** The splitter notices a change bit up to 0.6 s later. Each peek copies what waits, up to 1 MiB. That was not timed.
 
-**Tests.** `test_js45_` in `tests/cluster/test_splitter.py`. The test of kills in `tests/cluster/test_wakes.py` no longer excuses the splitter.
+**Tests.** `test_js45_` in `tests/nodes/test_splitter.py`. The test of kills in `tests/nodes/test_wakes.py` no longer excuses the splitter.

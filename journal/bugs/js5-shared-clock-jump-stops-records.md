@@ -1,6 +1,6 @@
 # JS5: a shared clock that jumps ahead stops the monitor until that time
 
-**It stays open, with a way back.** [`ledger start-again`](../../docs/ledger.md#the-ledger-has-run-ahead) checks that the ledger is ahead, verifies a backup, and on one server sets the nodes' files aside.
+**It stays open, with a way back.** [`ledger start-again`](../../docs/recovery.md#the-ledger-has-run-ahead) checks that the ledger is ahead, verifies a backup, and on one server sets the nodes' files aside.
 `tests/protocol/test_ledger_ahead.py` runs it on real nodes. That test moves only the ledger ahead, and not the samples.
 
 On several machines the command stops after the backup. Two ways to finish it from one place were weighed, and not built.

@@ -10,4 +10,4 @@
 
 **Tried, and not kept.** After a gap of under 55 s with no change bit, frames that fit the last layout were read. An unchanged device had all 1,200 of its next frames read, in place of none. But so had one that came back from a gap of 19 s with two phasors swapped, and its 133 kV read as 1 kV. A device may restart for just such a change, so the wait for a configuration stays open.
 
-**Tests.** `test_js56_` in `tests/gateway/test_alarm_statuses.py`, and in `tests/known/test_inputs.py` for what is open.
+**Tests.** `test_js56_` in `tests/gateway/alarms/test_statuses.py`, and in `tests/known/test_inputs.py` for what is open.

@@ -8,4 +8,4 @@
 
 **Fix.** Until samples bear its clock out, a store allows for two days of error. An area drops a batch only if its own clock also puts it out of time, so a larger error delays samples and loses none.
 
-**Test.** `test_js62_*` in `tests/archive/test_room.py`.
+**Test.** `test_js62_*` in `tests/archive/store/test_room.py`.

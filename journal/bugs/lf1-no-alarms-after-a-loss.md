@@ -14,6 +14,6 @@
 
 **Rejected.** Noting a window's time in place of its sequence fails if the ledger had run ahead in time, which is one reason to found it again.
 
-**Tests.** `test_lf1_*` in `tests/gateway/test_alarm_progress.py` and `tests/ledger/test_client.py`.
+**Tests.** `test_lf1_*` in `tests/gateway/alarms/test_progress.py` and `tests/ledger/test_client.py`.
 
 **Cost.** One more comparison in each write of the log, and one read of the head for each record while a gateway's records lag behind the log.

@@ -8,6 +8,6 @@
 
 **Fix.** That outbox is logged first, which answers 503 if it cannot be.
 
-**Test.** `test_lf9_*` in `tests/gateway/test_unrecorded_swings.py`.
+**Test.** `test_lf9_*` in `tests/gateway/alarms/test_unrecorded_swings.py`.
 
 **Cost.** None was found.

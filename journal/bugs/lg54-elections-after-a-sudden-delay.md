@@ -10,4 +10,4 @@
 
 **Tried.** No change was run. TCP's smoothed round trip was considered and left out. It also rises with queues on a narrow link, so it could delay the election after a real failure. The same figure decides when etcd is restarted and when the leader is moved. There was no time to measure those effects.
 
-**Test.** `test_lg54_*` in `tests/known/test_tools_and_links.py` gives a keeper made-up TCP figures. It shows the cause, and not the elections.
+**Test.** `test_lg54_*` in `tests/ledger/test_healing.py` gives a keeper made-up TCP figures. It shows the cause, and not the elections.

@@ -10,4 +10,4 @@
 
 **No fix has been tried.** It was found too late to change the elections safely. The wait after a cut could apply to every start.
 
-**Test.** `test_lg55_*` in `tests/known/test_tools_and_links.py`, which is expected to fail. It shows only that a new keeper does not wait, with mocks.
+**Test.** `test_lg55_*` in `tests/ledger/test_keeper.py`, which is expected to fail. It shows only that a new keeper does not wait, with mocks.

@@ -15,7 +15,7 @@ error, and alarms go by that top.
 **Considered and rejected.** Raising no alarm at all from `too_few_witnesses` would have lost a local mode at 4% that f + 1 to 2f
 honest areas measure well.
 
-**Test.** `tests/gateway/test_alarm_invented.py`, and `test_alarm_live.py` on real nodes.
+**Test.** `tests/alarms/test_invented.py`, and `test_alarm_live.py` on real nodes.
 
 **Cost.** A withheld mode's range can be wider. With few witnesses whose model checks fail, it reaches the top of the scale.
 `TRACKER_VERSION` is raised, so gateways list their events again. One honest area that is sure of a low damping, sees the swing,

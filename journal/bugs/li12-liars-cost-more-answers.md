@@ -8,6 +8,6 @@
 
 **Fix.** Such a report is missing only if it has no votes. Up to f claims of a disturbance widen nothing, and more widen as before. Taking f off every count was tried, and narrowed the intervals at the start of a real disturbance.
 
-**Test.** `test_li12_*` in `tests/estimator/test_under_attack.py`, and one in `tests/estimator/test_findings.py`.
+**Test.** `test_li12_*` in `tests/estimator/test_under_attack.py`, and one in `tests/estimator/certify/test_findings.py`.
 
 **Cost.** A disturbance that no more than f areas have seen yet widens no interval.

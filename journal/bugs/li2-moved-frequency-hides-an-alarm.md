@@ -15,7 +15,7 @@ also stops the same trick with a named band, and its reverse, which moved a harm
 **Considered and rejected.** Keeping only the claims near a band's edge needs the coordinator to know what is shelved. Keeping
 only each witness's frequency would judge a faint reading outside a band at the confirmed size.
 
-**Test.** `tests/gateway/test_alarm_hidden.py`, and `test_alarm_live.py` on real nodes.
+**Test.** `tests/gateway/alarms/test_hidden.py`, and `test_alarm_live.py` on real nodes.
 
 **Cost.** A warning lists every witness's claim, so the record of a swing that all areas warn of grows from 5.7 to 17 kB at 400
 areas, and from 14 to 43 kB at 1,000. Listing its notices takes 2.8 ms in place of 1.4 at 400 areas, and 6.0 in place of 3.5 at

@@ -10,6 +10,6 @@ echo then cleared it, 92 times in 200 s.
 **Fix.** It is worded by the gravest of its areas' claims. It is cleared or shelved only if that holds for each area's own claims
 of the last 30 s.
 
-**Test.** `test_liars_cannot_clear_the_alarm_of_a_swing_that_goes_on` and the next test in `tests/gateway/test_alarm_hidden.py`.
+**Test.** `test_liars_cannot_clear_the_alarm_of_a_swing_that_goes_on` and the next test in `tests/gateway/alarms/test_hidden.py`.
 
 **Cost.** None was seen.

@@ -10,6 +10,6 @@ no emergency rose.
 **Fix.** That of [GW2](gw2-agreeing-hides-an-alarm.md). Liars can still delay such a swing until the fourth turn, and its
 alarm says how late it is.
 
-**Test.** `test_liars_cannot_hold_a_late_swing_back_until_it_cannot_alarm` in `tests/gateway/test_alarm_hidden.py`.
+**Test.** `test_liars_cannot_hold_a_late_swing_back_until_it_cannot_alarm` in `tests/gateway/alarms/test_hidden.py`.
 
 **Cost.** None.

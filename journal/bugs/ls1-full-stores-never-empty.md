@@ -11,6 +11,6 @@ The notes are in the file `turned-away`, and in memory if the disk takes nothing
 
 We did not count the store's own running time. It rests on one machine's counter, and goes on while every sensor is silent.
 
-**Test.** `test_ls1_*` in `tests/archive/test_expiry.py`.
+**Test.** `test_ls1_*` in `tests/archive/store/test_expiry.py`.
 
 **Cost.** A disk with no room for a backlog still fills a day later, for up to as long as the outage lasted. New samples wait on the areas' disks meanwhile.

@@ -9,6 +9,6 @@
 **Fix.** The count goes down with the row. Stores also tell one another what they count for each half, under which list of holds. A release goes by the lower of a store's own count and the highest that another gives.
 So a count that 0.7.0 left too high, or that a flipped bit has changed, releases nothing.
 
-**Test.** `test_ls2_*` in `tests/archive/test_held_room.py`.
+**Test.** `test_ls2_*` in `tests/archive/store/test_held_room.py`.
 
 **Cost.** A store stays over `held_bytes` until another store of this release has counted the same samples. Each release takes a second or two longer.

@@ -8,6 +8,6 @@
 
 **Fix.** It takes both series.
 
-**Test.** `test_ls3_*` in `tests/gateway/test_holds.py`.
+**Test.** `test_ls3_*` in `tests/gateway/history/test_holds.py`.
 
 **Cost.** Such events last long, so each takes up to half an hour of the room for events.

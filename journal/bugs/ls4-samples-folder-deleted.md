@@ -8,4 +8,4 @@
 
 **Fix.** It looks for `samples` and `sealed` too. If either has gone, it stops without answering, is started again, and copies what it lacks.
 
-**Test.** `test_ls4_*` in `tests/archive/test_room.py`.
+**Test.** `test_ls4_*` in `tests/archive/store/test_room.py`.

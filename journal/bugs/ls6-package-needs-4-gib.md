@@ -8,4 +8,4 @@
 
 **Fix.** It leaves the same reserve as the stores, by `room_bytes`.
 
-**Test.** `test_ls6_*` in `tests/gateway/test_package_room.py`.
+**Test.** `test_ls6_*` in `tests/gateway/api/test_package_room.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The areas tell the two apart, and the record says so in `fell_from_pct`, which alarms at any size. See [the tracker](../ambient-tracker.md#a-fall-or-a-peak-that-has-come).
 
-**Test.** `test_lt21_*` in `tests/gateway/test_alarm_rules.py`.
+**Test.** `test_lt21_*` in `tests/alarms/test_rules.py`.

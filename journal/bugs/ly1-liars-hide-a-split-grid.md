@@ -9,6 +9,6 @@
 **Fix.** Offsets are measured from the main part. That is the largest group within 7.5 mHz, in both stretches, of the median or of either third of the areas. The larger of two islands has a third of the areas, so it holds one of these, and its honest areas decide its median.
 The newest seconds and the grid's change went by the same plain median, and now go by the main part too.
 
-**Test.** `test_ly1_` in `tests/estimator/test_split_grid.py` tries 600 random lies, on splits from 7 and 11 areas to 11 and 7, and from 20 to 300 mHz.
+**Test.** `test_ly1_` in `tests/estimator/certify/test_split_grid.py` tries 600 random lies, on splits from 7 and 11 areas to 11 and 7, and from 20 to 300 mHz.
 
 **Cost.** Of two equal islands, liars can still choose which one is named.

@@ -8,6 +8,6 @@
 
 **Fix.** Lost witnesses are gathered over the alarm's whole life. With those that still report the swing, more than f of them keep the alarm as it is. Fewer leave an unconfirmed alarm behind, unless over 2f areas saw the swing at a like size. Only then is it sure that the honest areas alone had a confirmed alarm, which would have cleared too. See [the design](../ending-on-evidence.md).
 
-**Tests.** `test_ly2_*` in `tests/gateway/test_alarm_evidence.py`.
+**Tests.** `test_ly2_*` in `tests/alarms/test_evidence.py`.
 
 **Cost.** An area that falls silent during a swing of f + 1 to 2f witnesses leaves an unconfirmed alarm, until it is heard again or that lapses.

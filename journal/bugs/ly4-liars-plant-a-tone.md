@@ -8,6 +8,6 @@
 
 **Fix.** This one now takes more than 2f too.
 
-**Test.** `test_a_hum_that_comes_and_goes_*` in `tests/estimator/test_kind.py`.
+**Test.** `test_a_hum_that_comes_and_goes_*` in `tests/estimator/certify/test_kind.py`.
 
 **Cost.** A tone that comes and goes, and that only f + 1 to 2f areas see, is no longer remembered. A ringdown over it is then a case of [JE11](je11-ringdown-over-an-unknown-tone.md).

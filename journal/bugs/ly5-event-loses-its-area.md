@@ -8,4 +8,4 @@
 
 **Fix.** An unconfirmed event lists every area that has reported it, after those of its largest sighting. Its hold so covers them all.
 
-**Test.** `tests/gateway/test_event_areas.py`.
+**Test.** `tests/events/test_event_areas.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It is the median. A listed mode has over 2f votes, and only f can be postdated. That costs nothing.
 
-**Test.** `test_ly7_*` in `tests/estimator/test_ambient_listing.py`.
+**Test.** `test_ly7_*` in `tests/estimator/ambient/test_certify.py`.

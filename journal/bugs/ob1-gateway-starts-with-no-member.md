@@ -13,4 +13,4 @@ With that fix, `long` kept promises 51 and 57, also when a gateway restarted wit
 **Weighed, and not built: its own disk.** The gateway keeps a copy of the log for reports. But a copy that is an hour old may hold an acknowledged alarm that has since cleared, or a shelving that was lifted, and either would keep a new swing from paging anyone.
 It cannot tell how old the copy is in entries, and with an empty disk it has none. A second page for a known swing is the safer error.
 
-**Test.** `test_a_gateway_that_starts_and_reaches_no_member_*` in `tests/gateway/test_unrecorded_swings.py`.
+**Test.** `test_a_gateway_that_starts_and_reaches_no_member_*` in `tests/gateway/alarms/test_unrecorded_swings.py`.

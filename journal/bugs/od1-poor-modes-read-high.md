@@ -10,4 +10,4 @@
 
 **Test.** `test_od1_*` in `tests/known/test_ambient.py`.
 
-**Tried.** [Counting poor modes twice](../ambient-tails.md#the-votes-network) made modes of 5% read low. With three times the training, the mode of 3.0% reads about 3.1%, but one that fell to 2% three minutes ago reads 2.9%. That case is `test_a_vote_follows_a_change` in `tests/estimator/test_ambient_checks.py`.
+**Tried.** [Counting poor modes twice](../ambient-tails.md#the-votes-network) made modes of 5% read low. With three times the training, the mode of 3.0% reads about 3.1%, but one that fell to 2% three minutes ago reads 2.9%. That case is `test_a_vote_follows_a_change` in `tests/estimator/ambient/test_checks.py`.

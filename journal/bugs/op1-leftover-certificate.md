@@ -8,6 +8,6 @@
 
 **Fix.** `node` first removes what belongs to nodes that have left, as for [GW28](gw28-former-gateway-keeps-key.md).
 
-**Test.** `test_a_machine_starts_although_the_certificate_of_a_node_that_left_has_expired` in `tests/cluster/test_init.py`.
+**Test.** `test_a_machine_starts_although_the_certificate_of_a_node_that_left_has_expired` in `tests/cli/test_init.py`.
 
 **Cost.** None.

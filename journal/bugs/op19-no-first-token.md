@@ -8,6 +8,6 @@
 
 **Fix.** It is made unless its file, or a token named `operator`, exists.
 
-**Test.** `test_the_operators_bundle_gets_a_token_although_others_were_added_first` in `tests/cluster/test_init.py`.
+**Test.** `test_the_operators_bundle_gets_a_token_although_others_were_added_first` in `tests/cli/test_init.py`.
 
 **Cost.** None.

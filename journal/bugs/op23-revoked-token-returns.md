@@ -8,6 +8,6 @@
 
 **Fix.** `revoke` also writes the token's hash into `revoked-tokens`, which no bundle has, and the gateway honours both files. `token` refuses a bundle that no gateway reads, and says which steps remain.
 
-**Test.** `test_op23_*` in `tests/cluster/test_init.py`.
+**Test.** `test_op23_*` in `tests/cli/test_init.py`.
 
 **Cost.** One more file, of 65 bytes for each revoked token. A gateway that is added later knows only what was revoked in the folder of `init`, which the command and the manual say.

@@ -10,6 +10,6 @@
 
 **Tried or considered.** To let only gateways with the newest settings decide would leave no alarms if that one gateway failed.
 
-**Test.** `test_gateways_do_not_fight_*` and `test_a_named_modes_thresholds_*` in `tests/gateway/test_alarm_restarts.py`.
+**Test.** `test_gateways_do_not_fight_*` and `test_a_named_modes_thresholds_*` in `tests/gateway/alarms/test_restarts.py`.
 
 **Cost.** While it reads again, a gateway says that it is blind, as at its start. One that restarts with the old settings during a rollout brings them back until the next one starts with the new.

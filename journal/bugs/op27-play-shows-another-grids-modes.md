@@ -8,6 +8,6 @@
 
 **Fix.** Beside them it keeps a digest of each of its streams and stations, with the simulation's plan if there is one. If one of those is gone at a start, both files are deleted. Adding a stream deletes nothing. The files of 0.5.0 have no digests, and are kept unless the plan is newer than they are.
 
-**Test.** `test_op27_*` in `tests/cluster/test_one_server.py`, and `tests/cluster/test_area_source.py`.
+**Test.** `test_op27_*` in `tests/cluster/test_one_server.py`, and `tests/nodes/test_area_source.py`.
 
 **Cost.** An area whose concentrator gets a new address learns its levels again, and casts no ambient vote for about five minutes.

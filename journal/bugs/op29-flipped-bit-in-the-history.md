@@ -14,6 +14,6 @@ A file of an earlier release gets its checksums when it is first opened, in one 
 
 **Measured.** One bit was flipped in each of 1,276 copies of a file with 30 rows, 276 of them in the header. After the check, none gave a wrong row. 630 had every row, 563 lacked the one that was hit, and 80 lacked more. In 3, the header's byte 18 made SQLite treat the file as read-only. That now counts as damage too, unless the disk itself is read-only.
 
-**Test.** `tests/gateway/test_damaged_history.py`.
+**Test.** `tests/gateway/history/test_damaged_history.py`.
 
 **Cost.** With the most alarm events that are kept (200,000 of 1 kB), adding the checksums took 2.6 s once, and a check 1.7 s of work, of which 0.45 s holds up other reads of the file. A row that a flip hides can be missing from answers until the next check. Each table has one more column, so 0.5.0 cannot write to the file afterwards.

@@ -8,6 +8,6 @@
 
 **Fix.** The manual says to replace one machine's keys at a time. If several must go at once, it and `init` say to restart those machines without waiting in between. The wait is right to fail until then, as the cluster lacks those machines.
 
-**Test.** `test_op34_*` in `tests/cluster/test_init.py`.
+**Test.** `test_op34_*` in `tests/cli/test_init.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The answer is 503 if the file has been set aside in between.
 
-**Test.** `test_op38_*` in `tests/gateway/test_damaged_history.py`.
+**Test.** `test_op38_*` in `tests/gateway/history/test_damaged_history.py`.
 
 **Cost.** None.

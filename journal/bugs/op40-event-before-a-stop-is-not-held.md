@@ -8,6 +8,6 @@
 
 **Fix.** A gateway also goes back to the oldest unexpired samples that any store reports. Stores of release 0.5.0 report that too. The same run now ends with the hold in place.
 
-**Test.** `test_op40_*` in `tests/gateway/test_events.py`.
+**Test.** `test_op40_*` in `tests/gateway/api/test_events.py`.
 
 **Cost.** Each gateway asks the stores for their status once more every 30 s. While a store is down, that delays the holds by 2.5 s.

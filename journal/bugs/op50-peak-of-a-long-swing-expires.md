@@ -8,6 +8,6 @@
 
 **Fix.** It also holds the peak of an event that goes on, once that peak is half the retention time old. To hold each peak at once was rejected: a swing that keeps growing would hold all its samples, and push other events out.
 
-**Test.** `test_op50_*` in `tests/gateway/test_events.py`.
+**Test.** `test_op50_*` in `tests/gateway/api/test_events.py`.
 
 **Cost.** A long swing can hold ten more minutes of samples for each half of the retention time, if it reaches a new peak that often.

@@ -10,4 +10,4 @@
 
 **Rejected.** To name the stream in every heading, or only while another is silent, would break users' scripts. A hidden note beside the file would not reach a download from the API.
 
-**Test.** `test_op51_*` in `tests/phasor/test_plain_tables.py`.
+**Test.** `test_op51_*` in `tests/phasor/readers/test_plain_tables.py`.

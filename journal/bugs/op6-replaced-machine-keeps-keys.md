@@ -8,6 +8,6 @@
 
 **Fix.** Both ask `placement.leaving`, for which a new `host` is a move. A replacement that keeps both the name and the address cannot be seen in the description, and needs `init --rekey`.
 
-**Test.** `test_a_machine_that_is_replaced_under_its_name_loses_its_keys` and `test_two_stores_cannot_change_their_hosts_at_once` in `tests/cluster/test_init.py`.
+**Test.** `test_a_machine_that_is_replaced_under_its_name_loses_its_keys` and `test_two_stores_cannot_change_their_hosts_at_once` in `tests/cli/test_init.py`.
 
 **Cost.** A machine that only gets a new address gets new keys too, and stores must change their addresses one at a time.

@@ -8,6 +8,6 @@
 
 **Fix.** Confirmed ones still come first. They are then ordered by the level of their alarm, or the level that the alarms' rule gives their size, and only then by kind and size. A checker that expects the gravest kind will differ where a milder kind has the higher level.
 
-**Test.** `tests/gateway/test_points.py`.
+**Test.** `tests/gateway/outputs/test_points.py`.
 
 **Cost.** None was measured.

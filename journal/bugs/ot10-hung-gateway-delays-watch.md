@@ -8,6 +8,6 @@
 
 **Fix.** It asks all of them, and turns to another's answers after 1.5 s without one. Taking whichever answers first could print a false end, since a gateway shows its decisions before they are logged.
 
-**Test.** `test_ot10_*` in `tests/gateway/test_terminal.py`.
+**Test.** `test_ot10_*` in `tests/cli/test_terminal.py`.
 
 **Cost.** Every gateway now gets the two requests a second that one got.

@@ -8,4 +8,4 @@
 
 **Fix.** A window gets the level of only those alarms that were raised by its end.
 
-**Test.** `test_ot12_*` in `tests/gateway/test_screens_and_time.py`.
+**Test.** `test_ot12_*` in `tests/gateway/console/test_screens_and_time.py`.

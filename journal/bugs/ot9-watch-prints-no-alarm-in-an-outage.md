@@ -8,6 +8,6 @@
 
 **Fix.** After 5 s with no such answer, it adds the gateway's own alarms from `/v1/overview`. The warning goes by the clock.
 
-**Test.** `test_ot9_*` in `tests/gateway/test_terminal.py`.
+**Test.** `test_ot9_*` in `tests/cli/test_terminal.py`.
 
 **Cost.** One more request a second to each gateway during an outage.

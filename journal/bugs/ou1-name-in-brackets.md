@@ -10,6 +10,6 @@
 
 **Other options.** Taking every unknown bracket for a name would read `(Vpeak)` as volts. A list of what looks like a unit would never be whole.
 
-**Tests.** `test_ou1_` in `tests/phasor/test_every_column.py`.
+**Tests.** `test_ou1_` in `tests/phasor/readers/test_every_column.py`.
 
 **Cost.** None.

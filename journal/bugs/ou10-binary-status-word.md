@@ -8,6 +8,6 @@
 
 **Fix.** Sixteen binary digits are read as a word.
 
-**Tests.** `test_ou10_` in `tests/phasor/test_every_column.py`.
+**Tests.** `test_ou10_` in `tests/phasor/readers/test_every_column.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It belongs to `station 1` if another column does.
 
-**Tests.** `test_ou11_` in `tests/phasor/test_every_column.py`.
+**Tests.** `test_ou11_` in `tests/phasor/readers/test_every_column.py`.
 
 **Cost.** Such stations have their names of 0.6.0 again.

@@ -12,4 +12,4 @@
 
 **Rejected.** A refusal would stop files whose frequencies 0.7.0 read.
 
-**Tests.** `test_ou12_` in `tests/phasor/test_brackets.py`, and for the open part in `tests/known/test_inputs.py`.
+**Tests.** `test_ou12_` in `tests/phasor/readers/test_brackets.py`, and for the open part in `tests/known/test_inputs.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** It leaves out stations that have no frequency channel.
 
-**Tests.** `test_ou14_` in `tests/phasor/test_every_column.py`.
+**Tests.** `test_ou14_` in `tests/phasor/readers/test_every_column.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A current's angle stays one until the sensors are chosen. That holds too if only its partner or the map shows it to be a current's.
 
-**Tests.** `test_ou15_` in `tests/phasor/test_every_column.py`.
+**Tests.** `test_ou15_` in `tests/phasor/readers/test_every_column.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **Other options.** Taking every steady first column for the clock was not built, since a drifting angle runs on as steadily.
 
-**Tests.** `test_ou16_` in `tests/phasor/test_every_column.py`.
+**Tests.** `test_ou16_` in `tests/phasor/readers/test_every_column.py`.
 
 **Cost.** None.

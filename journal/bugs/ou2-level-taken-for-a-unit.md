@@ -8,6 +8,6 @@
 
 **Fix.** After a number, `kV` is part of the name if the heading names another quantity. If it names none, and the values are within 1 of 50 or 60, the file is refused until `--unit hz` or a map says which.
 
-**Tests.** `test_ou2_` in `tests/phasor/test_every_column.py`.
+**Tests.** `test_ou2_` in `tests/phasor/readers/test_every_column.py`.
 
 **Cost.** A true voltage of about 50 or 60 kV that is headed only `Bus 12 kV` needs a map.

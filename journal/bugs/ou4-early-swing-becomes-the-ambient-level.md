@@ -8,7 +8,7 @@
 
 **Fix.** A signal's first four floors are also measured in each half of their span. Only one half holds the start. Where the whole is over three times the calmer half, that half's floor is taken.
 
-**Test.** `test_ou4_` in `tests/estimator/test_bands.py`.
+**Test.** `test_ou4_` in `tests/estimator/detection/test_bands.py`.
 
 **Tried.** Without a margin for the filters that are longer than a half, the ambient motion of the ISO New England recording became a swing in a new area's first 10 s.
 

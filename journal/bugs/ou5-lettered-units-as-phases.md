@@ -14,6 +14,6 @@ Currents are lines if two live ones are neither 120° apart, nor of like size an
 
 **Rejected.** A verdict for each window would change the list of terminals within a recording.
 
-**Tests.** `tests/phasor/test_trios.py`.
+**Tests.** `tests/phasor/codec/test_trios.py`.
 
 **Cost.** When a verdict changes the terminals, that station's earlier power and voltage leave the window, as after any change of its map. Currents under 10 A give no verdict. A node of 0.7.0 that replays such frames gives no true power for the second and third line.

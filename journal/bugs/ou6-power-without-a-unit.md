@@ -8,6 +8,6 @@
 
 **Fix.** It stays a power whose unit is unclear, so the file is refused with the line of a map that settles it. One in per unit is named in a warning.
 
-**Tests.** `test_ou6_` in `tests/phasor/test_every_column.py`.
+**Tests.** `test_ou6_` in `tests/phasor/readers/test_every_column.py`.
 
 **Cost.** Such a file needs a map.

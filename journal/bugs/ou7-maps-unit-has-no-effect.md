@@ -8,6 +8,6 @@
 
 **Fix.** OU6's fix keeps the quantity. A heading that names none is read again with the map's unit.
 
-**Tests.** `test_ou7_` in `tests/phasor/test_every_column.py`.
+**Tests.** `test_ou7_` in `tests/phasor/readers/test_every_column.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It does not if the unit is Hz.
 
-**Tests.** `test_ou8_` in `tests/phasor/test_every_column.py`.
+**Tests.** `test_ou8_` in `tests/phasor/readers/test_every_column.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** True, false, yes and no name no station.
 
-**Tests.** `test_ou9_` in `tests/phasor/test_every_column.py`.
+**Tests.** `test_ou9_` in `tests/phasor/readers/test_every_column.py`.
 
 **Cost.** None.

@@ -20,6 +20,6 @@ At first the restarted members stood 0.2 s apart. On a busy machine, one deposed
 They now stand 1 s apart, and an etcd that still does not serve is restarted up to twice more. With three survivors of five, those slower turns then took 18 s to reach the only log that could win.
 A restarted member knows where its log ends, so it now leaves the election to one with a longer log.
 
-**Test.** The slow test of `tests/ledger/test_healing.py`, in which etcd's old connections never recover. On a whole cluster, cuts of 58 s and 112 s no longer broke the promise of healing. [The manual](../../docs/ledger.md#measurements) has the times.
+**Test.** The slow test of `tests/ledger/test_healing.py`, in which etcd's old connections never recover. On a whole cluster, cuts of 58 s and 112 s no longer broke the promise of healing. [The manual](../../docs/recovery.md#how-long-it-takes) has the times.
 
 **Cost.** A member that a cut left without a quorum restarts etcd once. A keeper's report has one more field.

@@ -8,6 +8,6 @@
 
 **Fix.** `drop_if_undelivered` leaves a closing connection alone, and the other option is set before the handler first waits.
 
-**Test.** `test_a_closed_connection_is_given_no_time_limit` in `tests/gateway/test_bounds.py`.
+**Test.** `test_a_closed_connection_is_given_no_time_limit` in `tests/gateway/api/test_bounds.py`.
 
 **Cost.** None.

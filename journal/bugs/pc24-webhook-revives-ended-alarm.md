@@ -14,6 +14,6 @@ logged exactly as it was posted.
 **Tried or considered.** To log waiting events before an acknowledgement would not do, as the other gateway can take the
 acknowledgement.
 
-**Test.** `tests/gateway/test_alarm_webhook.py`.
+**Test.** `tests/gateway/alarms/test_webhook.py`.
 
 **Cost.** In that race the receiver gets `cleared` twice, and the first one's id is not in the log.

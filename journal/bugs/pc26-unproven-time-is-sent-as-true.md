@@ -10,6 +10,6 @@
 
 **What cannot be fixed.** The time itself cannot be right: with no other node to hear, a gateway whose clock is 40 s slow sees just what a true one saw 40 s earlier. The stream says so already. This doubt lasts from the gateway's start, so every client that connects during it is sent `overdue` with the reason `time_in_doubt` together with its first heartbeat. The late estimate that followed is PC29.
 
-**Test.** `test_pc26_*` in `tests/gateway/test_c37_output.py`.
+**Test.** `test_pc26_*` in `tests/gateway/outputs/test_c37_output.py`.
 
 **Cost.** A receiver may discard such frames. Their stations are all invalid, but their alarm bits are not.

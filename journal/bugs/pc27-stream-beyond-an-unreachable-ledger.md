@@ -10,4 +10,4 @@ A bound on how far the ledger can have grown was considered. It would refuse onl
 
 **What holds.** Such a stream gets `overdue` and no record. It is closed when the ledger answers, and the next try gets 409. It is a known issue.
 
-**Test.** `test_pc27_*` in `tests/gateway/test_bounds.py`, and the expected failure in `tests/known/test_lone_gateway.py`.
+**Test.** `test_pc27_*` in `tests/gateway/api/test_bounds.py`, and the expected failure in `tests/known/test_lone_gateway.py`.

@@ -9,6 +9,6 @@ so one new reading of 0.25 ± 0.5% passed for a mode's.
 
 **Fix.** At a disturbance, a rung swing whose last six readings were all within 0.055 point of zero is remembered as a tone. None of the 24 seeds then shows it. The live run was not repeated.
 
-**Test.** The last test of `tests/estimator/test_tone_history.py`.
+**Test.** The last test of `tests/estimator/detection/test_tone_history.py`.
 
 **Cost.** A natural mode that near zero is called forced after the next fault, as it would soon have been without one.

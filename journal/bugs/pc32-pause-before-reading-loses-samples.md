@@ -8,6 +8,6 @@
 
 **Fix.** The area reads its clock again after it has read the sockets.
 
-**Test.** `test_pc32_*` in `tests/phasor/test_area_clock.py`.
+**Test.** `test_pc32_*` in `tests/nodes/test_area_clock.py`.
 
 **Cost.** None.

@@ -17,4 +17,4 @@ gives no time, and the coordinator sends another as soon as it is answered. A ga
 **Cost.** Two small messages a second to each coordinator, and one round trip more before a gateway has the time. One that starts while its links lag both ways is ahead by the outward lag until that ends, so it says `overdue` early.
 That is [PC50](pc50-gateway-ahead-behind-a-lag.md).
 
-**What is left.** A gateway that starts during an inward lag, with a machine that is slow by that same lag, believes its machine. A right clock with an outward lag looks the same. `test_pc36_*` in `tests/known/test_time.py` shows it. Coordinators of 0.5.0 give no bound, and are sent nothing.
+**What is left.** A gateway that starts during an inward lag, with a machine that is slow by that same lag, believes its machine. A right clock with an outward lag looks the same. `test_pc36_*` in `tests/gateway/test_wrong_clocks.py` shows it. Coordinators of 0.5.0 give no bound, and are sent nothing.

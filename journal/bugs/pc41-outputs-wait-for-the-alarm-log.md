@@ -12,4 +12,4 @@ Its tester advised keeping it. It was undone all the same, since a blank that sa
 
 **Fix.** The judge [runs ahead of its writes](../alarm-delivery.md).
 
-**Test.** `tests/gateway/test_alarm_slow_log.py`.
+**Test.** `tests/gateway/alarms/test_slow_log.py`.

@@ -10,6 +10,6 @@
 
 **Tried.** Counting the areas outside as unheard still named a bystander in 26 of 660 records, where 41 did without it. The fix names none in the seven windows that had them. These draws were used in the work.
 
-**Test.** `test_pc56_*` in `tests/estimator/test_sources.py`.
+**Test.** `test_pc56_*` in `tests/estimator/certify/test_sources.py`.
 
 **Cost.** A swing that few areas report has no source while other areas report another one within about 0.03 Hz of their readings. A liar can arrange that, as it could already hide a source.

@@ -8,6 +8,6 @@
 
 **Fix.** PC41's fix is undone.
 
-**Test.** `test_pc57_*` in `tests/gateway/test_c37_output.py`.
+**Test.** `test_pc57_*` in `tests/gateway/outputs/test_c37_output.py`.
 
 **Cost.** PC41 is open again.

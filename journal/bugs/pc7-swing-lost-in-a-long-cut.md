@@ -1,6 +1,6 @@
 # PC7: swings during a cut of over 57 s reach no record
 
-**Fixed** by [carrying late reports unchanged](../late-reports-unchanged.md). A window's record cannot take every late report, so every view and lookup of that window now points to the later record that lists the swing. The tests are in `tests/gateway/test_late_as_on_time.py`, and the rest of this file describes the earlier design.
+**Fixed** by [carrying late reports unchanged](../late-reports-unchanged.md). A window's record cannot take every late report, so every view and lookup of that window now points to the later record that lists the swing. The tests are in `tests/gateway/alarms/test_late_as_on_time.py`, and the rest of this file describes the earlier design.
 
 **Found by** the model that checked clients' requests against every promise.
 
@@ -59,7 +59,7 @@ One long swing can give an entry for each window. The rule therefore counts an a
 
 Liars get no higher level than with present notices, no confirmed alarm, and no more room: four alarms each, present and earlier together. A free place goes to the newest entry, so each place changes hands once in two minutes.
 
-**Tests.** `tests/gateway/test_alarm_earlier.py`, which compares 180 kinds of entry with the same reports on time. `test_a_swing_that_misses_its_records_raises_one_alarm` in `tests/protocol/test_owed.py` goes from the cut or the sealing to the alarm.
+**Tests.** `tests/gateway/alarms/test_earlier.py`, which compares 180 kinds of entry with the same reports on time. `test_a_swing_that_misses_its_records_raises_one_alarm` in `tests/protocol/test_owed.py` goes from the cut or the sealing to the alarm.
 
 **Measured.** The rules of 0.5.0 ran beside the new ones on one log, in five stories and both orders. 0.5.0 read every change, and a present swing still raised its own alarm. It ends such an alarm at once if a confirmed one is up at that frequency,
 so the book remembers that for two minutes. No story then raised it more often than that. With 20 made-up entries in every record, the rules took 8 ms a record for 20 liars and 24 ms for 100. Four present notices from each took 24 and 207 ms.

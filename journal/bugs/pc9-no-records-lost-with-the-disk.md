@@ -13,4 +13,4 @@ If the gateway never comes back, another one logs and posts `lapsed` for its res
 
 0.6.0 also kept copies on coordinators and stores, and held that no fix was possible for a gateway that reached none. That was wrong: [the reservation is enough](../alarm-delivery.md#no-copies-of-no_records) to log the rise too, and the copies are gone.
 
-**Test.** `test_an_alarm_that_was_posted_outlives_its_gateways_disk`, `test_pc9_*` and `test_a_peer_ends_the_unlogged_alarm_*` in `tests/gateway/test_alarm_restarts.py`.
+**Test.** `test_an_alarm_that_was_posted_outlives_its_gateways_disk`, `test_pc9_*` and `test_a_peer_ends_the_unlogged_alarm_*` in `tests/gateway/alarms/test_restarts.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** After a failed write, it drops nothing for the disk's sake until a write has succeeded.
 
-**Test.** `test_ra1_*` in `tests/archive/test_room.py`.
+**Test.** `test_ra1_*` in `tests/archive/store/test_room.py`.
 
 **Cost.** On a disk that takes no write, the samples that are dropped are the oldest in memory, and not the oldest of all.

@@ -8,4 +8,4 @@
 
 **Fix.** It keeps what its own clock calls timely.
 
-**Test.** `test_an_area_keeps_timely_samples_that_wrong_clocks_refuse` in `tests/archive/test_room.py`.
+**Test.** `test_an_area_keeps_timely_samples_that_wrong_clocks_refuse` in `tests/archive/store/test_room.py`.

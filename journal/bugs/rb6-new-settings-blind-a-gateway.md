@@ -8,4 +8,4 @@
 
 **Fix.** The alarm service takes new settings in place, where it used to be replaced by one that knew nothing. A new limit still needs a new judge, so that all gateways have the same evidence. That one now reads 1,200 records and decides on none of them, and the old evidence is shown meanwhile, for as long as it is current. The record that follows a new limit waits for that.
 
-**Test.** `test_rb6_*` in `tests/gateway/test_new_settings_alarms.py`.
+**Test.** `test_rb6_*` in `tests/gateway/alarms/test_new_settings_alarms.py`.

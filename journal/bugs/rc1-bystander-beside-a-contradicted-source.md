@@ -10,4 +10,4 @@
 
 **Cost.** Those windows name nobody. A lying neighbour gains nothing, as it could already hide the source by its silence.
 
-**Test.** `test_rc1_*` in `tests/estimator/test_sources.py`.
+**Test.** `test_rc1_*` in `tests/estimator/certify/test_sources.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** The wait after a gateway's machine is that much longer.
 
-**Test.** `test_rc2_*` in `tests/gateway/test_alarm_progress.py`.
+**Test.** `test_rc2_*` in `tests/gateway/alarms/test_progress.py`.

@@ -10,6 +10,6 @@
 
 **What failed.** The turns alone passed XS3's case, but not RG2's. On a saturated core, accepting one connection in two turns kept the median client out for 30 s. Then a client that was let in just after a window had ended got no `overdue` for it, and waited 8 s.
 
-**Test.** `test_rg2_…` in `tests/gateway/test_catching_up.py`.
+**Test.** `test_rg2_…` in `tests/gateway/api/test_catching_up.py`.
 
 **Cost.** A crowd is caught up in turn, so its first clients finish later. On one core, the case's whole cluster was starved on both releases, so it gave no verdict on the fix. On two cores it passes on both: the last client's first byte came after 1.1 s in place of 4.2 s, while a steady client's worst word took 1.6 s in place of 0.7 s.

@@ -8,4 +8,4 @@
 
 **Fix.** An unrecorded grid is never `current`, and its evidence counts only while a coordinator is heard.
 
-**Test.** `test_rg3_*` in `tests/gateway/test_outage_edges.py`.
+**Test.** `test_rg3_*` in `tests/gateway/alarms/test_outage_edges.py`.

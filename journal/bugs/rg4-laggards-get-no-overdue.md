@@ -8,6 +8,6 @@
 
 **Fix.** At each deadline, a client that still lacks that window's record gets `overdue`, with the reason `late`. The record then reaches that client as `late`. Records must stay in order, so nothing else can keep P3 for it. `overdue` can thus name a window that has a record, which `recorded` shows.
 
-**Test.** `test_rg4_…` in `tests/gateway/test_catching_up.py`.
+**Test.** `test_rg4_…` in `tests/gateway/api/test_catching_up.py`.
 
 **Cost.** One more pass over the clients in each window.

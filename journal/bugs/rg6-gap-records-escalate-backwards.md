@@ -8,6 +8,6 @@
 
 **Fix.** A window that is older than that change alters nothing. The exception is a higher level from before the alarm rose, which nobody has been told. It is dated at the last change.
 
-**Test.** `test_rg6_*` in `tests/gateway/test_unrecorded_swings.py`.
+**Test.** `test_rg6_*` in `tests/gateway/alarms/test_unrecorded_swings.py`.
 
 **Cost.** None was found.

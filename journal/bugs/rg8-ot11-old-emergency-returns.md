@@ -8,7 +8,7 @@
 
 **Fix.** An unrecorded alarm goes on only if this process has judged it, and gets the first new record within 30 s of its making. Otherwise it is logged as it was posted, and lapses. What an earlier process left is listed only while there are no records. No gateway lists one in the moment between its logging and its settling.
 
-**Test.** `test_rg7_rg8_ot11_*` in `tests/gateway/test_unrecorded_swings.py`.
+**Test.** `test_rg7_rg8_ot11_*` in `tests/gateway/alarms/test_unrecorded_swings.py`.
 
 **What remains.** The webhook hears of the lapse only when that gateway returns, as in AM1.
 

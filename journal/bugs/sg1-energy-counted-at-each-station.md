@@ -21,4 +21,4 @@ ISO New England's event, whose energy does come from outside, keeps its source i
 
 **Cost.** Energy that enters from outside over several parallel lines is now counted only on one of them, so its entry may go unnamed. No case measures that.
 
-**Test.** `test_sg1_*` in `tests/estimator/test_sources.py`.
+**Test.** `test_sg1_*` in `tests/estimator/certify/test_sources.py`.

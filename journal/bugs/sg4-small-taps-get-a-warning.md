@@ -1,6 +1,6 @@
 # SG4: a run of small tap changes gets a warning
 
-**Fixed** by [the odds](../swing-odds.md), whose training has such runs of steps. Neither that day nor the next 14 seeds have a warning. The test is `test_sg4_` in `tests/estimator/test_steady_tones.py`.
+**Fixed** by [the odds](../swing-odds.md), whose training has such runs of steps. Neither that day nor the next 14 seeds have a warning. The test is `test_sg4_` in `tests/estimator/detection/test_steady_tones.py`.
 
 The rest of this file is from before that.
 
@@ -14,4 +14,4 @@ The rest of this file is from before that.
 But of 120 faint true swings in voltage or Mvar, 113 were named in time for 116, and 9 were `quiet` at times for 7. It also broke the cap on a window's arrays. A warning that raises no alarm is not worth that, so it was not kept.
 With `--seed 52000`, 2 of 42,336 windows have a warning, and those were not traced.
 
-**Test.** `test_sg4_*` in `tests/known/test_swings.py`.
+**Test.** `test_sg4_*` in `tests/estimator/detection/test_steady_tones.py`.

@@ -10,4 +10,4 @@
 
 **Fix.** With no such window, it returns if the swing was there in the last 30 s that were seen.
 
-**Test.** `test_si3_a_shelving_that_ends_while_the_monitor_is_blind_hides_no_swing` in `tests/gateway/test_alarm_evidence.py`.
+**Test.** `test_si3_a_shelving_that_ends_while_the_monitor_is_blind_hides_no_swing` in `tests/alarms/test_evidence.py`.

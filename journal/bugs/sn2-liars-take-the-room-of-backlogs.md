@@ -20,6 +20,6 @@
 
 Liars still have their own shares, which the third row shows. One that sends no more than the disk can hold cannot be told from a large area.
 
-**Test.** `test_sn2_*` in `tests/archive/test_shares.py`.
+**Test.** `test_sn2_*` in `tests/archive/store/test_shares.py`.
 
 **Cost.** On a disk that is too small even without backlogs, the largest area is refused sooner after an outage.

@@ -8,6 +8,6 @@
 
 **Fix.** An ambient event has the lowest rank, as unconfirmed events do. A rank below theirs would let a liar's holds push it off the list.
 
-**Test.** `test_sn3_*` in `tests/archive/test_holds.py`.
+**Test.** `test_sn3_*` in `tests/archive/store/test_holds.py`.
 
 **Cost.** Once the room is full, ambient events lose their samples before any confirmed swing does. They can still release older unconfirmed events.

@@ -30,4 +30,4 @@ on 45 grids of 12 or 40 areas (seeds 700 to 744). The outside cases are 336 wind
 On new seeds, 900 to 944, the first rule gave 425, 3, 112 and the last 386, 0, 154. So it costs about 8 right windows in 100 while a short circuit strikes every 36 s. An event keeps its source through those.
 All 540 windows of `limit-cycle` stay right.
 
-**Test.** `test_so60_*` in `tests/estimator/test_sources_in_faults.py`.
+**Test.** `test_so60_*` in `tests/estimator/certify/test_sources_in_faults.py`.

@@ -30,4 +30,4 @@ In at least 8 of 45 grids one area truly supplies over three times as much as th
 
 In 7 of those last 14 windows, the true margin was under 3, and as low as 1.3.
 
-**Test.** `test_so61_*` in `tests/estimator/test_sources_in_faults.py`. It replaces one that allowed no name at all, and so rejected a true one.
+**Test.** `test_so61_*` in `tests/estimator/certify/test_sources_in_faults.py`. It replaces one that allowed no name at all, and so rejected a true one.

@@ -1,6 +1,6 @@
 # SP2: an alarm goes on blaming one PMU after other areas report its swing
 
-**Fixed.** The test is `test_sp2_` in `tests/events/test_right_alarms.py`.
+**Fixed.** The test is `test_sp2_` in `tests/alarms/test_right_alarms.py`.
 
 **Found by** a model that checked the product as a user.
 

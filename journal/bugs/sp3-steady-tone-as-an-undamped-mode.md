@@ -11,4 +11,4 @@ Three new ones then averaged 0.56 errors from zero, and a standing swing needs o
 
 **What remains.** In its first ringdown such a tone can still be taken for natural, since it gives the samples of a mode with almost no damping. That happened in 2 of 100 cases of the generator `forcings`, and the error model withheld all six of those readings. That generator has joined the model's training.
 
-**Test.** `test_sp3_` in `tests/estimator/test_kind.py` and `test_steady_tones.py`.
+**Test.** `test_sp3_` in `tests/estimator/certify/test_kind.py` and `test_steady_tones.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It is derived from those three.
 
-**Test.** `tests/archive/test_disk_needed.py`.
+**Test.** `tests/archive/store/test_disk_needed.py`.

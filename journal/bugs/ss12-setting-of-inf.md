@@ -8,6 +8,6 @@
 
 **Fix.** The description is refused before anything is saved, with the setting's name. So are a negative wait for samples, and ledger settings with which etcd does not start. The check is not in the settings' types, so a folder that was saved with an odd value still opens.
 
-**Test.** `test_ss12_*` in `tests/cluster/test_init.py`.
+**Test.** `test_ss12_*` in `tests/cli/test_init.py`.
 
 **Cost.** None.

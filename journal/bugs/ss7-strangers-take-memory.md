@@ -12,6 +12,6 @@ shown no right to read has one of 512 places, 10 s, 32 KiB and one answer. All c
 Lowering aiohttp's limits on headers was rejected: browsers behind proxies send many, and the limits do not bound pipelined requests. Putting out the oldest stranger
 at once was rejected too, since a thousand good clients that reconnect together would put each other out. So a stranger is safe for 2 s, and newcomers wait for a place. [GW25](gw25-flood-locks-clients-out.md) says how.
 
-**Test.** `tests/gateway/test_bounds.py`, the first four tests.
+**Test.** `tests/gateway/api/test_bounds.py`, the first four tests.
 
 **Cost.** With TLS, `/healthz` and each of the console's files take a new connection. A host that floods the port can delay new clients, though not those that are being served.

@@ -8,7 +8,7 @@
 
 **Fix.** Every route serves eight requests at a time, and gives up its turn only on the next pass of the event loop. So a crowd on any route, even one that needs no ledger, leaves room for the stream. Requests for `latest` share one read. [GW26](gw26-turns-defeat-shared-reads.md) widened two routes again.
 
-**Test.** `test_a_crowd_of_lookups_makes_few_reads_of_the_ledger_at_once` in `tests/gateway/test_bounds.py`.
+**Test.** `test_a_crowd_of_lookups_makes_few_reads_of_the_ledger_at_once` in `tests/gateway/api/test_bounds.py`.
 
 **Cost.** A request that has waited 10 s for its turn gets 503.
 

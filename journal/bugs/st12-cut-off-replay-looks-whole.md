@@ -8,6 +8,6 @@
 
 **Fix.** Stores cut their ranges down to what is unexpired or held, and a replay is compared with both. For samples whose ranges an earlier release has dropped, it also fails if two independent stores are silent for a page, or a listed batch is not fetched.
 
-**Test.** `test_a_replay_of_held_samples_that_is_cut_off_says_so` and `test_a_held_frame_whose_every_copy_is_lost_is_named` in `tests/archive/test_held_room.py`.
+**Test.** `test_a_replay_of_held_samples_that_is_cut_off_says_so` and `test_a_held_frame_whose_every_copy_is_lost_is_named` in `tests/archive/store/test_held_room.py`.
 
 **Cost.** Each store keeps about one more row for each area and hold. A frame whose range 0.5.0 has already dropped cannot be missed if every copy is lost.

@@ -8,6 +8,6 @@
 
 **Fix.** A log is emptied only by its size. A batch or a sealed file that cannot be read stays where it is, and repair fetches a replacement. A trim waits up to an hour for a held batch that it cannot read.
 
-**Test.** `tests/archive/test_read_errors.py`, which injects `EIO`.
+**Test.** `tests/archive/store/test_read_errors.py`, which injects `EIO`.
 
 **Cost.** None in plain use. Reads that fail inside SQLite were overlooked: see [ST20](st20-read-errors-erase-a-slot.md).

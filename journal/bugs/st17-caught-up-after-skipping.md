@@ -10,6 +10,6 @@
 
 **Limit.** A liar can send each store other batches, so that none has room for them all. That must not hold up every `status --wait`. So if the area has used up its share on the other store too, the problem is reported but the store counts as caught up.
 
-**Test.** `test_a_store_that_skipped_batches_says_so_and_copies_them_once_it_can` in `tests/archive/test_room.py`.
+**Test.** `test_a_store_that_skipped_batches_says_so_and_copies_them_once_it_can` in `tests/archive/store/test_room.py`.
 
 **Cost.** `Polled` has a new field.

@@ -8,6 +8,6 @@
 
 **Fix.** If that fails, the file is opened with an exclusive lock, for which SQLite needs no such file.
 
-**Test.** The last in `tests/archive/test_room.py`.
+**Test.** The last in `tests/archive/store/test_room.py`.
 
 **Cost.** The scrubber cannot check that index's structure until it has been closed and opened in the usual way.

@@ -13,7 +13,7 @@ time, and now only if the samples of more than f areas have made it too. A store
 timely by any time that it could be. The point of expiry is kept in a file's name (`first-slot.N`), and falls again if it lies in the future. Ranges are cut where they
 expire, which also ends ST15 (expired ranges shown again after the retention was raised).
 
-**Test.** `tests/archive/test_wrong_clocks.py`.
+**Test.** `tests/archive/store/test_wrong_clocks.py`.
 
 **Rejected.** Letting expiry run a few times faster than the uptime: with a clock that stays ahead, that still deletes early.
 

@@ -10,6 +10,6 @@
 
 **Rejected.** Reading the index to tell `EIO` from damage. The error can pass between the two reads, and an index on a bad sector would never be rebuilt.
 
-**Test.** The last three in `tests/archive/test_read_errors.py`.
+**Test.** The last three in `tests/archive/store/test_read_errors.py`.
 
 **Cost.** A log on a bad sector takes its space twice until its slot expires or is released. A file of ranges on a bad sector stays until someone deletes it. 0.5.0 ignores that file.

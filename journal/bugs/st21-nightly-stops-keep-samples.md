@@ -8,6 +8,6 @@
 
 **Fix.** Each stop has its own marker, which goes once the samples have gone on for a retention since, summed over starts (`StoreDisk._resume`). A store so keeps up to 25.25 h of running time, which is what its disk is sized for.
 
-**Test.** `test_stores_that_are_stopped_every_night_keep_one_retention_of_running_time` in `tests/archive/test_wrong_clocks.py`.
+**Test.** `test_stores_that_are_stopped_every_night_keep_one_retention_of_running_time` in `tests/archive/store/test_wrong_clocks.py`.
 
 **Cost.** One empty file for each recent stop. At 8 h a day, samples stay for three to four days by the calendar, as a stop cannot be told from a clock that has jumped ([ST2](st2-clock-ahead-deletes-samples.md)).

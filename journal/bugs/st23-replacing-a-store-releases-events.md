@@ -10,6 +10,6 @@
 
 **Tried first.** Counting by the store's own `retiring` setting. A retirement that every store knew of, and that was then undone, still released events.
 
-**Test.** `test_a_retirement_that_is_under_way_costs_no_event_its_samples` in `tests/archive/test_held_room.py`.
+**Test.** `test_a_retirement_that_is_under_way_costs_no_event_its_samples` in `tests/archive/store/test_held_room.py`.
 
 **Cost.** During a retirement, a store may hold more than `held_bytes`, as it does for an absent store.

@@ -2,7 +2,7 @@
 
 **Found by** the second tester of the time and store fixes, a model. It is what the fix of [ST21](st21-nightly-stops-keep-samples.md) left.
 
-**Promise.** Samples stay for up to 25.25 h, not counting stops ([archive](../../docs/archive.md#disk)). Disks are sized for that, and a full store refuses new samples. No disk was filled in this test.
+**Promise.** Samples stay for up to 25.25 h, not counting stops ([archive](../../docs/samples.md#disk-space)). Disks are sized for that, and a full store refuses new samples. No disk was filled in this test.
 
 **Steps.** Stop `up` for 60 h, run it for 22 h, restart it at once, and let it run. The hours were skipped by shifting only its own processes' clocks. The first samples after the stop still replayed when they were 27 and 45 h old, and were gone at 48 h.
 

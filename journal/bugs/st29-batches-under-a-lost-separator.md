@@ -6,6 +6,6 @@
 
 **Fix.** The separator is then read from before the last batch. If that fails too, the write is refused, and the area tries again.
 
-**Test.** The last in `tests/archive/test_read_errors.py`.
+**Test.** The last in `tests/archive/store/test_read_errors.py`.
 
 **Cost.** A store takes no samples for a slot of which it can read nothing.

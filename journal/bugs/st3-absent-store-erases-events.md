@@ -14,6 +14,6 @@ Three leads of the same kind were real, and are fixed with it:
 - A `held_bytes` that was mistyped on one store released holds on all. The stores now go by the largest of their settings, and the one with less reports a problem. A low setting on all stores is still obeyed.
 - Beyond 2,000 holds, a store dropped the least, even the one just asked for, and answered `Done`. It now refuses that one. Within a rank, areas take turns, so that a liar's holds push out only its own.
 
-**Test.** `tests/archive/test_held_room.py`: the tests on a store that is away, too small a budget, a damaged list and many holds. On separate processes, 12 areas ran with a retention of 60 s and full holds. Each of four stores was paused beyond `absent_s`, and then erased. None of 73 held spans, and none of 576 newly acknowledged ones, was lost or changed.
+**Test.** `tests/archive/store/test_held_room.py`: the tests on a store that is away, too small a budget, a damaged list and many holds. On separate processes, 12 areas ran with a retention of 60 s and full holds. Each of four stores was paused beyond `absent_s`, and then erased. None of 73 held spans, and none of 576 newly acknowledged ones, was lost or changed.
 
 **Cost.** A store may hold more than `held_bytes`: up to a third more with four stores. After a start while another store is down, nothing expires for `absent_s`. Stores' polls have three new fields. The bound itself stays, and no alarm comes before a release.

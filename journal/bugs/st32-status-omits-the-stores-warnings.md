@@ -8,6 +8,6 @@
 
 **Fix.** It prints each store's problems as warnings. They do not change its verdict, or what `--wait` waits for.
 
-**Test.** `test_status_gives_the_stores_warnings` in `tests/archive/test_held_room.py`.
+**Test.** `test_status_gives_the_stores_warnings` in `tests/archive/store/test_held_room.py`.
 
 **Cost.** One more request to each store.

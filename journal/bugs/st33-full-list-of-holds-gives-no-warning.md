@@ -8,6 +8,6 @@
 
 **Fix.** A store also reports a problem while it has over 1,600 holds in force.
 
-**Test.** `test_the_stores_warn_before_their_list_of_holds_is_full` in `tests/archive/test_held_room.py`.
+**Test.** `test_the_stores_warn_before_their_list_of_holds_is_full` in `tests/archive/store/test_held_room.py`.
 
 **Cost.** A cluster that is content to lose its oldest events shows the problem for good.

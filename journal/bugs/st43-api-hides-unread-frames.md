@@ -10,6 +10,6 @@
 
 **Rejected.** An answer of 503. One bad device would then make all its area's samples unreadable, even where its configuration came a little later and nothing is left out.
 
-**Test.** `tests/gateway/test_unread_samples.py`, and `test_frames_with_no_configuration_*` in `tests/archive/test_export.py`.
+**Test.** `tests/gateway/api/test_unread_samples.py`, and `test_frames_with_no_configuration_*` in `tests/gateway/api/test_unread_samples.py`.
 
 **Cost.** One header and one parameter. A client must read the header to know.

@@ -8,6 +8,6 @@
 
 **Fix.** A store also sends its unconfirmed holds, and a reader that has no confirmed list expects what any of those holds. To expect every range was rejected: a store that was long away has expired ranges, and a backup would count those as lost for ever.
 
-**Test.** `test_st56_*` in `tests/archive/test_legacy.py`.
+**Test.** `test_st56_*` in `tests/archive/store/test_legacy.py`.
 
 **Cost.** One more field in a store's description, which release 0.5.0 ignores.

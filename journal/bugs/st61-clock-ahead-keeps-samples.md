@@ -7,4 +7,4 @@ A note takes in the file before its own, so that file stayed for at least ten mo
 
 **Fix.** A note is dropped if its samples prove to be timely.
 
-**Test.** `test_st61_*` in `tests/archive/test_expiry.py`.
+**Test.** `test_st61_*` in `tests/archive/store/test_expiry.py`.

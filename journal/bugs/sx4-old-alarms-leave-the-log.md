@@ -10,4 +10,4 @@
 
 **Cost.** That first answer is slower.
 
-**Test.** `test_sx4_*` in `tests/gateway/test_alarm_log_as_written.py`.
+**Test.** `test_sx4_*` in `tests/gateway/alarms/test_log_as_written.py`.

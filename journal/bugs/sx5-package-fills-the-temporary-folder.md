@@ -8,4 +8,4 @@
 
 **Fix.** A package no longer uses the temporary folder. Its scratch files lie beside its other files, under the same check of the room. A bound in each process would not have held across them. The cost is that room on the data disk. An area that does not fit after others have been sent still breaks the download, so that a part never looks whole.
 
-**Test.** `test_sx5_*` in `tests/gateway/test_package_room.py`.
+**Test.** `test_sx5_*` in `tests/gateway/api/test_package_room.py`.

@@ -10,7 +10,7 @@
 The only cap is now the report's four places, in `detection/room.py`. It keeps what would raise an alarm by the default limits, and raises the area's least sizes to what it left out.
 An area's first window had the same mistake: it looked back for a fast swing that had come and gone only if none was there now.
 
-**Tests.** `test_sx6_` and `test_sx7_` in `tests/estimator/test_bands.py`, and the cases `tones` of the property test in `tests/estimator/test_every_signal.py`.
+**Tests.** `test_sx6_` and `test_sx7_` in `tests/estimator/detection/test_bands.py`, and the cases `tones` of the property test in `tests/estimator/detection/test_every_signal.py`.
 
 **Tried.** The first ranking put slow warnings before fast ones. With lost frames (CT7), four false slow warnings then took the place of a true swing of 60% at 13 Hz.
 Ranking by the cluster's own limits was not built, as `audit` could then not repeat a report from the samples alone.

@@ -8,4 +8,4 @@
 
 **Fix.** A restore gives each store room for the held samples that it puts there, which works for earlier backups too. A store works the room out again before its first release. A marker is now renamed, where it was deleted and made anew.
 
-**Test.** `test_ta1_*` in `tests/archive/test_held_room.py`.
+**Test.** `test_ta1_*` in `tests/archive/store/test_held_room.py`.

@@ -8,4 +8,6 @@
 
 **Fix.** Such a keeper's word counts only if it has the same version of the settings as whoever asks, and those make its centre the first. Ignoring its word would have left a first centre that is not upgraded yet unable to go on alone. It costs nothing.
 
-**Test.** `test_tb1_*` in `tests/ledger/test_centres.py`.
+**Since 0.9.0,** which runs beside no keeper of 0.7.0, the word of a keeper that names no first centre never counts.
+
+**Test.** `test_a_keeper_that_names_no_first_centre_allows_no_unfenced_promotion` in `tests/ledger/test_centres.py`.

@@ -10,4 +10,4 @@
 
 **Not built.** Starting the data first would lose the CFG-3 of devices that answer only while they send none. Keeping the old connection until the new one has frames would shut out the new one on a device that takes only one.
 
-**Tests.** `test_tc2_` in `tests/phasor/test_locker.py`.
+**Tests.** `test_tc2_` in `tests/system/test_locker.py`.

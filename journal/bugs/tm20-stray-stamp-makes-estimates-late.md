@@ -8,6 +8,6 @@
 
 **Fix.** A jump ahead counts from its third frame in a row, and the part that holds the newest frame is taken last. The coordinator tells the gateways of a doubt's end at once, as it does of its start.
 
-**Test.** `test_tm20_*` in `tests/phasor/test_area_clock.py`.
+**Test.** `test_tm20_*` in `tests/nodes/test_area_clock.py`.
 
 **Cost.** A paused machine is noticed two frames later.

@@ -8,6 +8,6 @@
 
 **Fix.** The line gives the date and time at which the run began.
 
-**Test.** `test_tm21_*` in `tests/gateway/test_terminal.py`.
+**Test.** `test_tm21_*` in `tests/cli/test_terminal.py`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # TM24: a window that was sealed urgently cannot take a late swing
 
-**Fixed** by [carrying late reports unchanged](../late-reports-unchanged.md). A sealed window cannot change, so every view and lookup of it now points to the later record that lists the swing. The tests are in `tests/gateway/test_late_as_on_time.py`, and the rest of this file describes the earlier design.
+**Fixed** by [carrying late reports unchanged](../late-reports-unchanged.md). A sealed window cannot change, so every view and lookup of it now points to the later record that lists the swing. The tests are in `tests/gateway/alarms/test_late_as_on_time.py`, and the rest of this file describes the earlier design.
 
 **Found by** the model that tested the second set of fixes to coordination, as a lead. It was reproduced on real etcd and stores, by calling the keeper's steps.
 

@@ -17,7 +17,7 @@ If no samples come for 10 s, the machines' time is confirmed when it is within 3
 
 **Second fix.** Where no witness is left, the swing is told without a record. Coordinators that have no confirmed time put the last window's warnings into their status, and each gateway's `no_records` alarm
 escalates with the swing's areas, kind, frequency and size. It does so once for each area, which bounds what liars can cause. The tests are `test_a_coordinator_with_no_confirmed_time_passes_warnings_on` in
-`tests/protocol/test_clocks.py` and `test_a_swing_that_cannot_be_recorded_escalates_the_alarm_for_no_records` in `tests/gateway/test_unrecorded_swings.py`.
+`tests/protocol/test_clocks.py` and `test_a_swing_that_cannot_be_recorded_escalates_the_alarm_for_no_records` in `tests/gateway/alarms/test_unrecorded_swings.py`.
 
 **Still open.** If every coordinator's machine was rebooted, and all but f of the areas were restarted, as in a power cut of the one server, no witness is left. The same holds for the first start after an upgrade from 0.5.0 in which everything was stopped.
 Nothing is then recorded until more than f areas have samples. Clients get `overdue` and `no_records`, and the gap is filled afterwards. `tests/known/test_time.py` shows it.

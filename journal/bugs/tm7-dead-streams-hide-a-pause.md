@@ -12,7 +12,7 @@
 **Fix.** For 7 s after more than f areas have become early, they dispute the time if they outnumber the timely areas whose streams have not fallen back. After that, dead streams tell no time, and any f + 1 timely ones settle it as before.
 Within one area, a stream that has not moved since another jumped no longer speaks for it.
 
-**Tests.** `test_streams_that_died_in_a_pause_do_not_hide_it` and the two after it in `tests/protocol/test_clocks.py`, and `tests/phasor/test_area_clock.py`.
+**Tests.** `test_streams_that_died_in_a_pause_do_not_hide_it` and the two after it in `tests/protocol/test_clocks.py`, and `tests/nodes/test_area_clock.py`.
 
 **Rejected.** A dispute whenever more than f areas jump. Under ten areas f is 0, so one sensor's clock would blind the monitor. A lasting dispute by a majority would bring CO13 back.
 

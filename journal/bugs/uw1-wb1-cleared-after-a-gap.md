@@ -8,6 +8,6 @@
 
 **Fix.** `alarms/absence.py` now says when windows show that a swing has gone. Confirmed and unconfirmed alarms both use it, and so does easing. See [the design](../ending-on-evidence.md).
 
-**Tests.** `test_uw1_*` and the seeded `test_one_swing_keeps_one_alarm_whatever_is_taken_away`, in `tests/gateway/test_alarm_evidence.py`.
+**Tests.** `test_uw1_*` and the seeded `test_one_swing_keeps_one_alarm_whatever_is_taken_away`, in `tests/alarms/test_evidence.py`.
 
 **Cost.** After a gap, a swing under 0.5 Hz that has really ended clears after three of its cycles, and an island after 20 s, in place of 6 s.

@@ -8,6 +8,6 @@
 
 **Fix.** The tracker keeps those spans, so checkpoints carry them too. They are in the events' `lacking` and the report's notes, and the `blind` alarm says since when the grid was not watched. The survey of PMUs leaves out the times whose windows were missed.
 
-**Test.** `test_uw10_…` in `tests/gateway/test_survey.py`, and `test_bk8_…` in `tests/events/test_tracker.py`.
+**Test.** `test_uw10_…` in `tests/gateway/history/test_survey.py`, and `test_bk8_…` in `tests/events/test_tracker.py`.
 
 **Cost.** The survey reads each period's records once more. It also leaves out an outage of the ledger, in which samples were stored.

@@ -10,6 +10,6 @@
 
 **What remains.** While a liar stays in the same alarm with a larger size, an honest area's slow growth calls again only if that area reports it as `growing`. The operator has then acknowledged a larger swing at that frequency, with both areas named.
 
-**Tests.** `test_uw11_*` in `tests/gateway/test_alarm_evidence.py`.
+**Tests.** `test_uw11_*` in `tests/alarms/test_evidence.py`.
 
 **Cost.** Each claim of an acknowledged alarm is compared with its area's last minute. Liars get one more call for each acknowledgement at most.

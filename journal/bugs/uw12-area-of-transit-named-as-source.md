@@ -10,6 +10,6 @@
 
 **What failed.** A margin of 1.5 named only 96 and 108. With no margin, 103 and 114 were named, but noise would then decide between two readings of one flow.
 
-**Test.** `test_uw12_…` in `tests/estimator/test_sources.py`.
+**Test.** `test_uw12_…` in `tests/estimator/certify/test_sources.py`.
 
 **Cost.** With no `lines`, fewer sources are named. On seeds 900 to 929, which chose the margin, 101 of 180 forced windows were named in place of 110, and 114 of 180 limit cycles in place of 126. None was wrong, and with `lines` nothing changed.

@@ -10,6 +10,6 @@
 
 **What failed.** Storing each period's minimum was not built. It would change the stored readings, the flows and the checkpoints, and would give the noisiest window's figure.
 
-**Test.** `test_uw13_…` in `tests/gateway/test_survey.py`.
+**Test.** `test_uw13_…` in `tests/gateway/history/test_survey.py`.
 
 **Cost.** None was measured.

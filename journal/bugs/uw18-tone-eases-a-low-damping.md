@@ -8,6 +8,6 @@
 
 **Fix.** It holds the level that its readings have raised since the last recovery, as after a shelving (UW7).
 
-**Test.** `test_uw18_*` in `tests/gateway/test_alarm_evidence.py`.
+**Test.** `test_uw18_*` in `tests/alarms/test_evidence.py`.
 
 **Cost.** None was found.

@@ -8,6 +8,6 @@
 
 **Fix.** Any graver kind counts, as the manual says.
 
-**Test.** `test_uw19_*` in `tests/gateway/test_alarm_evidence.py`.
+**Test.** `test_uw19_*` in `tests/alarms/test_evidence.py`.
 
 **Cost.** A `sustained` swing that is acknowledged before it is certified as `forced` must be acknowledged again.

@@ -16,7 +16,7 @@ A forcing of a few times the load noise still listed withheld false modes for mi
 over silence, fitted too small, and never called sure. Its length now goes by time.
 A line too far away for any mode was also taken out before it was sure. That lost true warnings (XM1), and is undone. With both changes, on 20 new forcings, records with a false mode fell from 75 on 10 grids to 4 on 2. What is left lay at 0.12 to 0.14 Hz, far from the forcing. That is the grid's common motion, which is at times listed without one too (ES7).
 
-**Test.** `test_uw2_*` in `tests/estimator/test_ambient_forcing.py`.
+**Test.** `test_uw2_*` in `tests/estimator/ambient/test_forcing.py`.
 
 **Tried.** Taking out every suspected tone also took out modes that had moved, and misleading figures after switching rose from 3.5% to 4.3%. Giving loud parts more say in the search for bursts helped one case and spoiled five.
 

@@ -1,6 +1,6 @@
 # UW20: a square wave's harmonics get alarms of their own
 
-**Fixed.** A harmonic that calls for an alert is listed in its load's alarm, and stays listed through a fault. Harmonics share an alarm even if only one area sees their load's own frequency. That area keeps its unconfirmed alarm, as P6 demands. A flow's noise is read between the odd harmonics. [The decision](../one-right-alarm.md) has the rule and its limits. The tests are `test_uw20_*` in `tests/events/test_right_alarms.py`.
+**Fixed.** A harmonic that calls for an alert is listed in its load's alarm, and stays listed through a fault. Harmonics share an alarm even if only one area sees their load's own frequency. That area keeps its unconfirmed alarm, as P6 demands. A flow's noise is read between the odd harmonics. [The decision](../one-right-alarm.md) has the rule and its limits. The tests are `test_uw20_*` in `tests/alarms/test_right_alarms.py`.
 
 The rest of this file is from before that.
 
@@ -22,4 +22,4 @@ In the first case, 7 of 35 windows name the source, and 33 do without the test a
 Readings at 3, 4, 8, 9 and 10 cycles name it in 32, but would meet the third harmonic of a swing near 0.6 Hz. The second lowest reading, scaled by 1.74, names it in 28.
 In 1,000 windows of pure noise they name 5 and 4 false sources, where the median names 2. That is too few to tell, but a wrong name is worse than none, and neither was run on the outside grids. So neither was kept.
 
-**Test.** `test_uw20_*` in `tests/known/test_alarms_rules_and_log.py`.
+**Test.** `test_uw20_*` in `tests/alarms/test_right_alarms.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A shape is read by the areas that its own record lists.
 
-**Test.** `test_uw21_*` in `tests/gateway/test_reports_of_the_past.py`.
+**Test.** `test_uw21_*` in `tests/gateway/report/test_reports_of_the_past.py`.

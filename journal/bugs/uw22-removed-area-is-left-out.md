@@ -8,4 +8,4 @@
 
 **Fix.** A package has the areas of its span's records as well as today's. The routes for samples, and the download of all areas, ask the stores which areas they keep. While the stores cannot answer, an area that is not in the cluster gets 503 there, and not 404. A removed area has only its number in a package, since its name and lines are not kept.
 
-**Test.** `test_uw22_*` in `tests/gateway/test_reports_of_the_past.py`.
+**Test.** `test_uw22_*` in `tests/gateway/report/test_reports_of_the_past.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** If one PMU is four times as rough as its area's median in a look, the 20 s up to there are read, and the area's own test is applied. A PMU that it calls noisy counts with 0 in that look. The look's 2 s alone are too few for that test.
 
-**Test.** `test_uw25_*` in `tests/gateway/test_reports_of_the_past.py`.
+**Test.** `test_uw25_*` in `tests/gateway/report/test_reports_of_the_past.py`.

@@ -6,4 +6,4 @@
 
 **Cause and fix.** It printed `changed_at`, and now prints `raised_at` for a rise.
 
-**Test.** `test_uw26_*` in `tests/gateway/test_terminal.py`.
+**Test.** `test_uw26_*` in `tests/cli/test_terminal.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The step now names the option.
 
-**Test.** `tests/cluster/test_restore_step.py` runs the manual's command on a folder of real PMUs. It failed with the old step.
+**Test.** `tests/cli/test_restore_step.py` runs the manual's command on a folder of real PMUs. It failed with the old step.

@@ -8,4 +8,4 @@
 
 **Fix.** They call the alarms' own `settings_at` and `level_by_damping`.
 
-**Test.** `test_uw28_*` in `tests/gateway/test_holds.py`.
+**Test.** `test_uw28_*` in `tests/gateway/history/test_holds.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It is UW2's, at the same cost, and the first case passes. On 10 new early forcings, records that warned of a healthy mode fell from 78 to 6, and misleading figures from 16 to 2 of 512. What remains is listed under UW2.
 
-**Test.** `test_uw3_*` in `tests/estimator/test_ambient_forcing.py`.
+**Test.** `test_uw3_*` in `tests/estimator/ambient/test_forcing.py`.

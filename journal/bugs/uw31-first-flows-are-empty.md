@@ -8,4 +8,4 @@
 
 **Fix.** The answer names in `lacking` each period that has not been surveyed yet, and an answer with no modes is read again after the wait. The same cause gave a cloud that silently lacked its newest periods whenever older ones were stored. That made `test_a_flow_needs_all_its_terminals_and_is_kept_for_years` fail by chance in CI. That test now asks until nothing is lacking, and asserts what it did before. The fix costs two small queries for each request.
 
-**Test.** `test_uw31_*` in `tests/gateway/test_survey.py`.
+**Test.** `test_uw31_*` in `tests/gateway/history/test_survey.py`.

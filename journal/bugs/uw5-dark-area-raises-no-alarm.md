@@ -8,6 +8,6 @@
 
 **Fix.** Both conditions are gone. Only an area in its first 20 s is spared, since its streams may still be connecting.
 
-**Test.** `test_uw5_*` in `tests/gateway/test_alarm_statuses.py`.
+**Test.** `test_uw5_*` in `tests/gateway/alarms/test_statuses.py`.
 
 **Cost.** When many areas lose their streams, `stream_lost` now rises beside `unseen`, and names a stream.

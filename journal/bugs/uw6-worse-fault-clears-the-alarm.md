@@ -8,6 +8,6 @@
 
 **Fix.** An area leaves these alarms only on a status that would have shown the trouble: `_can_tell` in `gateway/alarms/statuses.py`.
 
-**Test.** `test_uw6_*` in `tests/gateway/test_alarm_statuses.py`.
+**Test.** `test_uw6_*` in `tests/gateway/alarms/test_statuses.py`.
 
 **Cost.** An area that is in `stream_lost` stays there while a third of its streams have sent nothing since its start, even if those carry few sensors.

@@ -10,6 +10,6 @@
 
 **Rejected.** Letting any standing damping raise an alarm at any time needs no such state. But a changed limit would then raise alarms for old readings, which is UW9.
 
-**Tests.** `test_uw7_*` in `tests/gateway/test_alarm_evidence.py`.
+**Tests.** `test_uw7_*` in `tests/alarms/test_evidence.py`.
 
 **Cost.** A snapshot of the book has up to 50 more alarms and 50 more bands. Gateways of 0.7.0 ignore them.

@@ -8,6 +8,6 @@
 
 **Fix.** The witnesses that saw the swing at a like size, and then saw it stop, speak for the lost ones if they outnumber them by more than 2f. So most of the honest witnesses must have seen it stop, and LY2 stays fixed.
 
-**Tests.** `test_va1_*` in `tests/gateway/test_alarm_evidence.py`.
+**Tests.** `test_va1_*` in `tests/alarms/test_evidence.py`.
 
 **Cost.** A swing that goes on only in a dark minority of its witnesses loses its alarm, as it already did in up to f of them. The `unseen` alert names those areas.

@@ -38,5 +38,5 @@ The first figure is from the seeds that chose the rule (0 to 199), and the secon
 
 Each rule that helps loses a true alarm, which is worse, so none was kept.
 
-**Tests.** `test_va2_*` in `tests/offline/test_healthy_ringdowns.py` and `tests/gateway/test_alarm_falling.py`. The latter again requires no alarm for the records that 0.7.0's test had, which JE3's fix had dropped.
+**Tests.** `test_va2_*` in `tests/offline/test_healthy_ringdowns.py` and `tests/alarms/test_falling.py`. The latter again requires no alarm for the records that 0.7.0's test had, which JE3's fix had dropped.
 What is left is in `tests/known/test_alarms_raised_and_ended.py`.

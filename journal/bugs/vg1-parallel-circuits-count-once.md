@@ -8,6 +8,6 @@
 
 **Fix.** It takes the largest station. One station's terminals lie side by side, so they add up.
 
-**Test.** `test_vg1_vg2_…` in `tests/estimator/test_sources.py`.
+**Test.** `test_vg1_vg2_…` in `tests/estimator/certify/test_sources.py`.
 
 **Cost.** None was measured.

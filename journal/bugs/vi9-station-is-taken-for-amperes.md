@@ -8,6 +8,6 @@
 
 **Fix.** A letter that could be a unit is a name if the same heading of a frequency or of MW also comes with a letter that is no unit. That covers `(S)` and `(W)` beside `(N)` too.
 
-**Test.** `test_vi9_` in `tests/phasor/test_brackets.py`.
+**Test.** `test_vi9_` in `tests/phasor/readers/test_brackets.py`.
 
 **Cost.** None was measured.

@@ -10,7 +10,7 @@
 A vote's date also needed half a piece of usable samples. With all three changes, on 20 new grids, stale figures fell from 34 on 15 grids to none.
 The last is undone, since it let short gaps end `current` (XM2). On 20 more grids, whose faults were spread through a piece, 3 had a stale figure with or without it. All three had fallen to 4%, and the figures were dated 51 to 71 s after the fault. A fault too small to ring above the load noise is a fall like those of JE4.
 
-**Test.** `test_vm1_*` in `tests/estimator/test_ambient_present.py`.
+**Test.** `test_vm1_*` in `tests/estimator/ambient/test_present.py`.
 
 **Tried.** The dates alone left 12 stale figures on 16 tuning grids, and the ringing made that 5. Counting every gap as a blow was not built, since lossy links would then leave no figures.
 

@@ -10,7 +10,7 @@ The warning was also held up by a gap between two rules. Three pairs that had se
 **Fix.** A well damped peak beside a fall has no vote unless a fit of the samples since finds it. The top is no longer held once enough pairs call for a warning.
 On 20 new grids, false figures fell from 13 on 3 grids to none. The mean time to the warning fell from 322 to 299 s, which belongs to JE4.
 
-**Test.** `test_vm2_*` in `tests/estimator/test_ambient_present.py`.
+**Test.** `test_vm2_*` in `tests/estimator/ambient/test_present.py`.
 
 **Tried.** Starting the span again after 160 s of one mode's move, and not 560 s, brought 8 of 16 warnings forward by over 10 s, and put two back by 64 and 176 s. It was left.
 

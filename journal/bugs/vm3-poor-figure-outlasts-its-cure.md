@@ -11,7 +11,7 @@
 **Fix.** After a blow, a poor vote keeps its date from before it, while the wary chain gives a cure a chance of 5%. That chain can also raise an interval's top.
 On 20 new grids, misdated figures fell from 223 on 18 grids to 15 on 4. It stays open in part: a cured mode that swells by chance just afterwards bears the old figure out.
 
-**Test.** `test_vm3_*` in `tests/estimator/test_ambient_present.py`, and for the rest in `tests/known/test_ambient.py`.
+**Test.** `test_vm3_*` in `tests/estimator/ambient/test_present.py`, and for the rest in `tests/known/test_ambient.py`.
 
 **Tried.** Withholding the figure at each blow was not built, since it would start an alarm's wait of three minutes again.
 

@@ -12,7 +12,7 @@ cancels the others, so its size varies as a mode's does. On one grid, pairs that
 **Fix.** Steadiness is also measured on the whole band about the peak, in one area. On 20 new grids, figures wholly under 5% fell from 871 on 13 grids to 35 on one. The fix of JE47 made that 51, on the same grid, which had 66 before either fix.
 It stays open in part: that forcing was about as large as the load noise and wandered by 0.04 Hz.
 
-**Test.** `test_vm4_*` in `tests/estimator/test_ambient_forcing.py`, and for the rest in `tests/known/test_ambient.py`.
+**Test.** `test_vm4_*` in `tests/estimator/ambient/test_forcing.py`, and for the rest in `tests/known/test_ambient.py`.
 
 **Tried.** Judging every peak by its band took the vote from a true mode 0.06 Hz from a tone. So the band does not count beside a tone that is steady by itself.
 The mode's own resonance turns the wandering into changes of size, so we also measured steadiness on a flat band, and on three that were whitened in part or wholly.

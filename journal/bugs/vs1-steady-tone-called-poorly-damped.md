@@ -8,6 +8,6 @@
 
 **Fix.** A trend that does not grow is not doubted if the area's fit is surely poorly damped too. Those grids now have 0, 3 and 3 such notices, where 0.7.0 has 0, 4 and 3.
 
-**Test.** `test_vs1_` in `tests/estimator/test_false_warnings.py`.
+**Test.** `test_vs1_` in `tests/estimator/detection/test_false_warnings.py`.
 
 **Cost.** On loud, healthy modes, 99 windows warn falsely where 94 did, in 64 runs of 10 minutes. On the seeds that chose the rule, it was 107 for 84. [VS2](vs2-loud-mode-warns-late.md) has the other rules that were tried.

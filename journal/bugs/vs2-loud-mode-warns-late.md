@@ -29,7 +29,9 @@ On 32 new runs, the median time to a `growing` alarm fell from 92 to 81 s, and 3
 **What is left.** The tester's grids gained nothing: their emergencies come at 272, 262, 244 and 266 s, so the first is later than before. Its swing shrinks from 29 to 15 mHz between 240 and 256 s, as the healthy mode's swells do.
 Release 0.7.0 alarmed when the unstable part had 7 to 15 mHz, a size that this healthy mode reaches by itself. No rule that was tried is as early without its false emergencies.
 
-**Tests.** `test_vs2_` in `tests/estimator/test_false_warnings.py` and `test_warnings.py` show the earlier warnings, and that in `tests/known/test_swings.py` what is left.
+**With the odds,** which have replaced those rules, the test still fails. On the scorecard's 16 such cases of seed 1, the right alarm takes a mean of 22.1 s, with no false alarm. Release 0.7.0 takes 19.9 s on them, with 7 false alarms. The tester's four grids were not run again.
+
+**Tests.** `test_vs2_` in `tests/estimator/detection/test_false_warnings.py` and `test_warnings.py` show the earlier warnings, and that in `tests/known/test_swings.py` what is left.
 
 ## How early any rule can be
 

@@ -8,6 +8,6 @@
 
 **Fix.** It is added only to the signal that has it. `Readings.places` says which of the area's rows a stream's signals are, since names repeat, and a new configuration or file can change their order.
 
-**Tests.** `test_vs3_` in `tests/estimator/test_every_signal.py`.
+**Tests.** `test_vs3_` in `tests/estimator/detection/test_every_signal.py`.
 
 **Cost.** Two lists of row numbers for each stream and window.

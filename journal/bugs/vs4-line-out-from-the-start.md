@@ -10,6 +10,6 @@
 
 **Rejected.** A looser test of the noise's spectrum would still pass a fainter or smoother noise.
 
-**Test.** `test_vs4_` in `tests/estimator/test_every_signal.py`.
+**Test.** `test_vs4_` in `tests/estimator/detection/test_every_signal.py`.
 
 **Cost.** On so noisy a live bus, a swing under four times its ambient level has no size in voltage.

@@ -6,6 +6,6 @@
 
 **Fix.** Within its share, an area leaves room only for far smaller ones.
 
-**Test.** `test_vt1_…` in `tests/archive/test_tight_disk.py`.
+**Test.** `test_vt1_…` in `tests/archive/store/test_tight_disk.py`.
 
 **Cost.** None was measured.

@@ -12,6 +12,6 @@ Stores also take new samples up to the time that more than f areas' clocks show.
 
 **Considered.** Dating past acknowledgements again when a clock jumps ahead would not outlast the restart that often puts a clock right. The refused samples alone do not cover [JS40](js40-backlog-ages-itself.md).
 
-**Test.** `test_vt2_*` in `tests/archive/test_dating.py` and, through the real messages, in `test_expiry.py`. The last test of the former has a lying pair.
+**Test.** `test_vt2_*` in `tests/archive/store/test_dating.py` and, through the real messages, in `test_expiry.py`. The last test of the former has a lying pair.
 
 **Cost.** Nine bytes in each `Put`, which a store of 0.7.0 ignores. An area of 0.7.0 counts only by its samples.

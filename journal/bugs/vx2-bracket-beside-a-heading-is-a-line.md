@@ -12,7 +12,7 @@
 
 **Rejected.** A refusal would stop files that 0.7.0 read rightly.
 
-**Test.** `test_vx2_` in `tests/phasor/test_brackets.py`, and for the open part in `tests/known/test_inputs.py`.
+**Test.** `test_vx2_` in `tests/phasor/readers/test_brackets.py`, and for the open part in `tests/known/test_inputs.py`.
 
 **Cost.** `Ash MW (North)` or `Ash MW (North 2)` beside `Ash MW` needs a map.
 

@@ -12,4 +12,4 @@
 
 **Cost.** One byte for each flow, which 0.7.0 ignores. On seeds 9510 to 9539 of `bench sources`, the same 272 of 360 windows were named without `lines`, and none wrongly. Release 0.7.0 names 282.
 
-**Tests.** `test_vx3_*` in `tests/estimator/test_sources.py`, and for the open part in `tests/known/test_rarer_forms.py`.
+**Tests.** `test_vx3_*` in `tests/estimator/certify/test_sources.py`, and for the open part in `tests/known/test_rarer_forms.py`.

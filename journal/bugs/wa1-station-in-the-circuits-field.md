@@ -8,6 +8,6 @@
 
 **Fix.** A circuit is a station if it names a frequency, or tells channels of one name apart. Each of its channels that names no other station is then its own.
 
-**Tests.** `test_wa1_` in `tests/phasor/test_every_column.py`.
+**Tests.** `test_wa1_` in `tests/phasor/readers/test_every_column.py`.
 
 **Cost.** None.

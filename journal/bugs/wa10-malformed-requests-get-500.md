@@ -8,4 +8,4 @@
 
 **Fix.** A form that cannot be read gets 400. The console serves only the names that it listed at its start, so no other name from a request reaches the disk.
 
-**Test.** `test_wa10_*` in `tests/gateway/test_access.py`.
+**Test.** `test_wa10_*` in `tests/gateway/api/test_access.py`.

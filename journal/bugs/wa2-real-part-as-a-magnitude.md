@@ -8,6 +8,6 @@
 
 **Fix.** Both parts are left out, and a warning names the cause.
 
-**Tests.** `test_wa2_` in `tests/phasor/test_every_column.py`.
+**Tests.** `test_wa2_` in `tests/phasor/readers/test_every_column.py`.
 
 **Cost.** Such phasors are still not watched.

@@ -8,6 +8,6 @@
 
 **Fix.** `Rads` and `Degs` are units.
 
-**Tests.** `test_wa3_` in `tests/phasor/test_every_column.py`.
+**Tests.** `test_wa3_` in `tests/phasor/readers/test_every_column.py`.
 
 **Cost.** None.

@@ -8,4 +8,4 @@
 
 **Fix.** As each fragment is now current (XS1), a late confirmation is no danger, and the limit on it is gone. Beginning with no events was not taken: a master that polls only events after a new connection would keep its old values.
 
-**Test.** `test_wa4_*` in `tests/gateway/test_dnp3_masters.py`.
+**Test.** `test_wa4_*` in `tests/gateway/outputs/test_dnp3_masters.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** It goes to the station whose name begins its own.
 
-**Tests.** `test_wa6_` in `tests/phasor/test_every_column.py`.
+**Tests.** `test_wa6_` in `tests/phasor/readers/test_every_column.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Any heading that names a measured quantity does.
 
-**Tests.** `test_wa7_` in `tests/phasor/test_every_column.py`.
+**Tests.** `test_wa7_` in `tests/phasor/readers/test_every_column.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A column that needs a line of a map now refuses the workbook. A sheet with other faults is still left out, with a warning.
 
-**Tests.** `test_wa8_` in `tests/phasor/test_every_column.py`.
+**Tests.** `test_wa8_` in `tests/phasor/readers/test_every_column.py`.
 
 **Cost.** None.

@@ -8,4 +8,4 @@
 
 **Fix.** The selector offers only the spans that the rate allows, and shows the one in use. The tester's two other sightings have still not been traced.
 
-**Test.** `test_wb11_*` in `tests/gateway/test_screens_and_time.py`.
+**Test.** `test_wb11_*` in `tests/gateway/console/test_screens_and_time.py`.

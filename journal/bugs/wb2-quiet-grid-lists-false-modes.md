@@ -8,7 +8,7 @@
 
 **Fix.** A seeming jump still ends the figures at once, but is followed only once it has lasted three pieces.
 
-**Test.** `test_wb2_*` in `tests/estimator/test_ambient_forcing.py`.
+**Test.** `test_wb2_*` in `tests/estimator/ambient/test_forcing.py`.
 
 **Cost.** A true jump is followed after 54 s at the earliest. On 12 grids with switching, 3.5% of the figures mislead, as before.
 One of four new `quiet` grids has 18 withheld entries over 0.03 Hz from a mode in half an hour, with this fix and without it. They were not traced.

@@ -8,4 +8,4 @@
 
 **Fix.** A card says so only if the swing has no `damping_pct`.
 
-**Test.** `test_wb3_*` in `tests/gateway/test_screens_and_time.py`.
+**Test.** `test_wb3_*` in `tests/gateway/console/test_screens_and_time.py`.

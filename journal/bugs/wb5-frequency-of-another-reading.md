@@ -8,6 +8,6 @@
 
 **Fix.** A certified damping brings its own frequency.
 
-**Test.** `test_wb5_*` in `tests/gateway/test_alarm_rules.py`.
+**Test.** `test_wb5_*` in `tests/alarms/test_rules.py`.
 
 **Cost.** None was found.

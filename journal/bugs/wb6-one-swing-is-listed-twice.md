@@ -8,4 +8,4 @@
 
 **Fix.** That of [UW15](uw15-resonance-is-two-events.md).
 
-**Test.** `test_wb6_*` in `tests/gateway/test_screens_and_time.py`.
+**Test.** `test_wb6_*` in `tests/gateway/console/test_screens_and_time.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Once the newest window sees the grid without that trouble, the alarm's text is in the past tense, with the time of the last such window. These alarms now have a `seen_at`, without which a gateway listed only their logged text.
 
-**Test.** `test_wb7_*` in `tests/gateway/test_screens_and_time.py`.
+**Test.** `test_wb7_*` in `tests/gateway/console/test_screens_and_time.py`.

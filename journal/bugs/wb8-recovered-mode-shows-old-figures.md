@@ -8,4 +8,4 @@
 
 **Fix.** A swing's entry has any damping that was certified after its alarm's figures. Its size stays the alarm's, with its age. An alarm of low damping keeps the figure that it is about. The change after a restart has still not been traced.
 
-**Test.** `test_wb8_*` in `tests/gateway/test_screens_and_time.py`.
+**Test.** `test_wb8_*` in `tests/gateway/console/test_screens_and_time.py`.

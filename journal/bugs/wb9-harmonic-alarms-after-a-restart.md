@@ -10,4 +10,4 @@
 
 **Cost.** Another swing that begins at that very frequency during the gap alarms up to 8 s later.
 
-**Test.** `tests/gateway/test_alarm_harmonics.py`.
+**Test.** `tests/alarms/test_harmonics.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** When a gateway begins to judge unrecorded windows, it first posts the rises that still wait for the log, as unrecorded alarms. Judging from the log's book instead would have lost a rise that rests on a damping. The cost is that such an alarm is later logged under two ids, as in RG1.
 
-**Test.** `test_wc1_*` in `tests/gateway/test_outage_edges.py`.
+**Test.** `test_wc1_*` in `tests/gateway/alarms/test_outage_edges.py`.

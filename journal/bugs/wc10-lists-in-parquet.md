@@ -8,6 +8,6 @@
 
 **Fix.** A list is not taken for a missing value. Its column holds no numbers, and is left out.
 
-**Test.** `test_wc10_` in `tests/phasor/test_other_writers.py`.
+**Test.** `test_wc10_` in `tests/phasor/readers/test_other_writers.py`.
 
 **Cost.** None was measured.

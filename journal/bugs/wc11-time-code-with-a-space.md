@@ -8,6 +8,6 @@
 
 **Fix.** The field may have spaces around it.
 
-**Test.** `test_wc11_` in `tests/phasor/test_other_writers.py`.
+**Test.** `test_wc11_` in `tests/phasor/readers/test_other_writers.py`.
 
 **Cost.** None was measured.

@@ -8,4 +8,4 @@
 
 **Fix.** In an outage, `watch` shows the alarms of every gateway, each in its newest state. The cost is a line for each gateway's alarm of one swing.
 
-**Test.** `test_wc2_*` in `tests/gateway/test_outage_edges.py`.
+**Test.** `test_wc2_*` in `tests/gateway/alarms/test_outage_edges.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Until it has read the log, `watch` also shows the logged alarms that the gateways list.
 
-**Test.** `test_wc3_*` in `tests/gateway/test_outage_edges.py`.
+**Test.** `test_wc3_*` in `tests/gateway/alarms/test_outage_edges.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The alarm service takes new settings in place, where it used to be replaced by one that knew nothing. It is the same bug as RB1.
 
-**Test.** `test_rb1_*` in `tests/gateway/test_new_settings_alarms.py`.
+**Test.** `test_rb1_*` in `tests/gateway/alarms/test_new_settings_alarms.py`.

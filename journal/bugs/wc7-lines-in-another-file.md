@@ -8,6 +8,6 @@
 
 **Fix.** A sensor with no frequency joins the station whose name begins its own, in any file. The rest share the area `other channels`, as they do in one table.
 
-**Test.** `test_wc7_` in `tests/phasor/test_other_writers.py`.
+**Test.** `test_wc7_` in `tests/phasor/readers/test_other_writers.py`.
 
 **Cost.** Files of power alone, beside a file of other stations' frequencies, need a map to be areas of their own.

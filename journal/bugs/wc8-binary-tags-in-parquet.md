@@ -8,6 +8,6 @@
 
 **Fix.** Binary columns that hold UTF-8 are read as text.
 
-**Test.** `test_wc8_` in `tests/phasor/test_other_writers.py`.
+**Test.** `test_wc8_` in `tests/phasor/readers/test_other_writers.py`.
 
 **Cost.** None was measured.

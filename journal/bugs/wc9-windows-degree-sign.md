@@ -8,6 +8,6 @@
 
 **Fix.** That byte is a spelling of degrees. A phase such as `Pa` makes a channel with no unit an angle.
 
-**Test.** `test_wc9_` in `tests/phasor/test_other_writers.py`.
+**Test.** `test_wc9_` in `tests/phasor/readers/test_other_writers.py`.
 
 **Cost.** None was measured.

@@ -8,4 +8,4 @@
 
 **Fix.** If the alarm has escalated, a window from before its last change is marked ALARM, with no level.
 
-**Test.** `tests/gateway/test_terminal_replay.py`.
+**Test.** `tests/cli/test_terminal_replay.py`.

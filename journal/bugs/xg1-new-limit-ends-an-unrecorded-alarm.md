@@ -8,4 +8,4 @@
 
 **Fix.** Only a record that has not been read before hands the unrecorded alarms over. It costs nothing.
 
-**Test.** `test_xg1_*` in `tests/gateway/test_outage_edges.py`.
+**Test.** `test_xg1_*` in `tests/gateway/alarms/test_outage_edges.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Such rises are posted once `no_records` is up, whether or not a coordinator is heard. It costs nothing.
 
-**Test.** `test_xg2_*` in `tests/gateway/test_outage_edges.py`.
+**Test.** `test_xg2_*` in `tests/gateway/alarms/test_outage_edges.py`.

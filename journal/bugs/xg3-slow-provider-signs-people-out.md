@@ -8,4 +8,4 @@
 
 **Fix.** A refresh is waited for for two minutes. If its answer is lost even so, the person must sign in again: keeping the session would keep a disabled account's too.
 
-**Test.** `test_xg3_*` in `tests/gateway/test_providers.py`.
+**Test.** `test_xg3_*` in `tests/gateway/api/test_providers.py`.

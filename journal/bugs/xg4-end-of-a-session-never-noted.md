@@ -1,6 +1,6 @@
 # XG4: a sign-out is never noted if its gateway restarts before it reaches the ledger
 
-**Now.** It is fixed. Each end leaves an empty file, which stays until the ledger has noted it. The test is in `tests/gateway/test_providers.py`. See [who is trusted](../trust.md). The rest of this file describes 0.8.0.
+**Now.** It is fixed. Each end leaves an empty file, which stays until the ledger has noted it. The test is in `tests/gateway/api/test_providers.py`. See [who is trusted](../trust.md). The rest of this file describes 0.8.0.
 
 **Found by** the model that tested the gateway's fixes.
 

@@ -8,4 +8,4 @@
 
 **Fix.** A provider that lists no methods gets the form, as in 0.7.0, and HTTP Basic if it refuses that. That costs one more request.
 
-**Test.** `test_xg5_*` in `tests/gateway/test_providers.py`.
+**Test.** `test_xg5_*` in `tests/gateway/api/test_providers.py`.

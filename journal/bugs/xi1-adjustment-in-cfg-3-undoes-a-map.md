@@ -8,7 +8,7 @@
 
 **Fix.** A CFG-3 that is asked for only for its corrections is given the names that CFG-2 had for its stations and phasors. Release 0.7.0 did not ask in just those cases, so maps, `lines` and `stations` meet the names that they met before. The bug came with the fix of WA5.
 
-**Tests.** `test_xi1_` in `tests/phasor/test_cfg3_names.py`.
+**Tests.** `test_xi1_` in `tests/phasor/codec/test_cfg3_names.py`.
 
 **Rejected.** Letting a row match a name's first 16 bytes. A row for `NORTH SUBSTATION` would then reach `NORTH SUBSTATION 2`, and `lines` would still stop applying.
 

@@ -8,4 +8,4 @@
 
 **Fix.** No CFG-3 is dropped any more. One that nobody asked for, as in a file or over `udp-listen`, keeps its names. The bug came with the fix of WA5.
 
-**Tests.** `test_xi2_` in `tests/phasor/test_cfg3_names.py`.
+**Tests.** `test_xi2_` in `tests/phasor/codec/test_cfg3_names.py`.

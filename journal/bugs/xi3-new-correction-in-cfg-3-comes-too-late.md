@@ -8,6 +8,6 @@
 
 **Fix.** A device's CFG-3 is used even if it corrects nothing, so changes are confirmed with CFG-3. [XI1's fix](xi1-adjustment-in-cfg-3-undoes-a-map.md) keeps the names as they were.
 
-**Tests.** `test_xi3_` in `tests/phasor/test_cfg3_names.py`.
+**Tests.** `test_xi3_` in `tests/phasor/codec/test_cfg3_names.py`.
 
 **Cost.** In the first case, 60 rows around the change now have no MW, and `status` says so. None is wrong.

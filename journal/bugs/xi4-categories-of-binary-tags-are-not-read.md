@@ -8,4 +8,4 @@
 
 **Fix.** A dictionary of binary values is read as text too.
 
-**Tests.** `test_wc8_xi4_` in `tests/phasor/test_other_writers.py`.
+**Tests.** `test_wc8_xi4_` in `tests/phasor/readers/test_other_writers.py`.

@@ -1,6 +1,6 @@
 # XI5: three feeders are taken for phases
 
-**It is no longer silent, and the rest cannot be known.** Three balanced lines send the very frames of one line's phases, so they are read as one. The other two are named, and their station counts as unwatched until a map settles it. That cure did not work at first: given the `quantity` `current`, the two were still phases, which lacked a voltage. They are now lines. `test_xi5_` in `tests/phasor/test_trios.py` shows both. One very unbalanced line with such names is read as three, which the map marks as assumed. The rest of this page has the two attempts before that.
+**It is no longer silent, and the rest cannot be known.** Three balanced lines send the very frames of one line's phases, so they are read as one. The other two are named, and their station counts as unwatched until a map settles it. That cure did not work at first: given the `quantity` `current`, the two were still phases, which lacked a voltage. They are now lines. `test_xi5_` in `tests/phasor/codec/test_trios.py` shows both. One very unbalanced line with such names is read as three, which the map marks as assumed. The rest of this page has the two attempts before that.
 
 **Found by** the model that tested the fixes to the inputs.
 
@@ -10,11 +10,11 @@
 
 **Fix.** It is partly fixed. Lettered currents of unlike size overrule their names only if they are within 10° of 120° apart. Otherwise the names decide, as before the fix of OU5. Such currents named `LINE A` or `GEN A` are thus still phases, as in 0.7.0. An unbalanced line of three wires gives the same values.
 
-**Tests.** A row of `test_ou5_js17_` in `tests/phasor/test_trios.py`. The open part is in `tests/known/test_inputs_rarer.py`.
+**Tests.** A row of `test_ou5_js17_` in `tests/phasor/codec/test_trios.py`. The open part is in `tests/known/test_inputs_rarer.py`.
 
 **Rejected.** Asking for like sizes always. That makes three lines of a feeder whose phases carry 100, 60 and 150 MW.
 
-**Second fix, in part.** Where the angles were unclear, lettered currents are now lines if each is over 100 A at a transmission voltage, and their negative sequence would be over 20%. Of 600,000 random trios of lines that add up to nothing, the share that was left to the names or taken for phases fell from 20.6% to 9.1%. No verdict count changed among 600,000 random lines of three phases with up to 20% of unbalance. Currents named `Current A` stay phases. `test_xi5_` and a row of `test_ya5_` in `tests/phasor/test_table_phases.py` show it for tables.
+**Second fix, in part.** Where the angles were unclear, lettered currents are now lines if each is over 100 A at a transmission voltage, and their negative sequence would be over 20%. Of 600,000 random trios of lines that add up to nothing, the share that was left to the names or taken for phases fell from 20.6% to 9.1%. No verdict count changed among 600,000 random lines of three phases with up to 20% of unbalance. Currents named `Current A` stay phases. `test_xi5_` and a row of `test_ya5_` in `tests/phasor/readers/test_table_phases.py` show it for tables.
 
 **Its cost.** A loaded transmission line that stays more unbalanced than that, and is named `LINE A` to `LINE C`, becomes three lines until a map says otherwise.
 

@@ -8,4 +8,4 @@
 
 **Fix.** Each frame counts by the square of its largest current, up to 100 A, so a fault counts no more than a load. Currents of unlike size that are each within 10° of 60° or 120° apart may have a reversed phase, and are left to their names. A live stream is unchanged: it changes its verdict after five looks at the load.
 
-**Tests.** `test_xi6_`, and a row of `test_ou5_js17_`, in `tests/phasor/test_trios.py`.
+**Tests.** `test_xi6_`, and a row of `test_ou5_js17_`, in `tests/phasor/codec/test_trios.py`.

@@ -10,4 +10,4 @@
 
 **Second fix.** A faster current was still thinned, so 40 MW at 9.3 Hz gave 37 MW at 0.70 Hz. Its power is now worked out on the current's grid too, with a slower voltage interpolated, and that gives 0.0 MW.
 
-**Tests.** `test_xi7_xi8_` in `tests/phasor/test_round_trip.py`, and `test_xi8_` in `tests/phasor/test_table_phases.py`.
+**Tests.** `test_xi7_xi8_` in `tests/phasor/test_round_trip.py`, and `test_xi8_` in `tests/phasor/readers/test_table_phases.py`.

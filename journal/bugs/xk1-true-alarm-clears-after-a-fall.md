@@ -1,6 +1,6 @@
 # XK1: a true alarm of low damping clears with no better reading
 
-**Fixed.** An alarm about a damping that ends with no better reading since it rose now ends as `lapsed`, and never as `cleared`. It ends at the same time as before. [The decision](../one-right-alarm.md) has more. The tests are `test_xk1_*` in `tests/events/test_right_alarms.py`.
+**Fixed.** An alarm about a damping that ends with no better reading since it rose now ends as `lapsed`, and never as `cleared`. It ends at the same time as before. [The decision](../one-right-alarm.md) has more. The tests are `test_xk1_*` in `tests/alarms/test_right_alarms.py`.
 
 The rest of this file is from before that.
 
@@ -44,4 +44,4 @@ On 39 new falls and 39 new bursts, it changed nothing. Letting any two published
 **Still open.** If the swing dies after one poor reading, or only rough ones, the alarm ends with it. The two such falls above had ranges such as 0 to 9.4% and −0.9 to 11.3%, and one reading alone let false alarms stand.
 What is left is no regression, so nothing is undone: 0.7.0 raises no alarm at all on those two, and kept none of the four that cleared among the 250.
 
-**Tests.** `test_xk1_*` in `tests/offline/test_falls_and_steady_tones.py` and `tests/gateway/test_alarm_standing.py`. The one in `tests/known/test_damping.py` is expected to fail.
+**Tests.** `test_xk1_*` in `tests/offline/test_falls_and_steady_tones.py` and `tests/alarms/test_standing.py`. The one in `tests/known/test_damping.py` is expected to fail.

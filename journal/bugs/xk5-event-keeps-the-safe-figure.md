@@ -12,4 +12,4 @@
 
 **Cost.** Of 60 bursts on healthy grids, two now give an event a range that is too low, and which is marked as not certified. No more of those grids earn a hold.
 
-**Tests.** `test_xk5_*` in `tests/offline/test_falls_and_steady_tones.py` and `tests/gateway/test_holds.py`.
+**Tests.** `test_xk5_*` in `tests/offline/test_falls_and_steady_tones.py` and `tests/gateway/history/test_holds.py`.

@@ -10,4 +10,4 @@
 
 **Fix.** `without_far_lines` is removed.
 
-**Test.** `test_xm1_*` in `tests/estimator/test_ambient_present.py`.
+**Test.** `test_xm1_*` in `tests/estimator/ambient/test_present.py`.

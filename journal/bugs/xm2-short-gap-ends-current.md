@@ -11,4 +11,4 @@ VM1's own case, with its fault moved through a whole piece, left a stale figure 
 
 **Cost.** Figures are still dated 18 s earlier, since a safe figure that is dated after a fall (JE4) is worse. So a long gap ends `current` sooner than in 0.7.0. Gaps of 5, 8, 12 and 20 s did so on 0, 0, 1 and 5 of 9 grids.
 
-**Test.** `test_xm2_*` in `tests/estimator/test_ambient_present.py`.
+**Test.** `test_xm2_*` in `tests/estimator/ambient/test_present.py`.

@@ -13,4 +13,4 @@ On 20 new grids whose mode of 2% wandered by 0.04 Hz, 19 had a figure, where 7 h
 
 **Cost.** A wandering mode's interval does not widen towards a true cure.
 
-**Test.** `test_xm3_*` in `tests/estimator/test_ambient_present.py`.
+**Test.** `test_xm3_*` in `tests/known/test_ambient.py`.

@@ -14,6 +14,6 @@ The lower gain alone took double listings on 10 tuning grids from 30 of 300 reco
 
 On 20 new grids, three records listed a mode twice, with the fix and without it. So it stays open in part, as `tests/known/test_ambient.py` shows.
 
-**Test.** `test_xm4_*` in `tests/estimator/test_ambient_close_modes.py` and `tests/estimator/test_ambient_present.py`.
+**Test.** `test_xm4_*` in `tests/estimator/ambient/test_close_modes.py` and `tests/estimator/ambient/test_present.py`.
 
 **Cost.** True close pairs were listed as two in 432 of 480 records, where they had been in 444.

@@ -8,4 +8,4 @@
 
 **Fix.** The static blocks that wait are encoded again before each fragment, so every fragment has the values of its own moment. That overrides one private method of py1815, whose release is pinned. Holding the events back instead would still have sent an old value as valid.
 
-**Test.** `test_xs1_*` in `tests/gateway/test_dnp3_masters.py`.
+**Test.** `test_xs1_*` in `tests/gateway/outputs/test_dnp3_masters.py`.

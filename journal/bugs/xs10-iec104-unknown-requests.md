@@ -8,4 +8,4 @@
 
 **Fix.** A request is mirrored from its own bytes with the negative cause, and is never decoded.
 
-**Test.** `test_xs10_*` in `tests/gateway/test_iec104_masters.py`.
+**Test.** `test_xs10_*` in `tests/gateway/outputs/test_iec104_masters.py`.

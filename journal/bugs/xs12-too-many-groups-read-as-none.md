@@ -8,4 +8,4 @@
 
 **Fix.** A missing claim has a refusal of its own, which says that the provider must send the groups.
 
-**Test.** `test_xs12_*` in `tests/gateway/test_providers.py`.
+**Test.** `test_xs12_*` in `tests/gateway/api/test_providers.py`.

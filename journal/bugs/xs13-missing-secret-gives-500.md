@@ -8,4 +8,4 @@
 
 **Fix.** A secret that cannot be read gives 503 with the reason, and the regular probe names it in the Cluster view.
 
-**Test.** `test_xs13_*` in `tests/gateway/test_providers.py`.
+**Test.** `test_xs13_*` in `tests/gateway/api/test_providers.py`.

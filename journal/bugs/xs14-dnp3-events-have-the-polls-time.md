@@ -8,4 +8,4 @@
 
 **Fix.** The points are looked at on every tick. That costs as much for each master as the IEC 104 output does.
 
-**Test.** `test_xs14_*` in `tests/gateway/test_dnp3_masters.py`.
+**Test.** `test_xs14_*` in `tests/gateway/outputs/test_dnp3_masters.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The connection that was heard longest ago gives way.
 
-**Test.** `test_xs15_*` in `tests/gateway/test_dnp3_masters.py`.
+**Test.** `test_xs15_*` in `tests/gateway/outputs/test_dnp3_masters.py`.

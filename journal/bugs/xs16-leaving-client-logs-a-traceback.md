@@ -8,4 +8,4 @@
 
 **Fix.** The stream ends at once if its transport is closing.
 
-**Test.** `test_xs16_*` in `tests/gateway/test_leaving_clients.py`.
+**Test.** `test_xs16_*` in `tests/gateway/api/test_leaving_clients.py`.

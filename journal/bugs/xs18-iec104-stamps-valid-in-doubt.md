@@ -8,4 +8,4 @@
 
 **Fix.** It is set by the same doubt as the time quality of C37.118. It costs nothing.
 
-**Test.** `test_xs18_*` in `tests/gateway/test_iec104_masters.py`.
+**Test.** `test_xs18_*` in `tests/gateway/outputs/test_iec104_masters.py`.

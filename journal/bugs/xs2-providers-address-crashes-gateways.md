@@ -8,4 +8,4 @@
 
 **Fix.** The addresses are checked as the description is decoded, so any fault in it is the one problem that nobody can sign in. So is an answer that is nested too deeply.
 
-**Test.** `test_xs2_*` in `tests/gateway/test_providers.py`.
+**Test.** `test_xs2_*` in `tests/gateway/api/test_providers.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Every sign-in asks for `prompt=login`. Ending the provider's own session instead would sign the person out of other programs, and not every provider can. The cost is that a person who is signed in elsewhere must give their password again.
 
-**Test.** `test_xs4_*` in `tests/gateway/test_providers.py`.
+**Test.** `test_xs4_*` in `tests/gateway/api/test_providers.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Sixteen points go in each frame. A master whose w is above our k of 12 is set against the standard, and still stalls, so the manual now gives k.
 
-**Test.** `test_xs5_*` in `tests/gateway/test_iec104_masters.py`.
+**Test.** `test_xs5_*` in `tests/gateway/outputs/test_iec104_masters.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** If the ID token lacks the groups, the UserInfo endpoint is asked, and its answer must be of the same person. That costs one more request for such a sign-in.
 
-**Test.** `test_xs6_*` in `tests/gateway/test_providers.py`.
+**Test.** `test_xs6_*` in `tests/gateway/api/test_providers.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Unknown parameters are ignored unless they are marked critical. The list of algorithms is unchanged.
 
-**Test.** `test_xs7_*` in `tests/gateway/test_providers.py`.
+**Test.** `test_xs7_*` in `tests/gateway/api/test_providers.py`.

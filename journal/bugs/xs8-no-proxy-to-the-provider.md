@@ -8,4 +8,4 @@
 
 **Fix.** The requests to the provider heed the usual proxy variables. The webhook still does not: no document says that it does, and a stray variable would then divert the alarms of a cluster that works today.
 
-**Test.** `test_xs8_*` in `tests/gateway/test_providers.py`.
+**Test.** `test_xs8_*` in `tests/gateway/api/test_providers.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The secret goes by HTTP Basic if the provider lists its methods without the form's.
 
-**Test.** `test_xs9_*` in `tests/gateway/test_providers.py`.
+**Test.** `test_xs9_*` in `tests/gateway/api/test_providers.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A half that tells its own clock is dated by that and by the stores', and no longer by other areas'. The tester also had a lead, XT1, in which a slow area's clock overruled right stores while only a backlog came. The areas' clocks now do that only while their samples are within 15 minutes of them. Neither costs anything.
 
-**Test.** `test_xt5_*` and `test_xt1_*` in `tests/archive/test_dating.py`.
+**Test.** `test_xt5_*` and `test_xt1_*` in `tests/archive/store/test_dating.py`.

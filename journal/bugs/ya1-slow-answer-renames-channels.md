@@ -10,4 +10,4 @@
 
 **Cost.** A device that answers only with CFG-3 starts 0.25 s later, or 0.75 s over UDP. Until some CFG-2 comes, its names cannot be known, so CFG-3's are used, and `status` names the map's rows that match nothing.
 
-**Tests.** `test_ya1_` in `tests/phasor/test_cfg3_names.py`.
+**Tests.** `test_ya1_` in `tests/phasor/codec/test_cfg3_names.py`.

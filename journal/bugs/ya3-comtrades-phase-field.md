@@ -14,4 +14,4 @@
 
 **Not read.** A bare digit is not taken for a phase, as the standard's 0, 1 and 2 are sequences. Nor are U, V and W, as some writers put V there for a voltage. The field is ignored at a station where a phasor has no phase in it.
 
-**Test.** `test_ya3_*` in `tests/phasor/test_table_phases.py`.
+**Test.** `test_ya3_*` in `tests/phasor/readers/test_table_phases.py`.

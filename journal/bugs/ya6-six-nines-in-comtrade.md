@@ -10,4 +10,4 @@
 
 **Cost.** A true reading of exactly 999999 counts is a gap of one sample.
 
-**Test.** `test_ya6_*` in `tests/phasor/test_table_phases.py`.
+**Test.** `test_ya6_*` in `tests/phasor/readers/test_table_phases.py`.

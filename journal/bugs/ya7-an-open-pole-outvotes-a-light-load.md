@@ -10,4 +10,4 @@
 
 **Cost.** Induced currents of 15 A outvote a load that lasts under an eighth of a file, in place of a fortieth.
 
-**Test.** `test_ya7_*` in `tests/phasor/test_table_phases.py`.
+**Test.** `test_ya7_*` in `tests/phasor/readers/test_table_phases.py`.

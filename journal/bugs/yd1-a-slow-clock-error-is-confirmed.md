@@ -10,4 +10,4 @@
 
 **Cost.** JE22 is as it was.
 
-**Test.** `test_yd1_*` in `tests/estimator/test_clocks_and_islands.py`.
+**Test.** `test_yd1_*` in `tests/estimator/area/test_clocks_and_islands.py`.

@@ -14,4 +14,4 @@
 
 **A lead.** Three of those twelve grids had no emergency before that fix either, only the tone's alert.
 
-**Test.** `test_yd2_*` in `tests/estimator/test_steady_tones.py`.
+**Test.** `test_yd2_*` in `tests/estimator/detection/test_steady_tones.py`.

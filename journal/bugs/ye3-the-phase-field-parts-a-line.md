@@ -10,4 +10,4 @@
 
 **Cost.** Elsewhere the field is ignored, as in 0.7.0, except as the second fix of [YA3](ya3-comtrades-phase-field.md) says.
 
-**Test.** `test_ye3_*` in `tests/phasor/test_table_phases.py`.
+**Test.** `test_ye3_*` in `tests/phasor/readers/test_table_phases.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_ye4_*` in `tests/phasor/test_table_phases.py`.
+**Test.** `test_ye4_*` in `tests/phasor/readers/test_table_phases.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None that an operator would see.
 
-**Test.** `test_xm2_*` and `test_a_figure_is_dated_before_a_gap_that_still_lasts` in `tests/estimator/test_ambient_present.py` check `describes_until` again.
+**Test.** `test_xm2_*` and `test_a_figure_is_dated_before_a_gap_that_still_lasts` in `tests/estimator/ambient/test_present.py` check `describes_until` again.

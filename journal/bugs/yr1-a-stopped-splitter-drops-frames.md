@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_js45_yr1_*` in `tests/cluster/test_splitter.py`.
+**Test.** `test_js45_yr1_*` in `tests/nodes/test_splitter.py`.

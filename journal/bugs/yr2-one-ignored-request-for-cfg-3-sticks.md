@@ -10,4 +10,4 @@
 
 **Cost.** Frames that come before such an answer lack its corrections. After an orderly restart, the wait of a second still applies once.
 
-**Test.** `test_tc2_*` in `tests/phasor/test_locker.py`, and `test_yr2_*` in `test_streams.py`. The second replaces a test that required no further request.
+**Test.** `test_tc2_*` in `tests/system/test_locker.py`, and `test_yr2_*` in `test_streams.py`. The second replaces a test that required no further request.

@@ -8,4 +8,4 @@
 
 **Fix.** Before `up` replaces such settings, it leaves an empty file in the folder of each store, which then makes the notes.
 
-**Test.** `test_ys6_*` in `tests/archive/test_dating.py`. The live case was not run again.
+**Test.** `test_ys6_*` in `tests/archive/store/test_dating.py`. The live case was not run again.

@@ -10,4 +10,4 @@
 
 **Cost.** Rows that are too slow for a swing understate it. At one row a second, 40 MW at 0.7 Hz reads 4 MW, with that warning, where it had no figure before this fix.
 
-**Test.** `test_za1_*` in `tests/phasor/test_table_channels.py`.
+**Test.** `test_za1_*` in `tests/phasor/readers/test_table_channels.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** One that has escalated gets the time of its last change. Nothing else was tried.
 
-**Test.** `test_za13_*` in `tests/gateway/test_terminal.py`.
+**Test.** `test_za13_*` in `tests/cli/test_terminal.py`.
 
 **Cost.** That line no longer says when the alert began. The alarm log does.

@@ -8,4 +8,4 @@
 
 **Fix.** That heading is a flag's, and a status word with either of those bits rules its sample out.
 
-**Test.** `test_za2_*` in `tests/phasor/test_table_channels.py`.
+**Test.** `test_za2_*` in `tests/phasor/readers/test_table_channels.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It takes the second row after the file's type, as the standard has it.
 
-**Test.** `test_za3_*` in `tests/phasor/test_table_channels.py`.
+**Test.** `test_za3_*` in `tests/phasor/readers/test_table_channels.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A warning names each channel of use whose multiplier is 0, or whose multiplier or offset is no number. Its values cannot be known, and a refusal would lose the file's sound channels.
 
-**Test.** `test_za4_*` in `tests/phasor/test_table_channels.py`.
+**Test.** `test_za4_*` in `tests/phasor/readers/test_table_channels.py`.

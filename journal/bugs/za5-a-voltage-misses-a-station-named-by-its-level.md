@@ -8,4 +8,4 @@
 
 **Fix.** `_read_levels` puts it back if a frequency's station then has that very name.
 
-**Test.** `test_za5_*` in `tests/phasor/test_table_channels.py`.
+**Test.** `test_za5_*` in `tests/phasor/readers/test_table_channels.py`.

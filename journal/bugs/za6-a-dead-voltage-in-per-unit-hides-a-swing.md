@@ -8,4 +8,4 @@
 
 **Fix.** Among voltages in per unit, one gives way to another that is over three times as high.
 
-**Test.** `test_za6_*` in `tests/phasor/test_table_channels.py`.
+**Test.** `test_za6_*` in `tests/phasor/readers/test_table_channels.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a line's current is now read, so its file is refused if the angles' unit is unclear, as it is without brackets.
 
-**Test.** `test_za7_*` in `tests/phasor/test_table_channels.py`.
+**Test.** `test_za7_*` in `tests/phasor/readers/test_table_channels.py`.

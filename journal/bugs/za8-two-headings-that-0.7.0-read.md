@@ -8,4 +8,4 @@
 
 **Fix.** A power supply in MW or Mvar is a power. A level that follows the word `Voltage` is a voltage's.
 
-**Test.** `test_za8_*` in `tests/phasor/test_table_channels.py`.
+**Test.** `test_za8_*` in `tests/phasor/readers/test_table_channels.py`.

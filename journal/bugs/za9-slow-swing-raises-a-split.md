@@ -1,6 +1,6 @@
 # ZA9: a slow and large swing between areas raises a false `split`
 
-**Fixed.** An area's offset must now exceed the limit by what its own reported swings, and those of the main part's median area, can leave in a mean. The test is `test_za9_` in `tests/events/test_right_alarms.py`.
+**Fixed.** An area's offset must now exceed the limit by what its own reported swings, and those of the main part's median area, can leave in a mean. The test is `test_za9_` in `tests/alarms/test_right_alarms.py`.
 
 The rest of this file is from before that.
 
@@ -11,4 +11,4 @@ It did not rise at 80 mHz, nor with 150 mHz at 0.15 Hz. Such a swing moves an an
 
 **Cause.** A tapered mean of 12 s keeps much of a swing at 0.1 Hz, and `_offsets_hz` in `estimator/certify/split.py` does not allow for an area's own swing.
 
-**Test.** `test_za9_*` in `tests/known/test_swings_told.py`.
+**Test.** `test_za9_*` in `tests/alarms/test_right_alarms.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The third is of 1 per unit at most, and the white space is allowed. Nothing else was tried, and no cost was seen.
 
-**Tests.** `test_zi2_*` and `test_zi4_*` in `tests/phasor/test_table_channels.py`.
+**Tests.** `test_zi2_*` and `test_zi4_*` in `tests/phasor/readers/test_table_channels.py`.

@@ -10,6 +10,6 @@
 
 **Fix.** Gateways also count the members that do not answer, and the rule fires when every gateway misses one.
 
-**Test.** `test_zl1_*` in `tests/gateway/test_windows.py`. It checks the metric and the rule's text, and runs no Prometheus.
+**Test.** `test_zl1_*` in `tests/gateway/api/test_windows.py`. It checks the metric and the rule's text, and runs no Prometheus.
 
 **Cost.** One more metric.

@@ -1,6 +1,6 @@
 # ZR1: an alert's swing comes back as an earlier emergency
 
-**Fixed** by [carrying late reports unchanged](../late-reports-unchanged.md), apart from entries that have no windows. Each late window keeps its own size, and the level is the one that those windows reach. The tests are in `tests/gateway/test_late_as_on_time.py`.
+**Fixed** by [carrying late reports unchanged](../late-reports-unchanged.md), apart from entries that have no windows. Each late window keeps its own size, and the level is the one that those windows reach. The tests are in `tests/gateway/alarms/test_late_as_on_time.py`.
 
 **What is left cannot be known.** An area of 0.8.0 sends the same entry for a swing that was at its peak for three windows, and for one that stayed there. The second needs an emergency (P6), so both get one, and its text says that only the peak is known.
 Letting the alarm of its own time stand for it would hide the second case, since the late areas may be those in which it was largest. The rest of this file describes the earlier design.

@@ -11,4 +11,4 @@ Each `status --wait --not-yet` passed, and the second token went on working, in 
 
 **Fix.** It is open, and none has been tried. Nodes could report that checksum too.
 
-**Test.** `test_zt1_*` in `tests/known/test_restored_folders.py`.
+**Test.** `test_zt1_*` in `tests/cluster/test_users.py`.

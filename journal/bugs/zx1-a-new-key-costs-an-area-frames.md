@@ -1,6 +1,6 @@
 # ZX1: a new key can cost an area some frames, and a window
 
-**Fixed for the frames, and open for the window.** Frames that came while the same process dialled its splitter again now follow on as ordinary ones (`test_an_area_that_dials_its_splitter_again_*` in `tests/cluster/test_splitter.py`).
+**Fixed for the frames, and open for the window.** Frames that came while the same process dialled its splitter again now follow on as ordinary ones (`test_an_area_that_dials_its_splitter_again_*` in `tests/nodes/test_splitter.py`).
 
 The coordinators close the links of the revoked key too. By reading the code, a report that is made in the 0.1 to 0.2 s before the area has dialled again is not sent. That is 5 to 10% of a window, which fits the 5 silent windows in 42 changes. No live run has confirmed it. Sending the report late would help only if the solve waited for an area with no link, and a dead area would then delay every window. `tests/known/test_keys_in_use.py` shows the dropped report.
 

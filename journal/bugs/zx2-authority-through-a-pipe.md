@@ -8,6 +8,6 @@
 
 **Fix.** Only a regular file is read for that, with warnings off. Nothing else was tried.
 
-**Test.** `test_zx2_*` in `tests/gateway/test_revoked_keys.py`.
+**Test.** `test_zx2_*` in `tests/gateway/api/test_revoked_keys.py`.
 
 **Cost.** A client that gets its authority through a pipe does not heed learnt revocations.

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 if TYPE_CHECKING:
     from swingwatch.client import Cluster, connect
     from swingwatch.errors import UserError
-    from swingwatch.offline.study import Analysis, analyze
+    from swingwatch.offline.analyzer import Analysis, analyze
     from swingwatch.study.making import make_study
     from swingwatch.study.saved import SavedStudy, open_study
 
@@ -32,4 +32,4 @@ def __getattr__(name: str) -> Any:
     """Every cluster node imports this package, and none needs what `analyze` does."""
     if name not in __all__:
         raise AttributeError(f"module 'swingwatch' has no attribute {name!r}")
-    return getattr(import_module(f"swingwatch.{_HOMES.get(name, 'offline.study')}"), name)
+    return getattr(import_module(f"swingwatch.{_HOMES.get(name, 'offline.analyzer')}"), name)

@@ -9,6 +9,7 @@ import time
 import warnings
 from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from datetime import datetime
 from numbers import Real
 from pathlib import Path
@@ -27,7 +28,7 @@ from swingwatch.gateway.associations.found import Associations
 from swingwatch.gateway.follow import open_session
 from swingwatch.ledger.events import KEPT_EVENTS
 from swingwatch.offline.eigenvalues import SPAN_S, check_records
-from swingwatch.offline.study import FileName
+from swingwatch.offline.options import FileName
 from swingwatch.phasor.names import folded, printable
 from swingwatch.record import Record
 from swingwatch.study import tables
@@ -92,11 +93,14 @@ class Cluster:
 
     def alarms(self, start: Time | None = None, end: Time | None = None) -> pd.DataFrame:
         """One row for each alarm that was up in the span, as it stood at its highest level."""
-        page, from_s = self._json("/v1/alarms/log", limit=KEPT_EVENTS), _seconds(start, 0)
+        from_s, to_s = _seconds(start, 0), _seconds(end, math.inf)
+        if to_s < from_s:
+            raise UserError("the span ends before it starts")
+        page = self._json("/v1/alarms/log", limit=KEPT_EVENTS)
         log = msgspec.convert(page["events"], list[AlarmEvent])
         if len(log) >= KEPT_EVENTS and from_s < log[0].at:
             _warn(f"the alarm log reaches back only to {moment(log[0].at)}")
-        lives = (life for life in lives_of(log) if life.is_up(from_s, _seconds(end, math.inf)))
+        lives = (life for life in lives_of(log) if life.is_up(from_s, to_s))
         return tables.alarms(lives, self.areas)
 
     def samples(self, area: int | str, start: Time, end: Time) -> pd.DataFrame:
@@ -159,12 +163,11 @@ def connect(url: str, token: str | None = None, ca: FileName | None = None) -> C
 def _seconds(given: Time | None, default: float | None = None) -> float:
     if given is None and default is not None:
         return default
-    if isinstance(given, Real):
-        return float(given)
-    try:
-        return float(pd.Timestamp(given).timestamp())
-    except (ValueError, TypeError):
-        raise UserError(f"{given!r} is neither Unix seconds nor a date and time") from None
+    with suppress(ValueError, TypeError, OverflowError):
+        seconds = float(given if isinstance(given, Real) else pd.Timestamp(given).timestamp())
+        if math.isfinite(seconds):
+            return seconds
+    raise UserError(f"{given!r} is neither Unix seconds nor a date and time")
 
 
 def _warn(words: str) -> None:

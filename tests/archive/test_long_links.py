@@ -6,6 +6,7 @@ from collections import Counter
 import pytest
 from support.archive import eventually, open_rig
 
+from drill.centres import place
 from swingwatch.archive import messages
 from swingwatch.archive.client import Archive
 from swingwatch.archive.copies import fetch_some
@@ -14,7 +15,6 @@ from swingwatch.archive.store.server import Store
 from swingwatch.cluster.certificates import certify_all
 from swingwatch.cluster.description import Simulated, configure
 from swingwatch.cluster.local import describe_local, private_loopback_subnet
-from swingwatch.drill.centres import place
 
 FIRST, STANDBY = 0, ~0
 
@@ -140,3 +140,77 @@ async def test_a_half_that_is_cut_off_stores_nothing_that_would_have_to_cross(ri
     rig.start(*rig.far)
     await rig.deliver()
     assert await rig.replayed(0, 20) == rig.frames(0, 20)
+
+
+async def echo_beside_a_store_that_holds_nothing(rig):
+    """After any cut, a standby also hears the store that is not one of the area's homes."""
+    (standby := rig.shipper(STANDBY))._sender.dial_all()
+    await eventually(lambda: len(standby._links.up) == 4)
+    await rig.store(10, 30, FIRST, step_s=20)
+    rig.feed(10, 30, STANDBY, step_s=20)
+    await rig.deliver(STANDBY)
+    used = [max(s.disk.used_bytes(half) for s in rig.stores.values()) for half in (FIRST, STANDBY)]
+    assert 0 < used[1] < used[0] / 5
+
+
+async def test_a_near_store_stays_near_after_one_slow_round_trip(rig, monkeypatch):
+    rig.config.named("standby-0").site = rig.config.named("area-0").site
+    with monkeypatch.context() as busy:
+        busy.setattr("swingwatch.net.tcp.round_trips_s", lambda _: (0.1, 0.1))
+        links = rig.shipper(STANDBY)._links
+        await eventually(lambda: len(links.up) == 3)
+        assert all(map(links.is_far, links.up))
+    assert not any(map(links.is_far, rig.near))
+    await echo_beside_a_store_that_holds_nothing(rig)
+
+
+async def test_a_standby_waits_for_a_home_that_answers_after_another_store(rig, monkeypatch):
+    rig.config.named("standby-0").site = rig.config.named("area-0").site
+    (home,) = set(rig.near) & set(rig.homes())
+    received = (store := rig.stores[home]).received
+
+    def receive_late(link, payload):
+        delay_s = 0.3 * (link.peer == "standby-0")
+        asyncio.get_running_loop().call_later(delay_s, received, link, payload)
+
+    monkeypatch.setattr(store, "received", receive_late)
+    await echo_beside_a_store_that_holds_nothing(rig)
+
+
+@pytest.mark.xfail(reason="FL3: a centre's only copy of an area can come only over the link")
+async def test_an_erased_store_refills_without_the_link_whichever_it_is(rig, crossed):
+    await rig.store_three_copies(0, 20)
+    (home,) = set(rig.near) & set(rig.homes())
+    await rig.wipe(home)
+    crossed.clear()
+    rig.start(home)
+    await eventually(lambda: len(rig.held(home)) == 20)
+    assert not crossed
+
+
+@pytest.mark.xfail(reason="FL5: a download crosses a long link on one connection")
+async def test_a_gateway_reads_a_far_store_over_several_connections(rig):
+    await rig.store_three_copies(0, 20)
+    rig.config.named("gateway-0").site = rig.config.named(rig.near[0]).site
+    await rig.stop(*rig.near)
+    async with Archive(rig.context("gateway-0")) as archive:
+        assert [run async for run in archive.replay(0, rig.origin_s + 1, rig.origin_s + 19)]
+        assert all(link.stripes for link in archive._links.up.values())
+
+
+@pytest.mark.xfail(reason="FL6: it waits until repair has brought its sources over the link")
+async def test_a_standby_needs_no_near_copy_of_what_the_other_half_has_stored(rig, monkeypatch):
+    async def copy_nothing(*_):
+        return False
+
+    rig.config.named("standby-0").site = rig.config.named("area-0").site
+    await rig.store_three_copies(0, 20)
+    monkeypatch.setattr(Repairer, "_copy_samples", copy_nothing)  # as in a long rebuild
+    (home,) = set(rig.near) & set(rig.homes())
+    await rig.wipe(home)
+    rig.start(home)
+    await eventually(lambda: rig.stores[home].repairer.is_catching_up)
+    standby = rig.shipper(STANDBY)
+    await eventually(lambda: len(standby._links.up) == 3)
+    rig.feed(0, 20, STANDBY, step_s=20)
+    await eventually(lambda: standby.ship() or not standby.waiting, timeout_s=3)

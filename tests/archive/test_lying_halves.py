@@ -7,7 +7,7 @@ from support.archive import eventually, open_rig
 
 from swingwatch.archive import messages
 from swingwatch.archive.batch import SLOT_MS, Contents, make_batch
-from swingwatch.halves import name_of
+from swingwatch.config.halves import name_of
 from swingwatch.phasor.raw import RawRun
 
 FIRST, STANDBY = 0, ~0

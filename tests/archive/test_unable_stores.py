@@ -1,5 +1,6 @@
 """When a store counts as one that takes no samples."""
 
+import asyncio
 import errno
 import os
 import time
@@ -8,6 +9,8 @@ from types import SimpleNamespace
 
 from support.archive import Rig, eventually
 
+from swingwatch.archive import sender
+from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.server import Store
 from swingwatch.nodes import store_marks
 
@@ -44,3 +47,22 @@ def test_rb7_a_store_does_not_take_its_own_stall_for_the_others_silence(tmp_path
             now_s += step_s
             verdicts.append(marks._is_left_alone())
     assert verdicts == [False] * 8 + [True] * 2
+
+
+async def test_a_store_without_room_is_offered_only_the_newest_batch_now_and_then(rig, monkeypatch):
+    rig.start()
+    await rig.settled()
+    shipper, offered = rig.shipper(), []
+    with monkeypatch.context() as full:
+        full.setattr(StoreDisk, "refusal", lambda _, name: offered.append(name) or "over_share")
+        rig.feed(0, 20)
+        outlets = shipper._sender.outlets.values()
+        await eventually(lambda: shipper.ship() or all(o.refusal for o in outlets))
+        await asyncio.sleep(1)  # for the answers to the first round
+        offered.clear()
+        since_s = time.monotonic()
+        await eventually(lambda: shipper.ship() or len(offered) >= 3 * len(outlets))
+        assert len(offered) <= len(outlets) * (2 + (time.monotonic() - since_s) / sender.RESEND_S)
+        assert {name.end_ms for name in offered} == {max(n.end_ms for n in shipper._spool.sizes)}
+    await rig.deliver()
+    assert await rig.replayed(0, 20) == rig.frames(0, 20)

@@ -8,7 +8,9 @@ from support.ledger import FIRST_END, after_loss, append_refusals, live_ledger, 
 
 from swingwatch.archive.errors import UncertainRanges
 from swingwatch.cli.main import dispatch
-from swingwatch.cluster.backup import LEDGER_FILE, back_up, restore
+from swingwatch.cluster.backup import back_up
+from swingwatch.cluster.backup_folder import LEDGER_FILE
+from swingwatch.cluster.restore import restore
 from swingwatch.errors import UserError
 from swingwatch.ledger import keys, upkeep
 from swingwatch.ledger.chain import Fenced

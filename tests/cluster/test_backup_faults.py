@@ -18,11 +18,15 @@ from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.archive.saved import SavedArchive
 from swingwatch.archive.store.slots import Slots
 from swingwatch.cluster import backup as backups
-from swingwatch.cluster.backup import back_up, restore
+from swingwatch.cluster.backup import back_up
+from swingwatch.cluster.backup_folder import LEDGER_FILE, read_ledger
+from swingwatch.cluster.restore import UNSOUND_FILE, restore
 from swingwatch.config import NodeContext, save_config
 from swingwatch.errors import UserError
 from swingwatch.gateway.tokens import add_token, confirm_token, holder_of, revoke_token
 from swingwatch.ledger import keys, upkeep
+from swingwatch.ledger.backup import make_disk
+from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.chain import Entry, Unavailable
 from swingwatch.ledger.disk import Disk
 
@@ -112,7 +116,7 @@ def spoil(rig, damage):
     for pattern, offset in damage.items():
         one(rig, pattern).unlink() if offset is None else flip(one(rig, pattern), offset)
     if damage.get(CHECKLIST, 0) is None:
-        path = rig.backup / backups.LEDGER_FILE
+        path = rig.backup / LEDGER_FILE
         fields = msgspec.msgpack.decode(checked(path.read_bytes()))
         del fields["has_checklist"]
         path.write_bytes(with_checksum(msgspec.msgpack.encode(fields)))
@@ -126,7 +130,7 @@ async def test_a_damaged_backup_gives_all_that_it_can_and_is_left_as_it_was(
 
     await back_up_all(rig)
     await lose_everything(rig)
-    monkeypatch.setattr(backups, "make_disk", no_disk)
+    monkeypatch.setattr("swingwatch.cluster.restore.make_disk", no_disk)
     sound = rig.backup
     for number, (damage, batches, named) in enumerate(DAMAGE):
         rig.backup = shutil.copytree(sound, tmp_path / f"backup-{number}")
@@ -343,7 +347,7 @@ async def test_a_restore_gives_hidden_files_and_replaces_what_it_took_damaged(ri
     await restore(rig.backup, rig.root)
     assert (rig.root / "authority/cluster.key").read_bytes() == key.read_bytes()
     assert (rig.root / ".token").read_text() == "secret"
-    assert not (rig.root / backups.UNSOUND_FILE).exists()
+    assert not (rig.root / UNSOUND_FILE).exists()
 
 
 @pytest.mark.parametrize("lost", ["certificates", "cluster.json"])
@@ -363,9 +367,9 @@ async def test_op41_a_restore_names_the_files_that_it_cannot_do_without(rig, tmp
 async def test_damaged_records_are_copied_again_only_from_a_ledger_that_has_them(rig):
     await back_up_all(rig)
     await append_refusals(rig.ledger, 3)
-    flip(path := rig.backup / backups.LEDGER_FILE, 100)
+    flip(path := rig.backup / LEDGER_FILE, 100)
     head = await back_up_all(rig)
-    assert backups._read_ledger(rig.backup).head == head
+    assert read_ledger(rig.backup).head == head
     flip(path, 100)
     checklist = SavedArchive(rig.backup / "archive").checklist
     checklist.copied_until = head.sequence, "0" * 64
@@ -377,7 +381,7 @@ async def test_damaged_records_are_copied_again_only_from_a_ledger_that_has_them
 async def test_records_too_large_for_one_write_are_restored(rig):
     head = await back_up_all(rig)
     await lose_everything(rig)
-    records = backups._read_ledger(rig.backup)
+    records = read_ledger(rig.backup)
     for sequence in range(head.sequence + 1, head.sequence + 65):
         record = refusal(sequence, areas=40_000)
         record.sequence, record.previous_hash = sequence, records.entries[-1].hash
@@ -387,7 +391,7 @@ async def test_records_too_large_for_one_write_are_restored(rig):
     rig.config.ledger.quota_mib = 256
     member = rig.context(rig.config.with_role("ledger")[0].name)
     shutil.copytree(rig.backup / "setup", rig.root, dirs_exist_ok=True)
-    await backups.make_disk(member, records, backups.find_etcd())
+    await make_disk(member, records, find_etcd())
     assert Disk(member).is_only_restored()
 
 
@@ -399,9 +403,9 @@ async def test_a_backup_that_release_0_5_0_added_to_is_restored_whole(rig, is_da
     await rig.store_three_copies(5, 8)
     await back_up_all(rig)
     one(rig, CHECKLIST).write_bytes(earlier)  # that release leaves it as it is
-    records = backups._read_ledger(rig.backup)
+    records = read_ledger(rig.backup)
     records.has_checklist = False
-    (rig.backup / backups.LEDGER_FILE).write_bytes(with_checksum(msgspec.msgpack.encode(records)))
+    (rig.backup / LEDGER_FILE).write_bytes(with_checksum(msgspec.msgpack.encode(records)))
     if is_damaged:
         flip(one(rig, LOG), -20)
         with pytest.raises(UserError, match="area 0"):

@@ -10,7 +10,8 @@ from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.messages import Find
 from swingwatch.archive.saved import SavedArchive
-from swingwatch.cluster.backup import back_up, restore
+from swingwatch.cluster.backup import back_up
+from swingwatch.cluster.restore import restore
 from swingwatch.errors import UserError
 from swingwatch.ledger.chain import Unavailable
 from tests.cluster.test_backup_faults import back_up_all, rig  # noqa: F401

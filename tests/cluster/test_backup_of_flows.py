@@ -12,10 +12,10 @@ from support.gateway import mode
 from support.records import record
 
 from swingwatch.archive.saved import SavedArchive
-from swingwatch.control_room import FlowPath, PathTerminal
+from swingwatch.config.control_room import FlowPath, PathTerminal
 from swingwatch.gateway.history import sealed_flows, survey
 from tests.cluster.test_backup_faults import back_up_all, restored_frames, rig  # noqa: F401
-from tests.gateway.test_survey import CONFIG
+from tests.gateway.history.test_survey import CONFIG
 
 
 class Flows:

@@ -1,20 +1,23 @@
-"""The layouts and the commands of docs/centres.md, taken from that page."""
+"""The layouts and the commands for two control centres, taken from the manual."""
 
-import re
 import shutil
 import signal
 import time
 import tomllib
-from pathlib import Path
 
 import pytest
+from support.manual import examples
 from support.site import API_PORT, FIRST_PORT, fetch, within
 
 pytestmark = pytest.mark.slow
 
-PAGE = (Path(__file__).parents[2] / "docs" / "centres.md").read_text()
-WITNESS, NO_WITNESS = re.findall(r"```toml\n(.*?)```", PAGE, re.DOTALL)
-PROMOTE_MAIN, PROMOTE_BACKUP, WAIT = re.findall(r"^    swingwatch (.*)", PAGE, re.MULTILINE)
+[WITNESS] = examples("deployment.md", "With a witness", "toml")
+[NO_WITNESS] = examples("deployment.md", "With no witness", "toml")
+PROMOTE_MAIN, PROMOTE_BACKUP, WAIT = (
+    line.removeprefix("swingwatch ").strip()
+    for heading in ("Promote a control centre", "When a centre returns")
+    for line in examples("recovery.md", heading)
+)
 SWING_AT_S = 40
 SWING = f'events = [{{ kind = "forced", at_s = {SWING_AT_S}, for_s = 600, size_mhz = 40 }}]'
 

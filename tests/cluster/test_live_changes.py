@@ -3,24 +3,22 @@
 import csv
 import json
 import os
-import re
 import shlex
 import shutil
 import ssl
 import subprocess
 import time
 from contextlib import contextmanager
-from pathlib import Path
 
 import pytest
 from support.concentrator import RATE, Concentrator
+from support.manual import examples
 from support.site import API_PORT, FIRST_PORT, SWINGWATCH, Site, backdated, fetch, within
 
 from swingwatch.cluster.presence import holder
 
 pytestmark = pytest.mark.slow
 
-MANUAL = (Path(__file__).parents[2] / "docs" / "deployment.md").read_text()
 # Each bundle's folder in /var/lib is a folder with the bundle's name.
 STAND_INS = f"""
 swingwatch() {{ {shlex.join(SWINGWATCH)} "$@" || exit; }}
@@ -53,9 +51,9 @@ class Utility(Site):
         (path := self.folder / "cluster.toml").write_text(text + self.areas_text())
         return path
 
-    def as_written(self, start, options=""):
-        """Runs the manual's block of commands that has a line which starts so."""
-        (block,) = (b for b in re.findall(r"(?:^    .*\n)+", MANUAL, re.M) if f"    {start}" in b)
+    def as_written(self, heading, options=""):
+        """Runs the first block of commands under that heading of docs/maintain.md."""
+        block = examples("maintain.md", heading)[0]
         script = STAND_INS + block.replace("\n", f" {options}\n", 1)
         done = subprocess.run(
             ["sh", "-c", script],
@@ -70,7 +68,7 @@ class Utility(Site):
         """Returns the nodes that have another process afterwards, or none."""
         self.describe()
         before = self.pids()
-        self.as_written("set -- $MACHINES", options)
+        self.as_written("On several machines", options)
         return {name for name, _ in before ^ self.pids()}
 
     def pids(self):
@@ -264,6 +262,6 @@ def test_one_server_takes_a_changed_file_while_it_runs(utility):
     assert within(60, lambda: len((utility.latest() or {}).get("contributing", ())) == 6)
     pid, utility.stations[6] = holder(utility.root, "area-0"), [13, 14]
     file.write_text(utility.areas_text(placed=False))
-    utility.as_written("swingwatch up --streams site.toml --apply")
+    utility.as_written("On one server")
     assert within(60, lambda: len((utility.latest() or {}).get("contributing", ())) == 7)
     assert holder(utility.root, "area-0") == pid

@@ -6,7 +6,8 @@ import pytest
 from support.archive import open_rig
 from support.ledger import append_refusals, live_ledger
 
-from swingwatch.cluster.backup import back_up, restore
+from swingwatch.cluster.backup import back_up
+from swingwatch.cluster.restore import restore
 from swingwatch.ledger import upkeep
 from swingwatch.ledger.chain import Head
 

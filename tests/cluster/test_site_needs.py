@@ -1,9 +1,9 @@
 import pytest
 
+from drill.centres import place
 from swingwatch.cluster.description import Simulated, configure
 from swingwatch.cluster.local import describe_local
 from swingwatch.cluster.site_needs import site_needs
-from swingwatch.drill.centres import place
 
 
 def needs(sites, *, standbys=(), layout="lose-main", pmus=(1000, 200)):

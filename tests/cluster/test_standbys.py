@@ -1,13 +1,12 @@
-"""Runs the procedures of docs/continuity.md as they are written."""
+"""Runs the manual's procedures for standbys as they are written."""
 
 import os
-import re
 import shlex
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
+from support.manual import examples
 from support.site import API_PORT, FIRST_PORT, SWINGWATCH, Site, fetch, within
 
 from swingwatch.config import load_config
@@ -15,9 +14,9 @@ from swingwatch.phasor.codec.framing import FrameSplitter, Kind, kind_of
 
 pytestmark = pytest.mark.slow
 
-PAGE = (Path(__file__).parents[2] / "docs" / "continuity.md").read_text()
-[AREA] = re.findall(r"```toml\n(.*?)```", PAGE, re.S)
-PATCH, REPLAY = re.findall(r"```sh\n(.*?)```", PAGE, re.S)
+[AREA] = examples("deployment.md", "Standbys", "toml")
+[PATCH] = examples("maintain.md", "Patch the machines")
+[REPLAY] = examples("samples.md", "When the primary and the standby differ")
 # `ssh` asks the test to restart that machine.
 SHELL = f'swingwatch() {{ {shlex.join(SWINGWATCH)} "$@" >&2; }}; ssh() {{ echo "$1"; read; }}\n'
 

@@ -18,7 +18,7 @@ from swingwatch.cluster.in_force import InForce
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.gateway.tokens import add_token, revoke_token
-from tests.cluster.test_init import COAST, EXAMPLE, init, keys_in, root  # noqa: F401
+from tests.cli.test_init import COAST, EXAMPLE, init, keys_in, root  # noqa: F401
 
 MACHINES = "north", "south", "east", "coast", "hills", "plain"
 

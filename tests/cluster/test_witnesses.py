@@ -72,6 +72,15 @@ def test_no_accepted_description_has_an_unmarked_source_over_the_budget():
     assert min(outcomes["refused"], outcomes["accepted"]) > 20
 
 
+def test_every_machine_that_runs_more_areas_than_may_lie_is_warned_of():
+    config = laid_out(*([stream(f"127.0.1.{n}", n)] for n in range(1, 11)))
+    machines = ["north"] * 5 + ["south"] * 4 + ["east"]
+    for area, machine in zip(config.with_role("area"), machines, strict=True):
+        area.machine = machine
+    warning = voice_warning(config)
+    assert warning.startswith("north can speak for 5") and warning.endswith("holds for south")
+
+
 def test_a_machine_that_runs_more_areas_than_may_lie_is_named_as_trusted():
     config = laid_out(*([stream(f"127.0.1.{n}", n)] for n in range(1, 11)))
     areas = config.with_role("area")

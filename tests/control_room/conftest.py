@@ -10,7 +10,7 @@ from support.provider import SECRET, issuer_at
 from bench.live import LiveCluster
 from swingwatch.cluster.local import create_local
 from swingwatch.config import NamedMode, save_config
-from swingwatch.control_room import FlowPath, OpenId, PathTerminal
+from swingwatch.config.control_room import FlowPath, OpenId, PathTerminal
 from swingwatch.net.addresses import free_port
 from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.setup import Simulation

@@ -44,7 +44,9 @@ def test_the_console_plots_damping_against_flow(cluster, modes, browser):
     page.on("pageerror", lambda error: faults.append(error))
     page.goto(f"{cluster.urls[0]}/#baselines")
     expect(page.locator("#flows canvas").first).to_be_visible()
-    expect(page.locator("#flow-controls")).to_contain_text(re.compile("own word.*<b>Tie</b>", re.S))
+    expect(page.locator("#flow-controls")).to_contain_text(
+        re.compile("not certified.*<b>Tie</b>", re.S)
+    )
     page.fill("#report-day", f"{datetime.now(UTC):%F}")
     with page.expect_download() as saved:
         page.click("#day-report")

@@ -9,7 +9,7 @@ import pytest
 from support.masters import AGE_S, EACH_MODE, FIRST_NAMED, HEARTBEAT, dnp3_master, iec104_master
 from support.waiting import wait_until
 
-from swingwatch.control_room import host_and_port
+from swingwatch.config.control_room import host_and_port
 
 pytestmark = pytest.mark.slow
 

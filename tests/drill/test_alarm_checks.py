@@ -5,11 +5,11 @@ import pytest
 from msgspec.structs import replace
 from support.records import record
 
+from drill import observations as seen
+from drill.alarm_checks import check_alarm_promises
+from drill.answer_checks import check_answers
+from drill.history import Seen
 from swingwatch.alarms.alarm import Alarm, alarm_event, ended
-from swingwatch.drill import observations as seen
-from swingwatch.drill.alarm_checks import check_alarm_promises
-from swingwatch.drill.answer_checks import check_answers
-from swingwatch.drill.history import Seen
 
 encode = msgspec.json.encode
 TIMES = range(0, 200, 3)

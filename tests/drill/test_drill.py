@@ -10,14 +10,15 @@ import numpy as np
 import pytest
 from support.estimates import verdict_of
 
+from drill import SWINGWATCH
+from drill.faults import KINDS
+from drill.history import Seen
+from drill.judge import Grade, Judgement, _fit, _grade, _samples
+from drill.observations import Streamed, Watched
+from drill.report import summarize
+from drill.runner import schedule
+from drill.tapped_area import Had
 from swingwatch.cli.main import dispatch
-from swingwatch.drill import SWINGWATCH
-from swingwatch.drill.faults import KINDS
-from swingwatch.drill.history import Seen
-from swingwatch.drill.judge import Grade, Judgement, _fit, _grade, _samples
-from swingwatch.drill.observations import Streamed, Watched
-from swingwatch.drill.report import summarize
-from swingwatch.drill.runner import schedule
 from swingwatch.errors import UserError
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.record import Record, Window
@@ -98,12 +99,33 @@ def test_the_reference_takes_a_draft_that_fits_the_new_samples_and_no_older_fit(
     assert [age_used_s(0.4), age_used_s(4), age_used_s(8), age_used_s(0.4, 99.7)] == [0.4, 0, 0, 0]
 
 
+def test_a_version_that_keeps_older_fits_goes_by_the_samples_of_those_fits(monkeypatch):
+    world = World(Scenario(events=[ShortCircuit(at_s=29, size_mhz=100)]), 10, 0)
+    monkeypatch.setattr(
+        "drill.judge._simulation", lambda _: Mock(world=world, origin_s=0, areas=10)
+    )
+    whole = {area: world.samples(area, 22, 50) for area in range(10)}
+    had = {
+        (area, 50): [Had.of(area, 50, 50.1, own), Had.of(area, 50, 52, own * np.nan)]
+        for area, own in whole.items()
+    }
+    monkeypatch.setattr("drill.judge._had", lambda _: had)
+    record = verdict_of({a: fit_window(own) for a, own in whole.items()}, 1).as_record(
+        Window(30, 50)
+    )
+    record.decided_at, held = 53.0, {area: [(0, 23), (49.9, 70)] for area in whole}
+    assert _grade(None, held, record, {}).breaches
+    assert not _grade(None, held, record, {}, fitted_by_s=50.2).breaches
+    record.modes[0].damping_pct += 1.1
+    assert len(_grade(None, held, record, {}, fitted_by_s=50.2).breaches) == 1
+
+
 def test_a_revision_may_miss_a_disturbance_that_no_area_recorded_but_may_not_be_wrong(monkeypatch):
     disturbances = [ShortCircuit(at_s=at_s, size_mhz=100) for at_s in (29, 48.2)]
     world = World(Scenario(events=disturbances), 10, 0)
     simulation = Mock(world=world, origin_s=0, areas=10)
-    monkeypatch.setattr("swingwatch.drill.judge._simulation", lambda _: simulation)
-    monkeypatch.setattr("swingwatch.drill.judge._had", lambda _: {})
+    monkeypatch.setattr("drill.judge._simulation", lambda _: simulation)
+    monkeypatch.setattr("drill.judge._had", lambda _: {})
     window, held = Window(30, 50), {area: [(0, 48), (55, 70)] for area in range(10)}
     lost = np.where(np.arange(22 * 30, 50 * 30) < 48 * 30, 0, np.nan)
     fits = {area: fit_window(world.samples(area, 22, 50) + lost) for area in range(10)}

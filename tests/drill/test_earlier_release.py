@@ -6,8 +6,8 @@ from unittest.mock import Mock
 import pytest
 from support.estimates import verdict_of
 
-from swingwatch.drill import judge
-from swingwatch.drill.earlier_release import EarlierRelease
+from drill import judge
+from drill.earlier_release import EarlierRelease
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.record import Window
 from swingwatch.simulator.scenario import Scenario, ShortCircuit

@@ -6,8 +6,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from swingwatch.drill.history import FramesDigest, check_acknowledged, check_records, check_samples
-from swingwatch.drill.observations import (
+from drill.history import FramesDigest, check_acknowledged, check_records, check_samples
+from drill.observations import (
     Acknowledged,
     Fed,
     HistoryFile,

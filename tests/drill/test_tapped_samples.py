@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from swingwatch.drill.tapped_area import Had
+from drill.tapped_area import Had
 
 
 @pytest.mark.parametrize("rows", [[0, 1, 2, 3], [2, 3, 0, 1], [3, 1], []])

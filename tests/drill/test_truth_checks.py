@@ -3,9 +3,16 @@
 import pytest
 from msgspec.structs import replace
 
+from drill.truth_checks import check_against_truth
 from swingwatch.alarms.alarm import Alarm, alarm_event, ended
-from swingwatch.drill.truth_checks import check_against_truth
-from swingwatch.simulator.scenario import DampingChange, Forced, GridSettings, LimitCycle, Scenario
+from swingwatch.simulator.scenario import (
+    DampingChange,
+    Forced,
+    GridSettings,
+    LimitCycle,
+    Scenario,
+    ShortCircuit,
+)
 from swingwatch.simulator.setup import Simulation
 
 FORCED = Forced(at_s=10, for_s=100, frequency_hz=0.5, size_mhz=20)
@@ -34,6 +41,14 @@ def test_an_alarm_may_not_end_during_a_limit_cycle():
     cycling = grid(LimitCycle(at_s=0, for_s=200, mode=0, damping_pct=-5))
     alarm = replace(ALARM, frequency_hz=cycling.world.true_modes(0)[0].frequency_hz)
     assert promises([ended("cleared", alarm, 150)], cycling) == ["promise 50"]
+
+
+@pytest.mark.parametrize(("at_s", "broken"), [(22, []), (150, ["promise 50"])])
+def test_a_ringdown_neither_passes_for_a_young_limit_cycle_nor_excuses_a_grown_one(at_s, broken):
+    cycling = grid(LimitCycle(at_s=0, for_s=200, mode=0), ShortCircuit(at_s=at_s - 5, size_mhz=90))
+    assert all(cycling.world.truth(end).modes[0].amplitude_mhz > 5 for end in (at_s, at_s + 10))
+    alarm = replace(ALARM, frequency_hz=cycling.world.true_modes(0)[0].frequency_hz)
+    assert promises([ended("cleared", alarm, at_s)], cycling) == broken
 
 
 def test_an_alarm_may_end_if_it_is_shelved_or_another_takes_its_place():

@@ -2,9 +2,9 @@
 
 import pytest
 
+from drill import upgrade
 from swingwatch.cli.main import dispatch
 from swingwatch.config import load_config
-from swingwatch.drill import upgrade
 from swingwatch.errors import UserError
 from swingwatch.simulator.setup import load_simulation
 

@@ -9,12 +9,12 @@ from support.estimates import MODES, fit_of, honest_fits, participants, verdict_
 from bench.consensus.adversary import largest_shift, search
 from bench.notices.forgery import odd_fit
 from bench.textbook import TextbookSolve
-from swingwatch.drill.liars import ATTACKS, make_liar
 from swingwatch.errors import UserError
 from swingwatch.estimator.certify.witness import Poll
 from swingwatch.estimator.model import HZ, LocalFit
 from swingwatch.estimator.report import LocalEstimates, encode_report
 from swingwatch.estimator.solve import Solve
+from swingwatch.simulator.liars import ATTACKS, make_liar
 
 AREAS, HOSTILE = 100, 10
 FITS = honest_fits(AREAS)

@@ -6,7 +6,6 @@ from support.estimates import MODES, honest_fits, participants, verdict_of
 
 from bench.consensus.rivals import AlwaysAsking, fixed_rounds, scalar_penalty, solving_with
 from bench.notices.forgery import odd_fit
-from swingwatch.drill.liars import make_liar, with_modes_shifted
 from swingwatch.estimator.consensus.admm import Consensus
 from swingwatch.estimator.consensus.participant import answer
 from swingwatch.estimator.consensus.plan import Plan, reply_tag
@@ -15,11 +14,23 @@ from swingwatch.estimator.model import LocalFit, hz_and_pct
 from swingwatch.estimator.report import REPORT, encode_report
 from swingwatch.estimator.solve import Solve
 from swingwatch.record import Window
+from swingwatch.simulator.liars import make_liar, with_modes_shifted
 
 ExhaustiveSolve = solving_with(fixed_rounds(200))
-RANDOM_REPORTS = st.binary(min_size=REPORT.itemsize - 2, max_size=REPORT.itemsize).map(
+
+
+def with_marks(content):
+    """Without them, nothing else of a report would be read."""
+    report = bytearray(content)
+    for name in "unwatched_mark", "added_mark":
+        report[REPORT.fields[name][1]] = 0xC1
+    return bytes(report)
+
+
+RANDOM_BYTES = st.binary(min_size=REPORT.itemsize - 2, max_size=REPORT.itemsize).map(
     lambda rest: b"\x02\x00" + rest
 )
+RANDOM_REPORTS = RANDOM_BYTES | RANDOM_BYTES.map(with_marks)
 # Random bytes never pass validation, and so they cast no vote.
 VALID_REPORTS = st.integers(min_value=0).map(
     lambda seed: encode_report(odd_fit(np.random.default_rng(seed), [hz for hz, _ in MODES]))

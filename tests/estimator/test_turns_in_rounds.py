@@ -2,12 +2,12 @@
 
 import pytest
 
-from swingwatch.drill.liars import ATTACKS, make_liar
 from swingwatch.estimator.area.local import fit_window
 from swingwatch.estimator.consensus.memory import Memory
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.in_process import play_round, solve_in_process
 from swingwatch.estimator.solve import Solve
+from swingwatch.simulator.liars import ATTACKS, make_liar
 from swingwatch.simulator.scenario import Scenario, ShortCircuit
 from swingwatch.simulator.world import World
 

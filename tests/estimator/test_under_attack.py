@@ -81,7 +81,7 @@ def test_li10_a_window_with_more_than_f_proven_liars_is_refused():
 
 
 def test_li12_a_liar_does_not_count_both_as_a_vote_and_as_a_missing_one():
-    """Eleven honest areas agree, and none is silent. docs/method.md asks for nine."""
+    """Eleven honest areas agree, and none is silent. docs/proofs.md asks for nine."""
     honest = dict.fromkeys(range(10, 21), vote(6))
     for state in ("ringdown", "overloaded"):
         verdict = solved(honest | dict.fromkeys(LIARS, vote(30, 0.519, state=state)))

@@ -195,10 +195,11 @@ def test_a_swing_in_megawatts_alone_has_its_peak_where_they_peak():
 
 @pytest.mark.parametrize(("mvar", "alarms"), [(12, 1), (300, 2)])
 def test_an_alarm_stands_for_an_areas_mvar_up_to_four_times_its_own_power(mvar, alarms):
-    claims = [Claim(0, 0.7, 30, 45, amplitude_mvar=mvar), Claim(1, 0.7, 30, 45, amplitude_mvar=2)]
+    """Two areas have it, since the alarm would name a single one."""
+    claims = [Claim(area, 0.7, 30, 45, amplitude_mvar=mvar if area else 2) for area in range(3)]
     sure = {"confirmed_mhz": 30, "confirmed_mw": 45, "confirmed_mvar": 2}
-    swing = notice("sustained", 0.7, 30, claims=claims, amplitude_mvar=mvar, **sure)
-    assert len(Shift().windows(10, swing, hostile_budget=1)) == alarms
+    swing = notice("sustained", 0.7, 30, range(3), claims=claims, amplitude_mvar=mvar, **sure)
+    assert len(Shift().windows(10, swing, hostile_budget=2)) == alarms
 
 
 def test_one_liar_cannot_confirm_a_size_in_voltage():

@@ -6,9 +6,9 @@ from bench.commands.alarms import _records
 from swingwatch.alarms.judge import UnattendedAlarms
 from swingwatch.config import GatewaySettings
 from swingwatch.events import find_events
+from swingwatch.signals.swing import same_swing
 from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.world import World
-from swingwatch.swing import same_swing
 
 pytestmark = pytest.mark.slow
 

@@ -6,7 +6,7 @@ import pytest
 import swingwatch
 from swingwatch.estimator.certify.notices import GROUP_HZ
 from swingwatch.events.sightings import witness_reach_hz
-from swingwatch.swing import same_swing, same_swing_up_to_hz
+from swingwatch.signals.swing import same_swing, same_swing_up_to_hz
 
 TIME_S = np.arange(120 * 60) / 60
 

@@ -3,8 +3,6 @@
 import numpy as np
 import pandas as pd
 import pytest
-from gateway.test_console_screens import CHROMIUM, page  # noqa: F401
-from gateway.test_survey import NOON, surveyed  # noqa: F401
 from support.records import mode
 
 from bench.histories import EPOCH, GENERATORS, meshed
@@ -13,6 +11,8 @@ from swingwatch.gateway.associations.regression import Damping, Noise
 from swingwatch.gateway.history.baselines import DAY_S
 from swingwatch.gateway.history.digest import PERIOD_S, READING, start_of
 from swingwatch.gateway.history.rows import insert
+from tests.gateway.console.test_screens import CHROMIUM, page  # noqa: F401
+from tests.gateway.history.test_survey import NOON, surveyed  # noqa: F401
 
 
 def history(has_cause=True, days=30, seed=1, generator=meshed):

@@ -5,7 +5,6 @@ from types import SimpleNamespace
 
 import pandas as pd
 import pytest
-from gateway.test_access import use_tls
 from support.gateway import tone
 from support.records import mode, record, withheld
 
@@ -14,6 +13,7 @@ from swingwatch import client
 from swingwatch.gateway.tokens import add_token
 from swingwatch.record import Source
 from swingwatch.study import tables
+from tests.gateway.api.test_access import use_tls
 
 SOURCE = Source(area=1, terminal="Ash/I1", margin=9, corroborated=True)
 
@@ -88,3 +88,13 @@ async def test_a_gateway_that_cannot_know_gives_an_error_and_no_empty_table(rig)
     await rig.stop(0)
     with pytest.raises(swingwatch.UserError, match="no whole answer"):
         cluster.events()  # also from a thread that runs a loop, as in a notebook
+
+
+@pytest.mark.parametrize("method", ["modes", "events", "alarms"])
+@pytest.mark.parametrize("span", [(200, 100), (float("nan"), 100), (100, float("inf"))])
+async def test_a_span_that_is_reversed_or_not_finite_is_refused(rig, method, span):
+    rig.publish()
+    await rig.start(0)
+    cluster = await to_thread(swingwatch.connect, rig.urls[0])
+    with pytest.raises(swingwatch.UserError):
+        await to_thread(getattr(cluster, method), *span)

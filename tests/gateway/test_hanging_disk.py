@@ -14,12 +14,12 @@ from support.gateway import mode, tone, until
 
 from swingwatch.archive.client import ArchiveHealth
 from swingwatch.cluster import logs
-from swingwatch.control_room import FlowPath, PathTerminal
+from swingwatch.config.control_room import FlowPath, PathTerminal
 from swingwatch.gateway import health
 from swingwatch.gateway.api import downloads
 from swingwatch.gateway.api.app import ROUTES
 from swingwatch.gateway.history import database
-from tests.gateway.test_alarm_restarts import impatient
+from tests.gateway.alarms.test_restarts import impatient
 from tests.gateway.test_not_known import VALUES
 
 __all__ = ["impatient"]  # a fixture

@@ -10,8 +10,8 @@ from support.records import mode
 
 from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.archive.remarks import Remarks
-from swingwatch.control_room import FlowPath, PathTerminal
-from swingwatch.desk import Limit
+from swingwatch.config.control_room import FlowPath, PathTerminal
+from swingwatch.config.desk import Limit
 from swingwatch.gateway.api.app import ROUTES
 from swingwatch.gateway.recent import Recent
 from swingwatch.ledger.chain import Unavailable

@@ -12,7 +12,7 @@ from support.gateway import until
 from swingwatch.config import NodeContext
 from swingwatch.gateway import security_log
 from swingwatch.gateway.tokens import add_token
-from tests.gateway.test_sign_in import logged, post
+from tests.gateway.api.test_sign_in import logged, post
 
 
 async def entries_of_shelving(rig, person, query="", **form):

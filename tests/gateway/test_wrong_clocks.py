@@ -273,6 +273,25 @@ async def test_pc33_a_window_that_a_doubt_called_overdue_stays_late(rig):
     assert gateway.feed.is_late(estimate) and gateway.current("window")
 
 
+async def test_a_window_that_was_called_overdue_early_is_named_to_a_new_client_first(rig):
+    rig.publish(mode())
+    await rig.start(0)
+    await rig.settled()
+    gateway, before = rig.gateways[0], rig.gateways[0].feed.sequence
+    rig.publish(mode())
+    await rig.settled()
+    hear(gateway, time_s=(end := rig.end) + 3.6, samples_ahead_s=37)
+    rig.now_s = end + 3.6
+    assert gateway.feed.overdue().window.end == end
+    rig.now_s = end + 3.0
+    hear(gateway, time_s=rig.now_s)
+    async with aclosing(read_stream(rig.session, rig.urls[0], before)) as events:
+        told = (each async for each in events if each.name != "time")
+        first, second = await anext(told), await anext(told)
+    assert (first.name, second.name) == ("overdue", "late")
+    assert msgspec.json.decode(first.data)["window"]["end"] == end
+
+
 class Wire:
     """One direction of a link."""
 

@@ -11,8 +11,8 @@ from support.archive import open_rig
 from support.known import xfail_live
 from support.ledger import append_refusals, live_ledger
 
+from drill.planted import ungated
 from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans
-from swingwatch.drill.planted import ungated
 from swingwatch.ledger.chain import Unavailable
 from swingwatch.ledger.keeper import Keeper
 from swingwatch.offline.audit import audit_record

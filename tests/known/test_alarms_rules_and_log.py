@@ -4,7 +4,7 @@ from support.alarms import Shift
 from support.known import xfail_always
 from support.records import notice
 
-from tests.gateway.test_alarm_restarts import receiver  # noqa: F401
+from tests.gateway.alarms.test_restarts import receiver  # noqa: F401
 
 
 def rises(said):

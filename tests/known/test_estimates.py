@@ -14,7 +14,7 @@ from support.stories import (
     tone_passes_after_fault,
 )
 
-from tests.estimator.test_pace import interpolated
+from tests.signals.test_pace import interpolated
 
 pytestmark = pytest.mark.slow
 

@@ -1,7 +1,7 @@
 import pytest
 from support.alarms import Shift
 
-from tests.gateway.test_alarm_earlier import entry, listing, present
+from tests.gateway.alarms.test_earlier import entry, listing, present
 
 
 @pytest.mark.xfail(strict=True, reason="ZR1: an area of 0.8.0 has kept only the swing's peak")

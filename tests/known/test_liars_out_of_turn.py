@@ -2,8 +2,8 @@
 
 from support.known import xfail_always
 
-from swingwatch.drill.liars import make_liar
 from swingwatch.estimator.consensus.participant import Participant
+from swingwatch.simulator.liars import make_liar
 from tests.estimator.test_turns_in_rounds import HOSTILE, asked, fits, solved  # noqa: F401
 
 

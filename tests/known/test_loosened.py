@@ -5,7 +5,7 @@ from support.estimates import fit_of, verdict_of
 from support.known import xfail_always
 
 from swingwatch.estimator.model import LocalFit
-from tests.estimator.test_ranges import AREAS, HOSTILE, solve
+from tests.estimator.certify.test_ranges import AREAS, HOSTILE, solve
 
 UNLISTED = xfail_always(reason="LT8: a rough reading is not listed unless areas see it swing")
 

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from swingwatch.estimator.certify.notices import GROUP_HZ
-from swingwatch.swing import same_swing_up_to_hz
+from swingwatch.signals.swing import same_swing_up_to_hz
 
 
 @pytest.mark.xfail(reason="AL61: the tolerance bends at 0.75 Hz", strict=True)

@@ -17,6 +17,7 @@ def bare_machine(tmp_path, monkeypatch):
     """It has no etcd and no apt, and upstream is a folder."""
     monkeypatch.setenv("PATH", str(tmp_path))
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    monkeypatch.setattr("sys.prefix", str(tmp_path / "installation"))
     monkeypatch.setattr("platform.machine", lambda: "x86_64")
     monkeypatch.setattr(release, "UPSTREAM", tmp_path.as_uri())
 
@@ -48,6 +49,16 @@ def printing(version):
 @pytest.mark.parametrize("version", ["3.5.28", "3.5.36"])
 def test_a_tested_etcd_on_path_is_preferred(tmp_path, version):
     put_on_path(tmp_path, printing(version))
+    assert binary.find_etcd() == tmp_path / "etcd"
+
+
+def test_an_installations_own_etcd_serves_unless_path_has_a_tested_one(tmp_path):
+    (own := tmp_path / "installation" / "bin").mkdir(parents=True)
+    put_on_path(own, printing("3.5.30"))
+    assert binary.find_etcd() == own / "etcd"
+    put_on_path(tmp_path, printing("3.4.23"))
+    assert binary.find_etcd() == own / "etcd"
+    put_on_path(tmp_path, printing("3.5.37"))
     assert binary.find_etcd() == tmp_path / "etcd"
 
 

@@ -4,7 +4,6 @@ import asyncio
 import signal
 from contextlib import aclosing, asynccontextmanager, nullcontext, suppress
 from copy import deepcopy
-from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -19,6 +18,7 @@ from support.ledger import (
     stop_in_a_rejoin,
 )
 
+from drill.centres import place
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import UncertainRanges
 from swingwatch.archive.placement import CopyRule
@@ -27,7 +27,6 @@ from swingwatch.cluster.description import Simulated, configure
 from swingwatch.cluster.local import describe_local, private_loopback_subnet
 from swingwatch.cluster.placement import check_change, check_placement, cost_of_losing_a_site
 from swingwatch.config import NodeContext, save_config
-from swingwatch.drill.centres import place
 from swingwatch.errors import UserError
 from swingwatch.ledger import keys, replacement
 from swingwatch.ledger.chain import Unavailable
@@ -94,6 +93,8 @@ async def test_a_gateway_shows_no_record_that_only_one_centre_and_the_witness_ha
     tmp_path, monkeypatch
 ):
     monkeypatch.setattr("swingwatch.ledger.centres.AWAY_S", 60)
+    for patience in ("AFTER_A_CUT", "WHILE_RUNNING"):  # or the keepers restart the paused members
+        monkeypatch.setattr(f"swingwatch.ledger.leadership.{patience}", 1000)
     async with (
         two_centres(tmp_path, witness=True) as cluster,
         cluster.client() as writer,
@@ -237,22 +238,17 @@ async def test_bk6_the_keepers_say_which_centre_is_first(tmp_path, changed, cent
 
 def test_bk6_a_keeper_that_missed_a_change_and_its_undoing_does_not_speak_for_its_centre():
     stale = Report(first_centre=("main", 0), settings_version=1, is_first=True)
-    assert not main_may_go({"a": stale, "b": Report(first_centre=("main", 3))})
-    assert main_may_go({"a": stale, "b": Report(first_centre=("main", 0), settings_version=3)})
-    assert main_may_go({"a": stale, "of 0.7.0": Report(settings_version=1)})
-    assert not main_may_go({"a": stale, "of 0.7.0": Report(settings_version=2)})
+    assert not may_go_unfenced([stale, Report(first_centre=("main", 3))])
+    assert may_go_unfenced([stale, Report(first_centre=("main", 0), settings_version=3)])
 
 
-def test_tb1_an_older_keepers_word_counts_only_in_the_first_centre():
-    older = {"of 0.7.0": Report(is_first=True, settings_version=1), "b": Report(settings_version=1)}
-    assert main_may_go(older)
-    assert not main_may_go(older, first_centre="backup")
-    assert not main_may_go(older, version=2)
-
-
-def main_may_go(reports, first_centre="main", version=1):
-    config = SimpleNamespace(first_centre=first_centre, version=version)
-    return may_go_unfenced(config, "main", reports)
+def test_a_keeper_that_names_no_first_centre_allows_no_unfenced_promotion():
+    """TB1. A keeper of 0.7.0 names none, and says `is_first` in either centre."""
+    unnamed = Report(is_first=True, settings_version=1)
+    named = Report(is_first=True, settings_version=1, first_centre=("main", 0))
+    assert may_go_unfenced([named])
+    assert not may_go_unfenced([unnamed, unnamed])
+    assert not may_go_unfenced([named, unnamed])
 
 
 @pytest.mark.slow

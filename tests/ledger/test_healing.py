@@ -9,9 +9,9 @@ from pathlib import Path
 import pytest
 from support.ledger import eventually, live_ledger, operate
 
+from drill import sandbox
 from swingwatch.cluster.local import create_local
 from swingwatch.config import NodeContext
-from swingwatch.drill import sandbox
 from swingwatch.ledger import leadership, members, packet_loss
 from swingwatch.ledger.etcd import Etcd
 from swingwatch.ledger.gate import Report

@@ -13,10 +13,10 @@ import pytest
 from support.ledger import after_loss, append_refusals, complains, eventually, live_ledger, operate
 
 from bench.commands.slow_disks import slow_syncs
+from drill.planted import ungated
 from swingwatch.cluster.certificates import certify_all
 from swingwatch.cluster.description import Simulated, configure
 from swingwatch.cluster.local import describe_local, private_loopback_subnet
-from swingwatch.drill.planted import ungated
 from swingwatch.errors import UserError
 from swingwatch.ledger import disk, far_behind, keeper, leadership, members
 from swingwatch.ledger.chain import Unavailable

@@ -3,10 +3,12 @@
 import asyncio
 import random
 import sys
+import tracemalloc
 
 import google_crc32c
 import numpy as np
 import pytest
+from support.known import xfail_always
 from support.ledger import append_refusals, eventually, live_ledger
 
 from swingwatch.config import NodeContext
@@ -41,6 +43,19 @@ def test_lf7_python_does_no_work_for_each_frame(tmp_path):
         sys.setprofile(None)
     assert (end, own_id) == (LogEnd(TERM, entries, 2**64 - 2), 2**64 - 1)
     assert len(calls) < entries / 10
+
+
+@xfail_always(reason="FL7: the scrub holds the whole log in memory, which then stays allocated")
+def test_the_scrub_needs_less_memory_than_the_log_is_long(tmp_path):
+    disk = Disk(NodeContext(tmp_path, None, "ledger-0"))
+    files = wal.log_files(write_log(disk.etcd, entries := 2 * wal.FRAMES_PER_SCAN))
+    tracemalloc.start()
+    try:
+        disk.log_damage(entries)
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert peak_bytes < sum(path.stat().st_size for path in files)
 
 
 def test_a_file_must_continue_the_one_before_it(tmp_path):

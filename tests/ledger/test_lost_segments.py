@@ -8,7 +8,8 @@ from support.archive import open_rig
 from support.ledger import FIRST_END, append_refusals, live_ledger, operate, refusal
 
 from swingwatch.cli.status import _health
-from swingwatch.cluster.backup import back_up, restore
+from swingwatch.cluster.backup import back_up
+from swingwatch.cluster.restore import restore
 from swingwatch.config import save_config
 from swingwatch.errors import UserError
 from swingwatch.gateway.history import checkpoints

@@ -19,7 +19,6 @@ from support.ledger import (
 
 from swingwatch.config import NodeContext, save_config
 from swingwatch.errors import UserError
-from swingwatch.files import write_durably
 from swingwatch.ledger import members
 from swingwatch.ledger.binary import find_etcd
 from swingwatch.ledger.chain import Fenced
@@ -28,6 +27,7 @@ from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.keeper import Keeper
 from swingwatch.ledger.members import has_quorum
 from swingwatch.net.addresses import free_port
+from swingwatch.system.files import write_durably
 
 pytestmark = pytest.mark.slow
 

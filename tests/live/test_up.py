@@ -8,7 +8,7 @@ import psutil
 from support.waiting import wait_until
 
 from bench.scoring import judge_records
-from swingwatch.drill import SWINGWATCH
+from drill import SWINGWATCH
 from swingwatch.events.lines import COLUMNS
 from swingwatch.simulator.setup import load_simulation
 

@@ -12,7 +12,7 @@ from swingwatch.cluster.local import create_local
 from swingwatch.config import NodeContext
 from swingwatch.net import stripes, tcp
 from swingwatch.net.links import Limits, dial, serve
-from swingwatch.net.spare import SpareRate, Yielding
+from swingwatch.net.spare import QueueGauge, Yielding
 from swingwatch.net.stripes import MOST_STRIPES
 from tests.net.test_links import Inbox
 
@@ -99,42 +99,17 @@ async def test_what_can_wait_is_overtaken_and_then_takes_the_idle_link(tmp_path,
         assert link.stripes.spare.bytes_per_s > 100_000
 
 
-def shares(link_bytes_per_s, new_share, *yieldings):
-    """Of a link with a queue of 0.1 s, which each window's new samples try to fill. Gives the part
-    that each sender takes, and the longest that new samples took."""
-    step_s, rates = 0.02, [SpareRate() for _ in yieldings]
-    sent, queued, new, due_s, longest_s = [0] * len(rates), 0, 0, 0, 0
-    for step in range(round(300 / step_s)):
-        now_s = step * step_s
-        if step % round(2 / step_s) == 0:
-            new, due_s = new + 2 * new_share * link_bytes_per_s, due_s if new else now_s
-        for number, (rate, yielding) in enumerate(zip(rates, yieldings, strict=True)):
-            rate.note_delay(1234 + queued / link_bytes_per_s)
-            while rate.allows(now_s, yielding) and queued < 0.12 * link_bytes_per_s:
-                rate.spend(size := link_bytes_per_s // 500)
-                queued, sent[number] = queued + size, sent[number] + size * (now_s >= 60)
-        part = min(new, max(0, 0.1 * link_bytes_per_s - queued))
-        longest_s = max(longest_s, now_s - due_s) if new and now_s >= 60 else longest_s
-        new, queued = new - part, max(0, queued + part - step_s * link_bytes_per_s)
-    return [each / 240 / link_bytes_per_s for each in sent], longest_s
-
-
-@pytest.mark.parametrize("link_bytes_per_s", [1_000_000, 100_000_000])
-def test_new_samples_go_first_then_the_backlog_and_then_repair(link_bytes_per_s):
-    (backlog, repair), longest_s = shares(link_bytes_per_s, 0.7, Yielding.BACKLOG, Yielding.REPAIR)
-    assert longest_s < 10 and backlog > 0.15 and repair < backlog / 4
-    (repair,), longest_s = shares(link_bytes_per_s, 0.7, Yielding.REPAIR)
-    assert longest_s < 10 and repair > 0.12
-    assert shares(link_bytes_per_s, 0, Yielding.REPAIR)[0][0] > 0.7
-
-
-@pytest.mark.parametrize(("loss", "yields"), [(0.01, False), (0.15, True)])
-def test_a_link_that_opens_behind_a_full_queue_yields_to_its_losses(loss, yields):
-    rate, packets = SpareRate(), 0
-    rate.count_packets = lambda: (round(loss * packets), packets)
-    for step in range(500):
-        rate.note_delay(0.2)
-        packets += 2
-        if rate.allows(step * 0.02, Yielding.REPAIR):
-            rate.spend(20_000)
-    assert (rate.bytes_per_s < 10_000) == yields
+async def test_new_samples_slow_down_for_a_queue_and_a_backlog_passes_between(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(QueueGauge, "queue_s", Yielding.REPAIR.value)  # too long only for them
+    new, old = Random(1).randbytes(400_000), Random(2).randbytes(40_000)
+    async with linked(tmp_path) as (link, _, _, far):
+        given = count_pieces(monkeypatch)
+        link.stripes.keep_pace(100_000)
+        assert link.send(new) and link.send_spare(old, Yielding.BACKLOG)
+        assert link.unsent_bytes() > 350_000
+        await eventually(lambda: not link.waiting_bytes())
+        assert link.unsent_bytes() > 0
+        assert [(await far.messages.get())[1] for _ in range(2)] == [new, old]
+        assert link.stripes._stripes[0] not in given  # which is for the probes

@@ -5,7 +5,7 @@ import pytest
 
 import swingwatch
 from swingwatch.cli.main import dispatch
-from swingwatch.offline.study import alarm_settings
+from swingwatch.offline.options import alarm_settings
 
 
 @pytest.fixture

@@ -72,6 +72,8 @@ def test_a_pair_by_frequency_alone_says_if_it_is_in_doubt(tmp_path):
     [
         (["hz,zeta", "1,2"], "columns real and imag"),
         (["real,imag,G1", "-0.1,2,big"], "line 2: 'big' under 'g1' is not a number"),
+        (["real,imag", "(0.1),2"], "'.0.1.' under 'real' may be negative"),
+        (["Case 7", "", "real;imag", "-0,1;big"], "line 4: 'big' under 'imag'"),
         (["real,imag", "-0.1,nan"], "is not a number"),
         (["real,imag", "-0,1,2,5"], "line 2: it has 4 cells"),
         (["real,imag,G1,g1", "-0.1,2,1,1"], "no heading twice"),
@@ -81,3 +83,26 @@ def test_a_pair_by_frequency_alone_says_if_it_is_in_doubt(tmp_path):
 def test_a_bad_table_is_refused_with_the_reason(tmp_path, lines, words):
     with pytest.raises(UserError, match=words):
         read_eigenvalues(table(tmp_path, *lines))
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        ["name;real;imag;North", "NS;-0,1;2,5;0,3-0,1i"],
+        ["name\treal\timag\tNorth", "NS\t-0.1\t2.5\t0.3-0.1j"],
+        ["Winter peak", "sep=,", "name,real,imag,North", "  ", " NS\0,-0.1,2.5,(0.3-0.1j)"],
+        ["name,real,imag,North,Remarks", "NS,-0.1,2.5,0.3-0.1j,checked"],
+    ],
+    ids=["semicolons", "tabs", "title", "remarks"],
+)
+def test_a_table_is_read_alike_however_a_spreadsheet_has_saved_it(tmp_path, lines):
+    plain = read_eigenvalues(table(tmp_path, "name,real,imag,North", "NS,-0.1,2.5,0.3-0.1j"))
+    assert read_eigenvalues(table(tmp_path, *lines)) == plain
+
+
+def test_shape_columns_that_name_no_area_are_named_in_the_finding(tmp_path):
+    records = [record(0, mode(0.25, 6, shape=NORTH_SOUTH), series="ambient")]
+    model = table(tmp_path, "frequency_hz,damping_pct,Nort,Bus 7,South,West", f"0.25,6,{EAST_WEST}")
+    (pair,) = check_records(records, NAMES, model).matches
+    assert pair.likeness is None and "paired by frequency alone" in pair.finding
+    assert "nort" in pair.finding and "7" in pair.finding and "south" not in pair.finding

@@ -5,8 +5,9 @@ import pytest
 
 from swingwatch.config import Line
 from swingwatch.errors import UserError
+from swingwatch.offline.analyzer import Analyzer
 from swingwatch.offline.lines import read_lines
-from swingwatch.offline.study import Options, Study
+from swingwatch.offline.options import Options
 
 
 @pytest.fixture
@@ -18,7 +19,7 @@ def read(tmp_path):
         for station, own in zip(("Ash", "Elm"), noise, strict=True)
         for channel, value in values.items()
     }
-    recording = Study([columns], Options(rate=30)).recording
+    recording = Analyzer([columns], Options(rate=30)).recording
 
     def read(text):
         (path := tmp_path / "lines.csv").write_text(text)

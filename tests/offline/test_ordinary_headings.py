@@ -6,7 +6,8 @@ import pytest
 from support.forms import SOURCE, T, metered
 
 from swingwatch.errors import UserError
-from swingwatch.offline.study import Options, Study
+from swingwatch.offline.analyzer import Analyzer
+from swingwatch.offline.options import Options
 from swingwatch.phasor.codec.components import wire
 from swingwatch.phasor.codec.configuration import Phasor
 from swingwatch.phasor.readers.labels import read_label
@@ -15,7 +16,7 @@ ASH = metered(SOURCE)
 
 
 def read(columns):
-    return Study([{"time": T} | columns], Options()).recording
+    return Analyzer([{"time": T} | columns], Options()).recording
 
 
 @pytest.mark.parametrize("heading", ["Va_Bus1_kV", "Ash_Vph1_kV", "Ash Voltage Phase 1 kV"])
@@ -54,7 +55,7 @@ def test_vi10_a_sheet_of_currents_gives_no_voltage(tmp_path):
     with pd.ExcelWriter(path := tmp_path / "a.xlsx") as book:
         for title, columns in sheets.items():
             pd.DataFrame({"time": T} | columns).to_excel(book, sheet_name=title, index=False)
-    found = Study([path], Options()).recording.readings(0, 0, 20)
+    found = Analyzer([path], Options()).recording.readings(0, 0, 20)
     assert all(own.voltage_kv is None for own in found)
 
 

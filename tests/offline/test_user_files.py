@@ -45,7 +45,7 @@ def turned(angle_deg, by_deg):
 
 
 @pytest.mark.parametrize("form", ["same", "different"])
-def test_in5_files_that_overlap(tmp_path, form):
+def test_in5_overlapping_files_give_one_sensor_only_where_they_agree(tmp_path, form):
     if form == "same":  # two exports of one event
         whole = power_csv(tmp_path / "whole.csv")
         assert_forced(analyze(whole))

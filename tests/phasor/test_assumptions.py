@@ -12,7 +12,8 @@ from support.pmu import run_of
 
 import swingwatch
 from swingwatch.errors import UserError
-from swingwatch.offline.study import Options, Study
+from swingwatch.offline.analyzer import Analyzer
+from swingwatch.offline.options import Options
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.configuration import Configuration, Station
 from swingwatch.phasor.codec.data import Layout
@@ -26,7 +27,7 @@ ASH, OFF_HZ = metered(SOURCE), SWING_HZ[0]
 
 def read(given, **options):
     given = {"time": T} | given if isinstance(given, dict) else given
-    return Study([given], Options(**options)).recording
+    return Analyzer([given], Options(**options)).recording
 
 
 def lacking(recording):

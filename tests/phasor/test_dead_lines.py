@@ -8,7 +8,8 @@ from support.forms import EPOCH, T
 from support.pmu import run_of
 
 import swingwatch
-from swingwatch.offline.study import Options, Study
+from swingwatch.offline.analyzer import Analyzer
+from swingwatch.offline.options import Options
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.configuration import (
     Configuration,
@@ -25,7 +26,7 @@ RATED = "channel,rated_kv\n*V*,500"
 
 def known_shares(path, start_s, end_s, signal_map=None):
     """Of the second station's frequency, voltage and power."""
-    recording = Study([path], Options(map=signal_map and parse_map(signal_map))).recording
+    recording = Analyzer([path], Options(map=signal_map and parse_map(signal_map))).recording
     span = 1, EPOCH + start_s, EPOCH + end_s
     (readings,) = recording.readings(*span)
     given = recording.samples(*span), readings.voltage_kv, recording.terminals(*span).mw

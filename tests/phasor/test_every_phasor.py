@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 from support.forms import EPOCH, SOURCE, T, metered
 
-from swingwatch.offline.study import Options, Study
+from swingwatch.offline.analyzer import Analyzer
+from swingwatch.offline.options import Options
 from swingwatch.phasor.changes import edges
 from swingwatch.phasor.codec.components import wire
 from swingwatch.phasor.codec.configuration import (
@@ -32,7 +33,7 @@ def layout(*phasors):
 
 def replayed(store, folder):
     (path := folder / "a.csv").write_bytes(b"".join(piece for _, piece in as_csv(store)))
-    return Study([path], Options()).recording
+    return Analyzer([path], Options()).recording
 
 
 LINE = layout(Phasor("V1"), Phasor("I1", True))
@@ -72,7 +73,7 @@ def test_ct4_playback_has_the_voltage_of_a_station_with_no_line(tmp_path, lines)
     columns = {"time": T, "Ash F": ASH["f"], "Ash VM (kV)": ASH["vm"] / 1000}
     columns |= {f"Ash L{n} MW": ASH["mw"] + n for n in range(lines)}
     columns |= {"Elm F": metered(0)["f"], "Elm VM (kV)": ASH["vm"] / 2000}
-    unpack(Study([columns], Options(map=parse_map("channel,area\n*,1"))).recording, tmp_path)
+    unpack(Analyzer([columns], Options(map=parse_map("channel,area\n*,1"))).recording, tmp_path)
     volts, *_ = Playback(tmp_path).phasors(0, 1)
     assert volts.mean(axis=1) == pytest.approx([132_800] * lines + [66_400], rel=0.001)
 
@@ -83,7 +84,7 @@ def test_ct5_an_absent_sample_does_not_turn_the_change_bit():
 
 
 def test_ct6_a_table_of_power_alone_is_played(tmp_path):
-    unpack(Study([{"time": T, "Ash MW": ASH["mw"]}], Options()).recording, tmp_path)
+    unpack(Analyzer([{"time": T, "Ash MW": ASH["mw"]}], Options()).recording, tmp_path)
     assert np.isfinite(Playback(tmp_path).delivery(0, 1).leaves_s).all()
 
 

@@ -5,7 +5,8 @@ import pytest
 from support.forms import EPOCH, SOURCE, T, analyze, assert_forced, by_station, metered, write_csv
 
 from swingwatch.errors import UserError
-from swingwatch.offline.study import Options, Study
+from swingwatch.offline.analyzer import Analyzer
+from swingwatch.offline.options import Options
 from swingwatch.phasor.codec.configuration import (
     Component,
     Configuration,
@@ -68,7 +69,7 @@ def as_table(folder, names, phasors, volts=" (V)"):
 
 def last_mw_and_hz(path, *map_lines):
     (signal_map := path.with_name("map.csv")).write_text("\n".join(map_lines))
-    recording = Study([path], Options(map=signal_map if map_lines else None)).recording
+    recording = Analyzer([path], Options(map=signal_map if map_lines else None)).recording
     span = recording.start_s, recording.start_s + 60
     return recording.terminals(0, *span).mw[-1], recording.samples(0, *span)[0]
 
@@ -131,7 +132,7 @@ def test_cl54_in97_a_current_that_may_have_either_voltage_needs_the_map(
         with pytest.raises(UserError, match=r"North IM.*East V, West V.*`channel,voltage`"):
             last_mw_and_hz(path)
     else:
-        found = Study([path], Options()).recording.terminals(0, EPOCH, EPOCH + 60)
+        found = Analyzer([path], Options()).recording.terminals(0, EPOCH, EPOCH + 60)
         assert np.isnan([found.voltage_kv, found.angle_rad]).all()  # so it names no source
         expected = min(share, 1) * ASH["mw"] if share > 0.04 else np.nan
         np.testing.assert_allclose(last_mw_and_hz(path)[0], expected, atol=0.5)
@@ -217,7 +218,7 @@ def test_vi3_vi4_an_unclear_line_has_its_own_swing_at_the_lower_level(tmp_path, 
     volts = [132e3 + 0 * T, 66e3 * other + 0 * T][::order]
     phasors = *volts, NO_CURRENT, np.conj(mva) / 3e-6 / 132e3
     path = written(tmp_path, "frames", ["East", "West", "North", "South"], phasors)
-    (found,) = Study([path], Options()).recording.readings(0, EPOCH, EPOCH + 60)
+    (found,) = Analyzer([path], Options()).recording.readings(0, EPOCH, EPOCH + 60)
     found_mva = found.mw[-1] + 1j * found.mvar[-1]
     swing, true_swing = found_mva - found_mva.mean(), (mva - mva.mean()) / 2
     assert swing.std() < true_swing.std() + 0.01

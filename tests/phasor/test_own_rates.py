@@ -16,7 +16,8 @@ from bench.planted import draw, verdict
 from swingwatch.arrays import Readings
 from swingwatch.estimator.area.detection.fast import look_fast
 from swingwatch.estimator.area.monitor import Monitor
-from swingwatch.offline.study import Options, Study
+from swingwatch.offline.analyzer import Analyzer
+from swingwatch.offline.options import Options
 from swingwatch.phasor.signal_map import parse_map
 
 
@@ -79,7 +80,7 @@ def test_dead_and_noisy_channels_raise_no_alarm(tmp_path, seed):
 def test_a_rate_that_the_map_states_holds_for_every_estimator(tmp_path, form):
     path = written(tmp_path, form, *two_lines((290_000 + 0 * T, 0)))
     signal_map = parse_map("channel,rate\nOak*F*,1\nAsh*F*,10")
-    recording, span = Study([path], Options(map=signal_map)).recording, (EPOCH, EPOCH + 28)
+    recording, span = Analyzer([path], Options(map=signal_map)).recording, (EPOCH, EPOCH + 28)
     assert [np.isfinite(recording.samples(area, *span)).sum() for area in (0, 1)] == [840, 28]
     fit = Monitor().observe(
         28, recording.samples(0, *span), None, readings=recording.readings(0, *span)

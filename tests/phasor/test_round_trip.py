@@ -5,7 +5,8 @@ import pytest
 from support.forms import EPOCH
 
 from swingwatch.estimator.area.monitor import Monitor
-from swingwatch.offline.study import Options, Study
+from swingwatch.offline.analyzer import Analyzer
+from swingwatch.offline.options import Options
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.configuration import (
     Configuration,
@@ -75,7 +76,7 @@ def replayed(runs, suffix, folder):
     for own, piece in {".c37": frames, ".csv": as_csv(store), ".cfg": as_comtrade(store)}[suffix]:
         with (folder / f"a{own}").open("ab") as file:
             file.write(piece)
-    return Study([folder / f"a{suffix}"], Options(map=parse_map("channel,area\n*,0"))).recording
+    return Analyzer([folder / f"a{suffix}"], Options(map=parse_map("channel,area\n*,0"))).recording
 
 
 def played(recording, folder):
@@ -124,7 +125,7 @@ def test_vi8_a_tag_with_its_own_times_has_its_own_swing(tmp_path, rate, late_s, 
     rows += [(at_s, tag, value) for at_s, value in zip(times_s, values, strict=True)]
     lines = (f"{START_S + at_s:.4f},Ash:{own},{value:.6f}" for at_s, own, value in sorted(rows))
     (path := tmp_path / "a.csv").write_text("\n".join(["time,tag,value", *lines]))
-    found = swings(Study([path], Options()).recording, 0)
+    found = swings(Analyzer([path], Options()).recording, 0)
     assert found["hz"].tolist() == pytest.approx([hz], abs=0.05)
     assert found[quantity][0] == pytest.approx(SIZES[quantity], rel=0.2)
 
@@ -133,7 +134,7 @@ def test_ct13_playback_keeps_measured_zeros(tmp_path):
     rng, times_s = np.random.default_rng(0), np.arange(SECONDS * 30) / 30
     mw = rng.normal(40, 0.1, len(times_s)) * ((times_s < SWING_FROM_S) | (times_s % 2 < 1))
     columns = {"time": START_S + times_s, "F": rng.normal(60, 3e-4, len(mw)), "MW": mw}
-    recording = Study([columns], Options(zeros="measured")).recording
+    recording = Analyzer([columns], Options(zeros="measured")).recording
     expected, found = swings(recording, 0), played(recording, tmp_path)
     assert found["mw"].max() == pytest.approx(expected["mw"].max(), rel=0.01)
 
@@ -165,7 +166,7 @@ def test_xi7_xi8_mw_and_mvar_have_their_own_rates(tmp_path, rates, tags, hz):
         rows += [(at_s, own, value) for at_s, value in zip(times_s, values, strict=True)]
     lines = (f"{START_S + at_s:.4f},Ash:{own},{value:.6f}" for at_s, own, value in sorted(rows))
     (path := tmp_path / "a.csv").write_text("\n".join(["time,tag,value", *lines]))
-    found = swings(Study([path], Options()).recording, 0)
+    found = swings(Analyzer([path], Options()).recording, 0)
     assert found["hz"].tolist() == pytest.approx([hz], abs=0.05)
     for quantity in tags.lower().split():
         assert found[quantity][0] == pytest.approx(40, rel=0.2)
@@ -178,6 +179,6 @@ def test_xi7_a_slow_mvar_does_not_narrow_the_watch_of_its_line(tmp_path):
         f"{START_S + at / 30:.4f},Ash:{tag},{rng.normal(100, 0.2)}" for at, tag in sorted(rows)
     )
     (path := tmp_path / "a.csv").write_text("\n".join(["time,tag,value", *lines]))
-    source, span = Study([path], Options()).recording, (0, START_S, START_S + 28)
+    source, span = Analyzer([path], Options()).recording, (0, START_S, START_S + 28)
     given = source.samples(*span), source.terminals(*span)
     assert Monitor().observe(span[2], *given, readings=source.readings(*span)).watch.up_to_hz > 10

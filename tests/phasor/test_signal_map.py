@@ -20,7 +20,8 @@ from swingwatch.cluster.maps import attach_maps
 from swingwatch.config import load_toml
 from swingwatch.errors import UserError
 from swingwatch.nodes.area_source import forget_other_map
-from swingwatch.offline.study import Options, Study
+from swingwatch.offline.analyzer import Analyzer
+from swingwatch.offline.options import Options
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.configuration import (
     Configuration,
@@ -46,7 +47,7 @@ def saved(folder, *lines):
 
 
 def read(path, *lines):
-    return Study([path], Options(map=saved(path.parent, *lines) if lines else None)).recording
+    return Analyzer([path], Options(map=saved(path.parent, *lines) if lines else None)).recording
 
 
 def proposed(capsysbinary, *arguments):

@@ -664,7 +664,7 @@ def test_zt3_a_coordinator_that_restarts_with_half_of_the_areas_passes_warnings_
 
 
 @xfail_always(reason="ZT3: half of the areas and one coordinator cannot confirm a time")
-def test_zt3_it_records_too():
+def test_zt3_a_lone_coordinator_with_half_of_the_areas_records():
     assert lone_coordinator(AREAS // 2).records_of_the_next(30)
 
 

@@ -10,9 +10,9 @@ from support.pmu import ORIGIN_S, configuration, frames, run_of
 from bench.protocol.trial import AREAS, warmed_up
 from swingwatch.cluster.local import lay_out
 from swingwatch.config import NodeContext
+from swingwatch.config.halves import standbys_in
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import SWING, SWING_KINDS, LocalFit
-from swingwatch.halves import standbys_in
 from swingwatch.nodes.area_samples import AreaSamples
 from swingwatch.protocol.messages import Checkpoint, Reply, Subject, Target
 from swingwatch.protocol.pairs import WHOLE_S

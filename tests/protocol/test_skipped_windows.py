@@ -68,14 +68,15 @@ def test_js39_the_frames_that_waited_through_a_pause_are_searched(tmp_path, paus
     assert {38, 40, 42} <= set(told) and len(told) == len(set(told))
 
 
+async def restarted(node):
+    node._before_shipping()
+    await until(lambda: not (node._owed.writer.is_busy or node._overdue.writer.is_busy))
+    return AreaNode(node.context)
+
+
 async def test_js3_an_area_that_restarts_still_offers_the_swings_that_it_owed(tmp_path):
     context = NodeContext(tmp_path, lay_out(4, "127.0.0", 0), "area-0")
     report, end = Participant(fit_of([(0.7, 80, GROWING)])).report, latest_end(time.time()) - 30
-
-    async def restarted(node):
-        node._before_shipping()
-        await until(lambda: not node._samples.owed.writer.is_busy)
-        return AreaNode(context)
 
     node = AreaNode(context)
     for each in end - 1000, end:
@@ -86,4 +87,38 @@ async def test_js3_an_area_that_restarts_still_offers_the_swings_that_it_owed(tm
     assert [each[:2] for each in offer.reports] == [(end, True)]
     assert old_swing and node._area._owed.old_swing(time.time()) == old_swing
     node.answer("coordinator-0", Receipt([(end, True)], old_swing))
-    assert not (await restarted(node))._area.still_owed(time.time())
+    assert not (await restarted(node))._area.still_owed()
+
+
+def with_a_young_report(folder, links):
+    node = AreaNode(NodeContext(folder, lay_out(4, "127.0.0", 0), "area-0"))
+    node.links, end = links, latest_end(time.time())
+    node._area._owed.add(end, True, Participant(fit_of([(0.7, 80, GROWING)])).report)
+    return node, end
+
+
+def offered(node):
+    offer = node.answer("coordinator-0", ClusterTime(time.time(), hand_over_since_s=0))
+    return [each[:2] for each in offer.reports]
+
+
+async def test_a_young_report_outlasts_its_process_without_a_sync(tmp_path, monkeypatch):
+    node, end = with_a_young_report(tmp_path, links={"coordinator-0": None})
+    monkeypatch.setattr("os.fsync", (synced := []).append)
+    node = await restarted(node)
+    assert offered(node) == [(end, True)]
+    assert not synced
+    node.answer("coordinator-0", Receipt([(end, True)], None))
+    assert not offered(await restarted(node))
+
+
+@pytest.mark.parametrize("harm", [lambda own: own[:-1], lambda own: own[:-1] + b"?", lambda _: b""])
+@pytest.mark.parametrize("is_linked", [True, False])
+async def test_a_torn_copy_is_left_out_and_an_area_with_no_link_has_a_synced_one(
+    tmp_path, harm, is_linked
+):
+    node, end = with_a_young_report(tmp_path, links={"coordinator-0": None} if is_linked else {})
+    await restarted(node)
+    unsynced = node.context.data_dir / "owed.unsynced"
+    unsynced.write_bytes(harm(unsynced.read_bytes()))
+    assert offered(AreaNode(node.context)) == ([] if is_linked else [(end, True)])

@@ -93,7 +93,7 @@ def after_a_stop(for_s, config=CONFIG):
     for node in (*old.coordinators.values(), *old.areas.values()):
         old.kill(node, noticed=True)
     network.run_until(network.now_s + for_s)
-    ledger.slow_s = 0.1  # an append between sites, by docs/ledger.md
+    ledger.slow_s = 0.1  # an append between sites
     cluster = Cluster(config, [{}], network, ledger)
     for node in (*cluster.coordinators.values(), *list(cluster.areas.values())[:10]):
         cluster.start(node)

@@ -8,13 +8,13 @@ import pytest
 
 from bench.protocol import faults
 from bench.protocol.trial import warmed_up, without_faults
-from swingwatch.drill.liars import make_liar
 from swingwatch.estimator.consensus.participant import Participant
 from swingwatch.estimator.model import SWING, SWING_KINDS, LocalFit
 from swingwatch.estimator.solve import Solve
 from swingwatch.ledger.keys import LAST_END
 from swingwatch.protocol.area import Area, Fitted
 from swingwatch.protocol.timing import latest_end
+from swingwatch.simulator.liars import make_liar
 
 
 @pytest.fixture

@@ -28,10 +28,6 @@ def test_an_old_message_is_read_and_written_with_new_fields_last(kind, message):
     assert begins_with(msgspec.msgpack.decode(msgspec.msgpack.encode(decoded)), message)
 
 
-def test_the_last_releases_request_to_relay_is_no_error():
-    assert msgspec.msgpack.decode(msgspec.msgpack.encode(["Relay", {7: TARGET}]), type=FromPeer)
-
-
 def begins_with(new, old):
     if isinstance(old, list):
         return len(new) >= len(old) and all(map(begins_with, new, old))

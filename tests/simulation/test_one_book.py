@@ -19,10 +19,10 @@ import pytest
 from bench.simulation.kernel import ORIGIN_S
 from bench.simulation.plan import Fault, Plan
 from bench.simulation.runs import simulate
+from drill import observations as seen
+from drill.history import of_kind
+from drill.receiver import Receiver
 from swingwatch.alarms.rules import Level
-from swingwatch.drill import observations as seen
-from swingwatch.drill.history import of_kind
-from swingwatch.drill.receiver import Receiver
 from swingwatch.ledger import keys
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.stored import head_writes

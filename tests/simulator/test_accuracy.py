@@ -12,8 +12,8 @@ from bench.accuracy.report import report
 from bench.accuracy.trial import run_case
 from bench.commands import accuracy
 from bench.scoring import judge, judge_records
+from drill.scoring import judge_against_honest
 from swingwatch.arrays import RATE_HZ
-from swingwatch.drill.scoring import judge_against_honest
 from swingwatch.estimator.certify.verdict import OwnEstimate
 from swingwatch.record import Mode, Record, Window, Withheld
 from swingwatch.simulator.dynamics import gather

@@ -1,7 +1,7 @@
 import pytest
 
-from swingwatch.drill.liars import make_liar
 from swingwatch.errors import UserError
+from swingwatch.simulator.liars import make_liar
 from swingwatch.simulator.scenario import load_scenario, scenario_names
 from swingwatch.simulator.world import World
 

@@ -12,7 +12,7 @@ from swingwatch.errors import UserError
 from swingwatch.estimator.area.energy_flow import energy_flows
 from swingwatch.estimator.area.monitor import Monitor
 from swingwatch.net.addresses import free_port
-from swingwatch.nodes.sensors import SensorServer
+from swingwatch.nodes.sensors import MAX_CLIENTS_PER_AREA, SensorServer
 from swingwatch.phasor.buffer import SampleBuffer
 from swingwatch.phasor.codec.configuration import encode_configuration
 from swingwatch.phasor.codec.framing import Command, FrameSplitter, encode_command
@@ -41,6 +41,14 @@ async def serving(simulation):
     finally:
         task.cancel()
         await asyncio.gather(task, return_exceptions=True)
+
+
+async def connected(port):
+    while True:
+        try:
+            return await asyncio.open_connection("127.0.0.1", port)
+        except ConnectionRefusedError:
+            await asyncio.sleep(0.01)
 
 
 def departures(simulation, area, first_tick, ticks):
@@ -87,18 +95,26 @@ async def test_an_area_receives_what_a_checker_recomputes(tmp_path):
 async def test_junk_and_unknown_areas_do_not_stop_the_server(tmp_path):
     simulation = simulation_in(tmp_path, Scenario(), time.time())
     async with serving(simulation) as port, asyncio.timeout(60):
-        while True:
-            try:
-                incoming, outgoing = await asyncio.open_connection("127.0.0.1", port)
-                break
-            except ConnectionRefusedError:
-                await asyncio.sleep(0.01)
+        incoming, outgoing = await connected(port)
         commands = [encode_command(idcode, Command.START) for idcode in (0, 21, 2)]
         outgoing.write(b"GET / HTTP/1.1\r\n\r\n" + b"".join(commands))
         frame = await incoming.readexactly(simulation.layout(1).frame_bytes)
         outgoing.close()
     assert FrameSplitter().feed(frame) == [frame]
     assert int.from_bytes(frame[4:6]) == 2
+
+
+async def test_connections_that_ask_for_nothing_do_not_keep_an_area_out(tmp_path):
+    simulation = simulation_in(tmp_path, Scenario(), time.time())
+    async with serving(simulation) as port, asyncio.timeout(60):
+        places = MAX_CLIENTS_PER_AREA * len(simulation.stream_areas)
+        links = [await connected(port) for _ in range(places + 1)]
+        incoming, outgoing = links[-1]
+        outgoing.write(encode_command(2, Command.START))
+        assert await incoming.readexactly(simulation.layout(1).frame_bytes)
+        assert await links[0][0].read() == b""
+        for _, outgoing in links:
+            outgoing.close()
 
 
 def test_each_frame_leaves_at_its_own_timestamp_from_the_origin(tmp_path):

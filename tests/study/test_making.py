@@ -18,7 +18,7 @@ import swingwatch
 from swingwatch import UserError, make_study, open_study
 from swingwatch.cli.main import dispatch
 from swingwatch.gateway.report.package import MANIFEST
-from swingwatch.offline.study import Options
+from swingwatch.offline.options import Options
 from swingwatch.study import making, parts, reel
 from swingwatch.study.catalogue import Catalogue, File, find_files, look_into
 from swingwatch.study.findings import Gap

@@ -20,7 +20,7 @@ from swingwatch.archive.store.server import Store
 from swingwatch.archive.store.slots import Slots
 from swingwatch.cluster.local import create_local
 from swingwatch.config import NodeContext, save_config
-from swingwatch.halves import name_of
+from swingwatch.config.halves import name_of
 
 SENSORS = pmu.configuration()
 QUICK = {

@@ -69,7 +69,6 @@ STATIONS = NAMES[:6]
 T = times()
 SWING_HZ = ringdown(T, len(STATIONS))
 PEAK_MHZ, PEAK_MW, SOURCE = 18.4, 60, 2  # of SWING_HZ, and of `metered`
-SOME_ROWS = np.random.default_rng(1).random(len(T)) > 0.08  # a link that loses 8% of its frames
 
 
 @dataclass

@@ -7,7 +7,7 @@ import c104
 from dnp3py import DNP3Config, DNP3Master
 from support.waiting import wait_until
 
-from swingwatch.control_room import EmsOutput
+from swingwatch.config.control_room import EmsOutput
 
 HEARTBEAT, ALARM_LEVEL, AGE_S, SWING_HZ, FIRST_NAMED, EACH_MODE = 0, 1, 2, 10, 34, 17
 ADDRESS, ONLINE = 10, 1

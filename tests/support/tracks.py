@@ -1,7 +1,7 @@
 """Windows of made-up votes on one swing."""
 
 import numpy as np
-from support.estimates import fit_of, verdicts_of
+from support.estimates import fit_of
 
 from swingwatch.estimator.model import LocalFit
 
@@ -24,10 +24,3 @@ def swing(pct, mhz=10.0, error=0.1, lag_rad=TRAVELLING, beside=()):
 
 def rung(pct, mhz=10.0, error=0.1, lag_rad=STANDING):
     return swing(pct, mhz, error, lag_rad, beside=[OTHER_MODE])
-
-
-def figure_for_alarms(*windows):
-    """Of a natural mode that nothing but a fall withholds in the last window."""
-    withheld = verdicts_of(windows, HOSTILE)[-1].withheld
-    (pct,) = [each.falling_from_pct for each in withheld if abs(each.frequency_hz - HZ) < 0.02]
-    return pct

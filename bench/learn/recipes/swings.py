@@ -14,7 +14,7 @@ from swingwatch.estimator.area.detection.history import INPUTS
 from swingwatch.estimator.area.detection.kinds import CLASSES, WEAK
 from swingwatch.estimator.learned import Network
 from swingwatch.estimator.model import GROWING, OSCILLATING, POORLY_DAMPED, SUSTAINED
-from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT
+from swingwatch.signals.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT
 
 SEED, BATCHES, CASES = 101, 81, 220
 # A swing is sustained if it is within so much of no damping, and its size changes more slowly.

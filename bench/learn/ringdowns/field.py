@@ -17,7 +17,7 @@ from scipy.signal import resample_poly
 
 from bench.learn.ringdowns.truth import TrueMode, Truth
 from swingwatch.arrays import RATE_HZ, Floats
-from swingwatch.cli.bench import CHECKOUT
+from swingwatch.cli.checkout import CHECKOUT
 from swingwatch.estimator.area.estimates import MAX_DAMPING_PCT
 
 SCRIPT = CHECKOUT.parent / "shared" / "field" / "make_cases.py"

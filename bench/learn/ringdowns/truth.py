@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from swingwatch.drill.scoring import RIGHT_HZ, RIGHT_PCT, SAME_MODE_HZ
+from drill.scoring import RIGHT_HZ, RIGHT_PCT, SAME_MODE_HZ
 
 AT_A_TONE_HZ = 0.04
 

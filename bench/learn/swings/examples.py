@@ -13,7 +13,7 @@ from swingwatch.estimator.area.detection.envelope import SeenSwing
 from swingwatch.estimator.area.detection.history import INPUTS
 from swingwatch.estimator.area.detection.voltage import Voltages
 from swingwatch.estimator.area.mending import mend
-from swingwatch.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT
+from swingwatch.signals.swing import POORLY_DAMPED_PCT, WELL_DAMPED_PCT
 
 # What is known of each example. Its damping is infinite if it is well damped.
 TRUTH = "damping_pct", "log_share", "age_s", "case"

@@ -14,7 +14,7 @@ from scipy.signal import lfilter
 from scipy.sparse.csgraph import minimum_spanning_tree, shortest_path
 
 from swingwatch.arrays import RATE_HZ
-from swingwatch.swing import WELL_DAMPED_PCT
+from swingwatch.signals.swing import WELL_DAMPED_PCT
 
 Array = NDArray[Any]
 SECONDS = 290

@@ -3,7 +3,7 @@ that reported it must watch again as well as they did then, and see less."""
 
 from collections.abc import Callable, Collection, Iterable, Set
 from functools import cached_property
-from itertools import islice
+from itertools import islice, takewhile
 from math import ceil, inf
 from typing import NamedTuple
 
@@ -46,8 +46,12 @@ class Absence:
         return len(looks) == LAPSE_WINDOWS and not self._is_held_by(looks)
 
     def _is_held(self) -> bool:
-        """A short circuit can hide a swing for a while, so a gap must not use up the hold."""
-        return self._is_held_by(islice(self._evidence.seeing(), HOLD_S // STEP_S))
+        """A short circuit can hide a swing for a while, so a gap must not use up the hold. A
+        window that saw only part of the grid uses none of it either, but can show the swing."""
+        oldest = next(islice(self._evidence.seeing(), HOLD_S // STEP_S - 1, None), None)
+        since = oldest.window.end if oldest else -inf
+        looks = self._evidence.newest_first("window")
+        return self._is_held_by(takewhile(lambda look: look.window.end >= since, looks))
 
     def _is_held_by(self, looks: Iterable[Look]) -> bool:
         found = (each for look in looks for each in look.backing(self._alarm))

@@ -19,7 +19,7 @@ from swingwatch.alarms.rules import (
 )
 from swingwatch.events.size import Size
 from swingwatch.record import Series, Source
-from swingwatch.swing import FAST_ABOVE_HZ, same_swing
+from swingwatch.signals.swing import FAST_ABOVE_HZ, same_swing
 
 Happening = Literal[
     "raised",
@@ -32,6 +32,16 @@ Happening = Literal[
     "acknowledged",
     "unacknowledged",  # for so long that further routes are called
 ]
+
+
+class Outlier(Struct, frozen=True):
+    """The one area where a swing is far over its confirmed size, by that area's word alone."""
+
+    area: int
+    amplitude_mhz: float
+    amplitude_mw: float | None = None
+    amplitude_mvar: float | None = None
+    amplitude_voltage_pct: float | None = None
 
 
 class Statement(Struct, kw_only=True):
@@ -55,6 +65,7 @@ class Statement(Struct, kw_only=True):
     damping_range_pct: tuple[float, float] | None = None
     describes_until: float | None = None
     areas: list[int] = []
+    outlier: Outlier | None = None
     source_areas: list[int] = []
     source: Source | None = None
     source_named_at: int | None = None
@@ -139,7 +150,8 @@ class Alarm(Statement, kw_only=True):
         return Statement(**{name: getattr(self, name) for name in Statement.__struct_fields__})
 
     def saying(self, statement: Statement) -> "Alarm":
-        return replace(self, **asdict(statement))
+        """Its outlier stays the one that it has announced."""
+        return replace(self, **asdict(statement) | {"outlier": self.outlier})
 
 
 class AlarmEvent(Struct, kw_only=True, tag="alarm"):
@@ -173,6 +185,8 @@ def restated(
     if alarm.acknowledged_at is not None:
         alarm = replace(alarm, **alarm.acknowledged_size.fields("acknowledged"))
     alarm = replace(alarm.saying(statement), level=level.word, changed_at=at, age_s=None)
+    if alarm.acknowledged_at is None or event == "escalated":  # otherwise it calls nobody
+        alarm.outlier = statement.outlier
     if alarm.confirmed:
         alarm.area_levels, alarm.area_hz, alarm.area_grew_at = {}, {}, {}
         alarm.sources_named = list(dict.fromkeys(alarm.sources_named + alarm.source_areas[:1]))

@@ -13,7 +13,7 @@ from zlib import crc32
 import numpy as np
 
 from swingwatch.arrays import LEAD_S, LIVE_SHARE, STEP_S, WINDOW_S, Floats, Readings, bridged, hann
-from swingwatch.desk import MOST_LIMITS, Limit
+from swingwatch.config.desk import MOST_LIMITS, Limit
 from swingwatch.phasor.names import folded
 
 CYCLES = 6  # of a band's lowest frequency, in the span that is measured

@@ -28,7 +28,7 @@ from swingwatch.alarms.urgency import is_new_danger, is_new_source
 from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.events.sightings import DISPUTED_FACTOR
 from swingwatch.events.words import area_names
-from swingwatch.swing import SAME_SWING_HZ, same_swing
+from swingwatch.signals.swing import SAME_SWING_HZ, same_swing
 
 RESTATE_EVERY_S = 6
 YOUNG_S = 4  # for so long after it rose, an alarm may have a poor frequency

@@ -3,6 +3,7 @@ then raises no alarm itself."""
 
 from collections.abc import Sequence
 from functools import cached_property
+from math import inf
 
 from msgspec.structs import replace
 
@@ -10,11 +11,11 @@ from swingwatch.alarms.alarm import Alarm, Statement
 from swingwatch.alarms.calls import parts_of
 from swingwatch.alarms.evidence import Evidence, Look
 from swingwatch.alarms.findings import Ends, Finding
-from swingwatch.alarms.rules import HOLD_S, RULES, SWING_KINDS, Level, exceeds, is_noticeable
+from swingwatch.alarms.rules import HOLD_S, RULES, SWING_KINDS, Level, dwarfs, is_noticeable
 from swingwatch.arrays import STEP_S, WINDOW_S
-from swingwatch.events.sightings import DISPUTED_FACTOR
+from swingwatch.events.sightings import same_place
 from swingwatch.events.size import Size, largest
-from swingwatch.swing import same_swing
+from swingwatch.signals.swing import same_swing
 
 
 class Cover:
@@ -53,6 +54,22 @@ class Cover:
         is_echo = self._dwarfs(size, self._size_at(end or self._evidence.now))
         return not is_echo or (end is not None and self._is_a_moment(area, size, end))
 
+    def names(self, claim: Finding, is_growing: bool) -> bool:
+        """Whether it has announced the claim as its outlier's, at a quarter of the size or more.
+
+        A swing that has shrunk or stopped since then must call again if it returns."""
+        alarm, area, evidence = self._said, claim.area, self._evidence
+        if not (isinstance(alarm, Alarm) and alarm.outlier and alarm.outlier.area == area):
+            return False
+        known, since = Size.of(alarm.outlier), evidence.now - HOLD_S
+        if min(alarm.changed_at, alarm.acknowledged_at or inf) <= since:
+            before = (look for look in evidence.windows(2 * HOLD_S) if look.window.end <= since)
+            own = (each.size for look in before for each in look.claims_at(area, claim.hz))
+            known = known.at_most(largest(own))
+        is_own = same_place(self.hz, claim.hz) and not claim.earlier_ends
+        is_told = self._tells_growth or not is_growing
+        return is_own and is_told and not self._dwarfs(claim.size, known)
+
     def tells_earlier(self, claim: Finding) -> bool:
         """It must be of the claim's own time."""
         said, hz, size = self._said, claim.sighting.frequency_hz, claim.size
@@ -74,9 +91,7 @@ class Cover:
         return any(not self._dwarfs(size, tone) for tone in own)
 
     def _dwarfs(self, size: Size, other: Size) -> bool:
-        """A swing in MW moves Mvar in a few areas, and that is no swing of their own."""
-        other = replace(other, mvar=max(other.mvar or 0, other.mw or 0))
-        return exceeds(size, other, DISPUTED_FACTOR, self._evidence.settings)
+        return dwarfs(size, other, self._evidence.settings)
 
     def _size_at(self, end: int) -> Size:
         """An alarm outlasts its swing, so it counts with no more than was confirmed about then. An

@@ -16,7 +16,7 @@ from swingwatch.alarms.rules import ALERT, HOLD_S, RULES, UNCONFIRMED_HOLD_S
 from swingwatch.alarms.shelf import Shelf
 from swingwatch.events.sightings import Sighting
 from swingwatch.events.words import size_words
-from swingwatch.swing import same_swing
+from swingwatch.signals.swing import same_swing
 
 
 def calls(evidence: Evidence, book: Book) -> Iterator[Call]:

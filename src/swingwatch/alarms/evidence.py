@@ -260,10 +260,11 @@ class Evidence:
 
     def _misreads_a_tone(self, found: Finding) -> bool:
         """A fit whose span holds a steady swing reads a low damping, also once that has stopped.
-        One whose span holds its start reads growth. Neither adds to what its odds have raised."""
-        seen = found.sighting
-        is_rough = seen.listed_as == "withheld" and found.kind in ("withheld", "growing")
-        if not is_rough or (seen.damping_range_pct or (1,))[0] > 0:
+        One whose span holds its start reads growth. Neither adds to what its odds have raised,
+        unless the growth is certified, and its whole interval is under zero."""
+        low_pct, high_pct = found.sighting.damping_range_pct or (1, 1)
+        is_rough = found.sighting.listed_as == "withheld" or high_pct >= 0
+        if not (is_rough and low_pct <= 0 and found.kind in ("withheld", "growing")):
             return False
         before = (each for look in self.windows(HOLD_S, found.end) for each in look.findings)
         steady = (each for each in before if each.kind == "sustained" and each.sighting.log_odds)

@@ -24,7 +24,7 @@ from swingwatch.events.sightings import (
 )
 from swingwatch.events.size import Size, largest
 from swingwatch.record import Claim, Notice, Record
-from swingwatch.swing import FAST_ABOVE_HZ, POORLY_DAMPED_PCT, WELL_DAMPED_PCT
+from swingwatch.signals.swing import FAST_ABOVE_HZ, POORLY_DAMPED_PCT, WELL_DAMPED_PCT
 
 P4_PCT = 1.0  # by which liars can move a certified figure
 RINGS_ON_S = 10  # for which a harmonic may still be reported after its swing
@@ -161,16 +161,21 @@ def _of_warning(
     raises, holds, windows = _by_size(kind, hz, size, settings, area)
     own = settings_at(hz, settings, area)
     most = partial(_most_for, kind, damping_pct, own)
-    windows = 1 if rules.is_sure(log_odds, size, own) else windows
+    if rules.is_sure(log_odds, size, own) and not _has_lower_limit(kind, own):
+        windows = 1
     return min(raises, most()), min(holds, most(rules.MARGIN_PCT)), windows
+
+
+def _has_lower_limit(kind: Kind, settings: GatewaySettings) -> bool:
+    """Areas call a swing poorly damped by a fixed limit, so their odds say nothing of a user's
+    lower one."""
+    return kind == "poorly_damped" and settings.emergency_below_pct < POORLY_DAMPED_PCT
 
 
 def _most_for(
     kind: Kind, damping_pct: float | None, settings: GatewaySettings, margin_pct: float = 0
 ) -> Level:
-    """Areas call a swing poorly damped by a fixed limit. A user's own limits may be lower."""
-    is_lower = kind == "poorly_damped" and settings.emergency_below_pct < POORLY_DAMPED_PCT
-    if not is_lower or damping_pct is None:
+    if not _has_lower_limit(kind, settings) or damping_pct is None:
         return EMERGENCY
     least = ALERT if settings.alert_below_pct >= POORLY_DAMPED_PCT else NONE
     return max(least, rules.level_by_damping(damping_pct - margin_pct, settings))

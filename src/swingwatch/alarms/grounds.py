@@ -30,7 +30,7 @@ from swingwatch.alarms.shelf import Shelf
 from swingwatch.arrays import WINDOW_S
 from swingwatch.events.event import present_size, uncertainty
 from swingwatch.events.sightings import DISPUTED_FACTOR, Sighting, gravest, same_place
-from swingwatch.swing import same_swing
+from swingwatch.signals.swing import same_swing
 
 WINDOWS_TO_WORD, WINDOWS_TO_RENAME = 3, 2  # that give an alarm's text, and that must agree
 WARNINGS = "poorly_damped", "sustained", "forced", "growing"

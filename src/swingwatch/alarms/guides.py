@@ -5,7 +5,7 @@ from msgspec import Struct
 from swingwatch.alarms.alarm import Alarm
 from swingwatch.alarms.rules import MONITOR_KINDS, Level
 from swingwatch.config import GatewaySettings
-from swingwatch.desk import CallOut, Guide
+from swingwatch.config.desk import CallOut, Guide
 from swingwatch.events.words import Names, area_names
 from swingwatch.phasor.names import folded
 

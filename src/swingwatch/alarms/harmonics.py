@@ -16,7 +16,7 @@ from swingwatch.alarms.grounds import Ground
 from swingwatch.alarms.rules import ALERT, is_noticeable, settings_at
 from swingwatch.arrays import WINDOW_S
 from swingwatch.events.words import size_words
-from swingwatch.swing import same_swing
+from swingwatch.signals.swing import same_swing
 
 STEADY = "sustained", "forced"
 HARMONIC_KINDS = *STEADY, "withheld"  # a fit reads a faint harmonic as a mode with little damping

@@ -1,4 +1,4 @@
-"""The rules for a terminal's own limits. docs/limits.md gives them in words.
+"""The rules for a terminal's own limits. docs/alarms.md gives them in words.
 
 A terminal has one alarm, whichever of its limits it is over. That alarm goes by the sizes that its
 own area sends, and by nothing else. Only the settings say which terminals an area has, so an area
@@ -25,7 +25,7 @@ from swingwatch.alarms.rules import (
     Level,
 )
 from swingwatch.arrays import STEP_S
-from swingwatch.desk import Limit
+from swingwatch.config.desk import Limit
 from swingwatch.events.size import Size
 from swingwatch.events.words import Names, area_names
 

@@ -10,7 +10,7 @@ from swingwatch.config import GatewaySettings
 from swingwatch.events.identity import band_at
 from swingwatch.events.sightings import Sighting
 from swingwatch.record import Mode, Record
-from swingwatch.swing import WELL_DAMPED_PCT, same_swing, steady_low_pct
+from swingwatch.signals.swing import WELL_DAMPED_PCT, same_swing, steady_low_pct
 
 MAIN_MODE_SHARE = 0.75  # of the loudest ambient mode's usual amplitude
 

@@ -1,4 +1,4 @@
-"""The alarm rules. docs/alarms.md gives them in words, and why liars cannot bend them.
+"""The alarm rules. docs/alarms.md gives them in words, and docs/proofs.md has their proofs.
 
 1. Each window gives *findings*: a kind from the table below, at a level that follows its size.
 2. An alarm rises on one such finding whose odds are sure, or else once enough windows of the last
@@ -22,10 +22,10 @@ from msgspec.structs import asdict, replace
 from swingwatch.arrays import STEP_S
 from swingwatch.config import GatewaySettings
 from swingwatch.estimator.report import SWING_LIMITS
-from swingwatch.events.sightings import STANDS_OUT
+from swingwatch.events.sightings import DISPUTED_FACTOR, STANDS_OUT
 from swingwatch.events.size import Size, each_of
 from swingwatch.record import Notice
-from swingwatch.swing import (
+from swingwatch.signals.swing import (
     FAST_ABOVE_HZ,
     FAST_STANDS_OUT,
     FASTEST_HZ,
@@ -89,14 +89,15 @@ class Rule(NamedTuple):
 
 NONE, ALERT, EMERGENCY = Level.NONE, Level.ALERT, Level.EMERGENCY
 ALWAYS = ALERT, ALERT, ALERT, ALERT
-CUT_TRANSFER = (
-    "Cut the transfer between the two sides of the shape. Check that stabilisers are in service."
-    " Put off outages on that path."
+REDUCE_FLOW = "Reduce the power flow between the areas that swing against each other."
+ADD_DAMPING = f"{REDUCE_FLOW} Check that stabilisers are in service. Postpone outages on that path."
+PHONE_SOURCE = (
+    "Phone the named source, and ask it to change its output or controls. If none is named,"
+    f" {REDUCE_FLOW.lower()}"
 )
-PHONE_SOURCE = "Phone the named source, and have its output or controls changed."
 FAST_ADVICE = (
-    "Phone the areas where it is largest. Have converter plants there cut back or taken off, or a"
-    " series capacitor beside them bypassed."
+    "Phone the areas where it is largest. Ask them to reduce or stop the output of converter"
+    " plants, or to bypass a series capacitor beside those."
 )
 
 # Where a damping is measured, its level is the lower of this table's and that of the thresholds.
@@ -106,29 +107,29 @@ RULES: dict[Kind, Rule] = {
         "Growing oscillation",
         2,
         (NONE, ALERT, EMERGENCY, EMERGENCY),
-        f"{PHONE_SOURCE} With no source, cut the transfer between the two sides of the shape.",
+        PHONE_SOURCE,
         windows_if_small=5,
     ),
     "forced": Rule(
         "Forced oscillation",
         5,
         (NONE, ALERT, ALERT, EMERGENCY),
-        "Phone the source, and ask what changed at that unit or line. Have its governor or exciter"
-        " put on manual, or take it off.",
+        "Phone the source, and ask what changed at that unit or line. Ask for manual control of"
+        " the unit's governor or exciter, or for the unit to be taken out of service.",
     ),
     "sustained": Rule(
         "Sustained oscillation",
         5,
         (NONE, ALERT, ALERT, EMERGENCY),
-        f"{PHONE_SOURCE} With no source, cut the transfer between the two sides of the shape.",
+        PHONE_SOURCE,
         windows_if_small=12,
     ),
-    "low_damping": Rule("Low damping", 3, (EMERGENCY,) * 4, CUT_TRANSFER),
+    "low_damping": Rule("Low damping", 3, (EMERGENCY,) * 4, ADD_DAMPING),
     "poorly_damped": Rule(
-        "Poorly damped oscillation", 5, (NONE, ALERT, ALERT, EMERGENCY), CUT_TRANSFER
+        "Poorly damped oscillation", 5, (NONE, ALERT, ALERT, EMERGENCY), ADD_DAMPING
     ),
     "withheld": Rule(
-        "Low damping, not certified", 5, (ALERT, ALERT, ALERT, EMERGENCY), CUT_TRANSFER
+        "Low damping, not certified", 5, (ALERT, ALERT, ALERT, EMERGENCY), ADD_DAMPING
     ),
     "split": Rule(
         "Split grid",
@@ -141,14 +142,15 @@ RULES: dict[Kind, Rule] = {
         "Unconfirmed swing",
         4,
         ALWAYS,
-        "Check those areas by SCADA or by telephone. If it is real, act as for its kind. If not,"
-        " shelve the areas and tell security.",
+        "Check those areas by SCADA or by telephone. If it is real, follow the runbook for that"
+        " kind of swing. If not, shelve the areas and tell security.",
     ),
     "areas_excluded": Rule(
         "Areas excluded",
         10,
         ALWAYS,
-        "Open Areas for the reason and the sensors. If several went at once, tell security.",
+        "Open Areas for the reason and the sensors. If several were excluded at the same time,"
+        " tell security.",
     ),
     "unseen": Rule(
         "Part of the grid is unseen",
@@ -167,7 +169,7 @@ RULES: dict[Kind, Rule] = {
         "The monitor cannot see the grid",
         20,
         ALWAYS,
-        "Rely on nothing but confirmed alarms. Open Cluster, and call the administrator.",
+        "Trust only confirmed alarms. Open Cluster, and call the administrator.",
     ),
     "no_records": Rule(
         "No records", 5, ALWAYS, "Open another gateway. If all say so, the monitor is down."
@@ -196,14 +198,14 @@ RULES: dict[Kind, Rule] = {
         "An area runs on one of its two machines",
         1,
         ALWAYS,
-        "Nothing is lost yet. Bring the other machine or its streams back before this one fails.",
+        "Nothing is lost yet. Restore the other machine or its streams before this one fails.",
     ),
     "halves_differ": Rule(
         "An area and its standby store different frames",
         1,
         ALWAYS,
-        "One of the two machines, or what feeds it, is faulty or taken over. Replay each half, and"
-        " compare both with the concentrator's archive.",
+        "One of the two machines, or what feeds it, is faulty or under attack. Replay the samples"
+        " of each, and compare both with the concentrator's archive.",
     ),
 }
 # For a swing of any kind that was too late for its own records.
@@ -279,6 +281,12 @@ def exceeds(size: Size, other: Size, factor: float, settings: GatewaySettings) -
         own is not None and than is not None and own > factor * than and own >= (least or 0)
         for own, than, least in parts
     )
+
+
+def dwarfs(size: Size, other: Size, settings: GatewaySettings) -> bool:
+    """A swing in MW moves Mvar in a few areas, and that is no swing of their own."""
+    other = replace(other, mvar=max(other.mvar or 0, other.mw or 0))
+    return exceeds(size, other, DISPUTED_FACTOR, settings)
 
 
 def is_worth_an_alarm(

@@ -9,7 +9,7 @@ from swingwatch.alarms.findings import Finding, of_notice
 from swingwatch.alarms.rules import HOLD_S, is_large, settings_at
 from swingwatch.arrays import STEP_S
 from swingwatch.events.size import Size
-from swingwatch.swing import same_swing
+from swingwatch.signals.swing import same_swing
 
 
 class Shelf:

@@ -37,6 +37,7 @@ class Account(Struct, kw_only=True):
     event: str | None
     raised_at: float
     ended_at: float | None
+    acknowledged_by: str | None  # since it last escalated
     verdict: Literal["real", "false", "test"] | None  # the newest, on it or on its event
     cause: str
     deeds: list[Deed]
@@ -109,6 +110,7 @@ def _account(
 ) -> Account:
     stated = [each.alarm for each in life if each.event in ("raised", "escalated", "updated")]
     gravest = max(reversed(stated), key=lambda each: each.rank, default=life[0].alarm)
+    seen = [each.alarm for each in life if each.event in ("escalated", "acknowledged")]
     verdicts = sorted((each for each in notes if each.verdict), key=lambda each: each.at)
     return Account(
         id=gravest.id,
@@ -118,6 +120,7 @@ def _account(
         event=gravest.event,
         raised_at=gravest.raised_at,
         ended_at=life[-1].alarm.ended_at,
+        acknowledged_by=seen[-1].acknowledged_by if seen else None,
         verdict=verdicts[-1].verdict if verdicts else None,
         cause=verdicts[-1].cause if verdicts else "",
         deeds=deeds_of(life, notes, names),

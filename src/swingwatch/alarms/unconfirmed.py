@@ -76,7 +76,7 @@ def calls(evidence: Evidence, book: Book, confirmed: Sequence[Alarm]) -> Iterato
             group.news = [each for each in group.news if each.area != area]
             del group.parts[area]
     for group in sorted(groups, key=lambda each: [*map(gravity, each.news[:1])], reverse=True):
-        if call := _call(group, evidence):
+        if not _is_named(group, covers, evidence) and (call := _call(group, evidence)):
             yield call
 
 
@@ -88,6 +88,14 @@ def statements(evidence: Evidence, book: Book) -> dict[str, Statement]:
 def _groups(book: Book) -> list[Group]:
     up = (alarm for alarm in book.active() if not (alarm.confirmed or alarm.is_disputed))
     return [Group(a, a.frequency_hz, bool(a.earlier_ends), parts_of(a)) for a in up]
+
+
+def _is_named(group: Group, covers: list[Cover], evidence: Evidence) -> bool:
+    """Whether a new alarm would only repeat a confirmed one's words about one area. A forced swing
+    is often far larger at its source than anywhere else."""
+    if group.alarm or len(group.parts) != 1:
+        return False
+    return all(any(c.names(f, _grows(f, evidence)) for c in covers) for f in group.news)
 
 
 def _gravity(evidence: Evidence, claim: Finding) -> tuple[float, ...]:

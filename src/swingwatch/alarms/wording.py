@@ -4,13 +4,15 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from swingwatch.alarms.alarm import Statement
+from swingwatch.alarms.alarm import Outlier, Statement
 from swingwatch.alarms.evidence import Evidence
 from swingwatch.alarms.findings import Account, Ends
-from swingwatch.alarms.rules import RULES, Kind, exceeds
+from swingwatch.alarms.rules import RULES, Kind, dwarfs, exceeds
+from swingwatch.arrays import STEP_S
 from swingwatch.events.event import source_fields
 from swingwatch.events.identity import band_at
 from swingwatch.events.sightings import DISPUTED_FACTOR, MOST_CONFIRMED_AREAS, Sighting
+from swingwatch.events.size import Size
 from swingwatch.events.words import (
     KIND_WORDS,
     UNDERSTATED,
@@ -20,7 +22,7 @@ from swingwatch.events.words import (
     size_words,
     source_words,
 )
-from swingwatch.swing import FAST_ABOVE_HZ
+from swingwatch.signals.swing import FAST_ABOVE_HZ, same_swing
 
 BY_PEAKS = "Some areas kept only its peak, so it may have been that large only briefly."
 
@@ -45,7 +47,11 @@ def of_present(
         figures += [f"damping {span}" if pct is None else f"damping {pct:.1f}% ({span})"]
     name = f" of {band.name}" if fit and (band := band_at(hz, settings.modes)) else ""
     text = f"{RULES[kind].title}{name}: {', '.join(figures)}."
-    if exceeds(seen.loudest, size, DISPUTED_FACTOR, settings) and areas:
+    is_disputed = exceeds(seen.loudest, size, DISPUTED_FACTOR, settings) and bool(areas)
+    if outlier := _outlier(seen, size, evidence) if is_disputed else None:
+        own = size_words(Size.of(outlier))
+        text += f" Unconfirmed, up to {own} in {area_names([outlier.area], names)}."
+    elif is_disputed:
         text += f" Unconfirmed, up to {size_words(seen.loudest)}"
         is_loudest = seen.loudest.mhz > DISPUTED_FACTOR * size.mhz  # the areas are in order of mHz
         text += f" in {area_names(areas[:1], names)}." if is_loudest else "."
@@ -72,8 +78,23 @@ def of_present(
         damping_range_pct=fit.damping_range_pct if fit else None,
         describes_until=fit.describes_until if fit else None,
         areas=areas,
+        outlier=outlier,
         **source_fields(source),
     )
+
+
+def _outlier(seen: Sighting, confirmed: Size, evidence: Evidence) -> Outlier | None:
+    """None if several areas claim so much, since one name would then not tell them all."""
+    found: Outlier | None = None
+    listed = (each for look in evidence.windows(STEP_S, seen.end) for each in look.claims.listed)
+    for claim in (each for notice, claims in listed if notice.kind != "split" for each in claims):
+        if not same_swing(claim.frequency_hz, seen.frequency_hz):
+            continue
+        if dwarfs(size := Size.of(claim), confirmed, evidence.settings):
+            if found and found.area != claim.area:
+                return None
+            found = found or Outlier(claim.area, **size.fields())
+    return found
 
 
 def of_split(islands: Sequence[Sighting], account: Account, evidence: Evidence) -> Statement:

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from swingwatch.archive.packing import packed, unpack_run
 from swingwatch.archive.spans import ALL_TIME, STANDBY_LANES, Claim
-from swingwatch.halves import area_of, is_standby
+from swingwatch.config.halves import area_of, is_standby
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.raw import RawRun, Ruling
 

@@ -57,8 +57,8 @@ from swingwatch.archive.spans import (
     without,
 )
 from swingwatch.config import ClusterConfig, NodeContext
+from swingwatch.config.halves import Side
 from swingwatch.errors import UserError
-from swingwatch.halves import Side
 from swingwatch.phasor.raw import RawRun
 
 HEALTH_S = 2.5  # a store that is down costs all of it
@@ -393,11 +393,9 @@ class Archive:
                 f"only {copies(replies)} of {needed} copies of {name} were made"
             )
 
-    async def sealed_names(self, timeout_s: float | None = None) -> set[str]:
-        """Those of every store that answers in that time."""
-        listings = await self._links.ask_all(
-            messages.ListSealed(), messages.SealedNames, timeout_s=timeout_s
-        )
+    async def sealed_names(self) -> set[str]:
+        """Those of every store that answers."""
+        listings = await self._links.ask_all(messages.ListSealed(), messages.SealedNames)
         return {name for listing in listings.values() for name in listing.names}
 
     async def sealed_gone(self, names: Iterable[str]) -> set[str]:

@@ -6,17 +6,19 @@ and the first half only its backlog.
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import math
 import time
+from collections.abc import Collection
 
 from swingwatch.archive.batch import BatchName
 from swingwatch.archive.copies import Copies
 from swingwatch.archive.echoes import Sources
 from swingwatch.archive.limits import AREA_NAMES, ITEMS_PER_MESSAGE
 from swingwatch.archive.sender import Sender, Shipment
-from swingwatch.archive.spans import clipped, merged
-from swingwatch.halves import area_of
+from swingwatch.archive.spans import Span, clipped, merged
+from swingwatch.config.halves import area_of
 
 log = logging.getLogger(__name__)
 
@@ -49,12 +51,14 @@ class Comparer:
         return [each for each in self._sender.shipments.values() if each.is_held]
 
     async def _run(self) -> None:
+        """The newest and the oldest take turns, since a large area always has new ones due."""
+        turns = itertools.cycle([_newest, _oldest])
         while held := self._held():
             now_s = time.monotonic()
             due = [each for each in held if max(each.since_s, each.compare_at_s) <= now_s]
             has_stores = self._links.are_independent(self._links.up)
             if due and has_stores and self._sender.may_ask():
-                await self._compare(_newest(due))
+                await self._compare(next(turns)(due))
                 self._sender.send()
                 continue
             if not has_stores and any(each.since_s < now_s - RETRY_S[0] for each in due):
@@ -71,7 +75,8 @@ class Comparer:
             ready = None
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(COMPARE_S):
-                    await copies.look(span, self._links.are_independent, self._is_others)
+                    enough = self._links.are_independent
+                    await copies.look(span, enough, self._is_others, self._has_homes)
                     ready = self._not_crossing(due, copies)
                     while ready and copies.pending and not sources.is_full:
                         if batch := await copies.take():
@@ -88,6 +93,10 @@ class Comparer:
     def _is_others(self, name: BatchName) -> bool:
         return name.half != self._half
 
+    def _has_homes(self, stores: Collection[str]) -> bool:
+        """Other stores usually hold nothing, so their listings alone make no source safe."""
+        return self._links.are_independent(home for home in self._sender.homes if home in stores)
+
     def _not_crossing(self, due: list[Shipment], copies: Copies) -> list[Shipment]:
         """Puts off those whose sources are on their way from another site, and gives the others.
 
@@ -95,9 +104,11 @@ class Comparer:
         all that any of them has, so a lying half cannot make a batch wait for ever.
         """
         far = set(filter(self._links.is_far, copies.heard))
-        crossing = copies.keep_only_safe(copies.heard - far or far)
+        has_near_home = not all(map(self._links.is_far, self._sender.homes))
+        near = copies.heard - far if has_near_home else set()  # or nothing would ever come there
+        crossing = copies.keep_only_safe(near or copies.heard)
         spans = merged((name.start_ms, name.end_ms) for name in crossing if far)
-        patience_s = math.inf if copies.catching_up - far else CROSSING_S
+        patience_s = math.inf if copies.catching_up & near else CROSSING_S
         return [
             each
             for each in due
@@ -123,7 +134,16 @@ def _put_off(shipment: Shipment, patience_s: float) -> bool:
 
 def _newest(due: list[Shipment]) -> list[Shipment]:
     """And those near to it in time."""
-    spans = merged((each.batch.name.start_ms, each.batch.name.end_ms + APART_MS) for each in due)
     newest_ms = max(each.batch.name.start_ms for each in due)
-    since_ms = max(spans[-1][0], newest_ms - COMPARED_MS + 1)
+    since_ms = max(_runs(due)[-1][0], newest_ms - COMPARED_MS + 1)
     return [each for each in due if each.batch.name.start_ms >= since_ms]
+
+
+def _oldest(due: list[Shipment]) -> list[Shipment]:
+    start_ms, end_ms = _runs(due)[0]
+    until_ms = min(end_ms, start_ms + COMPARED_MS)
+    return [each for each in due if each.batch.name.start_ms < until_ms]
+
+
+def _runs(due: list[Shipment]) -> list[Span]:
+    return merged((each.batch.name.start_ms, each.batch.name.end_ms + APART_MS) for each in due)

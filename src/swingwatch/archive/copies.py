@@ -67,9 +67,11 @@ class Copies:
         span: Span,
         enough: Callable[[dict[str, Found]], bool],
         is_wanted: Callable[[BatchName], bool] = lambda name: True,
+        hoped_for: Callable[[dict[str, Found]], bool] = lambda listings: True,
     ) -> None:
-        """Sets `pending`. A store that is slower than `enough` others is not waited for."""
-        listings = await self._links.ask_all(Find(self._area, span), Found, enough)
+        """Sets `pending`. Once `enough` have answered, it waits only briefly for more."""
+        request = Find(self._area, span)
+        listings = await self._links.ask_all(request, Found, enough, hoped_for=hoped_for)
         self.heard, self._failed, self._holders = set(listings), set(), defaultdict(list)
         self.catching_up = {store for store, found in listings.items() if found.is_catching_up}
         for store, found in listings.items():

@@ -17,7 +17,7 @@ from swingwatch.archive.spans import (
     merged,
     without,
 )
-from swingwatch.halves import is_standby
+from swingwatch.config.halves import is_standby
 from swingwatch.phasor.clock import ABSURD_S, AGREEMENT_S
 from swingwatch.phasor.raw import RawRun
 

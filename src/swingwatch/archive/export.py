@@ -21,8 +21,8 @@ import msgspec
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import MissingSpans
 from swingwatch.archive.remarks import Remarks
+from swingwatch.config.halves import Side
 from swingwatch.errors import UserError
-from swingwatch.halves import Side
 from swingwatch.phasor.doubts import blanked
 from swingwatch.phasor.export import FrameCopy, Piece, as_comtrade, as_csv
 from swingwatch.phasor.raw import RawRun

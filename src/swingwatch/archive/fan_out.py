@@ -11,7 +11,7 @@ import uvloop
 
 from swingwatch.archive.client import Archive
 from swingwatch.config import NodeContext
-from swingwatch.linux import worker_pool
+from swingwatch.system.linux import worker_pool
 
 MOST_WORKERS, TURNS_A_WORKER = 16, 4
 AREAS_AT_ONCE = 2  # in a worker, so that it need not wait for the stores

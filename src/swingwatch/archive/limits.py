@@ -8,7 +8,7 @@ from pathlib import Path
 
 from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS
 from swingwatch.config import ArchiveSettings
-from swingwatch.halves import area_of
+from swingwatch.config.halves import area_of
 
 PMU_BYTES_PER_S = 4000  # stored for 12 phasors at 60 frames a second. Measured: 2,900
 ITEMS_PER_MESSAGE = 4  # claims or names that cost a store as much as a message does

@@ -6,6 +6,7 @@ import math
 import random
 import time
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -18,6 +19,7 @@ from swingwatch.net.links import Limits, Link, keep_linked
 ANSWER_S = 4.0  # of silence. A store says nothing while it syncs, which may take about 2 s
 SEALED_S = 20.0
 GRACE_S = 0.05  # how long the remaining stores are waited for, once enough have answered
+HOPE_S = 1.0  # and how long, while those that matter most are still missing
 HANDSHAKES_PER_S = 100  # that a returning store gets from areas that can do without it
 LOOK_AGAIN_S = 1.0
 R = TypeVar("R", bound=messages.StoreMessage)
@@ -76,8 +78,8 @@ class StoreLinks:
 
     def is_far(self, store: str) -> bool:
         """Whether it is in another site, or at the end of a long link."""
-        is_long = store in self.up and self.up[store].stripes is not None
-        return is_long or self.stores[store].site != self._context.node.site
+        is_elsewhere = self.stores[store].site != self._context.node.site
+        return is_elsewhere or (store in self.up and self.up[store].is_long)
 
     def has_lost_far_stores(self) -> bool:
         """Whether it reaches none of another site's, and cannot do without them."""
@@ -127,13 +129,14 @@ class StoreLinks:
         kind: type[R],
         enough: Callable[[dict[str, R]], bool] = lambda replies: False,
         timeout_s: float | None = None,
+        hoped_for: Callable[[dict[str, R]], bool] = lambda replies: True,
     ) -> dict[str, R]:
         """The replies of that kind, in the order in which they came. It dials if nobody has."""
         if not self._dialling:
             self.dial(self.stores.values())
         replies: dict[str, R] = {}
         unanswered = set(self._dialling)
-        settled = asyncio.Event()
+        settled, satisfied = asyncio.Event(), asyncio.Event()
 
         async def ask_one(store: str) -> None:
             if isinstance(reply := await self.ask(store, request, timeout_s), kind):
@@ -141,11 +144,16 @@ class StoreLinks:
             unanswered.discard(store)
             if not unanswered or enough(replies):
                 settled.set()
+            if unanswered.isdisjoint(self.up) or hoped_for(replies):
+                satisfied.set()
 
         tasks = {store: asyncio.create_task(ask_one(store)) for store in unanswered}
         try:
             if tasks:
                 await settled.wait()
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(HOPE_S):
+                        await satisfied.wait()
             if stragglers := [tasks[store] for store in unanswered if store in self.up]:
                 await asyncio.wait(stragglers, timeout=GRACE_S)
             return dict(replies)
@@ -162,7 +170,10 @@ class StoreLinks:
     def received(self, link: Link, payload: bytes) -> None:
         reply = messages.reply_decoder.decode(payload)
         if isinstance(reply, messages.Alone):
-            (self.rule.alone.add if reply.is_alone else self.rule.alone.discard)(link.peer)
+            if reply.is_alone:
+                self.rule.alone.add(link.peer)
+            else:
+                self.rule.alone.discard(link.peer)
             self._unasked(link.peer, None)  # as on a new link, so that what waits is sent again
             return
         for number, asked in self._waiting.items():

@@ -81,7 +81,7 @@ class Described(_DescribedAsReleased, tag="Description", kw_only=True):
     areas: list[int] | None = []
     held: list[Span] | None = None  # kept beyond the retention. None if it cannot say
     has_left: bool = False  # the area is not in its configuration
-    stops: list[Span] = []  # unused since 0.6.0
+    stops: list[Span] = []  # unused, and here for the order of the fields
     perhaps_held: list[Span] = []  # by its own list, until the other stores have confirmed that
     backlogs: list[tuple[int, int, int]] = []  # the area's notes, as in `store/expiry.py`
 
@@ -120,7 +120,7 @@ class PeerPoll(StoreMessage, tag="Poll"):
 
 class _PolledAsReleased(StoreMessage):
     clock_s: float
-    trusted_clock_s: float  # 0, so that no store of 0.6.0 expires samples by this one
+    trusted_clock_s: float  # unused, and here for the order of the fields
     incarnation: str
     last_change: int
     promises: list[tuple[int, int, int, int]]  # an area and a claim
@@ -135,7 +135,7 @@ class Polled(_PolledAsReleased, kw_only=True):
     sampled_areas: list[Span] | None = None  # the ids of those of which it has samples, as ranges
     retiring: list[str] = []  # as in its own settings
     held_bytes: int = 0  # likewise
-    stops: list[Span] = []  # unused since 0.6.0
+    stops: list[Span] = []  # unused, and here for the order of the fields
     greedy_areas: list[int] = []  # they have used up their share of its disk
     current: bool = False  # as in `Described`
     backlogs: list[tuple[int, int, int]] = []  # likewise, for all areas
@@ -236,7 +236,7 @@ class StoreStatus(_StatusAsReleased, kw_only=True):
     started_at: float | None = None  # its process, in Unix seconds by its machine's clock
     held_bytes: int | None = None  # beyond the retention
     clock_s: float | None = None  # its machine's wall clock
-    alarm_copies: list[bytes] | None = None  # only a store of 0.6.0 has any. It keeps its place
+    alarm_copies: list[bytes] | None = None  # unused, and here for the order of the fields
     needed_bytes: int = 0  # for a whole retention at the samples' present rate, once it knows that
     settings_version: int = 0
     differing_areas: list[int] = []  # their two halves have lately stored different frames

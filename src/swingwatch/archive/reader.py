@@ -24,7 +24,7 @@ from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.messages import Found
 from swingwatch.archive.pairs import Pair
 from swingwatch.archive.spans import ALL_TIME, Claim, Span, claims_within, joined, merged, without
-from swingwatch.halves import name_of
+from swingwatch.config.halves import name_of
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.raw import RawRun, ruled
 

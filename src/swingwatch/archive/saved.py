@@ -38,7 +38,7 @@ from swingwatch.archive.store.expiry import Backlogs
 from swingwatch.archive.store.holds import joined_by_name, read_holds
 from swingwatch.archive.store.log import BatchLog
 from swingwatch.archive.store.promises import rows_in
-from swingwatch.files import OWNER_ONLY, write_durably
+from swingwatch.system.files import OWNER_ONLY, write_durably
 
 CHECKLIST_FILE = "checklist"
 WRITE_BYTES = 16 << 20  # of batches between two syncs, into a backup or out of one

@@ -13,6 +13,7 @@ from swingwatch.archive.messages import Done, Put, Refusal, Refused, Reply, enco
 from swingwatch.archive.placement import homes, writable_stores
 from swingwatch.config import NodeContext
 from swingwatch.net.spare import Yielding
+from swingwatch.net.stripes import Stripes
 
 SPARE_AFTER_S = 1.5  # a store that has had a batch for this long, and says nothing, is passed over
 STUCK_S = 10.0  # and so is one whose link is still busy after this long
@@ -25,6 +26,8 @@ MESSAGES_PER_S = 80  # a store drops the link of an area that sends 100
 # connections, so each area then gets a part in proportion to its size.
 STRIPE_BYTES_PER_S = 50_000
 RATE_MEMORY_S = 10.0
+# However full a link is, new samples go at this multiple of their rate, and faster once late.
+LEAST_PACE, HURRY_PER_S = 1.03, 0.05
 
 
 @dataclass
@@ -35,7 +38,8 @@ class Shipment:
     since_s: float  # when it could first be sent
     can_wait: bool = False  # it came from the spool, or is a resting standby's second copy
     is_held: bool = False  # until `comparer.py` has seen it
-    compare_at_s: float = 0.0  # which is not before this
+    is_from_spool: bool = False
+    compare_at_s: float = 0.0  # it is not compared before this
     shortened: bytes = b""  # what is sent instead, once it has been compared
     rounds: int = 0  # in which the spool was called on
     sent_s: dict[str, float] = field(default_factory=dict)  # by store, on its present link
@@ -45,6 +49,9 @@ class Shipment:
     @property
     def out_of_time(self) -> list[str]:
         return [store for store, reason in self.refusals.items() if reason == "out_of_time"]
+
+    def is_new(self, now_s: float) -> bool:
+        return not self.is_from_spool and now_s - self.since_s <= NEW_S
 
     def is_backlog(self, now_s: float) -> bool:
         return self.can_wait or now_s - self.since_s > NEW_S
@@ -60,6 +67,11 @@ class Outlet:
     carried_s: float = -math.inf  # when its link was last seen with bytes on their way
     refusal: Refusal | None = None  # its last answer, if that was one
     creeping: Shipment | None = None  # the last of the backlog that its link was given
+    offered_s: float = -math.inf  # when it was last sent a batch
+
+    @property
+    def takes_nothing(self) -> bool:
+        return self.refusal not in (None, "out_of_time")
 
 
 class Sender:
@@ -114,12 +126,11 @@ class Sender:
             if link.waiting_bytes() and (creeping := self.outlets[store].creeping):
                 creeping.sent_s[store] = now_s  # it counts as sent only once it has all left
                 creeps = True
-        due = [(number, each) for number, each in self.shipments.items() if not each.is_held]
-        for number, shipment in sorted(due, key=lambda entry: entry[1].is_backlog(now_s)):
+        for number, shipment, stores in self._owed(now_s):
             payload, blob = b"", shipment.shortened or shipment.batch.blob
             is_slow = shipment.is_backlog(now_s) and len(blob) > BUSY_BYTES  # echoes need not wait
-            for store in self._targets(shipment, now_s):
-                if store in busy or not self._is_owed(store, shipment, now_s):
+            for store in stores:
+                if store in busy:
                     continue
                 outlet, link = self.outlets[store], self.links.up[store]
                 if is_slow and link.waiting_bytes():
@@ -130,9 +141,10 @@ class Sender:
                     busy.add(store)
                     continue
                 payload = payload or encode(Put(blob, id=number, clock_ms=clock_ms))
-                self.links.widen(store, self._stripes_for(shipment, is_slow))
+                if link.stripes:
+                    self._fit(link.stripes, shipment, is_slow, now_s)
                 if link.send_spare(payload, Yielding.BACKLOG) if is_slow else link.send(payload):
-                    shipment.sent_s[store] = now_s
+                    shipment.sent_s[store] = outlet.offered_s = now_s
                     self.charge(1, [store])
                     if is_slow and link.waiting_bytes():
                         outlet.creeping, creeps = shipment, True
@@ -141,16 +153,38 @@ class Sender:
         if busy or creeps:
             self._sending_on = asyncio.get_running_loop().call_later(BUSY_PAUSE_S, self.send)
 
-    def _stripes_for(self, shipment: Shipment, is_slow: bool) -> int:
-        """By the area's rate, or by the batch's own if the streams have stopped since.
+    def _fit(self, stripes: Stripes, shipment: Shipment, is_slow: bool, now_s: float) -> None:
+        """To the area's rate, or to the batch's own if the streams have stopped since.
 
         On a full link, new samples keep their own stripes busy. So a backlog needs further ones,
         or repair would take the room that it should have.
         """
         name, size_bytes = shipment.batch.name, len(shipment.batch.blob)
         own_rate = size_bytes / max(2.0, (name.end_ms - name.start_ms) / 1000)
-        count = math.ceil(max(self._rate, own_rate) / STRIPE_BYTES_PER_S)
-        return 2 * count + 1 if is_slow else count
+        count = math.ceil((rate := max(self._rate, own_rate)) / STRIPE_BYTES_PER_S)
+        stripes.widen(2 * count + 1 if is_slow else count + (count > 1))  # with one for the probes
+        if not is_slow:
+            late_s = min(max(0.0, now_s - shipment.since_s), NEW_S)
+            stripes.keep_pace(rate * (LEAST_PACE + HURRY_PER_S * late_s))
+
+    def _owed(self, now_s: float) -> list[tuple[int, Shipment, list[str]]]:
+        """Each shipment with its id and the stores that should get it now, new ones first.
+
+        A store that takes nothing is offered one batch now and then. That is the newest, as the
+        times that a store turns away let its old samples expire.
+        """
+        owed = [
+            (number, each, [s for s in self._targets(each, now_s) if self._is_owed(s, each, now_s)])
+            for number, each in self.shipments.items()
+            if not each.is_held
+        ]
+        for store, outlet in self.outlets.items():
+            if outlet.takes_nothing:
+                own = [entry for entry in owed if store in entry[2]]
+                own.sort(key=lambda entry: entry[1].batch.name.end_ms)
+                for *_, stores in own[:-1] if now_s - outlet.offered_s > RESEND_S else own:
+                    stores.remove(store)
+        return sorted(owed, key=lambda entry: entry[1].is_backlog(now_s))
 
     def _is_owed(self, store: str, shipment: Shipment, now_s: float) -> bool:
         """TCP delivers a batch or breaks the link, so waiting alone is no reason to send again."""
@@ -196,12 +230,12 @@ class Sender:
     def _is_at_work(self, store: str, shipment: Shipment, now_s: float) -> bool:
         if store in shipment.synced:
             return True
-        if store not in self.links.up or store in shipment.refusals:
+        outlet = self.outlets[store]
+        if store not in self.links.up or store in shipment.refusals or outlet.takes_nothing:
             return False
-        since_s = max(shipment.sent_s.get(store, shipment.since_s), self.outlets[store].answered_s)
+        since_s = max(shipment.sent_s.get(store, shipment.since_s), outlet.answered_s)
         if now_s - since_s < SPARE_AFTER_S:
             return True
-        outlet = self.outlets[store]
         if outlet.carried_s < now_s and self.links.up[store].undelivered_bytes() > BUSY_BYTES:
             outlet.carried_s = now_s
         is_on_its_way = store not in shipment.sent_s or now_s - outlet.carried_s < SPARE_AFTER_S / 2

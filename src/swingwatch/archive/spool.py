@@ -18,7 +18,7 @@ from swingwatch.archive.batch import Batch, BatchName, DamagedBatch, verify
 from swingwatch.archive.limits import room_bytes
 from swingwatch.archive.spans import Span, merged
 from swingwatch.config import ArchiveSettings
-from swingwatch.files import OWNER_ONLY, make_private, open_private, write_durably
+from swingwatch.system.files import OWNER_ONLY, make_private, open_private, write_durably
 
 log = logging.getLogger(__name__)
 

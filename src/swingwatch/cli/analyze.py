@@ -20,9 +20,10 @@ from swingwatch.errors import UserError
 from swingwatch.estimator.certify.verdict import Verdict
 from swingwatch.events.lines import describe
 from swingwatch.events.words import describe_event
+from swingwatch.offline.analyzer import Analyzer, record_as_json
+from swingwatch.offline.options import Options
 from swingwatch.offline.signals import UNITS
 from swingwatch.offline.story import describe_alarm
-from swingwatch.offline.study import Options, Study, record_as_json
 from swingwatch.phasor.readers.source import MAX_SENSORS
 from swingwatch.record import Record
 from swingwatch.study.making import make
@@ -40,7 +41,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--plot", nargs="?", const=Path("analysis.png"), type=Path, metavar="PICTURE",
         help="draw waveforms, the fit and the damping trend (.png, .svg or .pdf)")  # fmt: skip
     add("--from", dest="from_", metavar="T", help="the file's own seconds, or ISO 8601")
-    add("--to", metavar="T")
+    add("--to", metavar="T", help="the end of the time to use")
     add("--area-map", type=Path, metavar="CSV", help="rows of station,area")
     add("--lines", type=Path, metavar="CSV",
         help="rows of terminal,current,to_area: which way each current is counted")  # fmt: skip
@@ -48,7 +49,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="alarm thresholds to try: the [gateway] table of a cluster's description")  # fmt: skip
     add("--without", default="", metavar="AREA,...", help="ids or names of areas to leave out")
     add("--max-hostile", type=between(0, MAX_SENSORS), metavar="F",
-        help="areas that may lie (default: a tenth)")  # fmt: skip
+        help="faulty areas to tolerate (default: a tenth)")  # fmt: skip
     add("--jobs", type=between(1, 256), default=len(os.sched_getaffinity(0)), metavar="N",
         help="processes to use (default: one a core)")  # fmt: skip
 
@@ -73,7 +74,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--dask", metavar="ADDRESS", help="work on this Dask scheduler's cluster")
 
     add = parser.add_argument_group("for the pooled fit").add_argument
-    add("--quantity", type=str.lower, choices=UNITS, default="frequency")
+    add("--quantity", type=str.lower, choices=UNITS, default="frequency", help="to fit")
     add("--signals", default="", metavar="NAME,...", help="stations or terminals; * is any text")
     add(
         "--compare",
@@ -104,40 +105,43 @@ def run(arguments: argparse.Namespace) -> None:
     if arguments.out or arguments.dask or any(map(is_study, arguments.files)):
         _tell_saved(_saved(arguments, options), arguments)
         return
-    study = Study(arguments.files, options)
-    _say(study.recording.describe(), sys.stderr)
+    analyzer = Analyzer(arguments.files, options)
+    _say(analyzer.recording.describe(), sys.stderr)
     if arguments.list_areas:
-        for area in study.recording.area_ids:
-            names = study.recording.area_names[area], *study.recording.terminal_names(area)
+        for area in analyzer.recording.area_ids:
+            names = analyzer.recording.area_names[area], *analyzer.recording.terminal_names(area)
             _say(["\t".join([str(area), *names])])
     elif arguments.pooled or arguments.compare:
-        found = study.pooled()
+        found = analyzer.pooled()
         _say([found.as_json()] if arguments.json else ["", *found.lines()])
     else:
-        _tell(study, arguments)
+        _tell(analyzer, arguments)
     if arguments.plot and not arguments.list_areas:
         _say([f"wrote {arguments.plot}"], sys.stderr)
 
 
-def _tell(study: Study, arguments: argparse.Namespace) -> None:
-    jobs = study.plan()
-    _say([f"hostile budget: {study.hostile_budget}"], sys.stderr)
+def _tell(analyzer: Analyzer, arguments: argparse.Namespace) -> None:
+    jobs = analyzer.plan()
+    _say([f"hostile budget: {analyzer.hostile_budget}"], sys.stderr)
     tells_each = not (arguments.events or arguments.alarms) and (
         arguments.json or arguments.windows
     )
     is_hidden = not sys.stderr.isatty() or (tells_each and sys.stdout.isatty())
-    records = study.records(jobs)
+    records = analyzer.records(jobs)
     for record, verdict in tqdm(records, "", len(jobs), False, unit="window", disable=is_hidden):
         if tells_each:
             _say([record_as_json(record, verdict)] if arguments.json else _window(record, verdict))
     if arguments.events and arguments.json:
-        _say(map(msgspec.json.encode, study.story.events()))
+        _say(map(msgspec.json.encode, analyzer.story.events()))
     elif arguments.events:
-        _say(describe_event(event, study.recording.area_names) for event in study.story.events())
+        _say(
+            describe_event(event, analyzer.recording.area_names)
+            for event in analyzer.story.events()
+        )
     elif arguments.alarms:
-        _say(map(msgspec.json.encode if arguments.json else describe_alarm, study.story.alarms))
+        _say(map(msgspec.json.encode if arguments.json else describe_alarm, analyzer.story.alarms))
     elif not tells_each:
-        _say(["", *study.story.lines()])
+        _say(["", *analyzer.story.lines()])
 
 
 def _saved(arguments: argparse.Namespace, options: Options) -> SavedStudy:

@@ -2,10 +2,15 @@
 
 import argparse
 import math
+import os
 from collections.abc import Callable
 from contextlib import suppress
 from datetime import UTC, datetime
+from pathlib import Path
 from typing import TypeVar
+from urllib.parse import urlsplit
+
+TOKEN_VARIABLE = "SWINGWATCH_TOKEN"
 
 Number = TypeVar("Number", int, float)
 
@@ -32,3 +37,26 @@ def instant(text: str) -> float:
         parsed = datetime.fromisoformat(text)
         return parsed.replace(tzinfo=parsed.tzinfo or UTC).timestamp()
     raise argparse.ArgumentTypeError(f"{text!r} is neither Unix seconds nor an ISO 8601 time")
+
+
+def gateway_url(text: str) -> str:
+    try:
+        url = urlsplit(text)
+        if url.scheme in ("http", "https") and url.hostname and url.port != 0:
+            return text
+    except ValueError:
+        pass
+    raise argparse.ArgumentTypeError(f"{text!r} is not a URL such as http://127.0.0.1:8640")
+
+
+def gateway_token() -> str:
+    return os.environ.get(TOKEN_VARIABLE, "").strip()
+
+
+def gateway_options() -> argparse.ArgumentParser:
+    """The parent of the parsers of tasks that ask one gateway."""
+    shared = argparse.ArgumentParser(add_help=False)
+    add = shared.add_argument
+    add("--url", required=True, type=gateway_url, help=f"a gateway; {TOKEN_VARIABLE} has any token")
+    add("--ca", type=Path, metavar="PEM", help="the authority to trust for https")
+    return shared

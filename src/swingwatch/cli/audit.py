@@ -23,7 +23,7 @@ from swingwatch.offline.audit import Audit, Estimate, areas_replayed, areas_used
 from swingwatch.phasor.readers.timeline import moment
 from swingwatch.record import Record, Series
 
-SHIPPED_S = 2.0  # by when a window's last samples have reached the stores
+SHIPPED_S = 2.0  # A window's last samples reach the stores within this time.
 AREAS_NAMED = 10
 
 
@@ -48,9 +48,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="verify only the records after an earlier audit's, or after the newest checkpoint",
     )
     parser.add_argument(
-        "--write-checkpoints", action="store_true", help="those that this release's gateways lack"
+        "--write-checkpoints", action="store_true", help="prepare the events, before an upgrade"
     )
-    parser.add_argument("--json", action="store_true")
+    parser.add_argument("--json", action="store_true", help="print one JSON object")
 
 
 def run(options: argparse.Namespace) -> None:
@@ -117,7 +117,10 @@ async def _audit(context: NodeContext, options: argparse.Namespace) -> None:
             "than could be replayed"
         )
     if audit and not audit.conclusive:
-        raise UserError("too many areas are left out for the comparison to prove anything")
+        raise UserError(
+            "too many areas are left out for the comparison to prove anything: no more may be"
+            " left out than the record's hostile budget, by default a tenth of the areas"
+        )
     if audit and not audit.agrees:
         raise UserError("the published record does not match its samples")
 
@@ -154,7 +157,10 @@ def _lines(audit: Audit) -> list[str]:
         more = f" and {len(areas) - AREAS_NAMED} more" if len(areas) > AREAS_NAMED else ""
         lines.append(f"  left out, as {why}: area {', '.join(areas[:AREAS_NAMED])}{more}")
     if audit.areas_of_another_release:
-        lines.append(f"  {audit.areas_of_another_release} of them ran another release's estimator")
+        lines.append(
+            f"  {audit.areas_of_another_release} of them ran another release's estimator, "
+            "and only that release can repeat their fits"
+        )
     mismatch = "DIFFERS" if audit.conclusive else "cannot be judged"
     for mode in audit.modes:
         source = "recomputed" if mode.certified else "the areas' median"

@@ -10,7 +10,7 @@ from swingwatch.cluster.preflight import operator_of
 from swingwatch.cluster.readiness import require_operator
 from swingwatch.errors import UserError
 from swingwatch.ledger.chain import BrokenChain, Unavailable
-from swingwatch.linux import keep_freed_memory
+from swingwatch.system.linux import keep_freed_memory
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -22,7 +22,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--held-only", action="store_true", help="of the raw samples, only those held for events")
     # It finds damage before a restore does. It is off since it takes longer as the folder grows.
     # Use it once a week or so: journal/backup.md.
-    add("--verify", action="store_true", help="then reread the earlier files, and mend them")
+    add("--verify", action="store_true", help="also check the earlier files, and repair them")
 
 
 def run(options: argparse.Namespace) -> None:

@@ -2,17 +2,14 @@
 
 import argparse
 import asyncio
-import os
 from collections.abc import Callable, Iterator
 from functools import partial
-from pathlib import Path
 from typing import Any
 from urllib.parse import quote
 
 import aiohttp
 
-from swingwatch.cli.arguments import between, instant
-from swingwatch.cli.watch import TOKEN_VARIABLE, gateway_url
+from swingwatch.cli.arguments import between, gateway_options, gateway_token, instant
 from swingwatch.errors import UserError
 from swingwatch.events.words import moment
 from swingwatch.gateway.follow import open_session
@@ -24,10 +21,7 @@ Ask = Callable[..., Json]
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    shared = argparse.ArgumentParser(add_help=False)
-    add = shared.add_argument
-    add("--url", required=True, type=gateway_url, help=f"a gateway; {TOKEN_VARIABLE} has any token")
-    add("--ca", type=Path, metavar="PEM", help="the authority to trust for https")
+    shared = gateway_options()
     task = partial(parser.add_subparsers(dest="task", required=True).add_parser, parents=[shared])
     task("alarms", help="list the alarms, with their ids and guides")
     add = task("acknowledge", help="acknowledge an alarm").add_argument
@@ -39,10 +33,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--verdict", choices=["real", "false", "test"])
     add("--cause", help="goes with the verdict")
     add = task("shelve", help="shelve areas, a band, or a tone at one terminal").add_argument
-    add("--areas", metavar="AREA,...")
-    add("--terminal", help="with its one area and a band")
+    add("--areas", metavar="AREA,...", help="their ids")
+    add("--terminal", help="shelve the band only at this terminal of the one area")
     add("--band", nargs=2, type=between(0.0, 99.0), metavar="HZ", default=[None, None])
-    add("--hours", type=between(0.0, 168.0), default=8, help="0 puts it back; default: 8")
+    add("--hours", type=between(0.0, 168.0), default=8, help="0 ends the shelving; default: 8")
     add("--reason")
     add = task("shift", help="print the shift log of a span").add_argument
     add("--from", dest="from_s", type=instant, metavar="T", help="default: 12 hours earlier")
@@ -67,7 +61,8 @@ def _alarms(ask: Ask, _: argparse.Namespace) -> Iterator[str]:
         yield f"{alarm['id']} {state}, {seen}"
         yield f"  {alarm['text']}"
         yield from (f"  {line}" for line in _guide_lines(said["guides"].get(alarm["id"], [])))
-    yield from ["There is no alarm."] * (not said["alarms"])
+    if not said["alarms"]:
+        yield "There is no alarm."
 
 
 def _acknowledge(ask: Ask, options: argparse.Namespace) -> Iterator[str]:
@@ -120,7 +115,8 @@ def _limits(ask: Ask, _: argparse.Namespace) -> Iterator[str]:
             f"{each['terminal']} in area {each['area']}, {each['from_hz']:g} to"
             f" {each['to_hz']:g} Hz: {now} ({', '.join(bounds) or 'trend only'})"
         )
-    yield from ["No terminal has a limit of its own."] * (not limits)
+    if not limits:
+        yield "No terminal has a limit of its own."
 
 
 def _routes(ask: Ask, options: argparse.Namespace) -> Iterator[str]:
@@ -129,8 +125,10 @@ def _routes(ask: Ask, options: argparse.Namespace) -> Iterator[str]:
         yield f"{options.test} took the test."
     for each in (routes := ask("GET", "routes")["routes"]):
         yield f"{each['name']} ({each['format']}): {each['takes']}. {each['waiting']} waiting."
-        yield from [f"  Failing: {each['trouble']}."] * bool(each["trouble"])
-    yield from ["There is no route."] * (not routes)
+        if each["trouble"]:
+            yield f"  Failing: {each['trouble']}."
+    if not routes:
+        yield "There is no route."
     if any(each["trouble"] for each in routes):
         raise UserError("a route is not taking alarms")
 
@@ -139,7 +137,8 @@ def _guide_lines(guides: Json) -> Iterator[str]:
     for guide in guides:
         yield f"Guide for {guide['place']}:"
         yield from (f"  {line}" for line in guide["text"].splitlines())
-        yield from [f"  Contact: {guide['contact']}"] * bool(guide["contact"])
+        if guide["contact"]:
+            yield f"  Contact: {guide['contact']}"
 
 
 def _shelved(said: Json) -> Iterator[str]:
@@ -153,7 +152,7 @@ def _shelved(said: Json) -> Iterator[str]:
 
 def _ask(options: argparse.Namespace, method: str, path: str, **given: object) -> Json:
     """Operators' words go in the body, since the security log keeps each path."""
-    url, token = f"{options.url.rstrip('/')}/v1/{path}", os.environ.get(TOKEN_VARIABLE, "").strip()
+    url, token = f"{options.url.rstrip('/')}/v1/{path}", gateway_token()
     values = {name: str(value) for name, value in given.items() if value is not None}
     params, body = (None, values) if method == "POST" else (values, None)
 

@@ -2,7 +2,6 @@
 
 import argparse
 import asyncio
-import os
 import tempfile
 from functools import partial
 from pathlib import Path
@@ -11,8 +10,7 @@ from urllib.parse import quote
 import aiohttp
 from tqdm import tqdm
 
-from swingwatch.cli.arguments import instant
-from swingwatch.cli.watch import TOKEN_VARIABLE, gateway_url
+from swingwatch.cli.arguments import gateway_options, gateway_token, instant
 from swingwatch.errors import UserError
 from swingwatch.gateway.follow import open_session
 from swingwatch.offline.package import Package
@@ -22,11 +20,8 @@ PATIENCE = aiohttp.ClientTimeout(connect=10, sock_read=900)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    shared = argparse.ArgumentParser(add_help=False)
-    add = shared.add_argument
-    add("--url", required=True, type=gateway_url, help=f"a gateway; {TOKEN_VARIABLE} has any token")
-    add("--ca", type=Path, metavar="PEM", help="the authority to trust for https")
-    add("--out", type=Path, required=True, metavar="FILE")
+    shared = gateway_options()
+    shared.add_argument("--out", type=Path, required=True, metavar="FILE")
     kind = partial(parser.add_subparsers(dest="kind", required=True).add_parser, parents=[shared])
     add = kind("package", help="an event's samples, records and report").add_argument
     add("event", help="its id, from the console or /v1/events")
@@ -64,7 +59,7 @@ def _download(options: argparse.Namespace, path: str, query: dict[str, str | int
         raise UserError(f"there is no folder {options.out.parent}")
 
     async def fetch(draft: Path) -> None:
-        url, token = options.url.rstrip("/") + path, os.environ.get(TOKEN_VARIABLE, "").strip()
+        url, token = options.url.rstrip("/") + path, gateway_token()
         given = {name: value for name, value in query.items() if value is not None}
         async with (
             open_session(token, options.ca) as session,

@@ -24,10 +24,10 @@ from swingwatch.cluster.placement import (
     voice_warning,
 )
 from swingwatch.cluster.preflight import claim_folder
+from swingwatch.cluster.scripted_faults import load_playable
 from swingwatch.cluster.site_needs import site_needs
 from swingwatch.cluster.users import separate_areas, sharing_warning
 from swingwatch.config import CONFIG_FILE, ClusterConfig, load_config, load_toml
-from swingwatch.drill.scripted_faults import load_playable
 from swingwatch.errors import UserError
 from swingwatch.net.certificates import first_expiry
 from swingwatch.simulator.scenario import scenario_names

@@ -267,7 +267,7 @@ async def _promote(context: NodeContext, centre: str, is_fenced: bool, accept_lo
     own = [node for node in members if node.site == centre]
     others = {node.name for node in members if node not in own}
     if not config.first_centre:
-        raise UserError("only two centres with no witness need a promotion: see docs/centres.md")
+        raise UserError("only two centres with no witness need a promotion: see docs/recovery.md")
     if not own:
         raise UserError(f"the centres are {' and '.join(centres(config))}, and not {centre!r}")
     if await _publishes(context):
@@ -275,7 +275,7 @@ async def _promote(context: NodeContext, centre: str, is_fenced: bool, accept_lo
     reports = await ask_keepers(context, members)
     if absent := [node.name for node in own if node.name not in reports]:
         raise UserError(f"first start the keeper of {' and '.join(absent)}, even on an empty disk")
-    if not may_go_unfenced(config, centre, {node.name: reports[node.name] for node in own}):
+    if not may_go_unfenced([reports[node.name] for node in own]):
         # Those that an earlier promotion has left behind at the gate cannot publish.
         idle = {name for name, r in reports.items() if r.phase == "waiting" and not r.is_first}
         if alive := (others & reports.keys()) - idle.intersection(superseded(reports)):

@@ -11,16 +11,16 @@ from swingwatch.cluster import logs
 from swingwatch.errors import UserError
 
 COMMANDS = {
-    "up": "start every node on this machine, with a simulated grid",
-    "status": "list a cluster's nodes",
+    "up": "run a whole cluster on this machine, with real PMUs or a simulated grid",
+    "status": "show a cluster's nodes and its health",
     "watch": "follow records as they are published",
     "desk": "acknowledge, shelve and write notes, and read the shift log, limits and routes",
-    "analyze": "run the estimator over a recording, or study a folder of them",
+    "analyze": "find the swings and modes in a recording, or study a folder of them",
     "console": "browse a study that `analyze` has saved",
-    "map": "show what each channel of a stream or recording is taken for",
+    "map": "show how each channel of a stream or recording is read",
     "replay": "export an area's raw samples",
     "download": "fetch an event's whole package, or a day's or a shift's report",
-    "audit": "verify the ledger's chain, and recompute a window",
+    "audit": "verify that no record has changed, and compute a window again",
     "drill": "run a cluster under faults and check each promise",
     "bench": "repeat the measurements in the docs",
     "init": "write configuration and certificates for several machines",

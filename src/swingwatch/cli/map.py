@@ -15,8 +15,8 @@ from swingwatch.phasor.codec.proposal import stream_signals
 from swingwatch.phasor.codec.trios import settled_by
 from swingwatch.phasor.names import folded, printable, some_of
 from swingwatch.phasor.probe import probe
+from swingwatch.phasor.readers.grouping import area_ids
 from swingwatch.phasor.readers.source import Hints
-from swingwatch.phasor.recording import area_ids
 from swingwatch.phasor.signal_map import ASSUMED, SETTINGS, UNCLEAR, Signal, as_text
 
 _ADDRESS = re.compile(r"\[?(?P<host>[\w.:-]+?)\]?:(?P<port>\d{1,5})(?:/(?P<idcode>\d{1,5}))?")

@@ -8,11 +8,12 @@ from pathlib import Path
 from swingwatch.cluster.in_force import InForce
 from swingwatch.cluster.layout import MACHINE_FILE
 from swingwatch.cluster.preflight import check_machine, claim_folder
-from swingwatch.cluster.supervisor import Runner, Supervisor
+from swingwatch.cluster.supervisor import Supervisor
 from swingwatch.cluster.users import sharing_machines, sharing_warning
 from swingwatch.config import ClusterConfig, Node, load_config
 from swingwatch.errors import UserError
 from swingwatch.net.certificates import first_expiry, renewal_notice
+from swingwatch.nodes import Runner
 from swingwatch.simulator.setup import load_simulation
 
 log = logging.getLogger(__name__)
@@ -60,6 +61,6 @@ def run(options: argparse.Namespace) -> int:
 def _simulated_liars(root: Path, config: ClusterConfig) -> Mapping[str, Runner]:
     if not config.with_role("sensors"):
         return {}
-    from swingwatch.drill import lying_area
+    from swingwatch.nodes import lying_area
 
     return lying_area.runners(load_simulation(root))

@@ -28,8 +28,8 @@ from swingwatch.archive.remarks import Remarks
 from swingwatch.cli.arguments import instant
 from swingwatch.cluster.preflight import operator_of
 from swingwatch.config import NodeContext
+from swingwatch.config.halves import Side
 from swingwatch.errors import UserError
-from swingwatch.halves import Side
 from swingwatch.phasor.area_notes import note_area
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.readers.timeline import moment
@@ -59,9 +59,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--quarantined",
         action="store_true",
-        help="instead, the frames of that span that had absurd timestamps",
+        help="instead, the frames of that span whose timestamps were far off",
     )
-    parser.add_argument("--half", choices=get_args(Side), help="only what that half of a pair had")
+    parser.add_argument(
+        "--half", choices=get_args(Side), help="only the primary's or the standby's"
+    )
 
 
 def _areas(text: str) -> list[int]:

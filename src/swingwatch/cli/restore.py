@@ -4,7 +4,7 @@ import argparse
 import asyncio
 from pathlib import Path
 
-from swingwatch.cluster.backup import restore
+from swingwatch.cluster.restore import restore
 from swingwatch.errors import UserError
 from swingwatch.gateway.tokens import unconfirmed
 from swingwatch.ledger.chain import Unavailable
@@ -35,5 +35,5 @@ def run(options: argparse.Namespace) -> None:
     if names := ", ".join(holder.name for holder in unconfirmed(options.dir)):
         print(
             f"These tokens may have been revoked since the backup: {names}. Before you start, "
-            "run `swingwatch token confirm NAME` for each that should work."
+            "run `swingwatch token confirm NAME --dir DIR` for each that should work."
         )

@@ -113,12 +113,8 @@ async def _health(context: NodeContext) -> list[str]:
     for store in stored.stores:
         for problem in store.problems:
             log.warning("%s: %s", store.name, problem)
-    connected = [area for area in areas if area.connected]
     blind = sum(area.is_reporting and not area.usable_sensors for area in areas)
-    usable, sensors = sum(a.usable_sensors for a in areas), sum(a.sensors for a in areas)
-    counts = f"{len(connected)} of {len(context.config.area_ids())} areas are connected."
-    if sensors:
-        counts = f"{usable} of {sensors} sensors are usable. {counts}"
+    counts = _counts(areas, len(context.config.area_ids()))
     faults = [f"no usable samples reach {blind} of the areas"] * bool(blind) + [fault] * bool(fault)
     if hung := [str(area.area) for area in areas if area.hung_s is not None]:
         faults.append(f"{len(hung)} of the areas have stopped reporting, such as area {hung[0]}")
@@ -139,10 +135,21 @@ async def _health(context: NodeContext) -> list[str]:
             if share_a_disk(context.root, context.config)
             else "survive one of its disks"
         )
-        disks += ["", f"Acknowledged samples are on 1 machine, and {fate}."]
+        disks += ["", f"Saved samples are on 1 machine, and {fate}."]
     if unpaired := unpaired_warning(context.config):
         disks += ["", f"The {unpaired}."]
     return [*_streams(areas), *disks, "", f"{counts} {verdict}", *problems]
+
+
+def _counts(areas: list[AreaStatus], configured: int) -> str:
+    """Only an area knows its own sensors, so the total can lack those of one that is down."""
+    connected = sum(area.connected for area in areas)
+    usable, sensors = sum(a.usable_sensors for a in areas), sum(a.sensors for a in areas)
+    counts = f"{connected} of {configured} areas are connected."
+    if not sensors:
+        return counts
+    total = str(sensors) if connected == configured else f"at least {sensors}"
+    return f"{usable} of {total} sensors are usable. {counts}"
 
 
 def _disks(stores: list[StoreStatus]) -> list[str]:

@@ -25,6 +25,7 @@ from swingwatch.cluster.maps import attach_maps
 from swingwatch.cluster.placement import shared_source_warning
 from swingwatch.cluster.preflight import check_machine, claim_folder, reserve_c37_port
 from swingwatch.cluster.presence import holder
+from swingwatch.cluster.scripted_faults import act_out, check_targets, load_playable
 from swingwatch.cluster.store_disks import ONE_DISK, place_stores, share_a_disk
 from swingwatch.cluster.supervisor import Supervisor
 from swingwatch.cluster.survey import changes_in_trouble, gateway_urls
@@ -36,15 +37,14 @@ from swingwatch.config import (
     load_toml,
     save_config,
 )
-from swingwatch.drill import lying_area
-from swingwatch.drill.scripted_faults import act_out, check_targets, load_playable
 from swingwatch.errors import UserError
-from swingwatch.files import give_to_owner
 from swingwatch.gateway.follow import Published, follow
+from swingwatch.nodes import lying_area
 from swingwatch.phasor.recording import Recording, open_recording
 from swingwatch.simulator.grid import MAX_AREAS, MIN_AREAS
 from swingwatch.simulator.scenario import Scenario, load_scenario, scenario_names
 from swingwatch.simulator.setup import Simulation, has_simulation, load_simulation, save_simulation
+from swingwatch.system.files import give_to_owner
 
 log = logging.getLogger(__name__)
 
@@ -64,7 +64,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     add("--dir", type=Path, help="made, or resumed with its data; default: swingwatch-data/N-areas")
     add("--port", type=between(1, 65535), help=f"the first gateway's; default: {API_PORT}")
-    add("--duration", type=between(0.0, 1e9), default=math.inf, metavar="S", help="then stop")
+    add("--duration", type=between(0.0, 1e9), default=math.inf, metavar="S", help="seconds to run")
     add("--scenario", metavar="NAME|FILE", help=f"TOML, or one of {', '.join(scenario_names())}")
     add("--seed", type=between(0, 2**32 - 1), metavar="N", help="picks the grid; default: 0")
     add("--play", type=Path, nargs="+", metavar="FILE", help="stream a recording in real time")
@@ -76,7 +76,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--apply", action="store_true", help="give the --streams file to the `up` that is running")
     # Acknowledged samples then survive any one disk. It is off since only you know your disks.
     # Use it on any server that has three: journal/bugs/ad58-one-server-has-one-disk.md.
-    add("--store-disks", type=Path, nargs="+", default=[], metavar="FOLDER", help="one for each")
+    add("--store-disks", type=Path, nargs="+", default=[], metavar="FOLDER", help="one a store")
     add("--json", action="store_true", help="print each whole record, as one JSON object a line")
     add_hints(parser)
 

@@ -2,16 +2,13 @@
 
 import argparse
 import asyncio
-import os
 import ssl
 from pathlib import Path
-from urllib.parse import urlsplit
 
+from swingwatch.cli.arguments import TOKEN_VARIABLE, gateway_token, gateway_url
 from swingwatch.cli.terminal import Terminal
 from swingwatch.errors import UserError
 from swingwatch.gateway.follow import follow
-
-TOKEN_VARIABLE = "SWINGWATCH_TOKEN"
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -36,7 +33,7 @@ def run(options: argparse.Namespace) -> None:
 
 
 async def _watch(options: argparse.Namespace) -> None:
-    token = os.environ.get(TOKEN_VARIABLE, "").strip()
+    token = gateway_token()
     terminal = Terminal(options.json)
     alarms = asyncio.create_task(terminal.follow_alarms(options.url, token, options.ca))
     try:
@@ -45,16 +42,6 @@ async def _watch(options: argparse.Namespace) -> None:
     finally:
         alarms.cancel()
         await asyncio.gather(alarms, return_exceptions=True)
-
-
-def gateway_url(text: str) -> str:
-    try:
-        url = urlsplit(text)
-        if url.scheme in ("http", "https") and url.hostname and url.port != 0:
-            return text
-    except ValueError:
-        pass
-    raise argparse.ArgumentTypeError(f"{text!r} is not a URL such as http://127.0.0.1:8640")
 
 
 def _sequence(text: str) -> int:

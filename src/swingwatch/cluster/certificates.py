@@ -15,9 +15,9 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from swingwatch.archive.placement import centres
 from swingwatch.config import ClusterConfig, Credentials, NodeContext
-from swingwatch.files import OWNER_ONLY, write_durably
 from swingwatch.net.certificates import read_certificate, revocation_list
 from swingwatch.net.tls import authority_name
+from swingwatch.system.files import OWNER_ONLY, write_durably
 
 Trust = Literal["cluster", "ledger"]
 Span = tuple[datetime, datetime]
@@ -118,7 +118,7 @@ def revoke(root: Path, config: ClusterConfig, names: Iterable[str]) -> set[str]:
     held = [(own.name, own.credentials(trust)) for own in contexts for trust in trusts_of(OPERATOR)]
     for name, files in held:
         _remember_serial(root, name, files.certificate)
-    if contexts:  # in one write, so that the next `init` finishes all of them or none
+    if contexts:  # One write, so that the next `init` finishes all of them or none.
         serials = "".join(_read(_superseded(root, own.name)) for own in contexts)
         _append_line(root / "authority" / "revoked", serials)
     for _, files in held:

@@ -10,7 +10,7 @@ from swingwatch.config import Node
 
 # In a ringdown, on the processors of docs/performance.md.
 AREAS_A_CORE = 40
-PMUS_A_CORE = 3000  # of 12 phasors at 60 frames a second
+PMUS_A_CORE = 3000  # Each has 12 phasors, at 60 frames a second.
 SERVICES_A_CORE = 16
 CPU_QUOTA = Path("/sys/fs/cgroup/cpu.max")  # of the container, if this is one
 

@@ -32,7 +32,7 @@ from swingwatch.config import (
     Stream,
     default_hostile_budget,
 )
-from swingwatch.desk import named_areas
+from swingwatch.config.desk import named_areas
 from swingwatch.errors import UserError
 from swingwatch.net.addresses import look_up
 from swingwatch.phasor.names import folded

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from swingwatch.config import ClusterConfig, Node
-from swingwatch.files import write_durably
+from swingwatch.system.files import write_durably
 
 FOLDER = "firewalls"
 

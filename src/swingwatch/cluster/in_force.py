@@ -28,7 +28,6 @@ from swingwatch.config import (
     load_config,
 )
 from swingwatch.errors import UserError
-from swingwatch.files import OWNER_ONLY, read_at_most, sync_folder, write_durably
 from swingwatch.gateway.tokens import (
     TOKENS_FILE,
     end_added_tokens,
@@ -38,6 +37,7 @@ from swingwatch.gateway.tokens import (
 )
 from swingwatch.net.certificates import renewal_notice
 from swingwatch.net.tls import api_tls_context
+from swingwatch.system.files import OWNER_ONLY, read_at_most, sync_folder, write_durably
 
 log = logging.getLogger(__name__)
 
@@ -48,7 +48,7 @@ AUTHORITY = "certificates/cluster/authority.pem"
 class Bundle(msgspec.Struct):
     machine: str
     config: ClusterConfig
-    files: dict[str, bytes]  # by their places
+    files: dict[str, bytes]  # The key is the file's path in the bundle.
 
 
 class _KeptByRelease070(msgspec.Struct):
@@ -83,7 +83,8 @@ class InForce:
                 old = msgspec.msgpack.decode(content, type=_KeptByRelease070)
                 files = old.keys | {MACHINE_FILE: old.machine.encode()}
                 files[CONFIG_FILE] = msgspec.json.encode(old.config)
-                with suppress(OSError, UserError):  # that release read them where they were copied
+                # Release 0.7.0 kept no tokens here, and read them from the copied bundle.
+                with suppress(OSError, UserError):
                     holders_in(tokens := (self._root / TOKENS_FILE).read_bytes(), self._root)
                     files[TOKENS_FILE] = tokens
             return _verified(files.__getitem__, self._file)
@@ -142,7 +143,8 @@ class InForce:
                 self._unpack(self._accept())
             self._refusals = "", ""
         except (UserError, OSError) as error:
-            if str(error) == last != earlier:  # at first, the copying may only be under way
+            # Only a second refusal warns, since the first may have met a half-copied bundle.
+            if str(error) == last != earlier:
                 log.warning("the new bundle is refused, and the old one stays: %s", error)
             self._refusals = last, str(error)
 

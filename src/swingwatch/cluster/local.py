@@ -37,8 +37,8 @@ from swingwatch.config import (
     save_config,
 )
 from swingwatch.errors import UserError
-from swingwatch.files import OWNER_ONLY
 from swingwatch.net.addresses import reserve
+from swingwatch.system.files import OWNER_ONLY
 
 SERVICE_COUNTS: dict[MachineRole, int] = {"coordinator": 3, "ledger": 3, "store": 4, "gateway": 2}
 ONE_SERVER_ROLES: list[list[MachineRole]] = [  # the fewest that outlast any one node's crash
@@ -58,7 +58,8 @@ def install_local(root: Path, config: ClusterConfig) -> ClusterConfig:
     config.with_role("gateway")[0].host = "127.0.0.1"
     if (root / CONFIG_FILE).exists() and not load_config(root).version:
         for store in config.with_role("store"):
-            with suppress(OSError):  # it has no folder yet, or will tell of its disk itself
+            # This fails if the store has no folder yet, or a bad disk, which it reports itself.
+            with suppress(OSError):
                 (root / "data" / store.name / UPGRADED_FILE).touch(OWNER_ONLY)
     config.version = config.version or 1  # all its nodes are of this release
     certify_all(root, config, lasting=True)

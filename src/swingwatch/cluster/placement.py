@@ -52,7 +52,7 @@ def check_hostile_budget(config: ClusterConfig) -> None:
 
 def shared_source_warning(config: ClusterConfig) -> str | None:
     if hosts := ", ".join(config.trusted_sources):
-        return f"the defence against liars does not cover {hosts}, which you have marked as trusted"
+        return f"the defence against false data does not cover {hosts}, which you marked as trusted"
     return None
 
 
@@ -73,13 +73,15 @@ def unpaired_warning(config: ClusterConfig) -> str | None:
 def voice_warning(config: ClusterConfig) -> str | None:
     """Either half can take a pair's vote, so standbys add to what one machine can lie for."""
     halves = Counter(node.machine for node in config.with_role("area", "standby"))
-    for machine, count in halves.most_common(1):
-        if count > config.hostile_budget > 0:
-            return (
-                f"{machine} can speak for {count} areas, and only {config.hostile_budget} may lie:"
-                " if it is taken over, the estimates can be false"
-            )
-    return None
+    over = [each for each in halves.most_common() if each[1] > config.hostile_budget > 0]
+    if not over:
+        return None
+    (machine, count), *others = over
+    also = f". The same holds for {', '.join(name for name, _ in others)}" * bool(others)
+    return (
+        f"{machine} can speak for {count} areas, and only {config.hostile_budget} may lie:"
+        f" if it is taken over, the estimates can be false{also}"
+    )
 
 
 def leaving(before: ClusterConfig, after: ClusterConfig) -> list[Node]:
@@ -166,7 +168,7 @@ def cost_of_losing_a_site(config: ClusterConfig) -> Iterator[str]:
             yield (
                 f"Warning: {'; '.join(costs)}. To have everything in two centres, give each 2 "
                 "stores and 2 ledger members. Then put a fifth member in a third site, or set "
-                "`first_centre`: see docs/centres.md."
+                "`first_centre`: see docs/deployment.md."
             )
 
 

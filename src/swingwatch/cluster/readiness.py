@@ -20,7 +20,6 @@ from swingwatch.ledger.etcd import Etcd
 from swingwatch.ledger.first_centre import is_added_witness
 from swingwatch.ledger.members import has_quorum, status_of
 from swingwatch.ledger.reports import ask_keeper
-from swingwatch.net.addresses import is_loopback
 from swingwatch.phasor.names import printable
 from swingwatch.protocol.messages import MAX_STREAMS
 from swingwatch.protocol.status import AreaStatus
@@ -32,11 +31,6 @@ POLL_S = 0.2
 def require_operator(context: NodeContext) -> None:
     if not context.credentials().key.exists():
         raise UserError(f"{context.root} has no operator's key: use the bundle named operator")
-
-
-def serves_others(config: ClusterConfig, gateway: Node) -> bool:
-    """False if it listens on the loopback of some other machine."""
-    return bool(config.gateway.tls_certificate) or is_loopback(gateway.host)
 
 
 def operator_session(context: NodeContext) -> aiohttp.ClientSession:

@@ -27,6 +27,8 @@ def prepare_to_fork(area: NodeContext | None) -> None:
     if area:
         for module in LOADED_ON_FIRST_USE:
             import_module(module)
+        # Or each area would load a copy of the models.
+        import_module("swingwatch.estimator.learned").version()
         _warm_up_tls(area)
     gc.collect()
     gc.freeze()  # a child's collector would otherwise copy every page of ours

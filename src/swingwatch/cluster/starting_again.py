@@ -11,12 +11,12 @@ from swingwatch.cluster.survey import coordinator_statuses
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
 from swingwatch.events.words import moment
-from swingwatch.files import give_to_owner, sync_folder
 from swingwatch.ledger.chain import BrokenChain, Unavailable
 from swingwatch.ledger.client import Ledger
 from swingwatch.ledger.disk import Disk
+from swingwatch.system.files import give_to_owner, sync_folder
 
-LEAST_AHEAD_S = 60  # with less, it is quicker to wait
+LEAST_AHEAD_S = 60  # If the ledger is ahead by less, it is quicker to wait.
 CLOCKS_AGREE_S = 5.0
 STOP_WITHIN_S, POLL_S = 60.0, 0.1
 

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from swingwatch.config import ClusterConfig, NodeContext
 from swingwatch.errors import UserError
-from swingwatch.files import make_private, sync_folder
+from swingwatch.system.files import make_private, sync_folder
 
 ONE_DISK = (
     "some stores share a disk, and acknowledged samples may not survive its loss: "

@@ -24,7 +24,6 @@ from typing import TYPE_CHECKING, NoReturn
 import msgspec
 import uvloop
 
-from swingwatch import linux
 from swingwatch.archive.store.legacy import Legacy as StoreLegacy
 from swingwatch.cluster import logs
 from swingwatch.cluster.changes import must_restart
@@ -32,16 +31,17 @@ from swingwatch.cluster.presence import claim
 from swingwatch.cluster.sharing import prepare_to_fork
 from swingwatch.config import ClusterConfig, Node, NodeContext, load_config, saved_config
 from swingwatch.errors import UserError
-from swingwatch.locker import Locker
 from swingwatch.net.links import close_unwelcome_links
 from swingwatch.net.tls import reload_certificates
+from swingwatch.nodes import Runner
+from swingwatch.system import linux
+from swingwatch.system.locker import Locker
 
 if TYPE_CHECKING:
     from swingwatch.ledger.legacy import Legacy
 
 log = logging.getLogger(__name__)
 
-Runner = Callable[[NodeContext], Awaitable[None]]
 Choice = Callable[[ClusterConfig], Sequence[Node]]
 RESTART_S = 2.0
 TRIM_LOGS_S = 5.0
@@ -55,7 +55,8 @@ AREAS_PER_FORK_SERVER = 250  # a fork takes up to 10 ms, so several processes sh
 FEWEST_FOR_A_FORK_SERVER = 32  # with fewer areas, it takes more memory than it saves
 FORKS_PER_TURN = 20  # between looks at signals
 COMPANION = "operator"
-READER_LEFT = 128 + signal.SIGPIPE  # as in `up | head`
+# The exit status once nobody reads the output, as in `up | head`.
+READER_LEFT = 128 + signal.SIGPIPE
 MOST_UNTOLD = 1000
 
 
@@ -103,7 +104,8 @@ class Supervisor:
         self._saved = saved_config(self._bundle) if delegates else b""
         self._fork_servers = _share_out(self._choose(config), self._replaced) if delegates else {}
         self._start_at_s = dict.fromkeys(self._fork_servers, 0.0)
-        self._kill_at_s: dict[str, float] = {}  # those that were asked to stop for a change
+        # The nodes that were asked to stop for a change of settings, and when to kill each.
+        self._kill_at_s: dict[str, float] = {}
         self._runners: dict[str, Runner] = {}
         self._legacies: dict[str, Legacy] = {}
         self._roles: dict[str, str] = {}

@@ -29,7 +29,8 @@ from swingwatch.protocol.status import AreaStatus, CoordinatorStatus
 ANSWER_S = 1.0
 AREAS_ANSWER_S = 2 * STEP_S + ANSWER_S  # the leader lists the areas once a window
 TROUBLE_POLL_S = 5.0
-OTHER_SETTINGS = -1  # in place of a version that has our number, but not our checksum
+# Stands for a version of the settings that has our number, but another checksum.
+OTHER_SETTINGS = -1
 MOST_TROUBLES = 10
 _OF_STREAM = re.compile(r"(\S+:\d+/\d+): (.*)")
 _FIGURES = re.compile(r"[\d.]+ s\b")  # a problem is the same one when its seconds change

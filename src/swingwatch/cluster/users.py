@@ -33,7 +33,7 @@ def separate_areas(config: ClusterConfig, before: ClusterConfig | None, may_move
     if new := [machine for machine in sharing_machines(config) if machine not in known]:
         raise UserError(
             f"the areas on {new[0]} could read the keys of its new service: add --separate-areas, "
-            "and move them as docs/deployment.md says"
+            "and move them as docs/security.md says"
         )
 
 
@@ -41,6 +41,6 @@ def sharing_warning(config: ClusterConfig) -> str | None:
     if machines := sharing_machines(config):
         return (
             f"the areas on {', '.join(machines)} can read the keys of the services there: "
-            "move them with `init --separate-areas`, as docs/deployment.md says"
+            "move them with `init --separate-areas`, as docs/security.md says"
         )
     return None

@@ -8,7 +8,7 @@ from math import sqrt
 from msgspec.structs import replace
 
 from swingwatch.record import Mode, Withheld
-from swingwatch.swing import WELL_DAMPED_PCT, same_swing
+from swingwatch.signals.swing import WELL_DAMPED_PCT, same_swing
 
 # A fall is forgotten once so many records in a row, or ten minutes, have listed only other modes.
 UNLISTED_RECORDS = 75

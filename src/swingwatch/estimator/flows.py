@@ -20,9 +20,9 @@ class Flow(Struct, array_like=True, frozen=True):
     draws_power: bool  # its mean MW is negative
     # The standard error, from the noise and the other swings beside this one.
     error_mw_rad_s: Annotated[float, Meta(ge=0, le=MAX_SIZE)] = 0.0
-    # Over the whole span, and not its last seconds. An area of 0.6.0 sends only the lesser one.
+    # Over the whole span, and not its last seconds. None if the report does not say.
     whole_mw_rad_s: Annotated[float, Meta(ge=-MAX_SIZE, le=MAX_SIZE)] | None = None
-    # The same for terminals whose voltages have one angle. An area of 0.7.0 does not say.
+    # The same for terminals whose voltages have one angle. None if the report does not say.
     bus: Annotated[int, Meta(ge=0, lt=MAX_FLOWS)] | None = None
 
 

@@ -32,7 +32,7 @@ from swingwatch.estimator.model import (
     Swings,
     Watch,
 )
-from swingwatch.swing import same_swing_up_to_hz
+from swingwatch.signals.swing import same_swing_up_to_hz
 
 REPORT_FORMAT = 2
 STATES = ("ringdown", "quiet", "disturbance_in_progress", "too_uncertain", "overloaded")
@@ -68,10 +68,11 @@ _IS_NEEDED = [name in SWING_LIMITS for name in SWING.names or ()]
 MAX_MEAN_HZ = 100
 
 # Every report starts with this, so that a thousand are read as one array. Unused rows are zero.
-# The flows follow it. Release 0.6.0 reads as far as `unwatched`, and takes no swing over 5.5 Hz.
+# The flows follow it. A swing is in two parts: `swings` gives a frequency of 5.5 Hz at most, and
+# `added` has the true one. The layout must stay so, since the last release reads it too.
 _OLD_SWING, _OLD_TOP_HZ = np.dtype(SWING.descr[:-2]), 5.5
 _ADDED = ["hz", "voltage_pct", "image_hz"]
-_MARK = 0xC1  # a byte that never starts the flows
+_MARK = 0xC1
 REPORT = np.dtype(
     [
         ("format", "u1"),
@@ -96,7 +97,7 @@ _SWING_BYTES = np.dtype((np.void, SWING.itemsize))  # which is copied whole, and
 _UNKNOWN = b"\xff"  # NaN in every field
 MAX_WATCHED = 6e4
 MAX_UNWATCHED = 0xFFFF
-MAX_REPORT_BYTES = _ADDED_AT + 3000  # as in release 0.6.0
+MAX_REPORT_BYTES = _ADDED_AT + 3000
 assert REPORT.itemsize + MAX_FLOW_BYTES <= MAX_REPORT_BYTES
 
 
@@ -144,7 +145,7 @@ def encode_report(fit: LocalFit) -> bytes:
 
 
 def flows_of(report: bytes) -> bytes:
-    return _current(report)[REPORT.itemsize :]
+    return _padded(report)[REPORT.itemsize :]
 
 
 def has_swing(report: bytes) -> bool:
@@ -155,29 +156,25 @@ def has_swing(report: bytes) -> bool:
 
 def shortened(report: bytes) -> bytes:
     """It ends with its last swing, so that an area can send minutes of them in one message."""
-    whole = _current(report)
+    whole = _padded(report)
     count = int(np.flatnonzero(np.frombuffer(whole, REPORT, 1)["swings"]["hz"]).max(initial=0)) + 1
     return whole[: _ADDED_AT + 1 + count * REPORT["added"].base.itemsize]
 
 
-def _current(report: bytes) -> bytes:
-    """One from release 0.6.0 gets the fields that it lacks. One that is too short is blank."""
+def _padded(report: bytes) -> bytes:
+    """A shortened one gets NaN in the fields that it lacks. One without its marks is blank."""
     if len(report) > _ADDED_AT and report[_OLD_SIZE] == report[_ADDED_AT] == _MARK:
         return report.ljust(REPORT.itemsize, _UNKNOWN)
-    if len(report) < _OLD_SIZE:
-        return bytes(REPORT.itemsize)
-    if len(report) < _ADDED_AT or report[_OLD_SIZE] != _MARK:
-        report = report[:_OLD_SIZE] + bytes([_MARK, 0, 0]) + report[_OLD_SIZE:]
-    return report[:_ADDED_AT].ljust(REPORT.itemsize, _UNKNOWN) + report[_ADDED_AT:]
+    return bytes(REPORT.itemsize)
 
 
 def _table_of(reports: list[bytes]) -> NDArray[np.void]:
-    """Nearly all are whole and of this release, and need no look of their own."""
+    """Nearly all are whole, and need no look of their own."""
     rows = np.array(reports, f"S{REPORT.itemsize}")  # which cuts each to that size, or pads it
     table, sizes = rows.view(REPORT), np.fromiter(map(len, reports), np.int64, len(reports))
     is_usual = (table["unwatched_mark"] == _MARK) & (table["added_mark"] == _MARK)
     for row in np.flatnonzero((sizes > 0) & ~(is_usual & (sizes >= REPORT.itemsize))).tolist():
-        rows[row] = _current(reports[row])
+        rows[row] = _padded(reports[row])
     return table
 
 

@@ -14,7 +14,7 @@ from swingwatch.arrays import STEP_S, WINDOW_S
 from swingwatch.events.sightings import GRAVITY, STANDS_OUT, claims_in
 from swingwatch.events.size import Size, largest
 from swingwatch.record import Claim, EarlierSwing, LateWindow, Notice, NoticeKind, Record
-from swingwatch.swing import FAST_ABOVE_HZ, FAST_STANDS_OUT, same_swing
+from swingwatch.signals.swing import FAST_ABOVE_HZ, FAST_STANDS_OUT, same_swing
 
 # The newest are kept. Each area has its own room, so liars push out nothing of an honest one.
 SPELLS_OF_AN_AREA, WINDOWS_OF_AN_AREA = 40, 450

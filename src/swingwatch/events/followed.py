@@ -19,7 +19,7 @@ from swingwatch.events.event import (
 )
 from swingwatch.events.sightings import GRAVITY, Sighting, same_place
 from swingwatch.record import Series
-from swingwatch.swing import same_swing
+from swingwatch.signals.swing import same_swing
 
 GAP_S: dict[Series, int] = {"window": WINDOW_S, "ambient": 180}  # unseen for longer, it has ended
 EARLY_WORD_S = 60  # how long before its confirmation a minority may have seen a swing

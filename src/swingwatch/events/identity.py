@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from swingwatch.config import NamedMode
 from swingwatch.record import Mode
-from swingwatch.swing import same_swing
+from swingwatch.signals.swing import same_swing
 
 MOVED_HZ = 0.012
 MOST_TRACKS = 32

@@ -7,7 +7,7 @@ from swingwatch.events.sightings import GRAVITY
 from swingwatch.events.size import Size
 from swingwatch.events.words import size_words
 from swingwatch.record import REFUSALS, Mode, Notice, Record, Withheld, gravest_first
-from swingwatch.swing import same_swing
+from swingwatch.signals.swing import same_swing
 
 COLUMNS = 100
 # Refusals that describe the grid. Any other means that the monitor could not see.

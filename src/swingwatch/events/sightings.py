@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from swingwatch.events.size import Size
 from swingwatch.record import Claim, Mode, Notice, Record, Source, Withheld
-from swingwatch.swing import (
+from swingwatch.signals.swing import (
     POORLY_DAMPED_PCT,
     SAME_SWING_HZ,
     WELL_DAMPED_PCT,

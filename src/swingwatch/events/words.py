@@ -65,10 +65,10 @@ def source_words(source_areas: Sequence[int], source: Source | None, names: Name
 
 def source_reason(source_areas: Sequence[int], source: Source | None) -> str:
     if not source_areas:
-        return "The evidence points to nobody. The loudest area is often not the source."
+        return "No source was found. The swing is often largest far from its source."
     if source is None:
         return "The swing's energy appears to enter the grid there."
-    backing = "Other areas back it." if source.corroborated else ONLY_ITS_OWN
+    backing = "Other areas confirm it." if source.corroborated else ONLY_ITS_OWN
     return (
         f"It supplies {source.margin:.3g} times the energy of the next area. {backing}"
         " The energy enters the metered grid there, perhaps over a line that has no PMU."

@@ -45,7 +45,8 @@ async def stream_aside(work: Work) -> AsyncGenerator[bytes]:
             pass
         await asyncio.gather(process.wait(), complaints)
     if status in (REFUSED, UNAVAILABLE):
-        raise (UserError if status == REFUSED else ArchiveUnavailable)(said.rpartition("\n")[2])
+        kind = UserError if status == REFUSED else ArchiveUnavailable
+        raise kind(said.rpartition("\n")[2])
     if status:
         raise RuntimeError(f"a process beside the gateway ended with {status}: {said[-2000:]}")
 

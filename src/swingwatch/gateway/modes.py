@@ -19,7 +19,7 @@ from swingwatch.gateway.recent import (
     steady_hz,
 )
 from swingwatch.record import Mode, Record, Series, Window
-from swingwatch.swing import WELL_DAMPED_PCT, same_swing, steady_low_pct
+from swingwatch.signals.swing import WELL_DAMPED_PCT, same_swing, steady_low_pct
 
 FRESH_S = 60
 # A ringdown shows a fall at once, and the ambient series may take this long to follow.
@@ -90,7 +90,7 @@ def known_modes(
             answers[min(apart_hz, key=apart_hz.__getitem__)].append(held)
         elif held.series == "ambient":
             known.append(known_mode(None, held))
-    known += [known_mode(n, _chosen(own)) for n, own in answers.items()]
+    known += [known_mode(n, _current_answer(own)) for n, own in answers.items()]
     return sorted(known, key=lambda each: each.answer.frequency_hz)
 
 
@@ -113,7 +113,7 @@ def _withheld(recent: Recent, now_s: float) -> Iterator[Answer]:
                 yield answer
 
 
-def _chosen(answers: list[Answer]) -> Answer:
+def _current_answer(answers: list[Answer]) -> Answer:
     """The narrowest of those that are fresh, unless there is worse news that it may lack."""
     ambients = (each for each in answers if each.series == "ambient")
     ambient = max(ambients, key=lambda each: each.window.end, default=None)

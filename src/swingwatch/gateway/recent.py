@@ -15,7 +15,7 @@ from swingwatch.events.sightings import is_blind, is_confirmed
 from swingwatch.gateway.area_states import AreaStates
 from swingwatch.gateway.overdue import has_samples
 from swingwatch.record import Mode, Record, Series, Window, Withheld
-from swingwatch.swing import WELL_DAMPED_PCT, same_swing
+from swingwatch.signals.swing import WELL_DAMPED_PCT, same_swing
 
 KEPT_RECORDS = 2400
 KEPT_S = 3600

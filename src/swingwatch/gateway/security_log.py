@@ -13,9 +13,9 @@ from functools import partial
 from pathlib import Path
 
 from swingwatch.config import ClusterConfig, NodeContext
-from swingwatch.control_room import host_and_port
-from swingwatch.files import give_to_owner, open_private
-from swingwatch.side_threads import side_thread
+from swingwatch.config.control_room import host_and_port
+from swingwatch.system.files import give_to_owner, open_private
+from swingwatch.system.side_threads import side_thread
 
 log = logging.getLogger(__name__)
 

@@ -9,7 +9,7 @@ from functools import partial
 from swingwatch.alarms.alarm import AlarmEvent
 from swingwatch.archive.client import Archive
 from swingwatch.config import NodeContext
-from swingwatch.control_room import import_extra
+from swingwatch.config.control_room import import_extra
 from swingwatch.errors import UserError
 from swingwatch.events import Event
 from swingwatch.gateway.alarms.service import AlarmService

@@ -19,7 +19,7 @@ from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.codec.framing import FrameError
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.track import SensorKey, renames
-from swingwatch.swing import FAST_ABOVE_HZ
+from swingwatch.signals.swing import FAST_ABOVE_HZ
 
 LONGEST_SPAN_S = 600
 PIECE_S, EDGE_S = 30, 1  # decoded at once at most, and more on each side for the filters

@@ -1,4 +1,4 @@
-"""Finding an etcd that the keeper was tested with: the one on PATH, or else a fetched one."""
+"""Finding an etcd that the keeper was tested with: on PATH, installed with us, or else fetched."""
 
 import fcntl
 import logging
@@ -6,11 +6,12 @@ import os
 import re
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 from swingwatch.errors import UserError
-from swingwatch.files import cache_folder, write_durably
 from swingwatch.ledger import release
+from swingwatch.system.files import cache_folder, write_durably
 
 log = logging.getLogger(__name__)
 
@@ -28,6 +29,9 @@ def find_etcd() -> Path:
         if version >= release.OLDEST:
             return Path(found)
         log.info("%s, which is too old", named)
+    # The offline archive puts it here, and a service's PATH does not lead here.
+    if (own := Path(sys.prefix, "bin", "etcd")).is_file():
+        return own
     try:
         return _cached() or _fetch()
     except (OSError, UserError) as error:

@@ -12,9 +12,9 @@ import msgspec
 
 from swingwatch.archive.batch import checked, digest_of, with_checksum
 from swingwatch.config import NodeContext
-from swingwatch.files import read_at_most, sync_folder, write_durably
 from swingwatch.ledger.chain import Mark
 from swingwatch.ledger.wal import DamagedLog, Log, LogEnd, log_files, read_log_end, read_newest
+from swingwatch.system.files import read_at_most, sync_folder, write_durably
 
 ROOM_BYTES = 160 << 20  # etcd allocates two log files of 64 MB as it starts
 FOUNDING_TERM = 1  # entries of this term are written at the first start, before any election

@@ -5,7 +5,6 @@ arrived. A member with a new identity is asked for its log's end instead: journa
 """
 
 import asyncio
-import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -27,12 +26,13 @@ class FarBehind:
         self.is_so = False
 
     async def keep_looking(self, lacks_quorum: Callable[[], bool]) -> None:
-        since_s = time.monotonic()
+        """It counts looks and not seconds, since a member cannot catch up while it is paused."""
+        looks = 0
         while True:
             await asyncio.sleep(LOOK_S)
-            if not (lacks_quorum() and await self._is_behind() and lacks_quorum()):
-                since_s = time.monotonic()
-            self.is_so = time.monotonic() - since_s > PATIENCE_S
+            is_behind = lacks_quorum() and await self._is_behind() and lacks_quorum()
+            looks = looks + 1 if is_behind else 0
+            self.is_so = looks * LOOK_S >= PATIENCE_S
 
     async def _is_behind(self) -> bool:
         """Of others that go on without it."""

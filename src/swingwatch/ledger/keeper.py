@@ -385,7 +385,7 @@ class Keeper:
             centre = {node.name for node in self.etcd.members if node.site == self.node.site}
             if everyone.keys() != centre:
                 return "the operator's bundle has other members in this centre: use a current one"
-            is_first = may_go_unfenced(self.context.config, self.node.site, everyone)
+            is_first = may_go_unfenced(everyone.values())
             if order.is_unfenced and not is_first:
                 return "both centres could publish, so this promotion needs --fenced"
             decision = promotion(everyone, accepts_loss=order.recover)

@@ -19,13 +19,13 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from swingwatch.config import LedgerSettings, Node, NodeContext
 from swingwatch.errors import UserError
-from swingwatch.files import write_durably
 from swingwatch.ledger.chain import MAX_APPEND_BYTES
 from swingwatch.ledger.etcd import MAX_STEPS
 from swingwatch.ledger.strangers import keep_ending_strangers
-from swingwatch.linux import die_with
 from swingwatch.net.addresses import https_url
 from swingwatch.net.certificates import revocation_list
+from swingwatch.system.files import write_durably
+from swingwatch.system.linux import die_with
 
 PORT_TRIES = 60
 PORT_RETRY_S = 0.05

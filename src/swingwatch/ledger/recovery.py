@@ -87,7 +87,10 @@ async def make_only_voter(
         async with run_apart(context, binary, folder, flags | {"force-new-cluster": 1}) as etcd:
             if promotes:
                 await _mark_promotion(etcd)
-            await (_mark_loss if has_lost else _hold_writes)(etcd)
+            if has_lost:
+                await _mark_loss(etcd)
+            else:
+                await _hold_writes(etcd)
         newest = (await asyncio.to_thread(disk.holdings)).newest
         async with run_apart(context, binary, folder, flags) as etcd:
             [node] = etcd.members

@@ -116,9 +116,8 @@ class Copy:
         try:
             return await self._etcd.ask(self._node, "kv/range", body, Range, READ_TIMEOUT_S)
         except Unavailable as error:
-            raise (_Compacted if "has been compacted" in str(error) else Unavailable)(
-                str(error)
-            ) from None
+            kind = _Compacted if "has been compacted" in str(error) else Unavailable
+            raise kind(str(error)) from None
 
 
 class _Compacted(Unavailable):

@@ -11,8 +11,8 @@ from collections.abc import Callable, Container, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
-from swingwatch.linux import system_call
 from swingwatch.net.addresses import look_up
+from swingwatch.system.linux import system_call
 
 LOOK_S = 5.0
 HANDSHAKE_BYTES = 4096  # more than etcd sends before it has seen a certificate

@@ -30,7 +30,8 @@ INLINE void reflect(long n, long w, double *matrix, double *axes, double *diagon
 // One QL step with Wilkinson's shift, on the rows from `first` to `last`.
 INLINE void rotate(long first, long last, long w, double *axes, double *diagonal, double *beside) {
     double lean = (diagonal[first + 1] - diagonal[first]) / (2 * beside[first]);
-    double shift = diagonal[first] - beside[first] / (lean + copysign(hypot(lean, 1), lean));
+    double length = cabs(CMPLX(lean, 1)); // `hypot` would need glibc 2.35, which RHEL 9 lacks
+    double shift = diagonal[first] - beside[first] / (lean + copysign(length, lean));
     double across = diagonal[last] - shift, sine = 1, cosine = 1, moved = 0;
     for (long i = last - 1; i >= first; i--) {
         double bulge = sine * beside[i], kept = cosine * beside[i];

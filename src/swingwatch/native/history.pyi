@@ -1,4 +1,4 @@
-"""Each writes to its last array. tests/estimator/test_history_kernels.py has the same in numpy."""
+"""Each writes to its last array. tests/native/test_history_kernels.py has the same in numpy."""
 
 from swingwatch.arrays import Complexes, Floats, Ints, Singles
 

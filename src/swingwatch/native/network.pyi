@@ -1,4 +1,4 @@
-"""tests/estimator/test_history_kernels.py has the same in numpy."""
+"""tests/native/test_history_kernels.py has the same in numpy."""
 
 import numpy as np
 from numpy.typing import NDArray

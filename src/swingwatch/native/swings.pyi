@@ -1,4 +1,4 @@
-"""Each writes to its last array. tests/estimator/test_swing_kernels.py has the same in numpy."""
+"""Each writes to its last array. tests/native/test_swing_kernels.py has the same in numpy."""
 
 import numpy as np
 from numpy.typing import NDArray

@@ -8,8 +8,8 @@ from typing import Any
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 
-from swingwatch.files import cache_folder
 from swingwatch.net.tls import authority_name
+from swingwatch.system.files import cache_folder
 
 _heard: set[str] = set()  # for a user whose cache cannot be written
 

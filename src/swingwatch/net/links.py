@@ -146,6 +146,11 @@ class Link(asyncio.Protocol):
         self.stripes.fill_with(self._next_part, yielding)
         return True
 
+    @property
+    def is_long(self) -> bool:
+        """A busy machine can make a first round trip slow, so a link with stripes may be short."""
+        return self.stripes is not None and tcp.round_trips_s(self.stripes)[1] >= LONG_S
+
     def waiting_bytes(self) -> int:
         """What `send_spare` has yet to send."""
         return len(self._waiting)

@@ -1,92 +1,114 @@
-"""Finds the rate that a link has to spare, for what can wait: journal/long-links.md.
+"""Sends samples at rates that keep the network's queue short: journal/long-links.md.
 
-New samples fill the network's queue in every window, so a queue alone shows nothing. A link has
-room for as long as its queue runs empty at some time in each window.
+Reports, heartbeats and records share that queue with the samples. They are small, but each packet
+of theirs that a full queue drops holds them up for half a second or more. So every sender of
+samples measures the queue, and slows down before it is full.
 """
 
 import math
 from collections import deque
-from collections.abc import Callable
 from enum import Enum
 
-TICK_S = 0.25
-TICKS = 10  # that are remembered, which is a little more than a window
-BASE_TICKS = 2400  # over which the shortest delay is taken to be that of an empty queue
-QUEUE_S = 0.025  # a queue that delays packets by less counts as empty
-# A queue shows two ticks late. So for a while after the link was full, the rate rises by no more:
-CAREFUL_GAIN, CAREFUL_TICKS = 1.1, 120
-# A link that opens behind a full queue never sees it empty, and takes its delay for the least. So
-# a link is also full if it loses this share of its packets, and more than these few in a window.
+MINUTES = 10  # over which the shortest delay is taken to be that of an empty queue
+PROBES = 2  # the quickest of the newest counts, as a busy process holds up one now and then
+KERNEL_LAG = 4  # the kernel's mean shows at least this part of a queue that has just formed
+# A link that opens behind a full queue never sees it empty, and a short queue shows no delay. So a
+# link is also full if it loses this share of its packets, and more than these few in a window.
 FULL_LOSS, CHANCE_LOSSES = 0.05, 3
+COUNT_S, COUNTS = 0.25, 10  # how often the packets are counted, and how many counts are kept
+
 LEAST_BYTES_PER_S, FIRST_BYTES_PER_S = 4000, 32_000
+BURST_S = 0.05  # of its rate, that a sender may save up
+OWED_S = 0.5  # of its least rate while something waits, so that a busy process still reaches that
+PAUSE_S = 0.095  # with a queue that is this much too long, it sends only at its least rate
+# A queue that lasts this long is not its own, as it has slowed down, and ends within a window. It
+# is the burst of an area that keeps no pace, so the rate is kept for the lull that follows.
+OTHERS_S = (0.4, 2.0)
+RISE_PER_S, FALL_PER_S = 0.2, 0.8  # of the rate's logarithm, at most
+CALM_S, CALM_RISE_PER_S = 10.0, 2.5  # once it has seen no queue for that long
 
 
 class Yielding(Enum):
-    """The share of its rate that it keeps, in each tick for which the link is full. All gain
-    alike while there is room, so the backlog ends up with that room, and repair comes after."""
+    """The seconds of queue that a sender allows. One that allows more takes the others' room."""
 
-    BACKLOG = 0.9
-    REPAIR = 0.75
+    NEW = 0.015  # only to beat their least rate. Samples that come evenly leave the most room
+    REPAIR = 0.022
+    BACKLOG = 0.036
 
 
-class SpareRate:
+class QueueGauge:
+    """How long one link's packets wait in the network, on their way out."""
+
+    def __init__(self) -> None:
+        self._least_s = deque[tuple[int, float]](maxlen=MINUTES)  # each minute's shortest delay
+        self._newest_s = deque[float](maxlen=PROBES)
+        self._probed_s, self._kernel_s = 0.0, math.inf  # the queue, by each of the two
+        self._packets = deque[tuple[int, int]](maxlen=COUNTS + 1)  # resent and sent
+        self._is_lossy = False
+
+    @property
+    def queue_s(self) -> float:
+        return math.inf if self._is_lossy else min(self._probed_s, KERNEL_LAG * self._kernel_s)
+
+    def note_delay(self, now_s: float, delay_s: float) -> None:
+        """Of a probe, plus any constant difference between the two clocks."""
+        minute, least_s = int(now_s // 60), delay_s
+        if self._least_s and self._least_s[-1][0] == minute:
+            least_s = min(least_s, self._least_s.pop()[1])
+        self._least_s.append((minute, least_s))
+        self._newest_s.append(delay_s)
+        self._probed_s = min(self._newest_s) - min(each for _, each in self._least_s)
+
+    def note_kernel(self, queue_s: float) -> None:
+        """It is slow to follow the queue, but no busy process misleads it."""
+        self._kernel_s = queue_s
+
+    def note_packets(self, resent: int, sent: int) -> None:
+        """The totals so far, every `COUNT_S` while something is sent."""
+        self._packets.append((resent, sent))
+        resent, sent = resent - self._packets[0][0], sent - self._packets[0][1]
+        self._is_lossy = resent > max(CHANCE_LOSSES, FULL_LOSS * sent)
+
+
+class Pace:
+    """The rate of one kind of samples on one link. It never falls below `least_bytes_per_s`."""
+
     def __init__(self) -> None:
         self.bytes_per_s = float(FIRST_BYTES_PER_S)
+        self.least_bytes_per_s = float(LEAST_BYTES_PER_S)
         self._allowed_bytes = 0.0  # what may be sent now
-        self._looked_at_s = -math.inf
-        self._delays_s = deque[float](maxlen=BASE_TICKS)  # the shortest in each tick
-        self._were_empty = deque[bool](maxlen=TICKS)
-        self._sent = deque[int](maxlen=TICKS)  # bytes in each tick
-        self._careful_ticks = 0  # that are left
-        self._packets = deque[tuple[int, int]](maxlen=TICKS + 1)  # resent and sent, by each tick
-        self.count_packets: Callable[[], tuple[int, int]] = lambda: (0, 0)
-        # Of the present tick. Only the time in which something waits to be sent counts.
-        self._tick_s, self._delay_s, self._is_empty, self._sent_bytes = 0.0, math.inf, False, 0
-
-    def note_delay(self, delay_s: float) -> None:
-        """Of a probe on its way out, plus any constant difference between the two clocks."""
-        self._delay_s = min(self._delay_s, delay_s)
-
-    def note_queue(self, queue_s: float) -> None:
-        """By the kernel. It is too slow to show a short lull, but no busy process misleads it."""
-        self._is_empty |= queue_s < QUEUE_S
+        self._looked_at_s, self._is_resting = -math.inf, True
+        # For how long the queue has been short enough, and too long. Only time at work counts.
+        self._short_s, self._long_s = math.inf, 0.0
 
     def spend(self, size_bytes: int) -> None:
         self._allowed_bytes -= size_bytes
-        self._sent_bytes += size_bytes
 
-    def allows(self, now_s: float, yielding: Yielding) -> bool:
-        passed_s, self._looked_at_s = min(now_s - self._looked_at_s, TICK_S / 2), now_s
-        most_bytes = self.bytes_per_s * TICK_S / 2
-        self._allowed_bytes = min(most_bytes, self._allowed_bytes + self.bytes_per_s * passed_s)
-        self._tick_s += passed_s
-        if self._tick_s >= TICK_S:
-            self._end_tick(yielding)
+    def rest(self) -> None:
+        """It has nothing more to send."""
+        self._is_resting = True
+
+    def allows(self, now_s: float, queue_s: float, yielding: Yielding) -> bool:
+        """The queue's length slows it at once, and also changes its rate for later."""
+        passed_s, least = now_s - self._looked_at_s, self.least_bytes_per_s
+        excess_s = queue_s - yielding.value
+        self._adjust(min(passed_s, BURST_S), excess_s, yielding)
+        rate = max(least, self.bytes_per_s * min(1, 1 - excess_s / PAUSE_S))
+        most_bytes = max(rate * BURST_S, 0 if self._is_resting else least * OWED_S)
+        self._allowed_bytes = min(most_bytes, self._allowed_bytes + rate * passed_s)
+        self._looked_at_s, self._is_resting = now_s, False
         return self._allowed_bytes > 0
 
-    def _is_lossy(self) -> bool:
-        self._packets.append(now := self.count_packets())
-        resent, sent = (new - old for new, old in zip(now, self._packets[0], strict=True))
-        return sent > 0 and resent > max(CHANCE_LOSSES, FULL_LOSS * sent)
-
-    def _end_tick(self, yielding: Yielding) -> None:
-        self._delays_s.append(self._delay_s)
-        is_empty = self._is_empty or self._delay_s < min(self._delays_s) + QUEUE_S
-        if self._is_lossy():
-            is_empty = False
-            self._were_empty.clear()
-        self._were_empty.append(is_empty)
-        self._sent.append(self._sent_bytes)
-        empty_share = sum(self._were_empty) / len(self._were_empty)
-        is_held_back = self._allowed_bytes < self.bytes_per_s * TICK_S / 4
-        if is_empty and is_held_back:  # it doubles on an idle link, and creeps on a busy one
-            self.bytes_per_s *= min(
-                2 ** (empty_share**2), CAREFUL_GAIN if self._careful_ticks else 2
-            )
-        self._careful_ticks = max(0, self._careful_ticks - 1) if empty_share else CAREFUL_TICKS
-        if not empty_share:
-            reached = sum(self._sent) / (len(self._sent) * TICK_S)
-            self.bytes_per_s = max(
-                LEAST_BYTES_PER_S, min(self.bytes_per_s, reached) * yielding.value
-            )
-        self._tick_s, self._delay_s, self._is_empty, self._sent_bytes = 0.0, math.inf, False, 0
+    def _adjust(self, step_s: float, excess_s: float, yielding: Yielding) -> None:
+        change_per_s = 0.0
+        if excess_s > 0:
+            self._short_s, self._long_s = 0.0, self._long_s + step_s
+            if not OTHERS_S[0] < self._long_s < OTHERS_S[1]:
+                change_per_s = -FALL_PER_S * min(1, excess_s / PAUSE_S)
+        else:
+            self._short_s, self._long_s = self._short_s + step_s, 0.0
+            if self._allowed_bytes <= 0:  # or something else holds it back
+                most_per_s = CALM_RISE_PER_S if self._short_s > CALM_S else RISE_PER_S
+                change_per_s = most_per_s * -excess_s / yielding.value
+        changed = self.bytes_per_s * math.exp(change_per_s * step_s)
+        self.bytes_per_s = max(self.least_bytes_per_s, changed)

@@ -10,18 +10,18 @@ import secrets
 import struct
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import Any, cast
 
 from swingwatch.net import tcp
-from swingwatch.net.spare import SpareRate, Yielding
+from swingwatch.net.spare import COUNT_S, LEAST_BYTES_PER_S, Pace, QueueGauge, Yielding
 
 MOST_STRIPES = 64
 PIECE_BYTES = 8 << 10
 EARLY_BYTES = 4 << 20  # of pieces that wait for an earlier one. Beyond that, TCP holds them back
 DEAL_S = 0.02  # between looks for a stripe with room
-PROBE_S = 0.05  # between probes of the network's queue, while something that can wait is sent
+PROBE_S = 0.05  # between probes of the network's queue, while samples are sent
 JOIN_S = 5.0
 QUEUED_S = 60.0  # for which a client waits for its turn to shake hands
 MOST_QUEUED = 8192
@@ -52,8 +52,9 @@ class Stripes(asyncio.Transport):
         # Gives the next bytes of what can wait, or none. It is asked only while `_yielding` is set.
         self._waiting: Callable[[], bytes] = bytes
         self._yielding: Yielding | None = None
-        self.spare, self._probed_at_s = SpareRate(), 0.0
-        self.spare.count_packets = self._count_packets
+        self.gauge, self._probed_at_s, self._counted_at_s = QueueGauge(), 0.0, 0.0
+        self.spare = Pace()  # of what can wait
+        self._pace: Pace | None = None  # of all else, on a link that carries new samples
         self._most_unsent, self._is_writable = PIECE_BYTES, True
         self._read = 0  # the place of the next byte that the protocol gets
         self._most_early, self._is_reading = 0, True
@@ -100,6 +101,11 @@ class Stripes(asyncio.Transport):
         self._unsent += data
         self._deal()
 
+    def keep_pace(self, least_bytes_per_s: float) -> None:
+        """What is written then goes no faster than this while the network has a queue."""
+        self._pace = self._pace or Pace()
+        self._pace.least_bytes_per_s = max(LEAST_BYTES_PER_S, least_bytes_per_s)
+
     def fill_with(self, waiting: Callable[[], bytes], yielding: Yielding) -> None:
         """Sends what that gives, at the rate that the link has to spare, until it gives nothing."""
         self._waiting, self._yielding = waiting, yielding
@@ -112,9 +118,11 @@ class Stripes(asyncio.Transport):
         if self._is_closed:
             return
         try:
-            roomy = self._stripes
-            while self._unsent and roomy:
-                roomy = [each for each in roomy if self._unsent and self._give_unsent(each)]
+            if self._pace:
+                self._deal_at(self._pace)
+            else:
+                for stripe in self._in_turn(self._stripes):
+                    self._give(stripe, PIECE_BYTES)
             if self._yielding:
                 self._deal_waiting(self._yielding)
         except RuntimeError:  # uvloop has shut a socket, and will not say so
@@ -124,36 +132,64 @@ class Stripes(asyncio.Transport):
             self._dealing = asyncio.get_running_loop().call_later(DEAL_S, self._deal)
         if self._is_writable != (len(self._unsent) <= self._most_unsent):
             self._is_writable = not self._is_writable
-            (self._protocol.resume_writing if self._is_writable else self._protocol.pause_writing)()
+            if self._is_writable:
+                self._protocol.resume_writing()
+            else:
+                self._protocol.pause_writing()
 
-    def _give_unsent(self, stripe: "_Stripe") -> bool:
-        if has_room := stripe.has_room():
-            self._give(stripe, self._unsent[:PIECE_BYTES])
-            del self._unsent[:PIECE_BYTES]
-        return has_room
+    def _in_turn(self, stripes: list["_Stripe"]) -> Iterator["_Stripe"]:
+        """Those that have room, round and round, while anything is unsent."""
+        turns = deque(stripes)
+        while self._unsent and turns:
+            if (stripe := turns.popleft()).has_room():
+                yield stripe
+                turns.append(stripe)
+
+    def _deal_at(self, pace: Pace) -> None:
+        now_s = asyncio.get_running_loop().time()
+        for stripe in self._in_turn(self._for_samples()):
+            if not pace.allows(now_s, self.gauge.queue_s, Yielding.NEW):
+                break
+            if len(self._unsent) > PIECE_BYTES:
+                self._probe(now_s)
+            pace.spend(self._give(stripe, PIECE_BYTES))
+        if not self._unsent:
+            pace.rest()
 
     def _deal_waiting(self, yielding: Yielding) -> None:
-        """On as few stripes as it needs. The first is kept free for the probes."""
-        now_s, (first, *others) = asyncio.get_running_loop().time(), self._stripes
-        if now_s >= self._probed_at_s + PROBE_S and first.has_room():
-            self._probed_at_s = now_s
-            first.transport.write(_HEADER.pack(round(1e6 * now_s), _PROBE))
-            self.spare.note_queue(tcp.queue_s(first.transport))
-        for stripe in others or [first]:
-            while self.spare.allows(now_s, yielding) and not self._unsent and stripe.has_room():
+        """On as few stripes as it needs. The stream is in order, so each piece joins its end, and
+        takes as many bytes off its front. What keeps a pace is thus not held up."""
+        self._probe(now_s := asyncio.get_running_loop().time())
+        for stripe in self._for_samples():
+            while self.spare.allows(now_s, self.gauge.queue_s, yielding) and stripe.has_room():
                 if not (piece := self._waiting()):
                     self._yielding = None
+                    self.spare.rest()
                     return
-                self._give(stripe, piece)
-                self.spare.spend(len(piece))
+                self._unsent += piece
+                self.spare.spend(self._give(stripe, len(piece)))
 
-    def _count_packets(self) -> tuple[int, int]:
-        resent, sent = zip(*(tcp.packet_counts(s.transport) for s in self._stripes), strict=True)
-        return sum(resent), sum(sent)
+    def _for_samples(self) -> list["_Stripe"]:
+        """The first is kept free for the probes."""
+        return self._stripes[1:] or self._stripes
 
-    def _give(self, stripe: "_Stripe", piece: bytes | bytearray) -> None:
-        stripe.transport.write(_HEADER.pack(self._dealt, len(piece)) + piece)
-        self._dealt += len(piece)
+    def _probe(self, now_s: float) -> None:
+        if now_s >= self._probed_at_s + PROBE_S and (first := self._stripes[0]).has_room():
+            self._probed_at_s = now_s
+            first.transport.write(_HEADER.pack(round(1e6 * now_s), _PROBE))
+            self.gauge.note_kernel(tcp.queue_s(first.transport))
+        if now_s >= self._counted_at_s + COUNT_S:
+            self._counted_at_s = now_s
+            counts = [tcp.packet_counts(each.transport) for each in self._stripes]
+            self.gauge.note_packets(*map(sum, zip(*counts, strict=True)))
+
+    def _give(self, stripe: "_Stripe", most_bytes: int) -> int:
+        """The next of the unsent bytes. Gives their number."""
+        if piece := self._unsent[:most_bytes]:
+            stripe.transport.write(_HEADER.pack(self._dealt, len(piece)) + piece)
+            self._dealt += len(piece)
+            del self._unsent[:most_bytes]
+        return len(piece)
 
     def gather(self) -> None:
         """Passes on the pieces that are next. Each stripe's own come in order."""
@@ -229,7 +265,7 @@ class _Stripe(asyncio.Protocol):
                 return
             del self.unread[: _HEADER.size]
             if self._size == _ECHO:
-                self._stripes.spare.note_delay(place / 1e6)
+                self._stripes.gauge.note_delay(asyncio.get_running_loop().time(), place / 1e6)
             elif self._size == _PROBE and place >= 0 and self.has_room():
                 delay_us = round(1e6 * asyncio.get_running_loop().time()) - place
                 with suppress(RuntimeError):
@@ -247,7 +283,10 @@ class _Stripe(asyncio.Protocol):
     def read(self, is_wanted: bool) -> None:
         if is_wanted != self._is_reading and not self.transport.is_closing():
             self._is_reading = is_wanted
-            (self.transport.resume_reading if is_wanted else self.transport.pause_reading)()
+            if is_wanted:
+                self.transport.resume_reading()
+            else:
+                self.transport.pause_reading()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._stripes.abort()

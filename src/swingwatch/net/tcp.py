@@ -10,6 +10,7 @@ import termios
 _SIOCOUTQNSD = 0x894B  # from Linux's sockios.h
 _ROUND_TRIPS = struct.Struct("68xI76xI")  # tcpi_rtt and tcpi_min_rtt of its tcp.h, in microseconds
 _PACKETS = struct.Struct("100xI52xI")  # tcpi_total_retrans and tcpi_data_segs_out
+_STATE = struct.Struct("B")  # tcpi_state
 _CLOSED_STATES = 7, 8  # TCP_CLOSE and TCP_CLOSE_WAIT
 _CLOSING = OSError, AttributeError, ValueError
 
@@ -32,37 +33,31 @@ def _queued_bytes(transport: asyncio.Transport, request: int) -> int:
     return transport.get_write_buffer_size() + int.from_bytes(queued, sys.byteorder)
 
 
-def round_trips_s(transport: asyncio.Transport) -> tuple[float, float]:
-    """The recent mean, and the shortest of the last five minutes."""
+def _tcp_info(transport: asyncio.Transport, fields: struct.Struct) -> tuple[int, ...] | None:
     try:
         connection = transport.get_extra_info("socket")
-        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _ROUND_TRIPS.size)
+        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, fields.size)
     except _CLOSING:
-        return 0.0, 0.0
-    recent_us, shortest_us = _ROUND_TRIPS.unpack(info)
+        return None
+    return fields.unpack(info)
+
+
+def round_trips_s(transport: asyncio.Transport) -> tuple[float, float]:
+    """The recent mean, and the shortest of the last five minutes."""
+    recent_us, shortest_us = _tcp_info(transport, _ROUND_TRIPS) or (0, 0)
     return recent_us / 1e6, shortest_us / 1e6
 
 
 def packet_counts(transport: asyncio.Transport) -> tuple[int, int]:
     """How many it has sent again, and in all."""
-    try:
-        connection = transport.get_extra_info("socket")
-        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _PACKETS.size)
-    except _CLOSING:
-        return 0, 0
-    resent, sent = _PACKETS.unpack(info)
+    resent, sent = _tcp_info(transport, _PACKETS) or (0, 0)
     return resent, sent
 
 
 def is_abandoned(transport: asyncio.Transport) -> bool:
     """Whether either side has closed it, even if its last bytes are still unread."""
-    try:
-        state = transport.get_extra_info("socket").getsockopt(
-            socket.IPPROTO_TCP, socket.TCP_INFO, 1
-        )
-    except _CLOSING:
-        return True
-    return transport.is_closing() or state[0] in _CLOSED_STATES
+    state = _tcp_info(transport, _STATE)
+    return state is None or transport.is_closing() or state[0] in _CLOSED_STATES
 
 
 def queue_s(transport: asyncio.Transport) -> float:

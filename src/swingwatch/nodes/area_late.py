@@ -20,7 +20,9 @@ class LateWatch:
     ) -> None:
         """`is_whole` says whether every stream has sent all of the window with that end."""
         self._look, self._is_whole = look, is_whole
-        self._told: dict[int, Swings] = {}  # by the end of each window that can still be added to
+        self._reported_swings: dict[
+            int, Swings
+        ] = {}  # by the end of each window that can still be added to
         self._lacking: set[int] = set()
         self._reports: deque[tuple[int, bytes]] = deque(maxlen=REVISABLE_S // STEP_S)
         self._skipped: list[int] = []  # the area had no processor time as they closed
@@ -28,9 +30,11 @@ class LateWatch:
         self._may_catch_up = 0  # windows, before the next one closes
 
     def closed(self, end: int, fit: LocalFit | None) -> None:
-        self._told = {old: told for old, told in self._told.items() if 0 < end - old <= LATE_S}
-        self._told[end] = (fit or LocalFit("quiet")).swings
-        self._lacking &= self._told.keys()
+        self._reported_swings = {
+            old: told for old, told in self._reported_swings.items() if 0 < end - old <= LATE_S
+        }
+        self._reported_swings[end] = (fit or LocalFit("quiet")).swings
+        self._lacking &= self._reported_swings.keys()
         first = max((self._last_end or end) + STEP_S, end - REVISABLE_S)
         self._skipped = [old for old in self._skipped if 0 < end - old <= REVISABLE_S]
         self._skipped += range(first, end, STEP_S)
@@ -40,21 +44,21 @@ class LateWatch:
     def rested(self, end: int, fit: LocalFit | None) -> None:
         """The other half of the pair has the vote, but may lack the samples that show a swing."""
         self.closed(end, fit)
-        self._tell(end, fit)
+        self._report_swings(end, fit)
 
     def leave_until(self, time_s: float) -> None:
         """The windows since the last one that it closed are looked at by a `Pause`."""
         self._last_end = latest_end(time_s)
 
     def came_late(self, time_s: float) -> None:
-        self._lacking |= {end for end in self._told if end > time_s}
+        self._lacking |= {end for end in self._reported_swings if end > time_s}
 
     def tend(self, now_s: float) -> None:
         """Call between windows."""
         for end in sorted(self._lacking):
             if now_s >= end + LATE_S or self._is_whole(end):
                 self._lacking.remove(end)
-                told, fit = self._told.pop(end), self._look(end)
+                told, fit = self._reported_swings.pop(end), self._look(end)
                 if fit and not are_told(fit.swings, told, NOTABLY_LARGER):
                     self._reports.append((end, encode_report(fit)))
         while self._skipped and self.has_time():
@@ -65,9 +69,9 @@ class LateWatch:
 
     def caught_up(self, end: int, fit: LocalFit | None) -> None:
         self._may_catch_up -= 1
-        self._tell(end, fit)
+        self._report_swings(end, fit)
 
-    def _tell(self, end: int, fit: LocalFit | None) -> None:
+    def _report_swings(self, end: int, fit: LocalFit | None) -> None:
         if fit and len(fit.swings):
             self._reports.append((end, encode_report(fit)))
 

@@ -4,8 +4,8 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from swingwatch.files import open_private, read_at_most
 from swingwatch.nodes.side_writer import SideWriter
+from swingwatch.system.files import open_private, read_at_most
 
 SAVE_EVERY_S = 30
 MAX_FILE_BYTES = 8 << 20  # 1 KiB for each signal that can be watched

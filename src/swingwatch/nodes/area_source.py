@@ -7,7 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from swingwatch.config import SIMULATION_PLAN, NodeContext
-from swingwatch.files import read_at_most
+from swingwatch.system.files import read_at_most
 
 log = logging.getLogger(__name__)
 

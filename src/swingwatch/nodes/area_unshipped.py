@@ -8,9 +8,9 @@ import msgspec
 
 from swingwatch.archive.batch import checked, with_checksum
 from swingwatch.archive.shipper import INBOX_BYTES
-from swingwatch.files import OWNER_ONLY, read_at_most
 from swingwatch.nodes.side_writer import SideWriter
 from swingwatch.phasor.raw import RawRun
+from swingwatch.system.files import OWNER_ONLY, read_at_most
 
 LENGTH_BYTES = 4
 

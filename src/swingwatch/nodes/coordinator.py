@@ -12,8 +12,8 @@ import msgspec
 
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.config import NodeContext
+from swingwatch.config.halves import half_of
 from swingwatch.estimator import learned
-from swingwatch.halves import half_of
 from swingwatch.ledger import keys
 from swingwatch.ledger.chain import BrokenChain, Fenced, Slot, Unavailable
 from swingwatch.ledger.client import Ledger

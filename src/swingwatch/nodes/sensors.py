@@ -30,10 +30,7 @@ class Client(StreamClient):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
-        if len(self._server.clients) >= MAX_CLIENTS_PER_AREA * self._server.streams:
-            self.transport.abort()
-        else:
-            self._server.clients[self] = None
+        self._server.admit(self)
 
     def connection_lost(self, error: Exception | None) -> None:
         self._server.clients.pop(self, None)
@@ -63,6 +60,15 @@ class SensorServer:
 
     def tick(self) -> int:
         return math.floor((time.time() - self.simulation.origin_s) * RATE_HZ)
+
+    def admit(self, client: Client) -> None:
+        """When all places are taken, the oldest client that asked for no frames gives way. Its
+        machine may have lost power, which only a write to it would show."""
+        self.clients[client] = None
+        if len(self.clients) > MAX_CLIENTS_PER_AREA * self.streams:
+            idle = next(each for each in self.clients if each.outbox is None)
+            del self.clients[idle]
+            idle.transport.abort()
 
     async def serve(self, host: str, port: int) -> None:
         Outbox(self.simulation, 0, self.tick() + BLOCK).prepare_block()  # the first is the slowest

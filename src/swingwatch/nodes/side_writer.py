@@ -4,7 +4,7 @@ import logging
 from collections.abc import Callable
 from functools import cached_property, partial
 
-from swingwatch.side_threads import HandOver, side_thread
+from swingwatch.system.side_threads import HandOver, side_thread
 
 log = logging.getLogger(__name__)
 

@@ -60,7 +60,9 @@ class Splitter:
         # Each stream's last stamp, when that came, and the stamp at which it is due.
         self._reached_s: dict[str, tuple[float, float, float]] = {}
         self._links: dict[str, Link] = {}
-        self._told: dict[str, dict[str, list[str]]] = {}  # problems, by area and stream
+        self._reported_problems: dict[
+            str, dict[str, list[str]]
+        ] = {}  # problems, by area and stream
         self._dropped = defaultdict[str, list[Span]](list)  # which each area is yet to hear of
         self._unread = UnreadFile(context.data_dir / "unread.c37")
         # By stretch and then by its part's own number: who got it, and which stations it has.
@@ -190,7 +192,7 @@ class Splitter:
 
     def _send(self, area: str, share: Share) -> None:
         if link := self._links.get(area):
-            told = self._told[area]
+            told = self._reported_problems[area]
             is_due = share.runs or share.rulings or share.problems != told.get(share.stream)
             if not (is_due or share.left or self._dropped[area]):
                 return
@@ -206,7 +208,7 @@ class Splitter:
         self._dropped[area] = merged(self._dropped[area] + spans)[-SPANS_TOLD:]
 
     def link_up(self, link: Link) -> None:
-        self._links[link.peer], self._told[link.peer] = link, {}
+        self._links[link.peer], self._reported_problems[link.peer] = link, {}
         left = [run for run in self._left.pop(link.peer, []) if not run.is_unreadable]
         for run in left:
             if self._owners.get(run.stream) == link.peer:

@@ -6,8 +6,8 @@ from swingwatch.archive.placement import centres
 from swingwatch.archive.store.legacy import Legacy
 from swingwatch.archive.store.server import Store
 from swingwatch.config import NodeContext
-from swingwatch.linux import keep_freed_memory
 from swingwatch.nodes.store_marks import Marks
+from swingwatch.system.linux import keep_freed_memory
 
 
 async def run(context: NodeContext, legacy: Legacy | None = None) -> None:

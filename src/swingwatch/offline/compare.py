@@ -13,7 +13,7 @@ from swingwatch.offline.signals import Signals
 from swingwatch.phasor.names import folded
 from swingwatch.phasor.recording import Recording
 
-DISTURBED_WITHIN_S = 15  # of the measured span's start
+DISTURBED_WITHIN_S = 15  # A disturbance must lie this near to the start of the measured span.
 
 
 class Pair(Struct):

@@ -6,7 +6,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
-from itertools import islice
+from itertools import islice, product
 from pathlib import Path
 from typing import NamedTuple
 
@@ -19,15 +19,17 @@ from swingwatch.gateway.history.digest import troughs_in
 from swingwatch.offline.compare import shaped
 from swingwatch.offline.pairing import LEAST_SHAPED, Shaped, cost, likeness, partners
 from swingwatch.offline.pooled import Pooled
-from swingwatch.phasor.names import folded, shown
+from swingwatch.phasor.names import folded, printable, shown, some_of
 from swingwatch.record import Mode, Record
 
 POLE, FIGURES, NAME = ("real", "imag"), ("frequency_hz", "damping_pct"), "name"
-MOST_ROWS = 100_000
+NO_PLACES = {*POLE, *FIGURES, NAME, "note", "notes", "comment", "comments", "remarks"}
+MOST_ROWS, MOST_TITLE_LINES = 100_000, 50
 BAND_HZ = 0.05, 15.0
 MOST_PCT = 30  # a mode that is better damped dies too soon to be measured
-WORTH_LISTING_PCT = 10  # of a mode that only the model has
-SPAN_S = 600  # of records, by default. A model is of one operating point
+WORTH_LISTING_PCT = 10  # A mode that only the model has is listed if its damping is under this.
+# The default span of records. It is short, since a model describes one operating point.
+SPAN_S = 600
 
 
 class ModelMode(NamedTuple):
@@ -86,32 +88,45 @@ class ModelCheck(NamedTuple):
 
 
 def is_eigenvalue_table(path: Path) -> bool:
+    return _header_of(path) is not None
+
+
+def _header_of(path: Path) -> tuple[int, str] | None:
+    """The number of lines above the headings, and the mark between the cells."""
     with suppress(OSError, csv.Error), path.open(encoding="utf-8-sig", errors="replace") as file:
-        headings = {folded(cell) for cell in next(csv.reader([file.readline(1 << 20)]))}
-        return headings >= {*POLE} or headings >= {*FIGURES}
-    return False
+        top = file.read(1 << 20).split("\n")[:MOST_TITLE_LINES]
+        for (above, line), delimiter in product(enumerate(top), ",;\t"):
+            headings = {folded(cell) for cell in next(csv.reader([line], delimiter=delimiter))}
+            if headings >= {*POLE} or headings >= {*FIGURES}:
+                return above, delimiter
+    return None
 
 
 def read_eigenvalues(path: Path) -> list[ModelMode]:
     """Those that could be measured. Of a conjugate pair, only the one above the real axis."""
-    if not is_eigenvalue_table(path):
+    if not (header := _header_of(path)):
         raise UserError(
             f"{path} must be a CSV file with the columns real and imag,"
             " or frequency_hz and damping_pct"
         )
+    above, delimiter = header
     with path.open(encoding="utf-8-sig", errors="replace", newline="") as file:
+        table = csv.reader(islice(file, above, None), delimiter=delimiter)
         try:
-            headings, *rows = islice(csv.reader(file), MOST_ROWS + 2)
+            headings, *rows = islice(table, MOST_ROWS + 2)
         except csv.Error as error:
             raise UserError(f"{path}: {error}") from None
     if len(rows) > MOST_ROWS or len({*map(folded, headings)}) < len(headings):
         raise UserError(f"{path} may have {MOST_ROWS} rows, and no heading twice")
     modes: list[ModelMode] = []
-    for line, row in enumerate(rows, 2):
-        if any(row) and len(row) != len(headings):
+    for line, row in enumerate(rows, above + 2):
+        if not any(row := [cell.strip() for cell in row]):
+            continue
+        if len(row) != len(headings):
             raise UserError(f"{path}, line {line}: it has {len(row)} cells, not {len(headings)}")
         try:
-            modes += _modes_in(dict(zip(map(folded, headings), row, strict=False)), line)
+            cells = dict(zip(map(folded, headings), row, strict=True))
+            modes += _modes_in(cells, line, decimal_mark="." if delimiter == "," else ",")
         except UserError as error:
             raise UserError(f"{path}, line {line}: {error}") from None
     if not modes:
@@ -122,25 +137,29 @@ def read_eigenvalues(path: Path) -> list[ModelMode]:
     return modes
 
 
-def _modes_in(cells: dict[str, str], line: int) -> Iterator[ModelMode]:
+def _modes_in(cells: dict[str, str], line: int, decimal_mark: str) -> Iterator[ModelMode]:
     def number(heading: str) -> complex:
-        text = cells[heading].replace(" ", "")
+        text = cells[heading].replace(" ", "").replace(decimal_mark, ".")
+        # Python brackets a complex number, but a spreadsheet brackets a negative one.
+        if text.startswith("(") and not text.endswith("j)"):
+            raise UserError(
+                f"{shown(cells[heading])} under {shown(heading)} may be negative:"
+                " write it with its sign, and without brackets"
+            )
         with suppress(ValueError):
             if cmath.isfinite(value := complex(text[:-1] + "j" if text[-1:] == "i" else text)):
                 return value
         raise UserError(f"{shown(cells[heading])} under {shown(heading)} is not a number")
 
-    if not any(cells.values()):
-        return
     if cells.keys() >= {*POLE}:
         pole = complex(*(number(heading).real for heading in POLE))
         hz, pct = pole.imag / (2 * math.pi), -100 * pole.real / (abs(pole) or 1)
     else:
         hz, pct = (number(heading).real for heading in FIGURES)
     if BAND_HZ[0] <= hz <= BAND_HZ[1] and pct < MOST_PCT:
-        places = (h for h, text in cells.items() if text and h and h not in (*POLE, *FIGURES, NAME))
+        places = (h for h, text in cells.items() if text and h and h not in NO_PLACES)
         shape = {place: number(place) for place in places}
-        yield ModelMode(cells.get(NAME) or f"line {line}", pct, Shaped(hz, shape))
+        yield ModelMode(printable(cells.get(NAME, "")) or f"line {line}", pct, Shaped(hz, shape))
 
 
 def check_fit(fit: Pooled, table: Path) -> ModelCheck:
@@ -231,6 +250,12 @@ def _match(mode: Measured, model: ModelMode | None, theirs: list[Shaped]) -> Mat
     match.finding, match.likeness = "inside the interval", likeness(mode.shaped, model.shaped)
     if not low <= model.damping_pct <= high:
         match.finding = f"too {'much' if model.damping_pct > high else 'little'} damping"
+    unmeasured = [place for place in model.shaped.shape if place not in mode.shaped.shape]
+    if match.likeness is None and unmeasured:
+        match.finding += (
+            ". It is paired by frequency alone, since no shape was measured under these headings:"
+            f" {some_of(unmeasured)}"
+        )
     if match.likeness is None and len(near) > 1:
         match.finding += (
             f". But {len(near)} of the model's modes are near: to tell them apart, give shapes at"

@@ -6,7 +6,8 @@ from typing import NamedTuple
 import numpy as np
 from scipy.optimize import linear_sum_assignment
 
-NEAR_SHARE, LEAST_LIKENESS = 0.2, 0.5  # of frequency, and of shape. Beyond them it is another mode
+# Two modes are one only if their frequencies are this near, and their shapes this much alike.
+NEAR_SHARE, LEAST_LIKENESS = 0.2, 0.5
 LEAST_SHAPED = 3  # places with the same name in both
 
 

@@ -22,10 +22,10 @@ from swingwatch.phasor.power import mend_spikes
 from swingwatch.phasor.readers.timeline import moment
 
 MOST_SAMPLES = 50_000_000
-LEAST_PRESENT = 0.8  # of a sensor's samples in the span
-LONGEST_GAP_S = 0.5  # that a straight line may bridge
+LEAST_PRESENT = 0.8  # A sensor is used only if it has this share of the span's samples.
+LONGEST_GAP_S = 0.5  # A straight line may bridge a gap of this length.
 SCANNED_AREAS, SCANNED_S = 40, 300
-CYCLES = 8  # by then a mode at 5% has fallen to a tenth
+CYCLES = 8  # After so many cycles, a mode at 5% has fallen to a tenth.
 ERRORS_IN_INTERVAL = 2
 POOR_FIT_PCT = 50
 SETTLING_S = 0.5  # after the steepest change, for a brake or a fault to clear
@@ -208,7 +208,8 @@ def after_steepest_change(chosen: Signals, from_s: float, until_s: float) -> flo
         for at_s in np.arange(max(first_s, from_s), last_s - 2, SCANNED_S).tolist():
             end_s = min(at_s + SCANNED_S + 2, last_s)
             samples = np.concatenate([chosen.read(area, at_s, end_s)[:3] for area in areas])
-            with warnings.catch_warnings(action="ignore"):  # of sensors with no samples
+            # numpy warns of sensors with no samples.
+            with warnings.catch_warnings(action="ignore"):
                 smooth = np.median(sliding_window_view(samples, 7, axis=1), axis=2)
                 sizes = np.nan_to_num(np.nanmean(np.abs(smooth[:, lag:] - smooth[:, :-lag]), 0))
             steepest = max(steepest, (sizes.max(), at_s + (int(sizes.argmax()) + lag) / RATE_HZ))

@@ -63,7 +63,7 @@ class Signals:
         kv = recording.as_given(area, "voltage_kv", whole_s, math.ceil(end_s), RATE_HZ)[
             rows, first:end
         ]
-        with warnings.catch_warnings(action="ignore"):  # of stations with no voltage
+        with warnings.catch_warnings(action="ignore"):  # numpy warns of stations with no voltage.
             return np.asarray(
                 100 * (np.where(kv > 0, kv, np.nan) / np.nanmedian(kv, axis=1)[:, None] - 1)
             )

@@ -50,7 +50,8 @@ class _Share:
         in_turn = partial(self._turns[area].fit, window.end, samples)
         readings = self._recording.readings(*span)
         fit = self._monitors[area].observe(window.end, samples, terminals, in_turn, readings)
-        self._monitors[area].detector.learn()  # or every area would keep its window's signals
+        # It learns now, since every area would otherwise keep its window's signals in memory.
+        self._monitors[area].detector.learn()
         self._ahead.append((area, Participant(fit) if fit else None))
         return True
 

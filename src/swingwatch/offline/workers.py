@@ -11,7 +11,7 @@ from multiprocessing.connection import Connection
 from typing import TypeVar
 
 from swingwatch.errors import UserError
-from swingwatch.linux import keep_freed_memory, return_freed_memory
+from swingwatch.system.linux import keep_freed_memory, return_freed_memory
 
 Job = TypeVar("Job")
 Result = TypeVar("Result")
@@ -78,7 +78,8 @@ def _run(
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     gc.freeze()  # the collector would copy every page that it inherited
     keep_freed_memory()
-    for inherited in parents_pipes:  # or it would never notice the parent's death
+    # With these pipes open, the worker would never notice its parent's death.
+    for inherited in parents_pipes:
         inherited.close()
     with suppress(EOFError, ConnectionError):
         work(pipe)

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from hashlib import sha256
 from pathlib import Path
 
-from swingwatch.files import read_at_most
+from swingwatch.system.files import read_at_most
 
 PRINTED_BYTES = 1 << 20  # of a file's start, which has its stations and its first samples
 

@@ -161,7 +161,10 @@ class Copies:
             if not is_same:
                 best = _best_of(best, new)
         if verdicts:
-            (self.distinct.add if any(verdicts) else self.distinct.discard)(key)
+            if any(verdicts):
+                self.distinct.add(key)
+            else:
+                self.distinct.discard(key)
         if key not in self.distinct:
             first[:] = best
 

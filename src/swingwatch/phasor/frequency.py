@@ -1,16 +1,15 @@
 """From what sensors report to frequency deviations that can be believed, for streams and files."""
 
 from collections.abc import Iterator, Sequence
-from typing import Any
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
-from swingwatch.arrays import RATE_HZ, Flags, Floats, Ints, bridged, hann
+from swingwatch.arrays import RATE_HZ, Flags, Floats, Ints, bridged, hann, medians
 from swingwatch.native import frames, spans
-from swingwatch.pace import LEAST_RATE, LEVEL, MOST_MOVES, beats, made_up, runs_of
-from swingwatch.resampling import in_long_runs, resample
+from swingwatch.signals.pace import LEAST_RATE, LEVEL, MOST_MOVES, beats, made_up, runs_of
+from swingwatch.signals.resampling import in_long_runs, resample
 
 MIN_RATE = 10
 MAX_STREAM_RATE = 240
@@ -71,7 +70,7 @@ def believable(
     if len(rows := (is_odd.any(1) & ~is_coarse).nonzero()[0]):  # it may have lost its odd values
         is_coarse[rows] = in_whole_steps(values[rows], COARSE_STEP_HZ)
     if len(rows := is_coarse.nonzero()[0]):
-        values[rows] = _finer(values[rows], angles[rows].astype(float), rate)
+        values[rows] = _frequency_from_angle(values[rows], angles[rows].astype(float), rate)
     return values
 
 
@@ -177,17 +176,11 @@ def _clear_wild(values: Floats, rows: Ints, rate: int) -> None:
     changes = np.diff(bridged(own := own[is_wide], np.isfinite(own)), prepend=np.nan)
     changes[:, 0] = 0
     stretches = sliding_window_view(changes, length, axis=1)[:, ::rate]
-    at, seconds = (_medians(abs(stretches)) > WILD_HZ).nonzero()
+    at, seconds = (medians(abs(stretches)) > WILD_HZ).nonzero()
     powers = abs(np.fft.rfft(stretches[at, seconds] * hann(length))) ** 2
-    is_wild = _medians(powers) > WILD_FLOOR * powers.mean(1)
+    is_wild = medians(powers) > WILD_FLOOR * powers.mean(1)
     for row, second in zip(rows[at[is_wild]], seconds[is_wild], strict=True):
         values[row, max(second * rate - length, 0) : second * rate + 2 * length] = np.nan
-
-
-def _medians(values: NDArray[Any]) -> Floats:
-    """Along the last axis. NaN counts as the highest. numpy's own takes several times as long."""
-    ordered, count = np.sort(values), values.shape[-1]
-    return np.asarray((ordered[..., (count - 1) // 2] + ordered[..., count // 2]) / 2)
 
 
 def in_whole_steps(values: Floats, step_hz: float) -> Flags:
@@ -195,7 +188,7 @@ def in_whole_steps(values: Floats, step_hz: float) -> Flags:
     return np.asarray(~(np.abs(steps - np.rint(steps)) > STEP_SLACK).any(axis=1))
 
 
-def _finer(reported: Floats, angle_rad: Floats, rate: int) -> Floats:
+def _frequency_from_angle(reported: Floats, angle_rad: Floats, rate: int) -> Floats:
     """An angle may be a placeholder, or taken against another bus. Then the report stands."""
     is_lost = np.isnan(reported) | _repeated(reported, angle_rad, rate)
     timed_rad = _retimed(np.where(is_lost, np.nan, angle_rad), reported, rate)
@@ -243,7 +236,7 @@ def _repeated(reported: Floats, angle_rad: Floats, rate: int) -> Flags:
     still: Flags = turns_rad == 0
     if len(rows := np.flatnonzero(still.any(1))):
         due_rad = reported[rows] * (2 * np.pi / rate)
-        errors_rad = _medians(abs(turns_rad[rows] - due_rad))
+        errors_rad = medians(abs(turns_rad[rows] - due_rad))
         still[rows] &= abs(due_rad) > REPEAT_OVER_NOISE * errors_rad[:, None]
     return still
 

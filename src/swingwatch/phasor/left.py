@@ -3,11 +3,11 @@
 import socket
 from contextlib import suppress
 
-from swingwatch.locker import Note
 from swingwatch.phasor.codec.framing import FrameSplitter
 from swingwatch.phasor.decoder import StreamDecoder
 from swingwatch.phasor.raw import UNREADABLE, RawRun, joined
 from swingwatch.phasor.transport import read_connection
+from swingwatch.system.locker import Note
 
 
 class LeftConnection:

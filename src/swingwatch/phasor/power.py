@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from swingwatch.arrays import RATE_HZ, Flags, Floats
 from swingwatch.native import frames, samples
 from swingwatch.phasor.frequency import held
-from swingwatch.resampling import resample
+from swingwatch.signals.resampling import resample
 
 ROUNDING = 2e-6  # of a current that is worked out again from 32-bit power and voltage
 SPIKE_STEPS = 6  # in mean steps between samples. A sine's largest is 1.6, and noise's about 4.5

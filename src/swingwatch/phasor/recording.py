@@ -3,57 +3,42 @@
 import copy
 import logging
 import math
-import re
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
 
 from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats, Readings, Terminals
 from swingwatch.errors import UserError
-from swingwatch.phasor.area_notes import noted_areas
-from swingwatch.phasor.names import folded, shown, some_of
+from swingwatch.phasor.names import folded, some_of
 from swingwatch.phasor.nominal import odd_ones, other_grid
-from swingwatch.phasor.readers.labels import parent_of
-from swingwatch.phasor.readers.line_ends import LineEnds
-from swingwatch.phasor.readers.overlaps import Overlaps
+from swingwatch.phasor.readers.grouping import (
+    Row,
+    Sensors,
+    area_ids,
+    group_into_areas,
+    shared_s,
+)
 from swingwatch.phasor.readers.source import (
-    MAX_SENSORS,
     Hints,
-    Sensor,
     SensorSource,
     Span,
-    plain_name,
 )
 from swingwatch.phasor.readers.timeline import joined, moment
 from swingwatch.phasor.resample import first_index
-from swingwatch.phasor.twins import without_stream
-from swingwatch.resampling import resample
+from swingwatch.signals.resampling import resample
 
 WEEK_S = 7 * 86400
 SOURCES_DESCRIBED = 4
-EXTRAS = "other channels"  # one area, as many would raise f without adding a witness of any mode
 TWO_DECIMALS = (
     "in two decimals, which look frozen on a calm grid and then raise `unseen` or `blind`, unless"
     " the file has their angles or a third decimal"
 )
-COMPARED_S = 1.0  # less time in common shows nothing of whether two sensors are one
 
 log = logging.getLogger(__name__)
 _Places = dict[SensorSource, tuple[list[int], list[int]]]
-
-
-@dataclass
-class _Row:
-    """One sensor. Its samples may continue from one file into the next."""
-
-    sensor: Sensor
-    station: str
-    path: Path
-    parts: list[tuple[SensorSource, int]] = field(default_factory=list)
-    line_ends: LineEnds = field(default_factory=LineEnds)
 
 
 class Recording:
@@ -66,17 +51,17 @@ class Recording:
         longest_s: int = WEEK_S,
     ) -> None:
         """Without a map, replays of several areas keep them. Otherwise each station is one."""
-        sensors, self._summaries = _Sensors(), defaultdict[str, dict[Path, None]](dict)
+        sensors, self._summaries = Sensors(), defaultdict[str, dict[Path, None]](dict)
         for path, source in sources:
             sensors.add(path, source)
             self._summaries[source.summary][path] = None
-        _check_date_order({source for row in sensors.rows for source, _ in row.parts})
+        check_date_order({source for row in sensors.rows for source, _ in row.parts})
         if split := [row.station for row in sensors.rows if row.station != row.sensor.station]:
             log.warning(
                 "%d stations differ from one of the same name in another file, and count apart: %s",
                 *(len(split), some_of(split)),
             )
-        areas = _group(sensors.rows, area_map)
+        areas = group_into_areas(sensors.rows, area_map)
         self.area_names = dict(zip(area_ids(list(areas)), areas, strict=True))
         self.area_ids = sorted(self.area_names)
         self._rows = {area: areas[name] for area, name in self.area_names.items()}
@@ -120,7 +105,7 @@ class Recording:
         parts = [
             (places, source.samples(rows, start_s, end_s)[None])
             for source, (places, rows) in self._parts[area].items()
-            if _shared_s(_extent(source), (start_s, end_s)) > 0
+            if shared_s(_extent(source), (start_s, end_s)) > 0
         ]
         merged = _merged((1, len(self._rows[area]), _count(start_s, end_s)), parts)
         return self._bounded(merged[0], start_s, end_s)
@@ -149,7 +134,7 @@ class Recording:
         first = 0
         for row in self._rows[area]:
             for source, index, places in row.line_ends.parts:
-                if _shared_s(_extent(source), (start_s, end_s)) > 0:
+                if shared_s(_extent(source), (start_s, end_s)) > 0:
                     wanted[source][0].append(index)
                     wanted[source][1].extend(first + place for place in places)
             first += len(row.line_ends.names)
@@ -210,7 +195,7 @@ class Recording:
     def _placed(self, area: int, start_s: float, end_s: float) -> Iterator[Readings]:
         line_ends = self._line_ends(area, start_s, end_s)
         for source, (sensors, rows) in self._parts[area].items():
-            is_there, lines = _shared_s(_extent(source), (start_s, end_s)) > 0, line_ends[source][1]
+            is_there, lines = shared_s(_extent(source), (start_s, end_s)) > 0, line_ends[source][1]
             for own in source.at_own_rates(rows, start_s, end_s) if is_there else ():
                 of_sensors, of_lines = own.places or (range(len(sensors)), range(len(lines)))
                 places = [sensors[at] for at in of_sensors], [lines[at] for at in of_lines]
@@ -269,18 +254,18 @@ def open_recording(
     return Recording(read_files(paths, hints or Hints()), mapping)
 
 
-def _copies_among(rows: list[_Row]) -> list[_Row]:
+def _copies_among(rows: list[Row]) -> list[Row]:
     names = {folded(row.station) for row in rows if not row.sensor.same_as}
     return [row for row in rows if row.sensor.same_as and folded(row.sensor.same_as) in names]
 
 
-def _has_frequency(row: _Row) -> bool:
+def _has_frequency(row: Row) -> bool:
     source, index = row.parts[0]
     own = source.readings([index], at_s := math.floor(source.spans[0][0]), at_s + 1)
     return own is None or own.hz is not None
 
 
-def _check_date_order(sources: Collection[SensorSource]) -> None:
+def check_date_order(sources: Collection[SensorSource]) -> None:
     """A guess at 12/03/2024 must not part files that the other order joins."""
 
     def stretch_count(order: str) -> int:
@@ -313,149 +298,10 @@ def _extent(source: SensorSource) -> Span:
     return source.spans[0][0], source.spans[-1][1]
 
 
-def _shared_s(one: Span, other: Span) -> float:
-    return min(one[1], other[1]) - max(one[0], other[0])
-
-
-class _Sensors:
-    """The sensors of all files, with repeats left out, since each would count as a witness."""
-
-    def __init__(self) -> None:
-        self.rows: list[_Row] = []
-        self._by_name: dict[tuple[str, str], _Row] = {}
-        self._by_digest: dict[bytes, _Row] = {}
-        self._spellings: dict[tuple[str, str], Sensor] = {}  # the first of each heading
-        self._overlaps = Overlaps()
-
-    def add(self, path: Path, source: SensorSource) -> None:
-        self._spell_as_before(source)
-        twins = []
-        for index, sensor in enumerate(source.sensors):
-            original = self._by_digest.get(sensor.digest) if sensor.digest else None
-            if original and original.parts[0][0].spans[0][0] == source.spans[0][0]:
-                if _is_copy_of(sensor.station, original.sensor.station):
-                    original.line_ends.add(source, index, original.sensor.station)
-                    continue
-                twins.append(f"{shown(sensor.station)} and {shown(original.station)}")
-            row = self._row_for(path, source, sensor)
-            row.parts.append((source, index))
-            row.line_ends.add(source, index, row.sensor.station)
-            self._by_digest.setdefault(sensor.digest, row)
-        if len(self.rows) > MAX_SENSORS:
-            raise UserError(f"{path}: there are more than {MAX_SENSORS} sensors")
-        if twins:
-            log.warning("%s: %d stations repeat another's values: %s", path, len(twins), twins[0])
-
-    def _spell_as_before(self, source: SensorSource) -> None:
-        """A heading may have another case in a later file, or lack its unit. A station that
-        is renamed within a file keeps the name under which an earlier file had it."""
-        keys = [
-            (folded(sensor.station), re.sub(r" ?[(\[]hz[)\]]", "", folded(sensor.channel)))
-            for sensor in source.sensors
-        ]
-        counts = Counter(keys)
-        for at, (key, own) in enumerate(zip(keys, source.sensors, strict=True)):
-            known = self._spellings.get((folded(own.alias), key[1])) if own.alias else None
-            if known and (known.idcode, known.stream) == (own.idcode, own.stream):
-                self._spellings.setdefault(key, known)
-            if counts[key] == 1 and (first := self._spellings.setdefault(key, own)) is not own:
-                lines = tuple(name.replace(own.station, first.station, 1) for name in own.terminals)
-                alias = own.alias or own.station
-                source.sensors[at] = replace(
-                    own, station=first.station, channel=first.channel, terminals=lines, alias=alias
-                )
-
-    def _row_for(self, path: Path, source: SensorSource, sensor: Sensor) -> _Row:
-        """The same name at another time continues a sensor. So do the same values at one time."""
-        station, repeats = sensor.station, 1
-        while row := self._by_name.get((station, sensor.channel)):
-            differs = any(self._overlaps.differ(sensor, source, other) for other, _ in row.parts)
-            if not differs and not _is_another_device(sensor, source, row):
-                return row
-            repeats += 1
-            station = f"{sensor.station} ({repeats})"
-        row = self._by_name[station, sensor.channel] = _Row(sensor, station, path)
-        self.rows.append(row)
-        return row
-
-
-def _is_another_device(sensor: Sensor, source: SensorSource, row: _Row) -> bool:
-    """By stream or IDCODE, unless the two have enough time in common for the values to decide."""
-    known = [other.sensors[index] for other, index in row.parts]
-    streams, idcodes = {s.stream for s in known} - {""}, {s.idcode for s in known} - {None}
-    has_other_stream = sensor.stream and streams and sensor.stream not in streams
-    has_other_idcode = sensor.idcode is not None and idcodes and sensor.idcode not in idcodes
-    # A concentrator may number its stations anew.
-    is_renumbered = sensor.sender is not None and any(s.sender == sensor.sender for s in known)
-    if not (has_other_stream or (has_other_idcode and not is_renumbered)):
-        return False
-    spans = (span for other, _ in row.parts for span in other.spans)
-    return not any(_shared_s(span, own) > COMPARED_S for span in spans for own in source.spans)
-
-
-def _is_copy_of(name: str, original: str) -> bool:
-    return bool(re.fullmatch(rf"(?:copy of )?{re.escape(original)}(?:[\W_].*)?", name, re.I))
-
-
-def _by_source(rows: list[_Row]) -> _Places:
+def _by_source(rows: list[Row]) -> _Places:
     parts: _Places = defaultdict(lambda: ([], []))
     for place, row in enumerate(rows):
         for source, index in row.parts:
             parts[source][0].append(place)
             parts[source][1].append(index)
     return dict(parts)
-
-
-def _group(rows: list[_Row], mapping: dict[str, str] | None) -> dict[str, list[_Row]]:
-    """A map may name a station, a column or a whole file."""
-    areas: dict[str, list[_Row]] = defaultdict(list)
-    unmapped = []
-    has_areas = bool(mapping) or any(row.sensor.area for row in rows)
-    noted = {} if has_areas else noted_areas({row.path for row in rows})
-    stations = {row.station for row in rows}
-    by_name = {folded(row.station): row for row in rows if row.station and not row.sensor.same_as}
-    with_frequency = {folded(row.station): row for row in rows if not row.sensor.is_extra}
-    for row in rows:
-        # One replay may name a station's stream, and another not.
-        own = plain if (plain := without_stream(row.station)) in stations else row.station
-        told = (mapping and _mapped(row, mapping)) or row.sensor.area
-        if row.sensor.is_extra and with_frequency:
-            home = with_frequency.get(parent_of(folded(own), with_frequency))
-            own = home.station if home else EXTRAS
-            if home and not told:
-                told = (mapping and _mapped(home, mapping)) or home.sensor.area
-        if original := by_name.get(folded(row.sensor.same_as)):  # the two are one witness
-            own = original.station
-            told = (mapping and _mapped(original, mapping)) or original.sensor.area or told
-        if area := told if has_areas else noted.get(row.path, own):
-            areas[area].append(row)
-        else:
-            unmapped.append(row.station)
-    if not areas:
-        raise UserError(f"the area map names none of the stations, such as {shown(unmapped[0])}")
-    if unmapped:
-        log.warning(
-            "left out %d sensors that the area map lacks: %s", len(unmapped), some_of(unmapped)
-        )
-    return dict(areas)
-
-
-def _mapped(row: _Row, mapping: dict[str, str]) -> str | None:
-    def first_of(*names: str) -> str | None:
-        return next(filter(None, (mapping.get(folded(name)) for name in names)), None)
-
-    column = row.sensor.channel.rpartition(" ")[0]
-    aliases = {source.sensors[index].alias: 0 for source, index in row.parts}
-    # Another station's namesake, such as PMU (2), needs a row of its own.
-    others = [name for name in aliases if name and row.station == row.sensor.station]
-    by_station = first_of(row.station, column, without_stream(row.station), *others)
-    return by_station or first_of(row.path.name, plain_name(row.path).stem)
-
-
-def area_ids(names: list[str]) -> list[int]:
-    """Areas whose names are all numbers keep them. Otherwise they count from 0."""
-    if all(re.fullmatch(r"[0-9]{1,9}", name) for name in names):
-        ids = [int(name) for name in names]
-        if len(set(ids)) == len(ids):
-            return ids
-    return list(range(len(names)))

@@ -9,12 +9,12 @@ from pathlib import Path
 import msgspec
 
 from swingwatch.config import Stream
-from swingwatch.files import read_at_most, write_durably
 from swingwatch.phasor.codec.configuration import Station, decode_configuration
 from swingwatch.phasor.codec.mapped import rows_for, with_map
 from swingwatch.phasor.names import folded, shown, some_of
 from swingwatch.phasor.shared_maps import marks_of
 from swingwatch.phasor.signal_map import parse_map
+from swingwatch.system.files import read_at_most, write_durably
 
 MAX_FILE_BYTES = 64 << 20
 Names = dict[str, dict[int, str]]  # by stream and IDCODE

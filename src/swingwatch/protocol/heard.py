@@ -6,12 +6,12 @@ from itertools import compress, islice
 from typing import NamedTuple
 
 from swingwatch.arrays import HEARD_FOR_S, STEP_S
+from swingwatch.config.halves import area_of, is_standby, standbys_in
 from swingwatch.estimator.certify.notices import awaits_confirmation
 from swingwatch.estimator.certify.sources import Lines
 from swingwatch.estimator.model import HZ, are_told
 from swingwatch.estimator.report import STATES, LocalEstimates, has_report_size, has_swing
 from swingwatch.estimator.solve import notices_beside
-from swingwatch.halves import area_of, is_standby, standbys_in
 from swingwatch.protocol.timing import REVISABLE_S
 from swingwatch.record import Notice, Record
 

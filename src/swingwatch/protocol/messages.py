@@ -14,7 +14,7 @@ from swingwatch.phasor.delivery import Delivery
 from swingwatch.phasor.fingerprints import FINGERPRINT, MAX_FINGERPRINTS
 from swingwatch.phasor.shared_maps import MARK_BYTES, MAX_MARKS
 from swingwatch.record import LateWindow, NoticeKind, Series
-from swingwatch.swing import same_swing
+from swingwatch.signals.swing import same_swing
 
 Count = Annotated[int, Meta(ge=0, le=10**6)]
 Time = Annotated[float, Meta(ge=0, le=1e11)]
@@ -23,7 +23,7 @@ Figure = Annotated[float, Meta(ge=0, le=1e6)]
 MAX_PROBLEMS, MAX_PROBLEM_CHARS = 8, 200
 MAX_LATE_REPORTS = 6
 MAX_LATE_WINDOWS = 15  # of one old swing
-MAX_HANDED_OVER = 180  # reports in one message, as an area of 0.6.0 sends so many
+MAX_HANDED_OVER = 180  # reports in one message
 MAX_AILING, MAX_NAME_CHARS = 32, 32
 MAX_STREAMS = 32
 MAX_ROWS, MAX_REPLY_ROW_BYTES = 32, 512  # of a table
@@ -108,7 +108,7 @@ class WindowClosed(Message):
     late_reports: Annotated[list[tuple[int, bytes]], Meta(max_length=MAX_LATE_REPORTS)] = []
     is_behind: bool = False  # its machine was too busy for it to do all its work in time
     kept_s: Time | None = None  # unused, and here for the order of the fields
-    owed_since: int | None = None  # its oldest report with no `Receipt`; a leader of 0.6.0 asks
+    owed_since: int | None = None  # likewise
     old_swing: OldSwing | None = None  # one that its own windows cannot take
     steady_s: Time | None = None  # its monotonic clock, for `ClusterTime.most_offset_s`
     is_resting: bool = False  # a standby that has the samples, and makes no report unless called
@@ -197,7 +197,7 @@ class Beat(Message):
     time_s: float | None = None  # cluster time, once it is confirmed
     unheard: list[int] = []  # from the leader: the areas whose swings it wants `PassedOn`
     awaits_reports: bool = False  # a leader waits for no more areas than liars can explain
-    keeps_earlier_swings: bool = True  # always. A coordinator of 0.6.0 asks
+    keeps_earlier_swings: bool = True  # unused, and here for the order of the fields
     receipts: dict[int, Receipt] = {}  # for the followers to give to `unheard` areas
     reached_s: float | None = None  # by the samples of more than f areas, and run on since
     steady_s: float | None = None  # its monotonic clock
@@ -211,10 +211,6 @@ class Checkpoint(Message):
     delta: bytes
 
 
-class Relay(Message):
-    """Ignored. A leader of 0.6.0 asks for help with its targets, and soon sends them itself."""
-
-
 class PassedOn(Message):
     """A follower's reports with swings, from areas that the leader does not hear."""
 
@@ -226,4 +222,4 @@ class PassedOn(Message):
 FromArea = WindowClosed | HandedOver | Reported | Reply | Replies
 ForArea = Ask | Target | ClusterTime | Receipt | Duty  # and not for its neighbours
 ToArea = ForArea | Table
-FromPeer = Beat | Checkpoint | Relay | PassedOn
+FromPeer = Beat | Checkpoint | PassedOn

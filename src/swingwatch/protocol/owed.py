@@ -8,7 +8,7 @@
    offers its old swings one at a time, each with the claims of a few windows. The leader lists
    them in the next record's `earlier_swings`. Areas take turns there, so liars can only delay one
    another's.
-4. What is overdue is also on the area's disk, so that a restart loses none of it.
+4. What has no receipt is also on the area's disk, so that a restart loses none of it.
 
 At worst, a swing is told twice.
 """
@@ -25,7 +25,7 @@ from swingwatch.estimator.model import SWING_KINDS
 from swingwatch.estimator.report import LocalEstimates, has_swing, shortened
 from swingwatch.protocol.messages import MAX_LATE_WINDOWS, HandedOver, OldSwing, Receipt
 from swingwatch.record import Claim, EarlierSwing, LateWindow, Notice, NoticeKind, Record
-from swingwatch.swing import same_swing
+from swingwatch.signals.swing import same_swing
 
 MAX_OWED = 2 * (HEARD_FOR_S // STEP_S + 1)  # reports, of which a window has two at most
 # Old swings. Further ones join one of their kind and frequency, which keeps only its span and peak.
@@ -40,16 +40,19 @@ Stored = tuple[list[tuple[int, bool, bytes]], list[OldSwing]]
 class Owed:
     """An area's side."""
 
-    def __init__(self, stored: bytes = b"") -> None:
+    def __init__(self, *stored: bytes) -> None:
+        """It owes whatever any of the `stored` copies has."""
         self._reports: dict[Key, bytes] = {}  # while their windows can be revised
         self._owed: set[Key] = set()  # those that await a receipt
         self._offered: set[Key] = set()  # in this round through them
         self._untold: set[Key] = set()  # those that never had one, and are in no old swing
         self._old: list[OldSwing] = []
-        with suppress(DecodeError):
-            reports, self._old = msgpack.decode(stored, type=Stored)
-            for report in reports:
-                self.add(*report)
+        for copy in stored:
+            with suppress(DecodeError):
+                reports, old = msgpack.decode(copy, type=Stored)
+                self._old += [swing for swing in old if swing not in self._old]
+                for report in reports:
+                    self.add(*report)
 
     def stored(self, last_end: float) -> bytes:
         """What the ledger may lack of the windows up to that one. It is empty if there is none."""
@@ -63,6 +66,7 @@ class Owed:
             self._untold.add(key)
 
     def since(self) -> int | None:
+        """The end of the oldest window whose report still awaits a receipt."""
         return min(self._owed)[0] if self._owed else None
 
     def offer(self, last_end: float) -> HandedOver:

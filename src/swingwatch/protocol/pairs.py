@@ -17,7 +17,7 @@ from dataclasses import dataclass, field
 from math import inf
 
 from swingwatch.arrays import LEAD_S, STEP_S, WINDOW_S
-from swingwatch.halves import name_of
+from swingwatch.config.halves import name_of
 from swingwatch.protocol.messages import Duty, OldSwing, WindowClosed
 from swingwatch.protocol.timing import EARLY_S, STANDBY_WAIT_S
 

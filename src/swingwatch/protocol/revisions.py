@@ -19,7 +19,7 @@ from math import inf
 from msgspec.structs import replace
 
 from swingwatch.arrays import DEADLINE_S, HEARD_FOR_S
-from swingwatch.halves import area_of, standbys_in
+from swingwatch.config.halves import area_of, standbys_in
 from swingwatch.ledger.chain import MAX_VERSIONS
 from swingwatch.protocol.heard import Sender
 from swingwatch.protocol.roster import Roster
@@ -53,10 +53,10 @@ class _Late:
 
     waiting: set[Sender] = field(default_factory=set)
     written: set[Sender] = field(default_factory=set)  # the ledger has their swings
-    confirms: bool = False  # those that wait would confirm a swing
+    confirms: bool = False  # True if the reports that are still waiting would confirm a swing.
     check_at_s: float = -inf
-    in_vain_at_s: float = -inf  # of the last look that cost much, and added nothing
-    may_hurry: bool = True  # until a look out of turn adds nothing
+    in_vain_at_s: float = -inf  # When a costly check last added nothing to the record.
+    may_hurry: bool = True  # False once a check that was made early has added nothing.
 
 
 class Revisions:
@@ -106,7 +106,10 @@ class Revisions:
                 break
             if now_s >= max(end + TURNS_S[0], (late := self._late[end]).check_at_s):
                 self._check(end, late, now_s)
-                (self._waiting_ends.add if late.waiting else self._waiting_ends.discard)(end)
+                if late.waiting:
+                    self._waiting_ends.add(end)
+                else:
+                    self._waiting_ends.discard(end)
         return [record for record, _ in self._unwritten.values()]
 
     def _asked_ends(self) -> set[int]:

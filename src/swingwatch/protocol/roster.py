@@ -7,8 +7,8 @@ from math import inf
 from statistics import median_low
 
 from swingwatch.arrays import DEADLINE_S, STEP_S, WINDOW_S
+from swingwatch.config.halves import area_of, name_of
 from swingwatch.estimator.certify.sources import Lines
-from swingwatch.halves import area_of, name_of
 from swingwatch.phasor.nominal import odd_ones, other_grid
 from swingwatch.phasor.shared_maps import SharedMaps
 from swingwatch.protocol import timing
@@ -41,7 +41,7 @@ STARTING_WINDOWS = WINDOW_S // STEP_S  # an area that reports nothing by then ha
 class LinkedArea:
     told_time_at_s: float = -inf
     is_told_the_most: bool = False  # until then, its clock may be slow by the link's delay
-    has_data: bool = False  # and reports it in time, so that asking it again is worth while
+    has_data: bool = False  # True if the area has samples and reports them in time.
     newest_sample_s: float = inf  # if it has not said
     behind_at_s: float = -inf
     lag_s: float = 0.0  # how long after a window's end its reports have lately come, at most

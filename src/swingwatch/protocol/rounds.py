@@ -5,8 +5,8 @@ from itertools import islice
 from math import ceil, inf
 
 from swingwatch.arrays import STEP_S
+from swingwatch.config.halves import area_of
 from swingwatch.estimator.solve import Solve
-from swingwatch.halves import area_of
 from swingwatch.protocol.messages import Reply, Subject, Target
 from swingwatch.protocol.quorum import Quorum
 from swingwatch.protocol.roster import Reports, Roster

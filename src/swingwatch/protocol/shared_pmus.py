@@ -19,14 +19,14 @@ Idcodes = dict[int, int]  # the PMU's, in each area that reads it
 
 class SharedPmus:
     def __init__(self) -> None:
-        self._told: list[tuple[int, bytes]] = []
+        self._fingerprints: list[tuple[int, bytes]] = []
         self._current: dict[tuple[int, ...], Idcodes] = {}
         self._groups: dict[tuple[int, ...], tuple[float, Idcodes]] = {}  # and when it was last seen
 
-    def compare(self, told: Iterable[tuple[int, bytes]], now_s: float) -> None:
-        """`told` has areas and their fingerprints. A pair's halves each give their own."""
-        if (told := list(told)) != self._told:
-            self._told, self._current = told, _groups_in(told)
+    def compare(self, fingerprints: Iterable[tuple[int, bytes]], now_s: float) -> None:
+        """Takes each area with its fingerprints. A pair's halves each give their own."""
+        if (fingerprints := list(fingerprints)) != self._fingerprints:
+            self._fingerprints, self._current = fingerprints, _groups_in(fingerprints)
         kept = {k: own for k, own in self._groups.items() if abs(now_s - own[0]) < REMEMBERED_S}
         kept |= {areas: (now_s, idcodes) for areas, idcodes in self._current.items()}
         self._groups = {areas: kept[areas] for areas in sorted(kept, key=len)[-MAX_GROUPS:]}
@@ -50,12 +50,14 @@ def _listed(areas: tuple[int, ...]) -> str:
     return ", ".join(map(str, areas[:AREAS_NAMED])) + f" and {more} more" * (more > 0)
 
 
-def _groups_in(told: list[tuple[int, bytes]]) -> dict[tuple[int, ...], Idcodes]:
+def _groups_in(fingerprints: list[tuple[int, bytes]]) -> dict[tuple[int, ...], Idcodes]:
     """The largest, by the areas that are in each."""
-    whole = [own[: len(own) - len(own) % FINGERPRINT.itemsize] for _, own in told]
+    whole = [own[: len(own) - len(own) % FINGERPRINT.itemsize] for _, own in fingerprints]
     found = np.frombuffer(b"".join(whole), FINGERPRINT)
     counts = [len(own) // FINGERPRINT.itemsize for own in whole]
-    areas = np.repeat(np.array([area for area, _ in told], np.int64), np.array(counts, np.int64))
+    areas = np.repeat(
+        np.array([area for area, _ in fingerprints], np.int64), np.array(counts, np.int64)
+    )
     order = np.lexsort((areas, found["hash"]))
     hashes, areas = found["hash"][order], areas[order]
     is_new = np.ones(len(order), np.bool_)

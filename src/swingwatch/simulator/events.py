@@ -75,6 +75,11 @@ class Cycle(Injection):
     def seen_poles(self, times_s: Floats) -> Complexes:
         return np.asarray(self.growth * (1 - self._power(times_s)) + 1j * self.pole.imag)
 
+    def size_mhz(self, time_s: float) -> float:
+        """Of the cycle alone, as rms over the areas."""
+        assert isinstance(self.event, LimitCycle)
+        return self.event.size_mhz * float(np.sqrt(self._power(np.array(time_s))))
+
     def _power(self, times_s: Floats) -> Floats:
         fading = np.exp(-2 * self.growth * (times_s - self.start_s).clip(0))
         return np.asarray(1 / (1 + (LIMIT_CYCLE_GROWTH**2 - 1) * fading))

@@ -13,7 +13,7 @@ from swingwatch.arrays import RATE_HZ, Floats, bridged
 from swingwatch.phasor.codec.configuration import Phasor, Station
 from swingwatch.phasor.frequency import MAX_STREAM_RATE
 from swingwatch.phasor.power import unwrapped
-from swingwatch.resampling import resample
+from swingwatch.signals.resampling import resample
 from swingwatch.simulator.delivery import Delivery
 from swingwatch.simulator.dynamics import BLOCK, BLOCK_S, block_times_s
 from swingwatch.simulator.metering import BlockPhasors

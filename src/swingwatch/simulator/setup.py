@@ -14,7 +14,6 @@ from msgspec.structs import replace
 from swingwatch.arrays import RATE_HZ, STEP_S, Floats
 from swingwatch.config import SIMULATION_PLAN, ClusterConfig, load_versioned
 from swingwatch.errors import UserError
-from swingwatch.files import make_private, write_durably
 from swingwatch.phasor.codec.configuration import Configuration
 from swingwatch.phasor.codec.data import STAT_INVALID, Layout
 from swingwatch.simulator.chance import generator
@@ -26,6 +25,7 @@ from swingwatch.simulator.metering import BlockPhasors
 from swingwatch.simulator.playback import Playback, first_frames, unpack
 from swingwatch.simulator.scenario import Scenario
 from swingwatch.simulator.world import World
+from swingwatch.system.files import make_private, write_durably
 
 if TYPE_CHECKING:  # its readers are slow to import
     from swingwatch.phasor.recording import Recording

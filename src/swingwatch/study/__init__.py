@@ -1,1 +1,1 @@
-"""A historian's archive, analyzed once and kept. docs/study.md describes it."""
+"""A historian's archive, analyzed once and kept. docs/evaluate.md describes it."""

@@ -18,9 +18,10 @@ from swingwatch.arrays import UNIX_TIMES_S
 from swingwatch.errors import UserError
 from swingwatch.phasor.names import folded, some_of
 from swingwatch.phasor.readers.files import NOT_RECORDINGS, read_files
+from swingwatch.phasor.readers.grouping import EXTRAS, area_ids
 from swingwatch.phasor.readers.labels import parent_of
 from swingwatch.phasor.readers.source import Span, plain_name
-from swingwatch.phasor.recording import EXTRAS, Recording, _check_date_order, area_ids
+from swingwatch.phasor.recording import Recording, check_date_order
 from swingwatch.study.recipe import Recipe
 from swingwatch.study.spans import clipped, extend, joined, without
 
@@ -36,10 +37,10 @@ class File(Struct, kw_only=True):
     """One recording of the archive. A COMTRADE pair is one, under its .cfg file's name."""
 
     name: str  # within the archive's folder
-    stamp: str  # its size and time of change, by which it is known not to have changed
+    stamp: str  # Its size and its time of change, which show whether it has changed.
     problem: str | None = None  # why it cannot be read
     spans: list[Span] = []
-    stations: dict[str, list[str]] = {}  # of each of its areas
+    stations: dict[str, list[str]] = {}  # The stations of each of its areas.
     terminals: dict[str, tuple[str, ...]] = {}  # the same
     has_frequency: bool = True
     other_order: tuple[str, float] = ("", 0)  # as in SensorSource
@@ -150,12 +151,12 @@ class Catalogue:
 
     def __init__(self, files: Sequence[File], recipe: Recipe) -> None:
         self.files = sorted((f for f in files if f.spans), key=lambda f: (f.spans[0], f.name))
-        _check_date_order(self.files)  # type: ignore[arg-type]
+        check_date_order(self.files)  # type: ignore[arg-type]
         from_s = -math.inf if recipe.from_ is None else recipe.from_
         to_s = math.inf if recipe.to is None else recipe.to
         self.files = [file for file in self.files if file.overlaps(from_s, to_s)]
         whole = joined((span for file in self.files for span in file.spans), SEAM_S)
-        self.spans = list(clipped(whole, from_s, to_s))  # with samples
+        self.spans = list(clipped(whole, from_s, to_s))  # The spans that have samples.
         self._homes = _homes(self.files, recipe.groups_stations())
         # Without the user's map, this one makes any few files group as all of them do.
         self.area_map = recipe.area_map if recipe.groups_stations() else self._homes

@@ -6,14 +6,16 @@ from typing import Literal, NamedTuple
 
 from swingwatch.alarms.alarm import Alarm, AlarmEvent
 from swingwatch.events.words import moment
-from swingwatch.swing import same_swing
+from swingwatch.signals.swing import same_swing
 
 Happened = Literal["new", "gone", "changed"]
+MOST_LEVELS_TOLD = 4
 
 
 class Life(NamedTuple):
     gravest: Alarm  # as it stood when it first had its highest level, and a source if it got one
     ended_at: float | None
+    levels: tuple[tuple[float, str], ...]  # when it rose and each time its level changed
 
     def is_up(self, from_s: float, to_s: float) -> bool:
         return self.gravest.raised_at <= to_s and from_s <= (self.ended_at or inf)
@@ -36,7 +38,25 @@ class Life(NamedTuple):
     def when(self) -> str:
         start = self.gravest.raised_at
         lasted = "still up" if self.ended_at is None else f"for {self.ended_at - start:.0f} s"
-        return f"{moment(start)}  {self.gravest.level} {lasted}"
+        if len(self.levels) == 1:
+            return f"{moment(start)}  {self.gravest.level} {lasted}"
+        end = lasted if self.ended_at is None else f"ended at {self._time(self.ended_at)}"
+        return f"{moment(start)}  {self.course()}, {end}"
+
+    def course(self) -> str:
+        """Its levels in turn, so that the highest is not dated from when the alarm rose."""
+        (_, first), *later = self.levels
+        untold = ""
+        if len(self.levels) > MOST_LEVELS_TOLD:
+            highest = next(each for each in self.levels if each[1] == self.gravest.level)
+            later = [each for each in later if each is highest]
+            untold = f", {len(self.levels) - 1 - len(later)} other changes of level"
+        steps = (f"{level} from {self._time(at)}" for at, level in later)
+        return ", ".join([first, *steps]) + untold
+
+    def _time(self, at: float) -> str:
+        """Without its date, if that is the day on which the alarm rose."""
+        return moment(at).removeprefix(moment(self.gravest.raised_at).partition(" ")[0] + " ")
 
     def __str__(self) -> str:
         return f"{self.when()}: {self.gravest.text}"
@@ -64,10 +84,14 @@ class Change(NamedTuple):
 def lives_of(log: Iterable[AlarmEvent]) -> list[Life]:
     """In the order in which they rose."""
     lives: dict[str, Life] = {}
-    for alarm in (change.alarm for change in log):
+    for change in log:
+        alarm = change.alarm
+        levels = lives[alarm.id].levels if alarm.id in lives else ((alarm.raised_at, alarm.level),)
+        if alarm.level != levels[-1][1] and alarm.ended_at is None:
+            levels += ((change.at, alarm.level),)
         gravest = lives[alarm.id].gravest if alarm.id in lives else alarm
         gravest = max(gravest, alarm, key=lambda a: (a.confirmed, a.rank, bool(a.source_areas)))
-        lives[alarm.id] = Life(gravest, alarm.ended_at)
+        lives[alarm.id] = Life(gravest, alarm.ended_at, levels)
     return list(lives.values())
 
 

@@ -17,13 +17,13 @@ MOST_NOTES = 1000
 
 class Area(Struct):
     name: str
-    first: float  # of its samples
+    first: float  # The time of its first sample.
     last: float
 
 
 class Contents(Struct, kw_only=True):
     folder: str
-    spans: list[Span]  # that have samples
+    spans: list[Span]  # The spans that have samples.
     edges: list[tuple[str, str]]  # the files with which each span begins and ends
     areas: dict[int, Area]
     layouts: dict[str, int]  # how many files have each

@@ -14,7 +14,7 @@ from swingwatch.config import NamedMode
 from swingwatch.gateway.history.baselines import Baseline, baselines
 from swingwatch.gateway.history.digest import READING, troughs_in
 from swingwatch.record import Record
-from swingwatch.swing import same_swing
+from swingwatch.signals.swing import same_swing
 
 NO_EVIDENCE = "too_few_witnesses", "forced_or_undamped"  # such a range may be liars', or a tone's
 
@@ -24,7 +24,7 @@ Range = tuple[int, float, float, float]  # a period's start, Hz, and the damping
 
 class Course(Struct):
     baseline: Baseline
-    ranges: list[tuple[int, float, float]]  # of each step that has any, the lowest
+    ranges: list[tuple[int, float, float]]  # The lowest range of each step that has one.
 
     def lowest(self) -> tuple[float, float, int] | None:
         """The bounds and the start of its least damped step. A certified figure is both bounds."""

@@ -26,8 +26,9 @@ class Gap(Struct):
 
     start: int
     end: int
-    areas: list[int] = []  # if that is true only of these
-    stations: list[str] = []  # or only of these stations of theirs, which no file has
+    areas: list[int] = []  # If there are any, only these areas were not watched.
+    # If there are any, only these stations were not watched, since no file has them.
+    stations: list[str] = []
 
 
 class Tally(Struct):
@@ -44,7 +45,8 @@ class Findings(Struct, kw_only=True):
     alarms: list[AlarmEvent]
     gaps: list[Gap]
     readings: list[Reading]  # each mode's medians, for each ten minutes
-    ranges: list[Range]  # the same, while it was withheld
+    # The medians of each mode's range, for the periods in which it was withheld.
+    ranges: list[Range]
     outcomes: dict[str, int]  # how many windows were certified, or refused for each reason
     areas: dict[int, Tally]
 

@@ -34,7 +34,8 @@ class Judged:
     before: State = field(default_factory=lambda: ({}, []))
     after: State = field(default_factory=lambda: ({}, []))
     alarms: list[AlarmEvent] = field(default_factory=list)
-    events: list[Event] = field(default_factory=list)  # that became final in it
+    # The events that became final in this stretch.
+    events: list[Event] = field(default_factory=list)
 
 
 def judge(

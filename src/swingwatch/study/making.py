@@ -11,7 +11,7 @@ from uuid import uuid4
 
 from swingwatch.arrays import WINDOW_S
 from swingwatch.errors import UserError
-from swingwatch.offline.study import FileName, Options, alarm_settings
+from swingwatch.offline.options import FileName, Options, alarm_settings
 from swingwatch.phasor.names import some_of
 from swingwatch.study.catalogue import Catalogue, File, escaped, find_files, look_into
 from swingwatch.study.contents import Contents

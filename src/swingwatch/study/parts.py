@@ -23,7 +23,7 @@ from swingwatch.gateway.history.looks import LOOK_EVERY_S, LOOK_S
 from swingwatch.offline import analysis
 from swingwatch.offline.ambient import AMBIENT_SPAN_S, Pieces
 from swingwatch.offline.lines import lines_in
-from swingwatch.offline.study import hostile_budget_of, roster_of
+from swingwatch.offline.options import hostile_budget_of, roster_of
 from swingwatch.phasor.readers.source import Span
 from swingwatch.record import Record
 from swingwatch.study.catalogue import Catalogue, File, problem_of, warnings_kept
@@ -33,10 +33,12 @@ from swingwatch.study.spans import clipped
 from swingwatch.study.store import Done, pack
 
 PART_S = 3600
-LEAD_S = 600  # of windows before a part, whose records are not kept
-REACH_S = LEAD_S + AMBIENT_SPAN_S + BEHIND_S  # before a part, of which it reads samples
-BLIND_FOR_S = 900  # of a gap, which get records that refuse, as they would in a cluster
-MISSED_FOR_S = 3600  # after its last sample, an area counts as silent. Then it has left
+LEAD_S = 600  # The estimator starts this long before a part. The records of that lead are not kept.
+# A part reads the samples of this long before its start.
+REACH_S = LEAD_S + AMBIENT_SPAN_S + BEHIND_S
+BLIND_FOR_S = 900  # This much of a gap gets records that refuse, as it would in a cluster.
+# An area counts as silent for this long after its last sample. Then it has left the study.
+MISSED_FOR_S = 3600
 
 
 class Part(Struct, kw_only=True):
@@ -44,12 +46,12 @@ class Part(Struct, kw_only=True):
 
     start: int
     end: int
-    spans: list[Span]  # that get records, as far as this part must know
+    spans: list[Span]  # The spans that get records, as far as this part needs to know them.
     bounds: Span
     files: list[File]
     area_map: dict[str, str]
     area_names: dict[int, str]
-    roster: list[int]  # those of them that --without leaves
+    roster: list[int]  # The areas that --without leaves.
     hostile_budget: int
     lines: dict[int, list[Line]]
 

@@ -16,10 +16,10 @@ from typing import Any, TypeVar
 
 from tqdm import tqdm
 
-from swingwatch.control_room import import_extra
+from swingwatch.config.control_room import import_extra
 from swingwatch.errors import UserError
-from swingwatch.linux import die_with, keep_freed_memory
 from swingwatch.study.recipe import Recipe, release
+from swingwatch.system.linux import die_with, keep_freed_memory
 
 IN_FLIGHT = 1024  # tasks. It is more than a cluster has workers
 LOOK_EVERY_S, LOG_EVERY_S = 0.5, 60
@@ -27,7 +27,7 @@ BAR = "{desc}: {percentage:3.0f}%|{bar}| {elapsed} so far, {remaining} left"
 RESUME = "run the same command again to resume"
 
 Result = TypeVar("Result")
-Task = tuple[Callable[[], Result], float]  # with how much work it is
+Task = tuple[Callable[[], Result], float]  # A function, and how much work it is.
 _done: "Synchronized[float] | None" = None  # in a forked worker: the work that all have done
 _kept: dict[Hashable, Any] = {}  # in a worker: what its last task has left for another
 

@@ -11,7 +11,7 @@ from msgspec import Struct
 from swingwatch.errors import UserError
 from swingwatch.estimator import learned
 from swingwatch.offline.lines import lines_text
-from swingwatch.offline.study import Options, area_map_of, area_names_in, time_of
+from swingwatch.offline.options import Options, area_map_of, area_names_in, time_of
 from swingwatch.phasor.readers.source import Hints, zone_named
 from swingwatch.phasor.signal_map import Signal, SignalMap
 

@@ -31,7 +31,7 @@ class Reel:
     area_map: dict[str, str]
     area_names: Mapping[int, str]
     bounds: Span  # samples outside are not given
-    spare: Opened = field(default_factory=dict)  # which an earlier reel has unpacked
+    spare: Opened = field(default_factory=dict)  # Files that an earlier reel has unpacked.
     unread: dict[str, str] = field(default_factory=dict)  # the files that have failed, and why
 
     def __post_init__(self) -> None:
@@ -41,7 +41,7 @@ class Reel:
         self._open: Opened = {}
         self._recording: Recording | None = None
         self._places: dict[int, int] = {}  # each area's id in that recording
-        self._span: Span | None = None  # that was asked for last
+        self._span: Span | None = None  # The span that was asked for last.
 
     def at(self, area: int, start_s: float, end_s: float) -> tuple[Recording, int] | None:
         """A recording that has all of the span, and the area's id in it. None if it has no file."""

@@ -14,7 +14,7 @@ from swingwatch.gateway.associations.found import Associations
 from swingwatch.gateway.associations.ranking import associations
 from swingwatch.gateway.history.digest import READING
 from swingwatch.offline.eigenvalues import SPAN_S, ModelCheck, check_records
-from swingwatch.offline.study import FileName, alarm_settings
+from swingwatch.offline.options import FileName, alarm_settings
 from swingwatch.record import Record
 from swingwatch.study import tables
 from swingwatch.study.changes import Change, changes_between, lives_of
@@ -72,7 +72,7 @@ class SavedStudy:
             findings = judged(self.store, contents, before, limits, processes, shows_progress)
         self.contents, self.findings = contents, findings
         self.lives = lives_of(findings.alarms)
-        self.changes: list[Change] | None = None  # by the other settings
+        self.changes: list[Change] | None = None  # What other settings have changed in the alarms.
         if before is not None:
             self.changes = changes_between(lives_of(before.alarms), self.lives)
 

@@ -1,5 +1,5 @@
-"""A study's folder, whose one SQLite file docs/study.md describes. Each write is one transaction,
-so a kill at any moment leaves a study that can be resumed."""
+"""A study's folder, which holds one SQLite file. Each write is one transaction, so a kill at any
+moment leaves a study that can be resumed."""
 
 import fcntl
 import os
@@ -33,7 +33,7 @@ CREATE TABLE periods (start INTEGER PRIMARY KEY, body BLOB, crc INTEGER);
 CREATE TABLE terminals (start INTEGER PRIMARY KEY, body BLOB, crc INTEGER);
 COMMIT;
 """
-FINDINGS = "findings"  # it is there only while it tells of all the parts, and they are all done
+FINDINGS = "findings"  # This entry exists only while all parts are done, and it covers them all.
 BUSY_S = 60
 BY_PERIOD = "periods", "terminals"
 
@@ -82,7 +82,8 @@ class Store:
         (folder / DATABASE).touch()
         with (folder / "lock").open("w") as lock:
             try:
-                fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)  # which workers do not inherit
+                # Forked workers do not inherit this kind of lock.
+                fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except OSError:
                 raise UserError(f"another `analyze` is working on {folder}") from None
             store = cls(folder)

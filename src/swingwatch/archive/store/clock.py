@@ -7,7 +7,7 @@ import math
 import time
 from collections.abc import Callable, Collection, Iterable
 
-from swingwatch.halves import area_of
+from swingwatch.config.halves import area_of
 
 HEARD_FOR_S = 30.0
 TIMELY_S = 900.0  # samples this near to the areas' clocks are no backlog

@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from swingwatch.errors import UserError
-from swingwatch.files import OWNER_ONLY, sync_folder
+from swingwatch.system.files import OWNER_ONLY, sync_folder
 
 FORMAT = 2
 DAMAGE_CODES = {sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_CONSTRAINT}

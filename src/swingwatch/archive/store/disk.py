@@ -40,9 +40,9 @@ from swingwatch.archive.store.promises import Promises, Row
 from swingwatch.archive.store.sealed import SealedFiles
 from swingwatch.archive.store.slots import Slots
 from swingwatch.config import ArchiveSettings, ClusterConfig, NodeContext
+from swingwatch.config.halves import area_of
 from swingwatch.errors import UserError
-from swingwatch.files import OWNER_ONLY, make_private, open_private, sync_folder
-from swingwatch.halves import area_of
+from swingwatch.system.files import OWNER_ONLY, make_private, open_private, sync_folder
 
 EXPIRED_PREFIX = "first-slot."  # a file's name, where no flipped bit in the data can reach it
 HELD_PREFIX = "held-room."  # likewise

@@ -19,7 +19,7 @@ from swingwatch.archive.batch import MAX_EXTENT_MS, SLOT_MS, Batch, checked, wit
 from swingwatch.archive.limits import TIMELY_MS, backlog_ms
 from swingwatch.archive.spans import AREA_LANE, Claim, Span, clipped, merged
 from swingwatch.config import ArchiveSettings
-from swingwatch.files import OWNER_ONLY, read_at_most, write_durably
+from swingwatch.system.files import OWNER_ONLY, read_at_most, write_durably
 
 BRIDGED_MS = 60_000  # a shorter gap in what is turned away is not kept, which bounds the list
 NOTES_A_RETENTION = 24  # for one area. Each may keep its samples longer by that part of one

@@ -18,8 +18,8 @@ from swingwatch.archive.batch import (
 )
 from swingwatch.archive.messages import MAX_HOLD_MS, MAX_HOLDS, Hold
 from swingwatch.archive.spans import Span, includes, merged, ranges_of
-from swingwatch.files import OWNER_ONLY, write_durably
-from swingwatch.halves import area_of
+from swingwatch.config.halves import area_of
+from swingwatch.system.files import OWNER_ONLY, write_durably
 
 log = logging.getLogger(__name__)
 

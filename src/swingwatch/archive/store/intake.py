@@ -13,7 +13,7 @@ from swingwatch.archive.limits import PMU_BYTES_PER_S
 from swingwatch.archive.messages import Done, Refused, encode
 from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.promises import Row
-from swingwatch.halves import area_of
+from swingwatch.config.halves import area_of
 from swingwatch.net.links import Link
 
 log = logging.getLogger(__name__)

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from swingwatch.archive.batch import MAX_BATCH_BYTES, Batch, BatchName, DamagedBatch, verify
 from swingwatch.archive.spans import Span, merged
-from swingwatch.files import open_private
+from swingwatch.system.files import open_private
 
 SEPARATOR_BYTES, LENGTH_BYTES = 8, 4
 SCAN_BYTES = 1 << 20

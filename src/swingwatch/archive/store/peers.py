@@ -142,8 +142,6 @@ class StorePeers:
                 peer.settled = None
                 await asyncio.sleep(POLL_S / 10)
                 continue
-            # A store of 0.7.0 says so only on the link.
-            reply.wants_to_be_alone |= peer.node.name in self.links.rule.alone
             if not reply.cannot_write:
                 peer.writing_s = time.monotonic()
             peer.heard_s, peer.settled = (

@@ -9,7 +9,7 @@ from swingwatch.archive.echoes import differing
 from swingwatch.archive.limits import AREA_NAMES, Allowance
 from swingwatch.archive.spans import Span, clipped, merged
 from swingwatch.archive.store.slots import Slots
-from swingwatch.halves import is_standby
+from swingwatch.config.halves import is_standby
 
 # Processor time in a second, and at once. Beyond that, batches go unchecked until a replay.
 FOR_A_HALF_S, FOR_ALL_S = (0.0005, 0.02), (0.1, 0.1)

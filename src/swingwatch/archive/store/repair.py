@@ -94,7 +94,10 @@ class Repairer:
                 done = False
             done &= needs == self._needs() and not (was_unsaved or peer.is_unsaved)
             peer.copied = poll if done else None
-            (self.caught_up_with.add if done else self.caught_up_with.discard)(name)
+            if done:
+                self.caught_up_with.add(name)
+            else:
+                self.caught_up_with.discard(name)
             await asyncio.sleep(POLL_S / 2)
 
     def _needs(self) -> object:

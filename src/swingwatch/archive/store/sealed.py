@@ -5,7 +5,7 @@ import os
 from pathlib import Path
 
 from swingwatch.archive.batch import checked, digest_of, with_checksum
-from swingwatch.files import OWNER_ONLY, make_private, write_durably
+from swingwatch.system.files import OWNER_ONLY, make_private, write_durably
 
 log = logging.getLogger(__name__)
 

@@ -30,7 +30,7 @@ from swingwatch.archive.store.surplus import Surplus
 from swingwatch.archive.store.trim import Trimmer
 from swingwatch.archive.store.untold import left_by
 from swingwatch.config import NodeContext
-from swingwatch.halves import area_of, half_of, is_standby
+from swingwatch.config.halves import area_of, half_of, is_standby
 from swingwatch.net.links import Limits, Link, serve
 from swingwatch.net.spare import Yielding
 

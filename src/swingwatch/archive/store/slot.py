@@ -13,7 +13,7 @@ from swingwatch.archive.batch import MAX_EXTENT_MS, BatchName
 from swingwatch.archive.spans import Span
 from swingwatch.archive.store.database import connect
 from swingwatch.archive.store.log import BatchLog, Places
-from swingwatch.files import sync_folder
+from swingwatch.system.files import sync_folder
 
 ROW_COST_BYTES = 128  # what a batch takes in the index
 SCHEMA = """

@@ -19,7 +19,7 @@ from swingwatch.archive.spans import ALL_TIME, Span
 from swingwatch.archive.store.database import is_damage, parts_of
 from swingwatch.archive.store.log import Places
 from swingwatch.archive.store.slot import Cursors, SlotFile, Stored
-from swingwatch.files import make_private, sync_folder
+from swingwatch.system.files import make_private, sync_folder
 
 log = logging.getLogger(__name__)
 

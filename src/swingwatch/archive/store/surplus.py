@@ -17,7 +17,7 @@ from swingwatch.archive.placement import homes
 from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.peers import StorePeers
 from swingwatch.config import NodeContext
-from swingwatch.halves import area_of
+from swingwatch.config.halves import area_of
 
 log = logging.getLogger(__name__)
 

@@ -18,7 +18,7 @@ from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.holds import applies, applies_to_half, released_for, worth
 from swingwatch.archive.store.peers import StorePeers
 from swingwatch.archive.store.repair import Repairer
-from swingwatch.halves import name_of
+from swingwatch.config.halves import name_of
 
 log = logging.getLogger(__name__)
 

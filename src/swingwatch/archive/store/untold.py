@@ -4,7 +4,7 @@ from swingwatch.archive.batch import SLOT_MS, BatchName
 from swingwatch.archive.messages import MAX_NAMES, Found
 from swingwatch.archive.spans import AREA_LANE, Claim, Span, by_lane, is_lane_of, merged, without
 from swingwatch.archive.store.disk import StoreDisk
-from swingwatch.halves import area_of, is_standby
+from swingwatch.config.halves import area_of, is_standby
 
 RANGES_MS = 2_400_000  # of the newest ranges. No two streams are further apart, or one is refused
 MOST_CLAIMS = 16_384

@@ -11,7 +11,7 @@ from swingwatch.estimator.area.kernels import Bends, bends
 from swingwatch.estimator.area.mending import Mended, long_gaps, mend
 from swingwatch.estimator.model import AMPLITUDE_MHZ
 from swingwatch.estimator.tuning import fit as tuning
-from swingwatch.pace import LEAST_RATE
+from swingwatch.signals.pace import LEAST_RATE
 
 WINDOW = WINDOW_S * RATE_HZ
 MAX_SENSORS = 64  # more add cost, and nothing to a few channels

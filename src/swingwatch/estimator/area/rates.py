@@ -19,8 +19,8 @@ from swingwatch.estimator.area.detection.voltage import Voltages
 from swingwatch.estimator.area.mending import Mended
 from swingwatch.estimator.model import AMPLITUDE_MHZ, DAMPING_PCT, HZ, LocalFit
 from swingwatch.estimator.tuning.detection import LEAST_AMPLITUDE_S
-from swingwatch.pace import LEAST_RATE, SAME, filled_share, is_held, note_beats, own_rates
-from swingwatch.resampling import kept_share
+from swingwatch.signals.pace import LEAST_RATE, SAME, filled_share, is_held, note_beats, own_rates
+from swingwatch.signals.resampling import kept_share
 
 NEAR_IMAGE_HZ = 1.0  # a swing that is nearer to its image is measured together with it
 BLENDED_HZ = 0.08  # nearer still, the two cannot be parted, and its size is a lower bound
@@ -66,7 +66,7 @@ class Rates:
         # The median sensor's rate; and the same as its reader gives it, where that may be a limit.
         self.usual_hz, self.told_hz = float(RATE_HZ), math.inf
         if not self._are_full:
-            told = self._told("hz", len(found))[1].tolist()
+            told = self._reader_rates("hz", len(found))[1].tolist()
             self.usual_hz = median_low(map(min, told, found))
             self.told_hz = median_low(told) if readings else math.inf
 
@@ -108,7 +108,7 @@ class Rates:
     @cached_property
     def _rows(self) -> _Rows:
         mended, terminals = self._mended, self._terminals
-        source, told = self._told("hz", len(mended.known))
+        source, told = self._reader_rates("hz", len(mended.known))
         source = np.where(_is_sparse(mended.known), RATE_HZ, source)
         beats, held = self._beats("hz", len(told))
         for row in np.flatnonzero(np.isinf(beats) & (mended.rates_hz < RATE_HZ)).tolist():
@@ -119,7 +119,7 @@ class Rates:
         for quantity in ("mw", "mvar") if terminals else ():
             values = getattr(terminals, quantity)
             beats, held = self._beats(quantity, len(values))
-            rows = _lowered(values, beats, held, *self._told(quantity, len(values)))
+            rows = _lowered(values, beats, held, *self._reader_rates(quantity, len(values)))
             parts.append(rows.first(MAX_TERMINALS))
         if self._voltages:
             kv = self._voltages.kv
@@ -146,7 +146,7 @@ class Rates:
                 found[:, places[is_slower]] = paces[:, is_slower]
         return found
 
-    def _told(self, quantity: str, count: int) -> tuple[Floats, Floats]:
+    def _reader_rates(self, quantity: str, count: int) -> tuple[Floats, Floats]:
         """[row]: the rate of its source, and its own as the reader gives it."""
         source, told = np.zeros((2, count))
         for own in self._readings:

@@ -21,12 +21,6 @@ def backed(values: Floats, hostile: int, share: float = 0.0) -> Floats:
     return np.asarray(-negated[rank])
 
 
-def median_of(values: Floats) -> float:
-    """As `np.median` of a row without NaN, at a fifth of its cost."""
-    (ordered := values.copy()).sort()
-    return float(ordered[(len(values) - 1) // 2] + ordered[len(values) // 2]) / 2
-
-
 def backed_median(values: Floats, hostile: int) -> float:
     """The median, or `backed` if the median is too high for an honest area to be sure to reach."""
     known = values[~np.isnan(values)]

@@ -11,7 +11,7 @@ from swingwatch.estimator.certify.witness import TOLERANCE_HZ, Certificate, Peak
 from swingwatch.estimator.consensus.memory import SwingHistory
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, model_holds
 from swingwatch.estimator.report import MAX_DAMPING_PCT, LocalEstimates
-from swingwatch.swing import WELL_DAMPED_PCT
+from swingwatch.signals.swing import WELL_DAMPED_PCT
 
 ERRORS_IN_95 = 1.96
 ERRORS_IN_QUARTILES = 1.35

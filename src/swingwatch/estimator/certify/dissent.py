@@ -22,7 +22,7 @@ from swingwatch.estimator.tuning.certify import (
     OWN_PCT,
 )
 from swingwatch.estimator.tuning.fit import SWING_RAD_S
-from swingwatch.swing import WELL_DAMPED_PCT
+from swingwatch.signals.swing import WELL_DAMPED_PCT
 
 LOCAL_HZ = SWING_RAD_S[1] / (2 * np.pi)
 EXCUSED_DIVISION, MOST_DIVISION = 10, 30  # five divided windows in a row, and fifteen

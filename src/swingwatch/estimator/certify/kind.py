@@ -25,8 +25,7 @@ from typing import Literal
 
 from msgspec import structs
 
-from swingwatch.arrays import WINDOW_S
-from swingwatch.estimator.certify.backing import median_of
+from swingwatch.arrays import WINDOW_S, median_of
 from swingwatch.estimator.certify.candidate import ERRORS_IN_95, Candidate
 from swingwatch.estimator.certify.tones import (
     RESOLUTION_HZ,

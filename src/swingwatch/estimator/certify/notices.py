@@ -1,4 +1,4 @@
-"""Puts every swing that any area reports into the record. docs/notices.md has the proofs.
+"""Puts every swing that any area reports into the record. docs/proofs.md has the proofs.
 
 A notice is one frequency and one kind. Its witnesses are the areas that report that kind or a
 graver one there, and each has one vote however many swings it reports. A swing may witness
@@ -27,7 +27,7 @@ from swingwatch.estimator.model import (
 from swingwatch.estimator.report import LocalEstimates
 from swingwatch.estimator.tuning.detection import WIDTH_SHARE
 from swingwatch.record import Claim, Notice
-from swingwatch.swing import SAME_SWING_HZ, same_swing, same_swing_up_to_hz
+from swingwatch.signals.swing import SAME_SWING_HZ, same_swing, same_swing_up_to_hz
 
 NAMED_IF_HEALTHY = 5  # of the areas of a confirmed `oscillating` notice
 GROUP_HZ = SAME_SWING_HZ / 2  # warnings that are this close together are confirmed together

@@ -25,7 +25,7 @@ from swingwatch.estimator.tuning.sources import (
     SERIES_MARGIN,
 )
 from swingwatch.record import Mode, Notice, Source, Withheld
-from swingwatch.swing import same_swing
+from swingwatch.signals.swing import same_swing
 
 Lines = Mapping[int, Sequence[Line]]  # what each area's terminals meter
 

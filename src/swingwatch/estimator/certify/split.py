@@ -5,8 +5,8 @@ from functools import lru_cache
 
 import numpy as np
 
-from swingwatch.arrays import Flags, Floats, Ints
-from swingwatch.estimator.certify.backing import backed, backed_median, median_of
+from swingwatch.arrays import Flags, Floats, Ints, median_of
+from swingwatch.estimator.certify.backing import backed, backed_median
 from swingwatch.estimator.report import LocalEstimates
 from swingwatch.estimator.tuning.detection import CLEAR_SPLIT_HZ, CLOCK_MARGIN, MEAN_S, SPLIT_HZ
 from swingwatch.estimator.tuning.warnings import (

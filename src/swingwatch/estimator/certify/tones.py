@@ -21,7 +21,7 @@ from swingwatch.estimator.tuning.certify import (
     SUSPECT_S,
     WANDER_PCT,
 )
-from swingwatch.swing import POORLY_DAMPED_PCT, same_swing
+from swingwatch.signals.swing import POORLY_DAMPED_PCT, same_swing
 
 RESOLUTION_HZ = 1 / WINDOW_S  # a window tells swings apart that differ by this
 

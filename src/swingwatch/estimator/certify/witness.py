@@ -1,6 +1,6 @@
 """The witness rule: where a root may be published, whichever areas lie.
 
-docs/method.md has the proof. Nothing here depends on the solver or on who is excluded.
+docs/proofs.md has the proof. Nothing here depends on the solver or on who is excluded.
 Frequencies are whole ticks, so that no tie is decided by rounding.
 """
 
@@ -8,8 +8,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from swingwatch.arrays import Flags, Floats, Ints
-from swingwatch.estimator.certify.backing import median_of
+from swingwatch.arrays import Flags, Floats, Ints, median_of
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ
 from swingwatch.estimator.tuning.certify import (
     GUARD_HZ,

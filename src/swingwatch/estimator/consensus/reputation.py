@@ -10,8 +10,7 @@ from itertools import repeat
 
 import numpy as np
 
-from swingwatch.arrays import Flags, Floats
-from swingwatch.estimator.certify.backing import median_of
+from swingwatch.arrays import Flags, Floats, median_of
 from swingwatch.estimator.certify.candidate import Candidate
 from swingwatch.estimator.model import DAMPING_PCT, ERROR_PCT, HZ, model_holds
 from swingwatch.estimator.tuning.reputation import CALMS_ALL_MODES, CALMS_ONE_MODE, FREQUENCY_EXCUSE

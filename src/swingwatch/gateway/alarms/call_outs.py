@@ -17,8 +17,8 @@ from swingwatch.alarms.alarm import Alarm, AlarmEvent, alarm_event
 from swingwatch.alarms.book import WEBHOOK, Book, Delivered
 from swingwatch.alarms.guides import advice_words, guides_for, is_for
 from swingwatch.config import GatewaySettings, NodeContext
-from swingwatch.control_room import import_extra
-from swingwatch.desk import WEB, CallOut
+from swingwatch.config.control_room import import_extra
+from swingwatch.config.desk import WEB, CallOut
 from swingwatch.errors import UserError
 from swingwatch.events.words import Names
 from swingwatch.gateway.alarms.receivers import (

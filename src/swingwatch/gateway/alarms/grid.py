@@ -25,7 +25,7 @@ SOURCE_FRESH_S = 10  # a fault interrupts its naming for a few windows
 
 
 class LiveSwing(Struct, kw_only=True):
-    """docs/alarms.md describes each field."""
+    """docs/api.md describes each field."""
 
     id: str
     event: str | None

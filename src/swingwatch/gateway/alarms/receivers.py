@@ -45,7 +45,7 @@ class Unusable(NamedTuple):
 
 
 class Hook:
-    """Posts each change as docs/alarms.md describes it."""
+    """Posts each change as docs/call-outs.md describes it."""
 
     takes_repeats = True
 

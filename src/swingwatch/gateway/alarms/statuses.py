@@ -49,7 +49,10 @@ def _stream_lost(area: AreaStatus) -> str | None:
             return f"Its PMUs no longer come through {each.name}."
     lost = [each.name for each in area.streams if each.good_pct < LOST_BELOW_PCT]
     is_large = area.sensors - area.usable_sensors >= LOST_SHARE * area.sensors
-    if not area.is_starting and len(area.streams) < MAX_STREAMS:  # or only its worst are listed
+    # Usable sensors came by some stream. If all streams seem dead, their meters are too new.
+    is_metered = not area.usable_sensors or any(each.good_pct for each in area.streams)
+    are_all_listed = len(area.streams) < MAX_STREAMS  # or only its worst are
+    if is_metered and are_all_listed and not area.is_starting:
         is_large |= _has_many_unheard(area)
     if not (lost and is_large):
         return None

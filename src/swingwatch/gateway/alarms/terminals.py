@@ -8,7 +8,7 @@ from swingwatch.alarms.alarm import AlarmEvent, Statement
 from swingwatch.alarms.band_sizes import decode, name_of
 from swingwatch.alarms.book import Book
 from swingwatch.alarms.limits import Band, Terminal
-from swingwatch.desk import Limit
+from swingwatch.config.desk import Limit
 from swingwatch.events.words import Names, area_names
 from swingwatch.gateway.alarms.log import AlarmLog
 from swingwatch.gateway.coordinators import Coordinators

@@ -19,7 +19,7 @@ from swingwatch.alarms.rules import MONITOR_KINDS
 from swingwatch.arrays import DEADLINE_S
 from swingwatch.events import Tracker
 from swingwatch.record import Record
-from swingwatch.swing import same_swing
+from swingwatch.signals.swing import same_swing
 
 log = logging.getLogger(__name__)
 

@@ -8,7 +8,7 @@ from msgspec import Meta
 from swingwatch.alarms.alarm import Alarm, AlarmEvent
 from swingwatch.alarms.book import Shelved, ShelvedBand, ShelvedTone, Shelving
 from swingwatch.alarms.guides import Advice, guides_for
-from swingwatch.desk import Limit
+from swingwatch.config.desk import Limit
 from swingwatch.gateway.alarms.grid import Grid
 from swingwatch.gateway.alarms.service import HasEscalated
 from swingwatch.gateway.api.access import ACCESS

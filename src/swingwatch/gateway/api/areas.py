@@ -14,6 +14,7 @@ from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.archive.export import Format, area_files, stream_export, zipped
 from swingwatch.archive.placement import fewest_machines
 from swingwatch.arrays import RATE_HZ, Floats
+from swingwatch.config.halves import Side
 from swingwatch.gateway.api.downloads import DOWNLOADS, download
 from swingwatch.gateway.api.routes import (
     AreaList,
@@ -27,7 +28,6 @@ from swingwatch.gateway.api.routes import (
 )
 from swingwatch.gateway.service import Gateway
 from swingwatch.gateway.waveforms import LONGEST_SPAN_S, MOST_TRACES, TOPS_HZ, spread_over
-from swingwatch.halves import Side
 
 routes = Routes()
 

@@ -8,7 +8,7 @@ from msgspec.structs import asdict
 
 from swingwatch.alarms.band_sizes import name_of
 from swingwatch.alarms.limits import Band
-from swingwatch.desk import Unit
+from swingwatch.config.desk import Unit
 from swingwatch.gateway.alarms.call_outs import RouteState
 from swingwatch.gateway.alarms.webhook import TAKEN
 from swingwatch.gateway.api.access import ACCESS

@@ -17,8 +17,8 @@ from swingwatch.gateway.api.routes import Problem
 from swingwatch.gateway.delivery import STALLED_S
 from swingwatch.gateway.disk import DiskTrouble, FailingDisk, on_disk
 from swingwatch.ledger.client import BrokenChain, Unavailable
-from swingwatch.linux import TCP_NOTSENT_LOWAT
 from swingwatch.phasor.readers.scratch import Scratch
+from swingwatch.system.linux import TCP_NOTSENT_LOWAT
 
 log = logging.getLogger(__name__)
 

@@ -16,7 +16,7 @@ from aiohttp import web
 from msgspec.structs import replace
 from yarl import URL
 
-from swingwatch.control_room import OpenId, import_extra, is_safe_url
+from swingwatch.config.control_room import OpenId, import_extra, is_safe_url
 from swingwatch.errors import UserError
 from swingwatch.gateway.api.access import ACCESS, SIGN_IN
 from swingwatch.gateway.api.routes import Problem, Routes

@@ -1,1 +1,1 @@
-"""What each mode's damping goes with: docs/associations.md."""
+"""What each mode's damping goes with: docs/results.md."""

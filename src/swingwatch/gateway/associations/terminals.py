@@ -10,9 +10,9 @@ import numpy as np
 import zstandard
 
 from swingwatch.arrays import Terminals
-from swingwatch.files import write_durably
 from swingwatch.gateway.history.digest import KEPT_S, PERIOD_S
 from swingwatch.phasor.names import numbered
+from swingwatch.system.files import write_durably
 
 FOLDER = "terminals"  # in a gateway's own, with a file for each period
 MOST_TERMINALS = 12_000  # of one area, which may lie

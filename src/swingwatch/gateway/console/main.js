@@ -87,7 +87,8 @@ function showFrame(page) {
   setText("clock", clockTime(overview.time)); // the gateway's, so it stops when the answers do
   setText("problem-count", overview.problems.length || "");
   const onclick = overview.holder ? signOut : () => attempt("sign in", signIn);
-  patch(byId("session"), overview.holder?.name, el("button", { onclick }, overview.holder ? "Sign out" : "Sign in"));
+  const name = overview.holder?.name;
+  patch(byId("session"), name && el("span", { title: name }, name), el("button", { onclick }, overview.holder ? "Sign out" : "Sign in"));
 }
 
 // Once for each subject. On a narrow screen the detail comes before its list.

@@ -46,6 +46,6 @@ export const UNITS = { damping_pct: "%", frequency_hz: "Hz", amplitude_mhz: "mHz
 export const LINE_COLOURS = ["#dfe4ea", "#7fa6c7", "#86b5a0", "#8a929c", "#b9cbe0", "#5b86a8", "#b5c9a8", "#5c948f"];
 
 export function evidenceOf({ margin, corroborated }) {
-  const backing = corroborated ? "Other areas back it." : "Only this area's own measurements show it.";
+  const backing = corroborated ? "Other areas confirm it." : "Only this area's own measurements show it.";
   return `It supplies ${margin.toFixed(margin < 10 ? 1 : 0)} times the energy of the next area. ${backing}`;
 }

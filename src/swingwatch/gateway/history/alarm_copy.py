@@ -17,7 +17,7 @@ from swingwatch.gateway.clock import ClusterClock
 from swingwatch.gateway.history.database import Database, DiskTrouble, keep_newest
 from swingwatch.gateway.history.rows import Row, bodies, insert
 from swingwatch.ledger.client import Unavailable
-from swingwatch.swing import same_swing
+from swingwatch.signals.swing import same_swing
 
 KEPT_ALARM_EVENTS = 200_000
 COPY_EVERY_S = 1.0

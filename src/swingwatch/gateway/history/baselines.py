@@ -27,7 +27,7 @@ from swingwatch.gateway.history.digest import (
 )
 from swingwatch.gateway.history.survey import Survey
 from swingwatch.record import Series
-from swingwatch.swing import SAME_SWING_HZ
+from swingwatch.signals.swing import SAME_SWING_HZ
 
 DAY_S = 24 * 3600
 Days = Literal[1, 7, 30, 365]

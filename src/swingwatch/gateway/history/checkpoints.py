@@ -137,8 +137,6 @@ async def keep_sharing(database: Database, archive: Archive) -> None:
 
 
 async def share(archive: Archive, name: str, content: bytes) -> None:
-    if any(store.alarm_copies is not None for store in (await archive.health()).stores):
-        raise ArchiveUnavailable("a store of 0.6.0 would drop a gateway that offered one")
     try:
         await archive.put_sealed(name, content, is_urgent=True)
     except ArchiveUnavailable:

@@ -13,7 +13,6 @@ from functools import partial
 from pathlib import Path
 from typing import Concatenate, ParamSpec, TypeVar
 
-from swingwatch.files import OWNER_ONLY
 from swingwatch.gateway.disk import READ_WITHIN_S, DiskTrouble, SlowDisk, in_request, in_time
 from swingwatch.gateway.history.rows import (
     Damaged,
@@ -24,6 +23,7 @@ from swingwatch.gateway.history.rows import (
     insert,
     is_sound,
 )
+from swingwatch.system.files import OWNER_ONLY
 
 __all__ = ["Database", "DiskTrouble", "keep_newest", "prepare"]
 

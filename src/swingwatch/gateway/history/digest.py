@@ -24,7 +24,7 @@ from swingwatch.gateway.history.rows import Row, checked, insert
 from swingwatch.ledger.chain import RecordsLost
 from swingwatch.ledger.client import Unavailable
 from swingwatch.record import Exclusion, Record, Series
-from swingwatch.swing import SAME_SWING_HZ
+from swingwatch.signals.swing import SAME_SWING_HZ
 
 log = logging.getLogger(__name__)
 

@@ -20,7 +20,6 @@ from swingwatch.archive.errors import ArchiveUnavailable, UnknownArea
 from swingwatch.arrays import STEP_S, Floats
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
-from swingwatch.files import write_durably
 from swingwatch.gateway.associations import terminals as stored
 from swingwatch.gateway.history.digest import KEPT_S, PERIOD_S
 from swingwatch.gateway.waveforms import bounded_runs
@@ -29,6 +28,7 @@ from swingwatch.phasor.codec.framing import FrameError
 from swingwatch.phasor.names import folded, numbered
 from swingwatch.phasor.quality import SPIKING_S
 from swingwatch.record import Record
+from swingwatch.system.files import write_durably
 
 LOOK_S, LOOK_EVERY_S = 2, 60
 LOOKS = "\0"  # with which no path's name begins

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 
-from swingwatch.control_room import EmsOutput, host_and_port
+from swingwatch.config.control_room import EmsOutput, host_and_port
 from swingwatch.errors import UserError
 from swingwatch.gateway.delivery import UNDELIVERED_S
 

@@ -27,9 +27,9 @@ POINTS_AN_ASDU = 16  # with their times, no more fit
 class _Master:
     def __init__(self, station: Outstation, connection: apci.Connection) -> None:
         self._station, self._connection = station, connection
-        self._told: dict[int, float | None] = {}
+        self._last_sent: dict[int, float | None] = {}
         # What was sent just as it stopped the transfer is lost, so a start brings every point.
-        connection.register_enabled_cb(lambda _: self._told.clear())
+        connection.register_enabled_cb(lambda _: self._last_sent.clear())
 
     async def converse(self) -> None:
         """A master that holds up its values is dropped, so that none arrives old."""
@@ -71,15 +71,15 @@ class _Master:
             yield mirror(cause.ACTIVATION_CONFIRMATION.value, own)
             yield from _packed(self._values(iec104.DataResCause.INTERROGATED_STATION))
             yield mirror(cause.ACTIVATION_TERMINATION.value, own)
-            self._told.clear()  # some masters heed only the values that have a time
+            self._last_sent.clear()  # some masters heed only the values that have a time
 
     def _values(self, cause: iec104.DataResCause) -> Iterator[iec104.Msg]:
         """The changes, with their time, or else all."""
         is_news, station = cause == iec104.DataResCause.SPONTANEOUS, self._station
         stamp = _stamp(station.now_s(), station.is_time_in_doubt()) if is_news else None
         for address, value in enumerate(station.points(), FIRST_ADDRESS):
-            if not is_news or address not in self._told or self._told[address] != value:
-                self._told[address] = value
+            if not is_news or address not in self._last_sent or self._last_sent[address] != value:
+                self._last_sent[address] = value
                 quality = iec104.MeasurementQuality(
                     value is None, value is None, False, False, False
                 )

@@ -19,7 +19,7 @@ from swingwatch.events.sightings import GRAVITY
 from swingwatch.events.size import Size
 from swingwatch.gateway.modes import Answer, KnownMode
 from swingwatch.record import Notice, Record
-from swingwatch.swing import same_swing
+from swingwatch.signals.swing import same_swing
 
 ALARM_ANALOGS = ("ALARM_LEVEL", "AGE_S")
 ALARM_BITS = ("ADVISORY", "ALERT", "EMERGENCY", "UNACKNOWLEDGED", "ESTIMATE", "QUIET", "OVERDUE")

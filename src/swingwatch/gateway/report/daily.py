@@ -17,7 +17,7 @@ from swingwatch.gateway.report.html import document, fact_list, image, node, sec
 from swingwatch.gateway.report.material import Day
 from swingwatch.gateway.report.page import alarm_table
 from swingwatch.record import Series
-from swingwatch.swing import same_swing
+from swingwatch.signals.swing import same_swing
 
 SERIES = {"window": ("ringdowns", "C0"), "ambient": ("ambient", "0.2")}  # its name and colour
 MODE_HEADINGS = "Mode", "From", "Hz", "Damping, %", "Lowest", "Usually", "Below that in"

@@ -1,4 +1,4 @@
-"""An event's package: one zip file with all that a neighbour needs. docs/reports.md lists it.
+"""An event's package: one zip file with all that a neighbour needs. docs/review.md lists it.
 
 Each area's files are in a zip file of their own inside it, so that many processes can pack at once.
 """

@@ -22,7 +22,7 @@ from swingwatch.events.words import (
 from swingwatch.gateway.report import figures
 from swingwatch.gateway.report.html import document, fact_list, image, node, section, table
 from swingwatch.gateway.report.material import Material
-from swingwatch.swing import FAST_ABOVE_HZ
+from swingwatch.signals.swing import FAST_ABOVE_HZ
 
 AREAS_NAMED = 8
 NO_SAMPLES = (
@@ -73,13 +73,13 @@ def _facts(material: Material) -> Iterable[tuple[str, str]]:
     if event.withdrawn:
         yield "Withdrawn", "Later versions of its windows, from fuller samples, no longer show it."
     if event.confirmed_mhz is not None and event.confirmed_mhz < event.peak_mhz:
-        yield "Confirmed size", f"{event.confirmed_mhz:.1f} mHz, in more areas than may lie"
+        yield "Confirmed size", f"{event.confirmed_mhz:.1f} mHz or more, in several areas"
     yield "Damping", damping_words(event) + ("" if event.damping_pct is None else ", certified")
     yield "Source", _source_words(event, names)
     if event.areas:
         yield "Largest in", area_names(event.areas, names, AREAS_NAMED)
     if not event.confirmed:
-        yield "Unconfirmed", "No more areas reported it than may lie. Check it by other means."
+        yield "Unconfirmed", "Too few areas reported it. Check it by other means."
     if material.from_s > event.start or material.to_s < (event.end or 0):
         yield "Drawn", f"Only {moment(material.from_s)} to {moment(material.to_s)}, around the peak"
     if partial := [each.area for each in material.waveforms if not each.is_whole]:

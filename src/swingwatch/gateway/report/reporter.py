@@ -21,7 +21,7 @@ from swingwatch.gateway.report.material import (
 )
 from swingwatch.gateway.waveforms import WaveformReader, rate_for
 from swingwatch.record import Mode
-from swingwatch.swing import same_swing
+from swingwatch.signals.swing import same_swing
 
 DRAW_S = 60.0
 AREAS_DRAWN = 3

@@ -88,7 +88,8 @@ async def whole(gateway: Gateway) -> object:
 
 
 def _life(life: Life) -> dict[str, object]:
-    return asdict(life.gravest) | {"ended_at": life.ended_at}
+    course = {"ended_at": life.ended_at, "levels": life.levels, "course": life.course()}
+    return asdict(life.gravest) | course
 
 
 @routes.add("/v1/areas", dict)

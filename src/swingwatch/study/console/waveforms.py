@@ -65,7 +65,8 @@ class FileWaveforms(WaveformReader):
             hz = recording.samples(area, *span)
             if terminals := recording.terminals(area, *span):
                 mw, mvar = terminals.mw, terminals.mvar
-        with warnings.catch_warnings(action="ignore", category=RuntimeWarning):  # of gaps
+        # numpy warns of gaps.
+        with warnings.catch_warnings(action="ignore", category=RuntimeWarning):
             read.frequency_hz = np.nanmedian(hz, axis=0)
         for traces, names, values in (
             (read.stations_hz, stations, hz),

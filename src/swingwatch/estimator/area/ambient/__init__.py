@@ -1,1 +1,1 @@
-"""An area's own estimate from minutes of load noise. docs/ambient.md gives the method."""
+"""An area's own estimate from minutes of load noise. docs/method.md gives the method."""

@@ -12,8 +12,8 @@ from functools import cached_property
 
 import numpy as np
 
-from swingwatch.arrays import Complexes, Floats, Singles
-from swingwatch.estimator.area.ambient.predictor import lagged_rows, median, scaled, weights_of
+from swingwatch.arrays import Complexes, Floats, Singles, medians
+from swingwatch.estimator.area.ambient.predictor import lagged_rows, scaled, weights_of
 from swingwatch.estimator.area.ambient.trace import PIECE_TICKS, TICK_HZ, all_known
 
 STEP, STEPS = 10, 60  # ticks between the moments that are tried, and how many are tried
@@ -70,7 +70,7 @@ class Watch:
         likeliest = gains.max(0)
         ends, in_steps = SPANS - 1, np.diff(knows[:20], axis=0, prepend=0)
         own = scores[ends] / np.sqrt(knows[ends])
-        usual = median(powers[usable]) if usable.any() else 1.0
+        usual = medians(powers[usable]) if usable.any() else 1.0
         whole = np.concatenate(
             [
                 np.log(energies[ends[:6]] / totals[ends[:6]].clip(1) / usual + 0.1),

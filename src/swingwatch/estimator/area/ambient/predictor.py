@@ -4,25 +4,16 @@ A moment counts less when its prediction error is large, so the blow of a distur
 the ringdown after it stays in as data.
 """
 
-from typing import Any
-
 import numpy as np
-from numpy.typing import NDArray
 from scipy.linalg import lapack
 from scipy.ndimage import uniform_filter1d
 
-from swingwatch.arrays import Flags, Floats, Singles
+from swingwatch.arrays import Flags, Floats, Singles, medians
 
 LAGS = {1: 24, 2: 22, 3: 18}  # by the number of traces
 FIRST_LAGS = 6  # of the rough predictor, which only finds the size of the errors
 RIDGE = 3e-6  # of the traces' power, so that two equal traces are no singularity
 LEVEL_TICKS, BLOW_TICKS, BLOW = 201, 7, 3.0  # errors are levelled over the first, or in a blow
-
-
-def median(values: NDArray[Any]) -> NDArray[Any]:
-    """Along the last axis. A sort takes a fifth of the time of numpy's own median."""
-    ordered, count = np.sort(values), values.shape[-1]
-    return np.asarray((ordered[..., (count - 1) // 2] + ordered[..., count // 2]) / 2)
 
 
 def scaled(traces: Floats, known: Flags, scales: Floats) -> Singles:
@@ -59,7 +50,7 @@ def first_weights(lagged: Singles, usable: Flags, count: int) -> Singles:
     """From the errors of a rough predictor."""
     short = np.ascontiguousarray(lagged[:, : (FIRST_LAGS + 1) * count])
     power = uniform_filter1d(np.einsum("ij,ij->i", short, short), 21)
-    first = usable[::2] / np.maximum(power[::2], median(power[usable][::5]) + 1e-9)
+    first = usable[::2] / np.maximum(power[::2], medians(power[usable][::5]) + 1e-9)
     some = short[::2] * np.sqrt(first)[:, None]
     gram = (some.T @ some).astype(float) / len(some)
     gram += RIDGE * gram.diagonal().mean() * np.eye(len(gram))
@@ -70,7 +61,7 @@ def first_weights(lagged: Singles, usable: Flags, count: int) -> Singles:
 def weights_of(power: Singles, usable: Flags, count: int) -> Singles:
     """One over the level of the errors' power at each moment, and 0 where a sample is missing."""
     quick, ones = uniform_filter1d(power, BLOW_TICKS), usable.astype(np.float32)
-    usual = median(quick[usable][::5]) + 1e-12
+    usual = medians(quick[usable][::5]) + 1e-12
     share = uniform_filter1d(ones, LEVEL_TICKS) + 0.02
     level = 10 * usual
     for _ in range(2):

@@ -4,8 +4,7 @@ mode, and whether the swing is a tone. The spectra are made once for each fit.""
 import numpy as np
 from scipy import fft
 
-from swingwatch.arrays import Complexes, Flags, Floats
-from swingwatch.estimator.area.ambient.predictor import median
+from swingwatch.arrays import Complexes, Flags, Floats, medians
 from swingwatch.estimator.area.ambient.trace import PIECE_TICKS, TICK_HZ, all_known, gain, ticks
 from swingwatch.estimator.model import DAMPING_PCT, HZ, SUSTAINED
 from swingwatch.estimator.outlooks import PHASES
@@ -46,7 +45,7 @@ class Recent:
         piece."""
         known, turns = self._known, 2 * np.pi * votes[:, HZ] / TICK_HZ
         both = np.square([abs(own), abs(modes)])
-        (own_powers, powers), (usual_own, usual) = both, median(both.compress(known, 2))
+        (own_powers, powers), (usual_own, usual) = both, medians(both.compress(known, 2))
         weights = known / (own_powers + 4 * usual_own[:, None] + 1e-30)
         together, power = np.vecdot(modes, weights * own), np.vecdot(weights, powers)
         coherence = abs(together) / np.sqrt(power * np.vecdot(weights, own_powers))
@@ -83,7 +82,7 @@ class Recent:
         while is_near.any():
             line = np.flatnonzero(is_near)[sizes[is_near].argmax()]
             apart = abs(hz - hz[line])
-            if sizes[line] > tuning.LINE_OVER_RING * median(sizes[apart < 0.15]):
+            if sizes[line] > tuning.LINE_OVER_RING * medians(sizes[apart < 0.15]):
                 tones.append((hz[line], sizes[line] / gain(hz[line]), 0, SUSTAINED))
             is_near &= apart > 3 * tuning.TONE_REACH_HZ
         return tones

@@ -8,8 +8,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from scipy import fft
 
-from swingwatch.arrays import Complexes, Flags, Floats, Singles
-from swingwatch.estimator.area.ambient.predictor import median
+from swingwatch.arrays import Complexes, Flags, Floats, Singles, medians
 from swingwatch.estimator.area.ambient.trace import TICK_HZ
 
 LENGTH, STEPS = 12288, 512  # of the padded traces in ticks, and of an envelope in steps of 7.2 s
@@ -38,7 +37,7 @@ def steadiness(signals: Singles, known: Flags, centres_hz: Floats, blends: Compl
     is_known = padded.reshape(STEPS, -1).mean(1) > 0.7
     swings, ones = fft.ifft(both, overwrite_x=True), is_known.astype(np.float32)
     sizes = abs(swings) * ones + np.float32(1e-9)
-    usual = median(sizes[0].compress(is_known, 1)) if is_known.any() else sizes[0, :, 0]
+    usual = medians(sizes[0].compress(is_known, 1)) if is_known.any() else sizes[0, :, 0]
     turns = swings[0] * (
         ones / sizes[0]
     )  # so that a ringdown counts for no more than other moments

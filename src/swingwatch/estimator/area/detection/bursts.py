@@ -15,8 +15,8 @@ from swingwatch.arrays import Floats, Ints, Singles
 from swingwatch.estimator.area.detection.bank import gain
 from swingwatch.estimator.area.detection.sums import variances
 from swingwatch.estimator.model import FASTEST_SWING_HZ
-from swingwatch.pace import steps_of
-from swingwatch.swing import FAST_ABOVE_HZ
+from swingwatch.signals.pace import steps_of
+from swingwatch.signals.swing import FAST_ABOVE_HZ
 
 LENGTHS = np.array([7, 9, 12, 17, 24, 34, 48, 68, 96, 136])  # of a look, in samples
 LONGEST_S, LEAST_CYCLES = 1.0, 2.2

@@ -22,7 +22,7 @@ from swingwatch.estimator.tuning.detection import (
 )
 from swingwatch.estimator.tuning.warnings import STEADY_CHANGE
 from swingwatch.native import history, swings
-from swingwatch.swing import WELL_DAMPED_PCT, same_swing
+from swingwatch.signals.swing import WELL_DAMPED_PCT, same_swing
 
 SIZES = "mhz", "mw", "mvar", "voltage_pct"
 MOST_FRAMES = 28

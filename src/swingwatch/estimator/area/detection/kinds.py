@@ -28,7 +28,7 @@ from swingwatch.estimator.model import (
     model_holds,
 )
 from swingwatch.estimator.tuning import warnings as tuning
-from swingwatch.swing import POORLY_DAMPED_PCT, SURE_LOG_ODDS, WELL_DAMPED_PCT, same_swing
+from swingwatch.signals.swing import POORLY_DAMPED_PCT, SURE_LOG_ODDS, WELL_DAMPED_PCT, same_swing
 
 # The network scores each kind, and a healthy mode that is WEAK, with 4 to 5% of damping. Then it
 # gives each danger's log share.

@@ -7,7 +7,7 @@ import numpy as np
 from swingwatch.config import GatewaySettings
 from swingwatch.estimator.area.detection.envelope import SIZES, SeenSwing
 from swingwatch.estimator.model import GROWING, MAX_SWINGS, OSCILLATING, Swings, Watch
-from swingwatch.swing import (
+from swingwatch.signals.swing import (
     FAST_ABOVE_HZ,
     FAST_STANDS_OUT,
     FASTEST_HZ,

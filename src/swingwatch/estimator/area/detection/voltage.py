@@ -11,7 +11,7 @@ from swingwatch.arrays import RATE_HZ, Floats, Ints, Readings, Singles
 from swingwatch.estimator.model import SWING_BAND_HZ
 from swingwatch.estimator.tuning.detection import SWITCHING_STEPS
 from swingwatch.native import swings
-from swingwatch.resampling import resample
+from swingwatch.signals.resampling import resample
 
 MAX_VOLTAGES = 1000  # in one area
 # Of a period, and of a jump. Four jumps that go up and down so evenly are a square wave.

@@ -45,7 +45,7 @@ function shelvedLink({ shelved, shelved_bands: bands }) {
 }
 
 function trustedWords({ trusted_sources: hosts }) {
-  return hosts?.length > 0 && ` The defence against liars does not cover ${hosts.join(", ")}.`;
+  return hosts?.length > 0 && ` The defence against false data does not cover ${hosts.join(", ")}.`;
 }
 
 export function showStatus({ overview, view }) {

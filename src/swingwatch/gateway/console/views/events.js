@@ -87,9 +87,10 @@ function eventDetail({ event, alarms }, page) {
     Harmonics: event.harmonics_hz.map((hz) => hertz(hz, 2)).join(", "),
     Withdrawn: event.withdrawn && "Later versions of its windows, from fuller samples, no longer show it.",
     Damping: (dampingOf(event) || "Not measured") + (event.damping_range_pct ? ", not certified" : ""),
-    Source: event.source_areas.length ? `${roster.sourceName(event)}. ${event.source ? evidenceOf(event.source) : ""}` : "Nobody is named",
+    Source: event.source_areas.length ? `${roster.sourceName(event)}. ${event.source ? evidenceOf(event.source) : ""}` : "None was found",
     "Also named": event.source && event.source_areas.length > 1 && roster.links(event.source_areas.slice(1), 8),
     "Largest in": roster.links(event.areas, 8),
+    Id: event.id,
   };
   return [
     el("h3", {}, titleOf(event) + (event.frequency_hz ? ` at ${frequency(event)}` : "")),

@@ -18,10 +18,10 @@ function totals({ alarms, verdicts, false_share: share }) {
 }
 
 function alarmRow(alarm) {
-  const { id, level, text, raised_at: raisedAt, ended_at: endedAt, verdict, cause, deeds, called } = alarm;
-  const seen = deeds.findLast((deed) => deed.what === "acknowledged");
+  const { id, level, text, raised_at: raisedAt, ended_at: endedAt, verdict, cause, deeds, called, acknowledged_by: by } = alarm;
+  const unseen = deeds.some((deed) => deed.what === "acknowledged") ? "Not since it escalated" : "No";
   const onclick = () => writeAbout({ alarm: id, title: `${capital(level)} of ${dateTime(raisedAt)}`, text, guides: alarm.guides });
-  const handled = [seen ? `By ${seen.by}` : "No", called.length > 0 && `called ${called.join(", ")}`].filter(Boolean).join("; ");
+  const handled = [by == null ? unseen : `By ${by}`, called.length > 0 && `called ${called.join(", ")}`].filter(Boolean).join("; ");
   const judged = verdict ? el("span", { class: "words" }, capital(VERDICTS[verdict]), cause && `: ${cause}`) : "";
   return { key: id, cells: [timeCell(raisedAt), endedAt ? clockTime(endedAt) : "still up", level, text, handled, judged, el("button", { onclick }, "Notes")] };
 }

@@ -37,9 +37,10 @@ function timeline(read, study) {
   const share = (seconds) => `${(100 * seconds) / (study.end - study.start)}%`;
   const bar = (kind, fromS, toS, to, words) =>
     el("a", { class: kind, href: to, title: `${dateTime(fromS)} ${words}`, style: { left: share(fromS - study.start), width: share(Math.min(toS ?? Infinity, study.end) - fromS) } });
-  const gravestLast = read.alarms.toSorted((a, b) => LEVELS.indexOf(b.level) - LEVELS.indexOf(a.level));
+  const spans = read.alarms.flatMap((alarm) => alarm.levels.map(([fromS, level], at) => ({ alarm, level, fromS, toS: alarm.levels[at + 1]?.[0] ?? alarm.ended_at })));
+  const gravestLast = spans.toSorted((a, b) => LEVELS.indexOf(b.level) - LEVELS.indexOf(a.level));
   const lanes = {
-    Alarms: gravestLast.map((alarm) => bar(alarm.level, alarm.raised_at, alarm.ended_at, linkOf(alarm, read), alarm.text)),
+    Alarms: gravestLast.map(({ alarm, level, fromS, toS }) => bar(level, fromS, toS, linkOf(alarm, read), alarm.text)),
     Events: read.events.map((event) => bar("", event.start, event.end, href("events", event.id), `${plain(event.kind)}, ${hertz(event.frequency_hz, 2)}`)),
     "Not watched": read.gaps.map((gap) => bar(classes("blind", gap.areas.length && "partly"), gap.start, gap.end, href("history", "", { until: gap.start + 30 }), gap.why)),
   };
@@ -54,10 +55,10 @@ function alarmTable(alarms, read, none) {
       el("a", { href: linkOf(alarm, read) }, dateTime(alarm.raised_at)),
       lasted(alarm),
       el("span", { class: `level ${alarm.level}` }, alarm.level),
-      [alarm.change && el("b", {}, `${alarm.change}: `), alarm.text, alarm.change === "changed" && ` (It was ${alarm.was}.)`],
+      [alarm.change && el("b", {}, `${alarm.change}: `), alarm.text, alarm.levels.length > 1 && ` It began as ${alarm.course}.`, alarm.change === "changed" && ` (It was ${alarm.was}.)`],
     ],
   }));
-  return rows.length ? table(["Raised (UTC)", "Lasted", "Level", "Alarm"], rows) : empty(none);
+  return rows.length ? table(["Raised (UTC)", "Lasted", "Highest level", "Alarm"], rows) : empty(none);
 }
 
 function gapList({ gaps, problems, notes, counts }) {

@@ -1,0 +1,1 @@
+"""What signals mean, for both the readers and the estimator: rates, resampling and swings."""

@@ -1,0 +1,1 @@
+"""Linux, files, threads and descriptors. Nothing here knows about a grid."""

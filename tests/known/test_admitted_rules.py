@@ -1,1 +1,0 @@
-"""Open bugs of the alarm rules, the alarm log and the coordinators."""

@@ -1,0 +1,99 @@
+import asyncio
+import socket
+
+import pytest
+from support.pmu import ORIGIN_S, Device, configuration, frames, until
+
+from swingwatch.config import Stream
+from swingwatch.phasor.codec.configuration import Phasor, encode_configuration
+from swingwatch.phasor.codec.data import STAT_CONFIGURATION_CHANGE
+from swingwatch.phasor.codec.framing import Command
+from swingwatch.phasor.streams import StreamReader
+from swingwatch.system.locker import Locker
+
+CONFIG = configuration()
+BREAKS = {
+    "bit": frames(CONFIG, 1, 2, status=STAT_CONFIGURATION_CHANGE),
+    "size": frames(configuration(4), 1, 2),
+    "gap": frames(CONFIG, 8, 9),
+}
+
+
+@pytest.mark.parametrize("kind", BREAKS)
+def test_frames_that_were_left_are_readable_up_to_the_first_break(kind):
+    locker, stream, (device, own) = (
+        Locker(),
+        Stream(host="127.0.0.1", port=1, idcode=7),
+        socket.socketpair(),
+    )
+    with own:
+        locker.put([((stream.name, encode_configuration(CONFIG), 2), own)])
+    sure, later = frames(CONFIG, 0, 1), BREAKS[kind] + frames(CONFIG, 9, 10)
+    with device:
+        device.sendall(sure[-9:] + sure + later)  # the last process read part of a frame
+        reader = StreamReader([stream], locker=locker)
+        reader._connections.close_inherited()
+        assert device.recv(1) == b""
+    first, *others = (taken := reader.take(ORIGIN_S + 10)).left
+    assert (first.frames, first.doubts) == (sure, b"") and not taken.runs
+    assert b"".join(run.frames for run in others if run.is_unreadable) == later
+    assert not reader.take(ORIGIN_S + 11).left
+    locker.close()
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+async def test_the_old_connection_is_read_until_the_new_one_works_or_fails(monkeypatch, is_refused):
+    monkeypatch.setattr("swingwatch.phasor.streams.OVERLAP_S", 600 if is_refused else 0.2)
+    locker, (old, own) = Locker(), socket.socketpair()
+    async with Device(CONFIG).on_tcp() as port:
+        stream = Stream(host="127.0.0.1", port=closed_port() if is_refused else port, idcode=7)
+        with own:
+            locker.put([((stream.name, encode_configuration(CONFIG), 0), own)])
+        with old:
+            old.sendall((sent := frames(CONFIG, 0, 2))[:1000])
+            reader = StreamReader([stream], locker=locker)
+            old.sendall(sent[1000:])
+            task = asyncio.create_task(reader.run())
+            old.setblocking(False)
+            assert await asyncio.wait_for(asyncio.get_running_loop().sock_recv(old, 1), 10) == b""
+        task.cancel()
+        await asyncio.wait([task])
+    assert b"".join(run.frames for run in reader.take(ORIGIN_S + 2).left) == sent
+    locker.close()
+
+
+async def test_a_connection_that_is_given_up_leaves_the_locker():
+    device, locker = Device(CONFIG), Locker()
+    async with device.on_tcp() as port:
+        reader = StreamReader([Stream(host="127.0.0.1", port=port, idcode=7)], locker=locker)
+        task = asyncio.create_task(reader.run())
+        await until(lambda: Command.START in device.commands and reader._links[0].bequest)
+        task.cancel()
+        await asyncio.wait([task])
+    assert not locker.take()
+    locker.close()
+
+
+@pytest.mark.parametrize("answers", [[Command.SEND_CFG2], [Command.SEND_CFG2, Command.SEND_CFG3]])
+async def test_tc2_a_restart_waits_only_for_answers_that_the_device_gives(answers, monkeypatch):
+    device = Device(configuration(phasors=(Phasor("V1"), Phasor("I1", True))), answers)
+    locker, tasks = Locker(), []
+    async with device.on_tcp() as port:
+        for _ in range(2):  # the first is left as it stands, as a kill would leave it
+            device.commands.clear()
+            reader = StreamReader([Stream(host="127.0.0.1", port=port, idcode=7)], locker=locker)
+            tasks.append(asyncio.create_task(reader.run()))
+            await until(lambda: Command.START in device.commands)
+            reader.read()
+            monkeypatch.setattr("swingwatch.phasor.streams.ANSWER_S", 1000)
+        heard = list(device.commands)
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+    locker.close()
+    assert heard == [Command.SEND_CFG2, Command.SEND_CFG3, Command.START]  # YR2: it asks again
+
+
+def closed_port():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return server.getsockname()[1]

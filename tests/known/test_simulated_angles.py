@@ -7,7 +7,7 @@ from swingwatch.simulator.scenario import load_scenario
 from swingwatch.simulator.world import World
 
 
-@xfail_always(reason="NC3: simulated angles have no noise of their own, by which PMUs are known")
-def test_nc3_two_simulated_pmus_side_by_side_have_different_angles():
+@xfail_always(reason="NB3: simulated angles have no noise of their own, by which PMUs are known")
+def test_nb3_two_simulated_pmus_side_by_side_have_different_angles():
     angle_rad = World(load_scenario("forced"), 10, 1).phasors(2, 1).angle_rad
     assert abs(angle_rad[6] - angle_rad[9]).max() > STEP_RAD

@@ -1,4 +1,4 @@
-# NC3: two simulated PMUs are taken for one
+# NB3: two simulated PMUs are taken for one
 
 **Found by** a trial that split one simulated stream among several areas (`forced`, 10 areas, seed 1). `status` said that areas 4 and 5 read one PMU, although they read different ones.
 
@@ -6,4 +6,4 @@
 
 **Open.** The simulator should give each angle its own noise. That changes every simulated run.
 
-**Test.** `test_nc3_*` in `tests/known/test_simulated_angles.py`.
+**Test.** `test_nb3_*` in `tests/known/test_simulated_angles.py`.

@@ -1,4 +1,4 @@
-# NC1: an unconfirmed alarm can have no event
+# NB1: an unconfirmed alarm can have no event
 
 **Found by** a study of an archive that begins during a forced oscillation of 1.31 Hz and 52 MW. An unconfirmed alert was up for 330 s, and no event was listed. So the swing had no report and no package.
 
@@ -6,4 +6,4 @@
 
 **Open.** A swing that raises an alarm should always be an event. That changes when events are listed, so it needs a trial of how many events faulty areas could then add.
 
-**Test.** `test_nc1_*` in `tests/known/test_events_listed.py`.
+**Test.** `test_nb1_*` in `tests/known/test_events_listed.py`.

@@ -21,6 +21,7 @@ from swingwatch.archive.links import AreaLinks
 from swingwatch.archive.messages import Refused
 from swingwatch.archive.ranges import Ranges
 from swingwatch.archive.spans import AREA_LANE, includes, merged
+from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.server import Store
 from tests.archive.test_stream_ranges import SLOW, kill, with_streams
 
@@ -60,6 +61,12 @@ class Run:
                 self.judge(request.claims)
             return promise(store, link, request)
 
+        def count_first(disk, close=StoreDisk.close):
+            """A store takes batches until the moment at which its disk closes."""
+            self.count_copies()
+            close(disk)
+
+        monkeypatch.setattr(StoreDisk, "close", count_first)
         monkeypatch.setattr(Store, "_put", put_or_refuse)
         monkeypatch.setattr(Store, "_promise", judge_first)
 
@@ -113,7 +120,6 @@ class Run:
         elif fault < 0.25 and not self.down:
             self.down = chance.sample(sorted(rig.stores), chance.choice([1, 3]))
             for name in self.down:
-                self.count_copies()
                 await rig.stop(name)
         elif self.down and chance.random() < 0.3:
             self.start_stores()

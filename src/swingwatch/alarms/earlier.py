@@ -1,5 +1,6 @@
 """What a late report calls for. Each of its windows is weighed as it would have been on time."""
 
+from bisect import bisect_right
 from collections.abc import Iterable, Iterator
 from functools import cache
 
@@ -43,9 +44,12 @@ def _level(found: list[Finding]) -> Level:
     if not found:
         return NONE
     within_s = rules.HOLD_S if found[0].sighting.confirmed else WINDOW_S
-    # Each of these looks at all the spans that hold it, and every span holds one.
-    ends = range(found[0].end, found[-1].end + within_s, within_s)
-    return max(lasting_level(found, end, within_s) for end in ends)
+    # Only spans that end at a finding are tried, since an area chooses how far apart those are.
+    spans = (
+        (last.end, found[bisect_right(found, last.end - within_s, key=_end) : count])
+        for count, last in enumerate(found, 1)
+    )
+    return max(lasting_level(span, end, within_s) for end, span in spans)
 
 
 def _as_known(news: News) -> Dated:

@@ -7,9 +7,10 @@ from support.alarms import Shift, happenings
 from support.gateway import until
 from support.records import notice, record
 
+from swingwatch.alarms import earlier
 from swingwatch.alarms.book import ShelvedBand, Shelving
 from swingwatch.alarms.wording import BY_PEAKS
-from swingwatch.record import EarlierSwing
+from swingwatch.record import Claim, EarlierSwing, LateWindow
 from tests.gateway.alarms.test_restarts import one_by_one, receiver
 
 __all__ = ["receiver"]  # a fixture
@@ -217,6 +218,20 @@ def test_liars_fill_neither_the_list_nor_the_log_and_hide_no_other_area(seed):
         assert any(7 in each.areas for each in up) or not 200 <= window < 260
     assert not any("emergency" in each for each in said)
     assert len(said) < 5 * 4 * len(liars) * 3  # for each place, three changes in two minutes
+
+
+def test_nl2_the_work_for_an_entry_does_not_grow_with_the_time_between_its_windows(monkeypatch):
+    spans, lasting_level = iter(range(20)), earlier.lasting_level
+
+    def counted(*arguments):
+        assert next(spans, None) is not None, "two windows made too many spans"
+        return lasting_level(*arguments)
+
+    monkeypatch.setattr(earlier, "lasting_level", counted)
+    shift, ends = Shift(), (2, 1_800_000_000)
+    shift.end, lie = ends[1] + 900, entry(7, *ends, hz=0.4, mhz=30)
+    lie.windows = tuple(LateWindow(end, Claim(7, 0.4, 30, over_ambient=30)) for end in ends)
+    assert listing(shift, lie) == []
 
 
 def test_a_band_silences_only_the_small_swings_of_its_own_time():

@@ -29,6 +29,7 @@ from swingwatch.archive.errors import (
     ArchiveUnavailable,
     HalvesDiffer,
     MissingSpans,
+    OutOfOrder,
     SealedGone,
     Seconds,
     UncertainRanges,
@@ -40,6 +41,7 @@ from swingwatch.archive.pairs import Pair
 from swingwatch.archive.placement import COPIES, COPIES_TO_ACKNOWLEDGE, writable_stores
 from swingwatch.archive.reader import PAGE_BYTES, PageReader, Scan, Sorter
 from swingwatch.archive.remarks import Remarks
+from swingwatch.archive.sequence import SequenceCheck
 from swingwatch.archive.spans import (
     ALL_TIME,
     AREA_LANE,
@@ -157,6 +159,7 @@ class Archive:
         Frames whose layout is in doubt say so. With `quarantined`, gives instead the frames with
         absurd times that arrived in the span. With a `side`, gives only what that half of a pair
         had. Without one, it raises HalvesDiffer at the end if the two had different frames.
+        Each stream's frames come in order and once, or it raises OutOfOrder at the end.
         """
         nodes = [n for n in self._config.with_role("area", "standby") if n.number == area]
         streams, pair = nodes[0].streams if nodes else [], None
@@ -165,10 +168,12 @@ class Archive:
         if remarks and not quarantined:
             remarks.begin(from_s, to_s, (stream.name for stream in streams))
         sorter, given = Sorter(Additions(self._config, area), pair), set[tuple[str, float, int]]()
+        sequence = SequenceCheck()
         async with aclosing(self._parts(area, from_s, to_s, side)) as parts:
             async for start_s, settled_s, end_s, part in parts:
                 if not quarantined:
-                    for run in sorter.add(part, start_s, settled_s, end_s):
+                    runs = sorter.add(part, start_s, settled_s, end_s)
+                    for run in sequence.passed(runs, ends_page=settled_s >= end_s):
                         if remarks:
                             remarks.note(run)
                         yield run
@@ -181,6 +186,8 @@ class Archive:
                         yield run
         if remarks:
             remarks.end()
+        if spans := clipped(sequence.disordered, _span_of(from_s, to_s)):
+            raise OutOfOrder(area, in_seconds(spans))
         if spans := clipped(sorter.differing, _span_of(from_s, to_s)):
             raise HalvesDiffer(area, in_seconds(spans))
 

@@ -39,6 +39,7 @@ class Sources:
 
     def __init__(self) -> None:
         self.read_bytes = 0
+        self.sifted_bytes = 0  # what the work of adding counts as, apart from unpacking
         self.echoed_bytes = 0  # what `runs_of` has given, and its work counted likewise
         self._runs: defaultdict[str, dict[BatchName, list[RawRun]]] = defaultdict(dict)
 
@@ -52,9 +53,13 @@ class Sources:
         except DamagedBatch:
             self.read_bytes += MAX_CONTENT_BYTES
             return
+        self.add_unpacked(batch.name, contents)
+
+    def add_unpacked(self, name: BatchName, contents: Contents) -> None:
         self.read_bytes += memory_bytes(contents)
+        self.sifted_bytes += 256 * len(contents.runs)
         for run in filter(_is_plain, contents.runs):
-            self._runs[run.stream].setdefault(batch.name, []).append(run)
+            self._runs[run.stream].setdefault(name, []).append(run)
 
     def runs_of(self, echo: Echo) -> list[RawRun]:
         """As the half that wrote the echo had them."""

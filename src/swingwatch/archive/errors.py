@@ -49,6 +49,17 @@ class HalvesDiffer(MissingSpans):
         )
 
 
+class OutOfOrder(MissingSpans):
+    """The frames of `spans` were given, but some came late or twice."""
+
+    def __init__(self, area: int, spans: Sequence[Seconds]) -> None:
+        super().__init__(area, spans)
+        self.args = (
+            f"area {area}: too much is stored around {named_spans(spans)} to put it in order, so "
+            "frames of those times come late or twice: ask for a few seconds, or for one `half`",
+        )
+
+
 def named_spans(spans: Sequence[Seconds]) -> str:
     named = ", ".join(f"[{start:.3f}, {end:.3f})" for start, end in spans[:SPANS_NAMED])
     if len(spans) > SPANS_NAMED:

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import logging
 import math
-from collections import defaultdict, deque
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import AsyncGenerator, Callable, Iterable
 
 from msgspec.structs import replace
@@ -13,8 +13,10 @@ from swingwatch.archive.additions import Additions
 from swingwatch.archive.batch import (
     MAX_CONTENT_BYTES,
     Batch,
+    BatchName,
     Contents,
     DamagedBatch,
+    Echo,
     memory_bytes,
     unpack,
 )
@@ -33,8 +35,8 @@ log = logging.getLogger(__name__)
 PART_BYTES = 96 << 20  # of frames in memory. A page with more is read in several parts
 PAGE_BYTES = 8 << 30  # bounds the work that a liar can cause. An area cannot read as much
 # After this much, the rest is read in the order in which it was stored, so that an area that has
-# been taken over cannot bury what it stored before.
-SOUND_BYTES = PAGE_BYTES // 4
+# been taken over cannot bury what it stored before. An honest minute must fit on either side.
+SOUND_BYTES = PAGE_BYTES // 2
 FETCH_COST_BYTES = 1 << 20  # what asking for one more batch counts as
 
 
@@ -47,6 +49,9 @@ class PageReader:
         self.claims: list[Claim] = []
         self._half, self._span, self._part = half, ALL_TIME, Contents([], [])
         self._part_bytes = self._page_bytes = self._bad_batches = 0
+        # The latest of a pair's batches, since several of the other half's may echo each.
+        self._unpacked = OrderedDict[BatchName, tuple[Contents, int]]()
+        self._unpacked_bytes, self._has_echoes = 0, False
 
     @property
     def is_overfull(self) -> bool:
@@ -84,39 +89,68 @@ class PageReader:
     async def _unpack(self, batch: Batch) -> None:
         """A bad batch accounts for no time, so a span that rests on it is reported as missing."""
         try:
-            contents = unpack(batch)
-            lost = await self._fill_in(contents, ~batch.name.half) if contents.echoes else []
+            own = self._recall(batch.name) or self._unpack_anew(batch)
+            echoed, lost = await self._echoed(own.echoes, ~batch.name.half)
         except DamagedBatch as error:
-            if not self._bad_batches:
-                log.warning("%s stored a bad batch: %s", name_of(batch.name.half), error)
-            self._bad_batches += 1
-            self._page_bytes += MAX_CONTENT_BYTES
+            self._note_bad(batch.name, error)
             return
-        self._part.extend(contents)
-        self._part_bytes += (size_bytes := memory_bytes(contents))
-        self._page_bytes += size_bytes
+        self._part.extend(contents := replace(own, runs=own.runs + echoed))
+        self._part_bytes += memory_bytes(contents)
         self.claims += (
             claims_within(batch.claims, without([ALL_TIME], lost)) if lost else batch.claims
         )
 
-    async def _fill_in(self, contents: Contents, other_half: int) -> list[Span]:
-        """Adds the frames that its echoes stand for. Gives the times of any that are lost."""
-        sources, lost = Sources(), list[Span]()
+    def _note_bad(self, name: BatchName, error: DamagedBatch) -> None:
+        if not self._bad_batches:
+            log.warning("%s stored a bad batch: %s", name_of(name.half), error)
+        self._bad_batches += 1
+        self._page_bytes += MAX_CONTENT_BYTES
+
+    def _recall(self, name: BatchName) -> Contents | None:
+        if name not in self._unpacked:
+            return None
+        self._unpacked.move_to_end(name)
+        return self._unpacked[name][0]
+
+    def _unpack_anew(self, batch: Batch) -> Contents:
+        contents = unpack(batch)
+        self._page_bytes += (size_bytes := memory_bytes(contents))
+        self._has_echoes |= bool(contents.echoes)
+        if self._has_echoes:
+            self._unpacked[batch.name] = contents, size_bytes
+            self._unpacked_bytes += size_bytes
+            while self._unpacked_bytes > PART_BYTES:
+                self._unpacked_bytes -= self._unpacked.popitem(last=False)[1][1]
+        return contents
+
+    async def _source(self, name: BatchName) -> Contents | None:
+        if contents := self._recall(name):
+            return contents
+        self._page_bytes += FETCH_COST_BYTES
+        try:
+            return self._unpack_anew(batch) if (batch := await self.copies.peek(name)) else None
+        except DamagedBatch as error:
+            self._note_bad(name, error)
+            return None
+
+    async def _echoed(self, echoes: list[Echo], other_half: int) -> tuple[list[RawRun], list[Span]]:
+        """The frames that they stand for, and the times of any that are lost."""
+        sources, runs, lost = Sources(), list[RawRun](), list[Span]()
         from_s, to_s = (edge_ms / 1000 for edge_ms in self._span)
-        echoes = [e for e in contents.echoes if e.last_s >= from_s and e.first_s < to_s]
+        echoes = [e for e in echoes if e.last_s >= from_s and e.first_s < to_s]
         for name in {echo.source for echo in echoes}:
-            self._page_bytes += FETCH_COST_BYTES
             may_read = name.half == other_half and not (sources.is_full or self.is_overfull)
-            if may_read and (source := await self.copies.peek(name)):
-                sources.add(source)
-        self._page_bytes += sources.read_bytes
+            if may_read and (source := await self._source(name)):
+                sources.add_unpacked(name, source)
+        self._page_bytes += sources.sifted_bytes
         for echo in echoes:
-            contents.runs += (runs := sources.runs_of(echo))
-            if not runs:
+            runs += (parts := sources.runs_of(echo))
+            if not parts:
                 lost.append(span_of(echo))
             if sources.echoed_bytes > MAX_CONTENT_BYTES:
                 raise DamagedBatch("its echoes stand for more than a batch can hold")
-        return merged(lost)
+        self._page_bytes += sources.echoed_bytes
+        return runs, merged(lost)
 
 
 class Scan:

@@ -19,6 +19,7 @@ from swingwatch.archive.errors import (
     ArchiveUnavailable,
     HalvesDiffer,
     MissingSpans,
+    OutOfOrder,
     UncertainRanges,
     UnknownArea,
 )
@@ -153,7 +154,7 @@ async def _replay(options: argparse.Namespace, archive: Archive, area: int) -> O
         if not frames or isinstance(error, UnknownArea):
             return frames, UserError(str(error))
         note_area(partial_name(out), area)
-        what = "both are" if isinstance(error, HalvesDiffer) else "the rest is"
+        what = "all frames are" if isinstance(error, HalvesDiffer | OutOfOrder) else "the rest is"
         return frames, UserError(f"{error}; {what} in {partial_name(out)}")
     finally:
         for line in remarks.lines() if frames else ():

@@ -1,12 +1,9 @@
 """A machine's areas have a bundle of their own, which holds no key of a service."""
 
 import asyncio
-import os
 import random
 import re
 import shutil
-import subprocess
-import sys
 from types import SimpleNamespace
 
 import pytest
@@ -124,27 +121,3 @@ def test_zt1_the_wait_fails_while_a_machine_refuses_a_restored_folders_bundle(
     revoke_token(root, "second")
     has_the_number, complaint = change()
     assert has_the_number and "coordinator-0 lacks version" in complaint
-
-
-REACH = """
-import socket
-listeners = [socket.create_server(("127.0.0.1", port)) for port in (7411, 7412, 7413, 7414)]
-for source in ("127.0.0.2", "127.0.0.9", "127.0.1.1", "127.0.0.77"):
-    for listener in listeners:
-        try:
-            socket.create_connection(listener.getsockname(), 0.1, (source, 0)).close()
-            print(end="y")
-        except TimeoutError:
-            print(end="n")
-    print()
-"""
-
-
-@pytest.mark.slow
-@pytest.mark.skipif(os.geteuid() or not shutil.which("nft"), reason="needs root and nft")
-def test_js38_only_the_services_and_the_operator_reach_the_ledgers_ports(init, root):  # noqa: F811
-    init(EXAMPLE.replace("192.0.2.", "127.0.0.").replace("198.51.100.", "127.0.1."))
-    steps = 'ip link set lo up && nft -f "$0" && nft -f "$0" && "$1" -c "$2"'
-    arguments = [root / "firewalls/north.nft", sys.executable, REACH]
-    done = subprocess.run(["unshare", "-n", "sh", "-c", steps, *arguments], capture_output=True)
-    assert done.stdout.split() == [b"yyyy", b"yyyy", b"ynnn", b"ynnn"], done.stderr

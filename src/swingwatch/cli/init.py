@@ -11,7 +11,7 @@ from swingwatch.cluster.changes import note_settings
 from swingwatch.cluster.cores import cores_needed
 from swingwatch.cluster.description import Description, Simulated, configure
 from swingwatch.cluster.firewall import FOLDER as FIREWALLS
-from swingwatch.cluster.firewall import write_firewalls
+from swingwatch.cluster.firewall import admitted, write_firewalls
 from swingwatch.cluster.layout import BUNDLES
 from swingwatch.cluster.maps import attach_maps
 from swingwatch.cluster.placement import (
@@ -67,7 +67,13 @@ def run(options: argparse.Namespace) -> None:
     revoked = deploy(root, config, before, renew=options.renew, rekey=options.rekey)
     note_settings(root, before, config)
     _report(root, config, revoked)
-    if changed := write_firewalls(root, config, description.operator_hosts):
+    addresses = admitted(config, description.operator_hosts)
+    if unknown := ", ".join(host for host, found in addresses.items() if not found):
+        print(
+            f"Warning: the rules in {root / FIREWALLS} admit everyone, as this machine does not "
+            f"know the addresses of {unknown}. Run `init` again where it can look them up."
+        )
+    if changed := write_firewalls(root, config, addresses):
         print(f"First load the rules in {root / FIREWALLS} on {', '.join(changed)}, with `nft -f`.")
     rekeyed = sorted({node.machine for node in config.nodes if node.name in options.rekey})
     if len(rekeyed) > 1:

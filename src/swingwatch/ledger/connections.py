@@ -16,7 +16,7 @@ import aiohttp
 
 from swingwatch.config import Node, NodeContext
 from swingwatch.ledger.chain import Unavailable
-from swingwatch.net.addresses import https_url
+from swingwatch.net.addresses import dialling_from, https_url
 from swingwatch.net.tls import refusing, tls_context
 
 LINGER_S = 12.0  # etcd gives up on a request after 5 s and twice its own election timer
@@ -62,8 +62,12 @@ class Connections:
         tls.sslobject_class = refusing(lambda: context.config.revoked)
         progress = aiohttp.TraceConfig()
         progress.on_request_headers_sent.append(self._note_connected)
+        hosts = (node.host for node in context.config.nodes if node.name == context.name)
+        sockets = next(map(dialling_from, hosts), None)  # the operator has no host
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=tls, limit=0, keepalive_timeout=3600),
+            connector=aiohttp.TCPConnector(
+                ssl=tls, limit=0, keepalive_timeout=3600, socket_factory=sockets
+            ),
             timeout=aiohttp.ClientTimeout(),
             trace_configs=[progress],
             skip_auto_headers=["Accept"],  # with it, etcd logs a warning for every request

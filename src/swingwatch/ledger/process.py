@@ -22,7 +22,7 @@ from swingwatch.errors import UserError
 from swingwatch.ledger.chain import MAX_APPEND_BYTES
 from swingwatch.ledger.etcd import MAX_STEPS
 from swingwatch.ledger.strangers import keep_ending_strangers
-from swingwatch.net.addresses import https_url
+from swingwatch.net.addresses import https_url, own_addresses
 from swingwatch.net.certificates import revocation_list
 from swingwatch.system.files import write_durably
 from swingwatch.system.linux import die_with
@@ -90,8 +90,9 @@ class EtcdProcess:
         node = self._context.node
         for port in (node.port, node.peer_port):
             try:
-                family, *_, address = socket.getaddrinfo(node.host, port)[0]
-                socket.create_server(address, family=family).close()
+                for address in own_addresses(node.host):
+                    family = socket.AF_INET6 if ":" in address else socket.AF_INET
+                    socket.create_server((address, port), family=family).close()
             except OSError as error:
                 raise UserError(f"{node.name} cannot use {node.host}:{port}: {error}") from None
 
@@ -148,13 +149,13 @@ class EtcdProcess:
     def _flags(self) -> dict[str, object]:
         node, settings = self._context.node, self._context.config.ledger
         credentials = self._context.credentials("ledger")
-        address = str(socket.getaddrinfo(node.host, None)[0][4][0])  # etcd binds no host name
+        addresses = own_addresses(node.host)  # etcd binds no host name
         flags: dict[str, object] = {
             "name": node.name,
             "data-dir": self.folder,
-            "listen-client-urls": https_url(address, node.port),
+            "listen-client-urls": ",".join(https_url(each, node.port) for each in addresses),
             "advertise-client-urls": https_url(node.host, node.port),
-            "listen-peer-urls": https_url(address, node.peer_port),
+            "listen-peer-urls": ",".join(https_url(each, node.peer_port) for each in addresses),
             "initial-advertise-peer-urls": peer_url(node),
             "pre-vote": "true",
             "heartbeat-interval": settings.heartbeat_ms,

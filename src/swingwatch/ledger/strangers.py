@@ -11,7 +11,7 @@ from collections.abc import Callable, Container, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
-from swingwatch.net.addresses import look_up
+from swingwatch.net.addresses import look_up_all
 from swingwatch.system.linux import system_call
 
 LOOK_S = 5.0
@@ -31,7 +31,7 @@ async def keep_ending_strangers(
     while True:
         await asyncio.sleep(LOOK_S)
         with suppress(OSError):  # also when etcd has just ended
-            ours = {*OWN_MACHINE, *(await asyncio.to_thread(look_up, hosts())).values()}
+            ours = set(OWN_MACHINE).union(*(await asyncio.to_thread(look_up_all, hosts())).values())
             doubtful = await _look(pid, port, ours, doubtful) if (pid := etcd_pid()) else set()
 
 

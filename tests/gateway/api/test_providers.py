@@ -33,6 +33,8 @@ async def rig(tmp_path):
             request.headers.get("Authorization"),
         ):
             return web.json_response({"error": "invalid_client"}, status=401)
+        if refusal := provider.refusals.get((await request.post()).get("refresh_token")):
+            return web.json_response({"error": refusal[1]}, status=refusal[0])
         if request.path in ("/token", "/userinfo") and provider.is_disabled:
             return web.json_response({"error": "invalid_grant"}, status=400)
         return web.json_response(provider.user if request.path == "/userinfo" else provider.said)
@@ -46,6 +48,7 @@ async def rig(tmp_path):
         said |= {"issuer": issuer, "jwks_uri": issuer, "keys": [KEY.as_dict(private=False)]}
         said |= {"access_token": "a", "refresh_token": "r", "token_type": "Bearer"}
         provider = SimpleNamespace(said=said, user=PERSON, basic=None, is_disabled=False, delay_s=0)
+        provider.refusals = {}  # a status and an error, by refresh token
         settings = OpenId(issuer=issuer, client_id="us", viewers=["staff"], operators=["desk"])
         async with gateway_rig(tmp_path, oidc=settings) as rig:
             rig.provider, provider.server = provider, server
@@ -232,6 +235,28 @@ async def test_js12_a_session_with_no_refresh_token_ends_with_its_account(rig):
     rig.provider.is_disabled = True
     await sign_in.check_accounts(rig.gateways[0])
     assert await role_of(rig, token) is None
+
+
+async def test_each_account_is_checked_whatever_the_provider_says_of_the_others(rig):
+    fates = {
+        (400, "invalid_request"): None,  # Dex, of a revoked token
+        (500, "invalid_request"): "viewer",  # Dex, of a removed account
+        (503, "temporarily_unavailable"): "operator",
+        (401, "invalid_client"): "operator",
+        (400, "invalid_grant"): None,
+    }
+    sessions, gateway = [], rig.gateways[0]
+    for number, refusal in enumerate(fates):
+        rig.provider.said["refresh_token"] = str(number)
+        sessions.append((await signing_in(rig, groups=["desk"]))["token"])
+        rig.provider.refusals[str(number)] = refusal
+    await sign_in.check_accounts(gateway)
+    assert [await role_of(rig, token) for token in sessions] == list(fates.values())
+    assert "cannot be checked" in gateway.security.problems["accounts"]
+    rig.provider.refusals.clear()
+    await sign_in.check_accounts(gateway)
+    assert await role_of(rig, sessions[1]) == "operator"
+    assert not gateway.security.problems["accounts"]
 
 
 async def test_an_access_token_that_has_run_out_ends_no_session(rig):

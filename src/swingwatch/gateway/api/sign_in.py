@@ -40,6 +40,8 @@ LONGEST_NAME = 100
 ALGORITHMS = [family + bits for family in ("RS", "PS", "ES") for bits in ("256", "384", "512")]
 ANSWER_S, REFRESH_S, CLOCK_SLACK_S = 3.0, 120.0, 60
 REFUSED = 400, 401  # what UserInfo answers to a token that is no longer good
+# What providers answer to a refresh token that is no longer good. Other errors are not about it.
+ACCOUNT_REFUSED = "invalid_grant", "invalid_request", "invalid_token", "access_denied"
 MOST_BYTES = 1 << 20
 
 
@@ -148,22 +150,41 @@ async def keep_checking_accounts(gateway: Gateway) -> None:
 
 async def check_accounts(gateway: Gateway) -> None:
     """Ends the sessions that the provider no longer stands behind, as of a disabled account."""
-    (_, endpoints), folder = await _provider(gateway), gateway.context.data_dir
-    for holder in await asyncio.to_thread(load_holders, folder):
-        if old := holder.refresh_token:
-            form = {"grant_type": "refresh_token", "refresh_token": old}
-            given = await _granted(gateway, endpoints, **form)
-            is_ended = given.get("error") == "invalid_grant"
-        elif gateway.clock.now_s() < holder.access_ends_at:
-            given, is_ended = {}, await _is_refused(gateway, endpoints, holder.access_token)
-        else:
+    (_, endpoints), failure = await _provider(gateway), ""
+    for holder in await asyncio.to_thread(load_holders, gateway.context.data_dir):
+        try:
+            is_ended = await _has_ended(gateway, endpoints, holder)
+        except (Problem, UserError, OSError) as error:
+            failure = f"The account of {holder.name} cannot be checked, as {error}."
             continue
         if is_ended:
             gateway.signed_out.add(holder.sha256)
             gateway.security.note("sign-out", holder.name, why="the provider has ended it")
-        elif (new := str(given.get("refresh_token") or old)) != old:
-            await asyncio.to_thread(renew_session, folder, replace(holder, refresh_token=new))
+    gateway.security.problems["accounts"] = failure
     await asyncio.to_thread(_store_sign_outs, gateway)
+
+
+async def _has_ended(gateway: Gateway, endpoints: Endpoints, holder: Holder) -> bool:
+    """Some providers answer 500 for an account that has gone, and also for a fault of their own.
+    So such a session may only watch, until a later refresh succeeds."""
+    now_s, folder = int(gateway.clock.now_s()), gateway.context.data_dir
+    if not (old := holder.refresh_token):
+        is_usable = now_s < holder.access_ends_at
+        return is_usable and await _is_refused(gateway, endpoints, holder.access_token)
+    try:
+        given = await _granted(gateway, endpoints, grant_type="refresh_token", refresh_token=old)
+    except Problem as problem:
+        if getattr(problem.__cause__, "status", None) == 500 and not holder.has_lapsed(now_s):
+            await asyncio.to_thread(renew_session, folder, replace(holder, vouched_until=now_s))
+        raise
+    if (error := given.get("error")) in ACCOUNT_REFUSED:
+        return True
+    if error:
+        raise Problem(503, f"the provider answers {printable(str(error))[:LONGEST_NAME]}")
+    new = str(given.get("refresh_token") or old)
+    if (renewed := replace(holder, refresh_token=new, vouched_until=None)) != holder:
+        await asyncio.to_thread(renew_session, folder, renewed)
+    return False
 
 
 async def _usable_access(

@@ -14,6 +14,7 @@ async def test_lg72_a_machine_that_does_not_tell_its_version_is_awaited(tmp_path
     monkeypatch.setattr(readiness, "wait_until_healthy", lambda *_, **__: asyncio.sleep(0))
     monkeypatch.setattr(readiness, "_own_areas", lambda _: asyncio.sleep(0))
     monkeypatch.setattr(readiness, "_unready", lambda *_: None)
+    monkeypatch.setattr(readiness, "_unreached_stores", lambda _: asyncio.sleep(0))
     versions |= {node.name: config.version for node in config.nodes if node.machine != silent}
     assert silent in (await readiness.wait_until_restartable(context, 0, []) or "")
     assert await readiness.wait_until_restartable(context, 0, [silent]) is None

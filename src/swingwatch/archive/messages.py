@@ -242,6 +242,7 @@ class StoreStatus(_StatusAsReleased, kw_only=True):
     differing_areas: list[int] = []  # their two halves have lately stored different frames
     cannot_write: bool = False  # as in `Polled`
     settings_checksum: int = 0
+    unlinked_areas: int = 0  # the areas and standbys that should send to it, and have no link
 
 
 Request = (

@@ -20,7 +20,9 @@ from swingwatch.cluster.placement import unpaired_warning
 from swingwatch.cluster.preflight import operator_of
 from swingwatch.cluster.readiness import (
     falling_behind,
+    hanging,
     require_operator,
+    unreached,
     wait_until_healthy,
     wait_until_restartable,
 )
@@ -92,19 +94,20 @@ def run(options: argparse.Namespace) -> None:
     if options.json:
         print(msgspec.json.encode({"nodes": nodes}).decode())
     elif context.credentials().key.exists():
-        print(_table(nodes), *asyncio.run(_health(context)), sep="\n")
+        print(_table(nodes), *asyncio.run(_health(context, options.wait is not None)), sep="\n")
     else:
         print(_own_nodes(context, nodes))
     if warning := shortage(context.config.named(node.name) for node in nodes if node.pid):
         log.warning("%s", warning)
 
 
-async def _health(context: NodeContext) -> list[str]:
+async def _health(context: NodeContext, has_waited: bool = False) -> list[str]:
+    """After a wait, the verdict is that of the wait's last look, as the exit code is."""
     async with Archive(context) as archive:
         areas, coordinators, fault, stored, _ = await asyncio.gather(
             area_statuses(context),
             coordinator_statuses(context),
-            wait_until_healthy(context, 0),
+            asyncio.sleep(0, None) if has_waited else wait_until_healthy(context, 0),
             archive.health(),
             warn_of_losses(context),
         )
@@ -116,12 +119,15 @@ async def _health(context: NodeContext) -> list[str]:
     blind = sum(area.is_reporting and not area.usable_sensors for area in areas)
     counts = _counts(areas, len(context.config.area_ids()))
     faults = [f"no usable samples reach {blind} of the areas"] * bool(blind) + [fault] * bool(fault)
-    if hung := [str(area.area) for area in areas if area.hung_s is not None]:
-        faults.append(f"{len(hung)} of the areas have stopped reporting, such as area {hung[0]}")
+    faults += filter(None, [hanging(areas)])
     if behind := sum(area.is_behind for area in areas):
         faults.append(f"{behind} areas have fallen behind in the last minute, for lack of cores")
     faults += filter(None, [falling_behind(areas)])
     problems = [f"  {line}" for line in troubles(areas)]
+    if has_waited:
+        faults, problems = [], [*(f"  {fault}" for fault in faults), *problems]
+    if not faults and (lack := unreached(stored.stores)):
+        problems.insert(0, f"  {lack}")
     if faults:
         verdict = f"The cluster is not healthy: {'; '.join(map(str, faults))}."
     elif problems:

@@ -8,6 +8,7 @@ import aiohttp
 from msgspec.structs import replace
 
 from swingwatch.archive.client import Archive
+from swingwatch.archive.messages import StoreStatus
 from swingwatch.cluster.description import API_CERTIFICATE
 from swingwatch.cluster.gateway_check import gateway_problems
 from swingwatch.cluster.layout import TOKEN_FILE
@@ -92,6 +93,7 @@ async def wait_until_restartable(
             or await wait_until_healthy(known, 0, not_yet=not_yet or ())
             or (not_yet is not None and _untold(known.config, versions, not_yet))
             or _unready(await _own_areas(known), without)
+            or (None if not_yet else await _unreached_stores(known))
         )
         if not problems or time.monotonic() > give_up_s:
             return problems
@@ -102,6 +104,25 @@ def falling_behind(areas: list[AreaStatus]) -> str:
     behind = [area.area for area in areas if area.backlog.is_behind]
     more = f" and of {len(behind) - 1} more" * (len(behind) > 1)
     return f"the stores lack samples of area {behind[0]}{more}" if behind else ""
+
+
+def unreached(stores: list[StoreStatus]) -> str | None:
+    """Such a store keeps up by copying from the others, so none of those can be spared."""
+    for store in stores:
+        if store.unlinked_areas:
+            return f"{store.unlinked_areas} areas or standbys do not reach {store.name}"
+    return None
+
+
+def hanging(areas: list[AreaStatus]) -> str | None:
+    if hung := [area.area for area in areas if area.hung_s is not None]:
+        return f"{len(hung)} of the areas have stopped reporting, such as area {hung[0]}"
+    return None
+
+
+async def _unreached_stores(context: NodeContext) -> str | None:
+    async with Archive(context) as archive:
+        return unreached((await archive.health()).stores)
 
 
 def _outdated(config: ClusterConfig, versions: dict[str, int], not_yet: Collection[str]) -> str:
@@ -145,8 +166,8 @@ async def _own_areas(context: NodeContext) -> list[AreaStatus]:
 def _unready(areas: list[AreaStatus], without: Collection[int] = ()) -> str | None:
     if not areas:
         return "no coordinator lists the areas"
-    if behind := falling_behind(areas):
-        return behind
+    if fault := falling_behind(areas) or hanging(areas):
+        return fault
     if absent := [area.absent_half for area in areas if area.absent_half]:
         return f"{len(absent)} areas run on one machine of their two, as {absent[0]} is not ready"
     if count := sum(area.is_starting or not area.connected for area in areas):

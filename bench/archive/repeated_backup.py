@@ -36,7 +36,7 @@ async def measure_backups(root: Path, traffic: Traffic, areas: int) -> None:
             for days in DAYS[:: (-1) ** run]:
                 (folder := root / f"backup-{days}").mkdir(exist_ok=True)
                 started_s = time.process_time()
-                with closing(ArchiveCopy(folder, config.archive.retention_s)) as copy:
+                with closing(ArchiveCopy(folder, config.archive)) as copy:
                     checklist, losses = await copy.update(archive, held_only=False)
                 checklist.save(folder)
                 taken_s[days].append(time.process_time() - started_s)

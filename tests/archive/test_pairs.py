@@ -243,7 +243,7 @@ async def test_a_backup_restores_both_halves(rig, tmp_path):
     await ship(rig, STANDBY, rig.run_of(0, 8), rig.run_of(0, 6, stream="b"))
     before = await rig.replayed(0, 8, side="standby")
     (backup := tmp_path / "backup").mkdir()
-    with closing(ArchiveCopy(backup, rig.config.archive.retention_s)) as copy:
+    with closing(ArchiveCopy(backup, rig.config.archive)) as copy:
         checklist, _ = await copy.update(rig.archive, held_only=False)
     checklist.save(backup)
     await rig.stop()
@@ -362,7 +362,7 @@ async def test_ta6_what_a_half_has_given_up_is_not_missing(rig, tmp_path, standb
     await eventually(lambda: not any(s.disk.samples.usage[FIRST] for s in rig.stores.values()))
     assert await rig.replayed(0, 10) == (rig.frames(0, 1) if standby_s else b"")
     (backup := tmp_path / "backup").mkdir()
-    with closing(ArchiveCopy(backup, rig.config.archive.retention_s)) as copy:
+    with closing(ArchiveCopy(backup, rig.config.archive)) as copy:
         checklist, losses = await copy.update(rig.archive, held_only=True)
     assert not losses and any(checklist.batches.values()) == bool(standby_s)
 

@@ -13,7 +13,7 @@ pytestmark = pytest.mark.slow
 
 async def losses_of_backup(rig, **options):
     (folder := rig.root / "backup").mkdir(exist_ok=True)
-    with closing(ArchiveCopy(folder, rig.config.archive.retention_s)) as copy:
+    with closing(ArchiveCopy(folder, rig.config.archive)) as copy:
         checklist, losses = await copy.update(rig.archive, held_only=False, **options)
     checklist.save(folder)
     return losses
@@ -35,7 +35,37 @@ async def test_no_old_log_is_read_before_all_that_is_new_is_fetched(rig, monkeyp
     monkeypatch.setattr(SavedArchive, "batches", lambda *a: steps.append("read") or read(*a))
     monkeypatch.setattr(Archive, "batches", fetching)
     assert not await losses_of_backup(rig, verify=verify)
-    assert steps[:3] == ["fetch"] * 3 and set(steps[3:]) == ({"read"} if verify else set())
+    assert steps[:3] == ["fetch"] * 3 and set(steps[3:]) == {"read"}
+
+
+async def test_an_old_log_is_read_only_while_the_stores_are_about_to_let_it_go(rig, monkeypatch):
+    rig.config.archive.retention_s = 20 * 86_400
+    rig.start()
+    await rig.store_three_copies(0, 5)
+    assert not await losses_of_backup(rig)
+    slots, read = [], SavedArchive.batches
+    monkeypatch.setattr(SavedArchive, "batches", lambda *a: slots.append(a[1]) or read(*a))
+    assert not await losses_of_backup(rig) and not slots
+    rig.config.archive.retention_s = 86_400
+    assert not await losses_of_backup(rig) and slots
+    await rig.let_expire()
+    slots.clear()
+    assert not await losses_of_backup(rig) and not slots
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+async def test_a_backlog_that_expired_between_two_backups_is_named(rig, is_late):
+    """A gap in an area's ranges is no loss as long as what filled it could not have expired."""
+    rig.start()
+    await rig.store(0, 9)
+    await rig.store(0, 3, area=1)
+    assert not await losses_of_backup(rig)
+    if is_late:
+        await rig.store(3, 9, area=1)
+        await rig.let_expire()
+    named = [loss for loss in await losses_of_backup(rig) if loss.startswith("area")]
+    gap = f"[{rig.origin_s + 2.999:.3f}, {rig.origin_s + 8.999:.3f})"
+    assert [(loss[:6], loss[-len(gap) :]) for loss in named] == [("area 1", gap)] * is_late
 
 
 async def test_samples_that_expired_between_two_backups_are_named_once(rig):

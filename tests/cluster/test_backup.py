@@ -9,11 +9,12 @@ from support.ledger import FIRST_END, after_loss, append_refusals, live_ledger, 
 from swingwatch.archive.errors import UncertainRanges
 from swingwatch.cli.main import dispatch
 from swingwatch.cluster.backup import back_up
-from swingwatch.cluster.backup_folder import LEDGER_FILE
+from swingwatch.cluster.backup_folder import LEDGER_FILE, LEDGER_FILES
 from swingwatch.cluster.restore import restore
 from swingwatch.errors import UserError
 from swingwatch.ledger import keys, upkeep
 from swingwatch.ledger.chain import Fenced
+from swingwatch.ledger.disk import Disk
 from swingwatch.ledger.members import has_quorum
 
 A, B, C = (f"ledger-{number}" for number in range(3))
@@ -123,9 +124,15 @@ async def test_a_backup_says_what_it_lacks_and_is_never_overwritten_by_another_l
         with pytest.raises(UserError, match="records that this ledger lacks"):
             await back_up_all(rig)
     assert (rig.backup / LEDGER_FILE).read_bytes() == kept
-    (rig.backup / LEDGER_FILE).write_bytes(kept[:-1] + bytes([kept[-1] ^ 1]))
-    with pytest.raises(UserError, match="is damaged"):
+    for name in LEDGER_FILES:
+        (rig.backup / name).write_bytes(kept[:-1] + bytes([kept[-1] ^ 1]))
+    await lose_everything(rig)
+    with pytest.raises(UserError, match=r"(?s)only the samples.*records and alarms, is damaged"):
         await restore(rig.backup, rig.root)
+    assert all(Disk(rig.context(name)).founded.exists() for name in (A, B, C))
+    rig.start()
+    await rig.settled()
+    assert await rig.replayed(0, 1) == rig.frames(0, 1)
 
 
 @pytest.mark.slow
@@ -188,3 +195,23 @@ async def test_op43_a_repeated_backup_keeps_the_alarms_that_the_ledger_has_dropp
     async with live_ledger(rig.root, rig.config) as cluster, cluster.client() as ledger:
         assert [event.value for event in await ledger.events.whole()] == values
         assert [event.value for event in await ledger.events.after()] == values[-6:]
+
+
+@pytest.mark.slow
+async def test_an_area_that_runs_through_a_restore_claims_only_what_the_stores_have(rig):
+    async with live_ledger(rig.root, rig.config):
+        await rig.store(0, 2)
+        await back_up_all(rig)
+    await rig.store(2, 4)
+    for node in rig.config.with_role("store"):
+        await rig.wipe(node.name)
+    for name in (A, B, C):
+        shutil.rmtree(rig.context(name).data_dir, ignore_errors=True)
+    await restore(rig.backup, rig.root)
+    rig.start()
+    await rig.settled()
+    await rig.store(4, 7)  # a backlog, from before the restore
+    assert await rig.ranges() == [(0, 2), (4, 7)]
+    assert await rig.replayed(0, 7) == rig.frames(0, 2) + rig.frames(4, 7)
+    rig.origin_s += 600
+    await rig.store(0, 2)

@@ -19,7 +19,7 @@ from swingwatch.archive.saved import SavedArchive
 from swingwatch.archive.store.slots import Slots
 from swingwatch.cluster import backup as backups
 from swingwatch.cluster.backup import back_up
-from swingwatch.cluster.backup_folder import LEDGER_FILE, read_ledger
+from swingwatch.cluster.backup_folder import LEDGER_FILE, LEDGER_FILES, read_ledger
 from swingwatch.cluster.restore import UNSOUND_FILE, restore
 from swingwatch.config import NodeContext, save_config
 from swingwatch.errors import UserError
@@ -367,10 +367,12 @@ async def test_op41_a_restore_names_the_files_that_it_cannot_do_without(rig, tmp
 async def test_damaged_records_are_copied_again_only_from_a_ledger_that_has_them(rig):
     await back_up_all(rig)
     await append_refusals(rig.ledger, 3)
-    flip(path := rig.backup / LEDGER_FILE, 100)
+    for name in LEDGER_FILES:
+        flip(rig.backup / name, 100)
     head = await back_up_all(rig)
     assert read_ledger(rig.backup).head == head
-    flip(path, 100)
+    for name in LEDGER_FILES:
+        flip(rig.backup / name, 100)
     checklist = SavedArchive(rig.backup / "archive").checklist
     checklist.copied_until = head.sequence, "0" * 64
     checklist.save(rig.backup / "archive")

@@ -13,6 +13,7 @@ from pathlib import Path
 from swingwatch.archive.batch import SLOT_MS, Batch, BatchName
 from swingwatch.archive.client import Archive, Inventory
 from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans, named_spans
+from swingwatch.archive.limits import backlog_ms
 from swingwatch.archive.saved import WRITE_BYTES, Checklist, SavedArchive, Tally, logs_in
 from swingwatch.archive.spans import (
     ALL_TIME,
@@ -27,7 +28,9 @@ from swingwatch.archive.spans import (
     without,
 )
 from swingwatch.archive.store.disk import StoreFolder
+from swingwatch.archive.store.expiry import slot_acknowledged_at, start_of
 from swingwatch.archive.store.slots import SlotDamaged
+from swingwatch.config import ArchiveSettings
 
 log = logging.getLogger(__name__)
 
@@ -35,12 +38,14 @@ AREAS_AT_ONCE = 16  # each listing may wait seconds for stores that are silent
 FETCHES_AT_ONCE = (
     8  # each of another area, so that all stores read while this one checks and writes
 )
+DAY_MS = 86_400_000
 
 
 class ArchiveCopy(StoreFolder):
-    def __init__(self, folder: Path, retention_s: int) -> None:
-        super().__init__(folder, retention_s)
+    def __init__(self, folder: Path, settings: ArchiveSettings) -> None:
+        super().__init__(folder, settings.retention_s)
         self.saved = SavedArchive(folder)  # as earlier runs left it
+        self._settings = settings
         self._tally, self._losses = Tally(), list[str]()
         self._missed: list[Span] = []  # they expired before a run reached them
         self._unwritten: list[Batch] = []
@@ -55,9 +60,12 @@ class ArchiveCopy(StoreFolder):
     async def update(
         self, archive: Archive, *, held_only: bool, verify: bool = False
     ) -> tuple[Checklist, list[str]]:
-        """Fetches what it lacks. With `verify`, it then reads all that it has, and replaces what
-        is damaged. Gives what it should now contain, and what of that cannot be had. If too few
-        stores answer, it keeps what those have, and then raises ArchiveUnavailable."""
+        """Fetches the samples that it lacks. It then reads the earlier ones that the stores will
+        soon let go, or all of them with `verify`, and replaces what is damaged.
+
+        Gives what it should now contain, and what of that cannot be had. If too few stores
+        answer, it keeps what those have, and then raises ArchiveUnavailable.
+        """
         with archive.noting_doubts() as doubts:
             try:
                 checklist, losses = await self._update(archive, held_only, verify, doubts)
@@ -80,6 +88,7 @@ class ArchiveCopy(StoreFolder):
             some = areas[first : first + AREAS_AT_ONCE]
             found = await asyncio.gather(*map(archive.inventory, some))
             inventories.update(zip(some, found, strict=True))
+        self.backlogs.merge(before.backlogs)
         self.backlogs.merge(note for each in inventories.values() for note in each.backlogs)
         self.backlogs.save()
         await self._copy(archive, inventories, held_only, verify)
@@ -90,11 +99,15 @@ class ArchiveCopy(StoreFolder):
             log_bytes=self._log_bytes(),
             found={area: joined(claims) for area, claims in tally.claims.items()},
             all_until_ms=before.all_until_ms,
+            backlogs=self.backlogs.notes(),
+            sealed=before.sealed,
+            sealed_lost=before.sealed_lost,
         )
         if checklist.all_until_ms is None:
             checklist.all_until_ms = _newest_ms(before.promised.values())
         if not (held_only or doubts):
             self._note_missed_since(checklist.all_until_ms, inventories)
+            self._note_missed_backlogs(checklist.all_until_ms, inventories)
             checklist.all_until_ms = _newest_ms(each.promised for each in inventories.values())
         for area, inventory in inventories.items():
             promised = await self._owed(archive, area, inventory, held_only)
@@ -129,6 +142,7 @@ class ArchiveCopy(StoreFolder):
         listed = {slot for inventory in inventories.values() for slot in inventory.slots}
         if held_only:
             listed &= self.holds.by_slot.keys()
+        unknown |= self._last_chances(listed & sizes.keys(), inventories)
         expired_ms = max((each.expired_before_ms for each in inventories.values()), default=0)
         # The oldest expire first, but those that have outlived that time are held or a backlog.
         for slot in sorted(listed, key=lambda slot: (slot < expired_ms // SLOT_MS, slot)):
@@ -147,6 +161,17 @@ class ArchiveCopy(StoreFolder):
             if slot in listed:
                 await self._update_slot(archive, slot, inventories, held_only, whole)
 
+    def _last_chances(self, slots: set[int], inventories: dict[int, Inventory]) -> set[int]:
+        """The slots that the stores may have let go by the next run, even if that is late.
+
+        With the usual retention, those are all. With twenty days, reading all would take longer
+        than the day between two runs.
+        """
+        newest_ms = _newest_ms(each.promised for each in inventories.values())
+        since_last_ms = newest_ms - (self.saved.checklist.all_until_ms or 0)
+        until_ms = newest_ms + 2 * max(since_last_ms, DAY_MS) - 1000 * self._settings.retention_s
+        return {slot for slot in slots if slot * SLOT_MS < until_ms or slot in self.holds.by_slot}
+
     def _log_bytes(self) -> dict[int, int]:
         """Only the slots that this run has looked into can have changed."""
         looked = self._tally.counts.keys()
@@ -160,6 +185,24 @@ class ArchiveCopy(StoreFolder):
             if 0 < last_ms < inventory.expired_before_ms:
                 gone = [(AREA_LANE, last_ms, inventory.expired_before_ms)]
                 self._missed += unmet(gone, self._tally.claims[area], ALL_TIME)
+
+    def _note_missed_backlogs(self, last_ms: int, inventories: dict[int, Inventory]) -> None:
+        """An area may have filled the gaps in its ranges since the last run. A sample expires by
+        the time of its acknowledgement, so only a run that is late can have missed any."""
+        safe_until_ms = start_of(slot_acknowledged_at(self._settings, last_ms))
+        if not last_ms or all(i.expired_before_ms <= safe_until_ms for i in inventories.values()):
+            return
+        known = self.saved.checklist.promised
+        first_ms = min((claim[1] for claims in known.values() for claim in claims), default=0)
+        from_ms = max(first_ms, last_ms - backlog_ms(self._settings) - SLOT_MS)
+        for area, inventory in inventories.items():
+            span = AREA_LANE, from_ms, min(last_ms, inventory.expired_before_ms)
+            gaps = unmet([span], self._tally.claims[area], ALL_TIME)
+            if gaps and (inventory.promised or known.get(area)):
+                self._losses.append(
+                    f"area {area}: samples that came late may have expired before they were "
+                    f"copied: {named_spans(in_seconds(gaps))}"
+                )
 
     async def _owed(
         self, archive: Archive, area: int, inventory: Inventory, held_only: bool

@@ -25,7 +25,7 @@ def fill_stores(
     stores: Sequence[NodeContext],
     more_sealed: Iterable[tuple[str, bytes]] = (),
 ) -> list[str]:
-    """Adds to what they hold, so it can be repeated. Gives what the backup should have and lacks.
+    """Adds to what they hold, so it can be repeated. Gives the samples that the backup lacks.
 
     Like any store, each vouches for its ranges only once it has heard the others.
     """
@@ -60,6 +60,7 @@ class _Filling:
         self._check_room()
         saved, tally, held = self._saved, Tally(), Counter[str]()
         for disk in self._disks.values():  # first, so that a store that is left short knows it
+            disk.note_restore(round(1000 * time.time()))
             disk.holds.merge(saved.checklist.holds)
             disk.backlogs.merge(saved.backlogs.notes())
             disk.backlogs.save()

@@ -34,7 +34,7 @@ from swingwatch.archive.spans import (
     unmet,
 )
 from swingwatch.archive.store.database import copy_of, require_format
-from swingwatch.archive.store.expiry import Backlogs
+from swingwatch.archive.store.expiry import Backlogs, Note
 from swingwatch.archive.store.holds import joined_by_name, read_holds
 from swingwatch.archive.store.log import BatchLog
 from swingwatch.archive.store.promises import rows_in
@@ -47,7 +47,7 @@ IndexRow = tuple[int, bytes, int, int]  # a batch's area and digest, and its off
 
 
 class Checklist(Struct, kw_only=True):
-    """What a backup must contain. It is written last, and repeats the ranges and the holds."""
+    """What a backup must contain. It is written last, and repeats the small files."""
 
     head_hash: str | None = None  # of the records that the last finished run copied
     copied_until: tuple[int, str] | None = None  # the newest record's sequence and hash, by any run
@@ -62,6 +62,9 @@ class Checklist(Struct, kw_only=True):
     # The newest acknowledged time when a run last copied all samples. 0 if none has, and None in
     # a backup of 0.8.0 or earlier.
     all_until_ms: int | None = None
+    backlogs: list[Note] = []
+    sealed: set[str] = set()  # the names of the sealed files
+    sealed_lost: set[str] = set()  # of those: a run has said that nothing can replace them
 
     def save(self, folder: Path) -> None:
         content = with_checksum(msgspec.msgpack.encode(self))
@@ -77,7 +80,7 @@ class SavedArchive:
         self.damaged: list[Path] = []  # files without which a loss may go unnoticed
         self.logs = logs_in(self._samples)
         content = None
-        if (path := folder / CHECKLIST_FILE).exists() and not (content := _read_checked(path)):
+        if (path := folder / CHECKLIST_FILE).exists() and not (content := read_checked(path)):
             self.damaged.append(path)
         self.has_checklist = content is not None
         self.checklist = (
@@ -87,6 +90,7 @@ class SavedArchive:
             newer = read_holds(folder / "holds") or []
             self.checklist.holds = joined_by_name([*self.checklist.holds, *newer])
         self.backlogs = Backlogs(folder)
+        self.backlogs.merge(self.checklist.backlogs)
         self.slots = self.logs.keys() | self.checklist.batches.keys()
 
     def allow_for_older_run(self) -> None:
@@ -100,10 +104,12 @@ class SavedArchive:
         self.slots |= listed.batches.keys()
 
     def sealed(self, name: str) -> bytes | None:
-        return _read_checked(self.folder / "sealed" / name)
+        return read_checked(self.folder / "sealed" / name)
 
     def sealed_names(self) -> list[str]:
-        return sorted(path.name for path in (self.folder / "sealed").glob("[!.]*"))
+        """Those that it has, or should have."""
+        present = (path.name for path in (self.folder / "sealed").glob("[!.]*"))
+        return sorted(self.checklist.sealed.union(present))
 
     def batches(self, slot: int) -> Iterator[Batch]:
         """Those that pass their checksum, each once. Either the log's separators or its index
@@ -202,7 +208,7 @@ def logs_in(samples: Path) -> defaultdict[int, list[os.DirEntry[str]]]:
     return logs
 
 
-def _read_checked(path: Path) -> bytes | None:
+def read_checked(path: Path) -> bytes | None:
     try:
         return checked(path.read_bytes())
     except OSError:

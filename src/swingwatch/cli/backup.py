@@ -20,9 +20,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     # It makes a backup far smaller. Its gain was not measured. It is off since the other samples
     # could then not be restored. Use it when only events must be kept: journal/backup.md.
     add("--held-only", action="store_true", help="of the raw samples, only those held for events")
-    # It finds damage before a restore does. It is off since it takes longer as the folder grows.
-    # Use it once a week or so: journal/backup.md.
-    add("--verify", action="store_true", help="also check the earlier files, and repair them")
+    # It finds damage that nothing can mend any more. It is off since it takes longer as the folder
+    # grows. Use it to test the backup's disk: journal/backup.md.
+    add("--verify", action="store_true", help="also read the samples that have left the cluster")
 
 
 def run(options: argparse.Namespace) -> None:

@@ -2,26 +2,29 @@
 
 import logging
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
-import msgspec
-
 from swingwatch.archive.backup import ArchiveCopy
-from swingwatch.archive.batch import digest_of, with_checksum
+from swingwatch.archive.batch import digest_of
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import ArchiveUnavailable
-from swingwatch.archive.messages import Hold
-from swingwatch.archive.saved import SavedArchive
+from swingwatch.archive.messages import CHECKPOINT_PREFIX, Hold
+from swingwatch.archive.saved import Checklist, SavedArchive
+from swingwatch.archive.store.sealed import SealedFiles
 from swingwatch.cluster.backup_folder import (
     ARCHIVE_FOLDER,
     LEDGER_FILE,
     SETUP_FOLDER,
     copy_setup,
+    has_ledger,
     is_last_run_older,
     listed,
     loss_of,
     read_ledger,
+    sealed_losses,
+    without_superseded,
+    write_ledger,
 )
 from swingwatch.cluster.bundles import gateway_files
 from swingwatch.cluster.layout import is_one_server
@@ -36,7 +39,7 @@ from swingwatch.gateway.tokens import TOKENS_FILE
 from swingwatch.ledger.backup import LedgerCopy, copy_ledger
 from swingwatch.ledger.chain import BrokenChain, Head, Unavailable
 from swingwatch.ledger.client import Ledger
-from swingwatch.system.files import OWNER_ONLY, make_private, write_durably
+from swingwatch.system.files import make_private
 
 log = logging.getLogger(__name__)
 
@@ -50,14 +53,15 @@ async def back_up(
     context: NodeContext, folder: Path, *, held_only: bool, verify: bool = False
 ) -> Head:
     """Adds to an earlier backup in `folder`, which stays usable if this one is cut short.
-    With `verify`, it also reads the earlier files, and replaces what is damaged."""
+    It replaces damaged files while the cluster has their data. With `verify`, it also reads the
+    samples that the stores no longer have, or will keep for days."""
     _claim_backup(folder)
     make_private(archive := folder / ARCHIVE_FOLDER)
-    with closing(ArchiveCopy(archive, context.config.archive.retention_s)) as copy:
+    with closing(ArchiveCopy(archive, context.config.archive)) as copy:
         before = _earlier_records(folder, copy.saved)
         # Without a checklist, a run that is cut short would pass for a backup of 0.5.0.
         if not copy.saved.has_checklist:
-            is_whole = (folder / LEDGER_FILE).exists() and not copy.saved.damaged
+            is_whole = has_ledger(folder) and not copy.saved.damaged
             is_whole &= not before.has_checklist
             copy.saved.checklist.head_hash = before.head.hash if is_whole else None
             copy.saved.checklist.save(archive)
@@ -65,13 +69,11 @@ async def back_up(
             copy.saved.allow_for_older_run()
         # The records show whose backup it is, even after a new authority. Without them, this does.
         authority = digest_of(context.credentials().authority.read_bytes())
-        has_records, earlier = (folder / LEDGER_FILE).exists(), copy.saved.checklist.authority
+        has_records, earlier = has_ledger(folder), copy.saved.checklist.authority
         is_own = earlier == authority or not (earlier or has_records)
         if not (is_own or has_records):
             raise UserError(f"{folder} has another cluster's samples: name a new folder")
         copy.saved.checklist.authority = authority
-        for name in sorted(copy.sealed.names) if verify else ():
-            copy.sealed.get(name)  # Reading a damaged file sets it aside.
         async with Ledger(context) as ledger:
             try:
                 records = await copy_ledger(ledger, before, copy.sealed)
@@ -90,21 +92,27 @@ async def back_up(
             if is_one_server(context.root):
                 parts = [*map(Path, SETUP), *gateway_files(context.root, context.config)]
                 setup = copy_setup(context.root, parts, folder / SETUP_FOLDER)
+            # Listed now, as a later checkpoint would describe records that this backup lacks.
+            names = await ledger.archive.sealed_names()
+            copy.saved.checklist.sealed |= copy.sealed.names
+            copy.saved.checklist.sealed |= {n for n in names if n.startswith(CHECKPOINT_PREFIX)}
             # This marks the backup as unfinished, even if there is no new record.
             copy.saved.checklist.head_hash = None
             copy.saved.checklist.copied_until = copied = records.head.sequence, records.head.hash
             copy.saved.checklist.save(archive)
             records.has_checklist = True
-            content = with_checksum(msgspec.msgpack.encode(records))
-            write_durably(folder / LEDGER_FILE, content, OWNER_ONLY)
+            write_ledger(folder, records)
+            await _fetch_sealed(copy.sealed, copy.saved.checklist.sealed, ledger.archive)
             checklist, losses = await copy.update(
                 ledger.archive, held_only=held_only, verify=verify
             )
+            losses += await _mend_sealed(copy.sealed, checklist, ledger.archive, records)
             try:  # last, so that no failure here costs a record or a sample
                 newest_end = max((entry.slot.end for entry in records.entries), default=0)
                 await save_last_flows(context, ledger, copy.sealed, newest_end)
             except (ArchiveUnavailable, BrokenChain, Unavailable) as error:
                 losses.append(f"the newest flows cannot be worked out: {error}")
+        checklist.sealed = without_superseded(checklist.sealed | copy.sealed.names)
         checklist.head_hash, checklist.setup = records.head.hash, setup
         checklist.copied_until = copied
         checklist.save(archive)
@@ -117,6 +125,28 @@ async def back_up(
     if losses:
         raise UserError(f"the backup is incomplete, and has all but this:{listed(losses)}")
     return records.head
+
+
+async def _fetch_sealed(sealed: SealedFiles, wanted: set[str], stores: Archive) -> None:
+    if lacking := wanted - sealed.names:
+        for name in sorted(lacking & await stores.sealed_names()):
+            with suppress(ArchiveUnavailable):  # `_mend_sealed` names it
+                sealed.put(name, await stores.get_sealed(name))
+
+
+async def _mend_sealed(
+    sealed: SealedFiles, checklist: Checklist, stores: Archive, records: LedgerCopy
+) -> list[str]:
+    """Reads every sealed file, after the samples, which may expire. Gives the new losses."""
+    for name in sorted(sealed.names):
+        sealed.get(name)  # Reading a damaged file sets it aside.
+    await _fetch_sealed(sealed, checklist.sealed, stores)
+    lacking = without_superseded(checklist.sealed) - sealed.names
+    known = lacking & checklist.sealed_lost
+    for loss in sealed_losses(known, records):
+        log.warning("%s", loss)
+    checklist.sealed_lost = known | (await stores.sealed_gone(lacking) if lacking else set())
+    return sealed_losses(lacking - known, records)
 
 
 async def _copy_only_samples(
@@ -149,20 +179,19 @@ def _holds_to_come(records: LedgerCopy, settings: GatewaySettings) -> Iterator[H
 
 def _claim_backup(folder: Path) -> None:
     is_empty = all(p.is_dir() or p.name == "backup.lock" for p in folder.rglob("*"))
-    if not is_empty and not any((folder / ARCHIVE_FOLDER).glob("format-[0-9]")):
+    if not (is_empty or has_ledger(folder) or any((folder / ARCHIVE_FOLDER).glob("format-[0-9]"))):
         raise UserError(f"{folder} is neither empty nor a backup")
     claim_folder(folder, "backup")
 
 
 def _earlier_records(folder: Path, saved: SavedArchive) -> LedgerCopy:
     """A damaged copy is made again, but only from a ledger that holds all that it did."""
-    if not (folder / LEDGER_FILE).exists():
-        return LedgerCopy()
-    try:
-        return read_ledger(folder)
-    except UserError as error:
-        if saved.checklist.copied_until is None:
-            raise UserError(f"{error}: move it away to copy the records again") from None
-        log.warning("%s, and will be copied again", error)
+    if records := read_ledger(folder):
+        return records
+    if saved.checklist.copied_until:
+        log.warning("%s is damaged or missing, and will be copied again", folder / LEDGER_FILE)
         sequence, last_hash = saved.checklist.copied_until
         return LedgerCopy(head=Head(sequence=sequence, hash=last_hash))
+    if has_ledger(folder):
+        raise UserError(f"{folder / LEDGER_FILE} is damaged: move it and any spare of it away")
+    return LedgerCopy()

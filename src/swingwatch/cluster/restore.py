@@ -1,6 +1,7 @@
 """Restores a stopped machine from a backup."""
 
 import logging
+from collections.abc import Sequence
 from dataclasses import astuple
 from pathlib import Path
 
@@ -12,15 +13,19 @@ from swingwatch.cluster.backup_folder import (
     LEDGER_FILE,
     SETUP_FOLDER,
     copy_setup,
+    has_ledger,
     is_last_run_older,
     listed,
     loss_of,
     read_ledger,
+    sealed_losses,
+    without_superseded,
 )
-from swingwatch.cluster.layout import BUNDLES, MACHINE_FILE, own_machine
+from swingwatch.cluster.layout import BUNDLES, MACHINE_FILE, is_one_server, own_machine
 from swingwatch.cluster.local import move_aside
 from swingwatch.cluster.preflight import PRIVATE_FOLDERS, claim_folder, is_copy_running
 from swingwatch.cluster.presence import holder
+from swingwatch.cluster.store_disks import place_stores
 from swingwatch.config import CONFIG_FILE, NodeContext, load_config
 from swingwatch.errors import UserError
 from swingwatch.gateway.tokens import RESTORED_FOLDER
@@ -35,39 +40,25 @@ log = logging.getLogger(__name__)
 UNSOUND_FILE = "restored-damaged"  # names the files of the setup that `restore` must copy again
 
 
-async def restore(folder: Path, root: Path) -> Head:
+async def restore(folder: Path, root: Path, store_disks: Sequence[Path] = ()) -> Head:
     """Fills this machine's stores and its first ledger member's disk.
 
     It only reads `folder`, and can be repeated. If the backup lacks anything, it restores the
     rest and then raises UserError.
     """
-    if not (folder / LEDGER_FILE).exists() and (folder / ARCHIVE_FOLDER / CHECKLIST_FILE).exists():
-        _restore_only_samples(SavedArchive(folder / ARCHIVE_FOLDER), root)
+    if not (has_ledger(folder) or (folder / ARCHIVE_FOLDER / CHECKLIST_FILE).exists()):
+        raise UserError(f"{folder} is not a backup: it has no {LEDGER_FILE}")
     records, saved = read_ledger(folder), SavedArchive(folder / ARCHIVE_FOLDER)
-    kept = (each.name for each in records.segments if each not in records.lost)
-    if lost := [name for name in kept if saved.sealed(name) is None]:
-        raise UserError(f"the backup's sealed records {lost[0]} are missing or damaged")
-    if is_older := is_last_run_older(records, saved):
-        saved.allow_for_older_run()
+    had_records = has_ledger(folder) or saved.checklist.copied_until is not None
     losses = [f"{path} is damaged, so more may be missing" for path in saved.damaged]
-    losses += map(loss_of, records.lost)
-    unsound: list[str] = []
-    if records.has_checklist and not saved.has_checklist:
-        losses.append("its checklist is damaged or missing, so more may be missing")
-    elif is_older or not saved.has_checklist:
-        log.warning(
-            "the last `backup` has no checklist, as 0.5.0 wrote none: a lost file may go unnoticed"
-        )
-    elif saved.checklist.head_hash != records.head.hash:
-        losses.append(
-            "the last `backup` was cut short, so the samples that it was adding are incomplete"
-        )
-    else:
-        for name, digest in saved.checklist.setup.items():
-            path = folder / SETUP_FOLDER / name
-            if not path.is_file() or digest_of(path.read_bytes()) != digest:
-                losses.append(f"{path} is damaged or missing")
-                unsound.append(name)
+    if records:
+        losses += _check_last_run(records, saved)
+    elif had_records:
+        losses.append(f"{folder / LEDGER_FILE}, with the records and alarms, is damaged or missing")
+    losses += _check_sealed(records or LedgerCopy(), saved)
+    is_setup_listed = not records or saved.checklist.head_hash == records.head.hash
+    unsound = _unsound_setup(folder, saved) if is_setup_listed else []
+    losses += (f"{folder / SETUP_FOLDER / name} is damaged or missing" for name in unsound)
     written = [Path(name) for name in (*PRIVATE_FOLDERS, "founded", CONFIG_FILE, "authority")]
     try:
         claim_folder(root)
@@ -78,7 +69,14 @@ async def restore(folder: Path, root: Path) -> Head:
                 *(path.relative_to(setup) for path in setup.iterdir()),
             ]
             _restore_setup(setup, root, list(saved.checklist.setup), unsound)
-        losses += await _restore_nodes(root, records, saved)
+        if store_disks:
+            if not is_one_server(root):
+                raise UserError("--store-disks is for the folder of `up`")
+            place_stores(root, load_config(root), store_disks)
+        if records:
+            losses += await _restore_nodes(root, records, saved)
+        else:
+            losses += _restore_stores(root, saved, had_records)
     except (OSError, Unavailable, UserError) as error:
         if not unsound:
             raise
@@ -87,6 +85,10 @@ async def restore(folder: Path, root: Path) -> Head:
         ) from None
     finally:
         give_to_owner(root, (root / part for part in written))
+    if not records:
+        raise UserError(
+            f"only the samples are restored, as the backup has no records{listed(losses)}"
+        )
     if losses:
         state = "its nodes may not start" if unsound else "its nodes can start"
         raise UserError(
@@ -96,19 +98,37 @@ async def restore(folder: Path, root: Path) -> Head:
     return records.head
 
 
-def _restore_only_samples(saved: SavedArchive, root: Path) -> None:
-    """From a backup that never met a ledger, into a folder that has a configuration."""
-    if saved.checklist.copied_until or not saved.logs or not (root / CONFIG_FILE).exists():
-        return
-    try:
-        claim_folder(root)
-        stores = [context for context in _nodes_here(root) if context.node.role == "store"]
-        for store in stores:
-            _check_is_free(store)
-        losses = fill_stores(saved, stores)
-    finally:
-        give_to_owner(root, (root / name for name in PRIVATE_FOLDERS))
-    raise UserError(f"only the samples are restored, as the backup has no records{listed(losses)}")
+def _check_last_run(records: LedgerCopy, saved: SavedArchive) -> list[str]:
+    if is_older := is_last_run_older(records, saved):
+        saved.allow_for_older_run()
+    losses = list(map(loss_of, records.lost))
+    if records.has_checklist and not saved.has_checklist:
+        losses.append("its checklist is damaged or missing, so more may be missing")
+    elif is_older or not saved.has_checklist:
+        log.warning(
+            "the last `backup` has no checklist, as 0.5.0 wrote none: a lost file may go unnoticed"
+        )
+    elif saved.checklist.head_hash is None:
+        losses.append(
+            "the last `backup` was cut short, so the samples that it was adding are incomplete"
+        )
+    elif saved.checklist.head_hash != records.head.hash:
+        losses.append("its records and its samples are from different runs of `backup`")
+    return losses
+
+
+def _check_sealed(records: LedgerCopy, saved: SavedArchive) -> list[str]:
+    """The restored cluster answers for a damaged segment as it does for one that it has lost."""
+    names = without_superseded({*saved.sealed_names(), *(each.name for each in records.segments)})
+    return sealed_losses((name for name in names if saved.sealed(name) is None), records)
+
+
+def _unsound_setup(folder: Path, saved: SavedArchive) -> list[str]:
+    def is_sound(path: Path, digest: bytes) -> bool:
+        return path.is_file() and digest_of(path.read_bytes()) == digest
+
+    files = saved.checklist.setup.items()
+    return [name for name, digest in files if not is_sound(folder / SETUP_FOLDER / name, digest)]
 
 
 def _restore_setup(setup: Path, root: Path, names: list[str], unsound: list[str]) -> None:
@@ -131,6 +151,17 @@ def _nodes_here(root: Path) -> list[NodeContext]:
         raise UserError(f"{root} was written by `init`: restore each machine in its own bundle")
     machine = own_machine(root) if (root / MACHINE_FILE).exists() else None
     return [NodeContext(root, config, n.name) for n in config.nodes if machine in (None, n.bundle)]
+
+
+def _restore_stores(root: Path, saved: SavedArchive, had_records: bool) -> list[str]:
+    """The ledger may have survived, or may come from another backup."""
+    here = _nodes_here(root)
+    stores = [context for context in here if context.node.role == "store"]
+    for store in stores:
+        _check_is_free(store)
+    if had_records:
+        expect_restore(here)
+    return fill_stores(saved, stores)
 
 
 async def _restore_nodes(root: Path, records: LedgerCopy, saved: SavedArchive) -> list[str]:

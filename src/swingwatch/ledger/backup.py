@@ -2,15 +2,12 @@
 
 import secrets
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from swingwatch.archive.errors import ArchiveUnavailable
-from swingwatch.archive.messages import CHECKPOINT_PREFIX
 from swingwatch.archive.store.sealed import SealedFiles
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
@@ -76,10 +73,6 @@ async def copy_ledger(ledger: Ledger, before: LedgerCopy, sealed: SealedFiles) -
             raise BrokenChain(f"record {copy.sealed_until + 1} does not follow the sealed ones")
         checked = Head(sequence=copy.sealed_until, hash=last_hash)
     copy.entries = [entry async for entry in ledger.verified(checked, copy.head)]
-    for name in await ledger.archive.sealed_names():
-        if name.startswith(CHECKPOINT_PREFIX) and name not in sealed.names:
-            with suppress(ArchiveUnavailable):  # the gateways can make it again from the records
-                sealed.put(name, await ledger.archive.get_sealed(name))
     return copy
 
 

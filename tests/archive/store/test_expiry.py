@@ -185,7 +185,7 @@ async def test_a_restore_keeps_what_the_stores_had_for_as_long_as_they_would_hav
     (backup := tmp_path / "backup").mkdir()
     for after_hours in (0, hours):
         await run_for(rig, after_hours)
-        copy = ArchiveCopy(backup, rig.config.archive.retention_s)
+        copy = ArchiveCopy(backup, rig.config.archive)
         checklist, _ = await copy.update(rig.archive, held_only=False)
         copy.close()
         checklist.save(backup)

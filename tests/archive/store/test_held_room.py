@@ -294,7 +294,7 @@ async def test_ta1_a_restore_keeps_the_events_that_the_grown_room_held(rig, tmp_
     await hold_each_second(rig)
     await rig.let_expire()
     (backup := tmp_path / "backup").mkdir()
-    with closing(ArchiveCopy(backup, rig.config.archive.retention_s)) as copied:
+    with closing(ArchiveCopy(backup, rig.config.archive)) as copied:
         (await copied.update(rig.archive, held_only=True))[0].save(backup)
     await rig.stop()
     shutil.rmtree(rig.root / "data")

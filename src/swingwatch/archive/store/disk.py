@@ -37,6 +37,7 @@ from swingwatch.archive.store.expiry import (
 )
 from swingwatch.archive.store.holds import Holds
 from swingwatch.archive.store.promises import Promises, Row
+from swingwatch.archive.store.restored import RESTORED_PREFIX, Restored
 from swingwatch.archive.store.sealed import SealedFiles
 from swingwatch.archive.store.slots import Slots
 from swingwatch.config import ArchiveSettings, ClusterConfig, NodeContext
@@ -52,6 +53,16 @@ HELD_S = 7200  # of all samples, which is sixty events of two minutes
 LEAST_MEASURED_S = 30.0
 FUTURE_MS = 1_200_000
 REPAIR_SHARE = 1.25  # repair may exceed an area's share by this much, as stores differ a little
+
+
+def absence_of(folder: Path) -> str:
+    """For a store's folder that is a link to another disk."""
+    if not folder.is_symlink() or os.path.exists(folder):  # noqa: PTH110, as a dead disk raises
+        return ""
+    return (
+        f"there is no {folder.readlink()}: mount its disk. "
+        "If that disk has been replaced, make this folder on the new one"
+    )
 
 
 class StoreFolder:
@@ -74,6 +85,8 @@ class StoreDisk(StoreFolder):
     def __init__(self, context: NodeContext, clock: StoreClock) -> None:
         self.folder, self.clock, self.settings = context.data_dir, clock, context.config.archive
         context.follow(lambda: self._take_areas(context.config))
+        if absence := absence_of(self.folder):
+            raise UserError(absence)
         make_private(self.folder)
         self._lock = open(self.folder / "lock", "a", opener=open_private)  # noqa: SIM115
         try:
@@ -82,7 +95,7 @@ class StoreDisk(StoreFolder):
             self._lock.close()
             raise UserError(f"another store is using {self.folder}") from None
         super().__init__(self.folder, self.settings.retention_s)
-        self.turned_away = TurnedAway(self.folder)
+        self.turned_away, self.restored = TurnedAway(self.folder), Restored(self.folder)
         self.held_usage: Counter[int] = Counter()  # by half, in slots that have expired
         self.lent_usage: Counter[int] = Counter()  # likewise, kept by the other half's backlog
         for folder in (self.folder, self.folder.parent, self.folder.parent.parent):
@@ -325,6 +338,9 @@ class StoreDisk(StoreFolder):
         without a large area would cost the older events."""
         is_usual = self.settings.held_bytes == USUAL_HELD_BYTES
         return self._held_room_bytes if is_usual else self.settings.held_bytes
+
+    def note_restore(self, now_ms: int) -> None:
+        self._mark(RESTORED_PREFIX, now_ms)
 
     def _mark(self, prefix: str, number: int) -> None:
         path = self.folder / f"{prefix}{number}"

@@ -45,6 +45,7 @@ class Intake:
 
     def add_batch(self, batch: Batch, asker: Asker) -> None:
         self._disk.note_acknowledging(batch.name.half, batch.name.start_ms)
+        self._disk.restored.note(batch.name)
         self._batches[batch.name.slot].append((batch, asker))
         self._disk.room_bytes -= len(batch.blob)
         self._gathered_bytes += len(batch.blob)
@@ -66,6 +67,8 @@ class Intake:
             self._turns[link].add_done_callback(lambda _: self._turns.pop(link))
 
     def add_promises(self, rows: list[Row], asker: Asker) -> None:
+        if asker[0].role == "area":
+            rows = list(self._disk.restored.believed(rows))
         self._promises.append((rows, asker))
         self._waiting.set()
 

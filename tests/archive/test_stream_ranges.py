@@ -164,7 +164,7 @@ async def test_a_batch_that_was_stored_as_its_area_died_is_shown_by_the_next_pro
 
 async def test_a_successors_question_holds_up_no_batch(two, monkeypatch):
     monkeypatch.setattr("swingwatch.archive.sender.MESSAGES_PER_S", 1)
-    await two.shipper()._inherit()
+    await two.shipper()._inherit(1000 * two.origin_s)
     assert two.shipper()._sender.may_ask()
 
 
@@ -316,3 +316,12 @@ def test_the_stores_hear_of_few_streams_at_a_time_and_of_each_in_turn(dead, most
 
 def test_streams_that_share_a_lane_show_no_ranges_of_their_own():
     assert list(streams_by_lane(["plumless", "buckeroo", "a"], 0).values()) == ["a"]
+
+
+async def test_ns6_a_successor_asks_on_until_no_stored_batch_is_untold(two, monkeypatch):
+    monkeypatch.setattr("swingwatch.archive.store.untold.MOST_BATCHES", 3)
+    two.shipper()._teller._promise = two.shipper()._teller.next_round = lambda *_: None
+    send(two, 0, 20, a=0)
+    await eventually(lambda: two.shipper()._send() or not two.shipper().waiting)
+    await kill(two)
+    await shows(two, [], a=[(0, 20)])

@@ -57,6 +57,7 @@ class Copies:
         self.catching_up: set[str] = set()  # stores that still copy from another site
         self._links, self._area = links, area
         self._failed: set[str] = set()
+        self._names_a_fetch = NAMES_A_FETCH
         self._holders: dict[BatchName, list[str]] = {}
         self._stored_us: dict[BatchName, int] = {}  # when a store first took each
         self._arrived: dict[BatchName, Batch] = {}
@@ -116,7 +117,7 @@ class Copies:
         return self._arrived.pop(name)
 
     async def _fetch_from(self, store: str) -> None:
-        soon = islice(self.pending, NAMES_A_FETCH)
+        soon = islice(self.pending, self._names_a_fetch)
         names = [n for n in soon if store in self._holders[n] and n not in self._arrived]
         self.names_asked += len(names)
         try:
@@ -125,6 +126,9 @@ class Copies:
             self.heard.discard(store)
             self._failed.add(store)
             return
+        # A reply holds few large batches, and an area pays for every name that it asks for.
+        fitting = answered if answered < len(names) else self._names_a_fetch
+        self._names_a_fetch = min(2 * fitting, NAMES_A_FETCH)
         self._arrived.update((batch.name, batch) for batch in batches)
         for name in names[:answered]:
             self._holders[name].remove(store)

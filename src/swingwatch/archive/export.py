@@ -28,6 +28,7 @@ from swingwatch.phasor.export import FrameCopy, Piece, as_comtrade, as_csv
 from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.readers.frames import FrameStore
 from swingwatch.phasor.readers.scratch import Scratch
+from swingwatch.system.files import replace_durably
 
 Format = Literal["c37", "csv", "comtrade"]
 Table = Callable[[FrameStore, Collection[int]], Iterator[Piece]]
@@ -57,7 +58,8 @@ async def export(runs: AsyncGenerator[RawRun], path: Path, idcodes: Collection[i
         except MissingSpans as error:
             missing = error
         for part in Path(folder).iterdir():
-            part.replace(path.parent / (partial_name(part) if missing else part).name)
+            target = path.parent / (partial_name(part) if missing else part).name
+            await asyncio.to_thread(replace_durably, part, target)
     if missing:
         raise missing
 

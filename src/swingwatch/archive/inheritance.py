@@ -7,10 +7,18 @@ from collections.abc import AsyncIterator
 from swingwatch.archive.batch import Batch, BatchName
 from swingwatch.archive.links import StoreLinks
 from swingwatch.archive.messages import Find, Found
-from swingwatch.archive.spans import ALL_TIME, AREA_LANE, Claim, by_lane, common, without
+from swingwatch.archive.spans import ALL_TIME, AREA_LANE, Claim, Span, by_lane, common, without
 
 PAUSES_S = (2.0, 8.0, 30.0, 120.0)  # for a batch's only copy to be repaired, or a store to return
 UNLINKED_PAUSE_S = 0.5
+
+
+async def acknowledged_before(links: StoreLinks, area: int, before_ms: int) -> list[Span]:
+    """The area's last ranges before that time. It waits until enough stores have answered."""
+    request = Find(area, (before_ms, before_ms), for_successor=True)
+    while not links.are_independent(replies := await links.ask_all(request, Found)):
+        await asyncio.sleep(PAUSES_S[0])
+    return by_lane(claim for found in replies.values() for claim in found.promised)[AREA_LANE]
 
 
 async def inherit(

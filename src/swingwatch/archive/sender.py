@@ -94,7 +94,7 @@ class Sender:
         self.shipments: dict[int, Shipment] = {}  # by request id, in the order of their coming
         self._on_link, self._on_answer = on_link, on_answer
         self._sending_on: asyncio.TimerHandle | None = None  # while a link is busy
-        self._rate, self._rate_at_s = 0.0, time.monotonic()  # of new batches, in bytes a second
+        self.bytes_per_s, self._rate_at_s = 0.0, time.monotonic()  # of new batches
 
     def dial_homes(self) -> None:
         self.links.dial(self.links.stores[name] for name in self.homes)
@@ -108,7 +108,10 @@ class Sender:
     def note_packed(self, size_bytes: int) -> None:
         now_s = time.monotonic()
         fading = math.exp((self._rate_at_s - now_s) / RATE_MEMORY_S)
-        self._rate, self._rate_at_s = self._rate * fading + size_bytes / RATE_MEMORY_S, now_s
+        self.bytes_per_s, self._rate_at_s = (
+            self.bytes_per_s * fading + size_bytes / RATE_MEMORY_S,
+            now_s,
+        )
 
     def may_ask(self) -> bool:
         return all(each.work_allowed.spend(0) for each in self.outlets.values())
@@ -161,7 +164,7 @@ class Sender:
         """
         name, size_bytes = shipment.batch.name, len(shipment.batch.blob)
         own_rate = size_bytes / max(2.0, (name.end_ms - name.start_ms) / 1000)
-        count = math.ceil((rate := max(self._rate, own_rate)) / STRIPE_BYTES_PER_S)
+        count = math.ceil((rate := max(self.bytes_per_s, own_rate)) / STRIPE_BYTES_PER_S)
         stripes.widen(2 * count + 1 if is_slow else count + (count > 1))  # with one for the probes
         if not is_slow:
             late_s = min(max(0.0, now_s - shipment.since_s), NEW_S)

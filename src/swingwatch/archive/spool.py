@@ -18,7 +18,7 @@ from swingwatch.archive.batch import Batch, BatchName, DamagedBatch, verify
 from swingwatch.archive.limits import room_bytes
 from swingwatch.archive.spans import Span, merged
 from swingwatch.config import ArchiveSettings
-from swingwatch.system.files import OWNER_ONLY, make_private, open_private, write_durably
+from swingwatch.system.files import OWNER_ONLY, make_private, open_private, sync_file, write_durably
 
 log = logging.getLogger(__name__)
 
@@ -47,7 +47,7 @@ class SpanMarker:
 
 
 class BatchSpool:
-    """One file a batch, not synced: nothing here is promised, and a torn file fails its checksum.
+    """One file a batch. It is synced afterwards, so that a slow disk holds up no later write.
 
     The disk is touched from a worker thread, which exists only once there has been a backlog.
     """
@@ -59,6 +59,8 @@ class BatchSpool:
         self.sizes: dict[BatchName, int] = {}  # oldest first
         self._bytes, self._written_gaps = 0, list[Span]()
         self._give_up_s: dict[BatchName, float] = {}
+        self._unsynced: set[Path] = set()  # files and folders
+        self._syncing: asyncio.Task[None] | None = None
         with suppress(OSError):  # an area can do without a disk
             make_private(folder.parent)
         self.unsaved = SpanMarker(folder.with_suffix(".unsaved"))
@@ -119,6 +121,7 @@ class BatchSpool:
             self.problem = ""
             self.sizes |= sizes
             self._bytes += sum(sizes.values())
+            self._sync_soon(*map(self._path, sizes), self._folder, self._folder.parent)
         return {name for name in dropped if name not in self.sizes}
 
     async def _drop(self, dropped: set[BatchName], gaps: list[Span]) -> None:
@@ -140,8 +143,10 @@ class BatchSpool:
         """Those that are still readable."""
         return await asyncio.to_thread(self._read, names) if names else []
 
-    def is_lost(self, name: BatchName) -> bool:
-        return time.monotonic() > self._give_up_s.get(name, math.inf)
+    def unreadable(self) -> set[BatchName]:
+        """Those that it has given up reading."""
+        now_s = time.monotonic()
+        return {name for name, give_up_s in list(self._give_up_s.items()) if now_s >= give_up_s}
 
     async def remove(self, names: Collection[BatchName]) -> None:
         for name in names:
@@ -149,6 +154,24 @@ class BatchSpool:
         if sizes := {name: self.sizes.pop(name) for name in names if name in self.sizes}:
             self._bytes -= sum(sizes.values())
             await asyncio.to_thread(_unlink, list(map(self._path, sizes)))
+            self._sync_soon(self._folder)
+
+    async def synced(self) -> None:
+        if self._syncing:
+            await self._syncing
+
+    def _sync_soon(self, *paths: Path) -> None:
+        self._unsynced.update(paths)
+        if not self._syncing or self._syncing.done():
+            self._syncing = asyncio.create_task(self._sync())
+
+    async def _sync(self) -> None:
+        while self._unsynced:
+            paths, self._unsynced = sorted(self._unsynced, reverse=True), set()  # folders last
+            try:
+                await asyncio.to_thread(_sync, paths)
+            except OSError as error:
+                self.problem = f"the spool cannot be synced: {error.strerror or error}"
 
     def _path(self, name: BatchName) -> Path:
         stem = f"{name.start_ms:015}-{name.end_ms}-{name.area}-{name.digest.hex()}"
@@ -191,6 +214,12 @@ class BatchSpool:
 
 def _spans(names: Collection[BatchName]) -> list[Span]:
     return [(name.start_ms, name.end_ms) for name in names]
+
+
+def _sync(paths: list[Path]) -> None:
+    for path in paths:
+        with suppress(FileNotFoundError):  # it has been acknowledged meanwhile
+            sync_file(path)
 
 
 def _unlink(paths: list[Path]) -> None:

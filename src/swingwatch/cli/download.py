@@ -15,6 +15,7 @@ from swingwatch.errors import UserError
 from swingwatch.gateway.follow import open_session
 from swingwatch.offline.package import Package
 from swingwatch.phasor.names import printable
+from swingwatch.system.files import replace_durably
 
 PATIENCE = aiohttp.ClientTimeout(connect=10, sock_read=900)
 
@@ -76,4 +77,4 @@ def _download(options: argparse.Namespace, path: str, query: dict[str, str | int
             asyncio.run(fetch(draft := Path(folder, "draft")))
         except aiohttp.ClientError as error:
             raise UserError(f"{options.url} gave no whole answer: {error}") from None
-        draft.replace(options.out)
+        replace_durably(draft, options.out)

@@ -26,7 +26,7 @@ class SideWriter:
     def _attempt(self, write: Callable[[], None]) -> None:
         try:
             write()
-        except OSError as error:
+        except Exception as error:  # any, or it would stay busy and never write again
             if not self._warned:
                 log.warning("a restart would lose %s: %s", self._what, error)
             self._warned = True

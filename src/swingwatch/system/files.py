@@ -19,6 +19,12 @@ def write_durably(path: Path, content: bytes, mode: int = 0o644) -> None:
     sync_folder(path.parent)
 
 
+def replace_durably(draft: Path, path: Path) -> None:
+    sync_file(draft)
+    draft.replace(path)
+    sync_folder(path.parent)
+
+
 def read_at_most(path: Path, limit_bytes: int) -> bytes:
     """For what can be learnt again: a file that cannot be read is empty."""
     try:
@@ -67,12 +73,17 @@ def open_private(path: str, flags: int) -> int:
     return os.open(path, flags, OWNER_ONLY)
 
 
-def sync_folder(folder: Path) -> None:
-    descriptor = os.open(folder, os.O_RDONLY)
+def sync_file(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def sync_folder(folder: Path) -> None:
+    """Its list of names, and not what the files hold."""
+    sync_file(folder)
 
 
 def cache_folder() -> Path:

@@ -46,7 +46,7 @@ Release 0.8.0 reread its whole folder before it fetched anything, at 185 MB/s. E
 | Keep each slot's ranges in the checklist | The checklist grows with areas times streams times slots. |
 | Keep each area's ranges, and each slot's size | Chosen. |
 
-A run goes by the index of each slot that the stores still list, and reads no log. The checklist says what the logs held when they had certain sizes. A log that has grown is from a run that was cut short, and is read after the fetching. One that has shrunk or gone starts a whole verification, since ranges cannot be subtracted. A flipped bit changes no size, so only `--verify` finds it.
+A run goes by the index of each slot that the stores still list, and reads no log. The checklist says what the logs held when they had certain sizes. A log that has grown is from a run that was cut short, and is read after the fetching. One that has shrunk or gone starts a whole verification, since ranges cannot be subtracted. A flipped bit changes no size: see [below](#a-plain-run-finds-damage).
 
 The stores keep no ranges of what has expired. So the checklist notes the newest acknowledged time of all areas, and the next run names any span between that and the stores' oldest samples. A mark for each area was rejected, because an area that is switched off would then fail every backup.
 
@@ -59,3 +59,17 @@ The stores keep no ranges of what has expired. So the checklist notes the newest
 | No `Path` for each file whose permissions it checks | 0.09 s | 0.13 s |
 
 Verifying took 1.0 and 9.9 s. What still grows, by 5 ms for each day, is one look at each file's size and permissions. That stays, since it is how a plain run notices a lost file, and a fleet's day takes hours to copy. Each run also asks the stores for the names in every slot that they keep, which grows with the retention.
+
+## A plain run finds damage
+
+That design was too sparing. It never read a sealed file again (NO1), and it left flipped bits to a weekly `--verify`, by when a day's samples cannot be replaced.
+
+| Option | Verdict |
+|---|---|
+| Note the sealed files' sizes | It misses a flipped bit, and such a file is kept for ever. |
+| Read all samples that the stores still have | With a retention of 20 days, a fleet's daily run would read for 40 hours, at the 185 MB/s above. |
+| **Read all sealed files, the held samples, and the others in their last two days on the stores** | Chosen. With the usual retention that is all that can be replaced. After a longer pause between two runs, it looks twice that pause ahead. |
+
+All reading still comes after the fetching. The cost is one reading of what the stores and the backup both have, up to two days of it, in each run. An hourly backup of a large fleet is therefore no longer possible in an hour.
+
+The file of the newest records also lists the sealed ones, so one flipped bit in it lost them all. A ledger could be rebuilt from the sealed files' names, but it would lack the last ten hours and the alarms. A second copy of that file loses nothing, for its size on the disk.

@@ -66,6 +66,17 @@ The plan was to delete `ledger/strangers.py`. It stays, since the rules act only
 The service could load them as root at its start. But its own user can write to the bundle, and the rules would shut out an operator who has not set `operator_hosts`.
 So the keeper applies the same list of hosts itself, to connections that have carried no more than a handshake (JS38). A wrong guess there costs one handshake, and shuts nobody out.
 
+The first rules admitted each `host`, but Linux dials from its interface's first address (NP1). These remedies were reasoned out.
+
+| Option | Verdict |
+|---|---|
+| A setting for each machine's other addresses | The default would still stop the ledger. |
+| Limit strangers' connections, and refuse none | It shuts nobody out, but any host could still occupy a member. |
+| Always dial from `host` | etcd has no flag for it. And it would break a gateway whose `host` is on a network that the members have no route to, even with no firewall. |
+| **Clients dial from `host` if the route leaves by its interface, and members by a NAT rule in their file** | Chosen. The NAT rule turns on connection tracking on the members' machines, and needs Linux 5.2. Its cost was not measured. |
+
+The first rules also dropped only new connections, so a mistake showed at some later restart. They now reset every connection of a stranger. A client whose IPv6 address is not listed then goes on to IPv4 at once, where etcd now listens too.
+
 ## Sessions and versions
 
 A provider refuses an old access token just as it refuses a disabled account's, so the gateway asks only until a minute before the token's end. Ending the session then would blank a control room's screens every hour or so. It loses its role instead, and goes on watching (JS12). To ask for `offline_access` by default was rejected, as a provider may refuse the whole sign-in over it.

@@ -1,6 +1,6 @@
 # AD58: on one server, acknowledged samples do not survive its disk
 
-**Open for a server with one disk, where no fix is possible:** whatever is written only to a disk goes with it. `up --streams --store-disks` now gives each store its own, and `up` and `status` say whether the stores share one. They go by file systems, so two partitions of one disk pass for two. The ledger's members stay in the cluster's folder. The tests are in `tests/cluster/test_store_disks.py`.
+**Open for a server with one disk, where no fix is possible:** whatever is written only to a disk goes with it. `up --streams --store-disks` now gives each store its own, and `up` and `status` say whether the stores share one. The ledger's members stay in the cluster's folder. The tests are in `tests/cluster/test_store_disks.py`.
 
 **The two attempts.** The first was to refuse to acknowledge on one disk, or to say what an acknowledgement is worth. Refusing saves no sample, so `acknowledged` says `"machines": 1`. The second is `--store-disks`, which removes the loss wherever a second disk exists.
 

@@ -16,7 +16,7 @@ from swingwatch.gateway.tokens import add_token, holder_of
 from swingwatch.net.links import Limits, dial, serve
 
 DEPLOY = Path(__file__).parents[2] / "deploy"
-EXAMPLE = (DEPLOY / "example.toml").read_text()
+EXAMPLE = (DEPLOY / "example.toml").read_text().partition("\n# The damping")[0]  # its first six
 EAST = 'roles = ["coordinator", "ledger", "store"]'
 COAST, HILLS = 'host = "198.51.100.1"', 'host = "198.51.100.2"'
 LIMITS = Limits(1000, 1e6, 1000)
@@ -40,6 +40,12 @@ def init(tmp_path, root):
 def keys_in(bundle):
     files = (path for path in bundle.rglob("*") if path.is_file())
     return {str(p.relative_to(bundle)) for p in files if b"PRIVATE KEY" in p.read_bytes()}
+
+
+@pytest.mark.parametrize("name", ["example", "fleet", "trial", "six areas"])
+def test_init_warns_of_too_few_areas_for_an_ambient_figure_and_no_example_has(init, name, capsys):
+    init(EXAMPLE if name == "six areas" else (DEPLOY / f"{name}.toml").read_text())
+    assert ("a calm grid needs 7 areas" in capsys.readouterr().out) == (name == "six areas")
 
 
 def test_a_bundle_holds_only_its_own_keys(init, root):

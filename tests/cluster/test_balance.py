@@ -72,4 +72,4 @@ def test_the_fleets_example_has_five_members_and_places_its_areas(tmp_path, caps
     assert "Warning" not in capsys.readouterr().out
     config = load_config(tmp_path / "init" / "bundles" / "operator")
     assert len(config.with_role("ledger")) == 5
-    assert sum(len(node.home_of) for node in config.with_role("store")) == 3 * 4
+    assert sum(len(node.home_of) for node in config.with_role("store")) == 3 * 7

@@ -15,6 +15,7 @@ from swingwatch.cluster.firewall import admitted, write_firewalls
 from swingwatch.cluster.layout import BUNDLES
 from swingwatch.cluster.maps import attach_maps
 from swingwatch.cluster.placement import (
+    ambient_warning,
     check_change,
     check_placement,
     cost_of_losing,
@@ -105,7 +106,8 @@ def _simulate(root: Path, wanted: Simulated, folder: Path) -> None:
 
 def _report(root: Path, config: ClusterConfig, revoked: list[str]) -> None:
     print(f"{len(config.area_ids())} areas, of which {config.hostile_budget} may be hostile.")
-    for warn in (shared_source_warning, sharing_warning, voice_warning, unpaired_warning):
+    warnings = shared_source_warning, sharing_warning, voice_warning, ambient_warning
+    for warn in (*warnings, unpaired_warning):
         if warning := warn(config):
             print(f"Warning: {warning}.")
     machines = dict.fromkeys(node.machine for node in config.nodes)

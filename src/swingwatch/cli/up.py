@@ -22,7 +22,7 @@ from swingwatch.cluster.local import (
     resume_local,
 )
 from swingwatch.cluster.maps import attach_maps
-from swingwatch.cluster.placement import shared_source_warning
+from swingwatch.cluster.placement import ambient_warning, shared_source_warning
 from swingwatch.cluster.preflight import check_machine, claim_folder, reserve_c37_port
 from swingwatch.cluster.presence import holder
 from swingwatch.cluster.scripted_faults import act_out, check_targets, load_playable
@@ -139,7 +139,7 @@ def _run_on_streams(options: argparse.Namespace) -> int:
         if share_a_disk(root, config):
             log.warning("%s", ONE_DISK)
         log.info("%d of %d areas may lie", config.hostile_budget, len(config.area_ids()))
-        if warning := shared_source_warning(config):
+        for warning in filter(None, (shared_source_warning(config), ambient_warning(config))):
             log.warning("%s", warning)
         show = partial(_show, Terminal(options.json))
         supervisor = Supervisor(root, config, lambda newest: newest.nodes)

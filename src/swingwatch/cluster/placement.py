@@ -7,6 +7,7 @@ from swingwatch.archive.placement import centres, failure_domains, has_witness
 from swingwatch.archive.spans import ranges_of
 from swingwatch.config import ClusterConfig, Node, Role
 from swingwatch.errors import UserError
+from swingwatch.estimator.area.ambient.groups import VOTES_A_LIAR
 from swingwatch.ledger.gate import SIZES as LEDGER_SIZES
 
 # A machine holds one node of a role at most, so counting nodes counts machines.
@@ -68,6 +69,16 @@ def unpaired_warning(config: ClusterConfig) -> str | None:
     )
     cost = "lose their samples whenever their machine is down"
     return f"areas with no `standby` {cost}: {ids}" if ids else None
+
+
+def ambient_warning(config: ClusterConfig) -> str | None:
+    needed = 2 * VOTES_A_LIAR * config.hostile_budget + 1
+    if len(config.area_ids()) >= needed:
+        return None
+    return (
+        f"with a hostile budget of {config.hostile_budget}, the damping of a calm grid needs "
+        f"{needed} areas, so these {len(config.area_ids())} will give only ranges"
+    )
 
 
 def voice_warning(config: ClusterConfig) -> str | None:

@@ -46,7 +46,7 @@ With a cut of ten minutes, and a link that the samples kept full, those restarts
 2. Both members then restarted every 20 s, each time with 80 new entries. We blamed the repeats of those few, and left etcd alone for 90 s after each restart.
 3. In those 90 s it got nothing. The leader goes on from the last entry that the member has *acknowledged*, whatever its log holds. So the first megabyte has to arrive in any case.
 
-**Chosen: it rejoins.** A learner is probed from the leader's end, so the old copy and the fetched entries count. A voter does that once it is 128 entries behind others that have a quorum, and has stayed so for 6 s. It gives up its vote for some seconds, but one that far behind could not have helped to commit anything. On a short link it catches up first. `standstill.py` stays for shorter cuts, and for learners.
+**Chosen: it rejoins.** A learner is probed from the leader's end, so the old copy and the fetched entries count. A voter does that once it is 128 entries behind others that have a quorum, and has stayed so for 6 s. It gives up its vote for some seconds. We first argued that one so far behind could not have helped to commit anything, and forgot that it is needed for the next election ([NL1](bugs/nl1-cut-from-the-leader-drops-a-vote.md)). So it must reach the leader itself, and a quorum of others must be level. On a short link it catches up first. `standstill.py` stays for shorter cuts, and for learners.
 
 Its first run fetched nothing, and ended by copying the whole ledger. That centre had led until the cut, so its logs ended with entries that were never committed, and no voter could continue them. The same would have slowed any leader that lost power. A rejoin now asks from its last committed entry, and only of voters that are level.
 

@@ -146,7 +146,7 @@ Only disks of the latest generation that any disk shows are ranked, whichever le
 If every disk of the latest generation is gone or moved away, the marks in `founded/` still show that it existed.
 
 `tests/ledger/test_gate_model.py` runs the real `decide` in a seeded model of Raft with rejoins, starts alone, recoveries, and disks that are emptied, put back or mounted late.
-No record was dropped in 12,000 runs of 40 steps with three members, nor in as many with five. The model has no disk that etcd cannot start on, no witness and no `ledger lost`.
+No record was dropped in 12,000 runs of 40 steps with three members, nor in as many with five. The model has no disk that etcd cannot start on and no witness. Of `ledger lost`, it checks only that a start alone keeps every record if the bad disk's member is declared lost.
 
 ## Replacing a copy
 
@@ -178,6 +178,8 @@ Suppose that too few logs are left for the first rule, that every member but one
 
 1. If a rejoining member voted for `e`, then `e` is at or before its point, and M holds it by step 1 of the first proof.
 2. Otherwise `e` was stored on a quorum of the other members. That is at least two disks, of which at most one is bad. The intact one has a log, and M ranks at or above it.
+
+The member with neither may be one that an operator has declared lost, since the proof makes no use of its disk ([NL6](bugs/nl6-lost-fails-during-a-rejoin.md)).
 
 Nothing is lost, so the head gets no mark of a loss. M refuses writes until a second member votes, so that no acknowledged entry is on one disk alone.
 Starting alone does commit the rest of M's log, which nobody was told had failed. That would be lost with M's disk, so only keepers read the head or a record until then ([LG33](bugs/lg33-lone-voter-is-the-only-copy.md)).

@@ -118,10 +118,18 @@ def test_the_last_voter_starts_alone_only_if_it_reaches_where_the_others_left():
     assert decide({"a": long, "b": short, "c": rejoining((1, 2))}).kind == "restart"
     for voter in (short, empty, waiting((1, 4), cluster=9)):
         assert isinstance(decide({"a": voter, "b": empty, "c": rejoining((1, 2, 2))}), str)
-    assert isinstance(decide({"a": long, "c": rejoining((1, 2))}), str)
     five = {"a": short, "b": long, "c": empty, "d": rejoining((1, 2)), "e": rejoining((1, 2))}
     assert list(gate.decide(five, 5).starters) == ["b"]
     assert isinstance(gate.decide(five | {"e": empty}, 5), str)
+
+
+def test_a_member_that_was_declared_lost_counts_as_an_empty_disk_beside_the_last_voter():
+    short, long = waiting((1, 2)), waiting((1, 2, 2))
+    plan = decide({"a": long, "c": rejoining((1, 2))})
+    assert (plan.kind, list(plan.starters)) == ("recover", ["a"])
+    assert isinstance(decide({"a": short, "c": rejoining((1, 2, 2))}), str)
+    assert isinstance(decide({"a": long, "c": waiting(())}), str)
+    assert isinstance(gate.decide({"b": long, "d": rejoining((1,)), "e": rejoining((1,))}, 5), str)
 
 
 def test_a_sound_log_that_cannot_start_is_passed_over_only_for_one_as_advanced():

@@ -13,7 +13,7 @@ import pytest
 from msgspec import Struct
 from msgspec.structs import replace
 
-from swingwatch.ledger.gate import Report, decide, small_quorums
+from swingwatch.ledger.gate import Report, StartPlan, decide, small_quorums
 from swingwatch.ledger.recovery import UNHEARD_TERMS
 from swingwatch.ledger.wal import GENERATION_TERMS, LogEnd, Membership, Voters
 
@@ -148,7 +148,9 @@ class World:
         if self.random.random() < 0.15:
             return self.lose_most_disks()
         while True:
-            plan = decide(self.reports(), self.size)
+            plan = decide(reports := self.reports(), self.size)
+            if self.bad:
+                self.check_if_declared_lost(reports, self.bad)
             if isinstance(plan, str):
                 self.seen["waits"] += 1
                 return self.lose_most_disks()
@@ -166,6 +168,12 @@ class World:
                 return self.check()
             self.propose(is_cut_short=True)
             self.strike()
+
+    def check_if_declared_lost(self, reports, lost):
+        plan = decide({name: reports[name] for name in reports if name != lost}, self.size)
+        if isinstance(plan, StartPlan) and plan.kind == "recover":
+            self.seen["lost"] += 1
+            assert self.acknowledged <= set(self.disks[next(iter(plan.starters))].log)
 
     def reports(self):
         return {name: disk.report(self.size) for name, disk in self.disks.items()}
@@ -221,5 +229,5 @@ class World:
 @pytest.mark.parametrize("size", [3, 4, 5])
 def test_no_plan_drops_a_record_without_a_mark_of_the_loss(size):
     seen = sum((World(size, seed).run(40) for seed in range(500)), Counter())
-    assert min(seen["restart"], seen["recover"], seen["waits"]) > 100
+    assert min(seen["restart"], seen["recover"], seen["waits"], seen["lost"]) > 100
     assert not seen["stuck"]

@@ -304,6 +304,31 @@ async def test_a_member_that_stays_far_behind_rejoins(cluster, ledger, monkeypat
     assert (await append_refusals(ledger, 1)).sequence == head.sequence + 1
 
 
+async def test_a_member_that_cannot_reach_the_leader_keeps_its_vote(cluster, ledger, monkeypatch):
+    """Only the leader could give it back, and the third member needs it once the leader is lost."""
+    head, before = await append_refusals(ledger, 5), await identities(cluster, ledger)
+    leader = await cluster.leader()
+    apart = next(name for name in (A, B, C) if name != leader)
+    await cluster.stop(apart)
+    cluster.start(apart)
+    await asyncio.sleep(0)
+    ask = (etcd := cluster.keepers[apart].etcd).ask
+
+    async def ask_all_but_the_leader(node, *request):
+        if node.name == leader:
+            raise Unavailable("cut off")
+        return await ask(node, *request)
+
+    monkeypatch.setattr(etcd, "ask", ask_all_but_the_leader)
+    monkeypatch.setattr(cluster.keepers[apart], "_join", None)
+    await complains(cluster, apart, "waiting for a quorum")
+    listed = await list_members(ledger.etcd, cluster.config.named(leader))
+    assert {each.name: each.id for each in listed if not each.is_learner} == before
+    monkeypatch.undo()
+    await cluster.voting()
+    assert await ledger.head() == head
+
+
 async def test_a_rejoin_fetches_what_it_lacks_although_its_last_entries_were_never_committed(
     cluster, ledger, caplog
 ):

@@ -35,10 +35,13 @@ class FarBehind:
             self.is_so = looks * LOOK_S >= PATIENCE_S
 
     async def _is_behind(self) -> bool:
-        """Of others that go on without it."""
+        """Of a leader that it can reach, and of enough others to go on without it."""
         nodes = [self._node, *(each for each in self._etcd.members if each != self._node)]
         own, *others = await asyncio.gather(*(members.status_of(self._etcd, n) for n in nodes))
-        far = max((each.raft_index for each in others if each and each.leader), default=0)
+        voters = [each for each in others if each and each.leader and not each.is_learner]
+        far = max((each.raft_index for each in voters if each.is_leader), default=0)
+        if sum(each.raft_index >= far - FAR_ENTRIES for each in voters) <= len(nodes) // 2:
+            return False
         if far - FAR_ENTRIES <= (own.raft_index if own else 0):  # which spares it reading the log
             return False
         end = await asyncio.to_thread(read_log_end, self._folder)

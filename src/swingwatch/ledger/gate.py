@@ -112,8 +112,9 @@ def decide(
             return StartPlan("recover", {starters[0]: stays[starters[0]]})
         return StartPlan("restart", {name: stays[name] for name in starters})
     holders = [name for name in stays if reports[name].log or reports[name].set_aside]
-    recover_from = _last_voter(latest, size) or _already_chosen(reports, earlier) or recover_from
-    if everyone_is_here and recover_from in holders:
+    last_voter = _last_voter(latest, size)  # to which a lost member is the one bad disk
+    recover_from = last_voter or _already_chosen(reports, earlier) or recover_from
+    if (everyone_is_here or last_voter) and recover_from in holders:
         return StartPlan("recover", {recover_from: stays[recover_from]})
     later = [name for name in logs if not reports[name].is_restored]
     if later and any(reports[name].log for name in earlier):

@@ -368,9 +368,10 @@ class Keeper:
         return True
 
     async def _sponsor(self) -> Node | None:
-        """A member of a quorum that does without this one."""
+        """The leader of a quorum that does without this member. A follower will not do: only the
+        leader can bring a learner up to date, and so give it its vote back."""
         others = self._expected()
-        answers = await asyncio.gather(*(members.has_quorum(self.etcd, node) for node in others))
+        answers = await asyncio.gather(*(members.leads(self.etcd, node) for node in others))
         return next((node for node, ok in zip(others, answers, strict=True) if ok), None)
 
     async def _plan(self, reports: Mapping[str, Report]) -> StartPlan | str | None:

@@ -64,6 +64,12 @@ async def has_quorum(etcd: Etcd, node: Node, timeout_s: float = PROBE_TIMEOUT_S)
     return True
 
 
+async def leads(etcd: Etcd, node: Node) -> bool:
+    """A leader that has just been cut off still says that it leads, so it must answer a read."""
+    status = await status_of(etcd, node)
+    return status is not None and status.is_leader and await has_quorum(etcd, node)
+
+
 async def transfer_lead(etcd: Etcd, leader: Node, member_id: int) -> None:
     request = {"targetID": str(member_id)}
     await etcd.ask(leader, "maintenance/transfer-leadership", request, Json, HAND_OVER_S)

@@ -5,7 +5,7 @@
 - **First attempt: let a coordinator notice the loss.** That keeps P2, but not the records. It is under "Fixed in part" below.
 - **Second attempt: notice the resume.** From Linux 7.0, the device `/dev/vmclock0` has a counter that the hypervisor changes before a resumed machine runs. A keeper reads it twenty times a second (`ledger/resumes.py`). If it has changed, the keeper kills etcd and goes to the start gate. `test_a_member_whose_machine_shows_a_resume_*` in `tests/ledger/test_keeper.py` plays the faults that lose 100 records, and loses none.
 
-A file stands for the device in that test, since no virtual machine could be resumed. The counter's place is from the kernel's `vmclock-abi.h`. The guard is a race. A resumed follower has 50 ms against an election's 0.8 s. A member that led at its snapshot needs no election, so a write in those 50 ms can still be committed over a lost one. The units in `deploy` hide devices, so the guard does not act until an administrator lets the service read this one. For those reasons the manual still forbids such snapshots.
+A file stands for the device in that test, since no virtual machine could be resumed. The counter's place is from the kernel's `vmclock-abi.h`. The guard is a race. A resumed follower has 50 ms against an election's 0.8 s. A member that led at its snapshot needs no election, so a write in those 50 ms can still be committed over a lost one. The units in `deploy` hide all devices but this one, which they make readable. `systemd-analyze verify` accepts them, but they have not run on a machine that has the device. For those reasons the manual still forbids such snapshots.
 
 These other signs were rejected:
 

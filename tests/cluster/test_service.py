@@ -14,6 +14,7 @@ from swingwatch.cluster.description import OneServer
 from swingwatch.cluster.local import install_local, lay_out_server
 from swingwatch.config import load_toml
 from swingwatch.gateway.tokens import load_holders, start_session
+from swingwatch.ledger import resumes
 
 DEPLOY = Path(__file__).parents[2] / "deploy"
 NOBODY = 65534
@@ -63,3 +64,9 @@ def test_pk2_a_node_with_a_unit_of_its_own_has_the_same_limits_and_policies():
         return {section: dict(unit[section]) for section in unit}
 
     assert settings("swingwatch@.service") == settings("swingwatch.service")
+
+
+def test_the_service_may_read_the_device_that_shows_a_resume():
+    lines = (DEPLOY / "swingwatch.service").read_text().splitlines()
+    assert {f"BindReadOnlyPaths=-{resumes.DEVICE}", f"DeviceAllow={resumes.DEVICE} r"} <= set(lines)
+    assert any(f"chmod a+r {resumes.DEVICE}" in line for line in lines)

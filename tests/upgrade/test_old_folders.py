@@ -26,7 +26,8 @@ from swingwatch.config import CONFIG_FILE
 from swingwatch.net.addresses import free_port
 
 pytestmark = pytest.mark.slow
-RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0"]
+# b56f6088 was released between the last two, and calls itself 0.8.0.
+RELEASES = [*(f"0.{minor}.0" for minor in range(1, 9)), "b56f6088", "0.9.0"]
 
 
 def since(release):
@@ -48,7 +49,7 @@ def test_records_frames_events_and_alarms_are_served_as_they_were(tmp_path, rele
             alarms=[served.alarms[0] | {"at": 0}],
         )
         assert len(list(differences(other, url))) == 4
-        if release in since("0.9.0"):
+        if release in since("b56f6088"):
             assert len(served.shift["deeds"]) >= 4 and served.shift["shelved_bands"]
             unsaid = replace(served, shift=served.shift | {"deeds": served.shift["deeds"][1:]})
             assert len(list(differences(unsaid, url))) == 1
@@ -71,7 +72,7 @@ def test_a_backup_of_an_old_release_restores(tmp_path, release):
         assert list(differences(served, url)) == []
 
 
-@pytest.mark.parametrize("release", since("0.9.0"))
+@pytest.mark.parametrize("release", since("b56f6088"))
 def test_a_study_shows_what_it_showed_and_can_be_judged_again(tmp_path, release):
     with tarfile.open(Path(__file__).with_name(f"{release}-study.tar.xz")) as files:
         files.extractall(tmp_path, filter="data")

@@ -3,8 +3,10 @@
 import ctypes
 import itertools
 import os
+import runpy
 import shutil
 import subprocess
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -27,6 +29,14 @@ CLUSTER_TESTS = (
     "tests/control_room/",
     "tests/cli/test_up",
 )
+
+
+def pytest_configure(config):
+    roomy = Path(__file__).parent / "support/roomy"
+    os.environ["ROOMY_DEVICE"] = str(Path(tempfile.gettempdir()).stat().st_dev)
+    paths = str(roomy), os.environ.get("PYTHONPATH")
+    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, paths))
+    runpy.run_path(roomy / "sitecustomize.py")
 
 
 def pytest_xdist_auto_num_workers(config):

@@ -7,7 +7,7 @@ from contextlib import AsyncExitStack, suppress
 import pytest
 from msgspec.structs import replace
 from support.archive import be_impatient, eventually, open_rig
-from support.known import xfail_live
+from support.known import comes, xfail_always
 from support.ledger import live_ledger
 
 from swingwatch.archive.client import Archive
@@ -191,10 +191,13 @@ async def test_js24_a_centre_that_knows_what_it_lacks_goes_on_and_names_that(lay
             assert await site.replayed(0, 4) == site.frames(0, 4)
 
 
-@xfail_live(reason="RB2: a store that refuses an area for its share passes for one that writes")
+@xfail_always(reason="RB2: a store that refuses an area for its share passes for one that writes")
 async def test_rb2_a_centre_whose_shares_are_used_up_is_left_out(centres, monkeypatch):
     assert not centres.config.hostile_budget
     for name in BACKUP:
         monkeypatch.setattr(centres.stores[name].disk, "share_bytes", lambda _: 0)
-    await centres.store(0, 3)
+    centres.feed(0, 3)
+    await eventually(lambda: all(len(centres.held(name)) == 3 for name in MAIN))
+    shipper = centres.shipper()
+    assert await comes(lambda: shipper.ship() or not shipper.waiting, 30)
     assert [len(centres.held(name)) for name in (*MAIN, *BACKUP)] == [3, 3, 0, 0]

@@ -5,6 +5,7 @@ from collections import Counter
 
 import pytest
 from support.archive import eventually, open_rig
+from support.known import comes, xfail_always
 
 from drill.centres import place
 from swingwatch.archive import messages
@@ -177,7 +178,7 @@ async def test_a_standby_waits_for_a_home_that_answers_after_another_store(rig, 
     await echo_beside_a_store_that_holds_nothing(rig)
 
 
-@pytest.mark.xfail(reason="FL3: a centre's only copy of an area can come only over the link")
+@xfail_always(reason="FL3: a centre's only copy of an area can come only over the link")
 async def test_an_erased_store_refills_without_the_link_whichever_it_is(rig, crossed):
     await rig.store_three_copies(0, 20)
     (home,) = set(rig.near) & set(rig.homes())
@@ -188,7 +189,7 @@ async def test_an_erased_store_refills_without_the_link_whichever_it_is(rig, cro
     assert not crossed
 
 
-@pytest.mark.xfail(reason="FL5: a download crosses a long link on one connection")
+@xfail_always(reason="FL5: a download crosses a long link on one connection")
 async def test_a_gateway_reads_a_far_store_over_several_connections(rig):
     await rig.store_three_copies(0, 20)
     rig.config.named("gateway-0").site = rig.config.named(rig.near[0]).site
@@ -198,7 +199,7 @@ async def test_a_gateway_reads_a_far_store_over_several_connections(rig):
         assert all(link.stripes for link in archive._links.up.values())
 
 
-@pytest.mark.xfail(reason="FL6: it waits until repair has brought its sources over the link")
+@xfail_always(reason="FL6: it waits until repair has brought its sources over the link")
 async def test_a_standby_needs_no_near_copy_of_what_the_other_half_has_stored(rig, monkeypatch):
     async def copy_nothing(*_):
         return False
@@ -213,4 +214,4 @@ async def test_a_standby_needs_no_near_copy_of_what_the_other_half_has_stored(ri
     standby = rig.shipper(STANDBY)
     await eventually(lambda: len(standby._links.up) == 3)
     rig.feed(0, 20, STANDBY, step_s=20)
-    await eventually(lambda: standby.ship() or not standby.waiting, timeout_s=3)
+    assert await comes(lambda: standby.ship() or not standby.waiting, 3)

@@ -76,7 +76,7 @@ def test_ss5_a_dead_node_is_restarted_while_the_terminal_is_held(site):
 def test_ss5_the_monitor_goes_on_when_the_disk_for_its_output_is_full(site):
     with Path("/dev/full").open("w") as full:
         site.up("--areas", 4, stdout=full)
-    within(90, lambda: site.ended() or (site.latest() or {}).get("modes"))
+    assert within(90, lambda: site.ended() or (site.latest() or {}).get("modes"))
     assert not within(5, site.ended), site.printed("up")[-300:]
 
 

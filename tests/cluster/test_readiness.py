@@ -86,7 +86,7 @@ def test_ta4_xo2_the_loop_goes_on_from_the_machine_that_gets_a_standby(utility):
     utility.install("operator")
     assert complains(utility, "lacks version 2: `status` on new", "--not-yet", *"abc")
     utility.restart("new")
-    within(20, lambda: holder(utility.folder / "new", "standby-6"))
+    assert within(20, lambda: holder(utility.folder / "new", "standby-6"))
     time.sleep(3)  # for it to dial, or the wait might see only the old process
     assert utility.wait(30, "--not-yet", *"abc") is None
 
@@ -97,7 +97,7 @@ def test_ta2_the_wait_fails_while_a_standby_lacks_one_of_its_streams(utility):  
     utility.init()
     utility.install()
     utility.start(*"abc")
-    within(60, lambda: utility.get("areas")["areas"][6].get("sensors") == 2)
+    assert within(60, lambda: utility.get("areas")["areas"][6].get("sensors") == 2)
     utility.sources[1]._talk = lambda link, _: link.close()  # it takes no further client
     utility.start("west")
     assert utility.wait(90, "--without", 6) is None

@@ -13,7 +13,6 @@ from swingwatch.estimator.model import OSCILLATING
 
 
 @pytest.mark.slow
-@xfail_mostly(reason="AD18: ordinary wander passes for a growing swing")
 @pytest.mark.parametrize(("seed", "hz"), [(1016, 0.025)])
 def test_ad18_slow_wander_that_rises_from_a_calm_gives_no_warning(seed, hz):
     """The governors' mode has 20% damping, and only load noise drives it."""

@@ -48,7 +48,7 @@ async def test_ad49_a_member_that_goes_back_in_time_loses_no_record(folder, monk
         resume_disk()
         monkeypatch.setattr(Keeper, "admit", ungated(Keeper.admit))
         cluster.start(B)
-        found = await head_within(ledger, 20)
+        found = await head_within(ledger, 60)
     assert found is None or found.sequence == head.sequence
 
 

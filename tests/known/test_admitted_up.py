@@ -46,7 +46,11 @@ def test_ad5_a_starved_gateway_says_overdue_within_4_s(site):
     ):
         give_up_s = time.monotonic() + 20
         while len(ages_s) < 5 and time.monotonic() < give_up_s:
-            if b'"not_recorded"' in (line := stream.readline()):
+            try:
+                line = stream.readline()
+            except TimeoutError:
+                raise AssertionError("no word for 20 s") from None
+            if b'"not_recorded"' in line:
                 ages_s.append(
                     time.time() - json.loads(line.removeprefix(b"data:"))["window"]["end"]
                 )

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 from support.days import day_warns
-from support.known import xfail_mostly
+from support.known import seeds, xfail_mostly
 from support.quiet_grid import (
     MODES_HZ,
     blow,
@@ -67,16 +67,20 @@ def test_je5_no_more_than_one_figure_in_200_misleads(monkeypatch):
     assert counts["misleading"] <= counts["published"] / 200
 
 
-@xfail_mostly(reason="VM3: a cured mode that swells by chance keeps its poor figure")
-def test_vm3_no_poor_figure_is_dated_after_the_switching_that_cured_it():
-    grid = traces(112, np.where(TIMES_S < 647, 3, 10), blow(647, 50))
+@seeds(112, failing=4, reason="VM3: a cured mode that swells by chance keeps its poor figure")
+def test_vm3_no_poor_figure_is_dated_after_the_switching_that_cured_it(seed):
+    grid = traces(seed, np.where(TIMES_S < 647, 3, 10), blow(647, 50))
     poor = [m for record in records(grid, 580, 800) for m in record.modes if m.damping_pct < 5]
     assert max(mode.describes_until for mode in poor) < 647
 
 
-@xfail_mostly(reason="VM4: a faint forcing that wanders far passes for a poor mode for minutes")
-def test_vm4_a_faint_forcing_that_wanders_far_is_not_certified_as_a_poor_mode():
-    grid = traces(5009, force=wandering(5009, 0.85, 0.95, 0.04))
+@seeds(
+    5009,
+    failing=1,
+    reason="VM4: a faint forcing that wanders far passes for a poor mode for minutes",
+)
+def test_vm4_a_faint_forcing_that_wanders_far_is_not_certified_as_a_poor_mode(seed):
+    grid = traces(seed, force=wandering(seed, 0.85, 0.95, 0.04))
     assert min(mode.damping_pct for each in records(grid, 480, 700) for mode in each.modes) > 5
 
 
@@ -108,9 +112,9 @@ def test_xm3_a_poor_mode_whose_frequency_wanders_reads_as_poor():
     assert any(top < 5 for top in tops_of_a_wandering_mode(0, 0.04, 300))
 
 
-@xfail_mostly(reason="XM4: a wandering mode can get no figure, or two ranges")
-def test_xm4_a_poor_mode_whose_frequency_wanders_keeps_its_one_figure():
-    assert len(tops_of_a_wandering_mode(4, 0.03, 500)) == 1
+@seeds(4, failing=0, reason="XM4: a wandering mode can get no figure, or two ranges")
+def test_xm4_a_poor_mode_whose_frequency_wanders_keeps_its_one_figure(seed):
+    assert len(tops_of_a_wandering_mode(seed, 0.03, 500)) == 1
 
 
 @xfail_mostly(reason="JE42: an interval lags a slide")
@@ -122,7 +126,6 @@ def test_je42_the_interval_of_a_quickly_sinking_mode_reaches_down_to_it():
     assert np.mean([mode.damping_interval_pct[0] for mode in found] > true_pcts) < 0.1
 
 
-@xfail_mostly(reason="JE18: a frequency that has moved is followed slowly")
 def test_dy4_a_frequency_that_has_moved_is_right_a_minute_later():
     hz, found_hz = np.where(TIMES_S < 1140, 0.55, 0.48), []
     for rng in map(np.random.default_rng, range(8)):
@@ -161,12 +164,10 @@ def test_je19_a_faint_tone_that_came_and_went_three_times_does_not_sharpen_its_m
         assert abs(vote[DAMPING_PCT] - 5) < 3 * vote[ERROR_PCT]
 
 
-@xfail_mostly(reason="DY5: a wandering tone that has just begun beside a mode can warn")
 def test_dy5_no_wandering_tone_is_a_fall():
     assert not day_warns("tone", 7)
 
 
-@xfail_mostly(reason="DY5: a faint tone beside a mode gets no ambient notice in its first minutes")
 def test_dy5_a_faint_tone_beside_a_mode_gets_a_notice():
     told = 0
     for rng in map(np.random.default_rng, range(8)):
@@ -176,9 +177,9 @@ def test_dy5_a_faint_tone_beside_a_mode_gets_a_notice():
     assert told >= 6
 
 
-@xfail_mostly(reason="UW2: a forcing can leave a range at its frequency")
-def test_uw2_a_moderate_forcing_leaves_no_range_at_its_frequency():
-    assert invented(records(traces(0, force=forcing(0.38, 4, 620)), 600, 900), MODES_HZ) == []
+@seeds(0, failing=26, reason="UW2: a forcing can leave a range at its frequency")
+def test_uw2_a_moderate_forcing_leaves_no_range_at_its_frequency(seed):
+    assert invented(records(traces(seed, force=forcing(0.38, 4, 620)), 600, 900), MODES_HZ) == []
 
 
 @xfail_mostly(reason="XM4: a wandering mode can still be fitted as two")

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 from support import modal_grid
-from support.known import xfail_mostly
+from support.known import seeds, xfail_mostly
 from support.stories import analyzed, two_disturbances
 
 import swingwatch
@@ -39,9 +39,9 @@ def test_je1_the_old_damping_is_gone_4_s_after_a_fall():
 
 
 @pytest.mark.slow
-@xfail_mostly(reason="JE12: after a burst, honest areas can still pass for a second camp")
-def test_je12_a_window_with_no_liar_is_not_refused_as_having_too_many(tmp_path):
-    world = with_a_burst(94, damping_range_pct=(2, 9))
+@seeds(94, failing=3, reason="JE12: after a burst, honest areas can still pass for a second camp")
+def test_je12_a_window_with_no_liar_is_not_refused_as_having_too_many(tmp_path, seed):
+    world = with_a_burst(seed, damping_range_pct=(2, 9))
     assert "second_camp" not in [record.reason for record in simulated(tmp_path, world, 58)]
 
 

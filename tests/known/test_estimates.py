@@ -27,7 +27,6 @@ def test_es3_a_fading_tone_between_two_modes_is_no_natural_mode(tmp_path, seed, 
     assert not [mode.damping_pct for mode in modes if mode.kind == "natural"]
 
 
-@xfail_mostly(reason="ES3: a tone that starts with a fault blends with the mode that it lies on")
 def test_es3_a_tone_that_starts_on_a_mode_with_a_fault_does_not_bend_its_damping(tmp_path):
     world = ringing(31, 6.0)
     world.force(world.main.mean_hz, 6, world.ramp(0, 1, 31))
@@ -51,7 +50,6 @@ def test_es7_nearly_all_ranges_lie_at_a_mode_or_at_the_tone(tmp_path):
     assert ranges_at_a_mode(tmp_path, 5, tone_hz=0.391).count(False) <= 1
 
 
-@xfail_mostly(reason="ES24: a slow source's mode and its image can blend")
 def test_es24_lines_between_one_value_a_second_do_not_bend_a_damping(tmp_path):
     world = grid(56, 123)
     world.main.damping_pct = 4

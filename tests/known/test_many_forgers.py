@@ -2,13 +2,13 @@
 
 import numpy as np
 from support import modal_grid
-from support.known import xfail_mostly
+from support.known import seeds
 from support.stories import windows_of
 
 
-@xfail_mostly(reason="JE38: camps under 2 points apart pass for honest scatter")
-def test_je38_many_forgers_who_add_under_two_points_move_no_figure(tmp_path):
-    world = modal_grid.World(np.random.default_rng(0), 40, 44)
+@seeds(0, failing=2, reason="JE38: camps under 2 points apart pass for honest scatter")
+def test_je38_many_forgers_who_add_under_two_points_move_no_figure(tmp_path, seed):
+    world = modal_grid.World(np.random.default_rng(seed), 40, 44)
     world.main.damping_pct, forged = 3.0, np.zeros(40, complex)
     liars = np.argsort(-abs(world.main.shape))[1:19]
     forged[liars], world.main.shape[liars] = world.main.shape[liars], 0

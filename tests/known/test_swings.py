@@ -1,6 +1,6 @@
 import numpy as np
 import pytest
-from support.known import xfail_always, xfail_mostly
+from support.known import seeds, xfail_always
 from support.loud_grid import kinds_by_age
 from support.tones import settling_mhz, switched_day, words
 
@@ -75,7 +75,6 @@ def test_vs2_a_loud_mode_that_turns_unstable_is_growing_by_twice_the_large_size(
 
 
 @pytest.mark.slow
-@xfail_mostly(reason="JE6: a mode that was faint as its area started can swell like a growing one")
 def test_je6_the_first_swell_of_a_loud_healthy_mode_is_not_growing():
     rng = np.random.default_rng([2073, 77])
     hz = 0.25 * rng.uniform(0.92, 1.1)
@@ -83,7 +82,7 @@ def test_je6_the_first_swell_of_a_loud_healthy_mode_is_not_growing():
     assert not any(GROWING in fit.swings["kind"] for _, fit in watch(mhz, Monitor(areas=12)))
 
 
-@xfail_mostly(reason="JE20: a few random switchings can be as even as a square wave's")
-def test_je20_a_load_that_switches_at_random_never_warns():
-    day = switched_day(9)
+@seeds(9, failing=83, reason="JE20: a few random switchings can be as even as a square wave's")
+def test_je20_a_load_that_switches_at_random_never_warns(seed):
+    day = switched_day(seed)
     assert not any(fit.swings["kind"].any() for _, fit in day.watch())

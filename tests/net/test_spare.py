@@ -6,6 +6,7 @@ from math import inf
 from random import Random
 
 import pytest
+from support.known import xfail_always
 
 from swingwatch.net.spare import Pace, QueueGauge, Yielding
 
@@ -104,7 +105,7 @@ def test_a_link_that_opens_behind_a_full_queue_yields_to_its_losses(loss, yields
     assert (rate_at(loss) < 10_000) == yields
 
 
-@pytest.mark.xfail(reason="FL1: a loss of over 5% is always taken for a full link")
+@xfail_always(reason="FL1: a loss of over 5% is always taken for a full link")
 def test_a_backlog_moves_on_an_idle_link_that_loses_many_packets():
     assert rate_at(0.08) > 100_000
 

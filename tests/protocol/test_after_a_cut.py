@@ -1,13 +1,13 @@
 """A coordinator that has just been cut off is the worst placed to lead, for some seconds."""
 
-import pytest
+from support.known import xfail_always
 
 from bench.protocol import faults
 from bench.protocol.trial import warmed_up
 from swingwatch.protocol.timing import latest_end
 
 
-@pytest.mark.xfail(reason="FL2: one lost heartbeat lets it take the lead from a sound leader")
+@xfail_always(reason="FL2: one lost heartbeat lets it take the lead from a sound leader")
 def test_a_coordinator_that_is_just_back_leaves_the_lead_to_one_that_works():
     cluster = warmed_up(seed=1)
     network, leader, epoch = cluster.network, cluster.leader().name, cluster.ledger.head.epoch

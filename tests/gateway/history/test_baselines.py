@@ -153,6 +153,8 @@ async def test_what_is_older_than_the_month_is_dropped(rig, monkeypatch):
         await read(rig, "/v1/baselines")
     path = rig.root / "data" / rig.nodes[0].name / "history.sqlite"
     with closing(sqlite3.connect(path)) as connection:
+        newest = digest.start_of(rig.end - digest.REVISED_WITHIN_S) - PERIOD_S
+        await until(lambda: (newest,) in connection.execute("SELECT start FROM periods").fetchall())
         for table in ("periods", "exclusions"):
             assert connection.execute(f"SELECT count(*) FROM {table}").fetchone() == (3,)
 

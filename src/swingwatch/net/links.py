@@ -23,6 +23,10 @@ _PART = 1 << 31  # in a header: these are the next bytes of the messages that ot
 LARGE_BYTES = 1 << 18  # a buffer that grew to this size would be copied several times
 BURST_S = 4.0  # a peer may spend this many seconds of its allowance at once
 MESSAGE_COST_BYTES = 256  # so that a flood of tiny messages runs out of allowance too
+# A message can be cut into TLS records or pieces of one byte, each of which costs time. So a peer's
+# wrapping may only take so many bytes for each message, this share of its bytes, and some slack.
+WRAPPING_BYTES, WRAPPING_SHARE, WRAPPING_SLACK_BYTES = 128, 1 / 32, 1 << 16
+PIECE_COST_BYTES = 22  # as much as a record adds
 DIAL_TIMEOUT_S = 5.0
 # Links that wait for their handshake, which takes 5 ms. With more, each would have given up
 # before its turn, and none would ever open. TCP makes the rest try again.
@@ -112,7 +116,7 @@ class Link(asyncio.Protocol):
         self._is_queued = is_queued
         self.peer, self.role, self.serial = "", "", 0
         self.is_open = self._connected = False
-        self.spent_bytes = 0.0
+        self.spent_bytes = self._wrapping_bytes = 0.0
         self.stripes: Stripes | None = None  # its transport, if it is a long link
         self._gate, self._handler, self._session = gate, handler, session
         self._greeted = asyncio.Event()
@@ -216,20 +220,34 @@ class Link(asyncio.Protocol):
         self._greet(b"")
 
     def data_received(self, data: bytes) -> None:
+        self._wrapping_bytes += len(data) + (PIECE_COST_BYTES if self.stripes else 0)
         if not self.is_open:
-            return self._greet(data)
-        self.heard_at_s = time.monotonic()
+            self._greet(data)
+            return self.close() if self._wrapping_bytes > WRAPPING_SLACK_BYTES else None
+        self.heard_at_s, had_bytes = time.monotonic(), self._unsealed_bytes()
         try:
-            if self._room is not None:
-                self._room, data = self._session.unseal_into(data, self._room), b""
-                if (left := len(self._room)) > RECORD_BYTES:
-                    return None
-                self._room = None
-                del self._unread[len(self._unread) - left :]
-            self._session.unseal(data, self._unread)
+            self._unseal(data)
         except ssl.SSLError:
             return self.close()
-        return self._deliver(self._unread)
+        self._wrapping_bytes -= (1 + WRAPPING_SHARE) * (self._unsealed_bytes() - had_bytes)
+        if self._room is None:
+            self._deliver(self._unread)
+        self._wrapping_bytes = max(self._wrapping_bytes, -WRAPPING_SLACK_BYTES)
+        if self.is_open and self._wrapping_bytes > WRAPPING_SLACK_BYTES:
+            self.expel("it cuts its messages into tiny parts")
+        return None
+
+    def _unsealed_bytes(self) -> int:
+        return len(self._unread) - len(self._room or b"")
+
+    def _unseal(self, data: bytes) -> None:
+        if self._room is not None:
+            self._room, data = self._session.unseal_into(data, self._room), b""
+            if (left := len(self._room)) > RECORD_BYTES:
+                return
+            self._room = None
+            del self._unread[len(self._unread) - left :]
+        self._session.unseal(data, self._unread)
 
     def _greet(self, data: bytes) -> None:
         if self._closed.is_set():
@@ -268,6 +286,7 @@ class Link(asyncio.Protocol):
                     break
                 self._unread_parts += unread[HEADER_BYTES:end]
                 del unread[:end]
+                self._wrapping_bytes += PIECE_COST_BYTES
                 self._deliver(self._unread_parts)
                 continue
             if size > self._limits.message_bytes:
@@ -281,6 +300,7 @@ class Link(asyncio.Protocol):
                 return self.expel("it sends too much")
             payload = bytes(memoryview(unread)[HEADER_BYTES : HEADER_BYTES + size])
             del unread[: HEADER_BYTES + size]
+            self._wrapping_bytes -= WRAPPING_BYTES
             self._handler.received(self, payload)
         return None
 
@@ -334,7 +354,7 @@ async def serve(
         return Link(gate, handler, Session(tls, None))
 
     return await asyncio.get_running_loop().create_server(
-        Porter(new_link) if takes_stripes else new_link, context.node.host, port, backlog=BACKLOG
+        Porter(new_link, takes_stripes), context.node.host, port, backlog=BACKLOG
     )
 
 

@@ -22,6 +22,8 @@ PIECE_BYTES = 8 << 10
 EARLY_BYTES = 4 << 20  # of pieces that wait for an earlier one. Beyond that, TCP holds them back
 DEAL_S = 0.02  # between looks for a stripe with room
 PROBE_S = 0.05  # between probes of the network's queue, while samples are sent
+# Probes and their echoes: in a second, which is twice what a peer sends, and after a long pause.
+PROBES_PER_S, PROBES_AT_ONCE = 4 / PROBE_S, 4096
 JOIN_S = 5.0
 QUEUED_S = 60.0  # for which a client waits for its turn to shake hands
 MOST_QUEUED = 8192
@@ -58,6 +60,7 @@ class Stripes(asyncio.Transport):
         self._most_unsent, self._is_writable = PIECE_BYTES, True
         self._read = 0  # the place of the next byte that the protocol gets
         self._most_early, self._is_reading = 0, True
+        self._headers_left, self._heard_at_s = 4.0 * MOST_STRIPES, time.monotonic()
 
     @classmethod
     def begin(cls, protocol: asyncio.Protocol, first: asyncio.Transport) -> None:
@@ -191,6 +194,16 @@ class Stripes(asyncio.Transport):
             del self._unsent[:most_bytes]
         return len(piece)
 
+    def takes_header(self) -> bool:
+        """For one that comes with no piece, which no link's allowance sees. A flood of them breaks
+        the stream."""
+        earned = PROBES_PER_S * ((now_s := time.monotonic()) - self._heard_at_s)
+        self._headers_left = min(PROBES_AT_ONCE, self._headers_left + earned) - 1
+        self._heard_at_s = now_s
+        if self._headers_left < 0:
+            self.abort()
+        return not self._is_closed
+
     def gather(self) -> None:
         """Passes on the pieces that are next. Each stripe's own come in order."""
         waiting = {each.place: each for each in self._stripes if each.place is not None}
@@ -264,6 +277,8 @@ class _Stripe(asyncio.Protocol):
                 self.place = place if len(self.unread) >= _HEADER.size + self._size else None
                 return
             del self.unread[: _HEADER.size]
+            if not self._stripes.takes_header():
+                return
             if self._size == _ECHO:
                 self._stripes.gauge.note_delay(asyncio.get_running_loop().time(), place / 1e6)
             elif self._size == _PROBE and place >= 0 and self.has_room():
@@ -315,16 +330,19 @@ class Opening(asyncio.Protocol):
 
 
 class Porter:
-    """For a port that takes both plain connections and stripes.
+    """Lets in a port's plain connections and, if it `takes_stripes`, its stripes.
 
     Handshakes wait in line, and take at most half of the time. If a crowd's were all begun at once,
     each would time out before its second step, and then begin again: journal/crowded-stores.md.
+    Nobody has proved a name yet, so the machines that dial take turns.
     """
 
-    def __init__(self, new_protocol: Callable[[], asyncio.Protocol]) -> None:
-        self._new_protocol = new_protocol
+    def __init__(self, new_protocol: Callable[[], asyncio.Protocol], takes_stripes: bool) -> None:
+        self._new_protocol, self._takes_stripes = new_protocol, takes_stripes
         self._streams: dict[bytes, Stripes] = {}
-        self._line = deque[tuple[float, asyncio.Transport, bytes]]()  # with the time of its coming
+        # By host, in the order of their turns. Each connection has the time of its coming.
+        self._lines: dict[str, deque[tuple[float, asyncio.Transport, bytes]]] = {}
+        self._queued = 0
 
     def __call__(self) -> asyncio.Protocol:
         return Opening(len(FIRST) + NAME_BYTES, self._take)
@@ -332,31 +350,44 @@ class Porter:
     def _take(self, transport: asyncio.Transport, data: bytes) -> None:
         if data.startswith(FURTHER):
             return self._direct(transport, data)
-        if len(self._line) >= MOST_QUEUED or len(data) > GREETING_BYTES:
+        if len(data) > GREETING_BYTES:
             return transport.abort()
         transport.pause_reading()
-        if not self._line:
+        if not self._queued:
             asyncio.get_running_loop().call_soon(self._serve_line, time.monotonic())
-        return self._line.append((time.monotonic(), transport, data))
+        host = (transport.get_extra_info("peername") or [""])[0]
+        self._lines.setdefault(host, deque()).append((time.monotonic(), transport, data))
+        if self._queued < MOST_QUEUED:
+            self._queued += 1
+            return None
+        longest = self._lines[host := max(self._lines, key=lambda each: len(self._lines[each]))]
+        longest.pop()[1].abort()
+        if not longest:
+            del self._lines[host]
+        return None
 
     def _serve_line(self, since_s: float) -> None:
         now_s = time.monotonic()
         until_s = now_s + min(max(now_s - since_s, TURN_S[0]), TURN_S[1])
         try:
-            while self._line and time.monotonic() < until_s:
-                came_s, transport, data = self._line.popleft()
+            while self._queued and time.monotonic() < until_s:
+                line = self._lines.pop(host := next(iter(self._lines)))
+                came_s, transport, data = line.popleft()
+                self._queued -= 1
+                if line:
+                    self._lines[host] = line
                 if now_s - came_s > QUEUED_S or tcp.is_abandoned(transport):
                     transport.abort()
                 else:
                     transport.resume_reading()
                     self._direct(transport, data)
         finally:
-            if self._line:
+            if self._queued:
                 asyncio.get_running_loop().call_soon(self._serve_line, time.monotonic())
 
     def _direct(self, transport: asyncio.Transport, data: bytes) -> None:
         kind, name, rest = data[:1], data[1 : 1 + NAME_BYTES], data[1 + NAME_BYTES :]
-        if kind == FIRST and name not in self._streams:
+        if self._takes_stripes and kind == FIRST and name not in self._streams:
             stripes = self._streams[name] = Stripes(self._new_protocol(), name)
             stripes.on_close = lambda: self._streams.pop(name)
             stripes.add(transport, rest)

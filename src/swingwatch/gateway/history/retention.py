@@ -2,11 +2,12 @@
 
 import asyncio
 import logging
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple, get_args
 
 from swingwatch.alarms.rules import level_by_damping, settings_at
-from swingwatch.archive.client import Archive, ArchiveHealth
+from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import ArchiveUnavailable
 from swingwatch.archive.messages import MAX_HOLD_MS, MAX_HOLDS
 from swingwatch.config import ClusterConfig, GatewaySettings
@@ -22,6 +23,10 @@ log = logging.getLogger(__name__)
 
 PASS_EVERY_S = 30.0
 HOLDS_A_PASS = 30  # each is a synced write on every store
+# Liars can make a thousand events in a pass. So each pass reads those of the last minutes, and goes
+# on through the older ones, which revisions may have changed.
+LATELY_S, EVENTS_A_PAGE, PAGES_A_PASS = 120, 1000, 8
+EVERY_AREA = -1
 ROUTINE: tuple[Kind, ...] = ("oscillating", "ringdown")
 DANGEROUS: tuple[Kind, ...] = tuple(kind for kind in get_args(Kind) if kind not in ROUTINE)
 
@@ -66,32 +71,69 @@ async def keep_retaining(
     events: EventIndex, archive: Archive, clock: ClusterClock, config: ClusterConfig
 ) -> None:
     """Every gateway asks for the same holds, so losing one loses none."""
-    retention_s = config.archive.retention_s
-    asked: set[WantedHold] = set()
+    retention_s, retainer = config.archive.retention_s, Retainer(events, archive, config)
     while True:
         await asyncio.sleep(min(PASS_EVERY_S, retention_s / 4))
         try:
-            wanted = await _wanted(events, await archive.health(), clock.now_s(), config)
-            asked &= wanted
-            due = sorted(wanted - asked, key=lambda hold: (hold.rank, hold.from_s), reverse=True)
-            for hold in due[:HOLDS_A_PASS]:
-                await archive.retain(*hold)
-                asked.add(hold)
+            await retainer.ask_for_some(clock.now_s())
         except (ArchiveUnavailable, Behind, DiskTrouble, Unavailable) as error:
             log.warning(
                 "cannot ask the stores to keep events' samples, and will try again: %s", error
             )
 
 
-async def _wanted(
-    events: EventIndex, health: ArchiveHealth, now_s: float, config: ClusterConfig
-) -> set[WantedHold]:
-    """Asked for apart, so that routine events and liars' cannot push the dangerous ones out."""
-    retention_s = config.archive.retention_s
-    # A stop does not count towards the samples' age, so they can be far older by the calendar.
-    from_s = min([now_s - retention_s, *filter(None, (store.oldest_s for store in health.stores))])
-    recent = Query(from_s, now_s, MAX_HOLDS // 2, get_args(Kind), newest_first=True)
-    dangerous = recent._replace(kinds=DANGEROUS, only_confirmed=True)
-    found = await events.find(dangerous) + await events.find(recent)
-    worthy = (each for each in found if is_worth_holding(each, config.gateway))
-    return {hold for event in worthy for hold in holds_of(event, now_s, retention_s)}
+class Retainer:
+    """Within a rank, areas take turns, so that liars' events wait only behind their own."""
+
+    def __init__(self, events: EventIndex, archive: Archive, config: ClusterConfig) -> None:
+        self._events, self._archive, self._config = events, archive, config
+        self._asked: dict[str, WantedHold] = {}
+        self._due: dict[str, WantedHold] = {}
+        self._last_turns: dict[int, int] = {}  # by area: how many holds had been asked for by then
+        self._turns = 0
+        self._read_until: str | None = None  # the last of the older events that it has read
+
+    async def ask_for_some(self, now_s: float) -> None:
+        retention_s, health = self._config.archive.retention_s, await self._archive.health()
+        # A stop does not count towards the samples' age, so they can be far older by the calendar.
+        from_s = min([now_s - retention_s, *filter(None, (s.oldest_s for s in health.stores))])
+        for event in await self._read(from_s, now_s):
+            if is_worth_holding(event, self._config.gateway):
+                self._due |= {hold.name: hold for hold in holds_of(event, now_s, retention_s)}
+        self._asked = {n: h for n, h in self._asked.items() if h.to_s >= from_s - retention_s}
+        due = self._in_turn(h for name, h in self._due.items() if h != self._asked.get(name))
+        self._due = {hold.name: hold for hold, _ in due[:MAX_HOLDS]}  # the rest will be read again
+        for hold, area in due[:HOLDS_A_PASS]:
+            self._last_turns[area] = self._turns = self._turns + 1
+            await self._archive.retain(*hold)
+            self._asked[hold.name] = hold
+
+    async def _read(self, from_s: float, now_s: float) -> list[Event]:
+        """The dangerous ones are read apart, so that they never wait for the others."""
+        every = Query(from_s, now_s, EVENTS_A_PAGE, get_args(Kind), newest_first=True)
+        older, self._read_until = await self._pages(every._replace(after=self._read_until))
+        dangerous = await self._events.find(every._replace(kinds=DANGEROUS, only_confirmed=True))
+        lately, _ = await self._pages(every._replace(from_s=now_s - LATELY_S))
+        return older + dangerous + lately
+
+    async def _pages(self, query: Query) -> tuple[list[Event], str | None]:
+        """With the last one's id, if there may be more."""
+        found: list[Event] = []
+        for _ in range(PAGES_A_PASS):
+            found += (page := await self._events.find(query))
+            if len(page) < query.limit:
+                return found, None
+            query = query._replace(after=page[-1].id)
+        return found, query.after
+
+    def _in_turn(self, holds: Iterable[WantedHold]) -> list[tuple[WantedHold, int]]:
+        """Each with the area whose turn it takes. An area's newest comes first."""
+        taken, turns = Counter[tuple[int, int]](), {}
+        for hold in sorted(holds, key=lambda hold: (hold.from_s, hold.name), reverse=True):
+            count, last, area = min(
+                (taken[hold.rank, area], self._last_turns.get(area, 0), area)
+                for area in hold.areas or [EVERY_AREA]
+            )
+            taken[hold.rank, area] += 1
+            turns[hold, area] = -hold.rank, count, last
+        return sorted(turns, key=turns.__getitem__)

@@ -24,7 +24,7 @@ from swingwatch.ledger.reports import ask_keeper
 from swingwatch.net.addresses import https_url, is_loopback
 from swingwatch.net.links import Limits, conversation
 from swingwatch.phasor.names import printable
-from swingwatch.protocol.status import AreaStatus, CoordinatorStatus
+from swingwatch.protocol.status import MOST_STATUS_BYTES, AreaStatus, CoordinatorStatus
 
 ANSWER_S = 1.0
 AREAS_ANSWER_S = 2 * STEP_S + ANSWER_S  # the leader lists the areas once a window
@@ -34,7 +34,7 @@ OTHER_SETTINGS = -1
 MOST_TROUBLES = 10
 _OF_STREAM = re.compile(r"(\S+:\d+/\d+): (.*)")
 _FIGURES = re.compile(r"[\d.]+ s\b")  # a problem is the same one when its seconds change
-_STATUS_LIMITS = Limits(message_bytes=4 << 20, bytes_per_s=8 << 20, unsent_bytes=1024)
+_STATUS_LIMITS = Limits(MOST_STATUS_BYTES, bytes_per_s=2 * MOST_STATUS_BYTES, unsent_bytes=1024)
 
 
 class NodeStatus(Struct):

@@ -9,14 +9,19 @@ import msgspec
 from swingwatch.config import NodeContext
 from swingwatch.gateway.clock import ClusterClock
 from swingwatch.net.links import Limits, Link, keep_linked
-from swingwatch.protocol.status import AreaStatus, CoordinatorStatus, GatewayAnswer
+from swingwatch.protocol.status import (
+    MOST_STATUS_BYTES,
+    AreaStatus,
+    CoordinatorStatus,
+    GatewayAnswer,
+)
 from swingwatch.record import Record
 
 log = logging.getLogger(__name__)
 
 STATUS_LIFETIME_S = 2.0
 AREAS_LIFETIME_S = 6.0
-_LIMITS = Limits(message_bytes=8 << 20, bytes_per_s=16 << 20, unsent_bytes=1 << 21)
+_LIMITS = Limits(MOST_STATUS_BYTES, bytes_per_s=2 * MOST_STATUS_BYTES, unsent_bytes=1 << 21)
 
 
 class Coordinators:

@@ -11,6 +11,9 @@ from swingwatch.phasor.delivery import Delivery
 from swingwatch.protocol.clock import AGREEMENT_S
 from swingwatch.record import Record
 
+# For 1,000 areas that each say all that they may. Most say a hundredth of that.
+MOST_STATUS_BYTES = 40 << 20
+
 
 class AreaStatus(Struct, array_like=True):
     area: int

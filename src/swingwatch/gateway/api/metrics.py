@@ -16,6 +16,7 @@ from swingwatch.gateway.api.routes import Routes
 from swingwatch.gateway.health import NOT_ANSWERING
 from swingwatch.gateway.modes import known_modes
 from swingwatch.gateway.service import Gateway
+from swingwatch.phasor.delivery import MAX_NAME_CHARS
 
 routes = Routes()
 
@@ -154,6 +155,10 @@ def _cluster(gateway: Gateway) -> Iterator[Metric]:
     dropped_s = {key: each.dropped_s for key, each in backlogs.items()}
     yield _gauges("samples_dropped_seconds", "Lost since the area started.", dropped_s, "area")
     streams = {(str(area), each.name): each for area in areas for each in areas[area].streams}
+    # Prometheus keeps a series for each name, and a lying area could give new ones in every window.
+    nodes = gateway.context.config.with_role("area", "standby")
+    known = {(str(n.number), each.name[:MAX_NAME_CHARS]) for n in nodes for each in n.streams}
+    streams = {key: each for key, each in streams.items() if key in known}
     ratios = {key: each.good_pct / 100 for key, each in streams.items()}
     yield _gauges("stream_good_ratio", "Good frames of those due, over 60 s.", ratios, *labels)
     delays_s = {key: s.latency_ms / 1000 for key, s in streams.items() if s.latency_ms is not None}

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import msgspec
 
-from bench.simulation import tls
+from bench.simulation import tls, workers
 from bench.simulation.disk import Disks
 from bench.simulation.kernel import Process, kernel
 from bench.simulation.network import network
@@ -39,6 +39,7 @@ def main(root: Path, story_file: str = "", story_name: str = "") -> None:
         disks.install(undo)
         network.install(undo)
         tls.install(undo)
+        workers.install(undo)
         trial = Trial(cluster := Cluster(root, config, disks), plan)
         client = Process("client", cluster.client_machine, partial(trial.run, story))
         kernel.run_until(client.task.done)

@@ -13,7 +13,7 @@ from support.archive import eventually
 from swingwatch.archive import batch as batches
 from swingwatch.archive import messages
 from swingwatch.archive.batch import Contents, Mark, make_batch
-from swingwatch.archive.echoes import echoed_frames
+from swingwatch.archive.echoes import sources_of
 from swingwatch.archive.errors import MissingSpans
 from swingwatch.archive.export import stream_export
 from swingwatch.archive.limits import Allowance
@@ -172,8 +172,8 @@ async def test_dr2_a_batch_that_is_nested_too_deep_is_only_a_damaged_one(rig):
         store.disk.samples.add(batch.name.slot, [batch])
     assert await rig.replayed(0, 2, area=1) == rig.frames(0, 2)
     standbys = make_batch(~1, at_ms, at_ms + 1000, [], Contents([rig.run_of(0, 1)], []))
-    rig.stores["store-0"]._referee.look_at(standbys)
-    assert not rig.stores["store-0"].status().differing_areas
-    assert echoed_frames(batch, {}.get, bool) == []
+    rig.stores["store-0"].referee.look_at(standbys)
+    assert not await rig.differing_areas()
+    assert sources_of(batch) == []
     with pytest.raises(batches.DamagedBatch):
         batches.verify(batches.with_checksum(b"\x97" + body[1:] + nested))

@@ -97,7 +97,7 @@ async def test_either_halfs_frames_are_acknowledged_and_join_up(rig):
     await ship(rig, FIRST, rig.run_of(18, 22))
     await has_ranges(rig, [(0, 22)])
     assert await rig.replayed(0, 22) == rig.frames(0, 22)
-    assert not any(store.status().differing_areas for store in rig.stores.values())
+    assert not await rig.differing_areas()
     with pytest.raises(MissingSpans) as missing:
         await rig.replayed(0, 22, side="first")
     assert list(map(rig.relative, missing.value.spans)) == [(4, 18)]
@@ -130,7 +130,7 @@ async def test_frames_that_differ_are_both_kept_labelled_and_told(rig, liar, is_
     with pytest.raises(HalvesDiffer, match="ask for one `half`") as differ:
         await rig.replayed(0, 5)
     assert list(map(rig.relative, differ.value.spans)) == [(0, 5)]
-    assert any(store.status().differing_areas == [0] for store in rig.stores.values())
+    assert await rig.differing_areas() == {0}
 
 
 def with_fewer_stations(run):
@@ -147,7 +147,7 @@ async def test_halves_that_get_a_new_bundle_at_different_times_do_not_differ(rig
     await ship(rig, FIRST, rig.run_of(0, 4))
     await ship(rig, STANDBY, change(rig.run_of(0, 2)))
     assert await rig.replayed(0, 2)
-    assert not any(store.status().differing_areas for store in rig.stores.values())
+    assert not await rig.differing_areas()
     await ship(rig, STANDBY, change(forged(rig.run_of(2, 4))))
     with pytest.raises(HalvesDiffer):
         await rig.replayed(0, 4)
@@ -341,7 +341,7 @@ async def test_js14_the_same_values_with_another_time_quality_are_given_once(rig
     await ship(rig, STANDBY, graded := with_time_quality(run, 4))
     assert await rig.replayed(0, 2) == run.frames
     assert await rig.replayed(0, 2, side="standby") == graded.frames
-    assert not any(store.status().differing_areas for store in rig.stores.values())
+    assert not await rig.differing_areas()
     unusable, leap, broken = (with_time_quality(run, *lie) for lie in ([9], [0x20], [4, 1]))
     for other in (unusable, leap, broken, with_time_quality(forged(run), 4)):
         assert differing([run, replace(other, by_standby=True)])

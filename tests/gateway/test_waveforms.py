@@ -2,8 +2,10 @@
 
 import numpy as np
 import pytest
+from support.gateway import reading_from
 from support.pmu import run_of
 
+from swingwatch.archive.readers import Readers
 from swingwatch.errors import UserError
 from swingwatch.gateway import waveforms
 from swingwatch.gateway.waveforms import WaveformReader, rate_for
@@ -21,9 +23,13 @@ class Simulated:
         yield run_of(configuration, self.simulation.frames(area, from_s, to_s))
 
 
+def reader():
+    return WaveformReader(reading_from(Simulated(), Readers(None)))
+
+
 @pytest.mark.parametrize("rate", [rate_for(19), 120])
 async def test_a_swing_at_19_hz_is_drawn_at_19_hz(rate):
-    read = await WaveformReader(Simulated()).read(1, ORIGIN_S + 100, ORIGIN_S + 110, rate=rate)
+    read = await reader().read(1, ORIGIN_S + 100, ORIGIN_S + 110, rate=rate)
     traces = read.stations_hz, read.stations_kv, read.lines_mw
     for own, size in zip(traces, (0.03, 1.328, 20), strict=True):
         spectrum = abs(np.fft.rfft(next(iter(own.kept.values())))[1:]) / (5 * rate)
@@ -33,13 +39,13 @@ async def test_a_swing_at_19_hz_is_drawn_at_19_hz(rate):
 
 async def test_sx2_a_large_area_is_read_in_shorter_pieces_with_the_same_result(monkeypatch):
     span = ORIGIN_S + 100, ORIGIN_S + 111
-    whole = await WaveformReader(Simulated()).read(1, *span)
+    whole = await reader().read(1, *span)
     bytes_a_second = len(Simulated.simulation.frames(1, span[0], span[0] + 1))
     monkeypatch.setattr(waveforms, "MOST_BYTES", 9 * bytes_a_second)
-    pieces = await WaveformReader(Simulated()).read(1, *span)
+    pieces = await reader().read(1, *span)
     assert pieces.frequency_hz == pytest.approx(whole.frequency_hz, abs=1e-5)
     for name, mw in whole.lines_mw.kept.items():
         assert pieces.lines_mw.kept[name] == pytest.approx(mw, abs=0.01)
     monkeypatch.setattr(waveforms, "MOST_BYTES", bytes_a_second)
     with pytest.raises(UserError, match="too much"):
-        await WaveformReader(Simulated()).read(1, *span)
+        await reader().read(1, *span)

@@ -207,6 +207,11 @@ class Rig:
         spans = await self.archive.acknowledged(area)
         return [self.relative(span) for span in spans]
 
+    async def differing_areas(self):
+        """Once the referees have seen all that was stored."""
+        await eventually(lambda: not any(s.referee.waiting_bytes for s in self.stores.values()))
+        return {area for store in self.stores.values() for area in store.status().differing_areas}
+
     async def retained(self):
         holds = await self.archive.holds()
         return {hold.name for hold in holds} - {hold.name for hold in holds if hold.released}

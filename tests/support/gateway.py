@@ -196,6 +196,12 @@ class Stores:
                 yield run
 
 
+def reading_from(stores, readers):
+    """Its work is done in the test's own process, where these stores are."""
+    readers._run = lambda area, work, limit_s: work(stores)
+    return readers
+
+
 class Rig:
     """The gateways' cluster time is `now_s`, which stands still until the test moves it."""
 
@@ -213,6 +219,7 @@ class Rig:
         for number in numbers:
             context = NodeContext(self.root, self.config, self.nodes[number].name)
             gateway = Gateway(context, self.links[number], self.stores)
+            reading_from(self.stores, gateway.readers)
             gateway.clock.now_s = lambda: self.now_s
             gateway.clock.report("coordinator-0", self.now_s, self.now_s - time.monotonic())
             self.gateways[number] = gateway

@@ -1,7 +1,7 @@
 """A batch: about a second of one area's frames, immutable and named by its content.
 
-Stored and sent as one byte of format, 16 of SHA-256, and the msgpack that they cover. Stores need
-only the header, so what an area compresses cannot hold them up.
+Stored and sent as one byte of format, 16 of SHA-256, and the msgpack that they cover. A store
+acknowledges it by the header alone. Nodes unpack the batches of others only in worker processes.
 """
 
 import hashlib
@@ -20,6 +20,7 @@ from swingwatch.archive.spans import ALL_TIME, STANDBY_LANES, Claim
 from swingwatch.config.halves import area_of, is_standby
 from swingwatch.phasor.codec.data import layout_of
 from swingwatch.phasor.raw import RawRun, Ruling
+from swingwatch.system.time_limit import OutOfTime, time_limit
 
 FORMAT: Final = b"\x01"
 DIGEST_BYTES: Final = 16
@@ -28,6 +29,7 @@ MAX_BATCH_BYTES: Final = 4 << 20
 MAX_CONTENT_BYTES: Final = 16 << 20
 MAX_EXTENT_MS: Final = 300_000
 MAX_CLAIMS: Final = 1024
+LONGEST_READ_S: Final = 30.0  # of the processor's time. 2,000 new PMUs with a signal map take 4 s
 AMBIENT: Final = 0  # as a mark's version, for a vote in the ambient series
 SLOT_MS: Final = 600_000  # batches that start in one slot share a file, and expire together
 
@@ -201,17 +203,23 @@ def contents_of(batch: Batch, most_bytes: int = MAX_CONTENT_BYTES) -> Contents:
         contents = _decode_contents(_decompressor.decompress(compressed))
         for run in contents.runs:
             most_bytes -= unpack_run(run, most_bytes)
-            if not math.isfinite(sum(run.times_s)):
+            if not math.isfinite(sum(run.times_s, run.arrival_s)):
                 raise ValueError("a frame's time is not a number")
+        if not math.isfinite(sum(e.arrival_s for e in contents.echoes)):
+            raise ValueError("an echo's time is not a number")
     return contents
 
 
 def unpack(batch: Batch, most_bytes: int = MAX_CONTENT_BYTES) -> Contents:
     """As `contents_of`, for a batch that another node wrote."""
-    contents, by_standby = contents_of(batch, most_bytes), is_standby(batch.name.half)
-    entries: list[RawRun | Ruling] = [*contents.runs, *contents.rulings]
-    with damage_if_unreadable():
-        sizes = {c: layout_of(c).frame_bytes for each in entries if (c := each.configuration)}
+    try:
+        with time_limit(LONGEST_READ_S), damage_if_unreadable():
+            contents = contents_of(batch, most_bytes)
+            entries: list[RawRun | Ruling] = [*contents.runs, *contents.rulings]
+            sizes = {c: layout_of(c).frame_bytes for each in entries if (c := each.configuration)}
+    except OutOfTime:
+        raise DamagedBatch("it takes too long to read") from None
+    by_standby = is_standby(batch.name.half)
     sign = -1 if by_standby else 1  # so that neither half can rule on the other's frames
     for run in contents.runs:
         if run.configuration and len(run.frames) != sizes[run.configuration] * len(run.times_s):

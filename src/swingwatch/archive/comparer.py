@@ -1,7 +1,7 @@
 """Holds a half's batches until they have been compared with what the other half has stored.
 
 Frames that are the same are then replaced by echoes (`echoes.py`). A standby compares every batch,
-and the first half only its backlog.
+and the first half only its backlog. The other half may lie, so a worker process unpacks them.
 """
 
 import asyncio
@@ -11,14 +11,16 @@ import logging
 import math
 import time
 from collections.abc import Collection
+from functools import partial
 
-from swingwatch.archive.batch import BatchName
+from swingwatch.archive.batch import LONGEST_READ_S, Batch, BatchName
 from swingwatch.archive.copies import Copies
-from swingwatch.archive.echoes import Sources
+from swingwatch.archive.echoes import SOURCE_BYTES, shortened
 from swingwatch.archive.limits import AREA_NAMES, ITEMS_PER_MESSAGE
 from swingwatch.archive.sender import Sender, Shipment
 from swingwatch.archive.spans import Span, clipped, merged
 from swingwatch.config.halves import area_of
+from swingwatch.system.workers import Workers
 
 log = logging.getLogger(__name__)
 
@@ -26,6 +28,8 @@ ECHO_AFTER_S = 3.2  # by when an area has stored the frames that its standby has
 COMPARED_MS = 300_000  # of samples at once, which is about as much as a store lists
 APART_MS = 20_000  # batches with more between them are compared separately
 COMPARE_S = 3.0  # after which the frames that are not matched yet are sent as they are
+SHORTENED_BYTES_PER_S = 1e6  # of its own batches, at least. A core does over ten times as much
+STORED_TWICE = "cannot compare with the other half, so frames are stored twice"
 LOOK_AGAIN_S = 0.2
 CROSSING_S = 90.0  # for which the other half's batches may be on their way from another site
 RETRY_S = (1.0, 10.0)  # while they are: a quarter of their age, within these bounds
@@ -35,6 +39,8 @@ class Comparer:
     def __init__(self, sender: Sender, half: int) -> None:
         self._sender, self._links, self._half = sender, sender.links, half
         self._task: asyncio.Task[None] | None = None
+        self._workers = Workers()
+        self._shortening: asyncio.Task[None] | None = None
 
     def wake(self) -> None:
         if self._held() and (not self._task or self._task.done()):
@@ -42,8 +48,9 @@ class Comparer:
 
     def stop(self) -> None:
         """What it holds is sent as it is."""
-        if self._task:
-            self._task.cancel()
+        for task in filter(None, (self._task, self._shortening)):
+            task.cancel()
+        self._workers.close()
         for each in self._held():
             each.is_held = False
 
@@ -67,7 +74,7 @@ class Comparer:
             await asyncio.sleep(max(wait_s, LOOK_AGAIN_S))
 
     async def _compare(self, due: list[Shipment]) -> None:
-        copies, sources = Copies(self._links, area_of(self._half)), Sources()
+        copies, sources, room_bytes = Copies(self._links, area_of(self._half)), [], SOURCE_BYTES
         names = [each.batch.name for each in due]
         span = min(name.start_ms for name in names), max(name.end_ms for name in names)
         self._sender.charge(1 + AREA_NAMES / ITEMS_PER_MESSAGE)
@@ -78,17 +85,38 @@ class Comparer:
                     enough = self._links.are_independent
                     await copies.look(span, enough, self._is_others, self._has_homes)
                     ready = self._not_crossing(due, copies)
-                    while ready and copies.pending and not sources.is_full:
+                    while ready and copies.pending and room_bytes > 0:
                         if batch := await copies.take():
-                            sources.add(batch)
+                            sources.append(batch)
+                            room_bytes -= len(batch.blob)
             due = self._not_behind_slow_links(due) if ready is None else ready
-            blobs = [sources.shorten(each.batch).blob for each in due]
+            blobs = await self._shorten([each.batch for each in due], sources)
         except Exception:  # whatever the other half has stored, it must not hold these up
-            log.exception("cannot compare with the other half, so frames are stored twice")
+            log.exception(STORED_TWICE)
             blobs = [each.batch.blob for each in due]
         self._sender.charge(copies.names_asked / ITEMS_PER_MESSAGE)
         for each, blob in zip(due, blobs, strict=True):
             each.is_held, each.shortened, each.since_s = False, blob, time.monotonic()
+
+    async def _shorten(self, batches: list[Batch], sources: list[Batch]) -> list[bytes]:
+        """Those that are not done in time stay whole. The job then goes on, since the next is quick
+        once the worker knows the layouts."""
+        blobs: list[bytes] = []
+        wait_s = COMPARE_S + sum(len(each.blob) for each in batches) / SHORTENED_BYTES_PER_S
+
+        async def run(*given: list[Batch]) -> None:
+            job = partial(shortened, *given)
+            try:
+                async for blob in self._workers.stream(self._half, job, wait_s + LONGEST_READ_S):
+                    blobs.append(blob)
+            except Exception as error:
+                log.warning("%s: %r", STORED_TWICE, error)
+
+        if batches and sources and (not self._shortening or self._shortening.done()):
+            await run([], [])  # which starts the worker, if need be
+            self._shortening = asyncio.create_task(run(batches, sources))
+            await asyncio.wait([self._shortening], timeout=wait_s)
+        return blobs + [each.blob for each in batches[len(blobs) :]]
 
     def _is_others(self, name: BatchName) -> bool:
         return name.half != self._half

@@ -6,7 +6,7 @@ echo takes their place. A batch never changes, so a liar can do nothing to frame
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Set
+from collections.abc import AsyncGenerator, Iterable, Set
 from functools import lru_cache
 
 from swingwatch.archive.batch import (
@@ -31,6 +31,7 @@ from swingwatch.phasor.raw import RawRun
 from swingwatch.phasor.validity import WORST_USABLE_CLOCK_CODE
 
 SOURCE_BYTES = 64 << 20  # read for one comparison, which bounds what a lying half can cost
+MOST_SOURCES = 4096  # of one batch. A half is shown only a few hundred at a time
 Frames = dict[tuple[str, float], dict[bytes, RawRun]]  # by stream and time, each with its run
 
 
@@ -100,21 +101,34 @@ def span_of(echo: Echo) -> Span:
     return math.floor(echo.first_s * 1000), math.floor(echo.last_s * 1000) + 1
 
 
-def echoed_frames(
-    batch: Batch, get: Callable[[BatchName], Batch | None], is_kept: Callable[[BatchName], bool]
-) -> list[Batch]:
-    """A further batch of that half, with the frames that it echoes, unless all their sources are
-    kept."""
+async def shortened(batches: list[Batch], others: list[Batch]) -> AsyncGenerator[bytes]:
+    """Each batch with echoes of those others. It is a job for a worker process."""
+    sources = _sources(others)
+    for batch in batches:
+        yield sources.shorten(batch).blob
+
+
+def _sources(batches: list[Batch]) -> Sources:
+    sources = Sources()
+    for batch in batches:
+        if not sources.is_full:
+            sources.add(batch)
+    return sources
+
+
+def sources_of(batch: Batch) -> list[BatchName]:
+    """Those of the other half's batches that it echoes."""
     try:
-        name, echoes = batch.name, contents_of(batch).echoes
+        names = {echo.source for echo in contents_of(batch).echoes}
     except DamagedBatch:
         return []
-    if all(is_kept(echo.source) for echo in echoes):
-        return []
-    sources, runs, found, lost = Sources(), list[RawRun](), list[Span](), list[Span]()
-    for each in {echo.source for echo in echoes}:
-        if each.half == ~name.half and not sources.is_full and (source := get(each)):
-            sources.add(source)
+    return [name for name in names if name.half == ~batch.name.half][:MOST_SOURCES]
+
+
+def echoed_frames(batch: Batch, others: list[Batch]) -> list[Batch]:
+    """A further batch of that half, with the frames of those others that it echoes."""
+    name, echoes, sources = batch.name, contents_of(batch).echoes, _sources(others)
+    runs, found, lost = list[RawRun](), list[Span](), list[Span]()
     for echo in echoes:
         runs += (parts := sources.runs_of(echo))
         (found if parts else lost).append(span_of(echo))

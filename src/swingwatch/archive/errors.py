@@ -1,6 +1,7 @@
 """The ways in which the archive says that an answer is incomplete."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 
 from swingwatch.errors import UserError
 
@@ -18,6 +19,25 @@ class SealedGone(ArchiveUnavailable):
 
 class UnknownArea(UserError):
     """It is not in the cluster, and no store has samples from a time when it was."""
+
+
+class Unreadable(UserError):
+    """Because of what one area has stored, so the other areas' samples can still be read."""
+
+
+class TooCostly(Unreadable):
+    """A longer time limit might do."""
+
+
+@contextmanager
+def own_part(area: int) -> Iterator[None]:
+    """Around work on an area's frames, which can be chosen to raise almost anything."""
+    try:
+        yield
+    except (UserError, OSError):
+        raise
+    except Exception as error:
+        raise Unreadable(f"area {area}'s samples cannot be read: {error!r:.200}") from error
 
 
 class UncertainRanges(ArchiveUnavailable):

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import logging
 import math
+import time
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import AsyncGenerator, Callable, Iterable
 
@@ -37,6 +38,7 @@ PAGE_BYTES = 8 << 30  # bounds the work that a liar can cause. An area cannot re
 # After this much, the rest is read in the order in which it was stored, so that an area that has
 # been taken over cannot bury what it stored before. An honest minute must fit on either side.
 SOUND_BYTES = PAGE_BYTES // 2
+PAGE_S = 120  # of unpacking count as much as PAGE_BYTES. Frames go much faster
 FETCH_COST_BYTES = 1 << 20  # what asking for one more batch counts as
 
 
@@ -113,8 +115,12 @@ class PageReader:
         return self._unpacked[name][0]
 
     def _unpack_anew(self, batch: Batch) -> Contents:
-        contents = unpack(batch)
-        self._page_bytes += (size_bytes := memory_bytes(contents))
+        started_s, size_bytes = time.thread_time(), 0
+        try:
+            size_bytes = memory_bytes(contents := unpack(batch))
+        finally:  # a small batch can hold layouts that are slow to read
+            taken_s = time.thread_time() - started_s
+            self._page_bytes += max(size_bytes, round(PAGE_BYTES * taken_s / PAGE_S))
         self._has_echoes |= bool(contents.echoes)
         if self._has_echoes:
             self._unpacked[batch.name] = contents, size_bytes

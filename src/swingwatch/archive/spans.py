@@ -3,6 +3,7 @@
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterable
+from operator import itemgetter
 from typing import Final
 
 Span = tuple[int, int]
@@ -13,6 +14,7 @@ Claim = tuple[int, int, int]
 AREA_LANE: Final = 0
 STANDBY_LANES: Final = 1 << 32  # the lanes of a standby's streams start here
 ALL_TIME: Final[Span] = (0, 1 << 53)
+_END = itemgetter(1)
 
 
 def merged(spans: Iterable[Span]) -> list[Span]:
@@ -29,8 +31,7 @@ def merged(spans: Iterable[Span]) -> list[Span]:
 def without(spans: list[Span], holes: list[Span]) -> list[Span]:
     result, first = [], 0
     for start, end in spans:
-        while first < len(holes) and holes[first][1] <= start:
-            first += 1
+        first = bisect_right(holes, start, first, key=_END)
         for index in range(first, len(holes)):
             if holes[index][0] >= end:
                 break

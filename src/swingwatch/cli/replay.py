@@ -22,6 +22,8 @@ from swingwatch.archive.errors import (
     OutOfOrder,
     UncertainRanges,
     UnknownArea,
+    Unreadable,
+    own_part,
 )
 from swingwatch.archive.export import NoSamples, export, partial_name
 from swingwatch.archive.fan_out import each_area
@@ -145,7 +147,10 @@ async def _replay(options: argparse.Namespace, archive: Archive, area: int) -> O
                     yield raw
 
     try:
-        await export(counted(), out, archive.idcodes(area))
+        with own_part(area):
+            await export(counted(), out, archive.idcodes(area))
+    except Unreadable as error:
+        return 0, error
     except NoSamples:
         kind = "quarantined frames" if options.quarantined else "samples"
         held = await _acknowledged(archive, area)

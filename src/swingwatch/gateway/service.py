@@ -8,6 +8,7 @@ from functools import partial
 
 from swingwatch.alarms.alarm import AlarmEvent
 from swingwatch.archive.client import Archive
+from swingwatch.archive.readers import Readers
 from swingwatch.config import NodeContext
 from swingwatch.config.control_room import import_extra
 from swingwatch.errors import UserError
@@ -36,6 +37,7 @@ from swingwatch.gateway.recent import Recent
 from swingwatch.gateway.report.reporter import Reporter
 from swingwatch.gateway.security_log import SecurityLog
 from swingwatch.gateway.shared_read import SharedRead
+from swingwatch.gateway.spools import Spools
 from swingwatch.gateway.waveforms import WaveformReader
 from swingwatch.ledger.client import Ledger
 from swingwatch.net.certificates import first_expiry, renewal_notice
@@ -50,7 +52,8 @@ OUTPUTS = {"c37": "C37.118 frames", "dnp3": "DNP3 points", "iec104": "IEC 60870-
 
 class Gateway:
     def __init__(self, context: NodeContext, ledger: Ledger, archive: Archive) -> None:
-        self.context, self.archive = context, archive
+        self.context, self.archive, self.spools = context, archive, Spools()
+        self.readers = Readers(context, [self.spools.fd])
         self.clock = ClusterClock()
         self.coordinators = Coordinators(context, self.clock)
         self.database = Database(context.data_dir / "history.sqlite")
@@ -63,7 +66,7 @@ class Gateway:
         self.digest = Digest(self.feed, self.database)
         self.survey = Survey(context, self.feed, self.digest, self.database)
         self.associator = Associator(context, self.digest, self.clock)
-        self.waveforms = WaveformReader(archive)
+        self.waveforms = WaveformReader(self.readers)
         self.reporter = Reporter(context, self.feed, self.waveforms)
         self.security = SecurityLog(context)
         self.alarm_copy = AlarmCopy(self.database)
@@ -82,7 +85,7 @@ class Gateway:
         self.baselines = {days: SharedRead(partial(read, days)) for days in STEP_S_BY_DAYS}
 
     async def run(self) -> None:
-        with closing(self.database):
+        with closing(self.database), closing(self.readers), closing(self.spools):
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self.feed.run())
                 tasks.create_task(self.coordinators.run())

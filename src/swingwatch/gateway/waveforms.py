@@ -1,16 +1,17 @@
 """An area's raw samples as the waveforms that a person looks at."""
 
-import asyncio
 from collections import Counter
 from collections.abc import AsyncIterator, Hashable, Iterable, Sequence
 from contextlib import aclosing
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import islice
 
 import numpy as np
 
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans
+from swingwatch.archive.readers import Readers
 from swingwatch.arrays import RATE_HZ, WINDOW_S, Floats
 from swingwatch.errors import UserError
 from swingwatch.gateway.signals import has_samples, phasor_of
@@ -25,7 +26,8 @@ LONGEST_SPAN_S = 600
 PIECE_S, EDGE_S = 30, 1  # decoded at once at most, and more on each side for the filters
 MOST_BYTES = 128 << 20  # for a piece. The shortest holds 3,000 PMUs of 12 phasors at 60 frames/s
 MOST_TRACES = 64  # stations, and as many lines
-AT_ONCE = 2
+MOST_NAMES = 50_000  # likewise, of those that are only listed. 2,000 PMUs have under 20,000 lines
+READ_S = (20.0, 0.2)  # of the processor's time: for a read, and for each second of its span
 SHAPE_AREAS = 16
 TOPS_HZ = {RATE_HZ: FAST_ABOVE_HZ, 60: 25, 120: 50, 240: 120}  # by each rate that can be drawn
 
@@ -51,6 +53,8 @@ class Traces:
         counts = Counter(names)
         for key, given, row in zip(keys, names, rows, strict=True):
             if (name := self._names.get(key)) is None:
+                if len(self.places) >= MOST_NAMES:
+                    raise UserError("it has too many stations or lines to draw")
                 name = given if given and counts[given] == 1 else f"{given} #{len(self.places) + 1}"
                 while name in self.places:
                     name += f" #{len(self.places) + 1}"
@@ -87,8 +91,8 @@ class Waveforms:
 
 
 class WaveformReader:
-    def __init__(self, archive: Archive) -> None:
-        self._archive, self._turns = archive, asyncio.Semaphore(AT_ONCE)
+    def __init__(self, readers: Readers) -> None:
+        self._readers = readers
 
     async def read(
         self,
@@ -103,30 +107,11 @@ class WaveformReader:
         samples = (to_s - from_s) * rate
         hz, mw, kv, mvar = (Traces(first, samples) for first in (first_station, first_line) * 2)
         read = Waveforms(area, from_s, np.full(samples, np.nan), hz, mw, kv, mvar, rate)
-        await self._fill(read, to_s)
-        return read
+        return await self._filled(read, to_s)
 
-    async def _fill(self, read: Waveforms, to_s: int) -> None:
-        area, start_s, piece_s = read.area, read.start_s, PIECE_S
-        while piece_s := min(piece_s, to_s - start_s):
-            try:
-                await self._read_piece(read, start_s, start_s + piece_s)
-                start_s += piece_s
-            except TooMuch:  # a large area is read in shorter pieces
-                if not (piece_s := piece_s // 2):
-                    raise
-            except FrameError as error:
-                raise UserError(f"area {area}'s frames cannot be read: {error}") from None
-
-    async def _read_piece(self, read: Waveforms, from_s: int, to_s: int) -> None:
-        async with self._turns:
-            runs, padded = [], (from_s - EDGE_S, to_s + EDGE_S)
-            try:
-                async for run in bounded_runs(self._archive, read.area, *padded, read.rate):
-                    runs.append(run)
-            except MissingSpans:
-                read.is_whole = False
-            await asyncio.to_thread(_decode_into, read, runs, from_s, to_s)
+    async def _filled(self, read: Waveforms, to_s: int) -> Waveforms:
+        limit_s = READ_S[0] + READ_S[1] * (to_s - read.start_s)
+        return await self._readers.read(read.area, partial(_from_stores, read, to_s), limit_s)
 
     async def read_all(
         self, areas: Iterable[int], from_s: int, to_s: int, rate: int = RATE_HZ
@@ -150,6 +135,31 @@ class WaveformReader:
             for each in await self.read_all(areas, end - WINDOW_S, end, rate)
             if has_samples(each.frequency_hz)
         }
+
+
+async def _from_stores(read: Waveforms, to_s: int, archive: Archive) -> Waveforms:
+    start_s, piece_s = read.start_s, PIECE_S
+    while piece_s := min(piece_s, to_s - start_s):
+        try:
+            await _read_piece(archive, read, start_s, start_s + piece_s)
+            start_s += piece_s
+        except TooMuch:  # a large area is read in shorter pieces
+            if not (piece_s := piece_s // 2):
+                raise
+        except FrameError as error:
+            raise UserError(f"area {read.area}'s frames cannot be read: {error}") from None
+    read.layouts.clear()
+    return read
+
+
+async def _read_piece(archive: Archive, read: Waveforms, from_s: int, to_s: int) -> None:
+    runs, padded = [], (from_s - EDGE_S, to_s + EDGE_S)
+    try:
+        async for run in bounded_runs(archive, read.area, *padded, read.rate):
+            runs.append(run)
+    except MissingSpans:
+        read.is_whole = False
+    _decode_into(read, runs, from_s, to_s)
 
 
 async def bounded_runs(

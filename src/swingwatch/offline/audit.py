@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from swingwatch.archive.batch import Contents, Mark, memory_bytes
 from swingwatch.archive.client import Archive
-from swingwatch.archive.errors import MissingSpans, UnknownArea
+from swingwatch.archive.errors import MissingSpans, UnknownArea, Unreadable, own_part
 from swingwatch.archive.reader import in_time_order
 from swingwatch.arrays import LEAD_S, WINDOW_S, Floats
 from swingwatch.estimator.certify.verdict import OwnEstimate, Verdict
@@ -78,11 +78,13 @@ async def audit_record(
     async def repeat(area: int) -> None:
         async with turns:
             try:
-                if record.series == "ambient":
-                    await ambient.read_history(area)
-                else:
-                    respondents[area], estimators[area] = await _participant(archive, area, record)
-            except Unrepeatable as error:
+                with own_part(area):
+                    if record.series == "ambient":
+                        await ambient.read_history(area)
+                    else:
+                        found = await _participant(archive, area, record)
+                        respondents[area], estimators[area] = found
+            except (Unrepeatable, Unreadable) as error:
                 left_out[area] = str(error)
             on_area()
 

@@ -2,15 +2,15 @@
 
 import asyncio
 import io
-from contextlib import nullcontext
 
 import msgspec
 import numpy as np
 import pytest
 from support import pmu
-from support.gateway import mode
+from support.gateway import mode, reading_from
 
 from swingwatch.archive.errors import MissingSpans
+from swingwatch.archive.readers import Readers
 from swingwatch.config import NamedMode
 from swingwatch.config.control_room import FlowPath, PathTerminal
 from swingwatch.events.words import moment
@@ -46,7 +46,7 @@ async def surveyed(rig, monkeypatch):
         return output.getvalue()
 
     monkeypatch.setattr(survey, "done_aside", in_a_thread)
-    monkeypatch.setattr(looks, "Archive", lambda _: nullcontext(rig.stores))
+    monkeypatch.setattr(looks, "Readers", lambda own: reading_from(rig.stores, Readers(own)))
     ends = [PathTerminal(area=area, terminal="pmu 0/i1", sign=-1) for area in (0, 1)]
     rig.config.gateway.paths = [FlowPath(name="Tie", terminals=ends)]
     rig.stores.runs_of, rig.end, rig.now_s = runs_of, NOON - 2, 0

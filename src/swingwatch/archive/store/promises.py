@@ -1,5 +1,6 @@
 """The acknowledged spans of every area. Each store keeps all of them, whoever has the samples."""
 
+import asyncio
 import contextlib
 import logging
 import secrets
@@ -12,7 +13,7 @@ from functools import cache
 from pathlib import Path
 from typing import Any
 
-from swingwatch.archive.spans import ALL_TIME, AREA_LANE, Claim, Span, common
+from swingwatch.archive.spans import ALL_TIME, AREA_LANE, STANDBY_LANES, Claim, Span, common
 from swingwatch.archive.store.database import connect, copy_of, is_damage, parts_of
 from swingwatch.archive.store.legacy import OF_NO_ROWS, Legacy, as_bytes
 
@@ -30,6 +31,7 @@ AWAITED_S = 3600.0  # after which a file that was set aside is taken to lie on a
 ROWS_PER_DAY = 40_000  # for each area, in its own lane and in the others; twice what one can need
 # Time itself bounds the number of longer ranges. So a lying half cannot crowd out the other's.
 FRAGMENT_MS = 2000
+ROWS_A_STEP = 2000  # of work on more rows than that, between which the store serves others
 LANES_REMEMBERED = 100_000  # with their newest rows, in about 30 MB
 
 
@@ -49,6 +51,7 @@ class Promises:
         self._db: sqlite3.Connection | None = None
         self._legacy: Legacy | None = None  # once the store has vouched for these rows
         self._digest = self._next_digest = 0
+        self._cuts = 0  # how often rows have been cut down
         self.set_aside = {each: each.stat().st_ctime for each in path.parent.glob("*.damaged")}
 
     @property
@@ -90,6 +93,36 @@ class Promises:
             query = f"SELECT {COLUMNS} FROM promises WHERE area = ? AND to_ms > ? AND from_ms < ?"
             return [row[2:5] for row in _checked(db.execute(query, (area, *span)))]
 
+    async def within_in_steps(self, area: int, span: Span) -> list[Claim]:
+        """As `within`, in brief steps. A row that grows meanwhile only moves further on."""
+        query = f"""SELECT {COLUMNS} FROM promises WHERE area = ? AND (lane, to_ms) > (?, ?)
+            ORDER BY lane, to_ms LIMIT ?"""
+        claims, last, state = list[Claim](), (-1, 0), (self._cuts, self.incarnation)
+        while True:
+            with self._using() as db:
+                rows = _checked(db.execute(query, (area, *last, ROWS_A_STEP)))
+            claims += (row[2:5] for row in rows if row[4] > span[0] and row[3] < span[1])
+            if len(rows) < ROWS_A_STEP:
+                return claims
+            last = rows[-1][2], rows[-1][4]
+            await asyncio.sleep(0)
+            if state != (state := (self._cuts, self.incarnation)):
+                claims, last = [], (-1, 0)
+
+    def has_few(self, area: int, span: Span) -> bool:
+        """Whether `within` is brief."""
+        with self._using() as db:
+            query = "SELECT 1 FROM promises WHERE area = ? AND to_ms > ? LIMIT 1 OFFSET ?"
+            return db.execute(query, (area, span[0], ROWS_A_STEP)).fetchone() is None
+
+    def newest(self, area: int, of_standby: bool, before_ms: int, limit: int) -> list[Claim]:
+        """The last to end of one half's ranges that began before that time, the newest last."""
+        with self._using() as db:
+            query = f"""SELECT {COLUMNS} FROM promises WHERE area = ? AND from_ms < ?
+                AND (lane = ? OR (lane >= ?) = ?) ORDER BY to_ms DESC LIMIT ?"""
+            rows = db.execute(query, (area, before_ms, AREA_LANE, STANDBY_LANES, of_standby, limit))
+            return [row[2:5] for row in reversed(_checked(rows))]
+
     def changed_after(self, change: int, limit: int) -> tuple[list[Row], int]:
         """The rows, and the number to ask with next."""
         with self._using() as db:
@@ -107,19 +140,28 @@ class Promises:
                 rows += [latest] if latest else _checked(db.execute(f"{query} LIMIT 1", key))
         return {row[1]: row[4] for row in rows}
 
-    def expire(self, before_ms: int, kept: Callable[[int], list[Span]]) -> None:
+    def expire(
+        self, before_ms: int, kept: Callable[[int], list[Span]], after_change: int = 0
+    ) -> int:
         """Cuts the ranges that began before that time down to each area's `kept` spans, so that
-        no clock or setting can bring the rest back."""
+        no clock or setting can bring the rest back. It takes one step, and gives the number from
+        which to go on, or 0 at the end."""
         with self._writing() as db:
-            query = f"SELECT {COLUMNS} FROM promises WHERE from_ms < ?"
-            rows, kept = _checked(db.execute(query, (before_ms,))), cache(kept)
+            query = "SELECT change FROM promises WHERE change > ? ORDER BY change LIMIT 1 OFFSET ?"
+            (until,) = db.execute(query, (after_change, ROWS_A_STEP - 1)).fetchone() or (0,)
+            query = f"SELECT {COLUMNS} FROM promises WHERE change BETWEEN ? AND ? AND from_ms < ?"
+            rows = _checked(db.execute(query, (after_change + 1, until or ALL_TIME[1], before_ms)))
+            kept, cuts = cache(kept), self._cuts
             for change, area, lane, start, end, _ in rows:
                 if (parts := common([(start, end)], kept(area))) != [(start, end)]:
                     db.execute("DELETE FROM promises WHERE change = ?", (change,))
                     for row in ((area, lane, *part) for part in parts):
                         db.execute(INSERT, (*row, _crc(row)))
                     self._note_change([(area, lane, start, end)], [(area, lane, *p) for p in parts])
-        self._forget_what_was_read()
+                    self._cuts += 1
+        if cuts != self._cuts:
+            self._forget_what_was_read()
+        return int(until)
 
     def verify(self) -> None:
         with self._using() as db:

@@ -1,28 +1,49 @@
-"""Notices that the two halves of a pair store different frames. A liar would not say so itself."""
+"""Notices that the two halves of a pair store different frames. A liar would not say so itself.
 
+The batches are unpacked in a worker process, since an area chooses how long that takes.
+"""
+
+import asyncio
+import logging
 import time
-from collections import defaultdict
-from contextlib import suppress
+from collections import defaultdict, deque
+from collections.abc import Callable
+from contextlib import closing, suppress
+from functools import partial
+from itertools import groupby
 
-from swingwatch.archive.batch import Batch, DamagedBatch, damage_if_unreadable, unpack
+from swingwatch.archive.batch import (
+    MAX_BATCH_BYTES,
+    Batch,
+    DamagedBatch,
+    damage_if_unreadable,
+    unpack,
+)
 from swingwatch.archive.echoes import differing
 from swingwatch.archive.limits import AREA_NAMES, Allowance
 from swingwatch.archive.spans import Span, clipped, merged
 from swingwatch.archive.store.slots import Slots
 from swingwatch.config.halves import is_standby
+from swingwatch.system.workers import Overrun, Workers
+
+log = logging.getLogger(__name__)
 
 # Processor time in a second, and at once. Beyond that, batches go unchecked until a replay.
-FOR_A_HALF_S, FOR_ALL_S = (0.0005, 0.02), (0.1, 0.1)
+FOR_A_HALF_S, FOR_ALL_S = (0.002, 1.0), (0.2, 10.0)
+LONGEST_S = 10.0  # for one look. The first at 2,000 PMUs with a signal map takes 4 s
 LARGEST_BYTES = 4 << 20  # unpacked, which is about twice an honest batch
+WAITING_BYTES, WAITING_BATCHES = 32 << 20, 16  # of all halves, and of each
 SHOWN_S = 600.0
 SPANS_KEPT = 64
 
 
 class Referee:
     def __init__(self, samples: Slots) -> None:
-        self._samples = samples
+        self._samples, self._workers = samples, Workers()
         self._time: defaultdict[int, Allowance] = defaultdict(lambda: Allowance(*FOR_A_HALF_S))
         self._all_time = Allowance(*FOR_ALL_S)
+        self._waiting: dict[int, deque[Batch]] = {}  # by half, in the order of their turns
+        self._has_work, self.waiting_bytes = asyncio.Event(), 0
         self._unechoed: defaultdict[int, list[Span]] = defaultdict(list)  # of each area's standby
         self._differed_at_s: dict[int, float] = {}
 
@@ -31,27 +52,78 @@ class Referee:
         return sorted(area for area, at_s in self._differed_at_s.items() if at_s > since_s)
 
     def look_at(self, batch: Batch) -> None:
+        """Only puts it in line."""
+        name = batch.name
+        if not is_standby(name.half) and ~name.half not in self._time:  # no standby has stored any
+            return
+        is_full = len(self._waiting.get(name.half, ())) >= WAITING_BATCHES
+        if not is_full and self.waiting_bytes < WAITING_BYTES and self._has_time(name.half):
+            self._waiting.setdefault(name.half, deque()).append(batch)
+            self.waiting_bytes += len(batch.blob)
+            self._has_work.set()
+
+    async def run(self) -> None:
+        with closing(self._workers):
+            while await self._has_work.wait():
+                own = self._waiting.pop(half := next(iter(self._waiting)))
+                batch = own.popleft()
+                if own:
+                    self._waiting[half] = own
+                if not self._waiting:
+                    self._has_work.clear()
+                await self._take_turn(batch)
+                self.waiting_bytes -= len(batch.blob)
+
+    def _has_time(self, half: int) -> bool:
+        return self._time[half].spend(0) and self._all_time.spend(0)
+
+    def _charge(self, half: int, used_s: float) -> None:
+        for each in self._time[half], self._all_time:
+            each.spend(used_s, is_owed=True)
+
+    async def _take_turn(self, batch: Batch) -> None:
         name = batch.name
         span = name.start_ms, name.end_ms
         may_differ = is_standby(name.half) or clipped(self._unechoed.get(name.area, ()), span)
-        allowances = self._time[name.half], self._all_time
-        if may_differ and all(each.spend(0) for each in allowances):
-            started_s = time.thread_time()
-            with suppress(DamagedBatch), damage_if_unreadable():
-                self._compare(batch, span, started_s + FOR_A_HALF_S[1])
-            for each in allowances:
-                each.spend(time.thread_time() - started_s, is_owed=True)
-
-    def _compare(self, batch: Batch, span: Span, until_s: float) -> None:
-        area = batch.name.area
-        if not (runs := unpack(batch, LARGEST_BYTES).runs):
+        if not (may_differ and self._has_time(name.half)):
             return
-        if is_standby(batch.name.half):
-            self._unechoed[area] = merged([*self._unechoed[area], span])[-SPANS_KEPT:]
-        for name in self._samples.find(area, span, AREA_NAMES):
-            if name.half != batch.name.half and (other := self._samples.get(name)):
-                if differing(runs + unpack(other, LARGEST_BYTES).runs):
-                    self._differed_at_s[area] = time.monotonic()
-                    return
-                if time.thread_time() > until_s:
-                    return
+        if not await self._ask(name.half, partial(_has_frames, batch)):
+            return
+        if is_standby(name.half):
+            self._unechoed[name.area] = merged([*self._unechoed[name.area], span])[-SPANS_KEPT:]
+        others = self._others(batch)
+        if others and await self._ask(name.half, partial(_differs, batch, others)):
+            self._differed_at_s[name.area] = time.monotonic()
+
+    def _others(self, batch: Batch) -> list[Batch]:
+        name, started_s, others = batch.name, time.thread_time(), list[Batch]()
+        with suppress(OSError):
+            found = self._samples.find(name.area, (name.start_ms, name.end_ms), AREA_NAMES)
+            for _, names in groupby((n for n in found if n.half != name.half), lambda n: n.slot):
+                others += filter(None, self._samples.get_some(list(names), MAX_BATCH_BYTES))
+        self._charge(name.half, time.thread_time() - started_s)
+        return others
+
+    async def _ask(self, half: int, question: Callable[[], bool]) -> bool:
+        try:
+            return await self._workers.call(half, question, LONGEST_S)
+        except (Overrun, DamagedBatch, MemoryError):
+            return False
+        except OSError as error:
+            log.error("cannot compare the halves of a pair: %s", error)
+            return False
+        finally:
+            self._charge(half, self._workers.used_s.pop(half, LONGEST_S))
+
+
+def _has_frames(batch: Batch) -> bool:
+    return bool(unpack(batch, LARGEST_BYTES).runs)
+
+
+def _differs(batch: Batch, others: list[Batch]) -> bool:
+    runs = unpack(batch, LARGEST_BYTES).runs
+    for other in others:
+        with suppress(DamagedBatch), damage_if_unreadable():
+            if differing(runs + unpack(other, LARGEST_BYTES).runs):
+                return True
+    return False

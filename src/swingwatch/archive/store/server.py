@@ -4,7 +4,9 @@ import asyncio
 import logging
 import time
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from contextlib import contextmanager
+from functools import partial
 
 from swingwatch.archive import messages
 from swingwatch.archive.batch import (
@@ -17,7 +19,7 @@ from swingwatch.archive.batch import (
 )
 from swingwatch.archive.limits import AREA_NAMES, ITEMS_PER_MESSAGE, Allowance
 from swingwatch.archive.messages import Done, Refused, Reply, Request
-from swingwatch.archive.spans import clipped, is_lane_of, ranges_of
+from swingwatch.archive.spans import Claim, clipped, is_lane_of, ranges_of
 from swingwatch.archive.store.clock import StoreClock
 from swingwatch.archive.store.disk import StoreDisk
 from swingwatch.archive.store.intake import Intake
@@ -68,6 +70,13 @@ def _areas(halves: Iterable[int]) -> list[int]:
     return sorted(set(map(area_of, halves)))
 
 
+@contextmanager
+def _charged(allowance: Allowance) -> Iterator[None]:
+    started_s = time.thread_time()
+    yield
+    allowance.spend(time.thread_time() - started_s, is_owed=True)
+
+
 class Store:
     def __init__(
         self, context: NodeContext, clock: StoreClock | None = None, legacy: Legacy | None = None
@@ -80,7 +89,9 @@ class Store:
         self._context, self._started_at_s = context, time.time()
         self._half_of: dict[str, int] = {}
         context.follow(self._take_areas)
-        self._referee = Referee(self.disk.samples)
+        self.referee = Referee(self.disk.samples)
+        self._long_answers: set[asyncio.Task[None]] = set()
+        self._succeeding: set[int] = set()  # the halves whose successors are being answered
         self._links: dict[Link, None] = {}  # in the order that they came
         self.is_alone = False
         self._work: defaultdict[int, Allowance] = defaultdict(
@@ -111,12 +122,15 @@ class Store:
                 async with asyncio.TaskGroup() as group:
                     for part in (self.intake, self.peers, self.repairer, self.scrubber):
                         group.create_task(part.run())
+                    group.create_task(self.referee.run())
                     group.create_task(self._keep_up())
                     group.create_task(self._rewrite())
             except ExceptionGroup as errors:
                 raise errors.exceptions[0] from None
             finally:
                 server.close()
+                for task in self._long_answers:
+                    task.cancel()
                 for link in list(self._links):
                     link.close()
         finally:
@@ -148,6 +162,8 @@ class Store:
                 return link.expel(f"it may not send {type(request).__name__}")
             if link.role == "area" and (offence := self._offence(link, request)):
                 return link.expel(offence)
+            if link.role == "area":  # any request can be padded with fields that nobody reads
+                self.intake.take_turns(link, self._half_of[link.peer], len(payload))
             if isinstance(request, messages.Describe | messages.Find | messages.Fetch):
                 self.intake.read_at_s = time.monotonic()
             reply = self._answer(link, request)
@@ -182,7 +198,7 @@ class Store:
         return "" if self._work[half].spend(1 + items / ITEMS_PER_MESSAGE) else "it asks too often"
 
     def _answer(self, link: Link, request: Request) -> Reply | None:
-        """None for a write, which is answered once it is synced."""
+        """None if it is answered later, as a write is once it is synced."""
         disk = self.disk
         match request:
             case messages.Put():
@@ -190,9 +206,12 @@ class Store:
             case messages.Promise():
                 return self._promise(link, request)
             case messages.Describe():
-                return self._describe(request)
+                if not disk.promises.has_few(request.area, request.span):
+                    self._in_steps(link, request, partial(self._describe_much, request))
+                    return None
+                return self._describe(request, disk.promises.within(request.area, request.span))
             case messages.Find(for_successor=True) if link.role == "area":
-                return self._left_by(link, request.span[1])
+                return self._left_by(link, request)
             case messages.Find():
                 return self._find(link, request)
             case messages.Fetch():
@@ -225,11 +244,33 @@ class Store:
             case messages.GetStatus():
                 return self.status()
 
-    def _describe(self, request: messages.Describe) -> Reply:
+    def _in_steps(self, link: Link, request: Request, work: Callable[[], Awaitable[Reply]]) -> None:
+        """For an answer whose size an area chooses. Others are served between its steps."""
+
+        async def answer() -> None:
+            try:
+                reply = await work()
+            except OSError as error:
+                log.error("cannot answer %s: %s", link.peer, error)
+                reply = Refused("disk_error")
+            reply.id = request.id
+            link.send(messages.encode(reply))
+
+        self._long_answers.add(task := asyncio.create_task(answer()))
+        task.add_done_callback(self._long_answers.discard)
+
+    async def _describe_much(self, request: messages.Describe) -> Reply:
+        was_current = self.peers.current
+        promised = await self.disk.promises.within_in_steps(request.area, request.span)
+        reply = self._describe(request, promised)
+        reply.current &= was_current
+        return reply
+
+    def _describe(self, request: messages.Describe, promised: list[Claim]) -> messages.Described:
         disk, area = self.disk, request.area
         held = clipped(disk.holds.spans(area), request.span)
         reply = messages.Described(
-            promised=disk.promises.within(area, request.span),
+            promised=promised,
             slots=sorted(disk.samples.slots),
             expired_before_ms=disk.kept_from_ms(area),
             current=self.peers.current,
@@ -248,14 +289,13 @@ class Store:
         batch = verify(request.blob)
         if batch.name.half != self._half_of[link.peer]:
             raise DamagedBatch("the batch is another area's")
-        self.intake.take_turns(link, batch.name.half, len(batch.blob))
         self.disk.note_offer(batch.name, request.clock_ms)
         if reason := self.disk.refusal(batch.name):
             if reason != "out_of_time":
                 self.disk.turned_away.note(batch)
             return Refused(reason)
         self.intake.add_batch(batch, (link, request.id))
-        self._referee.look_at(batch)
+        self.referee.look_at(batch)
         return None
 
     def _promise(self, link: Link, request: messages.Promise) -> Reply | None:
@@ -287,13 +327,21 @@ class Store:
             list(found), sequences=list(found.values()), is_catching_up=self.repairer.is_catching_up
         )
 
-    def _left_by(self, link: Link, before_ms: int) -> Reply:
-        half, started_s = self._half_of[link.peer], time.thread_time()
-        if link.unsent_bytes() > FETCH_BYTES // 2 or not self._succession[half].spend(0):
+    def _left_by(self, link: Link, request: messages.Find) -> Reply | None:
+        half = self._half_of[link.peer]
+        is_busy = half in self._succeeding or link.unsent_bytes() > FETCH_BYTES // 2
+        if is_busy or not self._succession[half].spend(0):
             return Refused("busy")
-        found = left_by(self.disk, half, before_ms)
-        self._succession[half].spend(time.thread_time() - started_s, is_owed=True)
-        return found
+        self._succeeding.add(half)
+        self._in_steps(link, request, partial(self._for_successor, half, request.span[1]))
+        return None
+
+    async def _for_successor(self, half: int, before_ms: int) -> Reply:
+        try:
+            step = partial(_charged, self._succession[half])
+            return await left_by(self.disk, half, before_ms, step)
+        finally:
+            self._succeeding.remove(half)
 
     def _fetch(self, link: Link, request: messages.Fetch) -> Reply:
         is_area = link.role == "area"
@@ -366,7 +414,7 @@ class Store:
             needed_bytes=round(sum(self.disk.needs().values())),
             settings_version=self._context.config.version,
             settings_checksum=self._context.config.short_checksum(),
-            differing_areas=self._referee.differing_areas(),
+            differing_areas=self.referee.differing_areas(),
             cannot_write=self.cannot_write,
         )
 

@@ -6,12 +6,14 @@ import math
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable
+from contextlib import closing
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from swingwatch.archive.batch import SLOT_MS, BatchName
-from swingwatch.archive.echoes import echoed_frames
+from swingwatch.archive.batch import SLOT_MS, Batch, BatchName
+from swingwatch.archive.echoes import SOURCE_BYTES, echoed_frames, sources_of
 from swingwatch.archive.messages import MAX_HOLDS, Hold
 from swingwatch.archive.spans import length_of
 from swingwatch.archive.store.disk import StoreDisk
@@ -19,6 +21,7 @@ from swingwatch.archive.store.holds import applies, applies_to_half, released_fo
 from swingwatch.archive.store.peers import StorePeers
 from swingwatch.archive.store.repair import Repairer
 from swingwatch.config.halves import name_of
+from swingwatch.system.workers import Overrun, Workers
 
 log = logging.getLogger(__name__)
 
@@ -26,6 +29,7 @@ SPARED = b"spared "  # with a half, it names a cursor that has the bytes which i
 NEARLY_FULL = 0.8
 RELEASE_SHOWN_S = 86_400.0
 UNREADABLE_S = 3600.0  # for which a held batch that cannot be read or replaced stops a trim
+FILLING_S = SLOT_MS / 1000  # of the processor's time, for one half's slot. It packed that as fast
 
 
 class _Count(NamedTuple):
@@ -78,10 +82,8 @@ class Trimmer:
     async def trim(self) -> None:
         """Does nothing unless the holds, the expired slots or the budget have changed."""
         disk, samples, holds = self._disk, self._samples, self._holds
+        await self._cut_ranges()
         kept = disk.first_slot, holds.digest, dict(disk.backlogs.first_slots)
-        if holds.is_confirmed and self._ranges_cut != kept:
-            disk.promises.expire(disk.expired_before_ms, disk.kept_spans)
-            self._ranges_cut = kept
         is_surveyed = samples.is_surveyed
         if is_surveyed and self._settled is None:  # only now is the load known
             disk.grow_held_room()
@@ -109,6 +111,17 @@ class Trimmer:
             self._count, self._compared = _Count(kept[1], held, self._usage(held)), None
             holds.merge(self._emptied())
             self._settled = seen
+
+    async def _cut_ranges(self) -> None:
+        """The holds of times that have not expired change nothing, and liars make many."""
+        disk, holds = self._disk, self._holds
+        expired = [own for slot, own in holds.by_slot.items() if slot <= disk.first_slot]
+        kept = disk.first_slot, expired, dict(disk.backlogs.first_slots)
+        if holds.is_confirmed and self._ranges_cut != kept:
+            after = 0
+            while after := disk.promises.expire(disk.expired_before_ms, disk.kept_spans, after):
+                await asyncio.sleep(0)
+            self._ranges_cut = kept
 
     def counted(self) -> dict[int, int]:
         """The bytes that each half has under the present holds. Empty until they are counted."""
@@ -180,13 +193,33 @@ class Trimmer:
         alone = {~half for hold in holds for half in hold.released_halves}
         if not alone or slot not in self._samples.slots or self._is_trimmed(slot):
             return
-        for names in self._samples.walk(slot):
-            for name in (name for name in names if name.half in alone):
-                if self._holds.covers(name) and (batch := self._samples.get(name)):
-                    self._samples.add(
-                        slot, echoed_frames(batch, self._samples.get, self._holds.covers)
-                    )
-            await asyncio.sleep(0)
+        with closing(Workers()) as workers:
+            for names in self._samples.walk(slot):
+                for name in (name for name in names if name.half in alone):
+                    has_time = workers.used_s[name.half] < FILLING_S
+                    if has_time and self._holds.covers(name) and (batch := self._samples.get(name)):
+                        filled = await self._echoed_frames(workers, batch)
+                        if slot not in self._samples.slots:
+                            return
+                        self._samples.add(slot, filled)
+                await asyncio.sleep(0)
+
+    async def _echoed_frames(self, workers: Workers, batch: Batch) -> list[Batch]:
+        """Nothing if all its sources are kept. Raises OSError, and then nothing is trimmed."""
+        half, sources, size_bytes = batch.name.half, list[Batch](), 0
+        try:
+            names = await workers.call(half, partial(sources_of, batch), FILLING_S)
+            if all(map(self._holds.covers, names)):
+                return []
+            for name in names:
+                if size_bytes < SOURCE_BYTES and (source := self._samples.get(name)):
+                    sources.append(source)
+                    size_bytes += len(source.blob)
+                await asyncio.sleep(0)
+            return await workers.call(half, partial(echoed_frames, batch, sources), FILLING_S)
+        except (Overrun, MemoryError):
+            log.warning("the echoes of %s take too long to fill in", name_of(half))
+            return []
 
     async def _trim(self, slot: int) -> None:
         if self._is_trimmed(slot) or self._awaits_reading(slot):

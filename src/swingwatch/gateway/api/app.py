@@ -38,6 +38,7 @@ from swingwatch.gateway.ended_sessions import EndedSessions
 from swingwatch.gateway.history.database import DiskTrouble
 from swingwatch.gateway.history.event_index import Behind
 from swingwatch.gateway.service import Gateway
+from swingwatch.gateway.spools import NoRoom
 from swingwatch.ledger.chain import RecordsLost
 from swingwatch.ledger.client import BrokenChain, Unavailable
 
@@ -183,7 +184,7 @@ async def explain(request: web.Request, handler: Handler) -> web.StreamResponse:
     except (ArchiveUnavailable, MissingSpans, BrokenChain, Behind, Busy, DiskTrouble) as error:
         return answer({"error": str(error)}, 503)
     except UserError as error:
-        return answer({"error": str(error)}, 422)
+        return answer({"error": str(error)}, 507 if isinstance(error, NoRoom) else 422)
     except ConnectionError:
         if request.transport is not None and not request.transport.is_closing():
             raise

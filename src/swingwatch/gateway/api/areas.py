@@ -1,8 +1,8 @@
 """Areas' raw samples: as files, as waveforms, and as the shape of a swing."""
 
 import cmath
-from collections.abc import AsyncGenerator
-from contextlib import aclosing, suppress
+from contextlib import suppress
+from functools import partial
 from typing import Annotated
 from urllib.parse import quote
 
@@ -11,11 +11,13 @@ from aiohttp import web
 from msgspec import Meta
 
 from swingwatch.archive.errors import ArchiveUnavailable
-from swingwatch.archive.export import Format, area_files, stream_export, zipped
+from swingwatch.archive.export import Format
 from swingwatch.archive.placement import fewest_machines
+from swingwatch.archive.readers import acknowledged_by
 from swingwatch.arrays import RATE_HZ, Floats
 from swingwatch.config.halves import Side
-from swingwatch.gateway.api.downloads import DOWNLOADS, download
+from swingwatch.gateway import replays
+from swingwatch.gateway.api.downloads import download
 from swingwatch.gateway.api.routes import (
     AreaList,
     Instant,
@@ -32,6 +34,7 @@ from swingwatch.gateway.waveforms import LONGEST_SPAN_S, MOST_TRACES, TOPS_HZ, s
 routes = Routes()
 
 LONGEST_EXPORT_S = 24 * 3600
+RANGES_S = 20.0  # of the processor's time, to gather an area's ranges
 UNREAD_HEADER, UNREAD_CHARS = "Swingwatch-Unread-Streams", 200  # of a name, which an area chooses
 UNREAD_NAMED = 10
 REMARKS_HEADER, REMARKS_BYTES = "Swingwatch-Remarks", 700  # a proxy may allow 4 kB of headers
@@ -64,7 +67,7 @@ async def acknowledged(gateway: Gateway, area: Whole) -> object:
     area's streams, and `streams` has each one's further spans. At least `machines` machines hold
     each. If that is 1, they may not survive the loss of its disk."""
     await stored_areas(gateway, [area])
-    shown = await gateway.archive.all_acknowledged(area)
+    shown = await gateway.readers.read(area, partial(acknowledged_by, area), RANGES_S)
     machines = fewest_machines(gateway.context.config)
     return {"ranges": shown.ranges, "streams": shown.streams, "machines": machines}
 
@@ -92,22 +95,18 @@ async def samples(
     suffix, content_type = FORMATS[format]
     headers: dict[str, str] = {}
 
-    async def whole_or_nothing() -> AsyncGenerator[bytes]:
-        remarks = await gateway.archive.check(area, from_, to, half)
-        if (unread := remarks.doubted[:UNREAD_NAMED]) and not quarantined:
+    def note(noted: replays.Noted) -> None:
+        doubted, lines = noted
+        if (unread := doubted[:UNREAD_NAMED]) and not quarantined:
             headers[UNREAD_HEADER] = ", ".join(quote(name)[:UNREAD_CHARS] for name in unread)
-        if (lines := remarks.lines()) and not quarantined:
+        if lines and not quarantined:
             headers[REMARKS_HEADER] = quote(_shortened(lines), " ,:[)'/")
-        with request.app[DOWNLOADS].spool() as spool:
-            chunks = stream_export(
-                gateway.archive, area, from_, to, format, spool, bool(quarantined), half
-            )
-            async with aclosing(chunks):
-                async for chunk in chunks:
-                    yield chunk
 
+    chunks = replays.one_area(
+        gateway.readers, gateway.spools, area, (from_, to), format, bool(quarantined), half, note
+    )
     name = f"area-{area}-{from_:.15g}-{to:.15g}.{suffix}"
-    return await download(request, name, content_type, whole_or_nothing(), headers)
+    return await download(request, name, content_type, chunks, headers)
 
 
 def _shortened(lines: list[str]) -> str:
@@ -132,16 +131,8 @@ async def many_samples(
     if not areas:
         with suppress(ArchiveUnavailable):  # replay.json then gives that doubt for every area
             chosen = await gateway.archive.areas()
-
-    async def chunks() -> AsyncGenerator[bytes]:
-        with request.app[DOWNLOADS].spool() as spool:
-            async with aclosing(
-                area_files(gateway.archive, chosen, from_, to, format, spool)
-            ) as own:
-                async for chunk in zipped(own):
-                    yield chunk
-
-    return await download(request, f"areas-{from_:.15g}-{to:.15g}.zip", "application/zip", chunks())
+    chunks = replays.many_areas(gateway.readers, gateway.spools, chosen, (from_, to), format)
+    return await download(request, f"areas-{from_:.15g}-{to:.15g}.zip", "application/zip", chunks)
 
 
 @routes.add("/v1/areas/{area}/waveforms", WAVEFORMS, at_once=4)

@@ -2,11 +2,10 @@
 
 import asyncio
 import logging
-import shutil
 import tempfile
 import time
-from collections.abc import AsyncGenerator, Callable, Iterator, Mapping
-from contextlib import aclosing, contextmanager, suppress
+from collections.abc import AsyncGenerator, Mapping
+from contextlib import aclosing
 from dataclasses import dataclass, field
 from socket import IPPROTO_TCP
 
@@ -16,20 +15,16 @@ from swingwatch.errors import UserError
 from swingwatch.gateway.api.routes import Problem
 from swingwatch.gateway.delivery import STALLED_S
 from swingwatch.gateway.disk import DiskTrouble, FailingDisk, on_disk
+from swingwatch.gateway.spools import closed_aside
 from swingwatch.ledger.client import BrokenChain, Unavailable
-from swingwatch.phasor.readers.scratch import Scratch
 from swingwatch.system.linux import TCP_NOTSENT_LOWAT
 
 log = logging.getLogger(__name__)
 
-MOST_DOWNLOADS = 8  # each holds a thread and two minutes of an area's samples
+MOST_DOWNLOADS = 8  # each holds a worker process and two minutes of an area's samples
 LONGEST_WAIT_S = 1.0  # for its reader to take CHUNK_BYTES, before a newcomer may have its place
 MOST_SPOOLED_BYTES, SPOOLED_IN_MEMORY = 64 << 20, 4 << 20
 CHUNK_BYTES = 64 << 10
-NEEDS_ROOM = (
-    "this gateway's temporary folder has too little room to make that file: ask for a shorter span,"
-    " or for the format c37, which needs none"
-)
 NEEDS_ROOM_OR_HTTP_1_1 = (
     "this gateway's temporary folder has too little room to make that download whole, as HTTP/1.0"
     " needs: use HTTP/1.1 (in nginx, set `proxy_http_version 1.1`), or ask for a shorter span"
@@ -59,55 +54,9 @@ class _Download:
             self.last_wait_s, self.waiting_since_s = time.monotonic() - since_s, None
 
 
-class _Spool(Scratch):
-    """Together, these take at most half of the room that the temporary folder has without them."""
-
-    def __init__(self, all_spools: set["_Spool"]) -> None:
-        super().__init__()
-        self._all = all_spools
-
-    def write(self, content: bytes) -> int:
-        taken = sum(each.size for each in list(self._all))  # it runs in a thread
-        with suppress(OSError):  # a full disk may leave no usable folder at all
-            if taken + 2 * len(content) <= shutil.disk_usage(tempfile.gettempdir()).free:
-                return super().write(content)
-        raise Problem(507, NEEDS_ROOM)
-
-    def close(self) -> None:
-        if self.size:
-            self._file.close()
-
-
-@contextmanager
-def _closed_aside(close: Callable[[], None]) -> Iterator[None]:
-    """Closing waits for a write that a client has left behind, and so for a disk that hangs."""
-
-    def try_to_close() -> None:
-        with suppress(OSError):  # it tries again to write what a full disk has refused
-            close()
-
-    loop = asyncio.get_running_loop()
-    try:
-        yield
-    finally:
-        loop.run_in_executor(None, try_to_close)
-
-
 @dataclass
 class Downloads:
     running: set[_Download] = field(default_factory=set)
-    _spools: set[_Spool] = field(default_factory=set)
-
-    @contextmanager
-    def spool(self) -> Iterator[Scratch]:
-        """A temporary file, whose writes raise Problem before they can fill the disk."""
-        spool = _Spool(self._spools)
-        with _closed_aside(spool.close):
-            self._spools.add(spool)
-            try:
-                yield spool
-            finally:
-                self._spools.remove(spool)
 
     def admit(self, transport: asyncio.Transport) -> _Download:
         if len(self.running) >= MOST_DOWNLOADS:
@@ -173,7 +122,7 @@ async def _of_known_length(
         spool.flush()
 
     spool = tempfile.SpooledTemporaryFile(SPOOLED_IN_MEMORY)  # noqa: SIM115
-    with _closed_aside(spool.close):
+    with closed_aside(spool.close):
         async with aclosing(chunks):
             async for chunk in chunks:
                 if spool.tell() + len(chunk) > MOST_SPOOLED_BYTES:

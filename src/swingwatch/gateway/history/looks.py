@@ -1,13 +1,15 @@
 """Brief looks at the stored samples, for the paths' flows and the PMUs' availability.
 
-All of this runs in a process beside the gateway.
+All of this runs in a process beside the gateway, which has a worker read each area's samples.
 """
 
 import asyncio
+import logging
 import random
 from collections import Counter, defaultdict
-from collections.abc import Iterable
-from contextlib import suppress
+from collections.abc import Iterable, Mapping
+from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
@@ -16,7 +18,14 @@ import numpy as np
 import zstandard
 
 from swingwatch.archive.client import Archive
-from swingwatch.archive.errors import ArchiveUnavailable, UnknownArea
+from swingwatch.archive.errors import (
+    ArchiveUnavailable,
+    TooCostly,
+    UnknownArea,
+    Unreadable,
+    own_part,
+)
+from swingwatch.archive.readers import Readers
 from swingwatch.arrays import STEP_S, Floats
 from swingwatch.config import NodeContext
 from swingwatch.errors import UserError
@@ -30,6 +39,8 @@ from swingwatch.phasor.quality import SPIKING_S
 from swingwatch.record import Record
 from swingwatch.system.files import write_durably
 
+log = logging.getLogger(__name__)
+
 LOOK_S, LOOK_EVERY_S = 2, 60
 LOOKS = "\0"  # with which no path's name begins
 PMUS_EVERY = 5  # looks. The others read only the paths' areas
@@ -37,6 +48,10 @@ FOLDER = "availability"  # in a gateway's own, with a file for each period
 MOST_PMUS = 4000  # of one area, which may lie
 SUSPECT_OVER_USUAL = 4  # in roughness. Well under the factor at which an area calls a PMU noisy
 EARLIER_EVERY = 72  # periods. So many of the month's files say which PMUs there should be
+# Of the processor's time in one survey. Each area first gets so little that all the liars together
+# use no more than the first. Those that need more then share the second.
+SHARED_S = (60.0, 150.0)
+RANGES_S = 2.0  # to look through one area's ranges
 
 Shares = dict[int, dict[str, float]]  # of usable samples, by area and PMU
 Awaited = list[tuple[int, int]]  # the area and time of each look whose samples may yet come
@@ -53,6 +68,9 @@ class _Look(NamedTuple):
     usable: dict[str, float]  # by PMU
     mw: dict[str, float]  # by terminal, as a path names it
     every_mw: dict[str, float]  # by terminal, as it is shown
+
+
+Looks = dict[int, tuple[_Look | None, bool]]  # by time, with whether its samples may yet come
 
 
 def look_times(start: int) -> range:
@@ -73,15 +91,18 @@ def look_at(context: NodeContext, times_s: dict[int, list[int]], output: BinaryI
     the periods that have had samples since they were looked at."""
 
     async def survey() -> set[int]:
-        areas = context.config.area_ids()
-        async with Archive(context) as archive:
+        steps = dict.fromkeys(context.config.area_ids(), PMUS_EVERY)
+        steps |= dict.fromkeys(_metering(context), 1)
+        wanted = {a: [t for own in times_s.values() for t in own[:: steps[a]]] for a in steps}
+        with closing(Readers(context)) as readers:
+            looks = await _within_shares(readers, wanted, context.config.hostile_budget)
             for start, own_s in times_s.items():
                 means = stored.PeriodMeans()
-                shares, flows[start], awaited = await _period(context, archive, own_s, areas, means)
+                shares, flows[start], awaited = _period(context, own_s, looks, means)
                 stored.save(context.data_dir / stored.FOLDER, start, means)
                 write_durably(folder / f"{start}.zst", compress(msgspec.json.encode(shares)))
                 write_durably(folder / f"{start}.awaited", compress(msgspec.json.encode(awaited)))
-            return await _outdated(archive, folder)
+            return await _outdated(readers, folder)
 
     flows, compress = dict[int, Flows](), zstandard.ZstdCompressor(write_checksum=True).compress
     (folder := context.data_dir / FOLDER).mkdir(exist_ok=True)
@@ -94,7 +115,35 @@ def look_at(context: NodeContext, times_s: dict[int, list[int]], output: BinaryI
     output.write(msgspec.msgpack.encode((flows, outdated)))
 
 
-async def _outdated(archive: Archive, folder: Path) -> set[int]:
+def _metering(context: NodeContext) -> set[int]:
+    return {end.area for path in context.config.gateway.paths for end in path.terminals}
+
+
+async def _within_shares(
+    readers: Readers, times_s: dict[int, list[int]], hostile_budget: int
+) -> dict[int, Looks]:
+    """An area that cannot be read has no looks, and costs the others none."""
+    looks: dict[int, Looks] = {area: {} for area in times_s}
+
+    async def too_costly(areas: list[int], limit_s: float) -> list[int]:
+        found = []
+        for area in areas:
+            try:
+                work = partial(_looks, area, times_s[area])
+                looks[area] = await readers.read(area, work, limit_s)
+            except TooCostly:
+                found.append(area)
+            except Unreadable as error:
+                log.warning("%s", error)
+        return found
+
+    left = await too_costly(list(times_s), least_s := SHARED_S[0] / (hostile_budget + 1))
+    if left and SHARED_S[1] / len(left) > least_s:
+        await too_costly(left, SHARED_S[1] / len(left))
+    return looks
+
+
+async def _outdated(readers: Readers, folder: Path) -> set[int]:
     """An area that was cut off sends its samples once it can."""
     by_area, starts = defaultdict[int, dict[int, int]](dict), set[int]()
     for path in folder.glob("*.awaited"):
@@ -106,11 +155,13 @@ async def _outdated(archive: Archive, folder: Path) -> set[int]:
         for area, at_s in awaited:
             by_area[area][at_s] = int(path.stem)
     for area, own in by_area.items():
-        starts.update(own[at_s] for at_s in await _acknowledged(archive, area, own))
+        with suppress(Unreadable):
+            come_s = await readers.read(area, partial(_acknowledged, area, list(own)), RANGES_S)
+            starts.update(own[at_s] for at_s in come_s)
     return starts
 
 
-async def _acknowledged(archive: Archive, area: int, times_s: Iterable[int]) -> list[int]:
+async def _acknowledged(area: int, times_s: list[int], archive: Archive) -> list[int]:
     """Those of these looks whose samples are known to be in the stores."""
     try:
         spans = await archive.acknowledged(area)
@@ -123,32 +174,38 @@ async def path_flows(
     context: NodeContext, archive: Archive, times_s: list[int]
 ) -> dict[str, float]:
     """Reads only the paths' areas, and saves nothing."""
-    return (await _period(context, archive, times_s, (), stored.PeriodMeans()))[1].mw
+    looks = {area: await _looks(area, times_s, archive) for area in _metering(context)}
+    return _period(context, times_s, looks, stored.PeriodMeans())[1].mw
 
 
-async def _period(
+async def _looks(area: int, times_s: list[int], archive: Archive) -> Looks:
+    """Those that its frames spoil are left out."""
+    looks = Looks()
+    for at_s in times_s:
+        try:
+            with own_part(area):
+                look, is_awaited = await _look(archive, area, at_s), False
+                if look and 1 not in look.usable.values():
+                    is_awaited = not await _acknowledged(area, [at_s], archive)
+                    if not is_awaited:  # its samples may have come only just now
+                        look = await _look(archive, area, at_s)
+                looks[at_s] = look, is_awaited
+        except Unreadable as error:
+            log.warning("%s", error)
+    return looks
+
+
+def _period(
     context: NodeContext,
-    archive: Archive,
     times_s: list[int],
-    areas: Iterable[int],
+    looks_by_area: Mapping[int, Looks],
     means: stored.PeriodMeans,
 ) -> tuple[Shares, Flows, Awaited]:
     paths, shares, flows, powers = context.config.gateway.paths, Shares(), Flows({}, {}), {}
-    metering = {end.area for path in paths for end in path.terminals}
     awaited = Awaited()
-
-    async def looked(area: int, at_s: int) -> _Look | None:
-        look = await _look(archive, area, at_s)
-        if look is None or 1 in look.usable.values():
-            return look
-        if await _acknowledged(archive, area, [at_s]):
-            return await _look(archive, area, at_s)  # its samples may have come only just now
-        awaited.append((area, at_s))
-        return look
-
-    for area in metering.union(areas):
-        own_s = times_s if area in metering else times_s[::PMUS_EVERY]
-        looks = [await looked(area, at_s) for at_s in own_s]
+    for area, taken in looks_by_area.items():
+        looks = [taken[at_s][0] if at_s in taken else None for at_s in times_s]
+        awaited += [(area, at_s) for at_s in times_s if at_s in taken and taken[at_s][1]]
         powers[area], known = [look.mw if look else {} for look in looks], [*filter(None, looks)]
         for look in known:
             means.add(area, look.every_mw)

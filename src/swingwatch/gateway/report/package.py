@@ -21,7 +21,7 @@ from msgspec import Struct
 
 from swingwatch.alarms.alarm import AlarmEvent
 from swingwatch.archive.client import Archive
-from swingwatch.archive.errors import MissingSpans
+from swingwatch.archive.errors import MissingSpans, Unreadable, own_part
 from swingwatch.archive.fan_out import each_area
 from swingwatch.archive.limits import room_bytes
 from swingwatch.config import Line, NodeContext
@@ -125,7 +125,7 @@ def _write(context: NodeContext, manifest: Manifest, files: dict[str, bytes], to
     manifest.areas, wanted, signals = [], manifest.areas, list[Signal]()
     with _refused_in_words():
         (folder := context.data_dir / FOLDER).mkdir(exist_ok=True)
-    work = partial(_pack, context, (manifest.from_s, manifest.to_s), folder)
+    work = partial(_pack_own_part, context, (manifest.from_s, manifest.to_s), folder)
     package = None  # nothing is written before the first samples, so a refusal can be told
     for area, own in each_area(context, wanted, work):
         manifest.areas.append(area)
@@ -134,7 +134,7 @@ def _write(context: NodeContext, manifest: Manifest, files: dict[str, bytes], to
         if area.has_samples:
             package = package or ZipFile(to, "w")
             package.write(path, path.name, ZIP_DEFLATED, 0)  # a stream reader finds its end
-        path.unlink()
+        path.unlink(missing_ok=True)
     if package is None:
         why = next(filter(None, (area.lacks for area in manifest.areas)), "")
         raise UserError(why or "the stores have no samples of it: they may have expired")
@@ -143,6 +143,17 @@ def _write(context: NodeContext, manifest: Manifest, files: dict[str, bytes], to
     with package:
         for name, content in files.items():
             package.writestr(name, content, ZIP_DEFLATED)
+
+
+async def _pack_own_part(
+    context: NodeContext, span: tuple[int, int], folder: Path, archive: Archive, area: PackedArea
+) -> Packed:
+    try:
+        with own_part(area.area):
+            return await _pack(context, span, folder, archive, area)
+    except Unreadable as error:
+        area.lacks = str(error)
+        return area, []
 
 
 async def _pack(

@@ -23,11 +23,12 @@ class FileWaveforms(WaveformReader):
         self._store, self._folder, self._turn = store, folder, asyncio.Lock()
         self._reel: Reel | None = None
 
-    async def _fill(self, read: Waveforms, to_s: int) -> None:
+    async def _filled(self, read: Waveforms, to_s: int) -> Waveforms:
         """Raises ArchiveUnavailable if a file can no longer be read."""
         async with self._turn:
             with warnings_kept():  # the study has told of them
                 await asyncio.to_thread(self._fill_from_files, read, to_s)
+        return read
 
     @cached_property
     def _recipe(self) -> Recipe:

@@ -173,12 +173,16 @@ class Refill:
         self._begin()
         await asyncio.gather(*(take_turns() for _ in range(4)))
         self._report("replay of ten minutes of all areas")
-        if not hasattr(export, "area_files"):  # 0.6.0
+        try:
+            from swingwatch.archive.many_areas import files_of, with_list
+        except ImportError:  # an earlier release
             return
         from_s, everyone = self._end_s - HISTORY_S, range(len(self._homes))
         drop_cached_pages(self._root)
         self._begin()
-        chunks = export.zipped(export.area_files(archive, everyone, from_s, self._end_s))
+        chunks = export.zipped(
+            with_list((n, files_of(archive, n, from_s, self._end_s)) for n in everyone)
+        )
         size_bytes = sum([len(chunk) async for chunk in chunks])
         self._report(f"the same as the API's zip file, of {size_bytes / 1e9:.1f} GB")
         given = {"dir": self._root, "from": from_s, "to": self._end_s, "out": self._root / "a.c37"}

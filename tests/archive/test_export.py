@@ -19,7 +19,8 @@ from support.namesakes import levels_hz, namesakes
 from support.recordings import all_samples
 
 from swingwatch.archive.errors import ArchiveUnavailable, MissingSpans
-from swingwatch.archive.export import NoSamples, area_files, stream_export, zipped
+from swingwatch.archive.export import NoSamples, stream_export, zipped
+from swingwatch.archive.many_areas import files_of, with_list
 from swingwatch.cli.main import dispatch
 from swingwatch.config import Stream, save_config
 from swingwatch.errors import UserError
@@ -251,7 +252,7 @@ async def test_one_request_replays_many_areas_and_names_the_one_that_lacks_a_spa
     await rig.store_three_copies(2, 8, area=1)
     await rig.lose(4.5, area=1)
     span = rig.origin_s, rig.origin_s + 100
-    chunks = zipped(area_files(rig.archive, [1, 0], *span, kind))
+    chunks = zipped(with_list((n, files_of(rig.archive, n, *span, kind)) for n in (1, 0)))
     bundle = zipfile.ZipFile(io.BytesIO(b"".join([chunk async for chunk in chunks])))
     short, whole = json.loads(bundle.read("replay.json"))["areas"]
     assert whole == {"area": 0, "files": [f"area-0.{kind}"], "problem": None, "remarks": ANY}
@@ -262,4 +263,4 @@ async def test_one_request_replays_many_areas_and_names_the_one_that_lacks_a_spa
     for area, name in enumerate(["a-0", "a-1.partial"]):
         assert (tmp_path / f"{name}.{kind}").read_bytes() == bundle.read(f"area-{area}.{kind}")
     with pytest.raises(NoSamples):
-        await anext(area_files(rig.archive, [0, 1], span[1], span[1] + 9))
+        await anext(with_list((n, files_of(rig.archive, n, span[1], span[1] + 9)) for n in (0, 1)))

@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from support import pmu
 from support.archive import SENSORS, open_rig
 
-from swingwatch.archive.export import area_files, export
+from swingwatch.archive.export import export
+from swingwatch.archive.many_areas import files_of, with_list
 from swingwatch.archive.remarks import Remarks
 from swingwatch.phasor.codec.data import Layout, layout_of
 from swingwatch.phasor.codec.mapped import with_map
@@ -56,7 +57,7 @@ async def test_a_replay_counts_every_gap_and_what_it_lacks_at_either_end(pair, t
     start = f"[{pair.origin_s - 10:.3f}, {pair.origin_s:.3f}), [{pair.origin_s + 0.5:.3f}, "
     lack = f"has no frames for 85.00 s of the 100 s asked for: {start}"
     assert lack in caplog.text and "and 11 more" in caplog.text
-    files = area_files(pair.archive, [0], pair.origin_s - 10, pair.origin_s + 90)
+    files = with_list([(0, files_of(pair.archive, 0, pair.origin_s - 10, pair.origin_s + 90))])
     listed = json.loads([content async for _, content in files][-1])
     assert lack in listed["areas"][0]["remarks"][0]
 

@@ -8,7 +8,6 @@ from collections.abc import (
     AsyncIterable,
     Callable,
     Collection,
-    Iterable,
     Iterator,
 )
 from contextlib import ExitStack, aclosing
@@ -16,11 +15,8 @@ from pathlib import Path
 from typing import Literal
 from zipfile import ZIP_DEFLATED, ZIP_STORED, ZipFile
 
-import msgspec
-
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import MissingSpans
-from swingwatch.archive.remarks import Remarks
 from swingwatch.config.halves import Side
 from swingwatch.errors import UserError
 from swingwatch.phasor.doubts import blanked
@@ -81,47 +77,13 @@ async def stream_export(
     """COMTRADE comes as a zip of its two files. NoSamples is raised before the first chunk, and
     MissingSpans at the end: call `archive.check` first to know of it beforehand."""
     runs = archive.replay(area, from_s, to_s, quarantined, side)
-    async with aclosing(_files(archive, area, runs, kind, scratch)) as files:
+    async with aclosing(named_pieces(archive, area, runs, kind, scratch)) as files:
         chunks = zipped(files) if kind == "comtrade" else (content async for _, content in files)
         async for chunk in chunks:
             yield chunk
 
 
-async def area_files(
-    archive: Archive,
-    areas: Iterable[int],
-    from_s: float,
-    to_s: float,
-    kind: Format = "c37",
-    scratch: Scratch | None = None,
-) -> AsyncGenerator[Piece]:
-    """Each area's files in turn, as names and pieces, and then a list that says which are whole.
-
-    One area's loss does not keep back the others. NoSamples is raised if there is nothing to give.
-    """
-    listed: list[dict[str, object]] = []
-    for area in areas:
-        remarks, names, problem = Remarks(), dict[str, None](), None
-        runs = archive.replay(area, from_s, to_s, remarks=remarks)
-        try:
-            async with aclosing(_files(archive, area, runs, kind, scratch)) as pieces:
-                async for name, piece in pieces:
-                    names[name] = None
-                    yield name, piece
-        except MissingSpans as missing:
-            problem = str(missing)
-            yield f"area-{area}.partial.txt", f"{problem}\n".encode()
-        except NoSamples:
-            pass
-        listed.append(
-            {"area": area, "files": list(names), "problem": problem, "remarks": remarks.lines()}
-        )
-    if not any(each["files"] or each["problem"] for each in listed):
-        raise NoSamples("the stores have no samples for that span")
-    yield "replay.json", msgspec.json.format(msgspec.json.encode({"areas": listed}))
-
-
-async def _files(
+async def named_pieces(
     archive: Archive, area: int, runs: AsyncGenerator[RawRun], kind: Format, scratch: Scratch | None
 ) -> AsyncGenerator[Piece]:
     table = {"c37": None, "csv": as_csv, "comtrade": as_comtrade}[kind]

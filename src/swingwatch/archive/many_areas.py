@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from swingwatch.archive.client import Archive
 from swingwatch.archive.errors import MissingSpans, Unreadable
-from swingwatch.archive.export import Format, NoSamples, _files
+from swingwatch.archive.export import Format, NoSamples, named_pieces
 from swingwatch.archive.remarks import Remarks
 from swingwatch.phasor.export import Piece
 from swingwatch.phasor.readers.scratch import Scratch
@@ -32,7 +32,7 @@ async def files_of(
     remarks, problem = Remarks(), None
     runs = archive.replay(area, from_s, to_s, remarks=remarks)
     try:
-        async with aclosing(_files(archive, area, runs, kind, scratch)) as pieces:
+        async with aclosing(named_pieces(archive, area, runs, kind, scratch)) as pieces:
             async for piece in pieces:
                 yield piece
     except MissingSpans as missing:

@@ -1,5 +1,7 @@
 # Carrying late reports unchanged
 
+The entries are as this page describes them. [Confirming late windows](late-windows.md) has replaced the way in which gateways read them.
+
 **The problem.** An area summed up the reports that were too late for their own windows as one span and one peak, and a second rule judged that.
 A fault during an alert then made an emergency (ZR1), and the gap between two brief reports counted as a swing (AL63). The windows' own records could also say `quiet`, with no hint of the later entry (PC7, TM24).
 

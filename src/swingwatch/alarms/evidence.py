@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from swingwatch.alarms import findings, rules
 from swingwatch.alarms.alarm import Statement
-from swingwatch.alarms.earlier import earlier_findings
+from swingwatch.alarms.earlier import Judged, earlier_findings, with_level_reached
 from swingwatch.alarms.findings import RINGS_ON_S, Account, Claims, Finding, lasting_level
 from swingwatch.alarms.health import Trouble, troubles_in
 from swingwatch.alarms.main_modes import is_main_mode, loudest_mhz
@@ -86,6 +86,7 @@ class Evidence:
         self.last_added: Look | None = None
         self.replaced: Look | None = None  # the version before the one that was added last
         self._looks: list[Look] = []  # oldest first
+        self._judged = Judged({})
         # What the rules have worked out from the findings at a frequency, until those change.
         self.readings_at: dict[float, list[tuple[Look, Finding]]] = {}
         self._windows: dict[tuple[int, int], list[Look]] = {}  # as found since those last changed
@@ -103,8 +104,8 @@ class Evidence:
         look.findings.extend(self._findings(record, look))
         if look.findings:
             self.readings_at = {}
-        news = self.tracker.spells.news if record.earlier_swings else []
-        look.earlier.extend(earlier_findings(news, record, self.settings))
+        if record.series == "window":
+            self._add_earlier(record, look)
         live = sorted(self.tracker.live(), key=lambda swing: swing.confirmed)
         self.accounts = [Account.of(each, self.now) for each in live if each.series == "window"]
         return final
@@ -181,6 +182,17 @@ class Evidence:
         known = [each.sighting for each in self.replaced.findings] if self.replaced else []
         found = self.last_added.findings if self.last_added else []
         return [each for each in found if each.sighting not in known]
+
+    def _add_earlier(self, record: Record, look: Look) -> None:
+        """A revision keeps what its window's first version found of earlier swings."""
+        warnings = (f for f in look.findings if f.raises and f.sighting.listed_as == "notice")
+        judged = self._judged.adding(with_level_reached(f, self._beside(f)) for f in warnings)
+        found, self._judged = earlier_findings(self.tracker.earlier, record, self.settings, judged)
+        look.earlier.extend(self.replaced.earlier if self.replaced else found)
+
+    def _beside(self, found: Finding) -> Iterator[Finding]:
+        near = (each for look in self.windows(HOLD_S, found.end) for each in look.findings)
+        return (each for each in near if same_place(each.hz, found.hz))
 
     def _slot(self, record: Record) -> slice:
         at = bisect_left(self._looks, _place(record), key=_place)
@@ -314,8 +326,9 @@ def is_harmonic(
 
 
 def _keeps_step(hz: float, swing: Finding, looks: list[Look]) -> bool:
-    own = [each for look in looks for each in look.claims_at(swing.area, swing.hz)]
-    return findings.keeps_step(hz, swing.sighting.frequency_hz, own)
+    own = (each for look in looks for each in look.claims_at(swing.area, swing.hz))
+    readings = [(each.sighting.frequency_hz, each.kind) for each in own]
+    return findings.keeps_step(hz, swing.sighting.frequency_hz, readings)
 
 
 def claim_level(claim: Finding, looks: list[Look], kind: str | None = None) -> Level:

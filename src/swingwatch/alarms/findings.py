@@ -104,12 +104,12 @@ def lasting_level(findings: Iterable[Finding], end: int, within_s: int) -> Level
     return NONE
 
 
-def keeps_step(hz: float, swing_hz: float, own: Sequence[Finding]) -> bool:
+def keeps_step(hz: float, swing_hz: float, own: Sequence[tuple[float, str]]) -> bool:
     """A steady swing is placed so well that its harmonic lies at a multiple of where its area has
-    lately read it, which `own` gives. One that grows is read more roughly."""
-    multiples_hz = [round(hz / swing_hz) * each.sighting.frequency_hz for each in own]
+    lately read it, which `own` gives with the kind. One that grows is read more roughly."""
+    multiples_hz = [round(hz / swing_hz) * own_hz for own_hz, _ in own]
     is_among = min(multiples_hz) - IN_STEP_HZ <= hz <= max(multiples_hz) + IN_STEP_HZ
-    return is_among or hz > FAST_ABOVE_HZ or any(each.kind == "growing" for each in own)
+    return is_among or hz > FAST_ABOVE_HZ or any(kind == "growing" for _, kind in own)
 
 
 def of_notice(

@@ -3,7 +3,7 @@
 import math
 import struct
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import compress
 from typing import Self
@@ -244,6 +244,12 @@ class LocalEstimates:
         unwatched = valid * table["unwatched"].astype(np.int64)
         own = states, modes, swings, stirred, means_hz, unwatched, after_onset, again, tones_hz
         return cls(valid, heard & ~valid, *own, watches, clocks_hz, newest_hz)
+
+    @classmethod
+    def of_swings(cls, swings: Swings) -> Self:
+        """One row for each, and nothing else in it. One that no report could hold is left out."""
+        sound = np.where(_swings_in_range(swings), swings, np.zeros(1, SWING))
+        return replace(cls.read([0] * len(swings), {}), swings=sound[:, None])
 
     def unknown(self, hostile: int) -> int:
         """Honest votes that may be missing. No honest area sends a malformed report."""

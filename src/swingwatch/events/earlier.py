@@ -1,51 +1,45 @@
-"""Turns the entries of `earlier_swings` into the notices that their windows would have had."""
+"""Reads the entries of `earlier_swings`, and confirms their windows as the leader would have.
 
-from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
-from functools import cache, partial
-from itertools import islice, product
-from operator import itemgetter
+An entry's windows join its area's old reports. Each such window then waits for its area's turn, and
+gets its notices from the leader's own function. So whatever areas send, a record costs no more than
+its 20 entries and `BUDGET`, and at worst one further window."""
+
+from collections import defaultdict
+from functools import partial
+from heapq import nsmallest
+from itertools import islice
+from operator import attrgetter
 from typing import NamedTuple
 
-from msgspec import Struct
-from msgspec.structs import astuple, replace
+from msgspec import Struct, field
+from msgspec.structs import replace
 
-from swingwatch.arrays import STEP_S, WINDOW_S
-from swingwatch.events.sightings import GRAVITY, STANDS_OUT, claims_in
+from swingwatch.arrays import WINDOW_S
+from swingwatch.estimator.certify.notices import notices_of_claims
+from swingwatch.events.old_reports import (
+    MOST_SPELLED_OUT,
+    AreaReports,
+    Reported,
+    reported_late,
+    reported_on_time,
+)
+from swingwatch.events.sightings import GRAVITY, witness_reach_hz
 from swingwatch.events.size import Size, largest
-from swingwatch.record import Claim, EarlierSwing, LateWindow, Notice, NoticeKind, Record
-from swingwatch.signals.swing import FAST_ABOVE_HZ, FAST_STANDS_OUT, same_swing
+from swingwatch.events.turns import Turns
+from swingwatch.record import EarlierSwing, Notice, NoticeKind, Record
+from swingwatch.signals.swing import same_swing
 
-# The newest are kept. Each area has its own room, so liars push out nothing of an honest one.
-SPELLS_OF_AN_AREA, WINDOWS_OF_AN_AREA = 40, 450
 LISTINGS_OF_AN_AREA = 100  # of warnings, and as many of other swings
 LONGEST_S = 24 * 3600  # a longer event would slow every search of the index
-AROUND_S = 30  # the judge weighs a window together with those that are this near
-MOST_WEIGHED = 45  # windows, for one entry
-CLEAR_MHZ = 5.0  # an entry with no windows has no ambient level, and stands out from this size
-SLOWER_SHARE = 0.6  # of a harmonic's frequency, which its swing stays under
-
-_SHARED_FIELDS = [name for name in Claim.__struct_fields__ if name in Notice.__struct_fields__]
-Dated = list[tuple[int, Notice]]  # each with its window's end
-
-
-class Spell(Struct, eq=False):
-    """One area's swing of one kind, with no gap that is longer than a window."""
-
-    whole: EarlierSwing  # its span and its peak
-    windows: dict[int, LateWindow]  # by their ends
-    is_rough: bool = False  # a long entry with no windows gave it, so its peak stands for them
-    has_peaks: bool = False  # some of its windows have only the peak of an entry with no windows
-    # The scale at which some of them have been confirmed so far, as each kind.
-    confirmed: dict[int, dict[NoticeKind, float]] = {}
-
-    def at(self, end: int) -> LateWindow | None:
-        is_within = self.is_rough and self.whole.first_end <= end <= self.whole.last_end
-        return self.windows.get(end) or (_at_its_peak(self.whole, end) if is_within else None)
-
-    def notices(self, ends: Iterable[int]) -> Dated:
-        """Of its area's word alone, in those of these windows that it has."""
-        return [(end, _own_notice(self.whole.kind, at)) for end in ends if (at := self.at(end))]
+# Of what was confirmed, the newest are kept. Each has an honest witness, so liars add none alone.
+KEPT_WINDOWS, KEPT_SPELLS = 5000, 200
+# Work is counted in claims that are confirmed and judged. journal/late-windows.md has the times.
+BUDGET = 800  # for one record
+COST_OF_A_WINDOW, COST_OF_A_NOTICE, COST_IF_SETTLED = 6, 3, 1 / 16
+LOOKS_FOR_ONE = 200  # so many areas or swings can be passed over for the cost of one claim
+# The swings of a window are confirmed together if they are within so many tolerances: those that
+# are due, the notices that they witness, and all the witnesses of those notices.
+REACHES = 3
 
 
 class ListedLater(Struct, kw_only=True):
@@ -63,56 +57,78 @@ class ListedLater(Struct, kw_only=True):
     listed_in: int  # the end of that record's window
 
 
+class Spell(Struct, eq=False):
+    """The confirmed windows of one swing, with no gap that is longer than a window."""
+
+    first_end: int
+    last_end: int
+    frequency_hz: float
+    is_healthy: bool
+
+    def is_joined_by(self, other: "Spell") -> bool:
+        return self.is_healthy == other.is_healthy and _meet(self, other)
+
+
 class Told(NamedTuple):
+    """What the tracker adds to its events."""
+
     first_end: int
     last_end: int
     notice: Notice  # with the largest figures of the windows that are news
     ends: list[int]  # of those windows
 
 
-class News(NamedTuple):
-    first_end: int
-    last_end: int
-    notices: Dated  # of the new windows and of those around them
-    known: dict[int, float]  # the scale at which some of those windows were confirmed before
-    under: dict[int, list[Spell]]  # by area, its other swings of which this may be a harmonic
+class Due(NamedTuple):
+    """A window with a swing that has not yet been put beside the other areas' reports."""
+
+    end: int
+    frequency_hz: float
+    until: int = 0  # of a long entry with no windows: all others' windows up to this one are due
+
+
+class OwnWord(NamedTuple):
+    whole: ListedLater  # with the entries of that swing before it
+    swings: list[Reported]
+
+
+class Confirmed(NamedTuple):
+    """One window's notices about one frequency."""
+
+    end: int
+    notices: list[Notice]
     has_peaks: bool
 
 
-class Spells(Struct):
-    """What each area has said of its last swings, on time or late."""
-
-    by_area: dict[int, list[Spell]] = {}
+class EarlierSwings(Struct):
+    reports: dict[int, AreaReports] = {}  # by area
     listings: dict[int, list[ListedLater]] = {}  # by area. Another thread may read them
+    turns: Turns[Due] = field(default_factory=Turns)
+    # By window, the frequencies that wait in `turns`. One turn settles all that are the same swing.
+    due_hz: dict[int, dict[float, None]] = {}
+    # By window, the kind, frequency and scale of what has been confirmed, on time or late.
+    known: dict[int, list[tuple[NoticeKind, float, float]]] = {}
+    spells: list[Spell] = []
     waiting: list[Told] = []
-    news: list[News] = []  # of the last record, which alarms take at once
+    # Of the last record, which alarms take at once.
+    own_words: list[OwnWord] = []
+    confirmed: list[Confirmed] = []
 
     def add(self, record: Record, settled_end: int, known_notices: int) -> list[Told]:
-        """For each entry, what more areas bear out than may lie, and then its area's own word.
-        It waits until its windows are settled, as a revision may yet tell the same. The first
-        `known_notices` were in an earlier version, and are not weighed again."""
-        for each, scale in _claims_on_time(record, known_notices):
-            spell = self._join(each)
-            if scale:
-                spell.confirmed.setdefault(each.last_end, {})[each.kind] = scale
-        entries = record.earlier_swings if record.version == 1 else []
-        entries, self.news = [each for each in entries if each.kind != "split"], []
-        for each in entries:
-            self._join(each)
-            self._list(each, record.window.end)
-        confirm, weighed = cache(partial(_confirmed, record.hostile_budget)), set()
-        for entry in entries:
-            spells = (each for own in self.by_area.values() for each in own)
-            near = [each for each in spells if _meet(each.whole, entry)]
-            # Most of a record's entries are of one swing and one time.
-            if (key := (entry.first_end, entry.last_end, *near)) not in weighed:
-                weighed.add(key)
-                for kind in sorted({each.whole.kind for each in near}):
-                    grave = tuple(s for s in near if GRAVITY[s.whole.kind] >= GRAVITY[kind])
-                    for span in _stretches(grave, record.hostile_budget):
-                        found = ((end, confirm(grave, kind, end)) for end in _ends(entry, span))
-                        self._tell_if_more(span, kind, [(e, n) for e, n in found if n], grave)
-            self._tell_own_word(entry, [each for each in near if each.whole.area == entry.area])
+        """What more areas bear out than may lie, and then each area's own word. It waits until its
+        windows are settled, as a revision may yet tell the same. The first `known_notices` were in
+        an earlier version, and are not read again."""
+        self.own_words, self.confirmed = [], []
+        notices = record.notices[known_notices:]
+        if new := [each for each in notices if each.kind not in ("split", "oscillating")]:
+            for swing in reported_on_time(record, new):
+                self._of(swing.claim.area).add(swing)
+            for notice in (each for each in new if each.confirmed):
+                self._is_news(record.window.end, notice)
+        if record.version == 1:
+            for entry in (each for each in record.earlier_swings if each.kind != "split"):
+                self._take(entry, record.window.end)
+            self.turns.spend(BUDGET, partial(self._take_turn, record.hostile_budget))
+            self.waiting += [*self._confirmed_news(), *map(_told_alone, self.own_words)]
         due = [each for each in self.waiting if each.last_end < settled_end]
         self.waiting = [each for each in self.waiting if each.last_end >= settled_end]
         return due
@@ -121,7 +137,25 @@ class Spells(Struct):
         listed = (each for own in list(self.listings.values()) for each in own)
         return [each for each in listed if each.first_end <= to_end and from_end <= each.last_end]
 
-    def _list(self, entry: EarlierSwing, end: int) -> None:
+    def spell_of(self, notice: Notice, end: int) -> Spell:
+        """For a confirmed notice of the last record's news."""
+        own = Spell(end, end, notice.frequency_hz, notice.kind == "oscillating")
+        holding = (each for each in self.spells if each.first_end <= end <= each.last_end)
+        return next((each for each in holding if each.is_joined_by(own)), own)
+
+    def _of(self, area: int) -> AreaReports:
+        return self.reports.get(area) or self.reports.setdefault(area, AreaReports())
+
+    def _take(self, entry: EarlierSwing, listed_in: int) -> None:
+        if swings := reported_late(entry):
+            self.own_words.append(OwnWord(self._list(entry, listed_in), swings))
+        new = list(filter(self._of(entry.area).add, swings))
+        # Areas begin at different windows, or a thousand would have the first confirmed for ever.
+        first = entry.area % max(len(new), 1)
+        for each in new[first:] + new[:first]:
+            self._queue(entry.area, Due(each.end, each.claim.frequency_hz, each.until))
+
+    def _list(self, entry: EarlierSwing, end: int) -> ListedLater:
         known = self.listings.get(entry.area, [])
         parts = [each for each in known if each.kind == entry.kind and _meet(each, entry)]
         swings: list[ListedLater | EarlierSwing] = [entry, *parts]
@@ -138,194 +172,115 @@ class Spells(Struct):
         healthy = [each for each in known if each.kind == "oscillating"]
         warnings = [each for each in known if each.kind != "oscillating"]
         self.listings[entry.area] = warnings[-LISTINGS_OF_AN_AREA:] + healthy[-LISTINGS_OF_AN_AREA:]
+        return replace(whole, first_end=max(whole.first_end, whole.last_end - LONGEST_S))
 
-    def _tell_own_word(self, entry: EarlierSwing, spells: list[Spell]) -> None:
-        """Its area's windows of other kinds count towards an alarm too."""
-        ends = _ends(entry, (0, entry.last_end + AROUND_S))
-        notices = sorted((n for each in spells for n in each.notices(ends)), key=itemgetter(0))
-        for own in (each.whole for each in spells if each.whole.kind == entry.kind):
-            self._tell((own.first_end, own.last_end), entry.kind, notices, spells, {})
+    def _queue(self, area: int, due: Due) -> None:
+        if self.turns.add(area, due) and not due.until:
+            self.due_hz.setdefault(due.end, {})[due.frequency_hz] = None
 
-    def _tell_if_more(
-        self, span: tuple[int, int], kind: NoticeKind, notices: Dated, spells: Sequence[Spell]
-    ) -> None:
+    def _take_turn(self, hostile: int, area: int, due: Due) -> float:
+        """Returns its cost."""
+        end, hz, until = due
+        if until:
+            return self._queue_within(area, due)
+        if hz not in (due_hz := self.due_hz.get(end, {})):
+            return COST_IF_SETTLED
+        self.due_hz[end] = {each: None for each in due_hz if not same_swing(each, hz)}
+        if not self.due_hz[end]:
+            del self.due_hz[end]
+        swings = [each for own in self.reports.values() for each in own.at(end)]
+        looks = sum(1 + len(own.long) for own in self.reports.values()) + len(swings) + len(due_hz)
+        reach_hz = REACHES * witness_reach_hz(hz)
+        near = [each for each in swings if abs(each.claim.frequency_hz - hz) <= reach_hz]
+        is_enough = len({each.claim.area for each in near}) > hostile
+        return 1 + looks // LOOKS_FOR_ONE + (self._confirm(end, near, hostile) if is_enough else 0)
+
+    def _queue_within(self, area: int, span: Due) -> int:
+        """The next few windows of that span which any area has, and then the rest of the span."""
+        ends, looks = set[int](), 0
+        for own in self.reports.values():
+            ends.update(own.windows)
+            looks += len(own.windows) + len(own.long)
+            for each in (
+                s for s in own.long if same_swing(s.claim.frequency_hz, span.frequency_hz)
+            ):
+                ends.update(each.ends())
+        within = (end for end in ends if span.end <= end <= span.until)
+        first = nsmallest(MOST_SPELLED_OUT, within)
+        for end in first:
+            self._queue(area, Due(end, span.frequency_hz))
+        if len(first) == MOST_SPELLED_OUT:
+            self._queue(area, span._replace(end=first[-1] + 1))
+        return 1 + looks // LOOKS_FOR_ONE
+
+    def _confirm(self, end: int, swings: list[Reported], hostile: int) -> int:
+        notices = notices_of_claims([(s.kind, s.claim, s.damping_pct) for s in swings], hostile)
+        sure = [each for each in notices if each.confirmed]
+        for each in sure:
+            self._join(each, end, _lasts_until(each, end, swings, hostile))
+        if sure:
+            self.confirmed.append(Confirmed(end, notices, any(each.is_peak for each in swings)))
+        witnesses = sum(each.witnesses for each in sure)
+        return COST_OF_A_WINDOW + COST_OF_A_NOTICE * len(notices) + max(len(swings), witnesses)
+
+    def _join(self, notice: Notice, first_end: int, last_end: int) -> None:
+        new = Spell(first_end, last_end, notice.frequency_hz, notice.kind == "oscillating")
+        parts = [each for each in self.spells if each.is_joined_by(new)]
+        new.last_end = max(each.last_end for each in (new, *parts))
+        new.first_end = max(min(s.first_end for s in (new, *parts)), new.last_end - LONGEST_S)
+        self.spells = [*(each for each in self.spells if each not in parts), new][-KEPT_SPELLS:]
+
+    def _confirmed_news(self) -> list[Told]:
         """Only what confirms more than before is news, or liars could tell a swing for ever."""
-        known: dict[int, float] = {}
-        for end, _ in notices:
-            before = (item for each in spells for item in each.confirmed.get(end, {}).items())
-            if scales := [scale for own, scale in before if GRAVITY[own] >= GRAVITY[kind]]:
-                known[end] = max(scales)
-        now = ((end, Size.of(each, "confirmed").scale) for end, each in notices)
-        if more := [(end, scale) for end, scale in now if scale > known.get(end, -1)]:
-            self._tell(span, kind, notices, spells, known)
-        for (end, scale), spell in product(more, spells):
-            if end in spell.windows:
-                spell.confirmed.setdefault(end, {})[kind] = scale
+        news = defaultdict[tuple[int, int, float, NoticeKind], list[tuple[int, Notice]]](list)
+        for end, notices, _ in sorted(self.confirmed, key=attrgetter("end")):
+            for notice in (each for each in notices if each.confirmed and self._is_news(end, each)):
+                spell = self.spell_of(notice, end)
+                key = spell.first_end, spell.last_end, spell.frequency_hz, notice.kind
+                news[key].append((end, notice))
+        return [
+            Told(first_end, last_end, _peak_of([notice for _, notice in own]), [e for e, _ in own])
+            for (first_end, last_end, *_), own in news.items()
+        ]
 
-    def _tell(
-        self,
-        span: tuple[int, int],
-        kind: NoticeKind,
-        notices: Dated,
-        spells: Sequence[Spell],
-        known: dict[int, float],
-    ) -> None:
-        if own := [each for _, each in notices if each.kind == kind]:
-            ends = [end for end, each in notices if each.kind == kind]
-            under = {s.whole.area: found for s in spells if (found := self._under(s.whole))}
-            self.news.append(News(*span, notices, known, under, any(s.has_peaks for s in spells)))
-            self.waiting.append(Told(*span, _peak_of(own), ends))
-
-    def _under(self, swing: EarlierSwing) -> list[Spell]:
-        """Its area's largest swing of that time that is about half as fast or slower."""
-        own = (s for s in self.by_area[swing.area] if _apart_s(s.whole, swing) <= WINDOW_S)
-        slower = [s for s in own if s.whole.frequency_hz < SLOWER_SHARE * swing.frequency_hz]
-        most = max((s.whole for s in slower), key=lambda each: Size.of(each).scale, default=None)
-        return [each for each in slower if most and _meet(each.whole, most)]
-
-    def _join(self, new: EarlierSwing) -> Spell:
-        spells = self.by_area.setdefault(new.area, [])
-        parts = [s for s in spells if s.whole.kind == new.kind and _meet(s.whole, new)]
-        wholes = [new, *(each.whole for each in parts)]
-        last_end = max(each.last_end for each in wholes)
-        first_end = max(min(each.first_end for each in wholes), last_end - LONGEST_S)
-        size = largest(map(Size.of, wholes)).fields()
-        whole = replace(new, first_end=first_end, last_end=last_end, windows=(), **size)
-        spell = replace(parts[0], whole=whole) if parts else Spell(whole, {})
-        for each in parts[1:]:
-            spell.windows |= each.windows
-            spell.confirmed |= each.confirmed
-            spell.is_rough |= each.is_rough
-            spell.has_peaks |= each.has_peaks
-        ends = range(new.first_end, new.last_end + 1, STEP_S)
-        spell.has_peaks |= not new.windows and len(ends) > 1
-        spell.is_rough |= not new.windows and len(ends) > MOST_WEIGHED
-        for at in new.windows or (_at_its_peak(new, end) for end in ends[:MOST_WEIGHED]):
-            known = spell.windows.get(at.end, at)
-            spell.windows[at.end] = max(at, known, key=lambda each: Size.of(each.claim).scale)
-        spells[:] = [*(each for each in spells if each not in parts), spell][-SPELLS_OF_AN_AREA:]
-        excess = sum(len(each.windows) for each in spells) - WINDOWS_OF_AN_AREA
-        oldest = ((each, end) for each in spells for end in each.windows)
-        for each, end in list(islice(oldest, max(0, excess))):
-            del each.windows[end]
-            each.confirmed.pop(end, None)
-        return spell
+    def _is_news(self, end: int, notice: Notice) -> bool:
+        """If it is, it is known from now on."""
+        new = notice.kind, notice.frequency_hz, Size.of(notice, "confirmed").scale
+        known = self.known.get(end, [])
+        if any(_covers(each, new) for each in known):
+            return False
+        self.known[end] = [*(each for each in known if not _covers(new, each)), new]
+        if len(self.known) > KEPT_WINDOWS:
+            del self.known[next(iter(self.known))]
+        return True
 
 
-def _claims_on_time(record: Record, known_notices: int) -> Iterator[tuple[EarlierSwing, float]]:
-    """Those that a late witness could help to confirm in full, with the scale that is confirmed."""
-    end, new = record.window.end, set(map(id, record.notices[known_notices:]))
-    doubted = [each for each in record.notices if not each.confirmed and each.kind != "split"]
-    listed = claims_in(replace(record, notices=doubted))
-    for notice in (each for each in record.notices if each.confirmed and id(each) in new):
-        sure = notice.confirmed_mhz or 0, notice.confirmed_mw or 0
-        larger = (
-            c for c in notice.claims if c.amplitude_mhz > sure[0] or (c.amplitude_mw or 0) > sure[1]
-        )
-        listed.append((notice, list(larger)))
-    for notice, claims in listed:
-        for claim in claims if id(notice) in new else ():
-            swing = EarlierSwing(
-                area=claim.area,
-                first_end=end,
-                last_end=end,
-                kind=notice.kind,
-                frequency_hz=claim.frequency_hz,
-                windows=(LateWindow(end, claim, notice.reported_damping_pct),),
-                **Size.of(claim).fields(),
-            )
-            yield swing, Size.of(notice, "confirmed").scale * notice.confirmed
+def _covers(one: tuple[NoticeKind, float, float], other: tuple[NoticeKind, float, float]) -> bool:
+    (kind, hz, scale), (other_kind, other_hz, other_scale) = one, other
+    is_as_much = GRAVITY[kind] >= GRAVITY[other_kind] and scale >= other_scale
+    return is_as_much and same_swing(hz, other_hz)
 
 
-def _at_its_peak(swing: EarlierSwing, end: int) -> LateWindow:
-    """For an entry with no windows, which gets the benefit of the doubt."""
-    size, hz = Size.of(swing), swing.frequency_hz
-    clear = FAST_STANDS_OUT if hz > FAST_ABOVE_HZ else STANDS_OUT
-    over_ambient = clear if swing.kind != "oscillating" or size.scale >= CLEAR_MHZ else 1
-    return LateWindow(end, Claim(swing.area, hz, over_ambient=over_ambient, **size.fields()))
+def _lasts_until(notice: Notice, end: int, swings: list[Reported], hostile: int) -> int:
+    """The last window for which more than `hostile` of its witnesses speak with long entries."""
+    untils: dict[int, int] = {}
+    for each in (s for s in swings if s.until and GRAVITY[s.kind] >= GRAVITY[notice.kind]):
+        if same_swing(each.claim.frequency_hz, notice.frequency_hz):
+            untils[each.claim.area] = max(each.until, untils.get(each.claim.area, 0))
+    return next(islice(sorted(untils.values(), reverse=True), hostile, None), end)
 
 
-def _ends(entry: EarlierSwing, span: tuple[int, int]) -> list[int]:
-    """The windows of that span whose verdict the entry can change, and those around them."""
-    around = range(-AROUND_S + STEP_S, AROUND_S, STEP_S)
-    first, last = max(span[0], entry.first_end), min(span[1], entry.last_end)
-    own = [each.end for each in entry.windows] or range(first, last + 1, STEP_S)[:MOST_WEIGHED]
-    near = {end + by_s for end in own for by_s in around}
-    return sorted(end for end in near if span[0] <= end <= span[1])
+def _told_alone(word: OwnWord) -> Told:
+    ends = [end for s in word.swings for end in s.ends()]
+    notice = _peak_of([each.as_notice() for each in word.swings])
+    return Told(word.whole.first_end, word.whole.last_end, notice, ends)
 
 
-def _apart_s(one: EarlierSwing | ListedLater, other: EarlierSwing) -> int:
-    return max(one.first_end - other.last_end, other.first_end - one.last_end)
-
-
-def _meet(one: EarlierSwing | ListedLater, other: EarlierSwing) -> bool:
-    return _apart_s(one, other) <= WINDOW_S and same_swing(one.frequency_hz, other.frequency_hz)
-
-
-def _stretches(spells: Sequence[Spell], hostile: int) -> Iterator[tuple[int, int]]:
-    """Those in which more than `hostile` areas swing. A spell counts for a window's length more."""
-    edges = [(each.whole.first_end, 1, each.whole.area) for each in spells]
-    edges += [(each.whole.last_end + WINDOW_S, -1, each.whole.area) for each in spells]
-    swinging, since = Counter[int](), None
-    for end, step, area in sorted(edges, key=lambda edge: (edge[0], -edge[1])):
-        swinging[area] += step
-        if not swinging[area]:
-            del swinging[area]
-        if since is None and len(swinging) > hostile:
-            since = end
-        elif since is not None and len(swinging) <= hostile:
-            yield since, max(since, end - WINDOW_S)
-            since = None
-
-
-def _confirmed(hostile: int, spells: Sequence[Spell], kind: NoticeKind, end: int) -> Notice | None:
-    witnesses = [at for each in spells if (at := each.at(end))]
-    is_confirmed = len({each.claim.area for each in witnesses}) > hostile
-    return _notice(kind, witnesses, hostile) if is_confirmed else None
-
-
-def _own_notice(kind: NoticeKind, at: LateWindow) -> Notice:
-    claim = at.claim
-    figures = {name: getattr(claim, name) for name in _SHARED_FIELDS}
-    figures["over_ambient"] = claim.over_ambient or 0.0
-    return Notice(
-        kind=kind,
-        **figures,
-        reported_damping_pct=at.damping_pct,
-        witnesses=1,
-        confirmed=False,
-        areas=[claim.area],
-        claims=[claim],
+def _meet(one: ListedLater | Spell, other: EarlierSwing | Spell) -> bool:
+    is_near = (
+        one.first_end - WINDOW_S <= other.last_end and other.first_end - WINDOW_S <= one.last_end
     )
-
-
-def _notice(kind: NoticeKind, witnesses: list[LateWindow], hostile: int) -> Notice:
-    """It is confirmed, at the sizes that more than `hostile` areas reach."""
-    by_size = sorted(witnesses, key=lambda each: -Size.of(each.claim).scale)
-    votes = list({each.claim.area: each for each in reversed(by_size)}.values())
-    columns = list(zip(*(astuple(Size.of(each.claim)) for each in votes), strict=True))
-    peak, sure = (Size(*(_backed(own, f) for own in columns)) for f in (0, hostile))  # type: ignore[arg-type]
-    dampings_pct = sorted(each.damping_pct for each in votes if each.damping_pct is not None)
-    honest_pct = dampings_pct[max(hostile, len(dampings_pct) // 2) :]
-    return Notice(
-        kind=kind,
-        frequency_hz=sorted(each.claim.frequency_hz for each in votes)[(len(votes) - 1) // 2],
-        **peak.fields(),
-        **sure.fields("confirmed"),
-        over_ambient=sure.over_ambient or 0.0,
-        reported_damping_pct=next(iter(honest_pct), None),
-        log_odds=_backed([each.claim.log_odds for each in votes], hostile or 0),
-        witnesses=len(votes),
-        confirmed=True,
-        areas=list(dict.fromkeys(each.claim.area for each in by_size)),
-        claims=[each.claim for each in by_size],
-    )
-
-
-def _backed(figures: Sequence[float | None], hostile: int) -> float | None:
-    """What more than `hostile` of them reach. None if none of them measures it."""
-    known = sorted((each for each in figures if each is not None), reverse=True)
-    return next(iter(known[hostile:]), 0.0) if known else None
+    return is_near and same_swing(one.frequency_hz, other.frequency_hz)
 
 
 def _peak_of(notices: list[Notice]) -> Notice:

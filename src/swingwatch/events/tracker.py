@@ -15,14 +15,14 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from swingwatch.arrays import HEARD_FOR_S, STEP_S, WINDOW_S
-from swingwatch.events.earlier import Spells, Told
+from swingwatch.events.earlier import EarlierSwings, Told
 from swingwatch.events.event import Event, Tally
 from swingwatch.events.followed import EARLY_WORD_S, GAP_S, Swing
 from swingwatch.events.sightings import GRAVITY, Sighting, is_blind, same_place, sightings_in
 from swingwatch.events.size import largest
 from swingwatch.record import Record, Series, Window
 
-TRACKER_VERSION = 11  # raise it when the same records would give other events
+TRACKER_VERSION = 12  # raise it when the same records would give other events
 REVISABLE_S = 90  # a later revision, as of an area that was long cut off, can only add notices
 KEPT_S = HEARD_FOR_S + 30  # after which no record of a window can come
 LONGEST_BLIND_S = 600  # a steady swing that is there before and after an outage this long is one
@@ -40,7 +40,7 @@ class Tracker(Struct):
     ] = {}  # each window's count of notices, and whether it is blind
     newest_end: dict[Series, int] = {}
     disturbed: tuple[int, int] = (0, 0)  # the first and last window of the newest disturbance
-    spells: Spells = msgspec.field(default_factory=Spells)
+    earlier: EarlierSwings = msgspec.field(default_factory=EarlierSwings)
     unrecorded: list[tuple[int, int]] = []  # the spans of long stops, and of lost records
     late_number: int = 10**6  # ends an earlier swing's id, as a final event may have the usual one
     # By the record added last: an id, that of the swing it now belongs to, and if that is confirmed
@@ -56,7 +56,7 @@ class Tracker(Struct):
         known_notices, _ = self.read.get(end, (0, False))
         if series == "window":
             self.read[end] = len(record.notices), is_blind(record)
-            for told in self.spells.add(record, newest_end - REVISABLE_S, known_notices):
+            for told in self.earlier.add(record, newest_end - REVISABLE_S, known_notices):
                 self._add_earlier(told, record)
         if end < newest_end - REVISABLE_S:
             if series == "window" and end >= newest_end - KEPT_S:

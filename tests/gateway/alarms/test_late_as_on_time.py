@@ -20,7 +20,7 @@ from swingwatch.estimator.certify.notices import list_notices
 from swingwatch.estimator.model import GROWING, SUSTAINED
 from swingwatch.estimator.report import LocalEstimates, encode_report
 from swingwatch.events import find_events
-from swingwatch.events.earlier import LISTINGS_OF_AN_AREA, Spells
+from swingwatch.events.earlier import LISTINGS_OF_AN_AREA, EarlierSwings
 from swingwatch.protocol.messages import OldSwing, Receipt
 from swingwatch.protocol.owed import Owed, Receipts
 from swingwatch.record import Claim, LateWindow
@@ -207,10 +207,10 @@ async def test_a_gateway_that_has_not_read_the_later_records_says_that_it_cannot
 
 
 def test_neither_liars_nor_healthy_swings_push_out_an_areas_warning():
-    spells = Spells()
-    spells.add(record(9100, earlier_swings=[entry(7)]), 0, 0)
+    swings = EarlierSwings()
+    swings.add(record(9100, earlier_swings=[entry(7)]), 0, 0)
     for end in range(10_000, 10_000 + 200 * LISTINGS_OF_AN_AREA, 100):
         others = [entry(1, end, end), entry(7, end, end, "oscillating")]
-        spells.add(record(end + 2, earlier_swings=others), 0, 0)
-    assert [each.area for each in spells.listed_later(9000, 9000)] == [7]
-    assert len(spells.listed_later(0, 10**6)) == 2 * LISTINGS_OF_AN_AREA + 1
+        swings.add(record(end + 2, earlier_swings=others), 0, 0)
+    assert [each.area for each in swings.listed_later(9000, 9000)] == [7]
+    assert len(swings.listed_later(0, 10**6)) == 2 * LISTINGS_OF_AN_AREA + 1

@@ -26,7 +26,7 @@ from swingwatch.estimator.model import (
 )
 from swingwatch.estimator.report import LocalEstimates
 from swingwatch.estimator.tuning.detection import WIDTH_SHARE
-from swingwatch.record import Claim, Notice
+from swingwatch.record import Claim, Notice, NoticeKind
 from swingwatch.signals.swing import SAME_SWING_HZ, same_swing, same_swing_up_to_hz
 
 NAMED_IF_HEALTHY = 5  # of the areas of a confirmed `oscillating` notice
@@ -37,6 +37,8 @@ MHZ, MW, OVER_AMBIENT, MVAR, VOLTAGE_PCT, LOG_ODDS = range(len(SIZES))
 AMPLITUDES = [MHZ, MW, MVAR, VOLTAGE_PCT]
 # Areas are ranked by mHz, unless a swing is far larger in another quantity than a mode would be.
 AS_MHZ = np.array([1, 0.05, 0, 0.05, 10, 0])
+
+Claimed = tuple[NoticeKind, Claim, float | None]  # with the damping that its area reports
 
 
 class _Reported:
@@ -109,14 +111,28 @@ def _claims_beside(areas: Ints, swings: Swings, told: Sequence[Notice]) -> tuple
         own_hz = (round(hz, DECIMALS) for hz in swings["hz"].tolist())
         known = set(zip(areas.tolist(), own_hz, strict=True))
         claims = [(n, c) for n, c in claims if (c.area, c.frequency_hz) not in known]
-    claimed = np.zeros(len(claims), SWING)
-    said = np.array([astuple(claim) for _, claim in claims], float).reshape(-1, 2 + len(SIZES))
-    claimed["hz"], claimed["damping_pct"] = said[:, 1], np.nan
-    claimed["kind"] = [SWING_KINDS.index(notice.kind) for notice, _ in claims]
+    claimed = _as_swings([(notice.kind, claim, None) for notice, claim in claims])
     claimed["image_hz"] = [notice.image_hz or np.nan for notice, _ in claims]
-    for size, stated in zip(SIZES, said[:, 2:].T.astype(np.float32), strict=True):
-        claimed[size] = np.nextafter(stated, 0)  # or it might be rounded up a second time
-    return said[:, 0].astype(np.int64), claimed
+    return np.array([claim.area for _, claim in claims], np.int64), claimed
+
+
+def _as_swings(claims: Sequence[Claimed]) -> Swings:
+    swings = np.zeros(len(claims), SWING)
+    rows = [(*astuple(claim), damping_pct) for _, claim, damping_pct in claims]
+    said = np.array(rows, float).reshape(-1, 3 + len(SIZES))
+    swings["hz"], swings["damping_pct"], swings["image_hz"] = said[:, 1], said[:, -1], np.nan
+    swings["kind"] = [SWING_KINDS.index(kind) for kind, _, _ in claims]
+    for size, stated in zip(SIZES, said[:, 2:-1].T.astype(np.float32), strict=True):
+        swings[size] = np.nextafter(stated, 0)  # or it might be rounded up a second time
+    return swings
+
+
+def notices_of_claims(claims: Sequence[Claimed], hostile: int) -> list[Notice]:
+    """Those of a window of which only these claims are known."""
+    swings = _as_swings(claims)
+    swings["over_ambient"] = np.nan_to_num(swings["over_ambient"])
+    areas = [claim.area for _, claim, _ in claims]
+    return list_notices(LocalEstimates.of_swings(swings), areas, hostile)
 
 
 def list_notices(

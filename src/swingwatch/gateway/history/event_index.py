@@ -145,7 +145,7 @@ class EventIndex:
         """The swings of those windows that only later records list. None if it cannot tell yet."""
         needed = max(self._feed.found.sequence, self._feed.sequence - MOST_BEHIND)
         has_read = self._feed.started.is_set() and self._state.sequence >= needed
-        return self._state.tracker.spells.listed_later(from_end, to_end) if has_read else None
+        return self._state.tracker.earlier.listed_later(from_end, to_end) if has_read else None
 
     async def get(self, event_id: str) -> Event | None:
         """Also finds an event by an earlier id, or by another gateway's id for it. The id
